@@ -8,3 +8,5 @@ So it passed only if it looked before the third frame arrived, which also means 
 **Fix.** It now waits until the reader holds exactly the new limit of 250,000 bytes, and then demands that only two frames were delivered. It passed 1,500 such runs. The links are unchanged.
 
 **Review.** It was stricter about the reader's stop, but no longer checked what a frame costs: any price from 83,334 to 125,000 bytes passed. It now first sends exactly two frames, and makes the old check, which then has no race.
+
+**Second review.** It now makes every check of both earlier forms.

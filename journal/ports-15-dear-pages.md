@@ -11,4 +11,4 @@ A stranger can begin two such pages at once, and all strangers together have 1,6
 
 **Cost.** Very many addresses together can read 12 such pages a second, where they could read fewer than two.
 
-**Review.** By reading, no other charge puts the shared rate in debt by more than one page. But small reads can starve large pages, which is [ports-30](ports-29-attacks-from-all-sides.md#ports-30-small-reads-can-starve-large-pages).
+**Review.** By reading, no other charge puts the shared rate in debt by more than one page. But small reads could starve large pages, which was [ports-30](ports-29-attacks-from-all-sides.md#ports-30-small-reads-can-starve-large-pages).

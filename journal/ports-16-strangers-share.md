@@ -33,7 +33,18 @@ The tests are `over_a_hundred_addresses…`, which lost its mark, `each_of_any_n
 Three older tests of the shared stock now use up each stranger's sure calls first. `a_crowd_of_strangers_is_bounded…` finds 80 transfers in flight in place of 70, since two newcomers get a part. That is the documented limit.
 `garbage_idle_connections_and_unread_streams_do_not_keep_a_member_out` used to wait until a stranger was shut out, which was this bug. It now waits until strangers' streams hold every connection, and asks that another stranger is served too.
 
-Strangers can now have about 4,000 calls open in place of 128, within the same bound on memory. One that holds the most still gives way, and is served again when it comes back. Large pages are [ports-30](ports-29-attacks-from-all-sides.md#ports-30-small-reads-can-starve-large-pages).
+Strangers can now have about 4,000 calls open in place of 128, within the same bound on memory. One that holds the most still gives way, and is served again when it comes back. Large pages are [ports-30 and ports-31](ports-29-attacks-from-all-sides.md#ports-30-small-reads-can-starve-large-pages).
+
+**Review of the second step.** Two of the changed tests had become looser.
+
+- `a_stranger_with_the_most_calls…` passed when we stopped closing an evicted stranger's connections, since its calls are now reset too. `a_stranger_that_is_evicted_loses_its_connection_and_no_other_does` fails then.
+- In `garbage_idle_connections…` every call is now a sure one. So it no longer shows a member served while the shared calls are used up, or that a closed socket gives its call back.
+  `streams_that_hold_all_shared_calls…` and `an_unread_stream_over_http_1…` now ask for both.
+
+`eight_addresses…` asks the same as before. `a_crowd_of_strangers…` asks for each stranger's exact part, and 80 is the limit itself. The ten more are what the new rule means to give.
+No test covered the wait for a call's last byte in `attend`. `a_strangers_untaken_answer_is_evicted_without_the_credential_beside_it` fails without it.
+All of these tests passed 20 times or more on four crowded cores.
+By reading, the 0.2 s shelter nothing: a call that is renewed meanwhile has given back what it held. An eviction ends a stranger's sure calls too, and for transfers in flight it can now hit one that holds no more than the newcomer asks for.
 
 ## ports-17
 

@@ -1,4 +1,4 @@
-# ports-29, ports-30: what all attackers at once can do
+# ports-29, ports-30, ports-31: what all attackers at once can do
 
 Each limit had its own test, but nobody had measured a validator with all attackers at once. `scripts/siege` now does, and [the results](../results/memory/README.md#attacks-from-all-sides) are recorded.
 The bound held by a wide margin, with the old code too. But the honest client without a token waited 10.9 s, and 18 s in an earlier form of the run. That was [ports-16](ports-16-strangers-share.md).
@@ -18,14 +18,35 @@ Nothing attacks the admin port, or the peer port from outside. The attackers rec
 | a padded request, of which `GetTransfer` kept a slice, and the room of a long list in `GetBatches` | up to 2 MiB | they are freed before the read |
 
 **Tests.** `a_request_of_too_many_transfers_is_not_kept_until_its_turn`, `answers_that_wait_for_the_rest_of_their_request_count_as_memory` and `an_idle_grpc_stream_counts_the_buffer_of_its_largest_page`.
-Each fails without its fix. The last row has no test.
+Each fails without its fix. For the last row, `a_read_that_waits_keeps_nothing_of_a_padded_request` counts allocations. Without either fix, a call keeps about 700 KiB, and the test allows 256.
 
 **Cost.** A client with many streams of large pages reaches its limit sooner. A stranger has room for seven to ten such streams.
 
+**Review.** `an_idle_grpc_stream…` is stricter than before: it asks for the exact amount. We opened 1,900 connections with two calls each, with padded heads, unfinished bodies and unread streams.
+The API's thread held 257 MiB at most. That run had a stand-in for the backend, and some of its streams ended early.
+
 ## ports-30: small reads can starve large pages
 
-**Open.** Each stranger leaves as much of the shared rate as it has lately taken. With 40 greedy addresses that is 40 reads, and a statement of 100 records must be paid in advance with 101.
-We found this by reading too. `addresses_that_keep_making_small_reads_leave_room_for_a_page` shows it, and is expected to fail.
+**Cause.** Each stranger leaves as much of the shared rate as it has lately taken. With 40 greedy addresses that is 40 reads, and a statement of 100 records must be paid in advance with 101.
+We found this by reading too.
+
+**Fix.** A page is paid in parts. Each try takes half of what its stranger may take, and that counts towards the stranger's next reads. So a page gets the rate that each of the others gets, and the shared rate is never in debt for it.
+The server tries 40 times in 2 s before it refuses, since the SDKs ask again only a few times.
+
+**Tests.** `a_strangers_page_gets_through_while_forty_others_keep_making_small_reads`, on sockets, fails without the parts and without the wait. `addresses_that_keep_asking_for_pages_leave_room_for_a_small_read` fails if a try takes all in place of half.
+`addresses_that_keep_making_small_reads_leave_room_for_a_page` was replaced. It asked that over 50 pages of 101 reads be served in a fraction of a second, which no fix could do within the shared rate of 1,600.
+It now runs on its own clock, with four kinds of crowd. A page of 101 must get through within one call beside 40 addresses, and the crowd must stay within the shared rate. It fails without the fix.
+
+**Cost.** While the shared rate is used up, a stranger's page is refused after 2 s and not at once. Beside 200 addresses it takes many calls. Small reads now share the rate with pages, where before they came first.
+Each stranger can save up for one page, so many can spend that at once. The threads for reads bound such a burst.
 
 **Designs that lost,** on paper. If a page may put the shared rate in debt, pages starve small reads, which was [ports-15](ports-15-dear-pages.md). If room is kept for those who have read nothing lately, addresses that take turns use it up.
-A line in place of a refusal would be fair, but then every read must be able to wait for its price.
+In one line for all, a small read would wait 5 s behind 40 pages.
+
+## ports-31: many small holders of memory can keep out a large page
+
+**Open.** It is the same for memory, and the review of ports-16 found it. Only a stranger that holds more than the newcomer would is turned out. If 1,900 addresses hold 96 KiB each, nobody does, and 128 KiB are refused.
+`many_addresses_with_a_little_memory_each_leave_room_for_a_page` shows it, and is expected to fail. Before ports-16 was mended, 112 addresses kept out every call.
+
+**What we tried.** We let a newcomer turn out whoever holds more than it holds so far. Its page then got room. But it was now the one with the most, so the next small request of any attacker turned it out, with its connections.
+That is worse than a refusal. A fix must spare what has been held only briefly, or give each connection room for a page of its own, which would add gigabytes to the bound on memory. We built neither.

@@ -25,3 +25,5 @@ It now uses real pages, and measures the CPU time of the API's thread until the 
 
 **Second review.** The test had become weaker. Its backend had begun to read on other threads, so the credential could overtake the strangers' pages. With the fix removed, it passed once in 20 runs, and was near its limit of 20 pages in six more.
 The backend now gives this test its pages at once. With the fix removed, it then failed 11 times of 11, with 32 to 42 pages.
+
+**Third review.** With pages written on the API's thread again, the test failed, with 36 pages. Its limit is unchanged.

@@ -120,7 +120,7 @@ impl Tidewater for Grpc {
         request: Request<proto::GetHandoversRequest>,
     ) -> Reply<proto::GetHandoversResponse> {
         let (service, message) = open(request);
-        Ok(Response::new(service.handovers(Epoch(message.after_epoch))?[..].into()))
+        Ok(Response::new(service.handovers(Epoch(message.after_epoch)).await?[..].into()))
     }
 
     async fn get_blocks(

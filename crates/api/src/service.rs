@@ -106,12 +106,14 @@ impl Service {
         write: impl FnOnce(&Genesis) -> T + Send + 'static,
     ) -> Result<T, CallError> {
         let backend = self.backend.clone();
-        self.call.pay_for_reads(1 + backend.genesis().validators.len() / LOG_RECORDS_PER_READ)?;
+        self.call
+            .pay_for_page(1 + backend.genesis().validators.len() / LOG_RECORDS_PER_READ)
+            .await?;
         self.write(move || write(backend.genesis())).await
     }
 
     /// The next few handovers. A validator serves them even while it is behind, or is no member.
-    pub fn handovers(&self, after: Epoch) -> Result<Vec<Arc<CertifiedHandover>>, CallError> {
+    pub async fn handovers(&self, after: Epoch) -> Result<Vec<Arc<CertifiedHandover>>, CallError> {
         let (mut page, mut size_bytes) = (Vec::new(), 0);
         for handover in self.backend.epochs().handovers_after(after) {
             if size_bytes >= FULL_HANDOVER_PAGE_BYTES {
@@ -120,7 +122,7 @@ impl Service {
             size_bytes += codec::encode(handover).len();
             page.push(handover.clone());
         }
-        self.call.pay_for_reads(1 + size_bytes / GOVERNANCE_BYTES_PER_READ)?;
+        self.call.pay_for_page(1 + size_bytes / GOVERNANCE_BYTES_PER_READ).await?;
         Ok(page)
     }
 
@@ -131,7 +133,7 @@ impl Service {
 
     pub async fn governance(&self) -> Result<Arc<Governance>, CallError> {
         let size_bytes = codec::encoded_size(&self.backend.governance());
-        self.call.pay_for_reads(1 + size_bytes / GOVERNANCE_BYTES_PER_READ)?;
+        self.call.pay_for_page(1 + size_bytes / GOVERNANCE_BYTES_PER_READ).await?;
         self.backend.confirm_current(self.now()).await?;
         Ok(self.backend.governance())
     }
@@ -210,7 +212,7 @@ impl Service {
         read: impl Future<Output = Result<Page, Unavailable>>,
         price: impl FnOnce(&Page) -> usize,
     ) -> Result<Page, CallError> {
-        self.call.pay_for_reads(1 + full_price)?;
+        self.call.pay_for_page(1 + full_price).await?;
         let page = read.await;
         self.call.settle_reads(full_price, page.as_ref().map_or(0, price));
         Ok(page?)

@@ -1,11 +1,15 @@
 //! The real server on loopback, in front of a backend that only takes notes.
 
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
 use std::io::Write;
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use axum::http;
+use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, future, stream};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
@@ -23,11 +27,38 @@ use tidewater_rpc::proto::{FollowLogRequest, SubmitRequest};
 use tidewater_testkit::{TestNetwork, claim_ports};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
+use tokio::task::JoinHandle;
 use tonic::transport::{Channel, Endpoint};
 
 const BACKPRESSURE: Duration = Duration::from_millis(300);
 /// A call that takes this long will never end.
 const HANG: Duration = Duration::from_secs(30);
+
+thread_local! {
+    static HELD_BYTES: Cell<isize> = const { Cell::new(0) };
+}
+
+/// Counts what each thread holds, and so each test with its server.
+struct Counting;
+
+#[global_allocator]
+static ALLOCATOR: Counting = Counting;
+
+#[expect(unsafe_code, reason = "there is no other way to watch allocations")]
+// SAFETY: every call is passed on to the system's allocator unchanged.
+unsafe impl GlobalAlloc for Counting {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        HELD_BYTES.set(HELD_BYTES.get() + layout.size() as isize);
+        // SAFETY: the caller keeps the same contract.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        HELD_BYTES.set(HELD_BYTES.get() - layout.size() as isize);
+        // SAFETY: the caller keeps the same contract.
+        unsafe { System.dealloc(pointer, layout) }
+    }
+}
 
 #[derive(Default)]
 struct Notes {
@@ -42,6 +73,17 @@ struct Notes {
     taken: OnceLock<TransferId>,
     /// If it is set, it gives the usual backpressure so many times, and then one without end.
     stalls_after: Mutex<Option<usize>>,
+    /// If it is set, reads of a transfer or of batches never end, and are counted here.
+    hanging_reads: OnceLock<AtomicUsize>,
+}
+
+impl Notes {
+    async fn hang_if_told(&self) {
+        if let Some(count) = self.hanging_reads.get() {
+            count.fetch_add(1, Relaxed);
+            future::pending().await
+        }
+    }
 }
 
 #[async_trait]
@@ -62,6 +104,7 @@ impl Backend for Notes {
         BACKPRESSURE
     }
     async fn transfer(&self, caller: &Caller, _: TransferId) -> Result<Lookup, Unavailable> {
+        self.hang_if_told().await;
         caller.read(|| Lookup::Pending).await
     }
     fn genesis(&self) -> &Genesis {
@@ -108,7 +151,12 @@ impl Backend for Notes {
     async fn blocks(&self, _: &Caller, _: Height) -> Result<BlockPage, Unavailable> {
         unreachable!()
     }
-    async fn batches(&self, _: &Caller, _: Vec<BatchDigest>) -> Result<Vec<Batch>, Unavailable> {
+    async fn batches(
+        &self,
+        _: &Caller,
+        _digests: Vec<BatchDigest>,
+    ) -> Result<Vec<Batch>, Unavailable> {
+        self.hang_if_told().await;
         unreachable!()
     }
     fn status(&self) -> NodeStatus {
@@ -147,6 +195,31 @@ fn record() -> LogRecord {
 async fn deaf_client(address: SocketAddr) -> TidewaterClient<Channel> {
     let endpoint = Endpoint::new(format!("http://{address}")).unwrap();
     TidewaterClient::new(endpoint.initial_stream_window_size(0).connect().await.unwrap())
+}
+
+/// An HTTP/2 connection that takes one byte of each answer.
+struct Proxy {
+    requests: h2::client::SendRequest<Bytes>,
+    /// Ends when the connection does.
+    connection: JoinHandle<Result<(), h2::Error>>,
+}
+
+impl Proxy {
+    async fn to(address: SocketAddr) -> Self {
+        let (socket, mut builder) =
+            (TcpStream::connect(address).await.unwrap(), h2::client::Builder::new());
+        let (requests, connection) =
+            builder.initial_window_size(1).handshake(socket).await.unwrap();
+        Self { requests, connection: tokio::spawn(connection) }
+    }
+
+    async fn get(&mut self, path: &str, token: Option<&str>) -> http::Response<h2::RecvStream> {
+        let mut request = http::Request::get(format!("http://validator{path}"));
+        if let Some(token) = token {
+            request = request.header("authorization", format!("Bearer {token}"));
+        }
+        self.requests.send_request(request.body(()).unwrap(), true).unwrap().0.await.unwrap()
+    }
 }
 
 fn from_the_bank<T>(message: T) -> tonic::Request<T> {
@@ -371,6 +444,78 @@ async fn a_stranger_with_the_most_calls_loses_its_connection_to_a_newcomer() {
     assert!(matches!(loss, Ok(Some(Err(_)))), "{loss:?}");
 }
 
+/// The test above would pass as well if only the calls were reset.
+#[tokio::test]
+async fn a_stranger_that_is_evicted_loses_its_connection_and_no_other_does() {
+    let (address, notes) = serve_strangers_and_a_bank().await;
+    notes.page.get_or_init(|| [record()].into());
+    let (mut largest, _its_streams) = follow_unread(address, 4).await;
+    let mut others = Vec::new();
+    for _ in 0..27 {
+        others.push(follow_unread(address, 3).await);
+    }
+    assert!(tokio::time::timeout(HANG, &mut largest.connection).await.is_ok(), "it stays open");
+    assert!(others.iter().all(|(other, _)| !other.connection.is_finished()));
+}
+
+#[tokio::test]
+async fn streams_that_hold_all_shared_calls_keep_no_credential_out_and_end_with_their_sockets() {
+    let (address, notes) = serve_strangers_and_a_bank().await;
+    notes.page.get_or_init(|| [record()].into());
+    let mut crowd = Vec::new();
+    for _ in 0..28 {
+        crowd.push(follow_unread(address, 3).await);
+    }
+    let (mut next, _sure_streams) = follow_unread(address, 2).await;
+    assert_eq!(next.get("/nothing", None).await.status(), 429);
+    let mut bank = Proxy::to(address).await;
+    let mut banks_streams = Vec::new();
+    for _ in 0..4 {
+        banks_streams.push(bank.get("/v1/log/stream", Some("secret")).await);
+    }
+    assert!(banks_streams.iter().all(|it| it.status() == 200));
+
+    crowd.iter().for_each(|(stranger, _)| stranger.connection.abort());
+    let share_is_back = async {
+        while next.get("/nothing", None).await.status() == 429 {
+            tokio::time::sleep(BACKPRESSURE).await;
+        }
+    };
+    tokio::time::timeout(HANG, share_is_back).await.expect("the calls have been given back");
+}
+
+#[tokio::test]
+async fn an_unread_stream_over_http_1_gives_its_call_back_when_its_socket_is_closed() {
+    let clients = vec![Credential::new("bank", "secret", Limits { calls: 1, ..Limits::LOCAL })];
+    let (address, notes, _) = serve(ApiConfig { clients, ..config() }).await;
+    notes.page.get_or_init(|| vec![record(); 1_024].into());
+    let token = "authorization: Bearer secret\r\n";
+    let mut follower = TcpStream::connect(address).await.unwrap();
+    let request = format!("GET /v1/log/stream HTTP/1.1\r\n{token}\r\n");
+    follower.write_all(request.as_bytes()).await.unwrap();
+    follower.read_u8().await.unwrap();
+    let mut next = TcpStream::connect(address).await.unwrap();
+    assert_eq!(call_with(&mut next, "GET /nothing", token, "").await, 429);
+    drop(follower);
+    let call_is_back = async {
+        while call_with(&mut next, "GET /nothing", token, "").await == 429 {
+            tokio::time::sleep(BACKPRESSURE).await;
+        }
+    };
+    tokio::time::timeout(HANG, call_is_back).await.expect("the call has been given back");
+}
+
+/// A stranger with so many streams of the log, of which it reads none.
+async fn follow_unread(address: SocketAddr, count: usize) -> (Proxy, Vec<h2::RecvStream>) {
+    let (mut stranger, mut streams) = (Proxy::to(address).await, Vec::new());
+    for _ in 0..count {
+        let response = stranger.get("/v1/log/stream", None).await;
+        assert_eq!(response.status(), 200);
+        streams.push(response.into_body());
+    }
+    (stranger, streams)
+}
+
 /// Strangers share 28 calls and 42 MiB, beside the eighth that is kept.
 async fn serve_strangers_and_a_bank() -> (SocketAddr, Arc<Notes>) {
     let anonymous = Some(Limits { calls: 4, ..Limits::LOCAL });
@@ -453,6 +598,105 @@ async fn answers_that_wait_for_the_rest_of_their_request_count_as_memory() {
     };
     let mut statuses: stream::FuturesUnordered<_> = (0..43).map(submit).collect();
     assert_eq!(tokio::time::timeout(HANG, statuses.next()).await, Ok(Some(429)));
+}
+
+/// A gRPC call of `message`, which has been encoded. Its answer is never read.
+async fn send_unary(address: SocketAddr, method: &str, message: &[u8]) -> TcpStream {
+    let body = [&[0][..], &(message.len() as u32).to_be_bytes(), message].concat();
+    let head = format!("POST /tidewater.v1.Tidewater/{method} HTTP/1.1\r\n");
+    let head = format!("{head}content-length: {}\r\n\r\n", body.len());
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    socket.write_all(&[head.as_bytes(), &body].concat()).await.unwrap();
+    socket
+}
+
+/// No limit counts a request once it is decoded, and strangers can have thousands of reads open.
+#[tokio::test]
+async fn a_read_that_waits_keeps_nothing_of_a_padded_request() {
+    const CALLS: usize = 16;
+    let sizes =
+        [("GetTransfer", size_of::<TransferId>()), ("GetBatches", size_of::<BatchDigest>())];
+    let mut sockets = Vec::new();
+    for (method, size_bytes) in sizes {
+        // Field 1. If that is no list, the last of many counts.
+        let field = [vec![0x0a, size_bytes as u8], vec![7; size_bytes]].concat();
+        let (address, notes, _) = serve(config()).await;
+        let hanging = notes.hanging_reads.get_or_init(AtomicUsize::default);
+        let before = HELD_BYTES.get();
+        for _ in 0..CALLS {
+            sockets.push(send_unary(address, method, &field.repeat(16_000)).await);
+        }
+        let began = Instant::now();
+        while hanging.load(Relaxed) < CALLS {
+            assert!(began.elapsed() < HANG, "the reads have not begun");
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        let each_kib = (HELD_BYTES.get() - before) / CALLS as isize / 1_024;
+        assert!(each_kib < 256, "each {method} and its connection keep {each_kib} KiB");
+    }
+}
+
+#[tokio::test]
+async fn a_strangers_page_gets_through_while_forty_others_keep_making_small_reads() {
+    let (address, notes, _) =
+        serve(ApiConfig { anonymous: Some(Limits::STRANGER), ..config() }).await;
+    notes.page.get_or_init(|| [record()].into());
+    let (lookup, refused) = (format!("GET /v1/transfers/{}", transfer().id()), Cell::new(0));
+    let greedy = async |_| {
+        let mut socket = TcpStream::connect(address).await.unwrap();
+        loop {
+            let status = call(&mut socket, &lookup, "").await;
+            refused.set(refused.get() + usize::from(status == 429));
+        }
+    };
+    let pages = async {
+        // A slow machine may never use up the shared rate.
+        let began = Instant::now();
+        while refused.get() < 400 && began.elapsed() < HANG / 6 {
+            tokio::time::sleep(BACKPRESSURE).await;
+        }
+        for _ in 0..3 {
+            let mut socket = TcpStream::connect(address).await.unwrap();
+            assert_eq!(call(&mut socket, "GET /v1/log?limit=1024", "").await, 200);
+        }
+    };
+    tokio::select! {
+        _ = future::join_all((0..40).map(greedy)) => {}
+        () = pages => {}
+    }
+}
+
+/// Its answer is complete and lies in `h2`, so only a reset of the stream frees it.
+#[tokio::test]
+async fn a_strangers_untaken_answer_is_evicted_without_the_credential_beside_it() {
+    let (address, notes) = serve_strangers_and_a_bank().await;
+    notes.page.get_or_init(|| vec![record(); 1_024].into());
+    let mut proxy = Proxy::to(address).await;
+    assert_eq!(proxy.get("/nothing", Some("secret")).await.status(), 404);
+    let mut untaken = Vec::new();
+    for _ in 0..4 {
+        untaken.push(proxy.get("/v1/log?limit=1024", None).await.into_body());
+    }
+    // It holds two of the shared calls, and each of the others one.
+    let mut others = Vec::new();
+    for _ in 0..27 {
+        let mut client = TidewaterClient::connect(format!("http://{address}")).await.unwrap();
+        for _ in 0..3 {
+            others.push(client.submit(stream::pending()).await.unwrap());
+        }
+    }
+    for mut body in untaken {
+        let end = async {
+            loop {
+                if let Err(error) = body.data().await.unwrap() {
+                    return error.reason();
+                }
+            }
+        };
+        assert_eq!(tokio::time::timeout(HANG, end).await, Ok(Some(h2::Reason::ENHANCE_YOUR_CALM)));
+    }
+    tokio::time::sleep(2 * BACKPRESSURE).await;
+    assert_eq!(proxy.get("/nothing", Some("secret")).await.status(), 404);
 }
 
 #[tokio::test]

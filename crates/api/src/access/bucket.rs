@@ -26,6 +26,11 @@ impl Bucket {
         self.tokens as usize
     }
 
+    /// Whether [`Self::available`] left no whole token.
+    pub fn is_empty(&self) -> bool {
+        self.tokens < 1.0
+    }
+
     /// About how much was taken in the last second before [`Self::available`].
     pub fn lately_taken(&self) -> usize {
         self.lately_taken.min(self.per_s) as usize

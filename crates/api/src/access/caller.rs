@@ -37,7 +37,7 @@ impl Caller {
 
     /// Pays for reads that the API has not charged yet, unless the client is in debt.
     pub fn pay_for_reads(&self, count: usize) -> Result<(), Unavailable> {
-        self.0.pay_for_reads(count).map_err(|_| Unavailable::Busy)
+        self.0.pay_for_reads(count, Instant::now()).map_err(|_| Unavailable::Busy)
     }
 
     /// Runs `work`, which may block, once it is this client's turn.

@@ -57,6 +57,10 @@ const BYTES_PER_UNIT: usize = 2_048;
 const MIN_PIECE_BYTES: usize = 128;
 /// The longest that one stranger waits for what the others have done.
 const MAX_SHARED_DEBT: Duration = Duration::from_secs(2);
+/// How often a stranger's page tries to pay before it is refused, and the wait between two tries.
+/// Together they stay within [`MAX_SHARED_DEBT`].
+const INSTALMENTS: usize = 40;
+const INSTALMENT_WAIT: Duration = Duration::from_millis(50);
 
 /// The price of reading or decoding one piece of a request.
 pub(crate) fn units_for_bytes(size_bytes: usize) -> f64 {
@@ -214,19 +218,31 @@ impl Account {
         self.own.lock().input.debt(Instant::now())
     }
 
-    /// Pays for reads, going into debt if they cost more than what is left.
-    fn pay_for_reads(&self, count: usize) -> Result<(), CallError> {
-        let now = Instant::now();
+    /// Pays for reads, going into debt if they cost more than what is left. A stranger for whom too
+    /// little of the shared rate is left pays a part, which counts towards its next reads. Otherwise
+    /// small reads would take the rate as it comes, and there would never be enough for a page.
+    fn pay_for_reads(&self, count: usize, now: Instant) -> Result<(), CallError> {
         let mut quotas = self.quotas();
-        let mut needed = 1;
-        for quota in &mut quotas {
-            if quota.reads.available(now) < needed {
-                return Err(CallError::OverLimit(quota.reads.wait_for(needed)));
-            }
-            needed = quota.reads.lately_taken() + count.min(self.limits.reads_per_s as usize);
+        let (own, shared) = quotas.split_first_mut().expect("it has its own");
+        if own.reads.available(now) == 0 {
+            return Err(CallError::OverLimit(own.reads.wait_for(1)));
         }
-        quotas.iter_mut().for_each(|quota| quota.reads.take(count));
-        Ok(())
+        let due = count.saturating_sub(own.prepaid_reads);
+        let (mut paid, mut outcome) = (due, Ok(()));
+        if let [all] = shared {
+            let (kept, needed) =
+                (own.reads.lately_taken(), due.min(self.limits.reads_per_s as usize));
+            let open = all.reads.available(now).saturating_sub(kept);
+            if open < needed {
+                // Only half, so that those who wait for pages leave some for small reads.
+                paid = open / 2;
+                outcome = Err(CallError::OverLimit(all.reads.wait_for(kept + needed)));
+            }
+            all.reads.take(paid);
+        }
+        own.reads.take(paid);
+        own.prepaid_reads = own.prepaid_reads + paid - if outcome.is_ok() { count } else { 0 };
+        outcome
     }
 
     pub fn begin_call(self: Arc<Self>) -> Result<Arc<Call>, CallError> {
@@ -329,7 +345,20 @@ impl Call {
 
     /// Pays for reads before they are done.
     pub fn pay_for_reads(&self, count: usize) -> Result<(), CallError> {
-        self.account.pay_for_reads(count)
+        self.account.pay_for_reads(count, Instant::now())
+    }
+
+    /// The same for many reads. While it is the other strangers who leave too little, it waits a
+    /// while, and pays in parts.
+    pub async fn pay_for_page(&self, count: usize) -> Result<(), CallError> {
+        for _ in 1..INSTALMENTS {
+            let outcome = self.pay_for_reads(count);
+            if outcome.is_ok() || self.account.own.lock().reads.is_empty() {
+                return outcome;
+            }
+            wait(INSTALMENT_WAIT).await;
+        }
+        self.pay_for_reads(count)
     }
 
     /// Corrects a price that was paid in advance, once the answer's size is known. Only the client's
@@ -573,19 +602,55 @@ mod tests {
         assert_eq!(calls[0].take_transfers(&[1; 1_024]).0, 500);
     }
 
-    /// It tries many times, since the rate fills up again if this thread is kept waiting.
-    #[test]
-    fn addresses_that_keep_making_small_reads_leave_room_for_a_page() {
+    /// A crowd asks for `crowds_price` reads all the time. After 5 s, a newcomer asks for `price` as
+    /// often as a waiting page does. Gives the tries that it needed, if any got through in 20 s.
+    fn tries_beside_a_crowd(addresses: u16, crowds_price: usize, price: usize) -> Option<usize> {
         let gate =
             Gate::new(&ApiConfig { anonymous: Some(Limits::STRANGER), ..Default::default() });
-        let greedy: Vec<_> = (0..40).map(|host| stranger(&gate, host, 1)).collect();
-        let gets_a_page = |host: &u16| {
-            greedy.iter().cycle().take(2_000).for_each(|it| _ = it.pay_for_reads(1));
-            stranger(&gate, *host, 1).pay_for_reads(101).is_ok()
-        };
-        let pages = (40..140).filter(gets_a_page).count();
-        expect_failure("ports-30", "got no page", || {
-            assert!(pages > 50, "most newcomers got no page");
+        let crowd: Vec<_> = (0..addresses).map(|host| stranger(&gate, host, 1)).collect();
+        let (newcomer, start) = (stranger(&gate, addresses, 1), Instant::now());
+        let (mut now, mut greedy, mut served) = (start, crowd.iter().cycle(), 0);
+        let tries = (0..500).position(|step| {
+            for greedy in greedy.by_ref().take(1_000) {
+                now += INSTALMENT_WAIT / 1_000;
+                served += greedy.pay_for_reads(crowds_price, now).map_or(0, |()| crowds_price);
+            }
+            step >= 100 && newcomer.pay_for_reads(price, now).is_ok()
+        });
+        let rate = f64::from(Limits::STRANGER.of_all_strangers().reads_per_s);
+        assert!(
+            served as f64 <= rate * (1.0 + (now - start).as_secs_f64()),
+            "over the shared rate"
+        );
+        tries.map(|step| step - 99)
+    }
+
+    #[test]
+    fn addresses_that_keep_making_small_reads_leave_room_for_a_page() {
+        for crowds_price in [1, 2, 7, 30] {
+            let tries = tries_beside_a_crowd(40, crowds_price, 101);
+            assert!(tries.is_some_and(|tries| tries <= INSTALMENTS), "{crowds_price}: {tries:?}");
+        }
+        assert!(tries_beside_a_crowd(40, 1, 201).is_some_and(|tries| tries <= 3 * INSTALMENTS));
+        assert!(tries_beside_a_crowd(200, 1, 101).is_some());
+    }
+
+    #[test]
+    fn addresses_that_keep_asking_for_pages_leave_room_for_a_small_read() {
+        for addresses in [8, 40, 400, 2_000] {
+            assert_eq!(tries_beside_a_crowd(addresses, 201, 1), Some(1), "{addresses}");
+        }
+    }
+
+    #[test]
+    fn many_addresses_with_a_little_memory_each_leave_room_for_a_page() {
+        let gate =
+            Gate::new(&ApiConfig { anonymous: Some(Limits::STRANGER), ..Default::default() });
+        let hold = |host, bytes| stranger(&gate, host, 1).begin_call().unwrap().hold(bytes);
+        let _held: Vec<_> = (0..1_900).map(|host| hold(host, 96 << 10)).collect();
+        assert!(hold(1_900, 64 << 10).is_ok());
+        expect_failure("ports-31", "got no room", || {
+            assert!(hold(1_901, 128 << 10).is_ok(), "a page got no room");
         });
     }
 

@@ -35,6 +35,8 @@ pub(super) struct Quota {
     limits: Limits,
     pub transfers: Bucket,
     pub reads: Bucket,
+    /// What a stranger has paid towards a page that it has not had yet.
+    pub prepaid_reads: usize,
     /// New connections. Nothing else delays them, because they may yet show a credential.
     pub connections: Meter,
     /// All that arrives on the connections, whatever becomes of it.
@@ -60,6 +62,7 @@ impl Quota {
             limits,
             transfers: Bucket::new(limits.transfers_per_s, now),
             reads: Bucket::new(limits.reads_per_s, now),
+            prepaid_reads: 0,
             connections: Meter::new(overhead_per_s.max(MIN_INPUT_PER_S), max_debt, now),
             input: Meter::new(overhead_per_s.max(MIN_INPUT_PER_S), max_debt, now),
             overhead: Meter::new(overhead_per_s, max_debt, now),
