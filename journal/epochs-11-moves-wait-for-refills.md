@@ -22,3 +22,6 @@ keeps each of those. A seat that is held for longer is a lesser harm than a lost
 
 **A second design, on paper.** Count as staying every member that declared itself ready before this epoch began, since it holds this epoch's blocks. For the older ones, let more than f staying members declare anew that they are whole.
 That frees the move in the test, but not after the committee has more than doubled, nor in a network of one. And a committee could then start with only f+1 whole members in place of a quorum, which is what [epochs-8](epochs-8-moves-lose-the-last-blocks.md) and the random mixes forbid. We did not build it.
+
+**Review.** It found [epochs-35](epochs-35-the-last-copy-called-stolen.md). Otherwise such a move takes away only a copy that a liar could have destroyed anyway, and no later move or amendment counts on that member.
+So a committee can now begin without a whole quorum, but only for want of members that count among the f. The old test's first move must still wait, and the first run of the mixes is as it was.

@@ -95,8 +95,9 @@ impl Governance {
             let refill = self.refill_of(change.member.governance_key);
             let left = staying.saturating_sub(usize::from(refill.is_none()));
             let with_it = faulty + usize::from(change.is_stolen_or_lost && refill != Some(true));
-            let is_possible = left >= needed
-                || (change.is_stolen_or_lost && with_it <= self.configuration.max_faulty());
+            // In a committee that has just grown, f may be more than all who have the history.
+            let is_rescue = change.is_stolen_or_lost && with_it <= self.configuration.max_faulty();
+            let is_possible = left >= needed || (is_rescue && left > 0);
             if is_possible {
                 (staying, faulty) = (left, with_it);
             }

@@ -185,3 +185,19 @@ fn g13_no_more_than_f_stolen_validators_are_replaced_before_one_has_refilled() {
     it.ready_on_own_machine(0, 2, true);
     assert_eq!(it.generations_later(), [2, 1, 0, 0]);
 }
+
+/// The committee has grown so much that f is more than the members that hold the history.
+#[test]
+fn g13_the_last_whole_member_stays_whatever_it_calls_its_validator() {
+    let mut it = Council::of(4);
+    let newcomers = Vec::from_iter(4..13);
+    it.amend(&Vec::from_iter(newcomers.iter().map(|&number| it.network.admit(number)))).unwrap();
+    it.ready(&[0, 1, 2, 3, 4], true);
+    it.ready(&newcomers[1..], false);
+    assert_eq!((it.epoch(), it.state().refilling().count()), (1, 9));
+    (0..4).for_each(|member| it.start_rescue(member, 1));
+    it.generations_later();
+    assert_eq!(it.generations_later()[..4], [1, 1, 1, 0], "no member has the history");
+    it.ready_on_own_machine(4, 0, true);
+    assert_eq!(it.generations_later()[..4], [1; 4]);
+}
