@@ -12,3 +12,6 @@ We saw a read wait for every liar in all three SDKs, and a real validator refuse
 **Tests.** `liars_that_answer_one_after_another_do_not_set_the_pace` in Rust and Python and, in its spelling, in Java. They count the liars that a read waits for.
 
 **Cost.** A read that takes over 500 ms asks more validators than before, even if all are honest.
+
+**Review.** Overload does not multiply reads without bound. A read asks each validator once, with the few repeats that it asks for, so the most is the size of the committee: `however_long_a_read_lasts_nobody_is_asked_twice`.
+Silence reached that bound before, too. What is new is that slow answers do: a lookup among 100 asks them all if it lasts 3.5 s. We did not measure that after an outage.

@@ -9,4 +9,4 @@ Its unsigned heights and refusals then counted for an honest member, on top of t
 
 **Cost.** If the published URL drops packets, finding the former one takes 2 s, and again every 30 s. If it refuses connections, that now takes no time.
 
-**What is left.** A member that a client cannot reach within 2 s counts among that client's f, if its former URL is in wrong hands. So keep a former URL, or change the signing key with it.
+**Review.** That left a member that is down, or out of reach for 2 s, whose former URL is in wrong hands: [clients-50](clients-50-height-from-a-former-url.md).

@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures_util::Stream;
+use futures_util::{Stream, TryFutureExt};
 use tidewater_protocol::{CertifiedHandover, Epoch, Epochs};
 use tidewater_rpc::proto::tidewater_client::TidewaterClient;
 use tidewater_rpc::{NodeStatus, proto};
@@ -132,12 +132,22 @@ impl Connection {
         Ok(self.stub()?.submit(self.request(requests)).await?.into_inner())
     }
 
+    /// Whether calls go to a former URL, where anybody may answer (K4).
+    pub async fn is_detour(&self) -> Result<bool, ReadError> {
+        let unreachable = |error| Status::from_error(Box::new(error));
+        let way = self.way()?;
+        self.call(way.is_detour().map_ok(Response::new).map_err(unreachable)).await
+    }
+
     pub fn stub(&self) -> Result<TidewaterClient<Way>, Status> {
+        Ok(TidewaterClient::new(self.way()?.clone()))
+    }
+
+    fn way(&self) -> Result<&Way, Status> {
         let unusable = |why| Status::unavailable(format!("its address is unusable: {why}"));
         let target = self.target.as_ref().map_err(unusable)?;
         let former = self.address.former_urls.iter().flat_map(|url| self.address.endpoint(url));
-        let way = self.channel.get_or_init(|| Way::new(target.endpoint.clone(), former.collect()));
-        Ok(TidewaterClient::new(way.clone()))
+        Ok(self.channel.get_or_init(|| Way::new(target.endpoint.clone(), former.collect())))
     }
 
     pub fn request<T>(&self, message: T) -> Request<T> {

@@ -65,6 +65,11 @@ impl Way {
         Ok(chosen.get_or_insert(found).clone())
     }
 
+    /// Once this is false, it stays so.
+    pub async fn is_detour(&self) -> Result<bool, Error> {
+        Ok(self.choose().await?.until.is_some())
+    }
+
     async fn send(self, mut request: http::Request<Body>) -> Result<http::Response<Body>, Error> {
         let Chosen { mut channel, until } = self.choose().await?;
         if until.is_some() {

@@ -246,7 +246,8 @@ def test_a_false_handover_or_receipt_leaves_nothing_in_memory_and_takes_little()
     assert peak_bytes < 20 * len(megabyte)
 
 
-def test_a_member_is_reached_at_its_former_url_and_without_its_token(localnet: Localnet) -> None:
+def publish_a_dead_url(localnet: Localnet) -> Epochs:
+    """Validator 3 stays where it was."""
     member, keys = localnet.genesis.members[3], "localnet/validator-3"
     nowhere = "http://127.0.0.1:1"
     entry = ["--member", "validator-3", "--keys", f"{keys}/validator.key"]
@@ -257,6 +258,24 @@ def test_a_member_is_reached_at_its_former_url_and_without_its_token(localnet: L
     epochs = (first := localnet.client()).epochs
     while epochs.newest.urls[member] != nowhere:
         first.submit(signed(first, localnet.alice, localnet.bob, 1))
+    return epochs
+
+
+def test_k4_no_height_is_taken_from_a_former_url(localnet: Localnet) -> None:
+    """With one liar, whoever holds that URL now could choose it."""
+    epochs, members = publish_a_dead_url(localnet), localnet.genesis.members
+
+    def read_from(*listed: int) -> None:
+        client = Client(epochs, [Endpoint(members[it]) for it in listed], only_listed=True)
+        client.balance(localnet.bob.address, "USD")
+
+    with pytest.raises(Unavailable):
+        read_from(3, 2)
+    read_from(3, 2, 1)
+
+
+def test_a_member_is_reached_at_its_former_url_and_without_its_token(localnet: Localnet) -> None:
+    epochs, member = publish_a_dead_url(localnet), localnet.genesis.members[3]
     # The validator knows no such token, and would refuse a call that carried it.
     client = Client(epochs, [Endpoint(member, token="secret")], only_listed=True)
     assert client.submit(signed(client, localnet.alice, localnet.bob, 1)).applied

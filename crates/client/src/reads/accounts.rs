@@ -78,13 +78,16 @@ impl Client {
         currency: Currency,
     ) -> Result<Height, ReadError> {
         let query = BalanceQuery { wallet, currency, height: None, next: None, signed: false };
-        let mut read = HedgedRead::new(&roster.validators, |it| with_retries(|| it.balance(query)));
+        let mut read = HedgedRead::new(&roster.validators, |it| height_at(it, query));
         let one_honest = roster.committee.one_honest();
         let enough = roster.committee.quorum().min(roster.validators.len()).max(one_honest);
-        let mut heights = Vec::new();
-        while heights.len() < enough {
-            match read.next(enough - heights.len()).await {
-                Ok(answer) => heights.push(answer.balance.height),
+        let (mut heights, mut detours) = (Vec::new(), 0);
+        while let lacking @ 1.. =
+            enough.saturating_sub(detours).max(one_honest).saturating_sub(heights.len())
+        {
+            match read.next(lacking).await {
+                Ok(Some(height)) => heights.push(height),
+                Ok(None) => detours += 1,
                 Err(error) => {
                     self.directory().refresh().await; // They may have left the committee.
                     return Err(if heights.is_empty() { error } else { ReadError::Unconfirmed });
@@ -94,6 +97,17 @@ impl Client {
         heights.sort_unstable();
         Ok(heights[one_honest - 1].max(self.network().newest_height()))
     }
+}
+
+/// A height is not signed, so none is taken from a former URL (K4).
+async fn height_at(
+    validator: &Validator,
+    query: BalanceQuery,
+) -> Result<Option<Height>, ReadError> {
+    if validator.connection.is_detour().await? {
+        return Ok(None);
+    }
+    Ok(Some(with_retries(|| validator.balance(query)).await?.balance.height))
 }
 
 pub(super) async fn confirm_balance(

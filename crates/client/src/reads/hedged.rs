@@ -84,4 +84,19 @@ mod tests {
         }
         assert!(waited_for <= 5, "it waited for {waited_for} liars");
     }
+
+    #[tokio::test]
+    async fn however_long_a_read_lasts_nobody_is_asked_twice() {
+        let network = Network::of(TestNetwork::new(7).committee);
+        let validators = Client::new(network, ClientConfig::default()).unwrap().validators();
+        let asked = parking_lot::Mutex::new(Vec::new());
+        let overloaded = async |validator: &Validator| {
+            asked.lock().push(validator.index.0);
+            tokio::time::sleep(3 * HEDGE_DELAY).await;
+            Err::<(), _>(ReadError::Timeout)
+        };
+        assert!(HedgedRead::new(&validators, overloaded).next(3).await.is_err());
+        asked.lock().sort_unstable();
+        assert_eq!(*asked.lock(), [0, 1, 2, 3, 4, 5, 6]);
+    }
 }

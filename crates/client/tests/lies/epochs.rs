@@ -178,6 +178,34 @@ async fn a_balance_is_confirmed_right_after_those_who_were_asked_have_left() {
     assert_eq!((proof.epoch, proof.statement), (Epoch(1), balance));
 }
 
+/// Member 0 is down, which does not count among the f, and the liar holds its former URL.
+#[tokio::test]
+async fn k4_a_liar_at_a_former_url_cannot_make_a_confirmed_balance_older() {
+    let (mut story, now) = (Story::new(), SystemTime::now().into());
+    let balances = |story: &Story, index, latest| {
+        let (keys, committee) = (story.keys.clone(), story.epochs.newest().clone());
+        Script::default().on("GetBalance", move |request: proto::GetBalanceRequest| {
+            let query = BalanceQuery::try_from(request).unwrap();
+            let balance = balance_at(&keys, query.height.map_or(latest, |it| it.0), now);
+            let share = keys.share_in(&committee, index, &balance);
+            let share = query.signed.then_some(EpochShare { epoch: committee.epoch(), share });
+            vec![proto::GetBalanceResponse::from(BalanceAnswer { balance, cursor: None, share })]
+        })
+    };
+    let former = balances(&story, 1, 29).serve().await;
+    for (height, url) in [(10, former), (20, "http://127.0.0.1:1".into())] {
+        let publish = |it: &mut Handover| it.configuration.validators[0].client_url = url.clone();
+        let handover = story.keys.hand_over(story.epochs.newest(), height, &[0, 1, 2, 3], publish);
+        story.epochs.extend(handover).unwrap();
+    }
+    let script = |(index, latest)| story.serving(balances(&story, index, latest));
+    let mut config = config_of(&story.keys, [(0, 30), (1, 29), (2, 30)].map(script)).await;
+    config.endpoints[0].url = None;
+    let client = Client::new(story.network(Trust::default()), config).unwrap();
+    let proof = client.confirmed_balance(story.keys.wallet(1), Currency::USD).await.unwrap();
+    assert_eq!(proof.statement.height, Height(30));
+}
+
 #[tokio::test]
 async fn a_forged_handover_is_a_lie() {
     let story = Story::new().then(&[4, 1, 2, 3]);

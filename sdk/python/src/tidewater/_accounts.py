@@ -3,7 +3,6 @@
 import time
 from collections import Counter
 from functools import partial
-from itertools import islice
 from typing import TypeVar
 
 from ._address import canonical
@@ -78,15 +77,23 @@ class Accounts:
         status. So f liars cannot move the (f+1)th lowest back, nor that of a quorum ahead.
         """
 
-        def ask(connection: Connection) -> int:
+        def ask(connection: Connection) -> int | None:
+            # A height is not signed, so none is taken from a former URL (K4).
+            if connection.is_detour():
+                return None
             height: int = connection.call_patiently(latest)["height"]
             uint(height, 8)
             return height
 
         enough = max(min(committee.quorum, len(self.roster.line())), committee.one_honest)
+        heights = []
         try:
-            heights = sorted(islice(self.roster.canvass(ask, enough), enough))
+            for count, height in enumerate(self.roster.canvass(ask, enough), 1):
+                if height is not None:
+                    heights.append(height)
+                if count >= enough and len(heights) >= committee.one_honest:
+                    break
         except Unavailable:
             self.roster.refresh()  # They may have left the committee.
             raise
-        return max(heights[committee.one_honest - 1], self.roster.epochs.newest_height)
+        return max(sorted(heights)[committee.one_honest - 1], self.roster.epochs.newest_height)

@@ -88,6 +88,13 @@ class Connection:
                     raise
         return self.call(path)
 
+    def is_detour(self) -> bool:
+        """Whether calls go to a former URL, where anybody may answer. Once false, it stays so."""
+        if self.former_urls and not self._has_moved:
+            self.call_patiently("status")
+            return not self._has_moved
+        return False
+
     def lines(self, path: str) -> Iterator[Json]:
         """A stream of JSON lines. It fails if a line is long in coming."""
         with self._open(path, None, _READ_TIMEOUT_S) as response:

@@ -123,6 +123,15 @@ final class Connection {
     }
   }
 
+  /** Whether calls go to a former URL, where anybody may answer. Once false, it stays so. */
+  boolean isDetour() throws InterruptedException {
+    if (formerUrls.isEmpty() || hasMoved) {
+      return false;
+    }
+    getPatiently("status");
+    return !hasMoved;
+  }
+
   /** Once {@code over} opens no call is repeated, or a liar could keep a thread for every read. */
   <T> T askUntil(CountDownLatch over, Roster.Question<T> question) throws InterruptedException {
     READ_IS_OVER.set(over);

@@ -164,12 +164,10 @@ final class Reads {
         committee -> {
           int reachable = Math.min(committee.quorum(), roster.line().size());
           int enough = Math.max(reachable, committee.oneHonest());
-          var answers =
-              roster.canvass(enough, it -> Json.number(it.getPatiently(latest).path("height")));
           var heights = new ArrayList<Long>();
-          try (answers) {
-            while (heights.size() < enough) {
-              heights.add(answers.next());
+          try (var answers = roster.canvass(enough, it -> heightAt(it, latest))) {
+            for (int count = 0; count < enough || heights.size() < committee.oneHonest(); count++) {
+              answers.next().ifPresent(heights::add);
             }
           } catch (UnavailableException tooFew) {
             roster.refresher.refresh(); // They may have left the committee.
@@ -178,6 +176,15 @@ final class Reads {
           Collections.sort(heights);
           return Math.max(heights.get(committee.oneHonest() - 1), roster.epochs.newestHeight.get());
         });
+  }
+
+  /** A height is not signed, so none is taken from a former URL (K4). */
+  private static Optional<Long> heightAt(Connection connection, String latest)
+      throws InterruptedException {
+    if (connection.isDetour()) {
+      return Optional.empty();
+    }
+    return Optional.of(Json.number(connection.getPatiently(latest).path("height")));
   }
 
   /** What f+1 validators sign in answer to {@code path}. */

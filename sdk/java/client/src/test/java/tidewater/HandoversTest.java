@@ -8,12 +8,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The client against a real network that changes its committee. */
@@ -54,8 +56,8 @@ class HandoversTest extends NetworkTest {
     assertTrue(order.deadline().isBefore(Instant.now().plusSeconds(10)), "it is too far");
   }
 
-  @Test
-  void aMemberIsReachedAtItsFormerUrlAndWithoutItsToken() throws Exception {
+  /** Validator 3 stays where it was. */
+  private void publishADeadUrl() throws Exception {
     String keys = "localnet/validator-3";
     String change = "governance change-keys --member validator-3 --keys %s/validator.key";
     network.run((change.formatted(keys) + " --client-url http://127.0.0.1:1 --out move").split(" "));
@@ -65,6 +67,28 @@ class HandoversTest extends NetworkTest {
     while (client.epochs().newest().epoch() == 0) {
       client.submit(aliceToBob(1));
     }
+  }
+
+  /** With one liar, whoever holds that URL now could choose it. */
+  @Test
+  void k4NoHeightIsTakenFromAFormerUrl() throws Exception {
+    publishADeadUrl();
+    assertThrows(UnavailableException.class, () -> readFrom(3, 2));
+    readFrom(3, 2, 1);
+  }
+
+  private void readFrom(Integer... listed) throws Exception {
+    var members = Stream.of(listed).map(network.genesis.endpoints()::get);
+    var endpoints = members.map(it -> new Endpoint(it.member(), null)).toList();
+    var options = new Options(endpoints, true, List.of(), null, Duration.ZERO);
+    try (var limited = new Client(client.epochs(), options)) {
+      limited.balance(bob.address(), "USD");
+    }
+  }
+
+  @Test
+  void aMemberIsReachedAtItsFormerUrlAndWithoutItsToken() throws Exception {
+    publishADeadUrl();
     // The validator knows no such token, and would refuse a call that carried it.
     var member = new Endpoint(network.genesis.endpoints().get(3).member(), null, "secret", null);
     var options = Options.DEFAULT.withEndpoints(List.of(member));

@@ -1,0 +1,14 @@
+# clients-50: a liar at a crashed member's former URL could make a confirmed balance miss a receipt
+
+**How it showed.** In the review of [clients-46](clients-46-former-url-outruns-a-far-member.md). One member of four is down, and the liar holds a URL that it once had. Both gave an old height, and the SDK confirmed the balance of that height.
+A crash does not count among the f, so that broke the promise that a confirmed balance shows every transfer with a receipt.
+
+**Cause.** The read takes the (f+1)th lowest of unsigned heights. Only the URL says whose they are.
+
+**Fix.** No SDK takes a height from a former URL. Such a member counts as having answered, and the read goes on until it has f+1 heights.
+What else is unsigned there proves nothing: a refusal, "pending", or the end of the log.
+
+**Tests.** `k4_a_liar_at_a_former_url_cannot_make_a_confirmed_balance_older`, and `k4_no_height_is_taken_from_a_former_url` in Python and, in its spelling, in Java.
+
+**Cost.** A confirmed read needs f+1 members at their published URLs. While a member has published a URL and has not moved, f liars that give heights too high can make such a read fail.
+In Python and Java that member is asked for its status in place of the balance.
