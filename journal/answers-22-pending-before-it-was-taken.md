@@ -10,3 +10,6 @@
 They demand the same answers as before: the one above still fails on "pending" for a transfer that must be refused.
 
 **Cost.** Under overload, a client that does not wait hears "behind" more often, and sends again.
+
+**Review.** The two tests are as strict about every answer but "behind", which the API allows there, and they fail if it lasts. They no longer notice a needless "behind" at the first try. The new test does, but only with a scripted validator.
+A wait of more than 0 is not affected.

@@ -9,3 +9,5 @@ But changes of keys that are ready take effect with an amendment (G11), so slow 
 We did not make the old form fail again.
 
 **Cost.** None to the product.
+
+**Review.** It is as strict. Both amendments must take effect, so it still requires two handovers, and the same four logs. It no longer implies that the keys had a handover of their own, which the rules never promised.

@@ -11,3 +11,5 @@ With one such liar of four, a Python thread that read balances for 12 s had 1,09
 **Tests.** `a_liar_keeps_no_thread_busy_with_retries_once_the_read_is_over` in Python and, in its spelling, in Java.
 
 **Cost.** A Python read waits 500 ms for a validator that has just gone silent, as in the other SDKs. An honest validator that has said "try again" for the whole of a read goes to the back of the line.
+
+**Review,** by reading. An open call cannot be repeated once its read is over, on any path out of the read. Nothing was found.

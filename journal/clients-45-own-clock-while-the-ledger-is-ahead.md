@@ -11,3 +11,5 @@ That was so in Rust and Python. Java has no such follower. And `payment draft`, 
 `k7_clients_are_paid_through_faults_while_the_ledger_is_ahead` uses that. The simulator still does not time P6 in that state, and no drawn seed aims for it.
 
 **Cost.** A liar's status can make a follower read one balance after each refresh.
+
+**Review of the changed tests.** Python's test of `Pace` passes it the clock that it used to read itself, and the test of the drip only moved into a function. Their numbers and assertions are the same.

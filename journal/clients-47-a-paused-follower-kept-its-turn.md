@@ -9,3 +9,5 @@
 **Test.** `a_follower_that_is_not_waited_for_holds_up_no_other_call`.
 
 **Cost.** One short task for each page.
+
+**Review,** by reading. The task ends with its refresh, and a follower has one at a time. Nothing was found.

@@ -21,4 +21,7 @@ So it saved no history, since a wipe destroys a copy whether or not others vote.
 An amendment that seats more than f newcomers would halt the network for as long, with no fault at all. The 40 wide seeds with `turns` that we tried passed either way, as their histories are short.
 We took it out again. What protects the history is that operators [take turns](limits-10-two-operators-both-safe.md), and that a handover keeps a whole quorum (G10, G13).
 
+**Review of `/ready`,** by reading. It fails for good only at a validator that has joined and cannot finish its refill: no peer has some block, or it has neither its archive nor room. The guide now says how to route clients then.
+Wipes that take turns leave a quorum ready. Validators that join after outages could all be refilling at once, but only until each has fetched what it missed. A restart before the next snapshot reads the end of a refill again. The changed test still requires all that it did, but for the answer of `/ready`.
+
 **The test** that is expected to fail is `a_validator_signs_nothing_in_ordering_until_it_holds_the_whole_history`.

@@ -16,3 +16,5 @@ A mark never fitted its own file there. After a power cut of more than f such va
 **A second review** changed what `statx` tells, with a preloaded library: no times, always 0, whole seconds, and the last change. On the last three, two tests of the file failed, which would have broken the build there.
 The tests now probe the file system, and use a file's inode as its time unless the real times are exact. A node takes that through `Hooks`. They pass in all four cases, and in each the planted bug is noticed.
 A start now also warns of a time of 0.
+
+**A third review,** by reading. Every assertion of the `s10` tests is as before, and none returns early now. The stand-in gives each new file another time, as exact times do, and is used only where those are missing.
