@@ -60,6 +60,9 @@ On the second build, 400 more seeds were aimed at limits-34 to limits-37, with j
 | Clients leave room for the skew. | Right: the SDKs leave more. At the extremes no room is left, which is limits-40. |
 | A host keeps the keeper's count across a handover. | Right. The node hands it to its core whatever the epoch. |
 
-Two seeds with four validators fail the check that each member serves its own clients, at 22bebae and since: 827 of `--wide`, and 84 of `--wide odd-limits,clock-offsets,tail`.
-In both, that member's clock is nearly a whole skew ahead of others, and a leader takes its batches only from half a skew ahead. Its clients get their receipts in about a second, but not at their first attempt, which is all that the check counts.
-We have not settled whether the check or the wait is at fault.
+Two seeds with four validators failed the check that each member serves its own clients, at 22bebae and 74a6555. Both have taken another course since. We first blamed the clocks, which was wrong.
+
+| seed | cause | verdict |
+|---|---|---|
+| 827 of `--wide` | The member gave receipts within about a second. But transfers with very short deadlines expired there, so its clients shunned it and tried the liar first. The check counted those tries against their home. | The check was wrong. It now counts a try against the validator that got it. A validator that refuses is not shunned, so it is judged as before. At 74a6555 the same run then passes, and the next still fails. |
+| 84 of `--wide odd-limits,clock-offsets,tail` | A lying leader showed that member no proposals, so it was behind and said so. | The check is right: [ordering-22](ordering-22-a-leader-keeps-members-behind.md). |

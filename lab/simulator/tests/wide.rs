@@ -1,8 +1,9 @@
 //! A slice of the campaign's wide seeds.
 
 use tidewater_protocol::Parameters;
+use tidewater_scenario::FaultPlan;
 use tidewater_simulator::{Scenario, Summary, Trace, Widening, run_seeds, simulate};
-use tidewater_testkit::TestNetwork;
+use tidewater_testkit::{TestNetwork, expect_failure};
 
 fn passing(count: u64, scenario: impl Fn(u64) -> Scenario + Sync) -> Summary {
     let summary = run_seeds(0..count, |seed| simulate(&scenario(seed), None), |_| {});
@@ -61,4 +62,21 @@ fn p6_a_limit_on_deadlines_that_the_skew_can_use_up_is_refused() {
         let verdicts = [10_000, least_ms - 1, least_ms, 60_000].map(is_accepted);
         assert_eq!(verdicts, [false, false, true, true], "with a skew of {max_clock_skew_ms} ms");
     }
+}
+
+/// About one seed in 150 shows it, and any change of timing picks others.
+#[test]
+fn a_leader_that_hides_its_proposals_cannot_keep_a_member_from_serving_its_clients() {
+    let lie = "[[fault]]\nkind = 'split-votes'\nwho = 'next-leaders:1'\nat_s = 1";
+    let faults = FaultPlan::parse_for(lie, 4).unwrap();
+    let scenario = |seed| {
+        let mut scenario = Scenario::widened(4, seed, [Widening::Tail].into());
+        scenario.workload.seconds = 30.0;
+        scenario.with_faults_as_they_fall(faults.clone())
+    };
+    expect_failure("ordering-22", "of its last", || {
+        for first in (0..2000).step_by(8) {
+            passing(8, |offset| scenario(first + offset));
+        }
+    });
 }

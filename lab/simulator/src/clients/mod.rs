@@ -53,6 +53,8 @@ pub struct Flight {
     /// Whether it repeats a transfer that had its receipt already.
     was_acked: bool,
     pub submission: Submission,
+    /// Where a simple client sent it first: at home, unless it was shunning that validator.
+    pub first_asked: Option<ValidatorIndex>,
     pub was_told_busy: bool,
     pub is_repeat: bool,
 }
@@ -268,6 +270,7 @@ impl Clients {
             attempt: 0,
             tried: SignerSet::default(),
             asked: None,
+            first_asked: None,
             silences: 0,
             is_open: true,
             is_with_sdk,
@@ -372,6 +375,7 @@ impl Clients {
         for _ in 0..width {
             let validator = self.choose(caller, world);
             self.flights[index].asked = Some(validator);
+            self.flights[index].first_asked.get_or_insert(validator);
             self.post(caller, validator, world);
         }
     }

@@ -48,7 +48,7 @@ impl World<'_> {
         let roster = self.around.watch.newest_roster();
         stability.majority.iter().filter(|it| roster.has_member(it.validator)).find_map(|host| {
             let (own, others): (Vec<_>, Vec<_>) =
-                last.clone().partition(|it| it.submission.home == host.validator.0);
+                last.clone().partition(|it| it.first_asked == Some(host.validator));
             let served =
                 |some: &[&Flight]| some.iter().filter(|it| it.was_served_at_once()).count();
             let is_useless = own.len() >= LEAST_TRANSFERS
