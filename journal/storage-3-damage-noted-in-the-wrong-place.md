@@ -23,5 +23,6 @@ and a scrub after damage runs at full speed.
 
 **Left:** at the target rate history grows ten times as fast as the slow scrub reads. No validator can know of damage before something has read it.
 
-**Review.** On four real validators under load, we removed, cut, changed or rolled back files of every kind but the identity and the archive's stamp, in over 100 rounds. Whenever the validator was whole again, its log could be read and its audit was sound.
-Rounds that harmed single files of the archive first waited for a `scrub.max_age_s` of 15 s. Older and newer backups in turn, with handovers between them, held too.
+**Review.** On four real validators under load, we removed, cut, changed or rolled back files of every kind but the identity and the archive's stamp, or restored older and newer backups in turn. Once the validator was whole, we read its log and audited it.
+Of about 270 rounds, one found [storage-39](storage-39-another-backups-segment.md). In two more a read said "behind" while `/whole` said 200, and the audit was sound. One of those had just met unread damage (limits-11), and the other is not explained.
+Rounds that harmed single files of the archive first waited for a `scrub.max_age_s` of 15 s.
