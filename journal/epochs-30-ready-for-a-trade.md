@@ -12,3 +12,4 @@ A validator at its least setting declared itself ready, and after the handover i
 **Cost.** Such a trade takes two amendments, or a higher setting.
 
 **Review,** by reading only. Readiness and the plan of the next epoch now count the same limit, and no amendment passes while a former one is honoured (G14), so three limits never overlap. No older test was changed.
+Its sibling for rate caps is [epochs-38](epochs-38-ids-outlive-their-rate-cap.md).

@@ -15,3 +15,6 @@ Two rows of `t7_a_start_counts_only_the_time_that_both_clocks_have_seen_pass` as
 
 **Cost.** A step of the clock since the newest block, or a move, now counts like a reboot: with the ledger ahead, a bare quorum may have to restart once.
 Two machines would still pass for one if their clocks, less their uptimes, were the same within 2 s. The newer one's clock would have to be wrong in just the way that the older one's was.
+
+**Review.** That last case is real, and is mended as [outages-18](outages-18-two-clocks-wrong-alike.md). The two changed rows are as strict: each still asks for one exact time, and an earlier one, while the test guards against a later.
+What they no longer promise is the cost above, which the README's outages-15 names. No row pinned the 2 s from above, so we added two that differ by 3 s. The changed `start-trusts-one-clock` is a smaller fault than the old, and is caught.

@@ -11,3 +11,5 @@
 **Tests.** `w12_the_replay_to_fall_back_on_does_not_keep_out_the_next_snapshot`, `w12_or_if_those_are_refused_for_a_moment_as_well`.
 
 **Cost.** From a refused snapshot until the next, the loss of the newest needs the archive or a peer, as on any nearly full disk.
+
+**Review,** by reading. Only the older replay is given up, and the next snapshot sets it anew. The reworded `full-only-below-the-reserve` is the same fault as before, and is caught. Nothing was found.

@@ -1,6 +1,7 @@
 //! The machine's clocks, as the validator's [`Timekeeper`] reads them.
 
-use std::sync::Arc;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 
 use parking_lot::{Mutex, MutexGuard};
@@ -23,6 +24,16 @@ pub(crate) fn time_since_boot() -> Duration {
     #[cfg(not(target_os = "linux"))]
     let time = clock_gettime(ClockId::Monotonic);
     time.try_into().expect("the machine has booted")
+}
+
+/// Tells this boot of this machine from all others (T7). If the kernel does not say, each process
+/// counts as a boot of its own.
+static BOOT: LazyLock<u64> =
+    LazyLock::new(|| kernels_boot_id().unwrap_or_else(|| RandomState::new().hash_one(())));
+
+fn kernels_boot_id() -> Option<u64> {
+    let id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    u64::from_str_radix(id.replace('-', "").get(..16)?, 16).ok()
 }
 
 pub(crate) struct Clock {
@@ -61,5 +72,5 @@ impl Clock {
 }
 
 fn read((steady, wall): &(SteadyClock, WallClock)) -> ClockReading {
-    ClockReading { elapsed: steady(), wall: wall().into() }
+    ClockReading { elapsed: steady(), wall: wall().into(), boot: *BOOT }
 }

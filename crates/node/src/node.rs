@@ -81,7 +81,7 @@ impl Node {
         let (settings, newest_version) = (validator_settings(config), hooks.newest_version);
         let mut machines =
             Machines { settings, wrap: hooks.machine, newest_version, mark: mark.clone() };
-        let memory = memory.for_epoch(&committee, guests_of(&seat, &reader).len(), clock.now());
+        let memory = memory.for_epoch(&seat.epochs, guests_of(&seat, &reader).len(), clock.now());
         let machine = machines.make(&seat, &memory, restored, clock.now());
 
         let made = runtime.block_on(async { before_joining() }).map_err(NodeError::System)?;

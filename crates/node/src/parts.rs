@@ -60,7 +60,7 @@ impl Parts {
         let told = self.roster.lock();
         *self.seat.write() = seat.clone();
         let guests = guests_of(&seat, &self.queries.reader).len();
-        let memory = self.memory.read().for_epoch(&seat.committee, guests, self.clock.now());
+        let memory = self.memory.read().for_epoch(&seat.epochs, guests, self.clock.now());
         *self.memory.write() = memory;
         drop(told);
         self.admission.enter_epoch(&seat);

@@ -20,6 +20,8 @@ pub struct TimeNote {
     pub wall: Timestamp,
     /// The time since the machine booted.
     pub elapsed: Duration,
+    /// Which boot of which machine that was.
+    pub boot: u64,
 }
 
 impl Timestamp {

@@ -87,6 +87,8 @@ impl Keeper {
             || written == Some(true)
             || advance(&mut self.rebuild, &self.shared)?
             || (self.may_sweep() && self.step_sweeps()?);
+        let is_salvaged = self.salvage.as_ref().is_some_and(Sweep::is_done);
+        self.shared.is_salvaged.store(is_salvaged, Ordering::Release);
         self.shared.is_taking.store(self.taking.is_some(), Ordering::Release);
         Ok(unless_fatal(self.shared.store.maintain())? == Some(true) || is_busy)
     }

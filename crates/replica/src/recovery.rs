@@ -114,6 +114,7 @@ impl Replica {
             pinned: Mutex::default(),
             is_taking: false.into(),
             unfilled: Mutex::new(unfilled),
+            is_salvaged: false.into(),
             installing: Mutex::default(),
             loans: Mutex::default(),
             late_runs: Default::default(),

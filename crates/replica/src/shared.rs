@@ -46,6 +46,9 @@ pub(crate) struct Shared {
     pub durable_height: AtomicU64,
     /// The blocks that a join jumped over and that are not filled in yet. Written by the keeper.
     pub unfilled: Mutex<Range<Height>>,
+    /// Whether all history has been read or fetched since the archive went missing (W11). Written
+    /// by the keeper.
+    pub is_salvaged: AtomicBool,
     /// A peer's snapshot, which the log writer is writing.
     pub installing: Mutex<Option<Installing>>,
     /// The snapshots that peers are downloading. Readers add them, and the keeper ends them.

@@ -129,6 +129,15 @@ impl Objects {
         name_of(folder, file, self.version(folder, file))
     }
 
+    /// This folder's copy of a file, if the archive has one.
+    pub fn fetch_own(
+        &self,
+        archive: &dyn Archive,
+        file: Archived<'_>,
+    ) -> Result<Option<Vec<u8>>, Error> {
+        fetch(archive, &self.name(self.volume.key(), file))
+    }
+
     fn version(&self, folder: FolderKey, file: Archived<'_>) -> u32 {
         self.versions.read().get(&folder.salt).map_or(0, |versions| versions.of(file))
     }

@@ -3,10 +3,14 @@
 //! The limits are enforced where the memory is used. What an entry costs beside its payload is an
 //! estimate, rounded up, and `tidewater-lab bench` holds the sum against the real process.
 
-use tidewater_protocol::{CAP_BYTES_PER_TRANSFER, Configuration, Lane};
+use std::time::Duration;
+
+use tidewater_protocol::{
+    CAP_BYTES_PER_TRANSFER, Configuration, Epochs, Handover, Lane, Timestamp,
+};
 use tidewater_validator::Message;
 
-use super::{MIB, Sizes};
+use super::{MIB, Needs, Sizes};
 use crate::NodeConfig;
 
 /// Code, stacks, the allocator's slack, blocks, votes, and the store's buffers and open index.
@@ -38,19 +42,15 @@ const CONNECTION_BYTES: u64 = MIB;
 /// Four threads each hold a request, what it decodes to, and the frames that have just arrived.
 const DECODING_BYTES: u64 = 4 * 32 * MIB;
 
-pub(super) fn by_part(
-    sizes: &Sizes,
-    config: &NodeConfig,
-    configuration: &Configuration,
-    opening_accounts: u64,
-    guests: u64,
-) -> [(&'static str, u64); 7] {
+pub(super) fn by_part(sizes: &Sizes, needs: &Needs, guests: u64) -> [(&'static str, u64); 7] {
+    let Needs { config, configuration, opening_accounts, lingering_bytes } = needs;
     let issuers = configuration.currencies.len() as u64;
-    let accounts = opening_accounts + issuers + configuration.most_new_accounts();
+    let accounts = *opening_accounts as u64 + issuers + configuration.most_new_accounts();
+    let recent_bytes = recent_transfers_bytes(configuration, Duration::ZERO).max(*lingering_bytes);
     [
         ("program", PROGRAM_BYTES),
         ("accounts", ACCOUNT_BYTES * accounts),
-        ("recent_transfers", recent_transfers_bytes(configuration)),
+        ("recent_transfers", recent_bytes),
         ("batches", batches_bytes(sizes, configuration)),
         ("peers", peers_bytes(sizes, configuration, guests)),
         ("clients", clients_bytes(sizes, config)),
@@ -58,12 +58,30 @@ pub(super) fn by_part(
     ]
 }
 
-/// With every author at its rate cap, and every deadline as far ahead as it may be.
-fn recent_transfers_bytes(configuration: &Configuration) -> u64 {
+/// The most that recent transfers take in any epoch whose ids may live at `now`. A handover frees none.
+pub(super) fn lingering_bytes(epochs: &Epochs, now: Timestamp) -> u64 {
+    let (mut former, mut honoured) = (epochs.first().configuration(), Duration::ZERO);
+    let mut most_bytes = 0;
+    for handover in epochs.handovers_after(epochs.first().epoch()) {
+        let Handover { last, configuration, .. } = &handover.statement;
+        let limit = former.parameters.max_deadline_ahead();
+        if now < last.timestamp + limit + Duration::from_secs(RECENT_S) {
+            most_bytes = most_bytes.max(recent_transfers_bytes(former, honoured));
+        }
+        // The next epoch honours that limit for its own length, and those ids live as long again (G14).
+        honoured = if now < last.timestamp + 2 * limit { limit } else { Duration::ZERO };
+        former = configuration;
+    }
+    most_bytes.max(recent_transfers_bytes(former, honoured))
+}
+
+/// With every author at its rate cap, and every deadline as far ahead as it may be, by the limit or
+/// by a former one that is still `honoured`.
+pub(super) fn recent_transfers_bytes(configuration: &Configuration, honoured: Duration) -> u64 {
     let (parameters, validators) =
         (&configuration.parameters, configuration.validators.len() as u64);
     let per_s = validators * parameters.author_rate_bytes_per_s / CAP_BYTES_PER_TRANSFER;
-    let remembered_s = parameters.max_deadline_ahead().as_secs() + RECENT_S;
+    let remembered_s = parameters.max_deadline_ahead().max(honoured).as_secs() + RECENT_S;
     // Honest authors keep to half of their windows.
     let block_bytes = (validators * parameters.author_window_bytes * 2 / 3)
         .min(u64::from(parameters.max_block_certificates) * u64::from(parameters.max_batch_bytes));

@@ -10,7 +10,7 @@ mod sizes;
 
 use std::sync::Arc;
 
-use tidewater_protocol::{Committee, Configuration, Genesis, Timestamp};
+use tidewater_protocol::{Configuration, Epochs, Genesis, Timestamp};
 use tidewater_validator::DisseminationConfig;
 
 pub(crate) use self::sizes::{LaneSizes, Sizes};
@@ -38,6 +38,8 @@ struct Needs {
     config: NodeConfig,
     configuration: Configuration,
     opening_accounts: usize,
+    /// What recent transfers may still take under the rules of earlier epochs.
+    lingering_bytes: u64,
 }
 
 impl MemoryPlan {
@@ -52,21 +54,33 @@ impl MemoryPlan {
         configuration: &Configuration,
         opening_accounts: usize,
     ) -> u64 {
-        let needs = Needs::new(config, configuration, opening_accounts);
+        let needs = Needs::new(config, configuration, opening_accounts, 0);
         Self::with(&needs, 0.0, needs.least_guests(), None).total_mib()
     }
 
-    /// The same before and just after an amendment. A lower limit on deadlines saves nothing at
-    /// first, since the former is still honoured (G14).
+    /// The same before and just after an amendment. Lower rate caps, fewer members and a lower limit on
+    /// deadlines save nothing at first, since the ids from before live on (G14).
     pub fn least_mib_around(
+        config: &NodeConfig,
+        configurations: [&Configuration; 2],
+        opening_accounts: usize,
+    ) -> [u64; 2] {
+        Self::least_mib_with(config, configurations, opening_accounts, 0)
+    }
+
+    fn least_mib_with(
         config: &NodeConfig,
         [current, next]: [&Configuration; 2],
         opening_accounts: usize,
+        lingering_bytes: u64,
     ) -> [u64; 2] {
-        let mut next = next.clone();
-        let limit_ms = &mut next.parameters.max_deadline_ahead_ms;
-        *limit_ms = current.parameters.max_deadline_ahead_ms.max(*limit_ms);
-        [current, &next].map(|it| Self::least_mib_in(config, it, opening_accounts))
+        let limit = current.parameters.max_deadline_ahead();
+        [current, next].map(|it| {
+            let bytes = [current, it].map(|it| costs::recent_transfers_bytes(it, limit));
+            let bytes = bytes.into_iter().fold(lingering_bytes, u64::max);
+            let needs = Needs::new(config, it, opening_accounts, bytes);
+            Self::with(&needs, 0.0, needs.least_guests(), None).total_mib()
+        })
     }
 
     /// The most generous plan that the setting allows, or else the smallest.
@@ -75,28 +89,31 @@ impl MemoryPlan {
         configuration: &Configuration,
         opening_accounts: usize,
     ) -> Self {
-        Self::best(&Needs::new(config, configuration, opening_accounts), 0, None)
+        Self::best(&Needs::new(config, configuration, opening_accounts, 0), 0, None)
     }
 
     /// The plan for an epoch that begins. It warns if that does not fit.
-    pub(crate) fn for_epoch(&self, committee: &Committee, guests: usize, now: Timestamp) -> Self {
-        let mut configuration = committee.configuration().clone();
-        // While a former limit on deadlines is honoured, its ids must be remembered too (G14).
-        if committee.latest_deadline(now) > now + configuration.parameters.max_deadline_ahead() {
-            let began = committee.root_timestamp();
-            let former = committee.latest_deadline(began).since(began);
-            configuration.parameters.max_deadline_ahead_ms = former.as_millis() as u32;
-        }
-        let plan = self.fit_again(&configuration, guests);
-        if let Err(error) = plan.check(&configuration) {
+    pub(crate) fn for_epoch(&self, epochs: &Epochs, guests: usize, now: Timestamp) -> Self {
+        let configuration = epochs.newest().configuration();
+        let plan = self.fit_again(configuration, guests, costs::lingering_bytes(epochs, now));
+        if let Err(error) = plan.check(configuration) {
             tracing::error!("{error}; restart the validator with a higher setting");
         }
         plan
     }
 
-    fn fit_again(&self, configuration: &Configuration, guests: usize) -> Self {
+    fn fit_again(
+        &self,
+        configuration: &Configuration,
+        guests: usize,
+        lingering_bytes: u64,
+    ) -> Self {
         let Needs { config, opening_accounts, .. } = &*self.needs;
-        Self::best(&Needs::new(config, configuration, *opening_accounts), guests, None)
+        Self::best(
+            &Needs::new(config, configuration, *opening_accounts, lingering_bytes),
+            guests,
+            None,
+        )
     }
 
     /// The plan for as many of these guests as fit. Dissemination keeps its sizes for the epoch.
@@ -116,12 +133,14 @@ impl MemoryPlan {
     /// The setting that `next` needs, if that is more than both this one and what `current` needs.
     pub(crate) fn mib_lacking_for(
         &self,
-        current: &Configuration,
-        next: &Configuration,
+        [current, next]: [&Configuration; 2],
+        epochs: &Epochs,
+        now: Timestamp,
     ) -> Option<u64> {
         let Needs { config, opening_accounts, .. } = &*self.needs;
+        let lingering_bytes = costs::lingering_bytes(epochs, now);
         let [current_mib, next_mib] =
-            Self::least_mib_around(config, [current, next], *opening_accounts);
+            Self::least_mib_with(config, [current, next], *opening_accounts, lingering_bytes);
         let allowed_mib = config.resources.memory_mib;
         (allowed_mib > 0 && next_mib > allowed_mib.max(current_mib)).then_some(next_mib)
     }
@@ -154,11 +173,10 @@ impl MemoryPlan {
         guests: usize,
         kept: Option<DisseminationConfig>,
     ) -> Self {
-        let Needs { config, configuration, opening_accounts } = &**needs;
+        let Needs { config, configuration, .. } = &**needs;
         let mut sizes = Sizes::new(generosity, config, configuration);
         sizes.dissemination = kept.unwrap_or(sizes.dissemination);
-        let parts =
-            costs::by_part(&sizes, config, configuration, *opening_accounts as u64, guests as u64);
+        let parts = costs::by_part(&sizes, needs, guests as u64);
         let plan = Self { sizes, bound_bytes: 0, parts, guests, needs: needs.clone() };
         let allowed_mib = Some(config.resources.memory_mib).filter(|&mib| mib > 0);
         Self { bound_bytes: allowed_mib.unwrap_or(plan.total_mib()).saturating_mul(MIB), ..plan }
@@ -178,9 +196,10 @@ impl Needs {
         config: &NodeConfig,
         configuration: &Configuration,
         opening_accounts: usize,
+        lingering_bytes: u64,
     ) -> Arc<Self> {
         let (config, configuration) = (config.clone(), configuration.clone());
-        Arc::new(Self { config, configuration, opening_accounts })
+        Arc::new(Self { config, configuration, opening_accounts, lingering_bytes })
     }
 
     /// Every plan has room for these. Each liar can hold a place for ever with a pending key
@@ -194,8 +213,8 @@ impl Needs {
 mod tests {
     use std::time::Duration;
 
-    use tidewater_protocol::{Epochs, Handover};
-    use tidewater_testkit::TestNetwork;
+    use tidewater_protocol::Handover;
+    use tidewater_testkit::{START, TestNetwork};
 
     use super::*;
 
@@ -206,13 +225,22 @@ mod tests {
         plan.check(&genesis.configuration()).map(|()| plan)
     }
 
+    /// In a network that has had no handover.
+    fn mib_lacking(
+        plan: &MemoryPlan,
+        current: &Configuration,
+        next: &Configuration,
+    ) -> Option<u64> {
+        plan.mib_lacking_for([current, next], &Epochs::new(TestNetwork::new(1).committee), START)
+    }
+
     #[test]
     fn a_running_validator_shrinks_its_queues_to_make_room_for_an_amendment() {
         let genesis = TestNetwork::new(4).genesis;
         let full = fit(fit(0, &genesis).unwrap().total_mib(), &genesis).unwrap();
         let mut amended = genesis.configuration();
         amended.parameters.max_deadline_ahead_ms += 5_000;
-        let plan = full.fit_again(&amended, 0);
+        let plan = full.fit_again(&amended, 0, 0);
         assert!(plan.fits() && plan.bound_bytes == full.bound_bytes);
         assert!(plan.sizes.dissemination.queue_bytes < full.sizes.dissemination.queue_bytes);
     }
@@ -226,7 +254,7 @@ mod tests {
         let (before, committee) = (fit(0, &network.genesis).unwrap(), epochs.newest());
         let bound_after = |seconds| {
             let now = committee.root_timestamp() + Duration::from_secs(seconds);
-            before.for_epoch(committee, 0, now).bound_bytes
+            before.for_epoch(&epochs, 0, now).bound_bytes
         };
         assert_eq!([0, 100].map(bound_after), [before.bound_bytes; 2]);
         assert!(bound_after(120) < before.bound_bytes);
@@ -250,8 +278,8 @@ mod tests {
         amended.parameters.max_deadline_ahead_ms *= 2;
         let least_mib = MemoryPlan::least_mib_in(&NodeConfig::default(), &amended, 4_000_000);
         let running = fit(least_mib, &genesis).unwrap();
-        assert_eq!(running.mib_lacking_for(&genesis.configuration(), &amended), None);
-        assert!(running.fit_again(&amended, 0).fits(), "it is over its bound until a restart");
+        assert_eq!(mib_lacking(&running, &genesis.configuration(), &amended), None);
+        assert!(running.fit_again(&amended, 0, 0).fits(), "it is over its bound until a restart");
     }
 
     /// The room that the lower limit saves is not free until the former is no longer honoured.
@@ -266,8 +294,8 @@ mod tests {
         epochs.extend(network.hand_over(epochs.newest(), 1, &[0, 1, 2, 3], trade)).unwrap();
         let (genesis, next) = (&network.genesis, epochs.newest());
         let lacking = |plan: &MemoryPlan| {
-            let fits = plan.for_epoch(next, 0, next.root_timestamp()).fits();
-            let lacking = plan.mib_lacking_for(&genesis.configuration(), next.configuration());
+            let fits = plan.for_epoch(&epochs, 0, next.root_timestamp()).fits();
+            let lacking = mib_lacking(plan, &genesis.configuration(), next.configuration());
             assert_eq!(lacking.is_none(), fits, "it is ready, and then over its bound");
             lacking
         };
@@ -276,11 +304,40 @@ mod tests {
         assert_eq!(lacking(&fit(asked_mib, genesis).unwrap()), None);
     }
 
+    #[test]
+    fn the_ids_from_higher_rate_caps_or_more_members_keep_their_room_until_their_deadlines() {
+        let network = TestNetwork::new(5);
+        let least_mib = MemoryPlan::least_mib(&NodeConfig::default(), &network.genesis, 4_000_000);
+        let before = fit(least_mib, &network.genesis).unwrap();
+        for (members, divisor) in [(&[0, 1, 2, 3, 4][..], 2), (&[0, 1, 2, 3], 1)] {
+            let mut epochs = Epochs::new(network.committee.clone());
+            let lower = |it: &mut Handover| {
+                it.configuration.parameters.author_rate_bytes_per_s /= divisor;
+            };
+            epochs.extend(network.hand_over(epochs.newest(), 1, members, lower)).unwrap();
+            let (first, lowered) =
+                (network.genesis.configuration(), epochs.newest().configuration());
+            let mut spent = lowered.clone();
+            spent.parameters.max_new_accounts += 1_000_000;
+            assert_eq!(mib_lacking(&before, &first, lowered), None);
+            assert!(mib_lacking(&before, &first, &spent).is_some(), "ready to spend it at once");
+
+            let times = [0, 60, 70].map(|seconds| START + Duration::from_secs(seconds));
+            let is_ready = |now| before.mib_lacking_for([lowered, &spent], &epochs, now).is_none();
+            assert_eq!(times.map(is_ready), [false, false, true], "ready to spend it next");
+
+            // Another handover follows at once.
+            epochs.extend(network.hand_over(epochs.newest(), 2, members, |_| ())).unwrap();
+            let is_kept = |now| before.for_epoch(&epochs, 0, now).parts[2] == before.parts[2];
+            assert_eq!(times.map(is_kept), [true, true, false]);
+        }
+    }
+
     /// A list of empty blocks takes 2.33 times its bytes.
     #[test]
     fn the_largest_frames_of_liars_are_counted_at_what_they_decode_to() {
         let genesis = TestNetwork::new(100).genesis;
-        let needs = Needs::new(&NodeConfig::default(), &genesis.configuration(), 0);
+        let needs = Needs::new(&NodeConfig::default(), &genesis.configuration(), 0, 0);
         let [with_liar, without] = [1, 0].map(|guests| MemoryPlan::with(&needs, 0.0, guests, None));
         assert!(with_liar.total_mib() - without.total_mib() >= (1 + 16) * 233 / 100 + 4);
     }
@@ -331,7 +388,7 @@ mod tests {
         let running = fit(running.total_mib(), &genesis).unwrap();
         genesis.parameters.max_new_accounts = 100_000_000;
         assert!(fit(0, &genesis).unwrap().bound_bytes >= 204_000_000 * (88 + 208));
-        assert!(running.mib_lacking_for(&before, &genesis.configuration()).is_some());
+        assert!(mib_lacking(&running, &before, &genesis.configuration()).is_some());
     }
 
     #[test]

@@ -48,10 +48,13 @@ fn declare(parts: &Parts, governance: &Governance) -> bool {
         let own = governance.declarations_due(link_key, is_whole, parts.newest_version);
         due.extend(own.into_iter().map(|ready| (link_key, ready)));
     }
-    let was_any_due = !due.is_empty();
+    let (was_any_due, seat, now) = (!due.is_empty(), parts.seat(), parts.clock.now());
     if let Some(pending) = governance.pending_amendment()
-        && let Some(least_mib) =
-            parts.memory.read().mib_lacking_for(governance.configuration(), &pending.next)
+        && let Some(least_mib) = parts.memory.read().mib_lacking_for(
+            [governance.configuration(), &pending.next],
+            &seat.epochs,
+            now,
+        )
         && due.extract_if(.., |(_, ready)| ready.subject == pending.hash).count() > 0
     {
         tracing::warn!(

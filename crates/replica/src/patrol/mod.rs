@@ -7,6 +7,7 @@ mod spot_check;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use tidewater_protocol::{Height, codec};
 use tidewater_storage::Error;
@@ -71,13 +72,17 @@ impl Patrol {
     /// This waits for the archive, so give it a thread that nothing else depends on.
     pub fn step(&mut self) -> Result<bool, Error> {
         let (head, Shared { store, rounds, .. }) = (self.shared.head(), &*self.shared);
-        let stretch = {
+        let (has_begun, stretch) = {
             let mut rounds = rounds.lock();
-            if rounds.begin(&head) {
+            let has_begun = rounds.begin(&head);
+            if has_begun {
                 store.forget_reads();
             }
-            rounds.take()
+            (has_begun, rounds.take())
         };
+        if has_begun {
+            unless_fatal(store.mend_handovers())?;
+        }
         let left = stretch.clone().map(|stretch| self.read_some(stretch)).transpose()?;
         self.is_stalled = left == stretch;
         let mut rounds = rounds.lock();
@@ -105,8 +110,12 @@ impl Patrol {
 /// Reads a block, notes it if it is not whole, and says how many bytes that took. `None` if a part
 /// of it is out of reach, which is no damage.
 fn check(shared: &Shared, height: Height) -> Result<Option<usize>, Error> {
+    // The sweep for a missing archive counts what it can still read there, and that may go later.
+    let was_salvaged = shared.is_salvaged.load(Ordering::Acquire);
     match read(shared, height) {
-        Ok(None) | Err(Error::Damaged { .. }) if !shared.store.is_archive_missing() => {
+        Ok(None) | Err(Error::Damaged { .. })
+            if was_salvaged || !shared.store.is_archive_missing() =>
+        {
             tracing::warn!(height = height.0, "found an old block that is not whole");
             shared.store.damage().add(height);
             Ok(Some(0))

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use tidewater_protocol::Height;
 use tidewater_storage::Error;
 
-use crate::shared::Shared;
+use crate::shared::{Shared, unless_fatal};
 
 /// How many blocks are read. More would keep the next operator waiting for longer.
 const BLOCKS: u64 = 256;
@@ -52,6 +52,7 @@ impl Resampling {
     pub fn step(&mut self, shared: &Shared, newest: Height) -> Result<(), Error> {
         if self.unread.is_empty() {
             shared.store.forget_reads();
+            unless_fatal(shared.store.mend_handovers())?;
             self.unread = spread_up_to(newest);
         }
         self.unread.pop().map_or(Ok(()), |height| super::check(shared, height).map(drop))

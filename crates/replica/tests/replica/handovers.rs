@@ -159,6 +159,21 @@ fn s7_a_lost_handover_file_costs_none_of_the_votes_of_its_epoch() {
     assert_eq!(restored.voting_records, [[7]]);
 }
 
+/// Peers send it from their memory. If every one had lost its file, a restart of all would end that.
+#[test]
+fn w15_a_handover_that_is_left_only_in_memory_is_saved_again_by_the_slow_scrub_or_a_sample() {
+    let (history, name) = (history(), "handover-0000000001");
+    for (is_gone, is_sample) in [(true, true), (true, false), (false, true), (false, false)] {
+        let (mut rig, handover) = at_the_end(&history);
+        enter(&mut rig, &handover);
+        let lost = if is_gone { rig.disk.remove(name) } else { rig.disk.tamper(name, Vec::clear) };
+        lost.and_then(|()| rig.disk.sync_names()).unwrap();
+        let mut patrol = rig.replica.keeper.patrol();
+        if is_sample { patrol.resample() } else { patrol.step().map(drop) }.unwrap();
+        assert_eq!(rig.after_power_loss(0).store.epoch(), Epoch(1));
+    }
+}
+
 /// Without its mark, a validator may sign again in the epoch that it has fallen back to.
 #[test]
 fn h2_the_votes_of_two_epochs_never_mix_however_often_a_handover_file_is_lost() {

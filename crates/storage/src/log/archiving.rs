@@ -50,7 +50,7 @@ impl Log {
         let runs = self.state.read().index.runs_below(segment_count);
         let Some(runs) = runs.filter(|runs| !runs.is_empty()) else { return Ok(false) };
         known.copied.retain(|copied| runs.iter().any(|run| run.summary == *copied));
-        if self.write_one_branch(known, segment_count)? {
+        if self.write_one_branch(archive, known, segment_count, &runs)? {
             return Ok(true);
         }
         // A run that reaches into the data folder is of use only to the next catalog.
@@ -146,12 +146,32 @@ impl Log {
     }
 
     /// A run leaves the data folder only after all its segments have, so reads of what is still
-    /// local never depend on the archive.
-    fn write_one_branch(&self, known: &Known, segment_count: u64) -> Result<bool, Error> {
+    /// local never depend on the archive. Its copy is read first, as nothing has since it was made (W6).
+    fn write_one_branch(
+        &self,
+        archive: &dyn Archive,
+        known: &mut Known,
+        segment_count: u64,
+        runs: &[Arc<Run>],
+    ) -> Result<bool, Error> {
         let is_ready =
             |run: &RunSummary| run.segments.end <= segment_count && known.copied.contains(run);
-        let mut upkeep = self.upkeep.lock();
         let Some(children) = self.state.read().index.next_branch(is_ready) else {
+            return Ok(false);
+        };
+        let mut sound = Vec::new();
+        for run in runs.iter().filter(|run| children.contains(&run.summary)) {
+            let copy = self.objects.fetch_own(archive, Archived::Run(&run.summary.segments))?;
+            if copy.is_some_and(|bytes| run.is_usable_copy(&bytes)) {
+                sound.push(&run.summary);
+            } else {
+                tracing::warn!(run = run.name(), "the archive has lost its copy of an index run");
+                known.copied.retain(|copied| *copied != run.summary);
+                known.settled = Default::default();
+            }
+        }
+        let mut upkeep = self.upkeep.lock();
+        let Some(children) = self.state.read().index.next_branch(|run| sound.contains(&run)) else {
             return Ok(false);
         };
         self.install_run(&mut upkeep, Run::write_branch(&self.volume, children)?).map(|()| true)

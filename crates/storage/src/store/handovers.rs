@@ -44,10 +44,29 @@ impl Store {
     pub fn put_handover(&self, handover: &CertifiedHandover) -> Result<(), Error> {
         let epoch = handover.statement.epoch;
         assert_eq!(epoch, self.epoch().next(), "handovers are put in order");
-        let record = Record::encoding(Key::numbered(Kind::Handover, epoch.0.into()), handover);
-        self.log.volume().save_twice(&file_name(epoch), &record)?;
+        self.save_handover(handover)?;
         self.handovers.write().push(handover.clone());
         Ok(())
+    }
+
+    /// Saves again each handover that is left only in memory. Otherwise only a start reads them (W15).
+    pub fn mend_handovers(&self) -> Result<(), Error> {
+        let _mending = self.mending.lock();
+        for epoch in (1..=self.epoch().0).map(Epoch) {
+            let saved = self.log.volume().load_either::<CertifiedHandover>(&file_name(epoch));
+            if intact(saved)?.is_none() {
+                tracing::warn!(epoch = epoch.0, "the file of a handover is lost; saving it again");
+                let handover = self.handovers.read()[epoch.0 as usize - 1].clone();
+                self.save_handover(&handover)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn save_handover(&self, handover: &CertifiedHandover) -> Result<(), Error> {
+        let epoch = handover.statement.epoch;
+        let record = Record::encoding(Key::numbered(Kind::Handover, epoch.0.into()), handover);
+        self.log.volume().save_twice(&file_name(epoch), &record)
     }
 
     /// Every handover, oldest first.

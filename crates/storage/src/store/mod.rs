@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::BorshDeserialize;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::{CertifiedHandover, Height, codec};
 
 pub use self::batches::Uncommitted;
@@ -43,6 +43,8 @@ pub struct Store {
     log: Arc<Log>,
     cache: Arc<BatchCache>,
     handovers: Arc<RwLock<Vec<CertifiedHandover>>>,
+    /// Held while their files are mended, since two drafts of one file would clash.
+    mending: Arc<Mutex<()>>,
     /// The size of the largest write of batches that was refused, until there has been room for it.
     refused_bytes: Arc<AtomicU64>,
     recovery: Recovery,
@@ -57,7 +59,8 @@ impl Store {
         let cache = Arc::new(BatchCache::new(options.cache_bytes));
         let (log, recovery) = Log::open(Volume::new(disk, key), options)?;
         let handovers = Arc::new(RwLock::new(handovers::load(log.volume())?));
-        Ok(Self { log: Arc::new(log), cache, handovers, refused_bytes: Arc::default(), recovery })
+        let (mending, refused_bytes) = Default::default();
+        Ok(Self { log: Arc::new(log), cache, handovers, mending, refused_bytes, recovery })
     }
 
     /// What it was opened with.

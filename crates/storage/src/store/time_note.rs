@@ -13,7 +13,7 @@ fn parse(name: &str) -> Option<TimeNote> {
     let mut numbers = name.strip_prefix(FILE_PREFIX)?.split('-').map(|it| it.parse().ok());
     let mut number = || numbers.next().flatten();
     let (time, wall) = (Timestamp(number()?), Timestamp(number()?));
-    Some(TimeNote { time, wall, elapsed: Duration::from_micros(number()?) })
+    Some(TimeNote { time, wall, elapsed: Duration::from_micros(number()?), boot: number()? })
 }
 
 impl Store {
@@ -24,10 +24,10 @@ impl Store {
 
     /// Replaces that. The old one goes first, since a wrong note is worse than none.
     pub fn set_time_note(&self, note: TimeNote) -> Result<(), Error> {
-        let (volume, TimeNote { time, wall, elapsed }) = (self.log.volume(), note);
+        let (volume, TimeNote { time, wall, elapsed, boot }) = (self.log.volume(), note);
         let is_note = |name: &&String| name.starts_with(FILE_PREFIX);
         volume.list()?.iter().filter(is_note).try_for_each(|old| volume.remove(old))?;
-        let name = format!("{FILE_PREFIX}{}-{}-{}", time.0, wall.0, elapsed.as_micros());
+        let name = format!("{FILE_PREFIX}{}-{}-{}-{boot}", time.0, wall.0, elapsed.as_micros());
         volume.create(&name).map(drop)
     }
 }

@@ -56,6 +56,8 @@ pub struct ClockReading {
     pub elapsed: Duration,
     /// The system clock.
     pub wall: Timestamp,
+    /// Differs between any two such fixed moments: for each machine, and for each of its boots.
+    pub boot: u64,
 }
 
 /// Keeps the time of one process.
@@ -134,7 +136,7 @@ impl Timekeeper {
     /// The time. T1: after a step back it runs at half speed, since waiting would freeze every
     /// timeout. T2: it ignores a step forward until that has lasted, or others bear it out.
     pub fn read(&mut self, reading: ClockReading) -> Timestamp {
-        let ClockReading { elapsed, wall } = reading;
+        let ClockReading { elapsed, wall, .. } = reading;
         let before = std::mem::replace(&mut self.last, reading).elapsed;
         // In whole microseconds, or each reading would lose a part of one.
         let passed = (Timestamp(0) + elapsed).since(Timestamp(0) + before);
@@ -163,9 +165,9 @@ impl Timekeeper {
         self.enough_others = committee.quorum() - 1;
         self.now = self.now.max(timestamp - committee.parameters().max_clock_skew());
         if timestamp > self.committed_at {
-            let ClockReading { elapsed, wall } = self.last;
+            let ClockReading { elapsed, wall, boot } = self.last;
             self.committed_at = timestamp;
-            self.note = TimeNote { time: timestamp.min(self.now), wall, elapsed };
+            self.note = TimeNote { time: timestamp.min(self.now), wall, elapsed, boot };
         }
         self.is_newest_late = self.now.since(self.committed_at) > MAX_LEAD;
     }
@@ -214,7 +216,7 @@ impl Timekeeper {
     /// have gone on from an earlier time. Timers lie there too, so only a restart brings the
     /// validator back. Ask at least once a second.
     pub fn must_restart(&mut self) -> bool {
-        let ClockReading { elapsed, wall } = self.last;
+        let ClockReading { elapsed, wall, .. } = self.last;
         // Blocks are late too while we catch up. Their dates then outrun any clock, or peers lead us.
         // If f+1 of those were enough, liars could have the early validators restart one by one.
         if self.leading_since.is_none() || self.committed_at > self.committed_before + MAX_LEAD {
@@ -254,11 +256,12 @@ impl Timekeeper {
 }
 
 /// T7: the others' time runs on at half speed while a validator is down, so its own does too. The
-/// clocks must agree on how long that was: one may have been set, and the other may be another
-/// machine's, so even the lesser count may be years too long.
-fn time_to_start_from(note: TimeNote, ClockReading { elapsed, wall }: ClockReading) -> Timestamp {
+/// clocks must agree on how long that was, and be those that the note is from: one may have been set,
+/// and another machine's may agree on a count that is years too long.
+fn time_to_start_from(note: TimeNote, reading: ClockReading) -> Timestamp {
+    let ClockReading { elapsed, wall, boot } = reading;
     let (by_wall, by_boot) = (wall.since(note.wall), elapsed.saturating_sub(note.elapsed));
-    let is_agreed = by_wall.abs_diff(by_boot) <= FREE_STEP;
+    let is_agreed = boot == note.boot && by_wall.abs_diff(by_boot) <= FREE_STEP;
     let passed = if is_agreed { by_wall.min(by_boot) } else { Duration::ZERO };
     wall.max(note.time + passed / 2)
 }

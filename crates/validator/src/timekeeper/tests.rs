@@ -24,7 +24,7 @@ impl Rig {
     /// The newest block is dated `START`.
     fn started(error: i64, confirmed: Option<Timestamp>) -> Self {
         let committee = TestNetwork::new(4).committee;
-        let first = ClockReading { elapsed: Duration::ZERO, wall: at(error) };
+        let first = ClockReading { elapsed: Duration::ZERO, wall: at(error), boot: 0 };
         let restored = Restored { executed_timestamp: START, ..Restored::default() };
         let timekeeper = Timekeeper::new(first, &restored, &committee, confirmed);
         Self { timekeeper, committee, elapsed: 0 }
@@ -36,6 +36,7 @@ impl Rig {
         let first = ClockReading {
             elapsed: Duration::from_secs(elapsed as u64),
             wall: at(elapsed + error),
+            boot: 0,
         };
         let restored =
             Restored { executed_timestamp: newest, time_note: note, ..Restored::default() };
@@ -47,7 +48,8 @@ impl Rig {
     fn run(&mut self, seconds: i64, error: i64) -> i64 {
         self.elapsed += seconds;
         let elapsed = Duration::from_secs(self.elapsed as u64);
-        let now = self.timekeeper.read(ClockReading { elapsed, wall: at(self.elapsed + error) });
+        let now =
+            self.timekeeper.read(ClockReading { elapsed, wall: at(self.elapsed + error), boot: 0 });
         (now.0 as i64 - at(self.elapsed).0 as i64) / 1_000_000
     }
 
@@ -121,8 +123,11 @@ fn t4_a_clock_that_is_set_only_after_the_start_is_believed_as_at_a_start() {
 fn t2_the_time_keeps_its_pace_during_a_step_however_often_it_is_read() {
     let mut timekeeper = Rig::started(0, None).timekeeper;
     let read = |count| {
-        timekeeper
-            .read(ClockReading { elapsed: Duration::from_nanos(1_600) * count, wall: at(YEAR) })
+        timekeeper.read(ClockReading {
+            elapsed: Duration::from_nanos(1_600) * count,
+            wall: at(YEAR),
+            boot: 0,
+        })
     };
     assert_eq!((1..=1_000).map(read).last(), Some(START + Duration::from_micros(1_600)));
 }
@@ -270,7 +275,7 @@ fn t7_nobody_restarts_for_a_validator_that_was_down() {
 /// It starts ten minutes beyond its newest block, and the others have made blocks meanwhile.
 #[test]
 fn t5_a_validator_that_is_catching_up_does_not_restart_again_and_again() {
-    let note = TimeNote { time: START, wall: at(-HOUR), elapsed: Duration::ZERO };
+    let note = TimeNote { time: START, wall: at(-HOUR), elapsed: Duration::ZERO, boot: 0 };
     for (speed, leaders, restart) in [(2, 0, None), (1, 1, Some(3)), (1, 2, None)] {
         let mut rig = Rig::restarted((1200, -HOUR), START, Some(note));
         (1..=leaders).for_each(|member| rig.ping(member, 0));
@@ -312,12 +317,15 @@ fn t7_nor_for_one_that_comes_back_without_its_note() {
 /// Block time cannot go back, so a start must not run ahead on the word of one clock.
 #[test]
 fn t7_a_start_counts_only_the_time_that_both_clocks_have_seen_pass() {
-    let note = TimeNote { time: START, wall: at(100 - YEAR), elapsed: Duration::from_secs(100) };
+    let note =
+        TimeNote { time: START, wall: at(100 - YEAR), elapsed: Duration::from_secs(100), boot: 0 };
     for (elapsed, wall, time) in [
         (160, 160 - YEAR, 30),
         (160, 162 - YEAR, 30),
         (162, 160 - YEAR, 30),
         // The system clock has been set, forward or back.
+        (160, 163 - YEAR, 0),
+        (163, 160 - YEAR, 0),
         (160, -HOUR, 0),
         (160, -2 * YEAR, 0),
         // The machine has booted again, or is another.
@@ -348,6 +356,18 @@ fn t7_a_folder_that_moves_to_a_machine_with_a_right_clock_starts_at_the_true_tim
     }
 }
 
+/// Neither clock was ever set, so each shows its machine's uptime, and the two counts agree.
+#[test]
+fn t7_nor_does_it_start_ahead_on_a_machine_whose_clock_is_wrong_in_the_same_way() {
+    let mut first = Rig::restarted((100, -9 * YEAR), at(100), None);
+    first.run(2, -9 * YEAR);
+    first.commit(-1);
+    let note = first.timekeeper.take_note().unwrap();
+    let time_after = |note| Rig::restarted((YEAR, -9 * YEAR), at(101), Some(note)).timekeeper.now;
+    assert!(time_after(TimeNote { boot: note.boot + 1, ..note }) <= at(101));
+    assert!(time_after(note) > at(YEAR / 2), "on the same machine that year has truly passed");
+}
+
 /// Otherwise a restart by T5 would lead back to the time that it was to leave.
 #[test]
 fn t7_a_note_is_saved_only_for_a_lead_and_replaced_when_that_ends() {
@@ -359,7 +379,7 @@ fn t7_a_note_is_saved_only_for_a_lead_and_replaced_when_that_ends() {
     });
     assert_eq!(notes, [false, false, true, false]);
 
-    let note = TimeNote { time: at(60), wall: START, elapsed: Duration::ZERO };
+    let note = TimeNote { time: at(60), wall: START, elapsed: Duration::ZERO, boot: 0 };
     let mut rig = Rig::restarted((0, 0), START, Some(note));
     assert_eq!((rig.run(2, 0), rig.timekeeper.take_note()), (59, None));
     rig.commit(0);

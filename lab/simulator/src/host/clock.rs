@@ -13,7 +13,7 @@ pub struct Clock {
 
 fn reading(now: Timestamp, skew_us: i64) -> ClockReading {
     let wall = Timestamp(now.0.saturating_add_signed(skew_us));
-    ClockReading { elapsed: now.since(Timestamp(0)), wall }
+    ClockReading { elapsed: now.since(Timestamp(0)), wall, boot: 0 }
 }
 
 impl Clock {
