@@ -122,6 +122,10 @@ impl Log {
             tracing::error!(file = name, "a segment has lost its end");
             self.damage.add_between(ALL_HEIGHTS);
         }
+        if self.segments.local(segment)?.is_none() && self.segments.local(segment + 1)?.is_some() {
+            // It may have been lost before it moved, and the object be another backup's (W13).
+            self.damage.add_between(ALL_HEIGHTS);
+        }
         let scan = Scan::of(self.volume.key().seal(&name), bytes.as_deref().unwrap_or_default());
         for offset in &scan.gaps {
             tracing::error!(file = name, offset, "records are lost to damage");
