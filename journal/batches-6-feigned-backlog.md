@@ -30,6 +30,9 @@ Before that, a peer holds one real parcel until it has been seen in a batch. We 
 **Tests.** `greed::d16_a_peer_that_has_never_delivered…` has lost its mark. `d17_after_a_loss…` and `d21_a_peer_that_only_claims…` fail without the fix.
 `d17_our_own_backlog_of_checks…` needed parcels that were still out at silent peers after 1 s, which can no longer be. It now stops its load after 400 ms, and still fails if batches are listed only in their turn for a check.
 
+A second reader agrees: with a load of 1 s no parcel is out, so the old test fails on its own precondition. The assertions and the wait of 1.5 s are unchanged, and the test fails with that flaw put in.
+By reading, a trial loses no transfer. One that comes back after our own batch was executed is carried once more.
+
 **Cost.** A trial carries one transfer twice. With 16 validators, the slowest bank of `hosts-banks` went from a p99 of 0.82 to 0.88 s.
 
 **What a liar can still do.** It can drop the first parcel of an author that has never lost one, or deliver a trial and then drop what follows. Those transfers wait about a second longer, and it is skipped for 8 s, or for minutes if it does so again soon.

@@ -1,6 +1,6 @@
 # limits-16, limits-17, limits-18, limits-32: what overload and junk still cost
 
-limits-17 is mended, limits-16 is mended in part, and the others are open. Each of those has a test that is expected to fail.
+limits-16 is mended in part, and the others are open. Each has a test that is expected to fail.
 
 **limits-16.** The stall with `--cores 2` was put down to the simulator's lack of flow control. That was a part of it: retries alone cost each host more than its two cores.
 A simulated host now stops reading simple clients while its API is behind, and the longest gap in that seed fell from 39 to 13 s. The rest is ours, and needs no fault.
@@ -33,7 +33,7 @@ That is mended. A request that has been read now waits in a line of its client's
 `a_clients_parallel_submissions_wait_for_the_backpressure_one_after_another` failed before. The cost: while a client is over its share, a call of its can wait up to 1 s for each that is ahead of it.
 The simulator has no such line, so the figures above are unchanged.
 
-**limits-17** is [mended](limits-17-early-repeats.md).
+**limits-17** has [a file of its own](limits-17-early-repeats.md).
 
 **limits-18.** batches-3 and batches-5 have closed what liars could take beyond their caps. Within their caps they still decide how much CPU is needed.
 Seven validators on half a core carry 2,000 a second with a p99 of 1 s, and two flooders make that 13 s. With 100 such validators, `replay` still has a transfer wait 28 s.
@@ -58,6 +58,17 @@ On hosts with cores the group is now divided by the weight, as the checkers' alr
 | groups of 512 real ones, or one simulated | 6,100 | 1.7 s | 4.7 s |
 
 `p6_nor_do_receipts_pause_for_long…` has three of the seeds that failed. The figures further up are from the old model, so they overstate the gaps.
+
+**Review of that change of the model.** It stands, and hides no regression. The rise from one seed to five was chance: on the old model, 8 of 150 seeds have a gap over 10 s with D22, and 8 of 156 without it.
+Only two seeds are in both sets. On the new model the longest gap is 4.6 s in 60 seeds with D22, and 3.6 s in 45 without.
+The weight is only a way to sample, so a true model gives the same result at any weight. The new one nearly does, and the old one comes to the same figure as the weight falls:
+
+| median of the longest gap, same real load | weight 1,024 | 256, 8 seeds | 64, 2 seeds |
+|---|--:|--:|--:|
+| old model | 5.4 s | 4.7 s | 2.3 s |
+| new model | 1.7 s | 2.0 s | 2.6 s |
+
+At a weight of 1,024 a simulated check still lasts twice as long as a real one can. We made no run on real processes.
 
 **Nobody can be told "busy" in time, and that stays open.** We built three changes, and kept none. With each, some transfer still waited over 25 s without hearing it. The first two ran on the old model only.
 

@@ -34,7 +34,7 @@ pub(crate) enum Work {
     /// Check transfers that a peer handed to us. Together they may count as `reserved_bytes`, and
     /// each as `largest_bytes`.
     CheckParcel { from: ValidatorIndex, parcel: Parcel, reserved_bytes: u64, largest_bytes: u64 },
-    /// Name the transfers in a batch that may hold some that we handed off, or have queued.
+    /// Name the transfers in a batch that may hold some that we handed off.
     List(Batch),
 }
 

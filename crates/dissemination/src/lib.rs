@@ -1,5 +1,5 @@
 //! Turns transfers into certified batches, and gets every committed batch onto
-//! the local disk. The rules, D1 to D22, are in `docs/dissemination.md`.
+//! the local disk. The rules, D1 to D21, are in `docs/dissemination.md`.
 //!
 //! ```text
 //! submit ─► fair queue ─► seal ─► push ─► peers check, store, sync, sign ─► certificate

@@ -20,13 +20,11 @@ pub(crate) struct Pending {
     pub transfer: Verified<Transfer>,
     /// Whose it is and since when, so that it can take its place in the queue again.
     pub accepted: Option<(ClientId, Timestamp)>,
-    /// Whether it has already waited for a peer's batch (D22).
-    pub was_set_aside: bool,
 }
 
 impl Pending {
     pub fn new(transfer: Verified<Transfer>) -> Self {
-        Self { id: transfer.id(), transfer, accepted: None, was_set_aside: false }
+        Self { id: transfer.id(), transfer, accepted: None }
     }
 
     pub fn counted_bytes(&self) -> u64 {
@@ -78,10 +76,6 @@ impl<Source: Copy + Ord, Item> FairQueue<Source, Item> {
 
     pub fn iter(&self) -> impl Iterator<Item = &Item> {
         self.lines.values().flat_map(|line| &line.entries).map(|entry| &entry.item)
-    }
-
-    pub fn capacity_bytes(&self) -> u64 {
-        self.capacity_bytes
     }
 
     pub fn has_room_for(&self, source: Source) -> bool {

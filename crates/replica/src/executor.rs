@@ -211,8 +211,6 @@ impl Executor {
     fn finalize(&mut self, block: Arc<Block>) -> Executed {
         let executed = self.tentative.pop_front().expect("the block has been executed").executed;
         let (results, is_snapshot_due) = (*executed.results(), self.schedule.count(&block));
-        let entries = executed.batches().iter().flat_map(ExecutedBatch::entries);
-        let logged = entries.map(|entry| entry.id).collect();
         let local = || {
             self.schedule.local(results.timestamp, self.shared.store.is_waiting_for_a_snapshot())
         };
@@ -243,7 +241,7 @@ impl Executor {
         *self.shared.progress.lock() = self.schedule.progress();
         let handover = ledger.head_handover().inspect(|it| self.compare_with_certified(it));
         let is_certified = certified.is_some_and(|it| it.statement.epoch == self.epoch);
-        Executed { results, logged, is_certified, handover: handover.map(Box::new) }
+        Executed { results, is_certified, handover: handover.map(Box::new) }
     }
 
     fn compare_with_certified(&self, ours: &Handover) {

@@ -10,7 +10,7 @@ use tidewater_ordering::Reach;
 use tidewater_protocol::{
     Batch, BatchDigest, BatchHeader, Block, BlockDigest, BlockResults, Certificate,
     CertifiedHandover, CertifiedResults, Commit, CommitCertificate, Epoch, Handover, Height,
-    TimeNote, Timestamp, TransferId, ValidatorIndex, Verified,
+    TimeNote, Timestamp, ValidatorIndex, Verified,
 };
 
 use crate::{Asker, Carryover, HistoryReply, HistoryRequest, Mark, RecordsWanted, SnapshotWrite};
@@ -225,8 +225,6 @@ pub enum Execution {
 pub struct Executed {
     /// What came of it.
     pub results: BlockResults,
-    /// The transfers that it added to the log.
-    pub logged: Vec<TransferId>,
     /// Whether their signatures are already stored, from before a restart.
     pub is_certified: bool,
     /// What comes next, if it is the last block of its epoch.

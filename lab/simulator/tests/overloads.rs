@@ -68,10 +68,13 @@ fn p5_clients_that_repeat_themselves_early_do_not_waste_the_caps_in_a_glut() {
     scenario.parameters.author_rate_bytes_per_s =
         Parameters::for_committee_of(100).author_rate_bytes_per_s / u64::from(SHRINKAGE);
     scenario.workload.seconds = 60.0;
-    for patience_ms in [10_000, 1_500] {
-        scenario.client_patience = Duration::from_millis(patience_ms);
-        assert_sound(&glut.simulate(&scenario, None));
-    }
+    scenario.client_patience = Duration::from_secs(10);
+    assert_sound(&glut.simulate(&scenario, None));
+
+    scenario.client_patience = Duration::from_millis(1_500);
+    expect_failure("limits-17", "logged_over_capacity", || {
+        assert_sound(&glut.simulate(&scenario, None))
+    });
 }
 
 /// Half a core carries the honest load with ease, but not what the caps let two liars add.

@@ -8,7 +8,6 @@ mod hand_off;
 mod own_batches;
 mod parcel_checks;
 mod recent_use;
-mod repeats;
 mod sealing;
 mod spare;
 mod stall;
@@ -27,7 +26,6 @@ use self::hand_off::HandOff;
 pub(crate) use self::own_batches::OwnBatches;
 use self::parcel_checks::ParcelChecks;
 use self::recent_use::RecentUse;
-use self::repeats::Repeats;
 use self::spare::Spare;
 use self::stall::Stall;
 use self::window::Window;
@@ -47,17 +45,12 @@ const CERTIFIED_WITHIN: Duration = Duration::from_secs(1);
 /// The wait that the queue's length is set for under overload.
 const USUAL_WAIT: Duration = Duration::from_millis(200);
 
-/// The queue is one usual transfer longer while there are repeats (D22). Under a small rate cap it
-/// holds only one or two, and a repeat among them would leave the cap unused.
-const ROOM_FOR_A_REPEAT_BYTES: u64 = 512;
-
 pub(crate) struct Author {
     pub batches: OwnBatches,
     pub hand_off: HandOff,
     pub allowance: Allowance,
     pub checkers: Checkers,
     pub stall: Stall,
-    pub repeats: Repeats,
     /// What we hold uncommitted of our own. That includes batches which we have given up.
     pub held: Usage,
     /// Our own clients' transfers. Those from an expired batch are no client's any more.
@@ -68,8 +61,7 @@ pub(crate) struct Author {
     /// Transfers that peers handed to us. They are never handed on.
     handed_in: FairQueue<ValidatorIndex, Pending>,
     parcel_checks: ParcelChecks,
-    /// What is in either queue, set aside, or in an unexecuted batch of ours, unless it has been
-    /// seen in the log. Never iterated.
+    /// What is in either queue or in an unexecuted batch of ours. Never iterated.
     in_flight: HashSet<TransferId>,
     window: Window,
     rate: RateCap,
@@ -87,7 +79,6 @@ impl Author {
             allowance: Allowance::new(now, limits),
             checkers: Checkers::default(),
             stall: Stall::default(),
-            repeats: Repeats::default(),
             held: Usage::default(),
             local: FairQueue::new(queue_bytes),
             were_clients_passed_over: false,
@@ -119,7 +110,7 @@ impl Author {
     /// The most urgent first, so that no transfer is cut off by one handover after another.
     /// Parcels are left to their senders, which keep them until they are executed.
     pub fn unfinished(&self) -> Vec<Verified<Transfer>> {
-        let queued = self.hand_off.iter().chain(self.local.iter()).chain(self.repeats.iter());
+        let queued = self.hand_off.iter().chain(self.local.iter());
         let own = self.batches.iter().filter(|it| !self.batches.has_only_parcels(&it.digest()));
         let batched = own.flat_map(Batch::transfers).map(Verified::assume);
         let mut all: Vec<_> = batched.chain(queued.map(|it| it.transfer.clone())).collect();
@@ -142,9 +133,7 @@ impl Author {
         // room, and each refused try costs the check of its signatures.
         let retry_after = (wait / 3).max(step.limits.batch_interval / 2);
         let retry_after = retry_after.clamp(LONGEST_WAIT / 10, LONGEST_WAIT / 2);
-        let free_bytes = self.local.capacity_bytes().saturating_sub(self.repeats.bytes());
-        let is_backed_up = is_backed_up || free_bytes == 0;
-        let most_bytes = self.queue_limit_bytes(step, client).min(free_bytes);
+        let most_bytes = self.queue_limit_bytes(&step.limits, client);
         let mut accepted_bytes = 0;
         let admit = |transfer| {
             let pending = Pending { accepted: Some((client, step.now)), ..Pending::new(transfer) };
@@ -162,9 +151,6 @@ impl Author {
         let admissions: Vec<_> = transfers.into_iter().map(admit).collect();
         let was_refused = admissions.iter().any(|&answer| answer != Admission::Accepted);
         self.recent_use.note(step.now, client, accepted_bytes, was_refused);
-        if was_refused {
-            self.repeats.on_refusal(step.now);
-        }
         admissions
     }
 
@@ -247,17 +233,6 @@ impl Author {
         self.complete(now, digest);
     }
 
-    /// Gives up what other authors have got into the log (D22). It is dropped when its turn comes.
-    pub fn on_logged(&mut self, now: Timestamp, ids: &[TransferId]) {
-        if self.repeats.are_costly(now) {
-            for id in ids {
-                if self.in_flight.remove(id) {
-                    self.repeats.on_repeat(now);
-                }
-            }
-        }
-    }
-
     /// Our execution is far behind, and says nothing about how much we can author for others (D21).
     pub fn batch_committed_while_catching_up(&mut self, now: Timestamp, digest: &BatchDigest) {
         if self.batches.has_only_parcels(digest) {
@@ -294,15 +269,12 @@ impl Author {
 
     /// How long a queue `client` may join (D2). Not even the busiest is refused what the next batch
     /// has room for: transfers come in clumps, and a refusal makes an SDK cautious for seconds.
-    fn queue_limit_bytes(&self, step: &Step, client: ClientId) -> u64 {
-        let limits = &step.limits;
+    fn queue_limit_bytes(&self, limits: &Limits, client: ClientId) -> u64 {
         let usual_bytes = self.usual_queue_bytes(limits);
         let next_batch_bytes =
             limits.batch_bytes(limits.batch_interval).min(self.room_bytes(limits));
         let favour_bytes = usual_bytes as f64 * self.recent_use.favour(client);
-        let repeat_bytes =
-            if self.repeats.is_watching(step.now) { ROOM_FOR_A_REPEAT_BYTES } else { 0 };
-        next_batch_bytes.max(usual_bytes / 2) + favour_bytes as u64 + repeat_bytes
+        next_batch_bytes.max(usual_bytes / 2) + favour_bytes as u64
     }
 
     /// What we have lately got through, by ourselves and with help, in a short wait.
@@ -312,26 +284,6 @@ impl Author {
         let wait = USUAL_WAIT + limits.batch_interval * 3 / 2;
         let part = wait.div_duration_f64(limits.target_delay());
         ((completed_bytes as f64 * part) as u64).max(limits.initial_window_bytes() / 3)
-    }
-
-    /// Takes our clients' next transfer that is not a repeat, unless it is over `limit_bytes`.
-    fn pop_local(&mut self, now: Timestamp, limit_bytes: u64) -> Option<Pending> {
-        loop {
-            let pending = self.local.pop_within(limit_bytes)?;
-            if self.in_flight.contains(&pending.id)
-                && let Some(pending) = self.repeats.sift(now, pending)
-            {
-                return Some(pending);
-            }
-        }
-    }
-
-    /// Moves our clients' transfers to `taken`, for as long as they fit in `room_bytes`.
-    fn take_local(&mut self, now: Timestamp, room_bytes: &mut u64, taken: &mut Vec<Pending>) {
-        while let Some(pending) = self.pop_local(now, *room_bytes) {
-            *room_bytes -= pending.counted_bytes();
-            taken.push(pending);
-        }
     }
 
     fn enqueue(&mut self, now: Timestamp, pending: Pending) {

@@ -24,7 +24,7 @@ const MOST_LOOKED_AT: usize = 128;
 
 impl Author {
     pub fn next_wake(&self, limits: &Limits) -> Timestamp {
-        self.seal_at(limits).min(self.hand_off.next_wake()).min(self.repeats.next_wake())
+        self.seal_at(limits).min(self.hand_off.next_wake())
     }
 
     /// When the next batch is due.
@@ -58,11 +58,6 @@ impl Author {
         self.stall.review(step.now, &limits);
         let overdue = self.hand_off.take_overdue(step);
         self.retry(step.now, overdue);
-        while let Some(pending) = self.repeats.take_due(step.now) {
-            if self.in_flight.contains(&pending.id) {
-                self.enqueue(step.now, pending);
-            }
-        }
         self.allowance.pass_time(step.now, &limits);
         let is_due = self.seal_at(&limits) <= step.now;
         self.hand_off_excess(step, presence, is_due);
@@ -124,20 +119,20 @@ impl Author {
         let local_bytes = self.local.bytes();
         // Each queue is guaranteed half of the batch, and may have what the other leaves.
         let (mut room_bytes, mut taken) = (batch_bytes / 2, Vec::new());
-        self.take_local(step.now, &mut room_bytes, &mut taken);
+        self.local.take(&mut room_bytes, &mut taken);
         room_bytes += batch_bytes - batch_bytes / 2;
         // A client's transfer that is over half of a batch takes turns with the parcels.
         if taken.is_empty()
             && self.were_clients_passed_over
-            && let Some(large) = self.pop_local(step.now, u64::MAX)
+            && let Some(large) = self.local.pop()
         {
             room_bytes = room_bytes.saturating_sub(large.counted_bytes());
             taken.push(large);
         }
         self.handed_in.take(&mut room_bytes, &mut taken);
-        self.take_local(step.now, &mut room_bytes, &mut taken);
+        self.local.take(&mut room_bytes, &mut taken);
         if taken.is_empty() {
-            taken.extend(self.handed_in.pop().or_else(|| self.pop_local(step.now, u64::MAX)));
+            taken.extend(self.handed_in.pop().or_else(|| self.local.pop()));
         }
         self.were_clients_passed_over = local_bytes > 0 && self.local.bytes() == local_bytes;
         for late in taken.extract_if(.., |pending| pending.id.deadline() < step.now) {
@@ -173,11 +168,11 @@ impl Author {
                 continue;
             };
             let (mut room_bytes, mut taken) = (excess_bytes.min(parcel_bytes), Vec::new());
-            self.take_local(step.now, &mut room_bytes, &mut taken);
+            self.local.take(&mut room_bytes, &mut taken);
             if taken.is_empty() {
                 // What no helper would take waits for a batch of our own.
                 let most_bytes = limits.largest_handed_off_bytes();
-                let Some(large) = self.pop_local(step.now, most_bytes) else { return };
+                let Some(large) = self.local.pop_within(most_bytes) else { return };
                 taken.push(large);
             }
             self.send_parcel(step, helper, taken);

@@ -52,15 +52,8 @@ impl Dissemination {
         });
     }
 
-    /// Frees the room that a block's transfers took. It has added those of `logged` to the log.
-    /// Every block must come through here.
-    pub fn on_executed(
-        &mut self,
-        now: Timestamp,
-        block: &Block,
-        logged: &[TransferId],
-        out: &mut Vec<Action>,
-    ) {
+    /// Frees the room that a block's transfers took. Every block must come through here.
+    pub fn on_executed(&mut self, now: Timestamp, block: &Block, out: &mut Vec<Action>) {
         self.step(now, out, |this, _| {
             for certificate in block.certificates() {
                 let digest = certificate.statement.digest();
@@ -68,7 +61,6 @@ impl Dissemination {
                 this.holdings.retire(&digest);
                 this.author.batch_executed(now, &digest);
             }
-            this.author.on_logged(now, logged);
             this.author.stall.block_executed(block);
             this.author.hand_off.block_executed(block.timestamp());
         });
@@ -97,7 +89,6 @@ impl Dissemination {
 
     pub(super) fn on_listed(&mut self, now: Timestamp, digest: BatchDigest, ids: Vec<TransferId>) {
         let Some(holding) = self.holdings.get(&digest) else { return };
-        self.author.repeats.saw(now, &ids);
         self.author.hand_off.saw(digest, ids);
         if holding.stage() == Stage::Executed {
             self.author.hand_off.batch_executed(now, &digest);

@@ -290,7 +290,7 @@ impl Dissemination {
     /// A summary for operators.
     pub fn status(&self) -> Status {
         Status {
-            queued_bytes: self.author.queued_bytes() + self.author.repeats.bytes(),
+            queued_bytes: self.author.queued_bytes(),
             in_flight_bytes: self.author.in_flight_bytes(),
             handed_off_bytes: self.author.hand_off.window.in_flight_bytes(),
             intake_bytes: self.intake.bytes(),

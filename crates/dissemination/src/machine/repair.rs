@@ -99,7 +99,7 @@ impl Dissemination {
         let digest = batch.digest();
         // What we asked for is bounded by the fetch budget, and the rest by the disk.
         if self.is_wanted(&digest) && (self.writes.has_room() || self.fetcher.is_asked(&digest)) {
-            self.list_if_watched(step, &batch);
+            self.look_for_parcels(step, &batch);
             self.store(step, batch);
         }
     }

@@ -90,7 +90,7 @@ impl Dissemination {
             let live_validators = self.presence.live_validators(step.now);
             self.author.allowance.saw_batch(&self.limits, &header, live_validators);
             self.intake.admit(step, digest, &header);
-            self.list_if_watched(step, &batch);
+            self.look_for_parcels(step, &batch);
             self.holdings.raise(digest, &header, Stage::Uncertified).payload =
                 Payload::Unchecked(Arc::new(batch));
             for share in self.early_shares.take(&digest) {
@@ -231,13 +231,10 @@ impl Dissemination {
         self.writes.start(step, batch);
     }
 
-    /// Looks for our parcels (D17) and for repeats (D22) in a batch. That is done as it arrives: a
-    /// helper is not to blame for our own backlog of checks.
-    pub(super) fn list_if_watched(&self, step: &mut Step, batch: &Batch) {
+    /// Done as a batch arrives: a helper is not to blame for our own backlog of checks (D17).
+    pub(super) fn look_for_parcels(&self, step: &mut Step, batch: &Batch) {
         let author = self.limits.author_of(batch.header());
-        if author.is_some_and(|author| self.author.hand_off.is_waiting_for(author))
-            || self.author.repeats.is_watching(step.now)
-        {
+        if author.is_some_and(|author| self.author.hand_off.is_waiting_for(author)) {
             step.run(Work::List(batch.clone()));
         }
     }

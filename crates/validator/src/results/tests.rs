@@ -56,8 +56,7 @@ impl Script {
     }
 
     fn executes(&mut self) {
-        let executed =
-            Executed { results: TRUE, logged: Vec::new(), is_certified: false, handover: None };
+        let executed = Executed { results: TRUE, is_certified: false, handover: None };
         self.step(|collector, actions| collector.on_executed(START, &executed, actions));
     }
 
@@ -176,7 +175,7 @@ fn a_block_without_entries_or_with_a_stored_certificate_is_not_signed() {
     for (results, is_certified) in
         [(empty, false), (BlockResults { height: Height(2), ..TRUE }, true)]
     {
-        let executed = Executed { results, logged: Vec::new(), is_certified, handover: None };
+        let executed = Executed { results, is_certified, handover: None };
         script.step(|collector, actions| collector.on_executed(START, &executed, actions));
     }
     assert_eq!(script.take_signed(), []);

@@ -288,8 +288,7 @@ impl Validator {
         match execution {
             Execution::Done(executed) => {
                 let block = self.chain.on_executed(executed.results.height);
-                let out = &mut self.from_dissemination;
-                self.dissemination.on_executed(now, &block, &executed.logged, out);
+                self.dissemination.on_executed(now, &block, &mut self.from_dissemination);
                 self.results.on_executed(now, &executed, actions);
                 executed.handover.into_iter().for_each(|it| self.handover.on_last_block(it));
             }

@@ -43,12 +43,9 @@ impl Cluster {
                     break;
                 }
                 let transfers = digests.iter().flat_map(|digest| node.stored[digest].transfers());
-                let ids: Vec<_> = transfers.map(|transfer| transfer.id()).collect();
-                node.log.extend(&ids);
+                node.log.extend(transfers.map(|transfer| transfer.id()));
                 node.executed += 1;
-                self.call(at as u16, |machine, now, out| {
-                    machine.on_executed(now, &block, &ids, out)
-                });
+                self.call(at as u16, |machine, now, out| machine.on_executed(now, &block, out));
                 has_executed = true;
             }
         }
