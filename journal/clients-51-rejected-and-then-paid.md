@@ -10,3 +10,5 @@ and ran again at another rate, it said `RJCT AM05`. That tells the debtor to pay
 **Test.** `aKillBetweenTheOutboxsTwoFilesAndANewRateRejectNothing`, which failed before.
 
 **Cost.** That run waits for the first order's deadline.
+
+**Review.** By reading, either order of the two wallets, an earlier attempt that expired, another provider and another bank's payment give no rejection that a repeat would pay. A half filed order has never been signed.

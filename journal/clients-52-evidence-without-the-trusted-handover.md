@@ -8,3 +8,5 @@ So a forged chain in the saved file could give an honest member's name to the fo
 **Fix.** It fails unless the saved handovers include the trusted one, as `receipt verify` does. It costs nothing.
 
 **Test.** The last case of `evidence_convicts_offline_and_a_false_accusation_does_not`, which failed before.
+
+**Review.** Every other command that takes the option checks it too, by itself or through its client.

@@ -17,3 +17,6 @@ Looking for a trusted hash now hashes the chain from its start.
 **What we rejected.** Naming the previous handover under the signature would change the handover's bytes on the wire, on disk and in snapshots. Demanding that epochs end in order would still let the founders speak for all time up to the trusted handover.
 
 **What remains** is [epochs-9](epochs-9-retired-keys.md): retired keys can forge a saved receipt that is dated within their own epoch.
+
+**Review.** By reading, we found no way past a trusted hash in the SDKs, the commands or the audit, and the changed tests are as strict as before.
+But a client without one did not notice the same forgery: see [epochs-39](epochs-39-chains-with-the-same-end.md).

@@ -11,3 +11,5 @@ It also took long intervals for a reason to exempt the network from those checks
 **Tests.** `g5_long_intervals_that_are_kept_count_in_full_in_the_limit_on_deadlines` and `g5_and_in_the_room_that_blocks_must_have` failed before.
 
 **Cost.** None.
+
+**Review.** By reading, we found nothing. The ceremony's limits are the same as before, no amendment can lengthen an interval beyond them, and no older test became looser.

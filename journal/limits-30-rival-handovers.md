@@ -6,7 +6,7 @@
 
 **Fix.** Rule K6, in all three SDKs. When two verified chains disagree, and the trusted handover rules out neither, the client believes nothing more and says why. It writes both chains beside its file of handovers,
 and does not start while that evidence is there. A payment under way ends as unknown.
-At first that was all, but a client fetches a chain from only one validator, and so would seldom have met the second. Now a refresh that learns of a new epoch compares the last handover of every validator that names one. `vectors.json` has a rival handover.
+At first that was all, but a client fetches a chain from only one validator, and so would seldom have met the second. Now a refresh that learns of a new epoch compares the last handover of every validator that names one. `vectors.json` has a rival handover. Since [epochs-39](epochs-39-chains-with-the-same-end.md) it compares a hash of the whole chain, and fetches nothing if that agrees.
 
 **Tests.** `two_valid_handovers_for_one_epoch_stop_the_client_and_are_kept`, and its namesakes in Java and Python; `aNewClientComparesTheChainsThatValidatorsShow`, and its namesake in Python.
 

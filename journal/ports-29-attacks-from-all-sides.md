@@ -43,6 +43,9 @@ Each stranger can save up for one page, so many can spend that at once. The thre
 **Designs that lost,** on paper. If a page may put the shared rate in debt, pages starve small reads, which was [ports-15](ports-15-dear-pages.md). If room is kept for those who have read nothing lately, addresses that take turns use it up.
 In one line for all, a small read would wait 5 s behind 40 pages.
 
+**Review.** We ran 600 honest followers for 12 s against a stand-in whose reads take 30 ms. Before the fix 513 of them went 5 s without a page, and with it one. That led to [ports-32](ports-32-followers-paid-for-full-pages.md), after which none did.
+By reading, a call that waits holds its place and at most 32 KiB of digests. The replaced test asked for more than the shared rate, and its successor also checks that rate.
+
 ## ports-31: many small holders of memory can keep out a large page
 
 **Open.** It is the same for memory, and the review of ports-16 found it. Only a stranger that holds more than the newcomer would is turned out. If 1,900 addresses hold 96 KiB each, nobody does, and 128 KiB are refused.

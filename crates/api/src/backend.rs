@@ -98,8 +98,8 @@ pub trait Backend: Send + Sync + 'static {
     /// for, but none only at the end of the log.
     async fn log(&self, caller: &Caller, query: LogQuery) -> Result<Vec<LogRecord>, Unavailable>;
 
-    /// Resolves once the log has an entry at `position`.
-    async fn wait_for_position(&self, position: Position);
+    /// Resolves once the log has an entry at `position`, and gives its length.
+    async fn wait_for_position(&self, position: Position) -> Position;
 
     /// A page of a wallet's statement. The API applies `since` and `until` itself.
     async fn statement(

@@ -255,8 +255,10 @@ impl Service {
         proofs: bool,
     ) -> Result<Vec<LogRecord>, CallError> {
         loop {
-            self.backend.wait_for_position(from).await;
-            let wait = match self.log(LogQuery { from, limit: MAX_PAGE_RECORDS, proofs }).await {
+            // A page is paid in advance, so it asks for no more than there is.
+            let end = self.backend.wait_for_position(from).await;
+            let limit = end.0.saturating_sub(from.0) as usize;
+            let wait = match self.log(LogQuery { from, limit, proofs }).await {
                 Ok(page) if page.is_empty() => PROOF_WAIT,
                 Ok(page) => return Ok(page),
                 Err(error) => error.retry_after().ok_or(error)?,

@@ -73,8 +73,10 @@ struct Notes {
     taken: OnceLock<TransferId>,
     /// If it is set, it gives the usual backpressure so many times, and then one without end.
     stalls_after: Mutex<Option<usize>>,
-    /// If it is set, reads of a transfer or of batches never end, and are counted here.
+    /// If it is set, reads of a transfer, the log or batches never end, and are counted here.
     hanging_reads: OnceLock<AtomicUsize>,
+    /// Otherwise every follower of the log is far behind.
+    is_followed_closely: AtomicBool,
 }
 
 impl Notes {
@@ -138,13 +140,16 @@ impl Backend for Notes {
         unreachable!()
     }
     async fn log(&self, caller: &Caller, _: LogQuery) -> Result<Vec<LogRecord>, Unavailable> {
+        self.hang_if_told().await;
         let page = self.page.get().ok_or(Unavailable::Behind)?.clone();
         match self.reads_on_threads.load(Relaxed) {
             true => caller.read(move || page.to_vec()).await,
             false => Ok(page.to_vec()),
         }
     }
-    async fn wait_for_position(&self, _: Position) {}
+    async fn wait_for_position(&self, position: Position) -> Position {
+        position + if self.is_followed_closely.load(Relaxed) { 1 } else { 1_000_000 }
+    }
     async fn statement(&self, _: &Caller, _: StatementQuery) -> Result<StatementPage, Unavailable> {
         unreachable!()
     }
@@ -663,6 +668,25 @@ async fn a_strangers_page_gets_through_while_forty_others_keep_making_small_read
     tokio::select! {
         _ = future::join_all((0..40).map(greedy)) => {}
         () = pages => {}
+    }
+}
+
+/// Strangers share eight reads a second here, and a full page costs 65.
+#[tokio::test]
+async fn followers_at_the_end_of_the_log_do_not_pay_for_full_pages() {
+    const FOLLOWERS: usize = 8;
+    let anonymous = Some(Limits { reads_per_s: 1, ..Limits::STRANGER });
+    let (address, notes, _) = serve(ApiConfig { anonymous, ..config() }).await;
+    notes.is_followed_closely.store(true, Relaxed);
+    let (reading, mut followers) =
+        (notes.hanging_reads.get_or_init(AtomicUsize::default), Vec::new());
+    for count in 1..=FOLLOWERS {
+        followers.push(follow_unread(address, 1).await);
+        let began = Instant::now();
+        while reading.load(Relaxed) < count {
+            assert!(began.elapsed() < HANG, "follower {count} gets no page");
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
     }
 }
 

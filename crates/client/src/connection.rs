@@ -88,18 +88,11 @@ impl Connection {
         Ok(())
     }
 
-    /// Finds out whether this validator's handovers from `known` to `epoch` are rivals of those that
-    /// another has given since (K6). If the last is the same, the others need not be fetched.
-    pub async fn compare(&self, mut known: Epochs, epoch: Epoch) -> Result<(), ReadError> {
-        if epoch <= known.newest().epoch() {
-            return Ok(());
-        }
-        let before = Epoch(epoch.0 - 1);
-        let (theirs, ours) =
-            (with_retries(|| self.handovers(before)).await?, self.network.epochs());
-        let ours = ours.handovers_after(before).first().map(|it| &it.statement);
-        let agrees = theirs.first().is_none_or(|it| Some(&it.statement) == ours);
-        while !agrees && known.newest().epoch() < epoch {
+    /// Finds out whether this validator's handovers after `known` are rivals of those that another
+    /// has given since (K6). If the last has the same hash, all are the same.
+    pub async fn compare(&self, mut known: Epochs, status: &NodeStatus) -> Result<(), ReadError> {
+        let agrees = status.handover == self.network.epochs().hash_of(status.epoch);
+        while !agrees && known.newest().epoch() < status.epoch {
             self.fetch_page(&mut known).await?;
         }
         Ok(())

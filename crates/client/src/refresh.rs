@@ -99,7 +99,7 @@ impl Directory {
             let (connection, known) = (connection.clone(), known.clone());
             let task = tokio::spawn(async move {
                 let Ok(status) = with_retries(|| connection.status()).await else { return false };
-                let _ = connection.compare(known, status.epoch).await;
+                let _ = connection.compare(known, &status).await;
                 true
             });
             async move { (is_seed, task.await.unwrap_or(false)) }

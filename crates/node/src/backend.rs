@@ -142,13 +142,14 @@ impl Backend for NodeBackend {
         once_signed(|| self.read(caller, read)).await?.ok_or(Unavailable::Behind)
     }
 
-    async fn wait_for_position(&self, position: Position) {
+    async fn wait_for_position(&self, position: Position) -> Position {
         let mut progress = self.0.queries.progress.clone();
         while self.0.queries.reader.head().next_position() <= position {
             if progress.changed().await.is_err() {
                 std::future::pending().await // The node is stopping, and its API with it.
             }
         }
+        self.0.queries.reader.head().next_position()
     }
 
     async fn statement(
@@ -208,6 +209,7 @@ impl Backend for NodeBackend {
         NodeStatus {
             network: seat.committee.network(),
             epoch: seat.committee.epoch(),
+            handover: seat.epochs.hash_of(seat.committee.epoch()),
             validator: seat.me(),
             caught_up,
             round: status.ordering.round,

@@ -57,13 +57,14 @@ pub enum HandoverError {
 pub struct Epochs {
     first: Arc<Committee>,
     handovers: Vec<Arc<CertifiedHandover>>,
+    hashes: Vec<Digest>,
     newest: Arc<Committee>,
 }
 
 impl Epochs {
     /// Starts from the committee of genesis, or from a later one that is trusted.
     pub fn new(first: Arc<Committee>) -> Self {
-        Self { newest: first.clone(), first, handovers: Vec::new() }
+        Self { newest: first.clone(), first, handovers: Vec::new(), hashes: Vec::new() }
     }
 
     /// The committee that it starts from.
@@ -74,9 +75,9 @@ impl Epochs {
     /// Takes handovers that were verified before they were stored. It builds only the newest
     /// committee, so that a start takes no longer after a thousand epochs.
     pub fn assume(first: Arc<Committee>, handovers: Vec<CertifiedHandover>) -> Self {
-        let handovers: Vec<_> = handovers.into_iter().map(Arc::new).collect();
         let epoch = handovers.last().map_or(first.epoch(), |it| it.statement.epoch);
-        let epochs = Self { handovers, ..Self::new(first) };
+        let mut epochs = Self::new(first);
+        handovers.into_iter().for_each(|it| epochs.push(it));
         let newest = epochs.committee(epoch).expect("it was verified before it was stored");
         Self { newest, ..epochs }
     }
@@ -89,8 +90,15 @@ impl Epochs {
         }
         handover.check(&self.newest)?;
         self.newest = Arc::new(self.newest.after(&handover.statement)?);
-        self.handovers.push(Arc::new(handover));
+        self.push(handover);
         Ok(())
+    }
+
+    fn push(&mut self, handover: CertifiedHandover) {
+        let previous = self.hashes.last().copied().unwrap_or_default();
+        let hashed = ("tidewater handover", self.first.network(), previous, &handover.statement);
+        self.hashes.push(Digest::sha256(&codec::encode(&hashed)));
+        self.handovers.push(Arc::new(handover));
     }
 
     /// The committee of the newest epoch. Only its answers are to be believed.
@@ -109,16 +117,18 @@ impl Epochs {
     /// It covers the hash before it. The signatures do not, so retired keys could otherwise put
     /// epochs of their own making in front of a true handover.
     pub fn hashes(&self) -> impl Iterator<Item = Digest> {
-        self.handovers.iter().scan(Digest::default(), |hash, it| {
-            let hashed = ("tidewater handover", self.first.network(), *hash, &it.statement);
-            *hash = Digest::sha256(&codec::encode(&hashed));
-            Some(*hash)
-        })
+        self.hashes.iter().copied()
+    }
+
+    /// The [hash](Self::hashes) of the handover that begins `epoch`.
+    pub fn hash_of(&self, epoch: Epoch) -> Option<Digest> {
+        let place = self.handovers.binary_search_by_key(&epoch, |it| it.statement.epoch);
+        place.ok().map(|place| self.hashes[place])
     }
 
     /// Whether one of the handovers has this [hash](Self::hashes).
     pub fn includes(&self, hash: Digest) -> bool {
-        self.hashes().any(|it| it == hash)
+        self.hashes.contains(&hash)
     }
 
     /// The committee of any known epoch. For a past one this takes milliseconds, so keep it.

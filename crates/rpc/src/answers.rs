@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
-    Balance, Block, CertifiedResults, CommitCertificate, Currency, Epoch, EpochShare, Height,
-    NetworkId, Outcome, Position, Receipt, Round, Settings, Timestamp, Transfer, TransferId,
-    ValidatorIndex, WalletId,
+    Balance, Block, CertifiedResults, CommitCertificate, Currency, Digest, Epoch, EpochShare,
+    Height, NetworkId, Outcome, Position, Receipt, Round, Settings, Timestamp, Transfer,
+    TransferId, ValidatorIndex, WalletId,
 };
 
 use crate::Refusal;
@@ -217,6 +217,8 @@ pub struct NodeStatus {
     pub network: NetworkId,
     /// The epoch that it is in.
     pub epoch: Epoch,
+    /// The hash of the handover that began that epoch. Epoch 0 has none.
+    pub handover: Option<Digest>,
     /// Its index in that epoch. One that is not a member gives an index outside the committee.
     pub validator: ValidatorIndex,
     /// Whether it takes transfers, rather than answering "behind".

@@ -111,6 +111,21 @@ def test_a_new_client_compares_the_chains_that_validators_show() -> None:
                 time.sleep(0.1)
 
 
+def test_chains_that_end_with_the_same_handover_are_compared_too() -> None:
+    def showing(handovers: list[Any]) -> Any:
+        status = {"epoch": 2, "handover": Epochs(GENESIS).chain.extended(handovers).hashes[1].hex()}
+        return liar(lambda path: status | {"handovers": handovers[path.endswith("after=1") :]})
+
+    with showing(HANDOVERS) as (one, _), showing(CHAIN["forged_past"]["handovers"]) as (other, _):
+        endpoints = list(map(Endpoint, GENESIS.members[1:], [one, other]))
+        client = Client(GENESIS, endpoints, only_listed=True)
+        with pytest.raises(Forgery):
+            for _ in range(100):
+                with suppress(Unavailable):
+                    client.lookup(ID)
+                time.sleep(0.1)
+
+
 def test_a_saved_receipt_needs_its_handovers() -> None:
     trusting = Epochs(GENESIS, trusted_handover=bytes.fromhex(CHAIN["handovers"][1]["hash"]))
     for epoch, receipt in enumerate(CHAIN["saved_receipts"], 1):

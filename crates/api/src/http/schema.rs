@@ -244,6 +244,8 @@ pub struct LastBlock {
 pub struct NodeStatus {
     network: String,
     epoch: u32,
+    /// The hash of the handover that began that epoch. Epoch 0 has none.
+    handover: Option<String>,
     /// Its index in that epoch. One that is not a member gives an index outside the committee.
     validator: u16,
     /// Whether it takes transfers, rather than answering "behind".
@@ -309,6 +311,7 @@ mod tests {
             history_whole: true,
             refill_blocks: 0,
             whole_members: 1,
+            handover: Some(Default::default()),
         });
     }
 }

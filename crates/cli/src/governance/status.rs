@@ -1,7 +1,7 @@
 //! `tidewater governance status`.
 
 use clap::Args;
-use tidewater_protocol::{Epoch, Epochs, Governance, Member, PendingAmendment, Timestamp};
+use tidewater_protocol::{Epochs, Governance, Member, PendingAmendment, Timestamp};
 
 use super::list;
 use crate::connection::Connection;
@@ -36,8 +36,7 @@ fn in_force(governance: &Governance, epochs: &Epochs) -> String {
         [index.to_string(), list([it]), address, it.governance_key.to_string()]
     }));
     let codes: Vec<_> = current.currencies.iter().map(|it| it.currency.to_string()).collect();
-    let chain = epochs.handovers_after(Epoch(0)).iter().map(|it| &it.statement);
-    let first = chain.zip(epochs.hashes()).find(|(it, _)| it.epoch == governance.epoch());
+    let first = governance.handover().zip(epochs.hash_of(governance.epoch()));
     let start = first.map_or_else(String::new, |(it, hash)| {
         format!("\nIt began after block {}, with the handover {hash}", it.last.height)
     });

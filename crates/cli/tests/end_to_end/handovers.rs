@@ -134,6 +134,8 @@ fn clients_receipts_and_audits_outlive_every_founder() {
     }
     assert_eq!(folder.run("--json audit --validator 3").json(0)["epoch"], 4);
     assert_eq!(folder.run("--json audit --validator 3 --until 1").json(0)["epoch"], 0);
+    let audited = client.validator(ValidatorIndex(3)).unwrap();
+    assert_eq!(runtime.block_on(audited.status()).unwrap().handover, Some(hashes[3]));
 
     drop((newcomers, localnet));
     let audit = "audit --data localnet/new-3/data --trust-handover";

@@ -68,7 +68,8 @@ impl Story {
     /// It gives one handover at a time.
     fn serving(&self, script: Script) -> Script {
         let epochs = self.epochs.clone();
-        let status = NodeStatus { epoch: epochs.newest().epoch(), ..status(&self.keys, 1) };
+        let (epoch, handover) = (epochs.newest().epoch(), epochs.hashes().last());
+        let status = NodeStatus { epoch, handover, ..status(&self.keys, 1) };
         let page = move |request: proto::GetHandoversRequest| {
             let later = epochs.handovers_after(Epoch(request.after_epoch));
             vec![proto::GetHandoversResponse::from(&later[..later.len().min(1)])]
@@ -357,6 +358,23 @@ async fn two_valid_handovers_for_one_epoch_stop_the_client_and_are_kept() {
     let sure = story.network(Trust { file: None, handover });
     assert!(sure.extend(chain(&story)).is_ok() && sure.extend(chain(&fork)).is_ok());
     assert!(sure.verify(story.transfer.id(), story.truth().receipt.unwrap()).is_ok());
+}
+
+/// The founders sign a later end to their epoch, and the true second handover follows it.
+#[tokio::test]
+async fn k6_chains_that_end_with_the_same_handover_are_compared_too() {
+    let (story, mut fork) = (Story::new().then(&[4, 1, 2, 3]).then(&[4, 5, 2, 3]), Story::new());
+    let late = fork.keys.hand_over(&fork.keys.committee, 1_000, &[4, 1, 2, 3], |_| {});
+    fork.epochs.extend(late).unwrap();
+    fork.epochs.extend(SavedHandovers::of(&story.epochs).handovers.remove(1)).unwrap();
+
+    let client =
+        story.client([fork.honest(), story.honest(), story.honest(), story.honest()]).await;
+    let (_, began) = (client.refresh().await, std::time::Instant::now());
+    while client.network().forgery().is_none() {
+        assert!(began.elapsed() < Duration::from_secs(30), "it has not compared the chains");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
 }
 
 /// The limit fell from 24 s to 10 s long ago, and the validators keep to it.

@@ -100,6 +100,7 @@ pub fn status(keys: &TestNetwork, height: u64) -> NodeStatus {
         history_whole: true,
         refill_blocks: 0,
         whole_members: 4,
+        handover: None,
     }
 }
 

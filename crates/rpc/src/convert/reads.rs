@@ -111,6 +111,7 @@ impl From<NodeStatus> for proto::NodeStatus {
         Self {
             network: copy(&status.network.0),
             epoch: status.epoch.0,
+            handover: status.handover.map(|it| copy(&it.0)),
             validator: status.validator.0.into(),
             caught_up: status.caught_up,
             round: status.round.0,
@@ -134,6 +135,7 @@ impl TryFrom<proto::NodeStatus> for NodeStatus {
         Ok(Self {
             network: fixed(&message.network, "network id")?,
             epoch: Epoch(message.epoch),
+            handover: message.handover.map(|it| fixed(&it, "handover hash")).transpose()?,
             validator: validator(message.validator)?,
             caught_up: message.caught_up,
             round: Round(message.round),

@@ -125,8 +125,8 @@ impl Backend for LyingBackend {
         self.honest.log(caller, query).await
     }
 
-    async fn wait_for_position(&self, position: Position) {
-        self.honest.wait_for_position(position).await;
+    async fn wait_for_position(&self, position: Position) -> Position {
+        self.honest.wait_for_position(position).await
     }
 
     async fn statement(

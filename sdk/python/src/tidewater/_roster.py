@@ -193,13 +193,12 @@ class Roster:
 
     def _compare(self, known: Chain, connection: Connection) -> None:
         """Learns this validator's epoch, and whether its chain is a rival of another's (K6)."""
-        epoch = self.status(connection)["epoch"]
-        if epoch <= known.newest.epoch:
+        status = self.status(connection)
+        if (epoch := status["epoch"]) <= known.newest.epoch:
             return
         with suppress(TidewaterError), untrusted("handover"):
-            # If the last is the same, the others need not be fetched.
-            theirs = connection.call_patiently(f"handovers?after={epoch - 1}")["handovers"][0]
-            agrees = theirs["statement"] == self.epochs.chain.handovers[epoch - 1]["statement"]
+            # If the last has the same hash, all are the same.
+            agrees = status.get("handover") == self.epochs.chain.hashes[epoch - 1].hex()
             while not agrees and known.newest.epoch < epoch:
                 known = self._fetch_page(connection, known)
 

@@ -113,14 +113,14 @@ final class Roster {
 
   /** Learns this validator's epoch, and whether its chain is a rival of another's (K6). */
   void compare(Connection connection, Chain known) throws InterruptedException {
-    int epoch = Json.epoch(status(connection));
+    JsonNode status = status(connection);
+    int epoch = Json.epoch(status);
     if (epoch <= known.newest().epoch()) {
       return;
     }
-    // If the last is the same, the others need not be fetched.
-    JsonNode page = connection.getPatiently("handovers?after=" + (epoch - 1));
-    JsonNode ours = epochs.chain().handovers().get(epoch - 1).path("statement");
-    boolean agrees = page.at("/handovers/0/statement").equals(ours);
+    // If the last has the same hash, all are the same.
+    Bytes ours = epochs.chain().hashes().get(epoch - 1);
+    boolean agrees = ours.toString().equals(status.path("handover").asText());
     while (!agrees && known.newest().epoch() < epoch) {
       known = fetchPage(connection, known);
     }

@@ -165,15 +165,28 @@ class HandoverVectorsTest {
 
   @Test
   void aNewClientComparesTheChainsThatValidatorsShow() throws Exception {
+    assertAreCompared(1, vectors.get("rival_handovers"));
+  }
+
+  @Test
+  void chainsThatEndWithTheSameHandoverAreComparedToo() throws Exception {
+    assertAreCompared(2, vectors.at("/forged_past/handovers"));
+  }
+
+  /** One validator shows the true chain up to {@code epoch}, and another the rival. */
+  private void assertAreCompared(int epoch, JsonNode rival) throws Exception {
     var server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     var endpoints = new ArrayList<Endpoint>();
-    for (JsonNode handover : List.of(handovers.get(0), vectors.at("/rival_handovers/0"))) {
-      ObjectNode said = Json.MAPPER.createObjectNode().put("epoch", 1);
-      said.putArray("handovers").add(handover);
+    for (JsonNode shown : List.of(handovers, rival)) {
+      Chain chain = new Chain(genesis.committee()).extended(shown);
       int index = endpoints.size() + 1;
       server.createContext(
           "/" + index,
           exchange -> {
+            ObjectNode said = Json.MAPPER.createObjectNode().put("epoch", epoch);
+            said.put("handover", chain.hashes().get(epoch - 1).toString());
+            int after = "after=1".equals(exchange.getRequestURI().getQuery()) ? 1 : 0;
+            said.putArray("handovers").addAll(chain.handovers().subList(after, epoch));
             exchange.sendResponseHeaders(200, 0);
             Json.MAPPER.writeValue(exchange.getResponseBody(), said);
           });
