@@ -51,7 +51,9 @@ impl World<'_> {
                 last.clone().partition(|it| it.first_asked == Some(host.validator));
             let served =
                 |some: &[&Flight]| some.iter().filter(|it| it.was_served_at_once()).count();
-            let is_useless = own.len() >= LEAST_TRANSFERS
+            // One that stays silent is shunned, and gets only a few of its own clients' transfers.
+            let at_home = last.clone().filter(|it| it.submission.home == host.validator.0).count();
+            let is_useless = own.len().max(at_home) >= LEAST_TRANSFERS
                 && served(&own) <= own.len() / 5
                 && served(&others) > others.len() / 2;
             let detail =

@@ -56,3 +56,19 @@ fn a_receipt_that_is_still_on_its_way_is_heard() {
     let violations = world.judge(load).violations;
     assert_eq!(violations.first().map(|first| first.promise), Some(Promise::AckedIsSaved));
 }
+
+#[test]
+fn a_member_that_is_shunned_for_its_silence_is_useless_unless_it_serves_what_it_gets() {
+    let mut scenario = Scenario::calm(4, 0);
+    (scenario.workload.rate_per_s, scenario.workload.seconds) = (20.0, 4.0);
+    scenario.uses_sdk = false;
+    let (world, Load { clients, stability, .. }) = loaded(&scenario);
+    let mut flights = clients.close();
+    let at_home = flights.iter_mut().filter(|it| it.submission.home == 0);
+    at_home.skip(3).for_each(|it| it.first_asked = Some(ValidatorIndex(1)));
+    assert!(world.useless_member(&flights, &stability).is_none());
+
+    let got = flights.iter_mut().filter(|it| it.first_asked == Some(ValidatorIndex(0)));
+    got.for_each(|it| it.submission.ending = tidewater_checker::Ending::Unanswered);
+    assert!(world.useless_member(&flights, &stability).is_some());
+}

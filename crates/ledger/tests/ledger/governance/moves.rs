@@ -201,3 +201,17 @@ fn g13_the_last_whole_member_stays_whatever_it_calls_its_validator() {
     it.ready_on_own_machine(4, 0, true);
     assert_eq!(it.generations_later()[..4], [1; 4]);
 }
+
+#[test]
+fn g13_so_it_does_if_the_others_left_one_by_one_and_it_holds_up_no_newcomers_rescue() {
+    let mut it = Council::of(4);
+    let newcomers = Vec::from_iter(4..13);
+    it.amend(&Vec::from_iter(newcomers.iter().map(|&number| it.network.admit(number)))).unwrap();
+    it.ready(&[0, 1, 2, 3, 4], true);
+    it.ready(&newcomers[1..], false);
+    for member in [0, 1, 2, 3, 5] {
+        it.start_rescue(member, 1);
+        it.generations_later();
+    }
+    assert_eq!(it.generations_later()[..6], [1, 1, 1, 0, 0, 1]);
+}
