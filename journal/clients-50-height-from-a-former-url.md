@@ -10,5 +10,7 @@ What else is unsigned there proves nothing: a refusal, "pending", or the end of 
 
 **Tests.** `k4_a_liar_at_a_former_url_cannot_make_a_confirmed_balance_older`, and `k4_no_height_is_taken_from_a_former_url` in Python and, in its spelling, in Java.
 
-**Cost.** A confirmed read needs f+1 members at their published URLs. While a member has published a URL and has not moved, f liars that give heights too high can make such a read fail.
+**Cost.** A confirmed read needs f+1 members at their published URLs.
 In Python and Java that member is asked for its status in place of the balance.
+
+**Review.** We found no way to an older balance. The fix let liars stop reads ([clients-60](clients-60-a-liar-outvotes-too-few-heights.md)), and its cost is a known issue ([clients-61](clients-61-most-members-have-yet-to-move.md)).

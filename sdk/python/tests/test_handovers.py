@@ -286,7 +286,9 @@ def test_k4_no_height_is_taken_from_a_former_url(localnet: Localnet) -> None:
 
     with pytest.raises(Unavailable):
         read_from(3, 2)
+    began = time.monotonic()
     read_from(3, 2, 1)
+    assert time.monotonic() - began >= 1, "it left no time to ask another in that member's place"
 
 
 def test_a_member_is_reached_at_its_former_url_and_without_its_token(localnet: Localnet) -> None:

@@ -18,6 +18,9 @@ use crate::roster::Roster;
 use crate::{Client, ReadError, Validator};
 
 const MAX_AGE: Duration = Duration::from_secs(20);
+/// A member at a former URL counts as silent for this long, so that others are asked in its place.
+/// With less than a quorum of heights, liars that give theirs too high can make a read fail.
+const DETOUR_SILENCE: Duration = Duration::from_secs(1);
 
 impl Client {
     /// A currency's rules, for reading and writing its amounts. If it is not known yet, the
@@ -105,6 +108,7 @@ async fn height_at(
     query: BalanceQuery,
 ) -> Result<Option<Height>, ReadError> {
     if validator.connection.is_detour().await? {
+        tokio::time::sleep(DETOUR_SILENCE).await;
         return Ok(None);
     }
     Ok(Some(with_retries(|| validator.balance(query)).await?.balance.height))

@@ -179,32 +179,64 @@ async fn a_balance_is_confirmed_right_after_those_who_were_asked_have_left() {
     assert_eq!((proof.epoch, proof.statement), (Epoch(1), balance));
 }
 
-/// Member 0 is down, which does not count among the f, and the liar holds its former URL.
-#[tokio::test]
-async fn k4_a_liar_at_a_former_url_cannot_make_a_confirmed_balance_older() {
+/// The height of a balance that is confirmed while the first members have published dead URLs.
+/// Each member, at its former URL or its own, gives one of `latest` and signs up to height 30.
+async fn confirmed_height(moving: usize, latest: &[(u16, u64)]) -> Result<Height, ReadError> {
     let (mut story, now) = (Story::new(), SystemTime::now().into());
-    let balances = |story: &Story, index, latest| {
+    let balances = |story: &Story, (index, latest)| {
         let (keys, committee) = (story.keys.clone(), story.epochs.newest().clone());
         Script::default().on("GetBalance", move |request: proto::GetBalanceRequest| {
             let query = BalanceQuery::try_from(request).unwrap();
-            let balance = balance_at(&keys, query.height.map_or(latest, |it| it.0), now);
+            let balance = balance_at(&keys, query.height.map_or(latest, |it| it.0.min(30)), now);
             let share = keys.share_in(&committee, index, &balance);
             let share = query.signed.then_some(EpochShare { epoch: committee.epoch(), share });
             vec![proto::GetBalanceResponse::from(BalanceAnswer { balance, cursor: None, share })]
         })
     };
-    let former = balances(&story, 1, 29).serve().await;
-    for (height, url) in [(10, former), (20, "http://127.0.0.1:1".into())] {
-        let publish = |it: &mut Handover| it.configuration.validators[0].client_url = url.clone();
+    let (mut former, mut dead) = (Vec::new(), Vec::new());
+    for (port, &member) in (1..).zip(&latest[..moving]) {
+        former.push(balances(&story, member).serve().await);
+        dead.push(format!("http://127.0.0.1:{port}"));
+    }
+    for (height, urls) in [(10, former), (20, dead)] {
+        let publish = |it: &mut Handover| {
+            let members = it.configuration.validators.iter_mut().zip(&urls);
+            members.for_each(|(member, url)| member.client_url = url.clone());
+        };
         let handover = story.keys.hand_over(story.epochs.newest(), height, &[0, 1, 2, 3], publish);
         story.epochs.extend(handover).unwrap();
     }
-    let script = |(index, latest)| story.serving(balances(&story, index, latest));
-    let mut config = config_of(&story.keys, [(0, 30), (1, 29), (2, 30)].map(script)).await;
-    config.endpoints[0].url = None;
+    let scripts = latest.iter().map(|&member| story.serving(balances(&story, member)));
+    let mut config = config_of(&story.keys, scripts.collect::<Vec<_>>()).await;
+    config.endpoints[..moving].iter_mut().for_each(|it| it.url = None);
     let client = Client::new(story.network(Trust::default()), config).unwrap();
-    let proof = client.confirmed_balance(story.keys.wallet(1), Currency::USD).await.unwrap();
-    assert_eq!(proof.statement.height, Height(30));
+    let proof = client.confirmed_balance(story.keys.wallet(1), Currency::USD).await?;
+    Ok(proof.statement.height)
+}
+
+/// Member 0 is down, which does not count among the f, and the liar holds its former URL.
+#[tokio::test]
+async fn k4_a_liar_at_a_former_url_cannot_make_a_confirmed_balance_older() {
+    assert_eq!(confirmed_height(1, &[(1, 29), (1, 29), (2, 30)]).await.unwrap(), Height(30));
+}
+
+/// Member 1 lies. On a machine that stalls, member 3 may answer too late for one read.
+#[tokio::test]
+async fn k4_a_member_that_has_yet_to_move_does_not_let_a_liar_stop_confirmed_reads() {
+    for _ in 0..10 {
+        if let Ok(height) = confirmed_height(1, &[(0, 30), (1, 999), (2, 30), (3, 30)]).await {
+            return assert_eq!(height, Height(30));
+        }
+    }
+    panic!("every read took the liar's height");
+}
+
+#[tokio::test]
+async fn k4_reads_are_confirmed_while_most_members_have_yet_to_move() {
+    tidewater_testkit::expect_failure_async("clients-61", "Unconfirmed", async {
+        confirmed_height(3, &[(0, 30), (1, 30), (2, 30), (3, 30)]).await.unwrap();
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -16,6 +16,9 @@ from .proofs import Balance, Settings
 T = TypeVar("T", Balance, Settings)
 
 _MAX_AGE_S = 20
+# A member at a former URL counts as silent for this long, so that others are asked in its place.
+# With less than a quorum of heights, liars that give theirs too high can make a read fail.
+_DETOUR_SILENCE_S = 1
 
 
 class Accounts:
@@ -80,6 +83,7 @@ class Accounts:
         def ask(connection: Connection) -> int | None:
             # A height is not signed, so none is taken from a former URL (K4).
             if connection.is_detour():
+                time.sleep(_DETOUR_SILENCE_S)
                 return None
             height: int = connection.call_patiently(latest)["height"]
             uint(height, 8)

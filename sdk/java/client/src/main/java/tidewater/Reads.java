@@ -16,6 +16,11 @@ final class Reads {
   private static final int EXPIRED = 7;
   private static final long POLL_MS = 200;
   private static final Duration MAX_AGE = Duration.ofSeconds(20);
+  /**
+   * A member at a former URL counts as silent for this long, so that others are asked in its place.
+   * With less than a quorum of heights, liars that give theirs too high can make a read fail.
+   */
+  private static final long DETOUR_SILENCE_MS = 1000;
 
   private final Roster roster;
   private final Duration resolveTimeout;
@@ -182,6 +187,7 @@ final class Reads {
   private static Optional<Long> heightAt(Connection connection, String latest)
       throws InterruptedException {
     if (connection.isDetour()) {
+      Thread.sleep(DETOUR_SILENCE_MS);
       return Optional.empty();
     }
     return Optional.of(Json.number(connection.getPatiently(latest).path("height")));

@@ -74,7 +74,10 @@ class HandoversTest extends NetworkTest {
   void k4NoHeightIsTakenFromAFormerUrl() throws Exception {
     publishADeadUrl();
     assertThrows(UnavailableException.class, () -> readFrom(3, 2));
+    long began = System.nanoTime();
     readFrom(3, 2, 1);
+    var took = Duration.ofNanos(System.nanoTime() - began);
+    assertTrue(took.toMillis() >= 1000, "it left no time to ask another in that member's place");
   }
 
   private void readFrom(Integer... listed) throws Exception {
