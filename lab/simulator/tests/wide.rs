@@ -3,7 +3,7 @@
 use tidewater_protocol::Parameters;
 use tidewater_scenario::FaultPlan;
 use tidewater_simulator::{Scenario, Summary, Trace, Widening, run_seeds, simulate};
-use tidewater_testkit::{TestNetwork, expect_failure};
+use tidewater_testkit::TestNetwork;
 
 fn passing(count: u64, scenario: impl Fn(u64) -> Scenario + Sync) -> Summary {
     let summary = run_seeds(0..count, |seed| simulate(&scenario(seed), None), |_| {});
@@ -64,7 +64,7 @@ fn p6_a_limit_on_deadlines_that_the_skew_can_use_up_is_refused() {
     }
 }
 
-/// About one seed in 150 shows it, and any change of timing picks others.
+/// Without feeds (L7), about one seed in 150 fails.
 #[test]
 fn a_leader_that_hides_its_proposals_cannot_keep_a_member_from_serving_its_clients() {
     let lie = "[[fault]]\nkind = 'split-votes'\nwho = 'next-leaders:1'\nat_s = 1";
@@ -74,9 +74,5 @@ fn a_leader_that_hides_its_proposals_cannot_keep_a_member_from_serving_its_clien
         scenario.workload.seconds = 30.0;
         scenario.with_faults_as_they_fall(faults.clone())
     };
-    expect_failure("ordering-22", "of its last", || {
-        for first in (0..2000).step_by(8) {
-            passing(8, |offset| scenario(first + offset));
-        }
-    });
+    passing(256, scenario);
 }

@@ -9,6 +9,7 @@ use tidewater_protocol::{
 };
 
 use super::chain::{BlockKey, Chain, key_of, parent_of};
+use super::feed::Feeds;
 use crate::context::{Outbox, View};
 use crate::{Fetch, Message};
 
@@ -33,12 +34,14 @@ pub(super) struct BlockFetcher {
     asked: Option<(BlockKey, Timestamp)>,
     picker: PeerPicker,
     answered_at: BTreeMap<ValidatorIndex, Timestamp>,
+    pub feeds: Feeds,
 }
 
 impl BlockFetcher {
     pub fn new(committee: &Committee, me: ValidatorIndex) -> Self {
         let picker = PeerPicker::new(committee.size(), me);
-        Self { wanted: BTreeMap::new(), asked: None, picker, answered_at: BTreeMap::new() }
+        let (wanted, answered_at) = (BTreeMap::new(), BTreeMap::new());
+        Self { wanted, asked: None, picker, answered_at, feeds: Feeds::default() }
     }
 
     /// Will ask for a block, unless it arrives by itself soon, as it mostly does.
@@ -60,9 +63,15 @@ impl BlockFetcher {
     }
 
     /// Asks for the newest block that is overdue, or after a failure for the oldest.
-    pub fn fetch(&mut self, chain: &Chain, view: &View, out: &mut Outbox) {
+    pub fn fetch(&mut self, chain: &mut Chain, view: &View, out: &mut Outbox) {
         let committed = chain.committed().height;
         self.wanted.retain(|&block, _| block.0 > committed && chain.get(block).is_none());
+        self.wanted.retain(|&block, _| {
+            let Some(fed) = self.feeds.take(block, view.now, out) else { return true };
+            chain.insert(&fed);
+            out.wake_after(Duration::ZERO);
+            false
+        });
         if self.asked.take_if(|(block, _)| !self.wanted.contains_key(block)).is_some() {
             self.picker.narrow();
         }
@@ -78,7 +87,11 @@ impl BlockFetcher {
         let is_likely = |peer| want.voters.contains(peer) && !view.peers.is_gone(peer, view.now);
         let peers = self.picker.next_attempt(view.now, is_likely);
         let fetch = Fetch { height, digest, above: above.min(height - 1) };
+        let feeder = peers.first().copied();
         out.send(Recipients::Some(peers), Message::Fetch(fetch));
+        if let Some(peer) = feeder {
+            self.feeds.on_overdue((height, digest), peer, view.now, out);
+        }
         self.asked = Some(((height, digest), out.wake_after(view.timing.step().max(MIN_RETRY))));
     }
 

@@ -2,6 +2,7 @@
 //! ones in order and without gaps (S4).
 
 mod chain;
+mod feed;
 mod fetcher;
 
 use std::collections::BTreeMap;
@@ -130,17 +131,24 @@ impl BlockStore {
         if self.lag(view) > KEPT_BLOCKS && self.chain.committed().height >= self.restored_up_to {
             self.fetcher.forget_wants();
         }
-        self.fetcher.fetch(&self.chain, view, out);
+        self.fetcher.fetch(&mut self.chain, view, out);
     }
 
     pub fn on_fetch(&mut self, from: ValidatorIndex, fetch: Fetch, view: &View, out: &mut Outbox) {
+        self.fetcher.feeds.on_fetch(from, fetch, view.now);
         if let Some(answer) = self.fetcher.serve(from, fetch, &self.chain, view.now) {
             out.send(Recipients::One(from), answer);
         }
     }
 
     pub fn on_blocks(&mut self, from: ValidatorIndex, blocks: &[Arc<Block>], view: &View) {
-        self.fetcher.on_blocks(from, blocks, &mut self.chain, view.now);
+        if !self.fetcher.feeds.on_blocks(from, blocks, view) {
+            self.fetcher.on_blocks(from, blocks, &mut self.chain, view.now);
+        }
+    }
+
+    pub fn on_voted(&mut self, block: &Arc<Block>, view: &View, out: &mut Outbox) {
+        self.fetcher.feeds.feed(block, view, out);
     }
 
     /// Takes a verified proof that is higher than any before.

@@ -193,6 +193,7 @@ impl Ordering {
         self.out.push(Action::Persist(record));
         self.out.push(Action::Voted(block.clone()));
         self.watch.on_voted(block, &self.view);
+        self.blocks.on_voted(block, &self.view, &mut self.out);
     }
 
     /// For a candidate or a block of our own, all of whose certificates have been verified here.

@@ -1,5 +1,8 @@
 //! Messages that never arrive.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use tidewater_ordering::Message;
 
 use crate::network::{Network, ms};
@@ -11,6 +14,33 @@ fn a_validator_that_the_leader_shuns_fetches_its_blocks_from_others() {
     network.meddle(move |letter| letter.is_lost = (letter.from, letter.to) == (leader, shunned));
     let worst = network.worst_wait_under_load(&[shunned], ms(3_000));
     assert!(worst < ms(500), "{worst:?}");
+}
+
+/// The first validator that it asks for a feed lies too: it answers fetches, and feeds nothing.
+#[test]
+fn l7_a_validator_that_the_leader_shuns_finds_an_honest_feeder_and_needs_no_fetch() {
+    let mut network = Network::local(7);
+    let (leader, shunned) = (network.leader(), network.followers()[0]);
+    let fetches = Rc::new(Cell::new(0));
+    let (count, mut liar) = (fetches.clone(), None);
+    network.meddle(move |letter| match letter.message {
+        Message::Proposal(_) => letter.is_lost = (letter.from, letter.to) == (leader, shunned),
+        Message::Fetch(fetch) if fetch.above == fetch.height => {
+            letter.is_lost = *liar.get_or_insert(letter.to) == letter.to;
+        }
+        Message::Fetch(_) => count.set(count.get() + 1),
+        _ => {}
+    });
+    network.load(&network.everyone(), ms(5_000));
+    assert!(fetches.take() > 0);
+    network.load(&network.everyone(), ms(10_000));
+    assert_eq!((fetches.get(), network.leader()), (0, leader));
+    assert!(network.machine(shunned).status().committed.0 + 3 > network.log.len() as u64);
+
+    network.heal();
+    network.load(&network.everyone(), ms(3_000));
+    network.meddle(|letter| assert!(!matches!(letter.message, Message::Blocks(_)), "still fed"));
+    network.load(&network.everyone(), ms(1_000));
 }
 
 #[test]
