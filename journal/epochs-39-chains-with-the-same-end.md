@@ -15,3 +15,7 @@ Honest validators answered too, but it did not stop as K6 promises, in any of th
 **What we rejected.** Comparing every new handover needs no new field, but a new client would fetch the whole chain from each of 100 members.
 
 **What remains** is [epochs-9](epochs-9-retired-keys.md). As before, epochs that a client knew already are not compared, so a forged past that it has saved stays until it is given a trusted hash and a new file.
+
+**Review.** A liar could still hide a forged chain by making it shorter than the true one: see [epochs-60](epochs-60-a-shorter-forged-chain.md).
+By reading, one that omits or misstates the hash is asked only for the handovers that are new in this refresh, and the refresh waits for it no longer than for a silent one. An honest validator that is behind or ahead has the client's hash for its epoch.
+The changed tests are as strict as before: they keep their assertions and limits, and their validators only gained the hash.

@@ -8,3 +8,5 @@ Beside 200 addresses that keep making small reads, 65 take 9 s to pay on the uni
 **Test.** `followers_at_the_end_of_the_log_do_not_pay_for_full_pages`, which failed before.
 
 **Cost.** None. A stranger's stream that is far behind still pays for full pages, and is slowed or ended as before.
+
+**Review.** By reading, we found nothing: a page is still capped, and is never asked for with a limit of 0. In the older tests the stand-in's log is a million records ahead, so their streams ask and pay for full pages as before.

@@ -60,13 +60,32 @@ impl Connection {
     }
 
     pub async fn status(&self) -> Result<NodeStatus, ReadError> {
+        let status = self.ask_status().await?;
+        self.accept(&status).await?;
+        Ok(status)
+    }
+
+    /// Learns this validator's epoch, and whether its chain is a rival of another's (K6).
+    pub async fn refresh(&self, known: Epochs) -> Result<(), ReadError> {
+        let status = with_retries(|| self.ask_status()).await?;
+        let accepted = self.accept(&status).await;
+        // Also if its handovers do not follow ours, since ours may be the forged ones.
+        let _ = self.compare(known, &status).await;
+        accepted
+    }
+
+    async fn ask_status(&self) -> Result<NodeStatus, ReadError> {
         let request = self.request(proto::GetStatusRequest {});
         let status = NodeStatus::try_from(self.call(self.stub()?.get_status(request)).await?)?;
         let is_ours = status.network == self.network.committee().network();
         expect(is_ours, "it serves another network; check the genesis file")?;
+        Ok(status)
+    }
+
+    async fn accept(&self, status: &NodeStatus) -> Result<(), ReadError> {
         self.reach(status.epoch).await?;
         self.network.clock.hint(status.executed_timestamp);
-        Ok(status)
+        Ok(())
     }
 
     /// Fetches the handovers up to an epoch that this validator has named, if any are lacking.
@@ -90,9 +109,11 @@ impl Connection {
 
     /// Finds out whether this validator's handovers after `known` are rivals of those that another
     /// has given since (K6). If the last has the same hash, all are the same.
-    pub async fn compare(&self, mut known: Epochs, status: &NodeStatus) -> Result<(), ReadError> {
-        let agrees = status.handover == self.network.epochs().hash_of(status.epoch);
-        while !agrees && known.newest().epoch() < status.epoch {
+    async fn compare(&self, mut known: Epochs, status: &NodeStatus) -> Result<(), ReadError> {
+        let ours = self.network.epochs();
+        let epoch = status.epoch.min(ours.newest().epoch());
+        let agrees = status.handover == ours.hash_of(epoch);
+        while !agrees && known.newest().epoch() < epoch {
             self.fetch_page(&mut known).await?;
         }
         Ok(())

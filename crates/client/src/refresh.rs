@@ -10,7 +10,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
-use crate::connection::{CONNECT_TIMEOUT, Connection, with_retries};
+use crate::connection::{CONNECT_TIMEOUT, Connection};
 use crate::roster::{Directory, Roster};
 
 /// How often a client in use refreshes, in the background.
@@ -97,11 +97,7 @@ impl Directory {
         let known = self.network.epochs();
         let call = |connection: &Arc<Connection>, is_seed: bool| {
             let (connection, known) = (connection.clone(), known.clone());
-            let task = tokio::spawn(async move {
-                let Ok(status) = with_retries(|| connection.status()).await else { return false };
-                let _ = connection.compare(known, &status).await;
-                true
-            });
+            let task = tokio::spawn(async move { connection.refresh(known).await.is_ok() });
             async move { (is_seed, task.await.unwrap_or(false)) }
         };
         let members = roster.validators.iter().map(|it| call(&it.connection, false));

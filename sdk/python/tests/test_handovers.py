@@ -126,6 +126,24 @@ def test_chains_that_end_with_the_same_handover_are_compared_too() -> None:
                 time.sleep(0.1)
 
 
+def test_a_forged_chain_that_is_shorter_than_the_true_one_is_compared_too() -> None:
+    """The liar is first, and the true second handover does not follow the one that it gives."""
+
+    def honest(path: str) -> Any:
+        time.sleep(0.5 * path.endswith("status"))
+        return {"epoch": 2, "handovers": HANDOVERS[path.endswith("after=1") :]}
+
+    forged = {"epoch": 1, "handovers": CHAIN["rival_handovers"]}
+    with liar(honest) as (one, _), liar(lambda _: forged) as (other, _):
+        endpoints = list(map(Endpoint, GENESIS.members[1:], [one, other]))
+        client = Client(GENESIS, endpoints, only_listed=True)
+        with pytest.raises(Forgery):
+            for _ in range(100):
+                with suppress(Unavailable):
+                    client.lookup(ID)
+                time.sleep(0.1)
+
+
 def test_a_saved_receipt_needs_its_handovers() -> None:
     trusting = Epochs(GENESIS, trusted_handover=bytes.fromhex(CHAIN["handovers"][1]["hash"]))
     for epoch, receipt in enumerate(CHAIN["saved_receipts"], 1):

@@ -67,6 +67,11 @@ impl Story {
 
     /// It gives one handover at a time.
     fn serving(&self, script: Script) -> Script {
+        self.serving_after(Duration::ZERO, script)
+    }
+
+    /// The same, with a pause before its status.
+    fn serving_after(&self, pause: Duration, script: Script) -> Script {
         let epochs = self.epochs.clone();
         let (epoch, handover) = (epochs.newest().epoch(), epochs.hashes().last());
         let status = NodeStatus { epoch, handover, ..status(&self.keys, 1) };
@@ -74,7 +79,8 @@ impl Story {
             let later = epochs.handovers_after(Epoch(request.after_epoch));
             vec![proto::GetHandoversResponse::from(&later[..later.len().min(1)])]
         };
-        script.always("GetStatus", proto::NodeStatus::from(status)).on("GetHandovers", page)
+        let status = move |()| vec![proto::NodeStatus::from(status.clone())];
+        script.slowly("GetStatus", pause, status).on("GetHandovers", page)
     }
 
     fn honest(&self) -> Script {
@@ -402,6 +408,21 @@ async fn k6_chains_that_end_with_the_same_handover_are_compared_too() {
 
     let client =
         story.client([fork.honest(), story.honest(), story.honest(), story.honest()]).await;
+    let (_, began) = (client.refresh().await, std::time::Instant::now());
+    while client.network().forgery().is_none() {
+        assert!(began.elapsed() < Duration::from_secs(30), "it has not compared the chains");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+/// The liar is first, and the true second handover does not follow the one that it gives.
+#[tokio::test]
+async fn k6_a_forged_chain_that_is_shorter_than_the_true_one_is_compared_too() {
+    let story = Story::new().then(&[4, 1, 2, 3]).then(&[4, 5, 2, 3]);
+    let fork = Story::new().then(&[6, 7, 8, 9]);
+    let late = || story.serving_after(Duration::from_millis(500), Script::default());
+
+    let client = story.client([fork.honest(), late(), late(), late()]).await;
     let (_, began) = (client.refresh().await, std::time::Instant::now());
     while client.network().forgery().is_none() {
         assert!(began.elapsed() < Duration::from_secs(30), "it has not compared the chains");

@@ -133,7 +133,9 @@ class Roster:
                 self.epochs.fetching.release()
 
     def status(self, connection: Connection) -> Json:
-        status = connection.call("status")
+        return self._accept(connection, connection.call("status"))
+
+    def _accept(self, connection: Connection, status: Json) -> Json:
         self.reach(connection, status["epoch"])
         with suppress(TidewaterError), untrusted("status"):
             uint(status["executed_timestamp"], 8)
@@ -193,14 +195,18 @@ class Roster:
 
     def _compare(self, known: Chain, connection: Connection) -> None:
         """Learns this validator's epoch, and whether its chain is a rival of another's (K6)."""
-        status = self.status(connection)
-        if (epoch := status["epoch"]) <= known.newest.epoch:
-            return
-        with suppress(TidewaterError), untrusted("handover"):
-            # If the last has the same hash, all are the same.
-            agrees = status.get("handover") == self.epochs.chain.hashes[epoch - 1].hex()
-            while not agrees and known.newest.epoch < epoch:
-                known = self._fetch_page(connection, known)
+        status = connection.call("status")
+        try:
+            self._accept(connection, status)
+        finally:
+            # Also if its handovers do not follow ours, since ours may be the forged ones.
+            with suppress(TidewaterError), untrusted("handover"):
+                hashes = self.epochs.chain.hashes
+                if (epoch := min(status["epoch"], len(hashes))) > known.newest.epoch:
+                    # If the last has the same hash, all are the same.
+                    agrees = status.get("handover") == hashes[epoch - 1].hex()
+                    while not agrees and known.newest.epoch < epoch:
+                        known = self._fetch_page(connection, known)
 
     def _fetch_page(self, connection: Connection, chain: Chain) -> Chain:
         page = connection.call_patiently(f"handovers?after={chain.newest.epoch}")

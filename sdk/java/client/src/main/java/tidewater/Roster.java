@@ -113,8 +113,20 @@ final class Roster {
 
   /** Learns this validator's epoch, and whether its chain is a rival of another's (K6). */
   void compare(Connection connection, Chain known) throws InterruptedException {
-    JsonNode status = status(connection);
-    int epoch = Json.epoch(status);
+    JsonNode status = connection.get("status");
+    try {
+      accept(connection, status);
+    } catch (TidewaterException failure) {
+      // Its handovers may not follow ours because ours are the forged ones.
+      compare(connection, known, status);
+      throw failure;
+    }
+    compare(connection, known, status);
+  }
+
+  private void compare(Connection connection, Chain known, JsonNode status)
+      throws InterruptedException {
+    int epoch = Math.min(Json.epoch(status), epochs.newest().epoch());
     if (epoch <= known.newest().epoch()) {
       return;
     }
@@ -137,7 +149,10 @@ final class Roster {
   }
 
   JsonNode status(Connection connection) throws InterruptedException {
-    JsonNode status = connection.get("status");
+    return accept(connection, connection.get("status"));
+  }
+
+  private JsonNode accept(Connection connection, JsonNode status) throws InterruptedException {
     reach(connection, Json.epoch(status));
     if (status.has("executed_timestamp")) {
       clock.hint(Json.time(status.get("executed_timestamp")));

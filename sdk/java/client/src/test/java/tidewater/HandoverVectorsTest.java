@@ -18,6 +18,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -165,24 +167,36 @@ class HandoverVectorsTest {
 
   @Test
   void aNewClientComparesTheChainsThatValidatorsShow() throws Exception {
-    assertAreCompared(1, vectors.get("rival_handovers"));
+    assertAreCompared(1, vectors.get("rival_handovers"), Duration.ZERO);
   }
 
   @Test
   void chainsThatEndWithTheSameHandoverAreComparedToo() throws Exception {
-    assertAreCompared(2, vectors.at("/forged_past/handovers"));
+    assertAreCompared(2, vectors.at("/forged_past/handovers"), Duration.ZERO);
   }
 
-  /** One validator shows the true chain up to {@code epoch}, and another the rival. */
-  private void assertAreCompared(int epoch, JsonNode rival) throws Exception {
+  /** The liar is first, and the true second handover does not follow the one that it gives. */
+  @Test
+  void aForgedChainThatIsShorterThanTheTrueOneIsComparedToo() throws Exception {
+    assertAreCompared(2, vectors.get("rival_handovers"), Duration.ofMillis(500));
+  }
+
+  /** One validator shows the true chain up to {@code last} after a pause, and another the rival. */
+  private void assertAreCompared(int last, JsonNode rival, Duration pause) throws Exception {
     var server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    var threads = Executors.newCachedThreadPool();
+    server.setExecutor(threads);
     var endpoints = new ArrayList<Endpoint>();
     for (JsonNode shown : List.of(handovers, rival)) {
       Chain chain = new Chain(genesis.committee()).extended(shown);
       int index = endpoints.size() + 1;
+      int epoch = Math.min(last, shown.size());
       server.createContext(
           "/" + index,
           exchange -> {
+            if (shown == handovers && exchange.getRequestURI().getPath().endsWith("status")) {
+              LockSupport.parkNanos(pause.toNanos());
+            }
             ObjectNode said = Json.MAPPER.createObjectNode().put("epoch", epoch);
             said.put("handover", chain.hashes().get(epoch - 1).toString());
             int after = "after=1".equals(exchange.getRequestURI().getQuery()) ? 1 : 0;
@@ -206,6 +220,7 @@ class HandoverVectorsTest {
       fail("it has not compared the chains");
     } finally {
       server.stop(0);
+      threads.shutdown();
     }
   }
 }
