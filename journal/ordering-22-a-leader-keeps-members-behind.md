@@ -17,6 +17,8 @@ The request is a `Fetch` for no heights, so no format has changed.
 
 **Tests.** `l7_a_validator_that_the_leader_shuns_finds_an_honest_feeder_and_needs_no_fetch`, and `a_leader_that_hides_its_proposals_cannot_keep_a_member_from_serving_its_clients`.
 That one searched up to 2,000 seeds for a failure, and found it at seed 61. It now runs the first 256.
+We ran all 2,000 once, and no member was useless. Seed 1671 ended with a receipt beyond the log that was read. It draws a twin beside the liar, so two of four are faulty, and the final reading waits for nobody.
+Its trace shows an honest validator that committed and executed that block 3 ms before the end, and had yet to certify its results. So nothing was lost.
 
 **Cost.** After any fetch, one peer sends a second copy of each block for 2 s. Liars can ask every validator for a feed, and so make each send f copies of each block, a third of what a leader sends. They could already fetch 25 times a second.
 A validator keeps up to 16 unchecked blocks of its feeder. Each liar that it picks as feeder costs it another second. We did not measure any of this with 100 real processes.
