@@ -11,3 +11,5 @@ Readiness counts the same, so a second amendment cannot spend that room early ei
 **Test.** `the_ids_from_higher_rate_caps_or_more_members_keep_their_room_until_their_deadlines`. The older tests of the plan changed only in their calls.
 
 **Cost.** At a validator's least setting, such a trade takes two amendments, a deadline limit apart. Its queues get the freed room only at its next start or handover.
+
+**Review.** It went by the clock, which is wrong for a replay: [epochs-40](epochs-40-a-replay-planned-by-the-clock.md).

@@ -10,3 +10,5 @@ The second had run for a year, and the validator started half a year ahead of th
 **Test.** `t7_nor_does_it_start_ahead_on_a_machine_whose_clock_is_wrong_in_the_same_way`, and the planted bug `start-trusts-another-machine`.
 
 **Cost.** The note's name has a fourth number, and one without it is ignored. Where `/proc/sys/kernel/random/boot_id` cannot be read, every restart counts like a reboot (outages-15).
+
+**Review.** A test now checks that the process reads the kernel's id. The shipped unit has no `ProcSubset`, which would hide it, and now says so. It was not run under systemd.

@@ -10,3 +10,5 @@ It still called itself whole, and could have them back only from peers.
 **Test.** `w6_a_run_leaves_the_data_folder_only_if_the_archive_still_has_its_copy`, and the planted bug `run-leaves-unchecked`.
 
 **Cost.** Each run is downloaded once more.
+
+**Review.** The reads hold only the lock of their own thread, so a hanging archive stalls neither commits nor a start. One copy that could never be read did stop the rest: [storage-41](storage-41-one-unreadable-copy.md).

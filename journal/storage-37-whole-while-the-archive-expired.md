@@ -12,3 +12,5 @@ Then the other objects went. The samples and the slow scrub met that loss, and t
 **Cost.** None. Until the next sample the loss is unknown, as any is (limits-11).
 
 **Not chosen.** To read nothing from an archive without its stamp. If every validator's bucket lost it, history that is still there would be out of everybody's reach.
+
+**Review.** Reading found no fault in this fix. A search of the other inputs to "whole" found [storage-40](storage-40-an-emptied-object-indexed-again.md) and [storage-42](storage-42-an-object-that-never-reads.md).

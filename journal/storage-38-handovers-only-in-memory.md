@@ -10,3 +10,5 @@ Peers send a handover again, but also from memory. So all files of one could hav
 **Test.** `w15_a_handover_that_is_left_only_in_memory_is_saved_again_by_the_slow_scrub_or_a_sample`, and the planted bug `handovers-only-in-memory`.
 
 **Cost.** One small file for each epoch is read about every 20 minutes.
+
+**Review.** Reading found no fault. A file with one good copy of its two is not saved again until that goes too.

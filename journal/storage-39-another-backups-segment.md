@@ -6,10 +6,13 @@ It then lost a local segment and its index. `/whole` said 200, an acked transfer
 **Cause.** The index is rebuilt from the archive for any segment that is not local. A folder records no version for a segment that it has not moved, which looks like the first version.
 So it read the other folder's object, found it intact, and noted no damage. The test shows this with a restored backup. We did not trace the real run further.
 
-**Fix (W13).** Any stretch of segments that were lost before they moved ends just below a local one. So when an archived segment in that place is indexed again, all history is checked.
+**Fix.** The folder lists the segments that it has moved, in the name of an empty file, `moved-A-B`. If it indexes any other from the archive, or copies back a run over one, it checks all history.
 
-**Test.** `w13_nor_is_a_lost_segment_replaced_by_that_of_another_backup`, which failed before, and the planted bug `takes-a-backups-segment`. In the test's control the archive has no such object.
+**What failed.** The first fix (a64396a8) checked all history if the segment lay just below a local one, and needed no file. It missed the run that is copied back by a catalog that is still the other backup's.
+Nor does that place stay the same, since segments move while the index is rebuilt.
 
-**Cost.** A validator that loses the index of its newest archived segment, and finds no copy of that index in the archive, is not whole until it has checked all history, even if nothing else is lost.
+**Test.** `w13_nor_is_a_lost_segment_replaced_by_that_of_another_backup`, `w13_nor_by_the_run_that_another_backup_has_over_it`, and the planted bug `takes-a-backups-segment`. The random damage to real validators was not run again.
 
-**What we did not do.** The folder could save how far it has moved its segments. That would spare the needless check, for a new file and a sync at each move.
+**Cost.** One more sync of the folder for each segment that moves. If that file is lost, or the folder is older than it, the loss of a run over archived segments costs a check of all history.
+
+**Not chosen.** To check all history whenever an archived segment is indexed again. One bad page of the index would then cost that (W8).

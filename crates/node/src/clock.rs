@@ -74,3 +74,14 @@ impl Clock {
 fn read((steady, wall): &(SteadyClock, WallClock)) -> ClockReading {
     ClockReading { elapsed: steady(), wall: wall().into(), boot: *BOOT }
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    /// Restarts within one process would not notice the fallback.
+    #[test]
+    fn t7_the_boot_is_the_kernels_and_so_outlives_the_process() {
+        assert_eq!(kernels_boot_id(), Some(*BOOT));
+    }
+}

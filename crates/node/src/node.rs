@@ -70,10 +70,10 @@ impl Node {
         let settings = tidewater_replica::Config { snapshot_interval_bytes };
         let Replica { mut restored, votes, writer, executor, reader, keeper } =
             Replica::open(store.clone(), founding.committee, &opening_balances, settings)?;
-        let mark =
-            Arc::new(identity.open_mark(config, restored.has_history(), hooks.created_at)?);
-        let seat = Arc::new(identity.seat_in(reader.epochs()));
+        let mark = identity.open_mark(config, restored.has_history(), hooks.created_at)?;
+        let (mark, seat) = (Arc::new(mark), Arc::new(identity.seat_in(reader.epochs())));
         let (committee, signer) = (seat.committee.clone(), seat.signer.clone());
+        let guests = guests_of(&seat, &reader).len();
         let evidence = EvidenceLocker::open(disk, &committee).map_err(NodeError::System)?;
         let clocks = (hooks.steady_clock, hooks.wall_clock);
         let clock = Arc::new(Clock::new(clocks, &restored, &seat, config.confirmed_date));
@@ -81,7 +81,7 @@ impl Node {
         let (settings, newest_version) = (validator_settings(config), hooks.newest_version);
         let mut machines =
             Machines { settings, wrap: hooks.machine, newest_version, mark: mark.clone() };
-        let memory = memory.for_epoch(&seat.epochs, guests_of(&seat, &reader).len(), clock.now());
+        let memory = memory.for_epoch(&seat.epochs, guests, restored.executed_timestamp);
         let machine = machines.make(&seat, &memory, restored, clock.now());
 
         let made = runtime.block_on(async { before_joining() }).map_err(NodeError::System)?;

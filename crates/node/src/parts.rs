@@ -60,7 +60,8 @@ impl Parts {
         let told = self.roster.lock();
         *self.seat.write() = seat.clone();
         let guests = guests_of(&seat, &self.queries.reader).len();
-        let memory = self.memory.read().for_epoch(&seat.epochs, guests, self.clock.now());
+        let head = self.queries.reader.head();
+        let memory = self.memory.read().for_epoch(&seat.epochs, guests, head.timestamp);
         *self.memory.write() = memory;
         drop(told);
         self.admission.enter_epoch(&seat);

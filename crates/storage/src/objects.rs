@@ -138,6 +138,11 @@ impl Objects {
         fetch(archive, &self.name(self.volume.key(), file))
     }
 
+    /// Leaves this folder's copy of a file behind, so that the next is stored under another name.
+    pub fn pass_over(&self, file: Archived<'_>) -> Result<(), Error> {
+        self.remember(file, self.version(self.volume.key(), file) + 1)
+    }
+
     fn version(&self, folder: FolderKey, file: Archived<'_>) -> u32 {
         self.versions.read().get(&folder.salt).map_or(0, |versions| versions.of(file))
     }

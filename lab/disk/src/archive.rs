@@ -28,6 +28,8 @@ pub struct MemoryArchive {
     pub range_requests: Mutex<usize>,
     /// How often a whole object was read.
     pub whole_requests: Mutex<usize>,
+    /// Objects with this ending give an error, as if they had a bad sector.
+    pub unreadable: Mutex<Option<&'static str>>,
     /// What it holds.
     pub objects: Mutex<BTreeMap<String, Vec<u8>>>,
 }
@@ -51,6 +53,9 @@ impl MemoryArchive {
     }
 
     fn object(&self, name: &str) -> io::Result<MappedMutexGuard<'_, Vec<u8>>> {
+        if self.unreadable.lock().is_some_and(|ending| name.ends_with(ending)) {
+            return Err(io::Error::other("input/output error"));
+        }
         let object = MutexGuard::try_map(self.reach()?, |objects| objects.get_mut(name));
         object.map_err(|_| io::ErrorKind::NotFound.into())
     }

@@ -92,10 +92,11 @@ impl MemoryPlan {
         Self::best(&Needs::new(config, configuration, opening_accounts, 0), 0, None)
     }
 
-    /// The plan for an epoch that begins. It warns if that does not fit.
-    pub(crate) fn for_epoch(&self, epochs: &Epochs, guests: usize, now: Timestamp) -> Self {
+    /// The plan for an epoch that begins. It warns if that does not fit. Ids expire by the time up to
+    /// which the ledger has `executed`, however long ago that is.
+    pub(crate) fn for_epoch(&self, epochs: &Epochs, guests: usize, executed: Timestamp) -> Self {
         let configuration = epochs.newest().configuration();
-        let plan = self.fit_again(configuration, guests, costs::lingering_bytes(epochs, now));
+        let plan = self.fit_again(configuration, guests, costs::lingering_bytes(epochs, executed));
         if let Err(error) = plan.check(configuration) {
             tracing::error!("{error}; restart the validator with a higher setting");
         }

@@ -133,6 +133,8 @@ impl Log {
         // This holds upkeep up, which would otherwise wait for the archive to rebuild the same run.
         let mut upkeep = self.upkeep.lock();
         if self.state.read().index.lacks(&wanted.segments) {
+            self.note_unless_moved(&wanted.segments);
+            self.damage.save()?;
             match self.archived_runs.download(&self.volume, wanted) {
                 Ok(run) => self.install_run(&mut upkeep, run)?,
                 Err(Error::Damaged { .. }) => {
@@ -161,7 +163,12 @@ impl Log {
         };
         let mut sound = Vec::new();
         for run in runs.iter().filter(|run| children.contains(&run.summary)) {
-            let copy = self.objects.fetch_own(archive, Archived::Run(&run.summary.segments))?;
+            let file = Archived::Run(&run.summary.segments);
+            let copy = self.objects.fetch_own(archive, file).or_else(|_| {
+                // If the archive answers otherwise, this object may stay unreadable for good.
+                self.stamp.check()?;
+                self.objects.pass_over(file).map(|()| None)
+            })?;
             if copy.is_some_and(|bytes| run.is_usable_copy(&bytes)) {
                 sound.push(&run.summary);
             } else {

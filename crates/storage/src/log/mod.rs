@@ -7,6 +7,7 @@
 //! Readers take no lock that is ever held across a write to the disk.
 
 mod archiving;
+mod moved;
 mod moving;
 mod noting;
 mod read_ahead;
@@ -23,6 +24,7 @@ use borsh::BorshDeserialize;
 use parking_lot::{Mutex, RwLock};
 
 use self::archiving::Archiving;
+use self::moved::Moved;
 use self::moving::Moving;
 use self::noting::Noted;
 pub use self::recovery::Recovery;
@@ -50,6 +52,7 @@ pub struct Log {
     archiving: Archiving,
     objects: Arc<Objects>,
     moving: Mutex<Moving>,
+    moved: Moved,
     stamp: Stamp,
     /// Writes the open segment, which is only created when there is something to write.
     writer: Mutex<Option<RecordWriter>>,

@@ -134,6 +134,7 @@ impl Log {
             self.note_unreadable(&run, &keys)?;
         }
         self.noted.held.lock().remove(&segment);
+        self.moved.add(segment)?;
         self.segments.remove(segment, size_bytes)
     }
 

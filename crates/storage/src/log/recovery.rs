@@ -6,7 +6,7 @@ use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::Height;
 
 use super::segments::{FILE_PREFIX, Segments};
-use super::{Archiving, End, Log, Noted, Stamp, State, Watermark};
+use super::{Archiving, End, Log, Moved, Noted, Stamp, State, Watermark};
 use crate::catalog::Inheritance;
 use crate::index::{ArchivedRuns, Index};
 use crate::objects::Objects;
@@ -53,6 +53,7 @@ impl Log {
             objects,
             archiving: Archiving::default(),
             moving: Mutex::default(),
+            moved: Moved::load(volume.clone())?,
             stamp: Stamp::load(volume.clone(), &options)?,
             noted: Noted::default(),
             damage: DamageNotes::load(volume.clone())?,
@@ -135,7 +136,7 @@ impl Log {
 }
 
 /// A full disk must not keep a validator from starting, so what it refuses stays in memory.
-fn unless_full<T>(outcome: Result<T, Error>) -> Result<(), Error> {
+pub(super) fn unless_full<T>(outcome: Result<T, Error>) -> Result<(), Error> {
     match outcome {
         Ok(_) | Err(Error::Full) => Ok(()),
         Err(error) => Err(error),

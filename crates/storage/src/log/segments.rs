@@ -140,10 +140,10 @@ impl Segments {
         Ok(())
     }
 
-    /// Whether a closed segment in the data folder is smaller than it was when it was closed.
+    /// Whether a closed segment may be smaller than it was when it was closed. Once it is in the
+    /// archive, nothing tells one that was closed early from one that has lost its end.
     pub fn is_cut_short(&self, segment: u64, size_bytes: u64) -> Result<bool, Error> {
         Ok(size_bytes < self.full_bytes
-            && self.local(segment)?.is_some()
             && self.volume.open(&short_name(segment, size_bytes))?.is_none())
     }
 

@@ -4,6 +4,7 @@
 //! middle of one, costs only that work.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use super::segments::file_name;
 use super::{Log, released_location};
@@ -105,6 +106,15 @@ impl Log {
         self.state.read().index.open_segment() == segment + 1
     }
 
+    /// For segments that are indexed from the archive. If this folder did not put them there, they
+    /// are another backup's, and its own are lost (W13).
+    pub(super) fn note_unless_moved(&self, segments: &Range<u64>) {
+        if !self.moved.has(segments) {
+            tracing::error!(?segments, "the archive's segments may not be this data folder's");
+            self.damage.add_between(ALL_HEIGHTS);
+        }
+    }
+
     /// Reads the newest segment that the index knows nothing of, if there is one.
     pub(super) fn rebuild_one_segment(&self, upkeep: &mut Upkeep) -> Result<bool, Error> {
         let Some(segment) = self.newest_unindexed() else { return Ok(false) };
@@ -119,12 +129,11 @@ impl Log {
             && self.segments.is_cut_short(segment, bytes.len() as u64)?
         {
             // That leaves no gap to see, and what is gone may have been repairs of any age.
-            tracing::error!(file = name, "a segment has lost its end");
+            tracing::error!(file = name, "a segment may have lost its end");
             self.damage.add_between(ALL_HEIGHTS);
         }
-        if self.segments.local(segment)?.is_none() && self.segments.local(segment + 1)?.is_some() {
-            // It may have been lost before it moved, and the object be another backup's (W13).
-            self.damage.add_between(ALL_HEIGHTS);
+        if bytes.is_some() && !self.segments.is_local(self.volume.key(), segment) {
+            self.note_unless_moved(&(segment..segment + 1));
         }
         let scan = Scan::of(self.volume.key().seal(&name), bytes.as_deref().unwrap_or_default());
         for offset in &scan.gaps {
