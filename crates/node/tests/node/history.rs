@@ -162,6 +162,18 @@ fn c10_of_operators_who_ask_at_once_only_as_many_get_a_turn_as_leave_a_whole_quo
     assert_eq!(testnet.admin(first, "/whole").0, 200);
 }
 
+#[test]
+fn a_monitor_that_only_reads_the_admin_port_holds_up_no_other_member() {
+    let testnet = Testnet::running(4);
+    let sees_all_whole = |node| testnet.metric(node, "tidewater_whole_members") == Some(4.0);
+    wait_until("all see that all are whole", || (0..4).all(sees_all_whole));
+    wait_until("the monitor has its answer", || testnet.admin(0, "/safe-to-stop").0 == 200);
+    let (code, answer) = testnet.admin(1, "/safe-to-stop");
+    tidewater_testkit::expect_failure("promises-7", "not safe", || {
+        assert_eq!(code, 200, "{answer}");
+    });
+}
+
 /// Nobody has told it to stop: it has crashed, and its operator is still about to wipe it.
 #[test]
 fn c10_a_turn_outlasts_a_restart() {
