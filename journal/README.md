@@ -144,7 +144,9 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [ordering-16: each handover made validators forget the leaders that they had deposed](ordering-16-handovers-gave-liars-more-tries.md)
 - [ordering-17: an honest winner was blamed for an announcement that it had to pass over](ordering-17-announcement-passed-over.md)
 - [ordering-18: each handover was a new draw, and a liar could force one every 10 minutes](ordering-18-each-handover-was-a-draw.md)
-- [ordering-19: the leader of an epoch's last block can choose the next epoch's draws](ordering-19-last-block-chooses-the-draws.md)
+- [ordering-19: the leader of an epoch's last block could choose the next epoch's draws](ordering-19-last-block-chooses-the-draws.md)
+- [ordering-20: anyone can foresee the lots of keys that are not in genesis](ordering-20-lots-of-later-keys-are-public.md)
+- [ordering-22: a lying leader can keep f honest validators from taking transfers (open)](ordering-22-a-leader-keeps-members-behind.md)
 
 ### Epochs and forgetting
 
@@ -158,7 +160,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [epochs-8: members that moved to clean machines together left acked blocks on no member's disk](epochs-8-moves-lose-the-last-blocks.md)
 - [epochs-9: retired keys can still sign for their own epoch (open)](epochs-9-retired-keys.md)
 - [epochs-10: an amendment counted a clean machine as holding the whole history](epochs-10-clean-machine-counted-as-whole.md)
-- [epochs-11: G13 keeps a thief in his seat while other members refill (open in part)](epochs-11-moves-wait-for-refills.md)
+- [epochs-11: G13 kept a thief in his seat while other members refilled](epochs-11-moves-wait-for-refills.md)
 - [epochs-12: at the longest intervals, a few elections that liars win break P6](epochs-12-slow-elections.md)
 - [epochs-13: clients lost a member that had published a new `client_url` and had not moved yet](epochs-13-new-client-url.md)
 - [epochs-14: after the limit on deadlines was more than halved, a new client's first transfers were refused](epochs-14-first-deadline-too-far.md)
@@ -166,7 +168,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [epochs-17: the memory plan assumed a lower limit on deadlines while the former one was still honoured](epochs-17-memory-during-the-grace.md)
 - [epochs-20: newcomers that had no mark declared themselves ready, and halted the next epoch](epochs-20-newcomers-without-marks.md)
 - [epochs-21: the mark's file could say too little, or stop a validator on a full disk](epochs-21-the-marks-file.md)
-- [epochs-22: a wiped validator votes before it holds the history (open)](epochs-22-votes-before-it-is-whole.md)
+- [epochs-22: a wiped validator votes before it holds the history (open in part)](epochs-22-votes-before-it-is-whole.md)
 - [epochs-23: a guest could renew its mark in an epoch that had ended](epochs-23-signers-that-answer-again.md)
 - [epochs-24: a validator that had lost its mark said "ready" before it had a new one](epochs-24-ready-without-a-mark.md)
 - [epochs-25: a validator that had forgotten counted its own answer in the read index](epochs-25-own-answer-while-forgotten.md)
@@ -174,6 +176,11 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [epochs-27: a validator forgot its turn at maintenance when it restarted](epochs-27-turn-forgotten-in-a-restart.md)
 - [epochs-28: `accept-loss` ignored what a copied mark knew, and spoiled the ceremony's mark](epochs-28-accept-loss-and-copied-marks.md)
 - [epochs-29: where a file's time of creation follows each write, every restart lost the mark](epochs-29-times-of-creation-that-change.md)
+- [epochs-30: a validator was ready for an amendment that spent the memory of a lower limit on deadlines at once](epochs-30-ready-for-a-trade.md)
+- [epochs-35: after a committee had tripled, every member with the history could move at once](epochs-35-the-last-copy-called-stolen.md)
+- [epochs-36: a trusted handover did not rule out a forged past](epochs-36-forged-past.md)
+- [epochs-37: a network that kept long intervals was judged as if they were short](epochs-37-kept-intervals-were-not-counted.md)
+- [epochs-38: lower rate caps freed planned memory while the ids from before still lived](epochs-38-ids-outlive-their-rate-cap.md)
 
 ### The ledger
 
@@ -210,6 +217,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [answers-11: old receipts starved when the cores were full (mended in part)](answers-11-old-receipts-starve.md)
 - [answers-20: a validator that had not noticed its lag called the repeat of an acked transfer "pending"](answers-20-pending-for-a-repeat.md)
 - [answers-21: a test forbade an answer that is true, and would have failed now and then](answers-21-test-forbids-a-true-pending.md)
+- [answers-22: with `"wait_ms": 0`, a transfer that had not been checked yet was called "pending"](answers-22-pending-before-it-was-taken.md)
 
 ### SDKs and the command
 
@@ -248,6 +256,14 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [clients-40: after an outage, the SDKs signed deadlines that were hours ahead of the ledger](clients-40-estimate-runs-on-in-an-outage.md)
 - [clients-41: an outbox could store and sign a deadline that was a year away](clients-41-outbox-adds-the-lead-twice.md)
 - [clients-42: the gateway called a second invoice paid if the UETR had no letter](clients-42-uetr-without-a-letter.md)
+- [clients-43: liars that answered one after another made every confirmed read fail](clients-43-liars-answer-in-turn.md)
+- [clients-44: a liar kept a thread and a socket for half a minute after each read](clients-44-calls-that-outlive-their-read.md)
+- [clients-45: while the ledger was ahead, followers and the command went by their own clocks](clients-45-own-clock-while-the-ledger-is-ahead.md)
+- [clients-46: in Rust, whoever held a member's former URL could speak for it while it was in reach](clients-46-former-url-outruns-a-far-member.md)
+- [clients-47: a Rust follower that was not waited for could hang every other call of its client](clients-47-a-paused-follower-kept-its-turn.md)
+- [clients-50: a liar at a crashed member's former URL could make a confirmed balance miss a receipt](clients-50-height-from-a-former-url.md)
+- [clients-51: the gateway rejected a payment that a repeat would then pay](clients-51-rejected-and-then-paid.md)
+- [clients-52: `evidence verify` ignored `--trust-handover`](clients-52-evidence-without-the-trusted-handover.md)
 
 ### Storage
 
@@ -280,6 +296,14 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [storage-24: a start's sample passed over what was out of reach, and was never read again](storage-24-sample-was-never-repeated.md)
 - [storage-25: the audit called a data folder sound that had lost its newest segments](storage-25-audit-of-a-cut-folder.md)
 - [storage-26: a disk that refused batches just above its reserve made no room, and raised no alert](storage-26-full-just-above-the-reserve.md)
+- [storage-27: each small batch that still fitted hid that the disk refused larger ones](storage-27-small-batches-hid-a-full-disk.md)
+- [storage-30: without its archive, a validator could call itself whole and lack blocks](storage-30-whole-without-all-of-the-archive.md)
+- [storage-32: after a loss in the archive, a validator called itself whole by what it had in memory](storage-32-whole-by-what-was-in-memory.md)
+- [storage-33: two ways in which a nearly full disk did not make room](storage-33-two-ways-to-stay-without-room.md)
+- [storage-36: an index run left the data folder although the archive had lost its copy](storage-36-a-run-left-for-a-lost-copy.md)
+- [storage-37: a validator stayed whole while an archive without its stamp lost the rest](storage-37-whole-while-the-archive-expired.md)
+- [storage-38: a handover whose file was lost lived only in memory](storage-38-handovers-only-in-memory.md)
+- [storage-39: a lost segment was replaced by another backup's](storage-39-another-backups-segment.md)
 
 ### Clocks and outages
 
@@ -297,7 +321,9 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [outages-12: one liar could keep the ledger's time ahead for good](outages-12-liar-keeps-up-a-lead.md)
 - [outages-13: no validator could join while the ledger's time was ahead](outages-13-no-newcomer-while-ahead.md)
 - [outages-14: with the ledger ahead, a network whose validators started seconds apart did not serve](outages-14-staggered-start-while-ahead.md)
-- [outages-15: with the ledger ahead, a bare quorum recovers late, or restarts in turn without end](outages-15-a-bare-quorum-restarts-in-turn.md)
+- [outages-15: with the ledger ahead, a bare quorum recovered late, or restarted in turn without end](outages-15-a-bare-quorum-restarts-in-turn.md)
+- [outages-17: a start on another machine could jump months ahead, and liars could spread out the restarts](outages-17-a-note-from-another-machine.md)
+- [outages-18: two machines whose clocks were wrong in the same way passed for one](outages-18-two-clocks-wrong-alike.md)
 
 ### The API and the process
 
@@ -320,7 +346,9 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [ports-21: one busy checker was enough to limit all reads, however many cores were idle](ports-21-reads-limited-beside-idle-cores.md)
 - [ports-22, ports-23: a gRPC stream that was not read made its client's other calls hang](ports-22-unread-stream-keeps-a-turn.md)
 - [ports-28: a stranger's connection could hold six times what the plan allows](ports-28-heads-that-repeat-the-request.md)
+- [ports-29, ports-30, ports-31: what all attackers at once can do](ports-29-attacks-from-all-sides.md)
 - [promises-6: strangers' pages kept a client with a token out of a validator that was short of CPU](promises-6-strangers-pages-keep-a-token-out.md)
+- [promises-7: the admin port is no longer read-only](promises-7-admin-port-takes-a-turn.md)
 
 ### Limits that stood in for a fix
 
@@ -332,6 +360,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [limits-12: on a raw gRPC stream, a sound transfer could get its copy's `bad_signature`](limits-12-bad-signature-of-a-copy.md)
 - [limits-14: `max_deadline_ahead_ms` could never be lowered, so one mistaken amendment raised the memory needed for good](limits-14-deadline-limit-could-not-fall.md)
 - [limits-16, limits-17, limits-18, limits-32: what overload and junk still cost](limits-16-overload.md)
+- [limits-17: a transfer that is repeated early is carried several times](limits-17-early-repeats.md)
 - [limits-19: one liar's timeout took the long timeout away from a quorum with a slow member](limits-19-feigned-dissent.md)
 - [limits-20: a network whose checks and syncs took over 2 s stalled](limits-20-slow-networks.md)
 - [limits-21, limits-22: five breaches of P6 were put aside without a confirmed cause](limits-21-breaches-without-a-cause.md)
@@ -349,8 +378,8 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [limits-36: a validator that read its own log past a handover never fetched the epochs after it](limits-36-stuck-behind-a-passed-handover.md)
 - [limits-37: one damaged handover file made a validator forget its sound voting log](limits-37-lost-handover-cost-the-votes.md)
 - [limits-38: a validator without its archive said "whole", and answered "behind" for acked transfers](limits-38-whole-with-a-gap-in-the-index.md)
-- [limits-39: a validator that has lost its newest snapshot waits for an archive](limits-39-older-snapshot-needs-an-archive.md)
-- [limits-40: the skew can use up all the time that a deadline may have](limits-40-skew-uses-up-the-deadline.md)
+- [limits-39: a validator that has lost its newest snapshot waited for an archive](limits-39-older-snapshot-needs-an-archive.md)
+- [limits-40: the skew could use up all the time that a deadline may have](limits-40-skew-uses-up-the-deadline.md)
 - [limits-50: peers' messages took more memory than the plan counted](limits-50-decoded-messages.md)
 - [limits-51: liars' pending key changes could keep an honest member from moving](limits-51-liars-take-the-guests-places.md)
 - [limits-52: the test of smaller queues failed now and then](limits-52-racy-test-of-smaller-queues.md)
@@ -363,3 +392,4 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [campaign-4: older failures on small machines, which have not been repeated](campaign-4-older-failures.md)
 - [campaign-5: after a long outage, a flood of lookups kept receipts from resuming](campaign-5-lookups-after-an-outage.md)
 - [campaign-9: a second `tidewater localnet` on one folder could run for ever, and hang a test](campaign-9-second-localnet-hung-a-test.md)
+- [campaign-10: a test demanded two handovers where the rules allow one](campaign-10-two-changes-in-one-handover.md)
