@@ -3,10 +3,12 @@
 import json
 import random
 import shutil
+import socket
 import subprocess
 import tempfile
 import time
 from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -56,15 +58,26 @@ def signed(
     return replace(order, deadline_us=int((time.time() + valid_for_s) * 1e6)).signed_by(wallet)
 
 
+def claim_ports() -> socket.socket:
+    """Keeps other tests off 16 TCP ports by holding the first for UDP, as the Rust tests do."""
+    claim = socket.socket(type=socket.SOCK_DGRAM)
+    # Below the ports that any usual system gives to outgoing connections.
+    for port in random.sample(range(10_000, 16_000, 16), 100):
+        with suppress(OSError):
+            claim.bind(("127.0.0.1", port))
+            return claim
+    raise OSError("no ports are free")
+
+
 @pytest.fixture
 def localnet() -> Iterator[Localnet]:
     assert BINARY.exists(), "these tests need `cargo build` first"
     # Inside the workspace, so that the guide's `cargo run` finds it.
     folder = Path(tempfile.mkdtemp(prefix="localnet-", dir=ROOT / "target"))
-    # Below the ports that any usual system gives to outgoing connections.
-    port = random.randrange(10_000, 16_000)
+    claim = claim_ports()
+    port = claim.getsockname()[1]
     command = [str(BINARY), "--json", "localnet", f"--first-port={port}"]
-    with subprocess.Popen(command, cwd=folder, stdout=subprocess.PIPE) as process:
+    with claim, subprocess.Popen(command, cwd=folder, stdout=subprocess.PIPE) as process:
         try:
             assert process.stdout
             validators = json.loads(process.stdout.readline())["validators"]

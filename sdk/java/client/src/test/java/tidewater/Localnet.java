@@ -3,6 +3,9 @@ package tidewater;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.IOException;
+import java.net.BindException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,6 +19,7 @@ public final class Localnet implements AutoCloseable {
 
   public final Genesis genesis;
   private final Path folder;
+  private final DatagramSocket claim = claimPorts();
   private final Process process;
   private final List<ProcessHandle> validators = new ArrayList<>();
   private final List<Client> clients = new ArrayList<>();
@@ -23,14 +27,26 @@ public final class Localnet implements AutoCloseable {
 
   public Localnet(Path folder) throws IOException {
     this.folder = folder;
-    // Below the ports that any usual system gives to outgoing connections.
-    String port = "--first-port=" + ThreadLocalRandom.current().nextInt(10_000, 16_000);
+    String port = "--first-port=" + claim.getLocalPort();
     process = tidewater("--json", "localnet", port).start();
     var welcome = Json.MAPPER.readTree(process.inputReader().readLine());
     for (var validator : welcome.get("validators")) {
       validators.add(ProcessHandle.of(validator.get("process").asLong()).orElseThrow());
     }
     genesis = Genesis.load(folder.resolve("localnet/genesis.json"));
+  }
+
+  /** Keeps other tests off 16 TCP ports by holding the first for UDP, as the Rust tests do. */
+  private static DatagramSocket claimPorts() throws IOException {
+    while (true) {
+      // Below the ports that any usual system gives to outgoing connections.
+      int port = 10_000 + 16 * ThreadLocalRandom.current().nextInt(375);
+      try {
+        return new DatagramSocket(port, InetAddress.getByName("127.0.0.1"));
+      } catch (BindException taken) {
+        continue;
+      }
+    }
   }
 
   public Wallet wallet(String name) throws IOException {
@@ -89,5 +105,6 @@ public final class Localnet implements AutoCloseable {
     clients.forEach(Client::close);
     process.destroy();
     process.onExit().join();
+    claim.close();
   }
 }

@@ -1,0 +1,7 @@
+# campaign-20: two runs of the SDKs' tests could choose the same ports
+
+**How it showed.** With six runs of Java tests and four of Python tests at once, one network in some hundreds did not start: "Address already in use".
+
+**Cause.** Each test began at a random port, and `localnet` takes ports that are free when it looks. Its validators bind them later, and another network could come between. `scripts/test` runs these tests one at a time.
+
+**Fix.** They claim a block of ports as the Rust tests do, by holding its first number for UDP. No assertion, limit or workload changed.
