@@ -69,9 +69,9 @@ impl Audit {
         }
     }
 
-    /// Demands that the source's handovers include the one with this hash, if there is a hash.
-    pub fn trusting(mut self, handover: Option<Digest>) -> Self {
-        self.chain.trusted = handover;
+    /// Demands that the source's handovers include those with these hashes.
+    pub fn trusting(mut self, hashes: impl IntoIterator<Item = Digest>) -> Self {
+        self.chain.trusted.extend(hashes);
         self
     }
 

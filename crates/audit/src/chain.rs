@@ -17,14 +17,14 @@ pub(crate) type SignedResults = BTreeMap<Height, Result<BlockResults, SignatureE
 /// The source's handovers, and the committee of the epoch that is being replayed.
 pub(crate) struct Chain {
     epochs: Epochs,
-    /// The hash of a handover that must be among them, until it has been found.
-    pub trusted: Option<Digest>,
+    /// The hashes of handovers that must be among them, until they have been found.
+    pub trusted: Vec<Digest>,
     pub committee: Arc<Committee>,
 }
 
 impl Chain {
     pub fn new(committee: Arc<Committee>) -> Self {
-        Self { epochs: Epochs::new(committee.clone()), trusted: None, committee }
+        Self { epochs: Epochs::new(committee.clone()), trusted: Vec::new(), committee }
     }
 
     /// Blocks from `first` on, and their signed results. If they come without a commit, they are
@@ -59,7 +59,7 @@ impl Chain {
     /// For an audit that stops at `head`: follows the hashes alone from there to the handover, if
     /// its epoch has ended. The trusted hash vouches for every handover up to its own.
     pub fn prove(&mut self, source: &mut dyn Source, head: &BlockResults) -> Result<(), Finding> {
-        if self.trusted.is_some() {
+        if !self.trusted.is_empty() {
             self.follow(source)?;
         }
         let Some(ending) = self.ending().filter(|_| head.height > self.committee.root().height)
@@ -71,7 +71,7 @@ impl Chain {
         if is_last { Ok(()) } else { Err(Finding::Handover(ending.epoch)) }
     }
 
-    /// Verifies whatever handovers the source has that are new to us. They must reach the trusted one.
+    /// Verifies whatever handovers the source has that are new to us. They must reach the trusted ones.
     fn follow(&mut self, source: &mut dyn Source) -> Result<(), Finding> {
         loop {
             let page =
@@ -81,8 +81,8 @@ impl Chain {
             }
             page.into_iter().try_for_each(|handover| self.epochs.extend(handover))?;
         }
-        self.trusted.take_if(|hash| self.epochs.includes(*hash));
-        self.trusted.map_or(Ok(()), |_| Err(Finding::MissingTrustedHandover))
+        self.trusted.retain(|hash| !self.epochs.includes(*hash));
+        if self.trusted.is_empty() { Ok(()) } else { Err(Finding::MissingTrustedHandover) }
     }
 
     /// The handover that ends the epoch that is being replayed.

@@ -18,21 +18,29 @@ const TOKEN_WITH_INDEX: &str = "an index can pass to another firm, which would g
 #[derive(Args)]
 #[command(next_help_heading = "Network")]
 pub struct GenesisFile {
-    /// The network's genesis file, against which every answer is verified.
-    #[arg(long, env = "TIDEWATER_GENESIS", default_value = "localnet/genesis.json")]
-    #[arg(value_name = "FILE")]
-    genesis: PathBuf,
+    /// The network's genesis file, against which every answer is verified [default:
+    /// localnet/genesis.json].
+    #[arg(long, env = "TIDEWATER_GENESIS", value_name = "FILE")]
+    genesis: Option<PathBuf>,
 }
 
 impl GenesisFile {
+    fn path(&self) -> &Path {
+        self.genesis.as_deref().unwrap_or(Path::new("localnet/genesis.json"))
+    }
+
+    pub fn is_named(&self) -> bool {
+        self.genesis.is_some()
+    }
+
     pub fn beside(&self, name: &Path) -> PathBuf {
-        self.genesis.with_file_name(name)
+        self.path().with_file_name(name)
     }
 
     pub fn read(&self) -> anyhow::Result<Genesis> {
-        let text = files::read(&self.genesis)
+        let text = files::read(self.path())
             .context("name the network with --genesis, or start one with `tidewater localnet`")?;
-        Genesis::from_json(&text).with_context(|| self.genesis.display().to_string())
+        Genesis::from_json(&text).with_context(|| self.path().display().to_string())
     }
 }
 
@@ -54,6 +62,13 @@ impl Chain {
         let beside =
             self.genesis.beside(Path::new(&format!("handovers-{}.json", genesis.network())));
         Trust { file: self.handovers.clone().or(Some(beside)), handover: self.trust_handover }
+    }
+
+    /// The hashes that the user has vouched for: the trusted one, and the last in a named file.
+    pub fn named_hashes(&self, genesis: &Genesis) -> anyhow::Result<Vec<Digest>> {
+        let trust = Trust { file: self.handovers.clone(), handover: None };
+        let saved = Network::trusting(genesis.committee()?, trust)?.epochs().hashes().last();
+        Ok(saved.into_iter().chain(self.trust_handover).collect())
     }
 
     /// Genesis and the saved handovers. This asks no validator.

@@ -25,14 +25,17 @@ const BAR: &str = "{wide_bar} block {human_pos} of {human_len}, {msg} transfers,
 /// A validator that is busy, or limits strangers, is waited for this long for each answer.
 const RETRIES: usize = 120;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// The options that find a running validator.
+const REMOTE: [&str; 5] = ["seed", "validator", "url", "token", "authority"];
 
 #[derive(Args)]
 pub struct Audit {
     /// Audit this data folder, whose validator must be stopped.
-    #[arg(long, value_name = "FOLDER")]
+    #[arg(long, value_name = "FOLDER", conflicts_with_all = REMOTE)]
     data: Option<PathBuf>,
     /// Audit the data folder and the archive of the stopped validator with this configuration.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["data", "opening_balances"])]
+    #[arg(conflicts_with_all = REMOTE)]
     config: Option<PathBuf>,
     /// The opening balances that genesis names. By default, the file beside genesis.
     #[arg(long, value_name = "FILE")]
@@ -57,7 +60,7 @@ impl Audit {
 
         let bar = if output.json { ProgressBar::hidden() } else { ProgressBar::new(last.0) };
         bar.set_style(ProgressStyle::with_template(BAR)?);
-        let trusted = self.connection.chain.trust(&genesis).handover;
+        let trusted = self.connection.chain.named_hashes(&genesis)?;
         let audit = audit::Audit::new(genesis.committee()?, &opening).trusting(trusted);
         let outcome = audit.run(source.as_mut(), last, |summary| {
             bar.set_message(summary.transfers.to_string());
@@ -72,6 +75,12 @@ impl Audit {
         if let Some(path) = &self.config {
             let config = NodeConfig::read(path)?;
             let genesis = Genesis::from_json(&files::read(&config.genesis)?)?;
+            let named = &self.connection.chain.genesis;
+            ensure!(
+                !named.is_named() || named.read()?.network() == genesis.network(),
+                "{} is of another network than --genesis",
+                path.display()
+            );
             let store = open_store(&config.data, &genesis, config.archive.options_to_read()?)?;
             return Ok((genesis, config.opening_balances, Box::new(store)));
         }

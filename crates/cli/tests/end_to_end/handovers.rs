@@ -12,8 +12,8 @@ use tidewater_client::{
 };
 use tidewater_node::ValidatorKeys;
 use tidewater_protocol::{
-    Basis, BlockResults, Certified, Confirmed, Currency, Epoch, Expired, Inclusion, LogEntry,
-    MerkleTree, Outcome, Receipt, Statement, Tally, Transfer, ValidatorIndex,
+    Basis, BlockResults, Certified, Confirmed, Currency, Digest, Epoch, Expired, Inclusion,
+    LogEntry, MerkleTree, Outcome, Receipt, Statement, Tally, Transfer, ValidatorIndex,
 };
 use tidewater_rpc::proto;
 use tokio::runtime::Runtime;
@@ -141,7 +141,22 @@ fn clients_receipts_and_audits_outlive_every_founder() {
     let audit = "audit --data localnet/new-3/data --trust-handover";
     assert_eq!(folder.run(&format!("--json {audit} {third}")).json(0)["epoch"], 4);
     folder.run(&format!("{audit} {}", "0".repeat(64))).assert_fails_with("the trusted one");
+    audits_keep_to_the_saved_handovers(&folder, hashes[0]);
     saved_receipts_verify_offline(&folder);
+}
+
+/// A founder's folder ends before the saved handovers do, as would one that retired keys have forged.
+fn audits_keep_to_the_saved_handovers(folder: &Folder, first: Digest) {
+    let audit = |name: &str, options: &str| {
+        folder.run(&format!("audit --data localnet/{name}/data --until 0 {options}"))
+    };
+    let (saved, trusted) = ("--handovers fresh.json", format!("--trust-handover {first}"));
+    assert_eq!(audit("new-3", saved).code, 0);
+    assert_eq!(audit("validator-2", &trusted).code, 0);
+    audit("validator-2", saved).assert_fails_with("the trusted one");
+    audit("validator-2", &format!("{saved} {trusted}")).assert_fails_with("the trusted one");
+    let mistaken = format!("{saved} --trust-handover {}", "0".repeat(64));
+    audit("new-3", &mistaken).assert_fails_with("the trusted one");
 }
 
 fn saved_receipts_verify_offline(folder: &Folder) {

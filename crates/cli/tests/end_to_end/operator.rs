@@ -65,6 +65,28 @@ fn audits_of_a_running_committee_agree_and_show_their_progress_on_a_terminal() {
     assert!(shown.contains(" left") && shown.contains("The history is sound"), "{shown}");
 }
 
+#[test]
+fn an_audit_of_a_folder_ignores_no_option() {
+    let (folder, other) = (Folder::new(), Folder::new());
+    drop((folder.localnet(1), other.localnet(1)));
+    let config = "--config localnet/validator-0/node.toml";
+    let audit = |options: String| folder.run(&format!("audit --until 0 {options}"));
+    assert_eq!(audit(format!("{config} --genesis localnet/genesis.json")).code, 0);
+    let foreign = other.path("localnet/genesis.json");
+    audit(format!("{config} --genesis {}", foreign.display())).assert_fails_with("another network");
+    for source in [config, "--data localnet/validator-0/data"] {
+        for option in [
+            "--validator 0",
+            "--seed http://127.0.0.1:9",
+            "--authority ca.pem",
+            "--url http://127.0.0.1:9",
+            "--token secret",
+        ] {
+            assert_eq!(audit(format!("{source} {option}")).code, 2, "{source} {option}");
+        }
+    }
+}
+
 pub fn vote(folder: &Folder, genesis: &Genesis, digest: u8) -> Signed<Vote> {
     let keys =
         tidewater_node::ValidatorKeys::read(&folder.path("localnet/validator-0/validator.key"));
