@@ -14,6 +14,10 @@ The audit's test of storage-2 has the same forgery, and now requires that the tr
 **Cost.** Every handover has a new hash. One that was noted down earlier matches nothing, for `--trust-handover` and for `accept-loss`, and must be fetched again. No signed or stored bytes changed.
 Looking for a trusted hash now hashes the chain from its start.
 
+**Review of the audit's change.** Without a trusted hash, the old walk ended at the handover of the audited epoch, as it does now. With one, it went on only to tie that handover to the trusted one, which the hash now does.
+The changed test keeps its forgery, and accepts one finding in place of two. An audit that stops early no longer reads blocks of later epochs, about which it says nothing.
+We added the variant with forged blocks under the true handovers, with and without a hash: `true_handovers_do_not_cover_for_forged_blocks_wherever_the_audit_stops`.
+
 **What we rejected.** Naming the previous handover under the signature would change the handover's bytes on the wire, on disk and in snapshots. Demanding that epochs end in order would still let the founders speak for all time up to the trusted handover.
 
 **What remains** is [epochs-9](epochs-9-retired-keys.md): retired keys can forge a saved receipt that is dated within their own epoch.

@@ -123,12 +123,12 @@ pub(crate) fn note_time(parts: &Parts) -> Result<(), Stop> {
 
 /// The first reader keeps a steady pace. While that is too slow, all read as fast as they can (W15).
 pub(crate) fn patrol(parts: &Parts, mut patrol: Patrol, is_first: bool) -> Result<(), Stop> {
-    while patrol.spot_check()? {
-        parts.mailboxes.rest(Duration::ZERO)?;
-    }
     let mut resting_since = Instant::now();
     let mut resample_at = resting_since + PATROL_REST;
     loop {
+        while patrol.spot_check()? {
+            parts.mailboxes.rest(Duration::ZERO)?;
+        }
         if is_first && Instant::now() >= resample_at {
             patrol.resample()?;
             resample_at = Instant::now() + RESAMPLING_INTERVAL;

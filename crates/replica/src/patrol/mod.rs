@@ -35,8 +35,8 @@ impl Patrol {
         Self { shared, is_stalled: false, resampling: Resampling::default() }
     }
 
-    /// Reads one block of the sample that comes first after a start, and says whether one was left.
-    /// History is not whole until none is (W15).
+    /// Reads one block of the sample that comes first after a start, and says whether one could be
+    /// read now. History is not whole until all have been, so call it again later (W15).
     pub fn spot_check(&mut self) -> Result<bool, Error> {
         self.shared.spot_check.step(&self.shared)
     }

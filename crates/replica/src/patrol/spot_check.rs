@@ -31,7 +31,13 @@ impl SpotCheck {
     }
 
     /// Reads a block, and says whether there was one. One that is out of reach is passed over.
+    ///
+    /// None is read while a part of the index is lost, since all of them might be passed over. A
+    /// missing archive never gives that part back, and all history is read for it anyway (W11).
     pub fn step(&self, shared: &Shared) -> Result<bool, Error> {
+        if shared.store.lacks_index() && !shared.store.is_archive_missing() {
+            return Ok(false);
+        }
         let index = self.begun.fetch_add(1, Ordering::Relaxed);
         let Some(&height) = self.heights.get(index) else { return Ok(false) };
         super::check(shared, height)?;

@@ -97,7 +97,7 @@ impl Log {
         Ok(())
     }
 
-    pub(super) fn newest_unindexed(&self) -> Option<u64> {
+    pub fn newest_unindexed(&self) -> Option<u64> {
         self.state.read().index.newest_unindexed()
     }
 

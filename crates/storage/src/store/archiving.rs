@@ -61,6 +61,11 @@ impl Store {
         self.log.is_history_stranded()
     }
 
+    /// Whether the index of some segments has yet to be copied back or rebuilt.
+    pub fn lacks_index(&self) -> bool {
+        self.log.newest_unindexed().is_some()
+    }
+
     /// How often a missing archive has come back since the start. Segments may have moved each time.
     pub fn archive_returns(&self) -> u64 {
         self.log.archive_returns()
