@@ -94,7 +94,11 @@ impl Parts {
         drop(progress);
         let connected = self.links.statistics().filter(|(_, link)| link.is_connected());
         let whole = connected.map(|(peer, _)| peer).filter(|&peer| said.whole_peers.contains(peer));
+        // After a start the core has no count until the disk thread has given one.
+        let is_uncounted =
+            !said.is_whole && said.refill_blocks == 0 && self.queries.reader.is_refilling();
         HistoryStatus {
+            refill_blocks: if is_uncounted { 1 } else { said.refill_blocks },
             is_whole: said.is_whole && !is_stuck,
             whole_peers: whole.filter(|_| !is_stuck).collect(),
             ..said
