@@ -9,3 +9,5 @@
 **Tests.** `k4_a_member_that_has_yet_to_move_does_not_let_a_liar_stop_confirmed_reads`. In Python and Java, `k4_no_height_is_taken_from_a_former_url` checks only the wait.
 
 **Cost.** A confirmed read that asks such a member takes 0.5 to 1 s longer. Liars can still fail it if fewer than f+1 honest members give a height in that second.
+
+**Review.** Without the wait, the Python and Java tests both fail, and with it they pass. They do not show that a liar is outvoted. Only the Rust test does.

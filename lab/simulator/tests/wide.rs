@@ -64,15 +64,22 @@ fn p6_a_limit_on_deadlines_that_the_skew_can_use_up_is_refused() {
     }
 }
 
+fn with_a_leader_that_splits_votes(seed: u64) -> Scenario {
+    let lie = "[[fault]]\nkind = 'split-votes'\nwho = 'next-leaders:1'\nat_s = 1";
+    let mut scenario = Scenario::widened(4, seed, [Widening::Tail].into());
+    scenario.workload.seconds = 30.0;
+    scenario.with_faults_as_they_fall(FaultPlan::parse_for(lie, 4).unwrap())
+}
+
 /// Without feeds (L7), about one seed in 150 fails.
 #[test]
 fn a_leader_that_hides_its_proposals_cannot_keep_a_member_from_serving_its_clients() {
-    let lie = "[[fault]]\nkind = 'split-votes'\nwho = 'next-leaders:1'\nat_s = 1";
-    let faults = FaultPlan::parse_for(lie, 4).unwrap();
-    let scenario = |seed| {
-        let mut scenario = Scenario::widened(4, seed, [Widening::Tail].into());
-        scenario.workload.seconds = 30.0;
-        scenario.with_faults_as_they_fall(faults.clone())
-    };
-    passing(256, scenario);
+    passing(256, with_a_leader_that_splits_votes);
+}
+
+/// This seed draws a twin beside the liar. Its load ends before the honest two have certified the
+/// results of the last receipt.
+#[test]
+fn the_last_receipt_is_read_back_even_without_a_sound_quorum() {
+    passing(1, |_| with_a_leader_that_splits_votes(1671));
 }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidewater_checker::{Log, Lookup, Promise, RECOVERY_LIMIT, judge};
+use tidewater_protocol::Position;
 
 use super::{Load, STEP, World};
 use crate::event::HostId;
@@ -57,11 +58,21 @@ impl World<'_> {
     fn await_execution(&mut self, acked_length: u64, load: &mut Load) {
         let limit = self.around.now() + RECOVERY_LIMIT;
         while self.is_sound()
-            && self.around.watch.log_length() < acked_length
+            && !self.is_ready_to_be_read(acked_length, load)
             && self.around.now() < limit
         {
             self.advance(STEP, Some(load));
         }
+    }
+
+    /// Without a sound quorum the reading waits for nobody, and an entry cannot be read until its
+    /// results are certified. So then an honest validator must serve the last one before it begins.
+    fn is_ready_to_be_read(&self, acked_length: u64, load: &Load) -> bool {
+        let Some(last) = acked_length.checked_sub(1).map(Position) else { return true };
+        let members = self.honest_hosts().filter(|host| self.is_member(host.id));
+        let mut pages = members.filter_map(|host| host.awake()?.reader.log(last, 1).ok());
+        self.around.watch.log_length() >= acked_length
+            && (!load.stability.majority.is_empty() || pages.any(|page| !page.is_empty()))
     }
 
     fn read_ahead<'r>(&self, readings: impl Iterator<Item = (HostId, &'r mut ReadBack)>) {

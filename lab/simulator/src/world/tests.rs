@@ -72,3 +72,17 @@ fn a_member_that_is_shunned_for_its_silence_is_useless_unless_it_serves_what_it_
     got.for_each(|it| it.submission.ending = tidewater_checker::Ending::Unanswered);
     assert!(world.useless_member(&flights, &stability).is_some());
 }
+
+#[test]
+fn a_receipt_beyond_every_log_is_found_out_even_without_a_sound_quorum() {
+    let [scenario, _] = forks();
+    let mut shorter = scenario.clone();
+    shorter.workload.seconds /= 2.0;
+    let ((mut world, _), (_, mut load)) = (loaded(&shorter), loaded(&scenario));
+    (2..4).for_each(|liar| world.around.watch.write_off(ValidatorIndex(liar)));
+    load.stability.review(&world.hosts, false, &world.around);
+    assert!(load.stability.majority.is_empty());
+
+    let violations = world.judge(load).violations;
+    assert!(violations.iter().any(|it| it.detail.contains("the log ends at")), "{violations:?}");
+}
