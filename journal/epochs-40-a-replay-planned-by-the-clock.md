@@ -11,3 +11,5 @@ It planned 2.5 GB for recent transfers, while the epoch that it replayed could n
 
 **Cost.** A validator that is far behind, or wiped, plans for the largest epoch since its state, even if it then joins from a snapshot. Its queues are smaller until its next start or handover.
 If its setting is too low for that epoch, it logs an error and runs with the smallest plan.
+
+**Review.** Reading found no fault in this fix.

@@ -16,3 +16,5 @@ Nor does that place stay the same, since segments move while the index is rebuil
 **Cost.** One more sync of the folder for each segment that moves. If that file is lost, or the folder is older than it, the loss of a run over archived segments costs a check of all history.
 
 **Not chosen.** To check all history whenever an archived segment is indexed again. One bad page of the index would then cost that (W8).
+
+**Review.** The list holds through a power loss at every step and on a full disk, and both now have a test. It could vouch for the wrong objects: [storage-43 and 44](storage-43-what-the-moved-list-vouched-for.md).

@@ -12,3 +12,5 @@ So the validator called its history whole until the slow scrub came there.
 Each seed ends at the first note of damage, so it tests no repair.
 
 **Cost.** A segment that a start closed early looks the same. So if a lost run is rebuilt from the archive and covers a restart, all history is checked for nothing. A run that is copied back costs no check.
+
+**Review.** Reading found no fault in this fix.

@@ -10,3 +10,5 @@ From then on no run left the data folder and the catalog stood still. At the tar
 **Test.** `w5_a_bad_sector_in_the_copy_of_a_run_holds_up_neither_the_other_runs_nor_the_catalog`.
 
 **Cost.** An error that passes can leave a spare object, and 20 bytes in `versions` and the catalog.
+
+**Review.** It missed a copy whose reads time out: [storage-45](storage-45-a-copy-that-times-out.md).

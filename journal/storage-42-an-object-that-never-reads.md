@@ -1,11 +1,14 @@
-# storage-42: an object that always gives an error is never repaired (open)
+# storage-42: an object that always gave an error was never repaired
 
-**How it shows.** In the review that found [storage-41](storage-41-one-unreadable-copy.md), and then in a test. The archive answers, but gives an error for one segment, as a folder with a bad sector does.
-The slow scrub waits at that block, no damage is noted, and nothing is fetched. The history counts as whole until `scrub.max_age_s` has passed.
+**How it showed.** In the review that found [storage-41](storage-41-one-unreadable-copy.md), and then in a test. The archive answered, but gave an error for one segment, as a folder with a bad sector does.
+The slow scrub waited at that block, no damage was noted, and nothing was fetched. The history counted as whole until `scrub.max_age_s` had passed.
 
-**Cause.** Only an object that is absent, short or changed counts as lost. Any error counts as an outage, and the archive's client hides which error of the disk it was.
+**Cause.** Only an object that is absent, short or changed counted as lost. Any error counted as an outage.
 
-**Test.** `w10_an_object_that_the_archive_can_never_read_is_fetched_from_peers`, which is expected to fail.
+**Fix.** A block counts as damaged once it has failed 100 times, each just after the archive's stamp could be read. That holds for the slow scrub and for the later samples.
+The stamp is read first, because the archive's client fails every call for a while after a timeout. In an outage of the whole store the stamp fails too, so nothing is noted.
 
-**What would mend it.** An object that has failed for some minutes, while the stamp could be read, counts as lost. The danger is a store that fails in part for an hour: the validator would then fetch all that history again.
-So it needs a limit like that of W16. This has not been tried.
+**Test.** `w10_an_object_that_the_archive_can_never_read_is_fetched_from_peers` and the four tests after it. The planted bugs are `waits-for-a-bad-object` and `outage-taken-for-damage`. It was not run with a real store.
+
+**Cost.** A store that gives back its stamp but not an object, for over 100 s, makes the validator fetch what it cannot read of about 12,000 blocks, within the limit of W16. It is not whole meanwhile, and the slow scrub then goes on to the next such stretch.
+A long rebuild of the index has the same effect. A sample waits about 7 minutes at such a block. A start's sample still passes over it.

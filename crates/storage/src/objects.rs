@@ -81,7 +81,7 @@ pub struct Objects {
     volume: Volume,
     /// Of this data folder and of those that it has inherited, by salt.
     versions: RwLock<BTreeMap<u64, Versions>>,
-    /// Whether both copies of this folder's were damaged, and the catalog is yet to replace them.
+    /// Whether this folder's were damaged or gone, and the catalog is yet to replace them.
     are_versions_lost: AtomicBool,
     /// Held while this folder's versions are being saved.
     saving: Mutex<()>,
@@ -90,9 +90,11 @@ pub struct Objects {
 }
 
 impl Objects {
-    pub fn load(volume: Volume) -> Result<Self, Error> {
+    /// `has_moved` is whether the folder lists a segment as moved. Its versions were saved before that.
+    pub fn load(volume: Volume, has_moved: bool) -> Result<Self, Error> {
         let (own, are_versions_lost) = match volume.load_either(VERSIONS_FILE) {
             Err(Error::Damaged { .. }) => (Versions::default(), true.into()),
+            Ok(None) if has_moved => (Versions::default(), true.into()),
             loaded => (loaded?.unwrap_or_default(), false.into()),
         };
         let versions = RwLock::new([(volume.key().salt, own)].into());
@@ -113,6 +115,15 @@ impl Objects {
         self.versions.write().insert(self.volume.key().salt, versions);
         self.are_versions_lost.store(false, Ordering::Release);
         Ok(())
+    }
+
+    /// Saves them even if all are 0, so that a start can tell when the file has gone.
+    pub fn save_versions_unless_saved(&self) -> Result<(), Error> {
+        let _saving = self.saving.lock();
+        if self.volume.open(VERSIONS_FILE)?.is_some() {
+            return Ok(());
+        }
+        self.save_versions(self.own_versions())
     }
 
     pub fn inherit(&self, inheritance: &Inheritance) {

@@ -28,8 +28,10 @@ pub struct MemoryArchive {
     pub range_requests: Mutex<usize>,
     /// How often a whole object was read.
     pub whole_requests: Mutex<usize>,
-    /// Objects with this ending give an error, as if they had a bad sector.
+    /// Objects with this ending give an error, as if they had a bad sector. The stamp never does.
     pub unreadable: Mutex<Option<&'static str>>,
+    /// A read of an object with this ending leaves the archive unreachable, as after a timeout.
+    pub hanging: Mutex<Option<&'static str>>,
     /// What it holds.
     pub objects: Mutex<BTreeMap<String, Vec<u8>>>,
 }
@@ -53,7 +55,12 @@ impl MemoryArchive {
     }
 
     fn object(&self, name: &str) -> io::Result<MappedMutexGuard<'_, Vec<u8>>> {
-        if self.unreadable.lock().is_some_and(|ending| name.ends_with(ending)) {
+        if self.hanging.lock().is_some_and(|ending| name.ends_with(ending)) {
+            *self.health.lock() = Health::Unreachable;
+        }
+        if self.unreadable.lock().is_some_and(|ending| name.ends_with(ending))
+            && !name.ends_with("stamp")
+        {
             return Err(io::Error::other("input/output error"));
         }
         let object = MutexGuard::try_map(self.reach()?, |objects| objects.get_mut(name));

@@ -2,6 +2,7 @@
 //!
 //! It only reads, and notes what is lacking. The keeper then has that repaired.
 
+mod patience;
 mod rounds;
 mod spot_check;
 
@@ -13,6 +14,7 @@ use tidewater_protocol::{Height, codec};
 use tidewater_storage::Error;
 use tidewater_validator::Missing;
 
+use self::patience::{Patience, Reading};
 pub(crate) use self::rounds::Rounds;
 use self::spot_check::Resampling;
 pub(crate) use self::spot_check::SpotCheck;
@@ -27,12 +29,14 @@ const STEP_BYTES: usize = 8 << 20;
 pub struct Patrol {
     shared: Arc<Shared>,
     is_stalled: bool,
+    patience: Patience,
     resampling: Resampling,
 }
 
 impl Patrol {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, is_stalled: false, resampling: Resampling::default() }
+        let (patience, resampling) = Default::default();
+        Self { shared, is_stalled: false, patience, resampling }
     }
 
     /// Reads one block of the sample that comes first after a start, and says whether one could be
@@ -71,7 +75,8 @@ impl Patrol {
     ///
     /// This waits for the archive, so give it a thread that nothing else depends on.
     pub fn step(&mut self) -> Result<bool, Error> {
-        let (head, Shared { store, rounds, .. }) = (self.shared.head(), &*self.shared);
+        let shared = self.shared.clone();
+        let (head, Shared { store, rounds, .. }) = (shared.head(), &*shared);
         let (has_begun, stretch) = {
             let mut rounds = rounds.lock();
             let has_begun = rounds.begin(&head);
@@ -93,14 +98,16 @@ impl Patrol {
     }
 
     /// Reads the first of these blocks, and returns the rest.
-    fn read_some(&self, mut heights: Range<Height>) -> Result<Range<Height>, Error> {
+    fn read_some(&mut self, mut heights: Range<Height>) -> Result<Range<Height>, Error> {
         let (newest, mut read_bytes) = (self.newest(), 0);
         while heights.start < heights.end.min(newest.next())
             && read_bytes < STEP_BYTES
             && self.is_nothing_lacking()
         {
             // What is only out of reach is read again later.
-            let Some(bytes) = check(&self.shared, heights.start)? else { break };
+            let Reading::Done(bytes) = self.patience.check(&self.shared, heights.start)? else {
+                break;
+            };
             (read_bytes, heights.start) = (read_bytes + bytes, heights.start.next());
         }
         Ok(heights)

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use tidewater_protocol::Height;
 use tidewater_storage::Error;
 
+use super::patience::{Patience, Reading};
 use crate::shared::{Shared, unless_fatal};
 
 /// How many blocks are read. More would keep the next operator waiting for longer.
@@ -51,6 +52,7 @@ impl SpotCheck {
 #[derive(Default)]
 pub(super) struct Resampling {
     unread: Vec<Height>,
+    patience: Patience,
 }
 
 impl Resampling {
@@ -61,7 +63,12 @@ impl Resampling {
             unless_fatal(shared.store.mend_handovers())?;
             self.unread = spread_up_to(newest);
         }
-        self.unread.pop().map_or(Ok(()), |height| super::check(shared, height).map(drop))
+        if let Some(height) = self.unread.pop()
+            && let Reading::Failed = self.patience.check(shared, height)?
+        {
+            self.unread.push(height);
+        }
+        Ok(())
     }
 }
 

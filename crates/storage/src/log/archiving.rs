@@ -164,17 +164,17 @@ impl Log {
         let mut sound = Vec::new();
         for run in runs.iter().filter(|run| children.contains(&run.summary)) {
             let file = Archived::Run(&run.summary.segments);
-            let copy = self.objects.fetch_own(archive, file).or_else(|_| {
-                // If the archive answers otherwise, this object may stay unreadable for good.
-                self.stamp.check()?;
-                self.objects.pass_over(file).map(|()| None)
-            })?;
+            // This step has just read the stamp, so an error here may be one for good.
+            let copy = self.objects.fetch_own(archive, file);
+            let copy = copy.or_else(|_| self.objects.pass_over(file).map(|()| None))?;
             if copy.is_some_and(|bytes| run.is_usable_copy(&bytes)) {
                 sound.push(&run.summary);
             } else {
                 tracing::warn!(run = run.name(), "the archive has lost its copy of an index run");
                 known.copied.retain(|copied| *copied != run.summary);
                 known.settled = Default::default();
+                // An outage that has just begun costs only this copy.
+                self.stamp.check()?;
             }
         }
         let mut upkeep = self.upkeep.lock();
@@ -263,6 +263,10 @@ impl Log {
             local.last().is_some_and(|&last| local.len() as u64 <= last)
         };
         self.stamp.is_missing() && (self.inherited().is_some() || has_archived())
+    }
+
+    pub fn does_archive_answer(&self) -> bool {
+        self.stamp.check().is_ok()
     }
 
     pub fn archive_returns(&self) -> u64 {

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 
 use super::recovery::unless_full;
 use crate::Error;
+use crate::objects::Objects;
 use crate::volume::Volume;
 
 const FILE_PREFIX: &str = "moved-";
@@ -35,12 +36,26 @@ impl Moved {
         Ok(Self { volume, stretches: Mutex::new(stretches) })
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.stretches.lock().is_empty()
+    }
+
+    /// A log that has lost its end uses those numbers again, for other segments than have moved.
+    pub fn forget_beyond(&self, open_segment: u64) -> Result<(), Error> {
+        let stale =
+            Vec::from_iter(self.stretches.lock().extract_if(.., |it| it.end > open_segment));
+        stale.iter().try_for_each(|old| {
+            self.volume.remove(&file_name(old))?;
+            self.volume.sync_names()
+        })
+    }
+
     pub fn has(&self, segments: &Range<u64>) -> bool {
         self.stretches.lock().iter().any(|it| it.start <= segments.start && segments.end <= it.end)
     }
 
     /// A full disk must not keep a segment from leaving. The file is then made with the next one's.
-    pub fn add(&self, segment: u64) -> Result<(), Error> {
+    pub fn add(&self, segment: u64, objects: &Objects) -> Result<(), Error> {
         let mut stretches = self.stretches.lock();
         if stretches.iter().any(|it| it.contains(&segment)) {
             return Ok(());
@@ -52,7 +67,7 @@ impl Moved {
             .fold(segment..segment + 1, |new, it| new.start.min(it.start)..new.end.max(it.end));
         stretches.retain(|it| !new.contains(&it.start));
         stretches.push(new.clone());
-        unless_full(self.save(&new))
+        unless_full(objects.save_versions_unless_saved().and_then(|()| self.save(&new)))
     }
 
     /// The new file is durable before those that it covers go.

@@ -134,7 +134,7 @@ impl Log {
             self.note_unreadable(&run, &keys)?;
         }
         self.noted.held.lock().remove(&segment);
-        self.moved.add(segment)?;
+        self.moved.add(segment, &self.objects)?;
         self.segments.remove(segment, size_bytes)
     }
 

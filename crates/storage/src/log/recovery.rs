@@ -42,7 +42,8 @@ impl Log {
         let inheritance = Inheritance::load(&volume);
         let is_inheritance_lost = matches!(inheritance, Err(Error::Damaged { .. }));
         index.inheritance = if is_inheritance_lost { None } else { inheritance?.map(Arc::new) };
-        let objects = Arc::new(Objects::load(volume.clone())?);
+        let moved = Moved::load(volume.clone())?;
+        let objects = Arc::new(Objects::load(volume.clone(), !moved.is_empty())?);
         index.inheritance.iter().for_each(|inheritance| objects.inherit(inheritance));
         let unindexed_tail = local.last().copied().filter(|last| index.run_for(*last).is_none());
         let (staged, staged_bytes, released, end) = Default::default();
@@ -53,7 +54,7 @@ impl Log {
             objects,
             archiving: Archiving::default(),
             moving: Mutex::default(),
-            moved: Moved::load(volume.clone())?,
+            moved,
             stamp: Stamp::load(volume.clone(), &options)?,
             noted: Noted::default(),
             damage: DamageNotes::load(volume.clone())?,
@@ -68,6 +69,7 @@ impl Log {
             tracing::error!("the list of what is in the archive is damaged; checking all history");
             unless_full(log.damage.add_everywhere())?;
         }
+        unless_full(log.moved.forget_beyond(log.state.read().index.open_segment()))?;
         let Tail { torn_bytes, flawed } =
             unindexed_tail.map_or(Ok(Tail::default()), |last| log.cut_torn_tail(last))?;
         local.last().iter().try_for_each(|&&last| log.find_end(last))?;

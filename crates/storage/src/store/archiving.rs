@@ -66,6 +66,11 @@ impl Store {
         self.log.newest_unindexed().is_some()
     }
 
+    /// Whether the right archive answers just now. This waits for it.
+    pub fn does_archive_answer(&self) -> bool {
+        self.log.does_archive_answer()
+    }
+
     /// How often a missing archive has come back since the start. Segments may have moved each time.
     pub fn archive_returns(&self) -> u64 {
         self.log.archive_returns()
