@@ -5,3 +5,5 @@
 **Cause.** Each test began at a random port, and `localnet` takes ports that are free when it looks. Its validators bind them later, and another network could come between. `scripts/test` runs these tests one at a time.
 
 **Fix.** They claim a block of ports as the Rust tests do, by holding its first number for UDP. No assertion, limit or workload changed.
+
+**Review.** By reading, only the choice of the first port changed, and the blocks are aligned with those of the Rust tests. Unlike those, the SDKs' tests do not check that the TCP ports are free, so `localnet` may still step out of a block in which another program listens.

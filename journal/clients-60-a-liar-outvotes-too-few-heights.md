@@ -11,3 +11,5 @@
 **Cost.** A confirmed read that asks such a member takes 0.5 to 1 s longer. Liars can still fail it if fewer than f+1 honest members give a height in that second.
 
 **Review.** Without the wait, the Python and Java tests both fail, and with it they pass. They do not show that a liar is outvoted. Only the Rust test does.
+
+**Review.** The Rust test passes if one of ten reads succeeds, but it can fail: with the wait removed, all ten took the liar's height. It would not notice a fault that spoils only some reads.

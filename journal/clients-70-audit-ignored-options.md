@@ -13,3 +13,5 @@
 
 **What we left.** The file that other commands keep by default does not bind an audit, or no backup could be audited once a later handover had been seen.
 By reading, every other command uses the shared options that it takes. `--outbox` has nothing to do without `--reference`.
+
+**Review.** The three commands in docs/audit.md work on a local network with the `TIDEWATER_GENESIS` that `localnet` suggests, given its paths. No guide sets any of the other variables.

@@ -12,3 +12,6 @@ The honest validators answer too, but the client did not stop as K6 promises, in
 **Cost.** A validator that names an epoch which it cannot prove may be asked for the handovers that are new in this refresh, as one that misstates its hash is.
 
 **What we rejected.** The hash would also show a difference in epochs that the client knew before the refresh. But if it acted on that, any quorum of long retired keys could stop every client that has kept its handovers, which K5 is there to prevent.
+
+**Review.** A handover that was learned outside a refresh was still not compared: see [epochs-61](epochs-61-a-handover-between-refreshes.md), and [epochs-62](epochs-62-a-stopped-client-verified-receipts.md).
+The changed helpers are as strict as before. Without a pause, `Story::serving` sends what it sent. Java's `assertAreCompared` keeps its limit and its assertion, and its older callers get the same epochs.

@@ -94,7 +94,8 @@ impl Network {
         self.known.read().epochs.newest().clone()
     }
 
-    /// Every handover that is known. Save them with a receipt, to verify it offline.
+    /// Every handover that is known. Save them with a receipt, to verify it offline. They may
+    /// be the forged ones if there is a [`Self::forgery`], so ask that first.
     pub fn epochs(&self) -> Epochs {
         self.known.read().epochs.clone()
     }

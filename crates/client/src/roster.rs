@@ -20,6 +20,8 @@ pub(crate) struct Roster {
     pub validators: Vec<Arc<Validator>>,
     /// By validator index.
     slots: Vec<Option<Slot>>,
+    /// The handovers up to its epoch.
+    epochs: Epochs,
 }
 
 impl Roster {
@@ -77,17 +79,29 @@ impl Directory {
     /// The roster of the newest epoch that is known.
     pub fn roster(&self) -> Arc<Roster> {
         let mut newest = self.newest.lock();
-        let committee = self.network.committee();
-        if let Some(roster) = newest.as_ref().filter(|it| it.committee.epoch() == committee.epoch())
-        {
-            return roster.clone();
+        if let Some(roster) = newest.as_ref() {
+            if !self.has_ended(roster) {
+                return roster.clone();
+            }
+            self.compare_with_outgoing(roster);
         }
         let former = newest.as_ref().map_or(&[][..], |roster| &roster.validators);
-        let roster = Arc::new(self.make_roster(committee, former));
+        let roster = Arc::new(self.make_roster(self.network.epochs(), former));
         newest.insert(roster).clone()
     }
 
-    fn make_roster(&self, committee: Arc<Committee>, former: &[Arc<Validator>]) -> Roster {
+    /// One liar's answer may have ended this roster's epoch, and a forged committee would hide the
+    /// true one for good. So its members and the seeds are asked once more, in the background (K6).
+    fn compare_with_outgoing(&self, roster: &Roster) {
+        let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
+        for connection in roster.validators.iter().map(|it| &it.connection).chain(&self.seeds) {
+            let (connection, known) = (connection.clone(), roster.epochs.clone());
+            runtime.spawn(async move { connection.refresh(known).await });
+        }
+    }
+
+    fn make_roster(&self, epochs: Epochs, former: &[Arc<Validator>]) -> Roster {
+        let committee = epochs.newest().clone();
         let place = |key: PublicKey| self.config.endpoints.iter().position(|it| it.member == key);
         let mut members: Vec<_> = (committee.members().zip(&committee.configuration().validators))
             .map(|(index, member)| (place(member.governance_key), index, member))
@@ -98,7 +112,6 @@ impl Directory {
         members.sort_by_key(|(place, _, member)| {
             (place.unwrap_or(usize::MAX), self.shuffle.hash_one(member.governance_key))
         });
-        let epochs = self.network.epochs();
         let (mut validators, mut slots) = (Vec::new(), vec![None; committee.size()]);
         for (place, index, member) in members {
             let endpoint = place.map(|place| &self.config.endpoints[place]);
@@ -118,7 +131,7 @@ impl Directory {
             slots[index.as_usize()] = Some(validators.len());
             validators.push(Arc::new(Validator { index, member, connection }));
         }
-        Roster { committee, validators, slots }
+        Roster { committee, validators, slots, epochs }
     }
 }
 

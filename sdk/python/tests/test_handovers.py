@@ -91,6 +91,8 @@ def test_two_valid_handovers_for_one_epoch_stop_the_client_and_are_kept(tmp_path
             second.adopt(fork)
         with pytest.raises(Forgery):
             second.judge_of(second.newest.epoch)
+        with pytest.raises(Forgery):
+            Receipt.verify(CHAIN["saved_receipts"][0], ID, second)
         with pytest.raises(Forgery) as kept:
             Epochs(GENESIS, file)
         assert [it["handovers"] for it in kept.value.evidence["chains"]] == chains
@@ -137,6 +139,21 @@ def test_a_forged_chain_that_is_shorter_than_the_true_one_is_compared_too() -> N
     with liar(honest) as (one, _), liar(lambda _: forged) as (other, _):
         endpoints = list(map(Endpoint, GENESIS.members[1:], [one, other]))
         client = Client(GENESIS, endpoints, only_listed=True)
+        with pytest.raises(Forgery):
+            for _ in range(100):
+                with suppress(Unavailable):
+                    client.lookup(ID)
+                time.sleep(0.1)
+
+
+def test_a_handover_that_is_learned_between_refreshes_is_compared_too() -> None:
+    said = {"epoch": 0, "handovers": HANDOVERS[:1]}
+    with liar(lambda _: said) as (honest, _):
+        client = Client(GENESIS, [Endpoint(GENESIS.members[1], honest)], only_listed=True)
+        client.currency("USD")
+        said["epoch"] = 1
+        # As when a liar's receipt is the first news of the epoch.
+        client.epochs.adopt(client.epochs.chain.extended(CHAIN["rival_handovers"]))
         with pytest.raises(Forgery):
             for _ in range(100):
                 with suppress(Unavailable):

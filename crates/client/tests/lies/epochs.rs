@@ -430,6 +430,46 @@ async fn k6_a_forged_chain_that_is_shorter_than_the_true_one_is_compared_too() {
     }
 }
 
+/// The epoch ends between two refreshes, and the liar's receipt is the first news of it.
+#[tokio::test]
+async fn k6_a_handover_that_an_answer_has_taught_is_compared_too() {
+    static HAS_ENDED: AtomicBool = AtomicBool::new(false);
+    let (story, fork) = (Story::new().then(&[4, 1, 2, 3]), Story::new().then(&[6, 7, 8, 9]));
+    let member = |story: &Story| {
+        let (status, handovers) = (status(&story.keys, 1), story.epochs.handovers_after(Epoch(0)));
+        telling(&story.truth())
+            .always("GetHandovers", proto::GetHandoversResponse::from(handovers))
+            .on("GetStatus", move |()| {
+                let epoch = Epoch(HAS_ENDED.load(Ordering::SeqCst).into());
+                vec![proto::NodeStatus::from(NodeStatus { epoch, ..status.clone() })]
+            })
+    };
+    // With only two listed, a refresh waits for both.
+    let client = story.client([&fork, &story].map(member)).await;
+    client.refresh().await.unwrap();
+    HAS_ENDED.store(true, Ordering::SeqCst);
+    let _ = client.validators()[0].transfer(story.transfer.id()).await;
+
+    let (_, began) = (client.refresh().await, std::time::Instant::now());
+    while client.network().forgery().is_none() {
+        assert!(began.elapsed() < Duration::from_secs(30), "it has not compared the chains");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_client_that_took_a_forged_chain_stops_when_it_hears_the_true_one_later() {
+    let (story, fork) = (Story::new().then(&[4, 1, 2, 3]), Story::new().then(&[0, 1, 2, 9]));
+    let network = story.network(Trust::default());
+    network.extend(SavedHandovers::of(&fork.epochs).handovers).unwrap();
+    let config = config_of(&story.keys, [(); 3].map(|()| story.honest())).await;
+    let client = Client::new(network.clone(), config).unwrap();
+    let _ = client.refresh().await;
+    tidewater_testkit::expect_failure("epochs-9", "it goes on", || {
+        assert!(network.forgery().is_some(), "it goes on with the forged chain");
+    });
+}
+
 /// The limit fell from 24 s to 10 s long ago, and the validators keep to it.
 #[tokio::test]
 async fn g14_a_new_clients_first_transfer_is_paid_after_the_limit_was_lowered() {

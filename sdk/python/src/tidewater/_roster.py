@@ -51,14 +51,18 @@ class Roster:
         self._lock, self._refreshing = threading.Lock(), threading.Lock()
         self.clock = LedgerClock()
         self._line: list[Connection] = []
-        self._line_epoch = -1
+        self._seated: Chain | None = None
         self._refreshed_at, self._refresh_after_s = 0.0, 0
 
     def line(self) -> list[Connection]:
         """The members of the newest known epoch. There is at least one."""
         with self._lock:
-            if (committee := self.epochs.newest).epoch != self._line_epoch:
-                self._line, self._line_epoch = self._seat(committee), committee.epoch
+            if (chain := self.epochs.chain) is not self._seated:
+                if self._seated:
+                    # One liar's answer may have ended the epoch, and a forged committee would hide
+                    # the true one for good. So the outgoing one is asked once more (K6).
+                    self._start_comparing(self._seated, self._line + self._seeds)
+                self._line, self._seated = self._seat(chain.newest), chain
             return list(self._line)
 
     def demote(self, connection: Connection) -> None:
@@ -179,11 +183,8 @@ class Roster:
     def _ask_everybody(self, committee: Committee) -> bool:
         """Waits for every seed and a quorum of the members, and says if that quorum answered."""
         line, due = self.line(), time.monotonic() + _REFRESH_TIMEOUT_S
-        threads = ThreadPoolExecutor(len(line) + len(self._seeds))
-        ask = partial(self._compare, self.epochs.chain)
-        seeds = {threads.submit(ask, it) for it in self._seeds}
-        asking = seeds | {threads.submit(ask, it) for it in line}
-        threads.shutdown(wait=False)
+        calls = self._start_comparing(self.epochs.chain, self._seeds + line)
+        seeds, asking = set(calls[: len(self._seeds)]), set(calls)
         wanted = min(committee.quorum, len(line))
         # Even when one has shown a later epoch, since another may show a rival of it.
         while asking and (wanted > 0 or seeds & asking):
@@ -192,6 +193,12 @@ class Roster:
                 break
             wanted -= sum(not it.exception() for it in done - seeds)
         return wanted <= 0
+
+    def _start_comparing(self, known: Chain, connections: list[Connection]) -> list[Future[None]]:
+        threads = ThreadPoolExecutor(len(connections))
+        calls = [threads.submit(self._compare, known, it) for it in connections]
+        threads.shutdown(wait=False)
+        return calls
 
     def _compare(self, known: Chain, connection: Connection) -> None:
         """Learns this validator's epoch, and whether its chain is a rival of another's (K6)."""

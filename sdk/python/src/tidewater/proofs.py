@@ -71,6 +71,7 @@ class Receipt:
         a dispute ask the newest committee with `Client.resolve`.
         """
         epochs = known if isinstance(known, Epochs) else Epochs(known)
+        epochs.check_no_forgery()
         with untrusted("receipt"):
             chain = epochs.chain.extended(proof.get("handovers", []))
             if not epochs.is_trusted(chain):

@@ -65,6 +65,7 @@ public final class Receipt {
 
   /** The same, but the handovers that are known come before the receipt's own. */
   public static Receipt verify(String json, TransferId id, Epochs known) {
+    known.checkNoForgery();
     JsonNode proof = Json.parse(json.getBytes(UTF_8));
     Chain chain = known.chain();
     chain = proof.has("handovers") ? chain.extended(proof.get("handovers")) : chain;

@@ -69,6 +69,16 @@ final class Refresher {
     refreshedAt = Instant.now();
   }
 
+  /**
+   * One liar's answer may have ended an epoch, and a forged committee would hide the true one for
+   * good. So the outgoing members and the seeds are asked once more, in the background (K6).
+   */
+  void compareWithOutgoing(List<Connection> line, Chain known) {
+    BlockingQueue<Ending> unread = new LinkedBlockingQueue<>();
+    seeds.forEach(seed -> ask(seed, known, unread, Ending.SEED, Ending.SEED));
+    line.forEach(member -> ask(member, known, unread, Ending.ANSWERED, Ending.FAILED));
+  }
+
   private boolean isOlderThan(Duration limit) {
     return Duration.between(refreshedAt, Instant.now()).abs().compareTo(limit) >= 0;
   }

@@ -27,6 +27,8 @@ final class Roster {
   private final Map<Address, Endpoint> listed = new LinkedHashMap<>();
   private List<Connection> line = new ArrayList<>();
   private Committee seated;
+  /** The handovers up to the seated committee's epoch. */
+  private Chain seatedBy;
 
   interface Question<T> {
     T ask(Connection connection) throws InterruptedException;
@@ -52,7 +54,11 @@ final class Roster {
   /** The members of the newest known epoch. There is at least one. */
   synchronized List<Connection> line() {
     if (seated != epochs.newest()) {
-      seated = epochs.newest();
+      if (seated != null) {
+        refresher.compareWithOutgoing(line, seatedBy);
+      }
+      seatedBy = epochs.chain();
+      seated = seatedBy.newest();
       var members = new ArrayList<>(listed.keySet());
       members.retainAll(seated.members());
       if (members.isEmpty() || !options.onlyListed()) {

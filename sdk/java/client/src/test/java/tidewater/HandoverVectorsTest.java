@@ -158,6 +158,8 @@ class HandoverVectorsTest {
       first.adopt(truth);
       assertThrows(ForgeryException.class, () -> second.adopt(fork));
       assertThrows(ForgeryException.class, () -> second.judgeOf(second.newestEpoch()));
+      String saved = vectors.at("/saved_receipts/0").toString();
+      assertThrows(ForgeryException.class, () -> Receipt.verify(saved, id, second));
       var kept = assertThrows(ForgeryException.class, () -> Epochs.open(genesis, file, null));
       JsonNode chains = Json.MAPPER.readTree(kept.evidence()).get("chains");
       assertEquals(handovers, chains.at("/0/handovers"));
@@ -179,6 +181,32 @@ class HandoverVectorsTest {
   @Test
   void aForgedChainThatIsShorterThanTheTrueOneIsComparedToo() throws Exception {
     assertAreCompared(2, vectors.get("rival_handovers"), Duration.ofMillis(500));
+  }
+
+  @Test
+  void aHandoverThatIsLearnedBetweenRefreshesIsComparedToo() throws Exception {
+    var server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    var epochs = new Epochs(genesis);
+    server.createContext(
+        "/",
+        exchange -> {
+          ObjectNode said = Json.MAPPER.createObjectNode().put("epoch", epochs.newestEpoch());
+          said.putArray("handovers").add(handovers.get(0));
+          exchange.sendResponseHeaders(200, 0);
+          Json.MAPPER.writeValue(exchange.getResponseBody(), said);
+        });
+    server.start();
+    URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    var honest = List.of(new Endpoint(genesis.endpoints().get(1).member(), url));
+    var options = new Options(honest, true, List.of(), null, Duration.ZERO);
+    try (var client = new Client(epochs, options)) {
+      client.currency("USD");
+      // As when a liar's receipt is the first news of the epoch.
+      epochs.adopt(epochs.chain().extended(vectors.get("rival_handovers")));
+      assertStops(client);
+    } finally {
+      server.stop(0);
+    }
   }
 
   /** One validator shows the true chain up to {@code last} after a pause, and another the rival. */
@@ -210,17 +238,21 @@ class HandoverVectorsTest {
     server.start();
     var options = new Options(endpoints, true, List.of(), null, Duration.ZERO);
     try (var client = new Client(new Epochs(genesis), options)) {
-      // On a busy machine the second chain may come after the first call has failed.
-      for (int calls = 0; calls < 100; calls++) {
-        if (assertThrows(Exception.class, () -> client.lookup(id)) instanceof ForgeryException) {
-          return;
-        }
-        Thread.sleep(100);
-      }
-      fail("it has not compared the chains");
+      assertStops(client);
     } finally {
       server.stop(0);
       threads.shutdown();
     }
+  }
+
+  /** On a busy machine the second chain may come after the first call has failed. */
+  private void assertStops(Client client) throws InterruptedException {
+    for (int calls = 0; calls < 100; calls++) {
+      if (assertThrows(Exception.class, () -> client.lookup(id)) instanceof ForgeryException) {
+        return;
+      }
+      Thread.sleep(100);
+    }
+    fail("it has not compared the chains");
   }
 }
