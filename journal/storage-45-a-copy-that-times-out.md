@@ -9,3 +9,5 @@
 **Test.** `w5_nor_does_a_copy_whose_every_read_times_out`.
 
 **Cost.** An outage that begins within such a step leaves one spare object.
+
+**Review.** A store that gives back only its stamp gets no new object meanwhile, and the catalog can be taken up afterwards. See the tests of [storage-47](storage-47-an-unreadable-name.md).

@@ -19,6 +19,9 @@ use crate::volume::Volume;
 use crate::{Archive, Error};
 
 const VERSIONS_FILE: &str = "versions";
+/// A name counts as taken once so many reads of it have failed. Sooner, every error that passes
+/// would add to the versions.
+const MOST_FAILURES: u32 = 100;
 
 /// A file that has a copy in the archive.
 #[derive(Clone, Copy)]
@@ -87,6 +90,8 @@ pub struct Objects {
     saving: Mutex<()>,
     /// What this process has found free, and has failed to store. Nothing relies on those objects.
     unfinished: Mutex<BTreeSet<String>>,
+    /// How often in a row it could not be told whether a name is free.
+    failures: Mutex<BTreeMap<String, u32>>,
 }
 
 impl Objects {
@@ -98,8 +103,8 @@ impl Objects {
             loaded => (loaded?.unwrap_or_default(), false.into()),
         };
         let versions = RwLock::new([(volume.key().salt, own)].into());
-        let (saving, unfinished) = Default::default();
-        Ok(Self { volume, versions, are_versions_lost, saving, unfinished })
+        let (saving, unfinished, failures) = Default::default();
+        Ok(Self { volume, versions, are_versions_lost, saving, unfinished, failures })
     }
 
     /// If so, a backup's objects may be read in place of ours. Their records are true, but ours may
@@ -160,6 +165,8 @@ impl Objects {
 
     /// Stores `bytes` under the first version that is free, unless one holds them already.
     /// Once this returns, [`Self::name`] gives that version, even after a power loss.
+    ///
+    /// Read the stamp first, so that an outage is not held against a name.
     pub fn store(
         &self,
         archive: &dyn Archive,
@@ -174,7 +181,11 @@ impl Objects {
         loop {
             let object = name_of(folder, file, version);
             let is_unfinished = self.unfinished.lock().contains(&object);
-            match if is_unfinished { None } else { fetch(archive, &object)? } {
+            if self.failures.lock().get(&object).is_some_and(|&it| it >= MOST_FAILURES) {
+                version += 1;
+                continue;
+            }
+            match if is_unfinished { None } else { self.fetch_or_count(archive, &object)? } {
                 Some(stored) if stored == bytes => break,
                 Some(_) => version += 1,
                 None => {
@@ -186,6 +197,16 @@ impl Objects {
             }
         }
         self.remember(file, version)
+    }
+
+    fn fetch_or_count(
+        &self,
+        archive: &dyn Archive,
+        object: &str,
+    ) -> Result<Option<Vec<u8>>, Error> {
+        fetch(archive, object)
+            .inspect(|_| _ = self.failures.lock().remove(object))
+            .inspect_err(|_| *self.failures.lock().entry(object.into()).or_default() += 1)
     }
 
     fn remember(&self, file: Archived<'_>, version: u32) -> Result<(), Error> {
