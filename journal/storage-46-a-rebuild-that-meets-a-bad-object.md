@@ -1,7 +1,7 @@
 # storage-46: the rebuild of a lost run stops at an object that always gives an error (open)
 
 **How it shows.** In the review of [storage-42](storage-42-an-object-that-never-reads.md) and [storage-50](storage-50-whole-without-an-index.md), and then in a test.
-A run is lost, the archive has no copy of it, and one segment under it gives errors. The start never becomes whole.
+A run is lost, the archive has no copy of it, and one segment under it gives errors. The start never becomes whole. No segment moved either, which is mended: [storage-48](storage-48-a-stalled-rebuild-held-every-segment.md).
 By reading, the catalog stands still too, and a run that is dropped after the start's sample leaves the validator whole until a reader has failed 100 times.
 
 **Cause.** The rebuild goes from the newest segment to the oldest, and takes every error for an outage. The start's sample waits for it.

@@ -45,7 +45,11 @@ impl Log {
         let oldest = || {
             let mut oldest = self.state.read().index.open_segment();
             for keys in [from(Kind::Block, height.next().0), from(Kind::Batch, timestamp.0)] {
-                let (entries, _) = self.own_entries(keys).ok().filter(|(_, are_all)| *are_all)?;
+                let was_gap_archived = self.is_gap_archived();
+                let (entries, are_all) = self.own_entries(keys).ok()?;
+                if !(are_all || was_gap_archived && self.is_gap_archived()) {
+                    return None;
+                }
                 let needed = entries.into_iter().filter(|it| !is_spent(&it.key));
                 oldest = needed.filter_map(|it| it.location).fold(oldest, |a, b| a.min(b.segment));
             }
@@ -56,6 +60,12 @@ impl Log {
         let mut moving = self.moving.lock();
         moving.fallback_from = moving.replayed_from.replace(oldest).unwrap_or(0).min(oldest);
         (moving.is_held_for_replay, moving.is_only_replay_due) = (false, false);
+    }
+
+    /// Whether the index lacks only segments that have left. Nothing can keep those, and their
+    /// rebuild may wait for the archive for good.
+    fn is_gap_archived(&self) -> bool {
+        self.newest_unindexed().is_some_and(|gap| self.first_local().is_ok_and(|first| gap < first))
     }
 
     /// For a snapshot that lacks room. Its draft is removed at once, so the free space does not tell.
