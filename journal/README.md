@@ -146,7 +146,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [ordering-18: each handover was a new draw, and a liar could force one every 10 minutes](ordering-18-each-handover-was-a-draw.md)
 - [ordering-19: the leader of an epoch's last block could choose the next epoch's draws](ordering-19-last-block-chooses-the-draws.md)
 - [ordering-20: anyone can foresee the lots of keys that are not in genesis](ordering-20-lots-of-later-keys-are-public.md)
-- [ordering-22: a lying leader can keep f honest validators from taking transfers (open)](ordering-22-a-leader-keeps-members-behind.md)
+- [ordering-22: a lying leader could keep f honest validators from taking transfers](ordering-22-a-leader-keeps-members-behind.md)
 
 ### Epochs and forgetting
 
@@ -181,6 +181,9 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [epochs-36: a trusted handover did not rule out a forged past](epochs-36-forged-past.md)
 - [epochs-37: a network that kept long intervals was judged as if they were short](epochs-37-kept-intervals-were-not-counted.md)
 - [epochs-38: lower rate caps freed planned memory while the ids from before still lived](epochs-38-ids-outlive-their-rate-cap.md)
+- [epochs-39: a client did not notice a forged past, although it heard the true chain](epochs-39-chains-with-the-same-end.md)
+- [epochs-40: a late replay was planned by the newest rate caps](epochs-40-a-replay-planned-by-the-clock.md)
+- [epochs-60: a forged chain that was shorter than the true one was not compared](epochs-60-a-shorter-forged-chain.md)
 
 ### The ledger
 
@@ -264,6 +267,9 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [clients-50: a liar at a crashed member's former URL could make a confirmed balance miss a receipt](clients-50-height-from-a-former-url.md)
 - [clients-51: the gateway rejected a payment that a repeat would then pay](clients-51-rejected-and-then-paid.md)
 - [clients-52: `evidence verify` ignored `--trust-handover`](clients-52-evidence-without-the-trusted-handover.md)
+- [clients-60: while one member had yet to move, liars could stop confirmed reads](clients-60-a-liar-outvotes-too-few-heights.md)
+- [clients-61: no confirmed read while most members have published URLs and have not moved (open)](clients-61-most-members-have-yet-to-move.md)
+- [clients-70: the audit ignored options that it accepted](clients-70-audit-ignored-options.md)
 
 ### Storage
 
@@ -304,6 +310,12 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [storage-37: a validator stayed whole while an archive without its stamp lost the rest](storage-37-whole-while-the-archive-expired.md)
 - [storage-38: a handover whose file was lost lived only in memory](storage-38-handovers-only-in-memory.md)
 - [storage-39: a lost segment was replaced by another backup's](storage-39-another-backups-segment.md)
+- [storage-40: an archived segment that had lost its end was indexed as if it were complete](storage-40-an-emptied-object-indexed-again.md)
+- [storage-41: one unreadable copy of a run stopped all archiving of the index](storage-41-one-unreadable-copy.md)
+- [storage-42: an object that always gave an error was never repaired](storage-42-an-object-that-never-reads.md)
+- [storage-43, storage-44: the list of moved segments vouched for other objects](storage-43-what-the-moved-list-vouched-for.md)
+- [storage-45: a copy of a run that always timed out still stopped all archiving of the index](storage-45-a-copy-that-times-out.md)
+- [storage-50: a start that had lost its index was whole without having read anything](storage-50-whole-without-an-index.md)
 
 ### Clocks and outages
 
@@ -347,6 +359,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [ports-22, ports-23: a gRPC stream that was not read made its client's other calls hang](ports-22-unread-stream-keeps-a-turn.md)
 - [ports-28: a stranger's connection could hold six times what the plan allows](ports-28-heads-that-repeat-the-request.md)
 - [ports-29, ports-30, ports-31: what all attackers at once can do](ports-29-attacks-from-all-sides.md)
+- [ports-32: a follower at the end of the log had to save up for a full page](ports-32-followers-paid-for-full-pages.md)
 - [promises-6: strangers' pages kept a client with a token out of a validator that was short of CPU](promises-6-strangers-pages-keep-a-token-out.md)
 - [promises-7: the admin port is no longer read-only](promises-7-admin-port-takes-a-turn.md)
 
@@ -393,3 +406,5 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [campaign-5: after a long outage, a flood of lookups kept receipts from resuming](campaign-5-lookups-after-an-outage.md)
 - [campaign-9: a second `tidewater localnet` on one folder could run for ever, and hang a test](campaign-9-second-localnet-hung-a-test.md)
 - [campaign-10: a test demanded two handovers where the rules allow one](campaign-10-two-changes-in-one-handover.md)
+- [campaign-20: two runs of the SDKs' tests could choose the same ports](campaign-20-sdk-tests-shared-ports.md)
+- [campaign-21: just after a start, `/ready` said "refilling" and `/whole` said "catching up"](campaign-21-refilling-but-no-count.md)
