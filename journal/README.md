@@ -184,6 +184,8 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [epochs-39: a client did not notice a forged past, although it heard the true chain](epochs-39-chains-with-the-same-end.md)
 - [epochs-40: a late replay was planned by the newest rate caps](epochs-40-a-replay-planned-by-the-clock.md)
 - [epochs-60: a forged chain that was shorter than the true one was not compared](epochs-60-a-shorter-forged-chain.md)
+- [epochs-61: a handover that a client learned between refreshes was never compared](epochs-61-a-handover-between-refreshes.md)
+- [epochs-62: a client that had met a forgery still verified saved receipts](epochs-62-a-stopped-client-verified-receipts.md)
 
 ### The ledger
 
@@ -315,6 +317,9 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [storage-42: an object that always gave an error was never repaired](storage-42-an-object-that-never-reads.md)
 - [storage-43, storage-44: the list of moved segments vouched for other objects](storage-43-what-the-moved-list-vouched-for.md)
 - [storage-45: a copy of a run that always timed out still stopped all archiving of the index](storage-45-a-copy-that-times-out.md)
+- [storage-46: the rebuild of a lost run stops at an object that always gives an error (open)](storage-46-a-rebuild-that-meets-a-bad-object.md)
+- [storage-47: an unreadable object kept the segment of its name from moving](storage-47-an-unreadable-name.md)
+- [storage-48: while a rebuild waited, no segment left the data folder](storage-48-a-stalled-rebuild-held-every-segment.md)
 - [storage-50: a start that had lost its index was whole without having read anything](storage-50-whole-without-an-index.md)
 
 ### Clocks and outages

@@ -33,3 +33,18 @@ Again every transfer was acked, and every promise held. The host was noisier tha
 
 No cost stands out from the noise, except perhaps another tenth in the API's threads with 16 validators. These runs have the same blind spots, and no old history to scrub.
 The largest costs are elsewhere: [the scrub](limits-11-whole-on-unread-history.md) reads all history every 30 days, and the least `memory_mib` rose from 7,695 to 8,117 with 4 validators, and from 7,301 to 10,557 with 100.
+
+## All fixes up to 41a0531
+
+We ran eaedd3b and 41a0531 in the same way, on an EPYC. Every transfer was acked, and every promise held.
+
+| | 4 validators, eaedd3b | 41a0531 | 16 validators, eaedd3b | 41a0531 |
+|---|---|---|---|---|
+| p50, ms | 95, 64, 74 | 61, 72, 72 | 77, 79, 86 | 78, 92, 83 |
+| p99, ms | 171, 93, 118 | 89, 106, 112 | 107, 109, 121 | 108, 131, 117 |
+| CPU for a transfer, µs | 23.2, 19.1, 21.7 | 20.6, 20.9, 21.3 | 55.8, 55.8, 55.4 | 56.3, 55.5, 55.8 |
+| of that, the API's threads | 1.0, 0.8, 1.0 | 1.1, 1.2, 1.2 | 1.4, 1.4, 1.4 | 1.6, 1.6, 1.5 |
+| peak memory, MB | 762, 875, 853 | 864, 833, 840 | 225, 225, 224 | 225, 229, 227 |
+| the bound on memory, MB | 6,498 | 11,824 | 5,150 | 10,259 |
+
+The API's threads take a seventh to a fifth more. The bound on memory has nearly doubled, because it now counts what it had left out. Nothing else stands out from the noise, and the blind spots are the same.
