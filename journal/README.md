@@ -407,7 +407,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [campaign-1: six fault runs with 100 processes failed, and one still does](campaign-1-a-hundred-starved-processes.md)
 - [campaign-2: the lab's relay ran out of open files](campaign-2-relay-out-of-open-files.md)
 - [campaign-3: three tests of real processes failed on a busy machine](campaign-3-three-tests-on-a-busy-machine.md)
-- [campaign-4: older failures on small machines, which have not been repeated](campaign-4-older-failures.md)
+- [campaign-4: older failures on small machines](campaign-4-older-failures.md)
 - [campaign-5: after a long outage, a flood of lookups kept receipts from resuming](campaign-5-lookups-after-an-outage.md)
 - [campaign-9: a second `tidewater localnet` on one folder could run for ever, and hang a test](campaign-9-second-localnet-hung-a-test.md)
 - [campaign-10: a test demanded two handovers where the rules allow one](campaign-10-two-changes-in-one-handover.md)

@@ -99,3 +99,21 @@ The throttle (D20) does not help, since an eighth of the cap is 11,000 transfers
 A rule that waits for lateness comes too late: the first second of the flood alone spoils the p99. The last row bans, in effect, whoever sends four times what the third busiest does, and an honest bank on a quiet network can do that.
 [Dropping by arrival](small-machines.md) has also lost on real processes. The simulator's pauses are weaker than real ones: what was sent during a pause all arrives at its end. So real validators may gain more from the middle rows.
 On the new model the unchanged code gives 11 to 18 s.
+
+## On real processes
+
+Sixteen validators shared two vCPUs of an EPYC, with the round trips of the reference network. We ran eaedd3b and 2e2aa7a in turn, three times each:
+
+    tidewater-lab bench --validators 16 --wallets 100000 --wan networks/kelpline-wan.toml \
+        --validator-cpus 0,1 --rate 14000 --seconds 15 --deadline-s 8
+
+| offered a second | offered | acked at eaedd3b | acked at 2e2aa7a |
+|--:|--:|---|---|
+| 14,000 | 210,332 | 23,398; 23,002; 27,663 | 14,115; 13,575; 11,485 |
+| 22,000 | 330,530 | 34,355; 29,102; 31,427 | 24,871; 33,516; 31,206 |
+
+Both collapse, and at the lower rate **the fixes have halved what is left**. We have not traced which fix did that. Certifying a batch takes 7 to 8 s, where it took 6 s, and the deadline is 8 s.
+So validators probably spend their cores on transfers that expire before they are ordered. They also write 8 to 9 bytes to disk for each byte that is acked.
+
+The first run of 2e2aa7a broke a promise, and we did not keep which. On a Xeon, twelve runs at 14,000 and 18,000 a second kept every promise. With one vCPU we made two runs each at 7,000, 9,000, 11,000 and 13,000 a second.
+Three broke P6, and nothing else: one at 11,000 with a gap of 10.03 s, and both at 13,000, with [16.1 s](../results/faults/failures/overload-on-one-vcpu-2e2aa7a.json) and 17.6 s. In all eight, some client waited 13 to 22 s.
