@@ -43,3 +43,24 @@ No rule in the table is better against both.
 
 **What might mend it,** besides a threshold signature: a seed in the ledger, which one member each day, in a fixed order, replaces with its signature on it. A key would draw in secret after f+1 such days.
 A liar could only sign or abstain. That needs a new kind of entry and a new snapshot format, and we have not built it.
+
+## A third attempt
+
+We built four rules in `Ticket::lot_of`, one after another, and attacked each with the real code. All 100 members had later keys.
+The table counts the days, of 100, on which the liars won an epoch's first five draws. Each liar may try 1,000 keys, and the leader 1,000 last blocks.
+
+| a later key's lot is the hash of | by luck | liars choose keys | the leader chooses the last block | the attacker chooses up to 30 members |
+|---|--:|--:|--:|--:|
+| its seat (now) | 1 | 1 | 1 | **100** |
+| its ticket, as for a founder | 0 | **94** | 0 | 0 |
+| its ticket and the digest of the epoch's root | 0 | 0 | **23** | 0 |
+| its seat and one bit of its ticket's hash | 0 | 1 | 0 | **93** |
+| its seat and four bits of its ticket's hash | 0 | **21** | 0 | 2 |
+
+The third row is ordering-19 again. The second and the last serve any 33 liars too, and the fourth mends little. So we kept none. None of them hides the lots that an earlier epoch of the day has shown.
+
+**Why no rule of this kind can work.** Suppose that a lot is computed from the key and from public facts. If it is secret, it depends on the key. Its owner can then try keys, unless one of those facts comes later than the key.
+In a handover, the only later facts that cannot be foreseen come from the last block, and its leader can try those. A fix therefore needs a new source of randomness, such as the two above.
+
+**Test.** `l5_no_attack_on_later_keys_wins_five_draws_in_a_row` makes all four counts. Only the last is expected to fail, and each of the other rules breaks the limit of 3 somewhere.
+The older tests were not enough to judge a fix: `l5_nobody_can_foresee…` took the fourth row for one, and the test of ordering-19 has only founders, so it passed with the third.

@@ -612,3 +612,71 @@ fn l5_validators_that_differ_on_the_leader_of_the_epoch_before_lose_one_election
         assert!(network.failed_rounds() <= 1, "{doubters} believe in {other:?}");
     }
 }
+
+/// Counts the days on which liars win an epoch's first five draws, among 100 members with later keys.
+/// Each rule that we know stops one attack by allowing another, so all are judged together.
+#[test]
+fn l5_no_attack_on_later_keys_wins_five_draws_in_a_row() {
+    const DAYS: u64 = 100;
+    const TRIES: u16 = 1000;
+    let keys = with_new_keys(&TestNetwork::new(100), DAYS, 100, 1);
+    let members = Vec::from_iter(keys.committee.members());
+    let epoch = |day, version| keys.committee.after(&handover(&keys.committee, day, version));
+    let sign = |it: ValidatorIndex, generation, draw| {
+        keys.signer_for(it.0, generation, it).share(&keys.committee, &Ticket(draw)).signature
+    };
+    let mut breaches = [0; 4];
+    for day in 0..DAYS {
+        let usual = epoch(day, 0).unwrap();
+        let first = Vote::root(&usual).draw_in(Round(3));
+        let draws = || first..first + 5;
+        let lot = |it, key, draw, of: &Committee| Ticket(draw).lot_of(it, &sign(it, key, draw), of);
+        let wins = |liars: &[ValidatorIndex], key: &dyn Fn(ValidatorIndex) -> u16, of| {
+            let winner = |draw| members.iter().min_by_key(|&&it| lot(it, key(it), draw, of));
+            draws().all(|draw| liars.contains(winner(draw).unwrap()))
+        };
+        let liars = &members[..33];
+
+        // Each liar chooses its key for one draw, before the last block is known.
+        let guess = epoch(day, u64::from(TRIES)).unwrap();
+        let best_key = |it: ValidatorIndex| {
+            (1..TRIES).min_by_key(|&key| lot(it, key, first + u64::from(it.0 % 5), &guess))
+        };
+        let chosen_keys = Vec::from_iter(liars.iter().map(|&it| best_key(it).unwrap()));
+        let chosen_key = |it: ValidatorIndex| *chosen_keys.get(it.as_usize()).unwrap_or(&1);
+
+        // The leader chooses the last block by the liars' own lots.
+        let tickets = draws().map(|draw| Vec::from_iter(liars.iter().map(|&it| sign(it, 1, draw))));
+        let tickets = Vec::from_iter(tickets);
+        let worst_lot = |of: &Committee| {
+            let best = |(draw, all): (u64, &Vec<Signature>)| {
+                liars.iter().zip(all).map(|(&it, own)| Ticket(draw).lot_of(it, own, of)).min()
+            };
+            draws().zip(&tickets).map(best).max()
+        };
+        let versions = (0..TRIES).map(|version| epoch(day, version.into()).unwrap());
+        let chosen_block = versions.min_by_key(worst_lot).unwrap();
+
+        // The attacker takes over six members for each draw, chosen without their keys.
+        let likeliest = |draw| {
+            let guessed = |it| (2..50).map(|key| lot(it, key, draw, &usual)).min();
+            let mut all = members.clone();
+            all.sort_by_cached_key(|&it| guessed(it));
+            all.into_iter().take(6)
+        };
+        let chosen_members = Vec::from_iter(draws().flat_map(likeliest));
+
+        let outcomes = [
+            wins(liars, &|_| 1, &usual),
+            wins(liars, &chosen_key, &usual),
+            wins(liars, &|_| 1, &chosen_block),
+            wins(&chosen_members, &|_| 1, &usual),
+        ];
+        breaches.iter_mut().zip(outcomes).for_each(|(sum, has_won)| *sum += u64::from(has_won));
+    }
+    let [by_luck, by_keys, by_block, by_members] = breaches;
+    assert!(by_luck.max(by_keys).max(by_block) <= 3, "fixed liars won on {breaches:?} days");
+    expect_failure("ordering-20", "chosen members won", || {
+        assert!(by_members <= 3, "chosen members won on {by_members} days");
+    });
+}
