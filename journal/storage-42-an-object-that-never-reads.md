@@ -14,5 +14,9 @@ The stamp is read first, because the archive's client fails every call for a whi
 A long rebuild of the index has the same effect. A sample waits about 7 minutes at such a block. A start's sample still passes over it.
 
 **Review.** A store that gives back only its stamp for a while costs one round of fetching, within W16, and replaces no object. Afterwards the history is whole again: `w16_once_such_an_archive_has_recovered_history_is_whole_and_nothing_more_is_fetched`.
-Four trial runs in which 5%, 50% and then 95% of reads failed at random ended with no damage noted and no object replaced. By reading, a bucket that puts every object in cold storage after some days has all history fetched and archived again in each round of the slow scrub.
-Two other readers still waited for good: [storage-46](storage-46-a-rebuild-that-meets-a-bad-object.md), which is open, and [storage-47](storage-47-an-unreadable-name.md).
+Four trial runs in which 5%, 50% and then 95% of reads failed at random ended with no damage noted and no object replaced.
+Two other readers still waited for good: [storage-46](storage-46-a-rebuild-that-meets-a-bad-object.md) and [storage-47](storage-47-an-unreadable-name.md).
+
+**Cold storage.** The review feared that a bucket which puts old objects in cold storage has all history fetched again in each round of the slow scrub. It is fetched once each time that it goes cold,
+and later rounds read the copies: `w10_what_is_in_cold_storage_is_fetched_once_and_not_in_every_round`. If the copies go cold faster than a round takes, that does come to every round.
+We count that as the repair at work, and not as a bug. A validator cannot serve what it cannot read, so its other choices are never to be whole, or to say so falsely. The storage page now forbids such a rule, like one that expires objects.

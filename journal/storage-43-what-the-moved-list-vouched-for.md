@@ -13,7 +13,6 @@
 
 **Cost.** Every folder that has moved a segment has the small file `versions`.
 
-**What is left.** A restored folder that loses both files looks like one from before there was a list. The random test showed that when it was let remove `versions` too. A sample or the slow scrub must then meet the loss (limits-11).
-To go by the first local segment instead would close that, but every older folder would then check all history once.
+**What was left.** A restored folder that lost both files looked like one from before there was a list: [storage-51](storage-51-both-lists-lost.md).
 
 **Review.** Reading found no fault in this fix.

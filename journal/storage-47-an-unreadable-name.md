@@ -11,3 +11,6 @@ Its own segment of that number never left. With one thread that moves segments, 
 `w13_an_archive_that_gives_back_only_its_stamp_for_a_while_gets_nothing_twice` shows that a store that throttles gets no spare segment, and that a wiped validator can still take it up.
 
 **Cost.** A store that fails for that long costs 24 bytes in `versions` and the catalog for each segment that was being tried, and a spare object if ours was there already. A restart begins the count anew.
+
+**Review.** We found no way to replace an object, to lose the only copy or to be whole falsely. A name is written only after the archive has said that it is free, and the version is durable before the segment goes.
+But the fix could keep a full disk full: [storage-53](storage-53-no-room-for-a-version.md).

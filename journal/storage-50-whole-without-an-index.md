@@ -13,6 +13,6 @@ If the index was copied back from the archive, nothing read the segments at all,
 
 **Cost.** Such a start is not whole until its index is back, and so not while its archive is down either.
 
-**What remains.** A run that turns out to be damaged after the sample is rebuilt while the validator stays whole, and its keys read as "behind" meanwhile. The rebuild notes any segment that is lost.
+**What was left.** A run that turned out to be damaged after the sample was rebuilt while the validator stayed whole: [storage-52](storage-52-whole-during-a-rebuild.md).
 
-**Review.** The wait ends once the objects can be read again. It never ends if one of them cannot: [storage-46](storage-46-a-rebuild-that-meets-a-bad-object.md). The fix stays, since that validator does lack history.
+**Review.** The wait ends once the objects can be read again. It never ended if one of them could not: [storage-46](storage-46-a-rebuild-that-meets-a-bad-object.md). The fix stays, since that validator does lack history.

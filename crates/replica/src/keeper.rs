@@ -79,6 +79,8 @@ impl Keeper {
         let head = self.shared.head();
         self.shared.loans.lock().expire(&self.shared.store, head.timestamp);
         unless_fatal(self.watch_slow_scrub(&head))?;
+        let newest = head.height.min(self.shared.durable_height());
+        unless_fatal(self.shared.store.watch_rebuild(newest))?;
         unless_fatal(self.take_up_archive())?;
         unless_fatal(self.make_room())?;
         let written =
@@ -112,7 +114,9 @@ impl Keeper {
     /// validator must be told, after every [`Self::step`].
     pub fn take_refill(&mut self) -> Option<u64> {
         let unread = self.shared.spot_check.blocks_left().max(self.overdue_blocks);
-        let blocks = self.blocks_to_refill().max(unread);
+        // This is asked before the notes of damage, which a rebuild adds to before it ends.
+        let unindexed = self.shared.store.awaits_index().into();
+        let blocks = self.blocks_to_refill().max(unread).max(unindexed);
         (self.reported_refill.replace(blocks) != Some(blocks)).then_some(blocks)
     }
 

@@ -95,7 +95,7 @@ pub struct Objects {
 }
 
 impl Objects {
-    /// `has_moved` is whether the folder lists a segment as moved. Its versions were saved before that.
+    /// `has_moved` is whether a segment may have left the folder. Its versions were saved before that.
     pub fn load(volume: Volume, has_moved: bool) -> Result<Self, Error> {
         let (own, are_versions_lost) = match volume.load_either(VERSIONS_FILE) {
             Err(Error::Damaged { .. }) => (Versions::default(), true.into()),
@@ -196,7 +196,8 @@ impl Objects {
                 }
             }
         }
-        self.remember(file, version)
+        // A full disk cannot note another version, so the names that have failed get another chance.
+        self.remember(file, version).inspect_err(|_| self.failures.lock().clear())
     }
 
     fn fetch_or_count(

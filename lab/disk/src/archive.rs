@@ -1,6 +1,6 @@
 //! An object store in memory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 
@@ -32,6 +32,8 @@ pub struct MemoryArchive {
     pub unreadable: Mutex<Option<&'static str>>,
     /// A read of an object with this ending leaves the archive unreachable, as after a timeout.
     pub hanging: Mutex<Option<&'static str>>,
+    /// Objects with these names give an error, as in cold storage.
+    pub cold: Mutex<BTreeSet<String>>,
     /// What it holds.
     pub objects: Mutex<BTreeMap<String, Vec<u8>>>,
 }
@@ -62,6 +64,9 @@ impl MemoryArchive {
             && !name.ends_with("stamp")
         {
             return Err(io::Error::other("input/output error"));
+        }
+        if self.cold.lock().contains(name) {
+            return Err(io::Error::other("the object must be restored first"));
         }
         let object = MutexGuard::try_map(self.reach()?, |objects| objects.get_mut(name));
         object.map_err(|_| io::ErrorKind::NotFound.into())

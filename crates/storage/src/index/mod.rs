@@ -162,8 +162,12 @@ impl Index {
     }
 
     pub fn newest_unindexed(&self) -> Option<u64> {
+        self.newest_unindexed_below(u64::MAX)
+    }
+
+    pub fn newest_unindexed_below(&self, end: u64) -> Option<u64> {
         self.closed.iter().rev().find_map(|layer| match layer {
-            Layer::Unindexed(segments, _) => Some(segments.end - 1),
+            Layer::Unindexed(segments, _) => (segments.start..segments.end.min(end)).next_back(),
             _ => None,
         })
     }

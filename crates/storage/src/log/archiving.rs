@@ -64,7 +64,7 @@ impl Log {
     }
 
     /// All segments below it have left the data folder.
-    pub(super) fn first_local(&self) -> Result<u64, Error> {
+    fn first_local(&self) -> Result<u64, Error> {
         Ok(self.volume.list_numbered(FILE_PREFIX)?.first().copied().unwrap_or(0))
     }
 

@@ -14,6 +14,7 @@ mod read_ahead;
 mod reading;
 mod recovery;
 mod segments;
+mod stall;
 mod stamp;
 mod upkeep;
 mod watermark;

@@ -65,7 +65,9 @@ impl Log {
     /// Whether the index lacks only segments that have left. Nothing can keep those, and their
     /// rebuild may wait for the archive for good.
     fn is_gap_archived(&self) -> bool {
-        self.newest_unindexed().is_some_and(|gap| self.first_local().is_ok_and(|first| gap < first))
+        let Ok(local) = self.volume.list_numbered(FILE_PREFIX) else { return false };
+        let index = &self.state.read().index;
+        index.newest_unindexed().is_some() && !local.iter().any(|&it| index.lacks(&(it..it + 1)))
     }
 
     /// For a snapshot that lacks room. Its draft is removed at once, so the free space does not tell.

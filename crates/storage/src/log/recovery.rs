@@ -43,7 +43,10 @@ impl Log {
         let is_inheritance_lost = matches!(inheritance, Err(Error::Damaged { .. }));
         index.inheritance = if is_inheritance_lost { None } else { inheritance?.map(Arc::new) };
         let moved = Moved::load(volume.clone())?;
-        let objects = Arc::new(Objects::load(volume.clone(), !moved.is_empty())?);
+        // The list may have been lost together with the versions.
+        let lacks_segments = (local.len() as u64) < index.open_segment();
+        let has_moved = !moved.is_empty() || (lacks_segments && options.archive.is_some());
+        let objects = Arc::new(Objects::load(volume.clone(), has_moved)?);
         index.inheritance.iter().for_each(|inheritance| objects.inherit(inheritance));
         let unindexed_tail = local.last().copied().filter(|last| index.run_for(*last).is_none());
         let (staged, staged_bytes, released, end) = Default::default();

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use super::segments::file_name;
+use super::stall::Stall;
 use super::{Log, released_location};
 use crate::Error;
 use crate::damage::ALL_HEIGHTS;
@@ -20,6 +21,7 @@ pub struct Upkeep {
     /// The segments in which a scan has met a gap. The error may pass, so they get no run, and the
     /// next start scans them again, until a scrub has repaired what they lack.
     doubtful: BTreeSet<u64>,
+    pub(super) stall: Stall,
 }
 
 impl Log {
@@ -88,8 +90,10 @@ impl Log {
     }
 
     /// Forgets a damaged run, which leaves its segments to be indexed again.
-    pub(super) fn drop_run(&self, _: &mut Upkeep, name: &str) -> Result<(), Error> {
+    pub(super) fn drop_run(&self, upkeep: &mut Upkeep, name: &str) -> Result<(), Error> {
         if self.state.write().index.drop_run(name) {
+            // A check of all history may have relied on this run.
+            upkeep.stall = Stall::default();
             tracing::warn!(run = name, "an index run is damaged; rebuilding it from the log");
             self.volume.remove(name)?;
             self.volume.sync_names()?;
@@ -99,6 +103,13 @@ impl Log {
 
     pub fn newest_unindexed(&self) -> Option<u64> {
         self.state.read().index.newest_unindexed()
+    }
+
+    /// Whether a part of the index is lacking that can come back. A missing archive gives none back.
+    pub fn awaits_index(&self) -> bool {
+        self.newest_unindexed().is_some_and(|segment| {
+            self.segments.is_local(self.volume.key(), segment) || !self.is_history_stranded()
+        })
     }
 
     /// Whether nothing has been closed after this segment.
@@ -115,14 +126,12 @@ impl Log {
         }
     }
 
-    /// Reads the newest segment that the index knows nothing of, if there is one.
+    /// Reads a segment that the index knows nothing of, if there is one. The newest come first.
     pub(super) fn rebuild_one_segment(&self, upkeep: &mut Upkeep) -> Result<bool, Error> {
-        let Some(segment) = self.newest_unindexed() else { return Ok(false) };
+        let Some(segment) = upkeep.stall.next(&self.state.read().index) else { return Ok(false) };
         let name = file_name(segment);
-        let bytes = self.segments.read_all(segment)?;
+        let bytes = self.read_unless_lost(segment, &mut upkeep.stall)?;
         if bytes.is_none() {
-            // An empty run would hide for good what is only out of reach (W11).
-            self.stamp.check()?;
             tracing::error!(file = name, "a whole segment is lost");
         }
         if let Some(bytes) = bytes.as_ref().filter(|_| !self.is_newest(segment))

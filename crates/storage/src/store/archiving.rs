@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidewater_protocol::{Block, BlockResults};
+use tidewater_protocol::{Block, BlockResults, Height};
 
 use super::{Store, batches};
 use crate::log::Stamp;
@@ -64,6 +64,18 @@ impl Store {
     /// Whether the index of some segments has yet to be copied back or rebuilt.
     pub fn lacks_index(&self) -> bool {
         self.log.newest_unindexed().is_some()
+    }
+
+    /// The same, unless that part cannot come back because the archive is missing (W11).
+    pub fn awaits_index(&self) -> bool {
+        self.log.awaits_index()
+    }
+
+    /// Has all history checked if archived segments keep the index from being rebuilt, and then lets
+    /// the rebuild give them up. Call it with each step of upkeep. Any later check must reach up to
+    /// `executed`.
+    pub fn watch_rebuild(&self, executed: Height) -> Result<(), Error> {
+        self.log.watch_rebuild(executed)
     }
 
     /// Whether the right archive answers just now. This waits for it.
