@@ -149,6 +149,10 @@ impl Service {
         if query.next.is_some() && query.height.is_none() {
             return Err(CallError::Malformed("`next` needs a height".into()));
         }
+        // Only the latest height may be signed with a challenge, whoever has passed it on (K4).
+        if query.challenge.is_some() && (query.height.is_some() || !query.signed) {
+            return Err(CallError::Malformed("`challenge` needs `signed`, and no height".into()));
+        }
         Ok(self.backend.balance(&self.caller, query).await?)
     }
 

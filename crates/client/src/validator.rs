@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, stream};
 use tidewater_protocol::{
-    Batch, BatchDigest, CertifiedHandover, Epoch, EpochShare, Expired, Governance, Height, Outcome,
-    Position, PublicKey, Receipt, Signed, Statement, Transfer, TransferId, ValidatorIndex,
+    Batch, BatchDigest, CertifiedHandover, Epoch, EpochShare, Expired, Governance, Height,
+    LatestHeight, Outcome, Position, PublicKey, Receipt, Signed, Statement, Transfer, TransferId,
+    ValidatorIndex,
 };
 use tidewater_rpc::{
     Answer, BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus,
@@ -118,7 +119,12 @@ impl Validator {
         let height = answer.balance.height;
         expect(query.height.is_none_or(|asked| asked == height), "it is for another height")?;
         expect(answer.share.is_some() == query.signed, "its signature is missing")?;
-        self.check_share(answer.balance, answer.share).await?;
+        match query.challenge {
+            Some(challenge) => {
+                self.check_share(LatestHeight { challenge, height }, answer.share).await?
+            }
+            None => self.check_share(answer.balance, answer.share).await?,
+        }
         Ok(answer)
     }
 

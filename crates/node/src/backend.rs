@@ -12,8 +12,8 @@ use tidewater_api::{
     Unavailable, async_trait,
 };
 use tidewater_protocol::{
-    Batch, BatchDigest, EpochShare, Epochs, Genesis, Governance, Height, Position, Statement,
-    Timestamp, Transfer, TransferId,
+    Batch, BatchDigest, EpochShare, Epochs, Genesis, Governance, Height, LatestHeight, Position,
+    Statement, Timestamp, Transfer, TransferId,
 };
 use tidewater_replica::{self as replica, Entry, ReadError, Reader, UnprovenEntry};
 use tidewater_validator::Input;
@@ -105,7 +105,11 @@ impl Backend for NodeBackend {
                 Some((height, next)) => reader.balance_before(wallet, currency, height, next)?,
                 None => reader.balance(wallet, currency, height)?,
             };
-            let share = query.signed.then(|| sign(seat, &balance)).transpose()?;
+            let share = query.signed.then(|| match query.challenge {
+                Some(challenge) => sign(seat, &LatestHeight { challenge, height: balance.height }),
+                None => sign(seat, &balance),
+            });
+            let share = share.transpose()?;
             Ok(BalanceAnswer { balance, cursor, share })
         })
         .await

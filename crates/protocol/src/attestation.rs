@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Certified, Committee, Currency, Epoch, Height, Kind, PublicKey, Share, Signer, Statement,
-    Threshold, Timestamp, TransferId, WalletId, amount,
+    Certified, Committee, Currency, Digest, Epoch, Height, Kind, PublicKey, Share, Signer,
+    Statement, Threshold, Timestamp, TransferId, WalletId, amount,
 };
 
 /// One validator's signature for a client, who may not know yet which epoch has begun.
@@ -81,6 +81,21 @@ pub struct Balance {
 
 impl Statement for Balance {
     const KIND: Kind = Kind::Balance;
+    const THRESHOLD: Threshold = Threshold::OneHonest;
+}
+
+/// "After I had received this challenge, I made sure that I was up to date, and had this height."
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct LatestHeight {
+    /// The client's random choice, so that no older answer can be played back.
+    pub challenge: Digest,
+    /// The last block that the signer had executed.
+    pub height: Height,
+}
+
+impl Statement for LatestHeight {
+    const KIND: Kind = Kind::LatestHeight;
     const THRESHOLD: Threshold = Threshold::OneHonest;
 }
 

@@ -110,12 +110,14 @@ pub struct BalanceQuery {
     pub next: Option<Position>,
     /// Whether the validator is to sign its answer.
     pub signed: bool,
+    /// With `signed` and without a height: it signs this and its height, in place of the balance.
+    pub challenge: Option<Digest>,
 }
 
 impl BalanceQuery {
     /// The latest balance, unsigned.
     pub fn latest(wallet: WalletId, currency: Currency) -> Self {
-        Self { wallet, currency, height: None, next: None, signed: false }
+        Self { wallet, currency, height: None, next: None, signed: false, challenge: None }
     }
 }
 
@@ -126,7 +128,7 @@ pub struct BalanceAnswer {
     pub balance: Balance,
     /// The account's latest transfer at that height, where its statement begins. It is not signed.
     pub cursor: Option<Position>,
-    /// The validator's signature on the balance, if that was asked for.
+    /// The validator's signature on the balance or on the challenge, if that was asked for.
     pub share: Option<EpochShare>,
 }
 

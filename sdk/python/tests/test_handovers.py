@@ -4,6 +4,7 @@ import copy
 import json
 import time
 import tracemalloc
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -30,6 +31,8 @@ from tidewater import (
     Unavailable,
     Wallet,
 )
+from tidewater.committee import Committee
+from tidewater.endpoint import Connection
 from tidewater.epochs import Chain, handover_statement
 
 CHAIN = VECTORS["epochs"]
@@ -311,19 +314,48 @@ def publish_a_dead_url(localnet: Localnet) -> Epochs:
     return epochs
 
 
-def test_k4_no_height_is_taken_from_a_former_url(localnet: Localnet) -> None:
-    """With one liar, whoever holds that URL now could choose it."""
+def test_k4_a_height_from_a_former_url_needs_the_members_signature(localnet: Localnet) -> None:
+    """Otherwise, with one liar, whoever holds that URL now could choose it."""
     epochs, members = publish_a_dead_url(localnet), localnet.genesis.members
 
-    def read_from(*listed: int) -> None:
-        client = Client(epochs, [Endpoint(members[it]) for it in listed], only_listed=True)
+    def read() -> None:
+        client = Client(epochs, [Endpoint(members[it]) for it in (3, 2)], only_listed=True)
         client.balance(localnet.bob.address, "USD")
 
-    with pytest.raises(Unavailable):
-        read_from(3, 2)
-    began = time.monotonic()
-    read_from(3, 2, 1)
-    assert time.monotonic() - began >= 1, "it left no time to ask another in that member's place"
+    def ask(path: str, index: int = 3) -> Any:
+        url = localnet.genesis.urls[index].rstrip("/")
+        return Connection(Endpoint("", url)).call_patiently(path.removeprefix("/v1/"))
+
+    def read_through(latest: Callable[[str], Any]) -> None:
+        """Only the question for the latest balance is not passed on as it is."""
+
+        def answer(path: str) -> Any:
+            return latest(path) if "/balance" in path and "height=" not in path else ask(path)
+
+        def former_urls(_: Committee, member: str, earlier: Any) -> list[str]:
+            return [url] if member == members[3] else []
+
+        with liar(answer) as (url, _), mock.patch.object(Committee, "former_urls", former_urls):
+            read()
+
+    read()
+    heard: list[Any] = []
+
+    def truth(path: str) -> Any:
+        heard.append(ask(path))
+        return heard[-1]
+
+    read_through(truth)
+    lies: list[Callable[[str], Any]] = [
+        lambda _: heard[0],
+        lambda path: (it := ask(path)) | {"height": it["height"] - 1},
+        lambda path: ask(path, 2),
+        lambda path: ask(path.split("?")[0]),
+        lambda path: ask(path.split("?")[0] + "?signed=true"),
+    ]
+    for lie in lies:
+        with pytest.raises(Unavailable):
+            read_through(lie)
 
 
 def test_a_member_is_reached_at_its_former_url_and_without_its_token(localnet: Localnet) -> None:

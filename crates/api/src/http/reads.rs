@@ -8,7 +8,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use futures_util::TryStreamExt;
 use serde::Deserialize;
-use tidewater_protocol::{Currency, Height, Position, Timestamp, TransferId, WalletId};
+use tidewater_protocol::{Currency, Digest, Height, Position, Timestamp, TransferId, WalletId};
 use tidewater_rpc::{BalanceQuery, LogQuery, LogRecord, NodeStatus, SettingsQuery, StatementQuery};
 use utoipa::IntoParams;
 
@@ -61,6 +61,10 @@ pub(super) struct BalanceOptions {
     next: Option<u64>,
     /// Whether to sign the answer. f+1 equal answers confirm it.
     signed: bool,
+    /// 32 random bytes in hexadecimal, with `signed` and without a height. The share is then on
+    /// these and the answer's height, in place of the balance.
+    #[param(value_type = Option<String>)]
+    challenge: Option<Digest>,
 }
 
 /// Read a wallet's balance.
@@ -77,7 +81,7 @@ pub(super) async fn balance(
     account: InPath<Account>,
     options: InQuery<BalanceOptions>,
 ) -> Reply<json::Balance> {
-    let (Account { wallet, currency }, BalanceOptions { height, next, signed }) =
+    let (Account { wallet, currency }, BalanceOptions { height, next, signed, challenge }) =
         (account?.0, options?.0);
     let query = BalanceQuery {
         wallet,
@@ -85,6 +89,7 @@ pub(super) async fn balance(
         height: height.map(Height),
         next: next.map(Position),
         signed,
+        challenge,
     };
     Ok(Json(service.balance(query).await?.into()))
 }

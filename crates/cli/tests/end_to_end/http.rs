@@ -5,7 +5,10 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use tidewater_protocol::{Currency, NetworkId, Reference, Timestamp, TransferOrder, WalletId};
+use tidewater_client::BalanceQuery;
+use tidewater_protocol::{
+    Currency, Digest, Height, NetworkId, Reference, Timestamp, TransferOrder, WalletId,
+};
 
 use crate::harness::{ALICE, BOB, Folder, Process, curl, eventually, signal};
 
@@ -156,6 +159,29 @@ fn a_transfer_sent_without_waiting_shows_up_by_id_by_position_and_in_the_stream(
     assert_eq!(get("status")["log_length"], 2);
     assert_eq!(get("genesis"), json!(folder.genesis()));
     assert!(get("openapi.json")["paths"]["/v1/transfers"]["post"].is_object());
+}
+
+/// Otherwise whoever holds its former URL could pass a challenge on, and ask for an older height.
+#[test]
+fn k4_a_validator_signs_a_challenge_only_with_its_latest_height() {
+    let folder = Folder::new();
+    let network = folder.localnet(1);
+    let (wallet, challenge) = (folder.wallet(BOB).id(), Digest([7; 32]));
+    let latest = BalanceQuery::latest(wallet, Currency::USD);
+    let query = BalanceQuery { signed: true, challenge: Some(challenge), ..latest };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let validator = runtime.block_on(async { folder.client() }).validators().remove(0);
+    let ask = |query| runtime.block_on(validator.balance(query));
+    eventually("it signs the challenge", || ask(query).is_ok());
+
+    let why = "`challenge` needs `signed`, and no height";
+    let refusal = ask(BalanceQuery { height: Some(Height(1)), ..query }).unwrap_err();
+    assert!(format!("{refusal:?}").contains(why), "{refusal:?}");
+    for rest in ["&signed=true&height=1", "&signed=true&height=1&next=0", ""] {
+        let path = format!("wallets/{wallet}/USD/balance?challenge={challenge}{rest}");
+        let (status, reply) = curl(&format!("{}/v1/{path}", network.api()), &[], None);
+        assert!(status == 400 && reply["message"].as_str().unwrap().contains(why), "{reply}");
+    }
 }
 
 /// An overflow stops a validator, so no number that a client can name may cause one.

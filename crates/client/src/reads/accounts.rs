@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use tidewater_protocol::{
-    Balance, Confirmed, Currency, CurrencyRules, EpochShare, Height, Settings, Statement, Tally,
-    Timestamp, Verified, WalletId,
+    Balance, Confirmed, Currency, CurrencyRules, Digest, EpochShare, Height, Settings, Statement,
+    Tally, Timestamp, Verified, WalletId,
 };
 use tidewater_rpc::{BalanceQuery, SettingsQuery};
 
@@ -18,9 +18,6 @@ use crate::roster::Roster;
 use crate::{Client, ReadError, Validator};
 
 const MAX_AGE: Duration = Duration::from_secs(20);
-/// A member at a former URL counts as silent for this long, so that others are asked in its place.
-/// With less than a quorum of heights, liars that give theirs too high can make a read fail.
-const DETOUR_SILENCE: Duration = Duration::from_secs(1);
 
 impl Client {
     /// A currency's rules, for reading and writing its amounts. If it is not known yet, the
@@ -44,7 +41,8 @@ impl Client {
         self.currency(currency).await?;
         let read = |roster: Arc<Roster>| async move {
             let height = Some(self.present_height(&roster, wallet, currency).await?);
-            let query = BalanceQuery { wallet, currency, height, next: None, signed: true };
+            let query =
+                BalanceQuery { height, signed: true, ..BalanceQuery::latest(wallet, currency) };
             confirm_balance(&roster, query).await
         };
         let proof = self.in_newest_epoch(read).await?;
@@ -80,17 +78,14 @@ impl Client {
         wallet: WalletId,
         currency: Currency,
     ) -> Result<Height, ReadError> {
-        let query = BalanceQuery { wallet, currency, height: None, next: None, signed: false };
+        let query = BalanceQuery::latest(wallet, currency);
         let mut read = HedgedRead::new(&roster.validators, |it| height_at(it, query));
         let one_honest = roster.committee.one_honest();
         let enough = roster.committee.quorum().min(roster.validators.len()).max(one_honest);
-        let (mut heights, mut detours) = (Vec::new(), 0);
-        while let lacking @ 1.. =
-            enough.saturating_sub(detours).max(one_honest).saturating_sub(heights.len())
-        {
-            match read.next(lacking).await {
-                Ok(Some(height)) => heights.push(height),
-                Ok(None) => detours += 1,
+        let mut heights = Vec::new();
+        while heights.len() < enough {
+            match read.next(enough - heights.len()).await {
+                Ok(height) => heights.push(height),
                 Err(error) => {
                     self.directory().refresh().await; // They may have left the committee.
                     return Err(if heights.is_empty() { error } else { ReadError::Unconfirmed });
@@ -102,16 +97,12 @@ impl Client {
     }
 }
 
-/// A height is not signed, so none is taken from a former URL (K4).
-async fn height_at(
-    validator: &Validator,
-    query: BalanceQuery,
-) -> Result<Option<Height>, ReadError> {
+/// Anybody may answer at a former URL, so there the member must sign its height and a challenge (K4).
+async fn height_at(validator: &Validator, mut query: BalanceQuery) -> Result<Height, ReadError> {
     if validator.connection.is_detour().await? {
-        tokio::time::sleep(DETOUR_SILENCE).await;
-        return Ok(None);
+        (query.signed, query.challenge) = (true, Some(Digest(rand::random())));
     }
-    Ok(Some(with_retries(|| validator.balance(query)).await?.balance.height))
+    Ok(with_retries(|| validator.balance(query)).await?.balance.height)
 }
 
 pub(super) async fn confirm_balance(

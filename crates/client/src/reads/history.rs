@@ -98,7 +98,8 @@ async fn history_from(
         (Start::Since(since), height) => {
             let (wallet, currency) = (closing.wallet, closing.currency);
             let next = records.first().map(|record| record.position);
-            let query = BalanceQuery { wallet, currency, height, next, signed: true };
+            let query =
+                BalanceQuery { wallet, currency, height, next, signed: true, challenge: None };
             let opening = confirm_balance(roster, query).await?.statement;
             expect(opening.timestamp < since, "the opening balance is too new")?;
             opening.into()

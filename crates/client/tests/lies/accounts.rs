@@ -74,7 +74,7 @@ async fn an_answer_is_for_the_height_asked_and_signed_by_the_validator_asked() {
             .always("GetSettings", proto::GetSettingsResponse::from(of_settings));
         let validator = client_of(&keys, [script]).await.validators()[0].clone();
 
-        let query = BalanceQuery { wallet, currency, height, next: None, signed: true };
+        let query = BalanceQuery { height, signed: true, ..BalanceQuery::latest(wallet, currency) };
         assert_eq!(is_believed(validator.balance(query).await), is_true, "{said} {signature:?}");
         let query = SettingsQuery { wallet, currency, height, signed: true };
         assert_eq!(is_believed(validator.settings(query).await), is_true, "{said} {signature:?}");

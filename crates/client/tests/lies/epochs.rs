@@ -12,9 +12,9 @@ use tidewater_client::{
     SubmitError, Trust,
 };
 use tidewater_protocol::{
-    CertifiedHandover, Committee, Currency, Epoch, EpochShare, Epochs, Expired, Handover, Height,
-    Outcome, Parameters, Receipt, ReceiptError, Rejection, ResultsVote, Timestamp, Transfer,
-    TransferOrder, ValidatorIndex,
+    CertifiedHandover, Committee, Currency, Digest, Epoch, EpochShare, Epochs, Expired, Handover,
+    Height, LatestHeight, Outcome, Parameters, Receipt, ReceiptError, Rejection, ResultsVote,
+    Timestamp, Transfer, TransferOrder, ValidatorIndex,
 };
 use tidewater_rpc::proto;
 use tidewater_testkit::TestNetwork;
@@ -188,13 +188,30 @@ async fn a_balance_is_confirmed_right_after_those_who_were_asked_have_left() {
 /// The height of a balance that is confirmed while the first members have published dead URLs.
 /// Each member, at its former URL or its own, gives one of `latest` and signs up to height 30.
 async fn confirmed_height(moving: usize, latest: &[(u16, u64)]) -> Result<Height, ReadError> {
+    confirmed_height_with(moving, latest, |it| it).await
+}
+
+/// The same, where `signed` says what is signed in place of a challenge and the height.
+async fn confirmed_height_with(
+    moving: usize,
+    latest: &[(u16, u64)],
+    signed: fn(LatestHeight) -> LatestHeight,
+) -> Result<Height, ReadError> {
     let (mut story, now) = (Story::new(), SystemTime::now().into());
     let balances = |story: &Story, (index, latest)| {
-        let (keys, committee) = (story.keys.clone(), story.epochs.newest().clone());
+        let keys = story.keys.clone();
+        // Every handover below keeps the keys, and two of them lead to the epoch that signs.
+        let committee = Story::new().then(&[0, 1, 2, 3]).then(&[0, 1, 2, 3]).committee(2);
         Script::default().on("GetBalance", move |request: proto::GetBalanceRequest| {
             let query = BalanceQuery::try_from(request).unwrap();
             let balance = balance_at(&keys, query.height.map_or(latest, |it| it.0.min(30)), now);
-            let share = keys.share_in(&committee, index, &balance);
+            let share = match query.challenge {
+                Some(challenge) => {
+                    let said = LatestHeight { challenge, height: balance.height };
+                    keys.share_in(&committee, index, &signed(said))
+                }
+                None => keys.share_in(&committee, index, &balance),
+            };
             let share = query.signed.then_some(EpochShare { epoch: committee.epoch(), share });
             vec![proto::GetBalanceResponse::from(BalanceAnswer { balance, cursor: None, share })]
         })
@@ -223,7 +240,21 @@ async fn confirmed_height(moving: usize, latest: &[(u16, u64)]) -> Result<Height
 /// Member 0 is down, which does not count among the f, and the liar holds its former URL.
 #[tokio::test]
 async fn k4_a_liar_at_a_former_url_cannot_make_a_confirmed_balance_older() {
-    assert_eq!(confirmed_height(1, &[(1, 29), (1, 29), (2, 30)]).await.unwrap(), Height(30));
+    let latest = [(1, 29), (1, 29), (2, 30), (3, 30)];
+    assert_eq!(confirmed_height(1, &latest).await.unwrap(), Height(30));
+    // Without member 3 no quorum is left, as if nobody answered at that URL.
+    assert!(matches!(confirmed_height(1, &latest[..3]).await, Err(ReadError::Unconfirmed)));
+}
+
+/// Member 0 is up, so the liar at its former URL can get its true signatures.
+#[tokio::test]
+async fn k4_nor_with_that_members_signature_on_another_challenge_or_height() {
+    let played_back = |it| LatestHeight { challenge: Digest::default(), ..it };
+    let lowered = |it| LatestHeight { height: Height(30), ..it };
+    for signed in [played_back, lowered] {
+        let height = confirmed_height_with(1, &[(0, 29), (1, 29), (2, 30), (3, 30)], signed).await;
+        assert_eq!(height.unwrap(), Height(30));
+    }
 }
 
 /// Member 1 lies. On a machine that stalls, member 3 may answer too late for one read.
@@ -239,10 +270,10 @@ async fn k4_a_member_that_has_yet_to_move_does_not_let_a_liar_stop_confirmed_rea
 
 #[tokio::test]
 async fn k4_reads_are_confirmed_while_most_members_have_yet_to_move() {
-    tidewater_testkit::expect_failure_async("clients-61", "Unconfirmed", async {
-        confirmed_height(3, &[(0, 30), (1, 30), (2, 30), (3, 30)]).await.unwrap();
-    })
-    .await;
+    for (moving, second) in [(3, 30), (4, 30), (4, 29), (4, 999)] {
+        let height = confirmed_height(moving, &[(0, 30), (1, second), (2, 30), (3, 30)]).await;
+        assert_eq!(height.unwrap(), Height(30));
+    }
 }
 
 #[tokio::test]

@@ -33,6 +33,8 @@ pub enum Kind {
     Handover = 11,
     /// A wallet's keys and other settings.
     Settings = 16,
+    /// The signer's latest height, in answer to a client's challenge.
+    LatestHeight = 17,
 }
 
 /// How many signers make a statement certain.

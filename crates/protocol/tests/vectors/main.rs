@@ -208,6 +208,7 @@ fn vectors() -> Value {
         "expired": statement(&committee, Expired { id: TransferId([0x07; 32]) }),
         "balance": statement(&committee, balance),
         "settings": statement(&committee, settings),
+        "latest_height": statement(&committee, LatestHeight { challenge: Digest([0x09; 32]), height: balance.height }),
         "orders": payments::orders(&committee),
         "refused_orders": payments::refused_orders(&committee),
         "governance": governance::entries(&committee),

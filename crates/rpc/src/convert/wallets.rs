@@ -20,6 +20,7 @@ impl From<BalanceQuery> for proto::GetBalanceRequest {
             height: query.height.map(|height| height.0),
             next: query.next.map(|next| next.0),
             signed: query.signed,
+            challenge: query.challenge.map(|challenge| copy(&challenge.0)),
         }
     }
 }
@@ -34,6 +35,7 @@ impl TryFrom<proto::GetBalanceRequest> for BalanceQuery {
             height: message.height.map(Height),
             next: message.next.map(Position),
             signed: message.signed,
+            challenge: message.challenge.map(|it| fixed(&it, "challenge")).transpose()?,
         })
     }
 }

@@ -1,8 +1,10 @@
 """Balances and settings, each signed by f+1 validators."""
 
+import secrets
 import time
 from collections import Counter
 from functools import partial
+from itertools import islice
 from typing import TypeVar
 
 from ._address import canonical
@@ -16,9 +18,7 @@ from .proofs import Balance, Settings
 T = TypeVar("T", Balance, Settings)
 
 _MAX_AGE_S = 20
-# A member at a former URL counts as silent for this long, so that others are asked in its place.
-# With less than a quorum of heights, liars that give theirs too high can make a read fail.
-_DETOUR_SILENCE_S = 1
+_LATEST_HEIGHT = b"\x11"
 
 
 class Accounts:
@@ -80,23 +80,20 @@ class Accounts:
         status. So f liars cannot move the (f+1)th lowest back, nor that of a quorum ahead.
         """
 
-        def ask(connection: Connection) -> int | None:
-            # A height is not signed, so none is taken from a former URL (K4).
-            if connection.is_detour():
-                time.sleep(_DETOUR_SILENCE_S)
-                return None
-            height: int = connection.call_patiently(latest)["height"]
-            uint(height, 8)
+        def ask(connection: Connection) -> int:
+            # Anybody may answer at a former URL, so there the member must sign a challenge (K4).
+            challenge = secrets.token_bytes(32) if connection.is_detour() else b""
+            query = f"?signed=true&challenge={challenge.hex()}" if challenge else ""
+            answer = connection.call_patiently(latest + query)
+            height: int = answer["height"]
+            statement = _LATEST_HEIGHT + challenge + uint(height, 8)
+            if challenge:
+                self.roster.share(connection, statement, answer["share"])
             return height
 
         enough = max(min(committee.quorum, len(self.roster.line())), committee.one_honest)
-        heights = []
         try:
-            for count, height in enumerate(self.roster.canvass(ask, enough), 1):
-                if height is not None:
-                    heights.append(height)
-                if count >= enough and len(heights) >= committee.one_honest:
-                    break
+            heights = list(islice(self.roster.canvass(ask, enough), enough))
         except Unavailable:
             self.roster.refresh()  # They may have left the committee.
             raise

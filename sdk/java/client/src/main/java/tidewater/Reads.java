@@ -1,6 +1,7 @@
 package tidewater;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -14,13 +15,10 @@ import java.util.function.Function;
 /** Reads that fail over, and that gather f+1 signatures where one validator's word is not enough. */
 final class Reads {
   private static final int EXPIRED = 7;
+  private static final int LATEST_HEIGHT = 17;
   private static final long POLL_MS = 200;
   private static final Duration MAX_AGE = Duration.ofSeconds(20);
-  /**
-   * A member at a former URL counts as silent for this long, so that others are asked in its place.
-   * With less than a quorum of heights, liars that give theirs too high can make a read fail.
-   */
-  private static final long DETOUR_SILENCE_MS = 1000;
+  private static final SecureRandom RANDOM = new SecureRandom();
 
   private final Roster roster;
   private final Duration resolveTimeout;
@@ -171,8 +169,8 @@ final class Reads {
           int enough = Math.max(reachable, committee.oneHonest());
           var heights = new ArrayList<Long>();
           try (var answers = roster.canvass(enough, it -> heightAt(it, latest))) {
-            for (int count = 0; count < enough || heights.size() < committee.oneHonest(); count++) {
-              answers.next().ifPresent(heights::add);
+            while (heights.size() < enough) {
+              heights.add(answers.next());
             }
           } catch (UnavailableException tooFew) {
             roster.refresher.refresh(); // They may have left the committee.
@@ -183,14 +181,19 @@ final class Reads {
         });
   }
 
-  /** A height is not signed, so none is taken from a former URL (K4). */
-  private static Optional<Long> heightAt(Connection connection, String latest)
-      throws InterruptedException {
-    if (connection.isDetour()) {
-      Thread.sleep(DETOUR_SILENCE_MS);
-      return Optional.empty();
+  /** Anybody may answer at a former URL, so there the member must sign a challenge (K4). */
+  long heightAt(Connection connection, String latest) throws InterruptedException {
+    if (!connection.isDetour()) {
+      return Json.number(connection.getPatiently(latest).path("height"));
     }
-    return Optional.of(Json.number(connection.getPatiently(latest).path("height")));
+    byte[] random = new byte[32];
+    RANDOM.nextBytes(random);
+    Bytes challenge = Bytes.of(random);
+    JsonNode answer = connection.getPatiently(latest + "?signed=true&challenge=" + challenge);
+    long height = Json.number(answer.path("height"));
+    Bytes statement = new Encoder().uint(LATEST_HEIGHT, 1).bytes(challenge).uint(height, 8).finish();
+    roster.share(connection, statement, answer.path("share"));
+    return height;
   }
 
   /** What f+1 validators sign in answer to {@code path}. */

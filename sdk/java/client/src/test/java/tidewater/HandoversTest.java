@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,6 +16,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -69,15 +73,41 @@ class HandoversTest extends NetworkTest {
     }
   }
 
-  /** With one liar, whoever holds that URL now could choose it. */
+  /** Otherwise, with one liar, whoever holds that URL now could choose it. */
   @Test
-  void k4NoHeightIsTakenFromAFormerUrl() throws Exception {
+  void k4AHeightFromAFormerUrlNeedsTheMembersSignature() throws Exception {
     publishADeadUrl();
-    assertThrows(UnavailableException.class, () -> readFrom(3, 2));
-    long began = System.nanoTime();
-    readFrom(3, 2, 1);
-    var took = Duration.ofNanos(System.nanoTime() - began);
-    assertTrue(took.toMillis() >= 1000, "it left no time to ask another in that member's place");
+    readFrom(3, 2);
+
+    var heard = new AtomicReference<ObjectNode>();
+    heightThrough(3, heard::set);
+    List<Consumer<ObjectNode>> lies =
+        List.of(
+            it -> it.setAll(heard.get()),
+            it -> it.put("height", it.get("height").asLong() - 1),
+            it -> it.remove("share"));
+    for (var lie : lies) {
+      assertThrows(InvalidProofException.class, () -> heightThrough(3, lie));
+    }
+    assertThrows(InvalidProofException.class, () -> heightThrough(2, it -> {}));
+  }
+
+  /** A liar at validator 3's former URL asks this validator, and changes the balance's answer. */
+  private void heightThrough(int asked, Consumer<ObjectNode> change) throws Exception {
+    List<Endpoint> founders = network.genesis.endpoints();
+    BiConsumer<String, ObjectNode> ofBalance =
+        (path, it) -> {
+          if (path.contains("/balance")) {
+            change.accept(it);
+          }
+        };
+    try (var liar = new Liar(founders.get(asked), ofBalance)) {
+      var dead = new Endpoint(founders.get(3).member(), URI.create("http://127.0.0.1:1"));
+      var clock = new LedgerClock(InstantSource.system(), System::nanoTime);
+      var roster = new Roster(client.epochs(), Options.DEFAULT, Runnable::run, clock);
+      var moving = new Connection(dead, List.of(liar.url().toString()));
+      new Reads(roster, Duration.ZERO).heightAt(moving, "wallets/" + bob.address() + "/USD/balance");
+    }
   }
 
   private void readFrom(Integer... listed) throws Exception {
