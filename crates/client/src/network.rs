@@ -42,6 +42,8 @@ pub struct Network {
     verified: Vec<Mutex<Option<CertifiedResults>>>,
     newest_height: AtomicU64,
     forgery: OnceLock<Forgery>,
+    /// The handovers up to the newest committee that any client has seated.
+    seated: Mutex<Option<Epochs>>,
     pub(crate) refreshes: Refreshes,
     pub(crate) clock: LedgerClock,
 }
@@ -84,6 +86,7 @@ impl Network {
             verified: (0..REMEMBERED_BLOCKS).map(|_| Mutex::default()).collect(),
             newest_height: AtomicU64::default(),
             forgery: OnceLock::new(),
+            seated: Mutex::default(),
             refreshes: Refreshes::default(),
             clock: LedgerClock::default(),
         })
@@ -98,6 +101,16 @@ impl Network {
     /// be the forged ones if there is a [`Self::forgery`], so ask that first.
     pub fn epochs(&self) -> Epochs {
         self.known.read().epochs.clone()
+    }
+
+    /// Gives every known handover, and those up to the outgoing committee if no client has replaced
+    /// that yet. An idle client's own committee may have retired long ago, and is not asked (K6).
+    pub(crate) fn seat_newest(&self) -> (Epochs, Option<Epochs>) {
+        let mut seated = self.seated.lock();
+        let epochs = self.epochs();
+        let outgoing = seated.replace(epochs.clone());
+        let epoch = epochs.newest().epoch();
+        (epochs, outgoing.filter(|it| it.newest().epoch() < epoch))
     }
 
     /// How long a transfer must wait if an amendment has made its deadline too far, and this SDK may

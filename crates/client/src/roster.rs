@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_protocol::{Committee, Epochs, Member, PublicKey, ValidatorIndex};
+use tokio::runtime::Handle;
 
 use crate::connection::{Address, Connection};
 use crate::dispatch::Slot;
@@ -20,8 +21,6 @@ pub(crate) struct Roster {
     pub validators: Vec<Arc<Validator>>,
     /// By validator index.
     slots: Vec<Option<Slot>>,
-    /// The handovers up to its epoch.
-    epochs: Epochs,
 }
 
 impl Roster {
@@ -46,6 +45,8 @@ pub(crate) struct Directory {
     /// Orders the members that are not listed, differently for each client.
     shuffle: RandomState,
     newest: Mutex<Option<Arc<Roster>>>,
+    /// The one on which the client was made. A roster may be asked for outside it.
+    runtime: Handle,
 }
 
 impl Directory {
@@ -73,34 +74,36 @@ impl Directory {
             last_winner: Mutex::default(),
             shuffle,
             newest,
+            runtime: Handle::current(),
         }))
     }
 
     /// The roster of the newest epoch that is known.
     pub fn roster(&self) -> Arc<Roster> {
         let mut newest = self.newest.lock();
-        if let Some(roster) = newest.as_ref() {
-            if !self.has_ended(roster) {
-                return roster.clone();
-            }
-            self.compare_with_outgoing(roster);
+        if let Some(roster) = newest.as_ref().filter(|it| !self.has_ended(it)) {
+            return roster.clone();
         }
         let former = newest.as_ref().map_or(&[][..], |roster| &roster.validators);
-        let roster = Arc::new(self.make_roster(self.network.epochs(), former));
+        let (epochs, outgoing) = self.network.seat_newest();
+        if let Some(outgoing) = outgoing {
+            self.compare_with(&outgoing, former);
+        }
+        let roster = Arc::new(self.make_roster(&epochs, former));
         newest.insert(roster).clone()
     }
 
-    /// One liar's answer may have ended this roster's epoch, and a forged committee would hide the
+    /// One liar's answer may have ended the outgoing epoch, and a forged committee would hide the
     /// true one for good. So its members and the seeds are asked once more, in the background (K6).
-    fn compare_with_outgoing(&self, roster: &Roster) {
-        let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
-        for connection in roster.validators.iter().map(|it| &it.connection).chain(&self.seeds) {
-            let (connection, known) = (connection.clone(), roster.epochs.clone());
-            runtime.spawn(async move { connection.refresh(known).await });
+    fn compare_with(&self, outgoing: &Epochs, former: &[Arc<Validator>]) {
+        let members = self.make_roster(outgoing, former).validators;
+        for connection in members.iter().map(|it| &it.connection).chain(&self.seeds) {
+            let (connection, known) = (connection.clone(), outgoing.clone());
+            self.runtime.spawn(async move { connection.refresh(known).await });
         }
     }
 
-    fn make_roster(&self, epochs: Epochs, former: &[Arc<Validator>]) -> Roster {
+    fn make_roster(&self, epochs: &Epochs, former: &[Arc<Validator>]) -> Roster {
         let committee = epochs.newest().clone();
         let place = |key: PublicKey| self.config.endpoints.iter().position(|it| it.member == key);
         let mut members: Vec<_> = (committee.members().zip(&committee.configuration().validators))
@@ -118,7 +121,7 @@ impl Directory {
             let address = match endpoint.and_then(|it| it.url.as_ref()) {
                 Some(url) => address(&self.config, endpoint, url),
                 None => Address {
-                    former_urls: former_urls(member, &committee, &epochs),
+                    former_urls: former_urls(member, &committee, epochs),
                     ..address(&self.config, endpoint, &member.client_url)
                 },
             };
@@ -131,7 +134,7 @@ impl Directory {
             slots[index.as_usize()] = Some(validators.len());
             validators.push(Arc::new(Validator { index, member, connection }));
         }
-        Roster { committee, validators, slots, epochs }
+        Roster { committee, validators, slots }
     }
 }
 

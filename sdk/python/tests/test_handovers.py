@@ -31,6 +31,7 @@ from tidewater import (
     Unavailable,
     Wallet,
 )
+from tidewater._roster import Roster
 from tidewater.committee import Committee
 from tidewater.endpoint import Connection
 from tidewater.epochs import Chain, handover_statement
@@ -162,6 +163,37 @@ def test_a_handover_that_is_learned_between_refreshes_is_compared_too() -> None:
                 with suppress(Unavailable):
                     client.lookup(ID)
                 time.sleep(0.1)
+
+
+def test_the_comparison_does_not_wait_for_the_clients_next_call() -> None:
+    forged = {"handovers": CHAIN["rival_handovers"]}
+    said = {"epoch": 1, "handovers": HANDOVERS[:1]}
+    with liar(lambda _: said) as (honest, _), liar(lambda _: forged) as (thief, _):
+        roster = Roster(Epochs(GENESIS), [Endpoint(GENESIS.members[1], honest)], True, [], None)
+        roster.line()
+        with pytest.raises(Forgery):
+            # As for a receipt of the forged epoch, with which a submission ends.
+            roster.reach(Connection(Endpoint("", thief)), 1)
+            for _ in range(300):
+                roster.epochs.check_no_forgery()
+                time.sleep(0.1)
+
+
+def test_an_idle_client_does_not_ask_a_committee_that_another_has_replaced() -> None:
+    epochs, forged = Epochs(GENESIS), {"epoch": 1, "handovers": CHAIN["rival_handovers"]}
+    with liar(lambda _: forged) as (thief, asked):
+        idle, busy = (
+            Roster(epochs, [Endpoint(GENESIS.members[1], url)], True, [], None)
+            for url in (thief, "http://127.0.0.1:1")
+        )
+        idle.line()
+        busy.line()
+        epochs.adopt(epochs.chain.extended(HANDOVERS[:1]))
+        busy.line()
+        idle.line()
+        time.sleep(1)  # Time for the thief to answer, had it been asked.
+        epochs.check_no_forgery()
+        assert not asked
 
 
 def test_a_saved_receipt_needs_its_handovers() -> None:

@@ -57,11 +57,12 @@ class Roster:
     def line(self) -> list[Connection]:
         """The members of the newest known epoch. There is at least one."""
         with self._lock:
-            if (chain := self.epochs.chain) is not self._seated:
-                if self._seated:
+            if self.epochs.chain is not self._seated:
+                chain, outgoing = self.epochs.seat_newest()
+                if outgoing:
                     # One liar's answer may have ended the epoch, and a forged committee would hide
                     # the true one for good. So the outgoing one is asked once more (K6).
-                    self._start_comparing(self._seated, self._line + self._seeds)
+                    self._start_comparing(outgoing, self._seat(outgoing.newest) + self._seeds)
                 self._line, self._seated = self._seat(chain.newest), chain
             return list(self._line)
 
@@ -135,6 +136,7 @@ class Roster:
         finally:
             if has_turn:
                 self.epochs.fetching.release()
+            self.line()  # This may be the client's last call, so the comparison begins now (K6).
 
     def status(self, connection: Connection) -> Json:
         return self._accept(connection, connection.call("status"))

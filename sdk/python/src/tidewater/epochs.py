@@ -104,6 +104,17 @@ class Epochs:
             with untrusted(f"evidence in {kept}"):
                 raise Forgery(json.loads(kept.read_bytes()))
         self.chain = Chain(genesis.committee).extended(self._saved())
+        self._seated: Chain | None = None
+        self._seating = threading.Lock()
+
+    def seat_newest(self) -> tuple[Chain, Chain | None]:
+        """The chain, and the one up to the outgoing committee if no client has replaced that yet.
+
+        An idle client's own committee may have retired long ago, and is not asked (K6).
+        """
+        with self._seating:
+            outgoing, self._seated = self._seated, self.chain
+            return self._seated, None if outgoing is self._seated else outgoing
 
     @property
     def newest(self) -> Committee:

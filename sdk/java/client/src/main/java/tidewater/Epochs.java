@@ -12,8 +12,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 
 /**
  * The handovers that a client knows, which carry the trust in genesis over to the newest committee.
@@ -36,6 +38,8 @@ public final class Epochs {
   private volatile Chain chain;
   /** Null unless two valid handovers for one epoch have been met. */
   private volatile JsonNode evidence;
+  /** The handovers up to the newest committee that any client has seated, or null. */
+  private final AtomicReference<Chain> seated = new AtomicReference<>();
 
   /** Starts from genesis, and keeps the handovers in memory only. */
   public Epochs(Genesis genesis) {
@@ -78,6 +82,17 @@ public final class Epochs {
 
   Committee newest() {
     return chain.newest();
+  }
+
+  /**
+   * Notes that a client has seated this chain's committee. Gives the chain up to the outgoing one if
+   * no client has replaced that yet, or else null. An idle client's own committee may have retired
+   * long ago, and is not asked (K6).
+   */
+  Chain seat(Chain newer) {
+    Predicate<Chain> isOlder = it -> it.newest().epoch() < newer.newest().epoch();
+    Chain outgoing = seated.getAndUpdate(it -> it == null || isOlder.test(it) ? newer : it);
+    return outgoing != null && isOlder.test(outgoing) ? outgoing : null;
   }
 
   boolean isTrusted(Chain it) {

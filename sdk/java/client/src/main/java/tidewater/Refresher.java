@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -75,8 +76,12 @@ final class Refresher {
    */
   void compareWithOutgoing(List<Connection> line, Chain known) {
     BlockingQueue<Ending> unread = new LinkedBlockingQueue<>();
-    seeds.forEach(seed -> ask(seed, known, unread, Ending.SEED, Ending.SEED));
-    line.forEach(member -> ask(member, known, unread, Ending.ANSWERED, Ending.FAILED));
+    try {
+      seeds.forEach(seed -> ask(seed, known, unread, Ending.SEED, Ending.SEED));
+      line.forEach(member -> ask(member, known, unread, Ending.ANSWERED, Ending.FAILED));
+    } catch (RejectedExecutionException closed) {
+      // A call was still on its way when the client was closed.
+    }
   }
 
   private boolean isOlderThan(Duration limit) {

@@ -27,8 +27,6 @@ final class Roster {
   private final Map<Address, Endpoint> listed = new LinkedHashMap<>();
   private List<Connection> line = new ArrayList<>();
   private Committee seated;
-  /** The handovers up to the seated committee's epoch. */
-  private Chain seatedBy;
 
   interface Question<T> {
     T ask(Connection connection) throws InterruptedException;
@@ -54,22 +52,27 @@ final class Roster {
   /** The members of the newest known epoch. There is at least one. */
   synchronized List<Connection> line() {
     if (seated != epochs.newest()) {
-      if (seated != null) {
-        refresher.compareWithOutgoing(line, seatedBy);
+      Chain chain = epochs.chain();
+      Chain outgoing = epochs.seat(chain);
+      if (outgoing != null) {
+        refresher.compareWithOutgoing(lineOf(outgoing), outgoing);
       }
-      seatedBy = epochs.chain();
-      seated = seatedBy.newest();
-      var members = new ArrayList<>(listed.keySet());
-      members.retainAll(seated.members());
-      if (members.isEmpty() || !options.onlyListed()) {
-        var others = new ArrayList<>(seated.members());
-        others.removeAll(members);
-        Collections.shuffle(others);
-        members.addAll(others);
-      }
-      line = new ArrayList<>(members.stream().map(this::connect).toList());
+      line = lineOf(chain);
+      seated = chain.newest();
     }
     return new ArrayList<>(line);
+  }
+
+  private List<Connection> lineOf(Chain chain) {
+    var members = new ArrayList<>(listed.keySet());
+    members.retainAll(chain.newest().members());
+    if (members.isEmpty() || !options.onlyListed()) {
+      var others = new ArrayList<>(chain.newest().members());
+      others.removeAll(members);
+      Collections.shuffle(others);
+      members.addAll(others);
+    }
+    return new ArrayList<>(members.stream().map(it -> connect(it, chain)).toList());
   }
 
   synchronized void demote(Connection connection) {
@@ -114,6 +117,7 @@ final class Roster {
       if (hasTurn) {
         epochs.fetching.unlock();
       }
+      line(); // This may be the client's last call, so the comparison begins now (K6).
     }
   }
 
@@ -178,13 +182,14 @@ final class Roster {
     return epochs.judgeOf(Json.epoch(share)).checkShare(statement, connection.member(), share);
   }
 
-  private Connection connect(Address member) {
+  private Connection connect(Address member, Chain chain) {
+    Committee newest = chain.newest();
     Endpoint given = listed.getOrDefault(member, new Endpoint(member, null));
-    URI url = given.url() == null ? parse(seated.urlOf(member)) : given.url();
+    URI url = given.url() == null ? parse(newest.urlOf(member)) : given.url();
     var tls = given.tls() == null ? options.tls() : given.tls();
     var endpoint = new Endpoint(member, url, given.token(), tls);
-    List<Committee> earlier = epochs.chain().committees().subList(0, seated.epoch());
-    List<String> former = given.url() == null ? seated.formerUrlsOf(member, earlier) : List.of();
+    List<Committee> earlier = chain.committees().subList(0, newest.epoch());
+    List<String> former = given.url() == null ? newest.formerUrlsOf(member, earlier) : List.of();
     return line.stream()
         .filter(it -> it.endpoint.equals(endpoint) && it.formerUrls.equals(former))
         .findAny()

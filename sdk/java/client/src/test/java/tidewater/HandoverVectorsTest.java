@@ -15,6 +15,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -207,6 +208,49 @@ class HandoverVectorsTest {
     } finally {
       server.stop(0);
     }
+  }
+
+  @Test
+  void theComparisonDoesNotWaitForTheClientsNextCall() throws Exception {
+    var server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          ObjectNode said = Json.MAPPER.createObjectNode();
+          said.set("handovers", vectors.get("rival_handovers"));
+          exchange.sendResponseHeaders(200, 0);
+          Json.MAPPER.writeValue(exchange.getResponseBody(), said);
+        });
+    server.start();
+    var calls = new ArrayList<Runnable>();
+    try {
+      URI thief = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+      // As for a receipt of the forged epoch, with which a submission ends.
+      seated(new Epochs(genesis), calls).reach(new Connection(new Endpoint(null, thief)), 1);
+    } finally {
+      server.stop(0);
+    }
+    assertEquals(genesis.endpoints().size(), calls.size(), "each outgoing member is asked");
+  }
+
+  @Test
+  void anIdleClientDoesNotAskACommitteeThatAnotherHasReplaced() {
+    var epochs = new Epochs(genesis);
+    var calls = new ArrayList<Runnable>();
+    Roster idle = seated(epochs, calls);
+    Roster busy = seated(epochs, new ArrayList<>());
+    epochs.adopt(epochs.chain().extended(handovers));
+    busy.line();
+    idle.line();
+    assertEquals(List.of(), calls);
+  }
+
+  /** The calls that it would make in the background are only kept. */
+  private static Roster seated(Epochs epochs, List<Runnable> calls) {
+    var clock = new LedgerClock(InstantSource.system(), System::nanoTime);
+    var roster = new Roster(epochs, Options.DEFAULT, calls::add, clock);
+    roster.line();
+    return roster;
   }
 
   /** One validator shows the true chain up to {@code last} after a pause, and another the rival. */
