@@ -6,6 +6,7 @@ That was so in Rust and Python. Java has no such follower. And `payment draft`, 
 **Fix.** All of them take the time of K7. So does `governance status`, for when a change of keys is due.
 
 **Tests.** `k7_a_follower_leaves_a_validator_that_drips_while_the_ledger_is_ahead`, `test_k7_and_also_while_the_ledger_is_ahead` in Python, and `k7_the_time_that_a_draft_has_left_is_counted_from_the_ledgers`.
+`k7_a_change_of_keys_that_is_due_is_dated_by_the_ledgers_time` came later, and fails if `governance status` reads its own clock.
 
 **The simulator's clients** did not keep K7 either, so no simulated payment could be made while the ledger was far ahead. They now follow a lead of over 10 s.
 `k7_clients_are_paid_through_faults_while_the_ledger_is_ahead` uses that. The simulator still does not time P6 in that state, and no drawn seed aims for it.

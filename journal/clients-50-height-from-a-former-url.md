@@ -14,3 +14,5 @@ What else is unsigned there proves nothing: a refusal, "pending", or the end of 
 In Python and Java that member is asked for its status in place of the balance.
 
 **Review.** We found no way to an older balance. The fix let liars stop reads ([clients-60](clients-60-a-liar-outvotes-too-few-heights.md)), and its cost is a known issue ([clients-61](clients-61-most-members-have-yet-to-move.md)).
+
+**Since then,** a height from a former URL counts if the member has signed it with a challenge, which has mended clients-61. The state of governance had the same fault: [clients-71](clients-71-governance-from-a-former-url.md).

@@ -13,3 +13,5 @@
 **Review.** Without the wait, the Python and Java tests both fail, and with it they pass. They do not show that a liar is outvoted. Only the Rust test does.
 
 **Review.** The Rust test passes if one of ten reads succeeds, but it can fail: with the wait removed, all ten took the liar's height. It would not notice a fault that spoils only some reads.
+
+**Since then,** [clients-61](clients-61-most-members-have-yet-to-move.md) has replaced the wait. Such a member now signs its height, or counts as down.

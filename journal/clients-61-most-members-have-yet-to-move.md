@@ -1,9 +1,20 @@
-# clients-61: no confirmed read while most members have published URLs and have not moved (open)
+# clients-61: no confirmed read while most members had published URLs and had not moved
 
-**How it shows.** Three members of four publish new client URLs, and all stay where they are. They answer at their former URLs, from which [no height is taken](clients-50-height-from-a-former-url.md). In a network of one, every move of the client URL does it.
-Transfers need no confirmed read, unless the ledger's time is ahead (K7). It ends when f+1 members answer at their published URLs.
+**How it showed.** Three members of four publish new client URLs, and all stay where they are. They answered at their former URLs, from which [no height was taken](clients-50-height-from-a-former-url.md). In a network of one, every move of the client URL did it.
 
-**Why it is open.** To believe those heights brings back a wrong answer, which is worse. A signature on the latest balance does not help, since whoever holds the URL can play back an older one.
-It would take a signature on a challenge from the client, which is a new kind of statement in the API and all SDKs. We did not build that.
+**Cause.** Only the URL said whose a height was.
 
-**The test** that is expected to fail is `k4_reads_are_confirmed_while_most_members_have_yet_to_move`.
+**Fix.** At a former URL all three SDKs send a random challenge with their question for the latest balance, and take the height only if that member has signed both. The validator does so only after it has confirmed that it is current,
+and refuses a challenge that comes with a height. So whoever holds the URL can pass the question on, but cannot get an older answer. Without that signature the member counts as down,
+which replaces the wait of [clients-60](clients-60-a-liar-outvotes-too-few-heights.md). The height is now always chosen among a quorum's, unless the client lists fewer.
+
+**What we rejected.** A signed balance of a random wallet would need no change to the API. But the holder of the URL could ask the member for that wallet at an older height, and the signature would look the same.
+
+**Tests.** `k4_reads_are_confirmed_while_most_members_have_yet_to_move` has lost its mark, and also moves all four, with a liar among them. New are `k4_nor_with_that_members_signature_on_another_challenge_or_height`,
+`k4_a_validator_signs_a_challenge_only_with_its_latest_height` and `k4_a_lone_validator_is_believed_at_its_former_url`.
+The planted bugs are `no-challenge-at-a-former-url`, `the-same-challenge-every-time` and `a-challenge-with-any-height`.
+
+**Changed tests.** Python's and Java's `k4_no_height_is_taken_from_a_former_url` demanded the bug itself, of an honest validator. In their place, `k4_a_height_from_a_former_url_needs_the_members_signature` puts a liar at that URL.
+Rust's test of clients-50 listed three members, of which one was down. That read now fails, as it does if nobody answers at the former URL. The test demands that, and the true height once the fourth is listed.
+
+**Cost.** A new kind of signed statement (17), and a new field in `GetBalance`. One more signature, and its check, for each member at a former URL in each confirmed read. Other reads are as before.

@@ -13,7 +13,9 @@ The honest members were up and had the true one, but the client did not stop, in
 
 **What remains** is [epochs-9](epochs-9-retired-keys.md). A client that reaches no honest validator at that moment, or ends before one answers, keeps the forged chain and does not compare it later:
 `a_client_that_took_a_forged_chain_stops_when_it_hears_the_true_one_later`. Comparing old epochs would let any quorum of long retired keys stop every client.
-The same holds in Rust if the committee is replaced by a call from outside the runtime, such as `Client::validators`.
 
 **The other paths,** by reading. Only `adopt` takes or saves a chain, and it demands the trusted hash. A saved file without that hash is loaded, but nothing is believed.
 A saved receipt's handovers are neither adopted nor saved, and count only if they follow the known ones and lead to the trusted hash.
+
+**Review.** The fix let retired keys stop an idle client ([epochs-63](epochs-63-an-idle-client-asked-retired-members.md)), and did not always act ([epochs-64](epochs-64-no-comparison-outside-the-runtime.md), [epochs-65](epochs-65-the-comparison-waited-for-the-next-call.md)).
+The changed tests are as strict as before. Java's `assertStops` is the old loop, with its 100 calls and its assertion, and Python's `roster_of` seats the same line in the same epoch.

@@ -9,3 +9,5 @@
 **Tests.** `two_valid_handovers_for_one_epoch_stop_the_client_and_are_kept` in both SDKs has one more assertion, which failed before.
 
 **What we left.** In Rust, `Epochs::verify_saved` belongs to a plain copy of the chain, which knows of no client. `Network::epochs` now says to ask `Network::forgery` first.
+
+**Review,** by reading. In both SDKs the check comes before anything is parsed, and the old test has only gained an assertion. A caller that passes genesis in place of its `Epochs` is not stopped, since that knows of no forgery.

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use tidewater_protocol::{
-    Batch, BatchDigest, Epochs, Genesis, Governance, Height, Position, Timestamp, Transfer,
-    TransferId,
+    Batch, BatchDigest, EpochShare, Epochs, Genesis, Governance, Height, LatestGovernance,
+    Position, Timestamp, Transfer, TransferId,
 };
 use tidewater_rpc::{
     BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus,
@@ -51,6 +51,13 @@ pub trait Backend: Send + Sync + 'static {
 
     /// What is in force and what is pending, after the last block that it has executed.
     fn governance(&self) -> Arc<Governance>;
+
+    /// Signs what [`Self::governance`] gave, after it had confirmed that it was current.
+    async fn sign_governance(
+        &self,
+        caller: &Caller,
+        latest: LatestGovernance,
+    ) -> Result<EpochShare, Unavailable>;
 
     /// The time on its own clock, which never goes back.
     fn now(&self) -> Timestamp;

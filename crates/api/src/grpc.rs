@@ -3,7 +3,7 @@
 use axum::Router;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{Stream, StreamExt, TryStreamExt};
-use tidewater_protocol::{Epoch, Height, Position, TransferId};
+use tidewater_protocol::{Digest, Epoch, Height, Position, TransferId};
 use tidewater_rpc::proto::tidewater_server::{SERVICE_NAME, Tidewater, TidewaterServer};
 use tidewater_rpc::{MAX_REQUEST_BYTES, Malformed, proto};
 use tonic::{Request, Response, Status, Streaming};
@@ -144,7 +144,15 @@ impl Tidewater for Grpc {
         &self,
         request: Request<proto::GetGovernanceRequest>,
     ) -> Reply<proto::GetGovernanceResponse> {
-        Ok(Response::new(open(request).0.governance().await?.as_ref().into()))
+        let (service, message) = open(request);
+        let Some(challenge) = message.challenge else {
+            return Ok(Response::new(service.governance().await?.as_ref().into()));
+        };
+        let malformed = |_| CallError::from(Malformed("challenge"));
+        let challenge = Digest::try_from(&challenge[..]).map_err(malformed)?;
+        let (state, share) = service.signed_governance(challenge).await?;
+        let share = Some(share.into());
+        Ok(Response::new(proto::GetGovernanceResponse { share, ..state.as_ref().into() }))
     }
 
     async fn get_status(

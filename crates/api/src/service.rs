@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures_util::{Stream, stream};
 use tidewater_protocol::{
-    Batch, BatchDigest, CertifiedHandover, Currency, Epoch, Genesis, Governance, Height, Position,
-    Timestamp, TransferId, codec,
+    Batch, BatchDigest, CertifiedHandover, Currency, Digest, Epoch, EpochShare, Genesis,
+    Governance, Height, LatestGovernance, Position, Timestamp, TransferId, codec,
 };
 use tidewater_rpc::{
     BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, MAX_PAGE_RECORDS,
@@ -136,6 +136,16 @@ impl Service {
         self.call.pay_for_page(1 + size_bytes / GOVERNANCE_BYTES_PER_READ).await?;
         self.backend.confirm_current(self.now()).await?;
         Ok(self.backend.governance())
+    }
+
+    /// The same, signed for a client that cannot tell by the URL who answers (K4).
+    pub async fn signed_governance(
+        &self,
+        challenge: Digest,
+    ) -> Result<(Arc<Governance>, EpochShare), CallError> {
+        let state = self.governance().await?;
+        let latest = LatestGovernance::new(challenge, &state);
+        Ok((state, self.backend.sign_governance(&self.caller, latest).await?))
     }
 
     pub async fn transfer(&self, id: TransferId) -> Result<Lookup, CallError> {

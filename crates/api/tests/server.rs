@@ -19,8 +19,8 @@ use tidewater_api::{
     SettingsQuery, SpareCpu, StatementPage, StatementQuery, Unavailable, async_trait, json,
 };
 use tidewater_protocol::{
-    Batch, BatchDigest, Epochs, Genesis, Governance, Height, Outcome, Position, Timestamp,
-    Transfer, TransferId,
+    Batch, BatchDigest, EpochShare, Epochs, Genesis, Governance, Height, LatestGovernance, Outcome,
+    Position, Timestamp, Transfer, TransferId,
 };
 use tidewater_rpc::proto::tidewater_client::TidewaterClient;
 use tidewater_rpc::proto::{FollowLogRequest, SubmitRequest};
@@ -131,6 +131,13 @@ impl Backend for Notes {
         Ok(())
     }
     fn epochs(&self) -> Epochs {
+        unreachable!()
+    }
+    async fn sign_governance(
+        &self,
+        _: &Caller,
+        _: LatestGovernance,
+    ) -> Result<EpochShare, Unavailable> {
         unreachable!()
     }
     async fn balance(&self, _: &Caller, _: BalanceQuery) -> Result<BalanceAnswer, Unavailable> {

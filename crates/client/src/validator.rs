@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, stream};
 use tidewater_protocol::{
-    Batch, BatchDigest, CertifiedHandover, Epoch, EpochShare, Expired, Governance, Height,
-    LatestHeight, Outcome, Position, PublicKey, Receipt, Signed, Statement, Transfer, TransferId,
-    ValidatorIndex,
+    Batch, BatchDigest, CertifiedHandover, Digest, Epoch, EpochShare, Expired, Governance, Height,
+    LatestGovernance, LatestHeight, Outcome, Position, PublicKey, Receipt, Signed, Statement,
+    Transfer, TransferId, ValidatorIndex,
 };
 use tidewater_rpc::{
     Answer, BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus,
@@ -53,12 +53,21 @@ impl Validator {
         self.connection.status().await
     }
 
-    /// What it says is in force, and pending.
+    /// What it says is in force, and pending. Anybody may answer at a former URL, so there the member
+    /// must sign that and a challenge (K4).
     pub async fn governance(&self) -> Result<Governance, ReadError> {
         let connection = &self.connection;
-        let request = connection.request(proto::GetGovernanceRequest {});
+        let challenge = connection.is_detour().await?.then(|| Digest(rand::random()));
+        let request =
+            proto::GetGovernanceRequest { challenge: challenge.map(|it| it.0.to_vec().into()) };
         let mut stub = connection.stub()?.max_decoding_message_size(MAX_BLOCK_PAGE_BYTES);
-        Ok(connection.call(stub.get_governance(request)).await?.try_into()?)
+        let mut message = connection.call(stub.get_governance(connection.request(request))).await?;
+        let (share, state) = (message.share.take(), Governance::try_from(message)?);
+        if let Some(challenge) = challenge {
+            let share = share.ok_or_else(|| bad("its signature is missing"))?.try_into()?;
+            self.check_share(LatestGovernance::new(challenge, &state), Some(share)).await?;
+        }
+        Ok(state)
     }
 
     /// The next few handovers after `epoch`, for an auditor. Nothing in them is verified here.

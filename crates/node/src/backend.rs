@@ -12,8 +12,8 @@ use tidewater_api::{
     Unavailable, async_trait,
 };
 use tidewater_protocol::{
-    Batch, BatchDigest, EpochShare, Epochs, Genesis, Governance, Height, LatestHeight, Position,
-    Statement, Timestamp, Transfer, TransferId,
+    Batch, BatchDigest, EpochShare, Epochs, Genesis, Governance, Height, LatestGovernance,
+    LatestHeight, Position, Statement, Timestamp, Transfer, TransferId,
 };
 use tidewater_replica::{self as replica, Entry, ReadError, Reader, UnprovenEntry};
 use tidewater_validator::Input;
@@ -38,6 +38,14 @@ impl Backend for NodeBackend {
 
     fn governance(&self) -> Arc<Governance> {
         self.0.queries.reader.governance()
+    }
+
+    async fn sign_governance(
+        &self,
+        caller: &Caller,
+        latest: LatestGovernance,
+    ) -> Result<EpochShare, Unavailable> {
+        self.read(caller, move |_, seat| sign(seat, &latest)).await
     }
 
     fn now(&self) -> Timestamp {

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Certified, Committee, Currency, Digest, Epoch, Height, Kind, PublicKey, Share, Signer,
-    Statement, Threshold, Timestamp, TransferId, WalletId, amount,
+    Certified, Committee, Currency, Digest, Epoch, Governance, Height, Kind, PublicKey, Share,
+    Signer, Statement, Threshold, Timestamp, TransferId, WalletId, amount, codec,
 };
 
 /// One validator's signature for a client, who may not know yet which epoch has begun.
@@ -96,6 +96,29 @@ pub struct LatestHeight {
 
 impl Statement for LatestHeight {
     const KIND: Kind = Kind::LatestHeight;
+    const THRESHOLD: Threshold = Threshold::OneHonest;
+}
+
+/// "After I had received this challenge, I made sure that I was up to date, and this was in force
+/// and pending."
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct LatestGovernance {
+    /// The client's random choice, so that no older answer can be played back.
+    pub challenge: Digest,
+    /// SHA-256 of the state's encoding.
+    pub state: Digest,
+}
+
+impl LatestGovernance {
+    /// The answer to `challenge` in this state.
+    pub fn new(challenge: Digest, state: &Governance) -> Self {
+        Self { challenge, state: Digest::sha256(&codec::encode(state)) }
+    }
+}
+
+impl Statement for LatestGovernance {
+    const KIND: Kind = Kind::LatestGovernance;
     const THRESHOLD: Threshold = Threshold::OneHonest;
 }
 

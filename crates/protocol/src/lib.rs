@@ -41,7 +41,9 @@ mod wallet;
 
 pub use action::{Action, Leg, Setting, Signatory};
 pub use address::{AddressError, PublicKey, WalletId};
-pub use attestation::{Balance, Confirmed, EpochShare, Expired, LatestHeight, Settings};
+pub use attestation::{
+    Balance, Confirmed, EpochShare, Expired, LatestGovernance, LatestHeight, Settings,
+};
 pub use bans::Bans;
 pub use batch::{Batch, BatchDigest, BatchError, BatchHeader, Certificate, Excused};
 pub use block::{

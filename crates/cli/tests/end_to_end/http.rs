@@ -184,6 +184,29 @@ fn k4_a_validator_signs_a_challenge_only_with_its_latest_height() {
     }
 }
 
+/// It has published a URL, and stays where it was.
+#[test]
+fn k4_a_lone_validator_is_believed_at_its_former_url() {
+    let folder = Folder::new();
+    let _network = folder.localnet(1);
+    let (keys, nowhere) = ("localnet/validator-0", "http://127.0.0.1:1");
+    for step in [
+        &format!(
+            "change-keys --member validator-0 --keys {keys}/validator.key --client-url {nowhere} --out move"
+        ),
+        &format!("sign move --key {keys}/governance.key --out signed"),
+        "submit move signed",
+        "wait move",
+    ] {
+        let finished = folder.run(&format!("governance {step}"));
+        assert_eq!(finished.code, 0, "{step}: {}", finished.errors);
+    }
+    eventually("it shows the new URL", || {
+        folder.run("--json governance status").output.contains(nowhere)
+    });
+    eventually("a balance is confirmed", || folder.run(&format!("balance {BOB}")).code == 0);
+}
+
 /// An overflow stops a validator, so no number that a client can name may cause one.
 #[test]
 fn extreme_numbers_are_answered_like_any_others() {

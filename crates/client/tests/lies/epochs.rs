@@ -12,9 +12,9 @@ use tidewater_client::{
     SubmitError, Trust,
 };
 use tidewater_protocol::{
-    CertifiedHandover, Committee, Currency, Digest, Epoch, EpochShare, Epochs, Expired, Handover,
-    Height, LatestHeight, Outcome, Parameters, Receipt, ReceiptError, Rejection, ResultsVote,
-    Timestamp, Transfer, TransferOrder, ValidatorIndex,
+    CertifiedHandover, Committee, Currency, Digest, Epoch, EpochShare, Epochs, Expired, Governance,
+    Handover, Height, LatestGovernance, LatestHeight, Outcome, Parameters, Receipt, ReceiptError,
+    Rejection, ResultsVote, Timestamp, Transfer, TransferOrder, ValidatorIndex,
 };
 use tidewater_rpc::proto;
 use tidewater_testkit::TestNetwork;
@@ -197,11 +197,9 @@ async fn confirmed_height_with(
     latest: &[(u16, u64)],
     signed: fn(LatestHeight) -> LatestHeight,
 ) -> Result<Height, ReadError> {
-    let (mut story, now) = (Story::new(), SystemTime::now().into());
-    let balances = |story: &Story, (index, latest)| {
-        let keys = story.keys.clone();
-        // Every handover below keeps the keys, and two of them lead to the epoch that signs.
-        let committee = Story::new().then(&[0, 1, 2, 3]).then(&[0, 1, 2, 3]).committee(2);
+    let (keys, now) = (Story::new().keys, SystemTime::now().into());
+    let balances = |&(index, latest): &(u16, u64)| {
+        let (keys, committee) = (keys.clone(), moving_committee());
         Script::default().on("GetBalance", move |request: proto::GetBalanceRequest| {
             let query = BalanceQuery::try_from(request).unwrap();
             let balance = balance_at(&keys, query.height.map_or(latest, |it| it.0.min(30)), now);
@@ -216,9 +214,22 @@ async fn confirmed_height_with(
             vec![proto::GetBalanceResponse::from(BalanceAnswer { balance, cursor: None, share })]
         })
     };
+    let client = client_while_moving(moving, latest.iter().map(balances).collect()).await;
+    let proof = client.confirmed_balance(keys.wallet(1), Currency::USD).await?;
+    Ok(proof.statement.height)
+}
+
+/// The epoch and the keys that [`client_while_moving`] will find.
+fn moving_committee() -> Arc<Committee> {
+    Story::new().then(&[0, 1, 2, 3]).then(&[0, 1, 2, 3]).committee(2)
+}
+
+/// The first members have published dead URLs, and their scripts answer at their former ones.
+async fn client_while_moving(moving: usize, scripts: Vec<Script>) -> Client {
+    let mut story = Story::new();
     let (mut former, mut dead) = (Vec::new(), Vec::new());
-    for (port, &member) in (1..).zip(&latest[..moving]) {
-        former.push(balances(&story, member).serve().await);
+    for (port, script) in (1..).zip(&scripts[..moving]) {
+        former.push(script.clone().serve().await);
         dead.push(format!("http://127.0.0.1:{port}"));
     }
     for (height, urls) in [(10, former), (20, dead)] {
@@ -229,12 +240,10 @@ async fn confirmed_height_with(
         let handover = story.keys.hand_over(story.epochs.newest(), height, &[0, 1, 2, 3], publish);
         story.epochs.extend(handover).unwrap();
     }
-    let scripts = latest.iter().map(|&member| story.serving(balances(&story, member)));
+    let scripts = scripts.into_iter().map(|script| story.serving(script));
     let mut config = config_of(&story.keys, scripts.collect::<Vec<_>>()).await;
     config.endpoints[..moving].iter_mut().for_each(|it| it.url = None);
-    let client = Client::new(story.network(Trust::default()), config).unwrap();
-    let proof = client.confirmed_balance(story.keys.wallet(1), Currency::USD).await?;
-    Ok(proof.statement.height)
+    Client::new(story.network(Trust::default()), config).unwrap()
 }
 
 /// Member 0 is down, which does not count among the f, and the liar holds its former URL.
@@ -274,6 +283,41 @@ async fn k4_reads_are_confirmed_while_most_members_have_yet_to_move() {
         let height = confirmed_height(moving, &[(0, 30), (1, second), (2, 30), (3, 30)]).await;
         assert_eq!(height.unwrap(), Height(30));
     }
+}
+
+/// Member 1 lies, and holds the former URL of member 0. Their state would win, being the later one.
+#[tokio::test]
+async fn k4_a_liar_at_a_former_url_cannot_make_up_what_is_in_force() {
+    let story = Story::new().then(&[4, 1, 2, 3]);
+    let [truth, lie] = [0, 1].map(|epoch| Governance::new(&story.committee(epoch)));
+    // What is said, and who signs which state, with the client's challenge or with an older one.
+    let saying = |said: &Governance, signing: Option<(u16, &Governance, bool)>| {
+        let (keys, committee, said) = (story.keys.clone(), moving_committee(), said.clone());
+        let signing = signing.map(|(index, state, is_new)| (index, state.clone(), is_new));
+        Script::default().on("GetGovernance", move |request: proto::GetGovernanceRequest| {
+            let share = request.challenge.zip(signing.as_ref()).map(|(asked, signing)| {
+                let (index, state, is_new) = signing;
+                let challenge =
+                    if *is_new { asked[..].try_into().unwrap() } else { Digest::default() };
+                let share =
+                    keys.share_in(&committee, *index, &LatestGovernance::new(challenge, state));
+                EpochShare { epoch: committee.epoch(), share }.into()
+            });
+            vec![proto::GetGovernanceResponse { share, ..(&said).into() }]
+        })
+    };
+    for signing in [None, Some((1, &lie, true)), Some((0, &truth, true)), Some((0, &lie, false))] {
+        let scripts = vec![
+            saying(&lie, signing),
+            saying(&lie, None),
+            saying(&truth, None),
+            saying(&truth, None),
+        ];
+        let state = client_while_moving(1, scripts).await.governance().await.unwrap();
+        assert!(state == truth, "it took the lie");
+    }
+    let honest = (0..4).map(|index| saying(&truth, Some((index, &truth, true))));
+    assert_eq!(client_while_moving(4, honest.collect()).await.governance().await.unwrap(), truth);
 }
 
 #[tokio::test]

@@ -35,6 +35,8 @@ pub enum Kind {
     Settings = 16,
     /// The signer's latest height, in answer to a client's challenge.
     LatestHeight = 17,
+    /// What is in force and pending, in answer to a client's challenge.
+    LatestGovernance = 18,
 }
 
 /// How many signers make a statement certain.

@@ -209,6 +209,7 @@ fn vectors() -> Value {
         "balance": statement(&committee, balance),
         "settings": statement(&committee, settings),
         "latest_height": statement(&committee, LatestHeight { challenge: Digest([0x09; 32]), height: balance.height }),
+        "latest_governance": statement(&committee, LatestGovernance { challenge: Digest([0x09; 32]), state: Digest([0x0a; 32]) }),
         "orders": payments::orders(&committee),
         "refused_orders": payments::refused_orders(&committee),
         "governance": governance::entries(&committee),

@@ -63,7 +63,7 @@ impl TryFrom<proto::GetBatchesResponse> for Vec<Batch> {
 
 impl From<&Governance> for proto::GetGovernanceResponse {
     fn from(governance: &Governance) -> Self {
-        Self { governance: codec::encode(governance).into() }
+        Self { governance: codec::encode(governance).into(), share: None }
     }
 }
 

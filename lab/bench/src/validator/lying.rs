@@ -11,8 +11,8 @@ use tidewater_api::{
     Unavailable, async_trait,
 };
 use tidewater_protocol::{
-    Batch, BatchDigest, EpochShare, Epochs, Genesis, Governance, Height, Position, Timestamp,
-    Transfer, TransferId,
+    Batch, BatchDigest, EpochShare, Epochs, Genesis, Governance, Height, LatestGovernance,
+    Position, Timestamp, Transfer, TransferId,
 };
 
 /// Stands between an honest backend and its clients.
@@ -52,6 +52,14 @@ impl Backend for LyingBackend {
 
     fn governance(&self) -> Arc<Governance> {
         self.honest.governance()
+    }
+
+    async fn sign_governance(
+        &self,
+        caller: &Caller,
+        latest: LatestGovernance,
+    ) -> Result<EpochShare, Unavailable> {
+        self.honest.sign_governance(caller, latest).await
     }
 
     fn now(&self) -> Timestamp {
