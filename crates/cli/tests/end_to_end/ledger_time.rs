@@ -40,7 +40,8 @@ async fn k7_a_change_of_keys_that_is_due_is_dated_by_the_ledgers_time() {
 
     let mut state = json!(Governance::new(&committee));
     let owner = member.governance_key.to_string();
-    state["key_changes"][owner] = json!(PendingKeyChange {
+    state["key_change_counts"][&owner] = json!(1);
+    state["key_changes"][&owner] = json!(PendingKeyChange {
         hash: Digest::default(),
         member,
         ready_since: Some(timestamp),

@@ -242,6 +242,9 @@ async fn client_while_moving(moving: usize, scripts: Vec<Script>) -> Client {
     }
     let scripts = scripts.into_iter().map(|script| story.serving(script));
     let mut config = config_of(&story.keys, scripts.collect::<Vec<_>>()).await;
+    if moving == config.endpoints.len() {
+        config.seeds.extend(config.endpoints[0].url.clone());
+    }
     config.endpoints[..moving].iter_mut().for_each(|it| it.url = None);
     Client::new(story.network(Trust::default()), config).unwrap()
 }
