@@ -20,3 +20,5 @@ Two other readers still waited for good: [storage-46](storage-46-a-rebuild-that-
 **Cold storage.** The review feared that a bucket which puts old objects in cold storage has all history fetched again in each round of the slow scrub. It is fetched once each time that it goes cold,
 and later rounds read the copies: `w10_what_is_in_cold_storage_is_fetched_once_and_not_in_every_round`. If the copies go cold faster than a round takes, that does come to every round.
 We count that as the repair at work, and not as a bug. A validator cannot serve what it cannot read, so its other choices are never to be whole, or to say so falsely. The storage page now forbids such a rule, like one that expires objects.
+
+A second review agrees. The fetching stays within W16, and nothing is replaced. A rule that takes the stamp too looks like an outage of the store, and is forbidden by the same line.

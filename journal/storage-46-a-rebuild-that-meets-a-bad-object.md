@@ -14,7 +14,9 @@ A check covers only executed blocks, so it first waits until the newest block in
 
 **Test.** `w10_a_lost_run_is_rebuilt_although_an_object_under_it_can_never_be_read` and `w16_that_rebuild_fetches_only_what_the_object_held`, which failed before.
 `w10_that_rebuild_gives_up_no_segment_that_may_be_the_only_copy` and `w10_nor_does_the_next_rebuild` catch the three planted bugs `segment-given-up-*`. It was not run with a real store.
-`w10_that_rebuild_goes_on_once_the_object_can_be_read_or_is_removed` now waits without a peer, since with one the rebuild ends by itself.
 
-**Cost.** Two checks of all history, during which the validator is not whole. The second is that of any lost segment. An error that lasts for 100 rounds and then passes costs the first: with one segment that is 10 s, or less on a busy validator.
+**Cost.** Two checks of all history, during which the validator is not whole. The second is that of any lost segment. An error that lasts for 100 rounds and ten minutes more, and then passes, costs the first.
 A rebuild reads the stamp before each archived segment.
+
+**Review.** The wait for the newest block was not enough: [storage-54](storage-54-given-up-ahead-of-execution.md). With each archived segment in turn as the bad one, no answer was wrong or lacking: `w10_a_segment_that_is_given_up_changes_no_answer`.
+The fix had also made `w10_that_rebuild_goes_on_once_the_object_can_be_read_or_is_removed` looser: it passed even if the object stayed unreadable. It has its peer and its old rounds back, and now fails in that case.

@@ -9,3 +9,5 @@
 **Test.** `w13_nor_once_the_list_of_moved_segments_has_gone_with_it`, which failed before, and the planted bug `versions-missed-only-beside-the-list`.
 
 **Cost.** A folder that has moved segments and has no `versions` checks all history once, and moves nothing until it has read the catalog. That is one from a build before storage-44, or one whose disk has had no free byte since its first move.
+
+**Review.** By reading only, nothing found. No object is stored while the versions count as lost, and a folder that is wrongly taken for such pays one check.

@@ -10,3 +10,5 @@
 The fix hid the planted bug of storage-50 from its test, so that test has a third case, in which the run is copied back and no segment is scanned.
 
 **Cost.** A damaged run holds up the members' maintenance until it is back. The reader that meets the damage scans up to 16 segments first, and the validator learns that it is not whole only after that.
+
+**Review.** The delay in the cost stays. It ends with that reader's scans or its first error, the segments are all still there, and reads say "behind" and never "absent". The changed test of storage-50 keeps both old cases, and still catches its planted bug.

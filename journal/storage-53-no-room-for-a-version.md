@@ -9,3 +9,5 @@
 **Test.** `w4_a_segment_leaves_a_full_disk_once_its_name_can_be_read_again`, which failed before.
 
 **Cost.** One spare object. A name that is really taken or unreadable still needs room for that file, as it always did.
+
+**Review.** By reading only, nothing found. Later tries find the spare object and make no other. If the note did reach the disk after all, it names an object that has read back.

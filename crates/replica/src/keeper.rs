@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use tidewater_protocol::{BlockResults, Height};
+use tidewater_protocol::{BlockResults, Height, Timestamp};
 use tidewater_storage::{Checkpoint, Error, Store};
 use tidewater_validator::Missing;
 
@@ -48,6 +48,7 @@ pub struct Keeper {
     overdue_blocks: u64,
     /// What [`Self::take_refill`] last said.
     reported_refill: Option<u64>,
+    now: Timestamp,
 }
 
 impl Keeper {
@@ -70,7 +71,14 @@ impl Keeper {
             archive_loss: None,
             overdue_blocks,
             reported_refill,
+            now: Timestamp(0),
         }
+    }
+
+    /// Tells it the validator's time, before every [`Self::step`]. Block time does not show how far
+    /// behind execution is.
+    pub fn set_time(&mut self, now: Timestamp) {
+        self.now = now;
     }
 
     /// Does one step. Call it about ten times a second, and again at once while it returns `true`.
@@ -79,8 +87,8 @@ impl Keeper {
         let head = self.shared.head();
         self.shared.loans.lock().expire(&self.shared.store, head.timestamp);
         unless_fatal(self.watch_slow_scrub(&head))?;
-        let newest = head.height.min(self.shared.durable_height());
-        unless_fatal(self.shared.store.watch_rebuild(newest))?;
+        let durable = self.shared.durable_height();
+        unless_fatal(self.shared.store.watch_rebuild(&head, durable, self.now))?;
         unless_fatal(self.take_up_archive())?;
         unless_fatal(self.make_room())?;
         let written =

@@ -95,6 +95,7 @@ pub(crate) fn execute(parts: &Parts, ready: Receiver<Ready>) -> Result<(), Stop>
 pub(crate) fn keep(parts: &Parts, mut keeper: Keeper) -> Result<(), Stop> {
     let Parts { mailboxes, metrics, evidence, .. } = parts;
     loop {
+        keeper.set_time(parts.clock.now());
         let has_more = keeper.step()?;
         for missing in keeper.take_missing() {
             metrics.repairs.inc();

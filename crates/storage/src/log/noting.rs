@@ -18,7 +18,7 @@ use crate::index::KeyRanges;
 use crate::record::{Key, Kind, Location};
 
 /// No epoch lets a batch live longer, so its block is at most this much older than its expiry.
-const LONGEST_LIFETIME: Duration = Duration::from_secs(300);
+pub(super) const LONGEST_LIFETIME: Duration = Duration::from_secs(300);
 /// No more blocks than this come in that time.
 const MOST_BLOCKS_IN_A_LIFETIME: u64 = 300_000;
 const REMEMBERED: NonZeroUsize = NonZeroUsize::new(1_024).unwrap();

@@ -4,9 +4,10 @@
 //! be the only copy. So it counts as lost only once all history has been checked without it. Until
 //! then its records are out of reach and not absent, so W16 limits what that check fetches.
 
-use tidewater_protocol::Height;
+use tidewater_protocol::{BlockResults, Height, Timestamp};
 
 use super::Log;
+use super::noting::LONGEST_LIFETIME;
 use crate::Error;
 use crate::damage::ALL_HEIGHTS;
 use crate::index::Index;
@@ -15,8 +16,8 @@ use crate::record::{Key, Kind};
 /// The rebuild has stalled once so many rounds have failed. Sooner, every error that passes would
 /// cost a check of all history.
 const MOST_ROUNDS: u32 = 100;
-/// About a minute, which a stalled rebuild waits after a failure. A read that times out holds up the
-/// other readers of the archive, and with them the check.
+/// About a minute, which a rebuild waits after a failure once a check is due. A read that times out
+/// holds up the other readers of the archive, and with them the check.
 const RESTING_STEPS: u32 = 600;
 
 /// How the rebuild has fared since the index last lost a run.
@@ -33,6 +34,9 @@ pub(super) struct Stall {
 enum Stage {
     #[default]
     Trying,
+    /// The segments may hold blocks that are not executed yet, and batches that no block names yet.
+    /// By this block time there are none. An error that passes until then costs no check either.
+    Outliving(Timestamp),
     /// A check covers only executed blocks, so it waits for this one, which was the newest.
     Executing(Height),
     Checking,
@@ -55,7 +59,7 @@ impl Stall {
 
     fn pass_over(&mut self, segment: u64) {
         self.passed = Some(segment);
-        if self.stage != Stage::Trying {
+        if !matches!(self.stage, Stage::Trying | Stage::Outliving(_)) {
             self.resting_steps = RESTING_STEPS;
         }
     }
@@ -84,14 +88,24 @@ impl Log {
     }
 
     /// Takes a stalled rebuild one stage further, if it can.
-    pub fn watch_rebuild(&self, executed: Height) -> Result<(), Error> {
+    pub fn watch_rebuild(
+        &self,
+        head: &BlockResults,
+        durable: Height,
+        now: Timestamp,
+    ) -> Result<(), Error> {
+        let executed = head.height.min(durable);
         let stall = &mut self.upkeep.lock().stall;
         if stall.rounds < MOST_ROUNDS || self.newest_unindexed().is_none() {
             return Ok(());
         }
         match stall.stage {
-            Stage::Trying => {
-                stall.stage = self.newest_indexed_block()?.map_or(Stage::Trying, Stage::Executing);
+            // A batch's lifetime may begin after it was stored, but by less than another.
+            Stage::Trying => stall.stage = Stage::Outliving(now + 2 * LONGEST_LIFETIME),
+            Stage::Outliving(time) if time <= head.timestamp => {
+                if let Some(newest) = self.newest_indexed_block()? {
+                    stall.stage = Stage::Executing(newest.max(head.height));
+                }
             }
             Stage::Executing(newest) if newest <= executed => {
                 tracing::error!("archived segments stay unreadable; checking all history");
@@ -106,7 +120,7 @@ impl Log {
         Ok(())
     }
 
-    /// The last segment never leaves, so the part that the index lacks is older.
+    /// This is for a clock that is behind. The part that the index lacks may hold newer ones.
     fn newest_indexed_block(&self) -> Result<Option<Height>, Error> {
         let blocks = Key::numbered(Kind::Block, 0)..=Key::last_of(Kind::Block);
         let search = self.state.read().index.search_last_own(&blocks);

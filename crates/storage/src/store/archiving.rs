@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidewater_protocol::{Block, BlockResults, Height};
+use tidewater_protocol::{Block, BlockResults, Height, Timestamp};
 
 use super::{Store, batches};
 use crate::log::Stamp;
@@ -73,9 +73,14 @@ impl Store {
 
     /// Has all history checked if archived segments keep the index from being rebuilt, and then lets
     /// the rebuild give them up. Call it with each step of upkeep. Any later check must reach up to
-    /// `executed`.
-    pub fn watch_rebuild(&self, executed: Height) -> Result<(), Error> {
-        self.log.watch_rebuild(executed)
+    /// `head`, the last executed block, or to the newest `durable` one if that is lower.
+    pub fn watch_rebuild(
+        &self,
+        head: &BlockResults,
+        durable: Height,
+        now: Timestamp,
+    ) -> Result<(), Error> {
+        self.log.watch_rebuild(head, durable, now)
     }
 
     /// Whether the right archive answers just now. This waits for it.
