@@ -25,6 +25,8 @@ const ROUNDS_PER_PATIENT_ELECTION: u32 = 8;
 const LONGEST_WINDOW_PER_VALIDATOR: Duration = Duration::from_millis(50);
 /// A leader may be late by a block interval, but by no more than this.
 const LONGEST_GRACE: Duration = Duration::from_millis(500);
+/// Or by this for each member, if that is more. A new leader gets certificates from all at once.
+const LONGEST_GRACE_PER_VALIDATOR: Duration = Duration::from_millis(10);
 /// Empty blocks are most of what an idle validator does, and cost more in a larger committee.
 const IDLE_INTERVAL_PER_VALIDATOR: Duration = Duration::from_millis(20);
 /// The most by which the idle interval is multiplied. An idle network must still replace a dead
@@ -44,6 +46,7 @@ pub(crate) struct Timing {
     batch_spacing: Duration,
     batches_per_block: f64,
     least_block_interval: Duration,
+    least_grace: Duration,
     idle_interval: Duration,
     quorum_round_trip: Duration,
     /// Whether a quorum answers pings soon enough for its round trip to be measured.
@@ -67,6 +70,7 @@ impl Timing {
         } else {
             ROUNDS_PER_PATIENT_ELECTION
         };
+        let longest_grace = LONGEST_GRACE.max(LONGEST_GRACE_PER_VALIDATOR * size as u32);
         Self {
             config,
             least_window: config.election_window.max(sending_time),
@@ -76,6 +80,7 @@ impl Timing {
                 .max(parameters.batch_spacing_for_blocks(size)),
             batches_per_block: parameters.block_capacity(size) as f64 / size as f64,
             least_block_interval: parameters.block_interval(),
+            least_grace: parameters.block_interval().min(longest_grace),
             idle_interval,
             quorum_round_trip: Duration::ZERO,
             is_quorum_in_reach: true,
@@ -154,7 +159,7 @@ impl Timing {
 
     /// How long a leader has to propose a certificate, and then again to get it committed.
     pub fn leader_timeout(&self) -> Duration {
-        let grace = self.least_block_interval.min(LONGEST_GRACE).max(self.step() / BLOCKS_PER_STEP);
+        let grace = self.least_grace.max(self.step() / BLOCKS_PER_STEP);
         self.timeout_with(self.block_interval() + grace)
     }
 

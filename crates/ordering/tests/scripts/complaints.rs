@@ -339,3 +339,27 @@ fn l4_a_slow_clock_does_not_blame_the_leader_for_dating_blocks_ahead() {
     }
     assert!(!has_complained.get());
 }
+
+/// A leader that is short of CPU takes so long to check certificates that they miss a block.
+#[test]
+fn l4_the_leader_of_a_large_committee_may_be_late_by_a_whole_long_block_interval() {
+    let usual = Parameters::for_committee_of(100);
+    let parameters = Parameters { batch_interval_ms: 2_000, block_interval_ms: 1_000, ..usual };
+    let mut network = Network::unstarted(TestNetwork::with(100, 1, parameters)).started();
+    let (leader, authors) = (network.leader(), network.followers());
+    network.load(&[leader], ms(2_000));
+    let failed_rounds = network.failed_rounds();
+    network.meddle(|letter| {
+        if matches!(letter.message, Message::Certificates(_)) {
+            letter.delay = ms(850);
+        }
+    });
+    // Each turn meets the block interval at another point.
+    for _ in 0..5 {
+        for &author in &authors[..40] {
+            network.offer(author);
+        }
+        network.load(&[leader], ms(2_200));
+    }
+    assert_eq!(network.failed_rounds(), failed_rounds);
+}
