@@ -1,15 +1,32 @@
 # campaign-4: older failures on small machines
 
-Open. [The register](../docs/bugs.md) has the commands. We ran only the first again, since the others need a large machine to themselves.
+Open. [The register](../docs/bugs.md) has the commands. The first table is older than [our last runs](#tried-again-at-c98d9fb).
 
 | failure | last seen | how it is marked |
 |---|---|---|
 | Sixteen processes on two vCPUs kept 80% of their capacity under overload, where we ask for 90%. Over 1% of the transfers got no answer. At bfe73e5 it was 23%, and 55% got none. | 25dc094, bfe73e5 | `overload` in `scripts/fault-campaign`, if the validators had two vCPUs |
-| 300 validators with a quarter of a core each gave no receipt for 49 s after a leader died. | 39da417 | Not marked: it needs many hosts. The cause that we found is mended, and tested in the simulator. |
+| 300 validators with a quarter of a core each gave no receipt for 49 s after a leader died. | 39da417 | `starved-dead-leader-300`, in the simulator. The cause that we found is mended. |
 | Six runs with 100 processes collapsed, probably because the machine had become slow. | 489cae7 | At 25dc094 four held, and the other two are part of [campaign-1](campaign-1-a-hundred-starved-processes.md). |
-| With 100 validators, `third-returns` had a p99 of 1.97, 2.05 and 2.01 s in three seeds, where we ask for 2 s. | before eaedd3b | Not marked: a seed takes 6 GB and eight minutes. |
+| With 100 validators, `third-returns` had a p99 of 1.97, 2.05 and 2.01 s in three seeds, where we ask for 2 s. | before eaedd3b | As campaign-22. |
 
 **Cause.** For the overload, the easy load already fills both vCPUs, so nothing is left to work off a backlog. [limits-16 and limits-17](limits-16-overload.md) are its smallest cases.
-Nobody has traced `third-returns`.
 
 Liars on tight uplinks are [batches-6](batches-6-feigned-backlog.md). The misses of `leaders-stretch-patience` are a matter of elections, and are not covered here.
+
+## Tried again, at c98d9fb
+
+`third-returns` is now [campaign-22](campaign-22-a-third-returns-among-a-hundred.md).
+
+The 300 validators ran in the simulator, on slow hosts, and not as processes. The intervals were 2,000 and 1,000 ms as before, and the leader died after 10 s.
+A simulated host also runs its tunnel, its kernel and a client, so a validator got 0.25 to 0.32 of it. These are all our runs, each of seed 0:
+
+| each host | a second | with [ordering-23](ordering-23-slow-leaders-deposed-in-turn.md) mended | longest gap, s | p50 / p99, s | verdict |
+|---|--:|---|--:|--:|---|
+| one core | 5,000 | no | 3.9 | 8.4 / 16.6 | held |
+| one core | 5,000 | yes | 3.9 | 2.6 / 6.6 | held |
+| half a core | 300 | no | 6.9 | 16 / 54 | broke P6: single transfers waited over 25 s, and 12 of 3,774 got no receipt |
+| half a core | 5,000 | no | 6.9 | 25 / 43 | broke P6: single transfers waited over 25 s. All were acked |
+| half a core | 5,000 | yes | 7.2 | 21 / 44 | the same |
+
+So the halt of 49 s did not come back. But hosts of half a core fall behind even before the leader dies, at the longest batch interval that genesis allows.
+The last row is `starved-dead-leader-300` in `scripts/simulator-campaign run FOLDER --long`, and is expected to fail.

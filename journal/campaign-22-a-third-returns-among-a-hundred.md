@@ -1,0 +1,20 @@
+# campaign-22: with 100 validators, a third that returns keeps the slowest 1% waiting for over 2 s
+
+Open. It was first listed as a part of campaign-4.
+
+**How it showed.** `third-returns` asks for a p99 of 2 s in every 5 s after the return. With 100 validators, seeds 0, 1 and 2 gave 2.41, 2.58 and 2.47 s at c98d9fb.
+[Before the outside review](a-third-returns.md) they gave 1.97, 2.05 and 2.01 s. Every transfer was acked, receipts never paused for 0.5 s, and all were ready within 26 s.
+With 31 validators seed 1 holds, at 1.69 s.
+
+**Cause.** The rise is the price of [batches-6](batches-6-feigned-backlog.md): a validator that says that it is catching up must pass a trial before it is handed transfers.
+We do not know the cause of the narrow miss that came before.
+
+| what we tried, in seed 1 | worst p99, s | why we did not keep it |
+|---|--:|---|
+| nothing | 2.58 | |
+| believe such validators without a trial | 2.02 | It still misses, and takes out the fix for batches-6. |
+| never stretch the batch interval (D3), our old suspect | 2.77 | It is worse. |
+
+`hosts-third-returns`, whose hosts have cores, missed its like target with 2.08 s in seed 0. Older code gave 1.96 and 2.14 s.
+
+**Run.** `third-returns-100` in `scripts/simulator-campaign run FOLDER --long` is expected to fail. A seed takes 6 GB and over eight minutes. We know no smaller case.
