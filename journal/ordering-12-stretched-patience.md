@@ -13,3 +13,5 @@ The dragging leader had proposed those batches, and the winner held back later o
 Giving a winner [less time for all that waits](ordering-6-odds.md#a-third-attempt) helps little. In 300 seeds from 3,000,000, the misses fell from 19 to 16 with ten validators, and from 6 to 5 with seven.
 
 **Test.** `leaders_that_stretch_the_patience_keep_nobody_waiting_for_3_s_in_any_seed` is expected to fail. It runs seeds until one misses, since any change of timing picks others.
+
+`leaders-stretch-patience-100` in the simulator's campaign may miss that limit too, and no other. At c98d9fb all of its 50 seeds held.
