@@ -34,6 +34,9 @@ pub struct NetworkOptions {
     /// share of this machine's, or 4 on several hosts]
     #[arg(long, value_name = "CORES")]
     cores_per_validator: Option<f64>,
+    /// Each author's rate cap, in megabytes a second [default: its share of a generous total]
+    #[arg(long, value_name = "MB", value_parser = value_parser!(u64).range(1..=10_000))]
+    author_rate_mb: Option<u64>,
     #[command(flatten)]
     intervals: IntervalOptions,
 }
@@ -63,6 +66,10 @@ impl NetworkOptions {
         let cores = self.cores_per_validator.unwrap_or(cores);
         let mut parameters = Parameters::for_machines(self.validators.into(), cores);
         self.intervals.apply(&mut parameters);
+        if let Some(rate_mb) = self.author_rate_mb {
+            parameters.author_rate_bytes_per_s = rate_mb * 1_000_000;
+            parameters.author_window_bytes = 6 * parameters.author_rate_bytes_per_s;
+        }
         parameters
     }
 
