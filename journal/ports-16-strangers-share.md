@@ -55,7 +55,7 @@ That costs little more than closing it at once.
 
 **What is left.** With TLS, the handshake is what the meter protects, and it comes before the token. Any limit on an address's handshakes therefore hits both kinds of client, and with no limit one address can fill the API's thread.
 A larger limit would only move the threshold. A fix needs something that tells clients apart sooner, such as a port of their own for those with a token.
-We looked again, and built nothing. Until its handshake is paid for, a client with a token sends just what a stranger at its address can send, so every rule turns away the same part of both.
+[A reserve of handshakes failed](ports-17-handshakes-behind-one-address.md). Until its handshake is paid for, a client with a token sends just what a stranger at its address can send, so every rule turns away the same part of both.
 A ticket for resuming TLS would tell only those apart who have been here before. A secret in the first message would be a new protocol, and readable on the path.
 
 **Tests.** `without_tls_a_strangers_connections_leave_a_credential_at_its_address_a_way_in` and `a_connection_that_must_show_a_credential…`. `a_strangers_tls_handshakes_leave_a_credential_at_its_address_a_way_in` is the old test, and is still expected to fail.
