@@ -18,3 +18,6 @@ The planted bugs are `no-challenge-at-a-former-url`, `the-same-challenge-every-t
 Rust's test of clients-50 listed three members, of which one was down. That read now fails, as it does if nobody answers at the former URL. The test demands that, and the true height once the fourth is listed.
 
 **Cost.** A new kind of signed statement (17), and a new field in `GetBalance`. One more signature, and its check, for each member at a former URL in each confirmed read. Other reads are as before.
+
+**Review.** By reading, we found no way to an older height. Each question has a new challenge, the validator confirms that it is current after that has come, and only that member's signature in the newest epoch counts.
+The kind is part of what is signed. The signature is made on a reader's thread and charged to the caller, like that of a balance. The changed tests refuse every unsigned height that the old ones did.

@@ -12,3 +12,5 @@ With four members, one liar that held another's former URL was enough. It could 
 **Tests.** `k4_a_liar_at_a_former_url_cannot_make_up_what_is_in_force` failed before. `k4_a_lone_validator_is_believed_at_its_former_url` asks a real validator. The planted bug is `governance-from-a-former-url`.
 
 **Cost.** A new kind of signed statement (18), and two new fields in `GetGovernance`.
+
+**Review.** By reading, we found nothing. The validator signs the very state that it sends, and takes that state after it has confirmed that it is current.

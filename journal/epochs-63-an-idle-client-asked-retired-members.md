@@ -12,3 +12,6 @@ When it woke, it asked its own last committee, and compared from that epoch on. 
 **Cost.** Only that first client's addresses and seeds are asked.
 
 **What remains.** Handovers that a Rust program adds with `Network::extend` may come from anybody. So they are compared at the next call, however long ago that committee has left.
+
+**Review.** That cost was a bug, and the rule has been replaced: [epochs-66](epochs-66-only-the-first-client-compared.md). We left `Network::extend` as it is.
+Until its next call a client has only its last committee to ask, as has one that starts from an old file, and not to ask would let a forged handover pass.

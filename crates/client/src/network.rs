@@ -7,7 +7,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
 use tidewater_protocol::{
@@ -20,6 +20,9 @@ use crate::refresh::Refreshes;
 use crate::{ConfigError, Forgery, ReadError, SavedHandovers};
 
 const REMEMBERED_BLOCKS: u64 = 512;
+/// A committee is asked for this long after the first client has replaced it. Later its keys may be
+/// anybody's. It is counted by the wall clock, which runs on while the machine sleeps.
+const OUTGOING_TIME: Duration = Duration::from_secs(60);
 
 /// What a client starts from besides genesis.
 #[derive(Clone, Debug, Default)]
@@ -42,10 +45,17 @@ pub struct Network {
     verified: Vec<Mutex<Option<CertifiedResults>>>,
     newest_height: AtomicU64,
     forgery: OnceLock<Forgery>,
-    /// The handovers up to the newest committee that any client has seated.
-    seated: Mutex<Option<Epochs>>,
+    seated: Mutex<Seated>,
     pub(crate) refreshes: Refreshes,
     pub(crate) clock: LedgerClock,
+}
+
+/// The committees that clients have seated, each as the handovers up to it.
+#[derive(Debug, Default)]
+struct Seated {
+    newest: Option<Epochs>,
+    /// Oldest first, with the time at which the first client replaced it.
+    replaced: Vec<(Epochs, SystemTime)>,
 }
 
 #[derive(Debug)]
@@ -103,14 +113,23 @@ impl Network {
         self.known.read().epochs.clone()
     }
 
-    /// Gives every known handover, and those up to the outgoing committee if no client has replaced
-    /// that yet. An idle client's own committee may have retired long ago, and is not asked (K6).
-    pub(crate) fn seat_newest(&self) -> (Epochs, Option<Epochs>) {
-        let mut seated = self.seated.lock();
+    /// Gives every known handover, and those up to the committee that a client must ask as it leaves
+    /// its `own` epoch (K6). That is the oldest from there on that was not replaced long ago.
+    pub(crate) fn seat_newest(
+        &self,
+        own: Option<Epoch>,
+        now: SystemTime,
+    ) -> (Epochs, Option<Epochs>) {
+        let epoch_of = |epochs: &Epochs| epochs.newest().epoch();
+        let Seated { newest, replaced } = &mut *self.seated.lock();
         let epochs = self.epochs();
-        let outgoing = seated.replace(epochs.clone());
-        let epoch = epochs.newest().epoch();
-        (epochs, outgoing.filter(|it| it.newest().epoch() < epoch))
+        let last = newest.replace(epochs.clone()).unwrap_or_else(|| epochs.clone());
+        let own = own.unwrap_or(epoch_of(&last));
+        replaced.retain(|(_, at)| now < *at + OUTGOING_TIME);
+        if epoch_of(&last) < epoch_of(&epochs) {
+            replaced.push((last, now));
+        }
+        (epochs, replaced.iter().map(|(it, _)| it).find(|it| epoch_of(it) >= own).cloned())
     }
 
     /// How long a transfer must wait if an amendment has made its deadline too far, and this SDK may

@@ -2,6 +2,7 @@
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use tidewater_protocol::{Committee, Epochs, Member, PublicKey, ValidatorIndex};
@@ -85,7 +86,8 @@ impl Directory {
             return roster.clone();
         }
         let former = newest.as_ref().map_or(&[][..], |roster| &roster.validators);
-        let (epochs, outgoing) = self.network.seat_newest();
+        let own = newest.as_ref().map(|roster| roster.committee.epoch());
+        let (epochs, outgoing) = self.network.seat_newest(own, SystemTime::now());
         if let Some(outgoing) = outgoing {
             self.compare_with(&outgoing, former);
         }
@@ -163,9 +165,44 @@ fn former_urls(member: &Member, committee: &Committee, epochs: &Epochs) -> Vec<S
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use tidewater_testkit::TestNetwork;
+    use tokio::net::TcpListener;
+    use tokio::time::timeout;
 
     use super::*;
+
+    /// Another client followed the first handover 61 s ago, so a founder's URL and a quorum of their
+    /// keys may be a thief's. This one has been idle, and is the first to hear of the second.
+    #[tokio::test]
+    async fn k6_an_idle_client_asks_the_outgoing_members_and_not_its_own_retired_ones() {
+        let keys = TestNetwork::new(4);
+        let (mut listeners, mut endpoints) = (Vec::new(), Vec::new());
+        for member in [0, 1] {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let url = format!("http://{}", listener.local_addr().unwrap());
+            endpoints.push(Endpoint::new(keys.governance_key(member), url));
+            listeners.push(listener);
+        }
+        let network = Network::of(keys.committee.clone());
+        let config = ClientConfig { only_listed: true, ..ClientConfig::new(endpoints) };
+        let idle = Directory::new(network.clone(), config).unwrap();
+        let hand_over = |height, members: &[u16]| {
+            let handover = keys.hand_over(&network.committee(), height, members, |_| {});
+            network.extend(vec![handover]).unwrap();
+        };
+        idle.roster();
+        hand_over(10, &[4, 1, 2, 3]);
+        network.seat_newest(None, SystemTime::now() - Duration::from_secs(61));
+        hand_over(20, &[4, 5, 2, 3]);
+        idle.roster();
+
+        let asked =
+            |member: usize, secs| timeout(Duration::from_secs(secs), listeners[member].accept());
+        assert!(asked(1, 30).await.is_ok(), "it has not asked the outgoing member");
+        assert!(asked(0, 1).await.is_err(), "it has asked a retired one");
+    }
 
     #[test]
     fn k4_a_former_url_counts_only_under_the_same_key_and_if_nobody_else_has_it() {

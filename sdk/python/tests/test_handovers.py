@@ -179,6 +179,24 @@ def test_the_comparison_does_not_wait_for_the_clients_next_call() -> None:
                 time.sleep(0.1)
 
 
+def test_a_client_compares_although_another_has_just_replaced_its_committee() -> None:
+    epochs, said = Epochs(GENESIS), {"epoch": 1, "handovers": HANDOVERS[:1]}
+    with liar(lambda _: said) as (honest, _):
+        first, second = (
+            Roster(epochs, [Endpoint(GENESIS.members[1], url)], True, [], None)
+            for url in ("http://127.0.0.1:1", honest)
+        )
+        first.line()
+        second.line()
+        epochs.adopt(epochs.chain.extended(CHAIN["rival_handovers"]))
+        first.line()
+        with pytest.raises(Forgery):
+            second.line()
+            for _ in range(300):
+                epochs.check_no_forgery()
+                time.sleep(0.1)
+
+
 def test_an_idle_client_does_not_ask_a_committee_that_another_has_replaced() -> None:
     epochs, forged = Epochs(GENESIS), {"epoch": 1, "handovers": CHAIN["rival_handovers"]}
     with liar(lambda _: forged) as (thief, asked):
@@ -190,7 +208,8 @@ def test_an_idle_client_does_not_ask_a_committee_that_another_has_replaced() -> 
         busy.line()
         epochs.adopt(epochs.chain.extended(HANDOVERS[:1]))
         busy.line()
-        idle.line()
+        with mock.patch("tidewater.epochs.time", lambda: time.time() + 61):
+            idle.line()
         time.sleep(1)  # Time for the thief to answer, had it been asked.
         epochs.check_no_forgery()
         assert not asked

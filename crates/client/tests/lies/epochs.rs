@@ -549,36 +549,26 @@ fn k6_also_if_the_committee_is_replaced_outside_the_runtime() {
     }
 }
 
-/// One client has followed the first handover. Since then a founder's URL and a quorum of their keys
-/// have fallen to a thief. The other client has been idle, and is the first to hear of the second.
+/// The first client to follow the forged handovers reaches no honest member. The other does.
 #[tokio::test]
-async fn k6_an_idle_client_asks_the_outgoing_members_and_not_its_own_retired_ones() {
-    static HAS_ASKED: AtomicBool = AtomicBool::new(false);
-    let story = Story::new().then(&[4, 1, 2, 3]).then(&[4, 5, 2, 3]);
-    let fork = Story::new().then(&[6, 7, 8, 9]);
-    let said = NodeStatus { epoch: Epoch(1), ..status(&story.keys, 1) };
-    let outgoing = Script::default().on("GetStatus", move |()| {
-        HAS_ASKED.store(true, Ordering::SeqCst);
-        vec![proto::NodeStatus::from(said.clone())]
-    });
-    let idle = story.client([fork.honest(), outgoing]).await;
-    let network = idle.network();
-    let busy = Client::new(network.clone(), config_of(&story.keys, [Script::default()]).await);
-    for (handover, client) in
-        SavedHandovers::of(&story.epochs).handovers.into_iter().zip([&busy.unwrap(), &idle])
-    {
+async fn k6_a_client_compares_although_another_has_just_replaced_its_committee() {
+    let story = Story::new().then(&[4, 1, 2, 3]);
+    let fork = Story::new().then(&[6, 7, 8, 9]).then(&[6, 7, 8, 9]);
+    let second = story.client([story.honest()]).await;
+    let network = second.network();
+    let config = config_of(&story.keys, [Script::default()]).await;
+    let first = Client::new(network.clone(), config).unwrap();
+    // Nothing else runs on this thread meanwhile.
+    for handover in SavedHandovers::of(&fork.epochs).handovers {
         network.extend(vec![handover]).unwrap();
-        client.validators();
+        first.validators();
     }
 
-    let began = std::time::Instant::now();
-    while !HAS_ASKED.load(Ordering::SeqCst) {
-        assert!(began.elapsed() < Duration::from_secs(30), "it has not asked the outgoing member");
+    let (_, began) = (second.validators(), std::time::Instant::now());
+    while network.forgery().is_none() {
+        assert!(began.elapsed() < Duration::from_secs(30), "it has not compared the chains");
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
-    // Time for the thief to answer, had it been asked too.
-    tokio::time::sleep(Duration::from_secs(1)).await;
-    assert!(network.forgery().is_none(), "retired keys have stopped it");
 }
 
 #[tokio::test]

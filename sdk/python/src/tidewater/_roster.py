@@ -58,7 +58,7 @@ class Roster:
         """The members of the newest known epoch. There is at least one."""
         with self._lock:
             if self.epochs.chain is not self._seated:
-                chain, outgoing = self.epochs.seat_newest()
+                chain, outgoing = self.epochs.seat_newest(self._seated)
                 if outgoing:
                     # One liar's answer may have ended the epoch, and a forged committee would hide
                     # the true one for good. So the outgoing one is asked once more (K6).

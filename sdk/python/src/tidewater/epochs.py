@@ -9,6 +9,7 @@ from collections.abc import Iterable
 from hashlib import sha256
 from os import PathLike
 from pathlib import Path
+from time import time
 
 from ._codec import Json, exactly, text, uint, untrusted
 from .committee import Committee
@@ -17,6 +18,9 @@ from .errors import Forgery, InvalidProof
 from .genesis import Genesis
 
 _HANDOVER = b"\x0b"
+# A committee is asked for this long after the first client has replaced it. Later its keys may be
+# anybody's. It is counted by the wall clock, which runs on while the machine sleeps.
+_OUTGOING_S = 60
 _LOG = logging.getLogger(__package__)
 
 
@@ -105,16 +109,23 @@ class Epochs:
                 raise Forgery(json.loads(kept.read_bytes()))
         self.chain = Chain(genesis.committee).extended(self._saved())
         self._seated: Chain | None = None
+        # Oldest first, with the time at which the first client replaced it.
+        self._replaced: list[tuple[Chain, float]] = []
         self._seating = threading.Lock()
 
-    def seat_newest(self) -> tuple[Chain, Chain | None]:
-        """The chain, and the one up to the outgoing committee if no client has replaced that yet.
+    def seat_newest(self, own: Chain | None) -> tuple[Chain, Chain | None]:
+        """The chain, and the one up to the committee that a client must ask as it leaves its `own`.
 
-        An idle client's own committee may have retired long ago, and is not asked (K6).
+        That is the oldest from there on that was not replaced long ago (K6).
         """
         with self._seating:
-            outgoing, self._seated = self._seated, self.chain
-            return self._seated, None if outgoing is self._seated else outgoing
+            chain, now = self.chain, time()
+            last, self._seated = self._seated or chain, chain
+            self._replaced = [(it, at) for it, at in self._replaced if now - at < _OUTGOING_S]
+            if last is not chain:
+                self._replaced.append((last, now))
+            epoch = (own or last).newest.epoch
+            return chain, next((it for it, _ in self._replaced if it.newest.epoch >= epoch), None)
 
     @property
     def newest(self) -> Committee:

@@ -10,12 +10,14 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Predicate;
 
 /**
  * The handovers that a client knows, which carry the trust in genesis over to the newest committee.
@@ -25,6 +27,9 @@ import java.util.function.Predicate;
  * validators, one retired key and one liar are f+1.
  */
 public final class Epochs {
+  /** A committee is asked for this long after the first client has replaced it. */
+  private static final Duration OUTGOING_TIME = Duration.ofSeconds(60);
+
   private static final System.Logger LOG = System.getLogger("tidewater");
 
   /** Held while handovers are fetched, since they are large. */
@@ -39,7 +44,12 @@ public final class Epochs {
   /** Null unless two valid handovers for one epoch have been met. */
   private volatile JsonNode evidence;
   /** The handovers up to the newest committee that any client has seated, or null. */
-  private final AtomicReference<Chain> seated = new AtomicReference<>();
+  private Chain seated;
+  /** Oldest first. Its lock also guards {@link #seated}. */
+  private final List<Replaced> replaced = new ArrayList<>();
+
+  /** The handovers up to a committee, and when the first client replaced it. */
+  private record Replaced(Chain chain, Instant at) {}
 
   /** Starts from genesis, and keeps the handovers in memory only. */
   public Epochs(Genesis genesis) {
@@ -85,14 +95,23 @@ public final class Epochs {
   }
 
   /**
-   * Notes that a client has seated this chain's committee. Gives the chain up to the outgoing one if
-   * no client has replaced that yet, or else null. An idle client's own committee may have retired
-   * long ago, and is not asked (K6).
+   * Notes that a client has seated this chain's committee in place of its {@code own}, if it had one.
+   * Gives the chain up to the committee that it must ask, or null. That is the oldest from its own on
+   * that was not replaced long ago, since retired keys may be anybody's (K6).
    */
-  Chain seat(Chain newer) {
-    Predicate<Chain> isOlder = it -> it.newest().epoch() < newer.newest().epoch();
-    Chain outgoing = seated.getAndUpdate(it -> it == null || isOlder.test(it) ? newer : it);
-    return outgoing != null && isOlder.test(outgoing) ? outgoing : null;
+  Chain seat(Chain newer, Committee own, Instant now) {
+    synchronized (replaced) {
+      Chain last = seated == null ? newer : seated;
+      boolean isFirst = last.newest().epoch() < newer.newest().epoch();
+      seated = isFirst ? newer : last;
+      replaced.removeIf(it -> !now.isBefore(it.at.plus(OUTGOING_TIME)));
+      if (isFirst) {
+        replaced.add(new Replaced(last, now));
+      }
+      int epoch = (own == null ? last.newest() : own).epoch();
+      var chains = replaced.stream().map(Replaced::chain);
+      return chains.filter(it -> it.newest().epoch() >= epoch).findFirst().orElse(null);
+    }
   }
 
   boolean isTrusted(Chain it) {

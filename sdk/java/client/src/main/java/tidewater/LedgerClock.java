@@ -23,7 +23,7 @@ final class LedgerClock {
     Instant signedTime() throws InterruptedException;
   }
 
-  private final InstantSource own;
+  final InstantSource own;
   private final LongSupplier nanos;
   private final Lock turn = new ReentrantLock();
   private volatile Signed signed;

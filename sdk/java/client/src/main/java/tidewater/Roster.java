@@ -53,7 +53,7 @@ final class Roster {
   synchronized List<Connection> line() {
     if (seated != epochs.newest()) {
       Chain chain = epochs.chain();
-      Chain outgoing = epochs.seat(chain);
+      Chain outgoing = epochs.seat(chain, seated, clock.own.instant());
       if (outgoing != null) {
         refresher.compareWithOutgoing(lineOf(outgoing), outgoing);
       }

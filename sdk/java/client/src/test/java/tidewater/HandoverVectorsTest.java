@@ -15,7 +15,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.InstantSource;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The chain of handovers that the Rust and the Python code are pinned by. */
 class HandoverVectorsTest {
+  private Instant now = Instant.now();
   private final JsonNode all =
       Json.MAPPER.readTree(Localnet.ROOT.resolve("docs/vectors.json").toFile());
   private final JsonNode vectors = all.get("epochs");
@@ -241,13 +242,27 @@ class HandoverVectorsTest {
     Roster busy = seated(epochs, new ArrayList<>());
     epochs.adopt(epochs.chain().extended(handovers));
     busy.line();
+    now = now.plusSeconds(61);
     idle.line();
     assertEquals(List.of(), calls);
   }
 
+  /** The first may reach no honest member, or be closed before one answers. */
+  @Test
+  void aClientComparesAlthoughAnotherHasJustReplacedItsCommittee() {
+    var epochs = new Epochs(genesis);
+    var calls = new ArrayList<Runnable>();
+    Roster first = seated(epochs, new ArrayList<>());
+    Roster second = seated(epochs, calls);
+    epochs.adopt(epochs.chain().extended(vectors.get("rival_handovers")));
+    first.line();
+    second.line();
+    assertEquals(genesis.endpoints().size(), calls.size(), "each outgoing member is asked");
+  }
+
   /** The calls that it would make in the background are only kept. */
-  private static Roster seated(Epochs epochs, List<Runnable> calls) {
-    var clock = new LedgerClock(InstantSource.system(), System::nanoTime);
+  private Roster seated(Epochs epochs, List<Runnable> calls) {
+    var clock = new LedgerClock(() -> now, System::nanoTime);
     var roster = new Roster(epochs, Options.DEFAULT, calls::add, clock);
     roster.line();
     return roster;
