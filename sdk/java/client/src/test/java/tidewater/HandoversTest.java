@@ -60,16 +60,40 @@ class HandoversTest extends NetworkTest {
     assertTrue(order.deadline().isBefore(Instant.now().plusSeconds(10)), "it is too far");
   }
 
-  /** Validator 3 stays where it was. */
   private void publishADeadUrl() throws Exception {
+    publish(URI.create("http://127.0.0.1:1"));
+  }
+
+  /** Validator 3 stays where it was. */
+  private void publish(URI url) throws Exception {
+    Address member = network.genesis.endpoints().get(3).member();
     String keys = "localnet/validator-3";
+    String move = "move-" + url.getPort();
+    String signed = "signed-" + url.getPort();
     String change = "governance change-keys --member validator-3 --keys %s/validator.key";
-    network.run((change.formatted(keys) + " --client-url http://127.0.0.1:1 --out move").split(" "));
-    network.run("governance", "sign", "move", "--key", keys + "/governance.key", "--out", "signed");
-    network.run("governance", "submit", "move", "signed");
-    network.run("governance", "wait", "move");
-    while (client.epochs().newest().epoch() == 0) {
+    network.run((change.formatted(keys) + " --client-url " + url + " --out " + move).split(" "));
+    network.run("governance", "sign", move, "--key", keys + "/governance.key", "--out", signed);
+    network.run("governance", "submit", move, signed);
+    network.run("governance", "wait", move);
+    while (!client.epochs().newest().urlOf(member).equals(url.toString())) {
       client.submit(aliceToBob(1));
+    }
+  }
+
+  /** The liar passes everything on, but for the signature on a challenge. */
+  @Test
+  void k4NoUnsignedHeightIsTakenFromAFormerUrl() throws Exception {
+    BiConsumer<String, ObjectNode> unsigned =
+        (path, it) -> {
+          if (path.contains("challenge=")) {
+            it.remove("share");
+          }
+        };
+    try (var liar = new Liar(network.genesis.endpoints().get(3), unsigned)) {
+      publish(liar.url());
+      network.amend("--set", "key_change_interval_ms=10000");
+      publishADeadUrl();
+      assertThrows(UnavailableException.class, () -> readFrom(3, 2));
     }
   }
 
