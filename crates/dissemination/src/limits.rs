@@ -12,6 +12,8 @@ use crate::Config;
 const INITIAL_WINDOW: Duration = Duration::from_millis(750);
 /// No slowdown cuts an author to less than an eighth of its cap, unless its batches stay this large.
 const SMALL_BATCH_BYTES: u64 = 64 << 10;
+/// About 160 usual transfers a second.
+const LEAST_PACE_BYTES_PER_S: u64 = 80_000;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Limits {
@@ -167,6 +169,12 @@ impl Limits {
     /// same on slow machines: they carry less in a second, but each byte is in flight for longer.
     pub fn initial_window_bytes(&self) -> u64 {
         self.bytes_in(INITIAL_WINDOW).max(1)
+    }
+
+    /// The pace that an author assumes if it has measured less (D2). Every batch has a fixed cost, so
+    /// to cut batches further would only lower the pace again.
+    pub fn least_pace_bytes_per_s(&self) -> u64 {
+        (self.max_uncertified_bytes() / 6).max(LEAST_PACE_BYTES_PER_S)
     }
 
     /// An author seals nothing while this much lacks a certificate (D4). More would only wait in

@@ -7,6 +7,7 @@ mod checkers;
 mod hand_off;
 mod own_batches;
 mod parcel_checks;
+mod quorum_delay;
 mod recent_use;
 mod sealing;
 mod spare;
@@ -41,6 +42,12 @@ const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
 /// A batch that has no certificate after this long is late (D2).
 const CERTIFIED_WITHIN: Duration = Duration::from_secs(1);
+
+/// On small machines, a transfer is at risk if its time left is under this many waits for a quorum (D2).
+const WAITS_TO_BE_SAFE: u32 = 4;
+/// It is then refused unless its time left is this many times what the work ahead of it needs. The
+/// rest is for ordering. A wider margin refused loads that would have got through.
+const TIMES_THE_WORK_AHEAD: f64 = 1.5;
 
 /// The wait that the queue's length is set for under overload.
 const USUAL_WAIT: Duration = Duration::from_millis(200);
@@ -134,13 +141,18 @@ impl Author {
         let retry_after = (wait / 3).max(step.limits.batch_interval / 2);
         let retry_after = retry_after.clamp(LONGEST_WAIT / 10, LONGEST_WAIT / 2);
         let most_bytes = self.queue_limit_bytes(&step.limits, client);
+        let wait_for_quorum = self.batches.wait_for_quorum(step);
         let mut accepted_bytes = 0;
         let admit = |transfer| {
             let pending = Pending { accepted: Some((client, step.now)), ..Pending::new(transfer) };
             if self.in_flight.contains(&pending.id) || self.hand_off.contains(&pending.id) {
                 return Admission::Accepted;
             }
-            if is_backed_up || self.local.bytes() > most_bytes || !self.local.has_room_for(source) {
+            let is_full = self.local.bytes() > most_bytes || !self.local.has_room_for(source);
+            let time_left = pending.id.deadline().since(step.now);
+            if self.may_expire(&step.limits, wait_for_quorum, time_left) {
+                Admission::Busy { retry_after: 2 * retry_after }
+            } else if is_backed_up || is_full {
                 Admission::Busy { retry_after }
             } else {
                 accepted_bytes += pending.counted_bytes();
@@ -159,6 +171,20 @@ impl Author {
     fn are_peers_overloaded(&self, step: &Step) -> bool {
         let sealed_before = step.now - step.limits.scaled(CERTIFIED_WITHIN);
         self.batches.uncertified_bytes_before(sealed_before) > step.limits.max_batch_bytes
+    }
+
+    /// Whether a transfer would wait so long for its certificate that the work on it could be wasted
+    /// (D2). The other limits grow with the slowdown, and a deadline does not.
+    fn may_expire(&self, limits: &Limits, wait_for_quorum: Duration, time_left: Duration) -> bool {
+        if limits.slowdown <= 1.0 || WAITS_TO_BE_SAFE * wait_for_quorum <= time_left {
+            return false;
+        }
+        let uncertified_bytes = self.window.in_flight_bytes() - self.batches.certified_bytes();
+        let ahead_bytes = self.queued_bytes() + uncertified_bytes;
+        let executed_bytes_per_s =
+            self.window.completed_bytes() as f64 / limits.target_delay().as_secs_f64();
+        let pace_bytes_per_s = executed_bytes_per_s.max(limits.least_pace_bytes_per_s() as f64);
+        TIMES_THE_WORK_AHEAD * ahead_bytes as f64 > pace_bytes_per_s * time_left.as_secs_f64()
     }
 
     /// Takes on the checking of a parcel, but only out of spare capacity: its

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tidewater_protocol::{Batch, BatchDigest, SignerSet, Timestamp, TransferId, ValidatorIndex};
 
+use super::quorum_delay::QuorumDelay;
 use crate::Message;
 use crate::action::Step;
 use crate::collector::Collector;
@@ -39,6 +40,7 @@ pub(crate) struct OwnBatches {
     patient_until: Option<Timestamp>,
     /// The sealing date of the newest one that any peer has signed.
     signed_until: Timestamp,
+    quorum_delay: QuorumDelay,
 }
 
 pub(crate) struct OwnBatch {
@@ -77,6 +79,21 @@ impl OwnBatches {
 
     pub fn signed_by_peer(&mut self, sealed_at: Timestamp) {
         self.signed_until = self.signed_until.max(sealed_at);
+    }
+
+    /// Notes that a batch has a quorum of shares, or a certificate.
+    pub fn signed_by_quorum(&mut self, now: Timestamp, digest: &BatchDigest) {
+        if let Some(own) = self.batches.get(digest) {
+            self.quorum_delay.note(now, own.batch.header().not_before);
+        }
+    }
+
+    /// How much longer than a round trip our batches have lately waited for a quorum, or still do.
+    pub fn wait_for_quorum(&self, step: &Step) -> Duration {
+        let from = self.quorum_delay.answered_until + Duration::from_micros(1);
+        let oldest = self.uncertified.range(from..).next();
+        let waited = oldest.map_or(Duration::ZERO, |(&sealed_at, _)| step.now.since(sealed_at));
+        waited.max(self.quorum_delay.longest).saturating_sub(step.limits.quorum_round_trip)
     }
 
     /// Whether our batches wait to be sent. A slow quorum would not delay the first share (D21).

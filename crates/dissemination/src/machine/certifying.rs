@@ -60,6 +60,7 @@ impl Dissemination {
     fn on_quorum(&mut self, step: &Step, digest: BatchDigest) {
         let signers = self.collector.signers(&digest).expect("a share has just been added");
         self.author.checkers.answered(step, signers);
+        self.author.batches.signed_by_quorum(step.now, &digest);
         if self.author.checkers.is_cautious(step.now) {
             self.replace_if_stuck(step, &digest);
         }

@@ -78,6 +78,7 @@ impl Dissemination {
         if self.author.batches.is_uncertified(&digest) {
             let delay = step.now.since(header.not_before + step.limits.quorum_round_trip);
             self.author.batches.queueing_delay = delay;
+            self.author.batches.signed_by_quorum(step.now, &digest);
             self.server.own_batch_certified(step, delay);
         }
         self.author.batches.certified(&digest);

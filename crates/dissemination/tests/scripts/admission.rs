@@ -1,5 +1,8 @@
 //! From admission into a batch.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use tidewater_dissemination::Admission;
 use tidewater_protocol::TransferOrder;
 
@@ -234,4 +237,55 @@ fn d2_clients_are_refused_while_over_a_batch_is_late_for_its_certificate() {
     cluster.heal();
     cluster.run(ms(2_000));
     assert_eq!(cluster.submit(0, 1, &another), [Admission::Accepted]);
+}
+
+/// Machines so slow that no other rule refuses a client for seconds. The author knows its checkers.
+fn small_machines() -> Cluster {
+    let mut cluster = Cluster::with(4, |limits| {
+        (limits.author_rate_bytes_per_s, limits.batch_interval_ms) = (12_000_000, 100);
+    });
+    cluster.submit_one(0);
+    cluster.run(ms(200));
+    cluster
+}
+
+/// How many of 400 transfers that have `time_left` are accepted.
+fn offer(cluster: &mut Cluster, time_left: Duration) -> usize {
+    let transfers = cluster.transfers_due_in(time_left, 400, 500);
+    accepted(&cluster.submit(0, 1, &transfers))
+}
+
+#[test]
+fn d2_small_machines_that_are_behind_with_checks_refuse_what_would_expire() {
+    let mut cluster = small_machines();
+    cluster.waiting_jobs = Some(Default::default());
+    assert_eq!([(); 5].map(|()| offer(&mut cluster, ms(8_000))), [400; 5], "nothing is late yet");
+    cluster.run(ms(2_500));
+    assert_eq!(offer(&mut cluster, ms(8_000)), 0);
+    assert_eq!(offer(&mut cluster, ms(50_000)), 400, "these have time");
+
+    while cluster.waiting_jobs.as_ref().is_some_and(|jobs| !jobs.is_empty()) {
+        cluster.run_one_job();
+    }
+    cluster.waiting_jobs = None;
+    cluster.run(ms(500));
+    assert_eq!(BTreeSet::from_iter(&cluster.nodes[0].log).len(), 2_401);
+    let taken = [(); 5].map(|()| offer(&mut cluster, ms(8_000)));
+    assert_eq!(taken, [400; 5], "it has shown that it can carry these in time");
+
+    cluster.run(ms(6_000));
+    cluster.submit_one(0);
+    assert_eq!([(); 5].map(|()| offer(&mut cluster, ms(8_000))), [400; 5], "it is forgotten");
+}
+
+#[test]
+fn d2_a_checker_that_keeps_its_share_back_has_nobody_refused() {
+    for liar in 1..4 {
+        let mut cluster = small_machines();
+        cluster.lose(move |sent| sent.from == liar && sent.message.kind() == "shares");
+        for _ in 0..8 {
+            assert_eq!(offer(&mut cluster, ms(8_000)), 400);
+            cluster.run(ms(500));
+        }
+    }
 }

@@ -100,7 +100,17 @@ impl Cluster {
 
     /// New transfers of `size_bytes` each, with the longest deadline that is allowed.
     pub fn transfers(&mut self, count: usize, size_bytes: usize) -> Vec<Transfer> {
-        let deadline = self.now + self.network.committee.parameters().max_deadline_ahead();
+        let time_left = self.network.committee.parameters().max_deadline_ahead();
+        self.transfers_due_in(time_left, count, size_bytes)
+    }
+
+    pub fn transfers_due_in(
+        &mut self,
+        time_left: Duration,
+        count: usize,
+        size_bytes: usize,
+    ) -> Vec<Transfer> {
+        let deadline = self.now + time_left;
         let make = |_| {
             self.transfers_made += 1;
             let memo = vec![0; size_bytes - Transfer::MIN_BYTES];

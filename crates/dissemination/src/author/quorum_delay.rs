@@ -1,0 +1,33 @@
+//! How long our batches wait for a quorum of shares (D2).
+//!
+//! A certificate can take longer than that, because it also needs the batch's checkers (D8), which may be
+//! liars. A quorum needs no liar, so none can lengthen this delay by keeping its share back.
+
+use std::time::Duration;
+
+use tidewater_protocol::Timestamp;
+
+/// A long delay counts for this long, or each quick batch would let the next flood in.
+const MEMORY: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct QuorumDelay {
+    /// The sealing date of the newest batch that has had a quorum.
+    pub answered_until: Timestamp,
+    /// The longest delay of late.
+    pub longest: Duration,
+    longest_at: Timestamp,
+}
+
+impl QuorumDelay {
+    pub fn note(&mut self, now: Timestamp, sealed_at: Timestamp) {
+        if sealed_at <= self.answered_until {
+            return;
+        }
+        self.answered_until = sealed_at;
+        let delay = now.since(sealed_at);
+        if delay >= self.longest || now.since(self.longest_at) > MEMORY {
+            (self.longest, self.longest_at) = (delay, now);
+        }
+    }
+}
