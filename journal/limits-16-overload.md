@@ -117,3 +117,33 @@ So validators probably spend their cores on transfers that expire before they ar
 
 The first run of 2e2aa7a broke a promise, and we did not keep which. On a Xeon, twelve runs at 14,000 and 18,000 a second kept every promise. With one vCPU we made two runs each at 7,000, 9,000, 11,000 and 13,000 a second.
 Three broke P6, and nothing else: one at 11,000 with a gap of 10.03 s, and both at 13,000, with [16.1 s](../results/faults/failures/overload-on-one-vcpu-2e2aa7a.json) and 17.6 s. In all eight, some client waited 13 to 22 s.
+
+## The collapse on real processes, mended in part
+
+**Cause.** At 7,000 a second on one vCPU, validators refused 289 of 105,125 transfers, committed nearly all, and executed 13,296: the rest had expired. The checks of peers' batches got 7% of the core.
+Every limit of D2 is either a share of the rate cap or is multiplied by the slowdown, which is 16 there. So a client was refused after a wait of 8 s, or once batches were 16 s late. A deadline is not multiplied.
+We did not find which fix made this worse than at eaedd3b. No thread's priority had changed.
+
+**Fix.** Where the slowdown is over 1, an author refuses a transfer if its batches wait for a quorum for over a quarter of the time left, and the work ahead would take over two thirds of it (D2).
+It measures the wait for a quorum of shares and not for the certificate, which a lying checker can delay. With a deadline of 50 s the rule begins at a wait of 12.5 s. With the usual cores it never does.
+Test: `d2_small_machines_that_are_behind_with_checks_refuse_what_would_expire`, which fails without the rule.
+
+The command is that above, on one vCPU of a Xeon that carries about 2,000 a second. Compilers kept the machine busy, so runs differ widely. Old and new ran in turn or side by side, and the table has all runs of both.
+
+| offered a second | offered | acked before, thousands | longest gap, s | acked with the rule | longest gap, s |
+|--:|--:|---|---|---|---|
+| 2,500 | 37,302 | all, 4 times | 0.6 to 0.9 | all | 0.7 |
+| 3,000 | 44,814 | all, 4 times; 42; 7 | 0.6 to 8.4 | all or nearly, 3 times; **12; 13** | 0.6 to 5.2 |
+| 3,500 | 52,363 | 27; 52; 52 | 0.6 to 3.0 | **25; 36; 23** | 1.3 to 4.8 |
+| 7,000 | 105,125 | 13; 14 | 7.7; 7.3 | 31 | 2.1 |
+| 9,000 | 134,966 | 4 | **14.9** | 28 | 2.8 |
+| 11,000 | 165,071 | 11 | 8.8 | 31 | 3.5 |
+| 13,000 | 195,191 | 7; 2 | **16.2; 15.7** | 30; 21; 45 | 2.4; 6.7; 3.1 |
+
+Six of the runs with the rule were of a trial build, whose least pace was 6% lower. In two runs with the rule some client still waited over 10 s, and up to 17% of a hard overload got no answer, where it was 86 to 96%.
+
+**Cost.** A short load of about one and a half times the capacity gets fewer receipts. Before, validators often queued all of it and worked it off just in time. Now they begin to refuse, and the SDKs' retries then bring about 70,000 refusals.
+We think that these take the CPU, and that transfers grow old in the SDK meanwhile. We kept the rule, since a halt is worse.
+
+**What lost.** Refusing from a sixteenth of the time left, with work ahead of a third of it, acked 35,000 to 55,000 of a hard overload and answered nearly all. But it refused part of 2,500 a second in two runs of three.
+Leaving out of a batch what will probably expire was no help, in one run. At most one or two uncertified batches for each author gave mixed results, and is the next thing to try: each batch costs every validator a signature.
