@@ -9,6 +9,6 @@
 **Test.** `w15_history_is_not_whole_while_a_run_is_being_rebuilt`, which failed before, and the planted bug `whole-without-an-index`.
 The fix hid the planted bug of storage-50 from its test, so that test has a third case, in which the run is copied back and no segment is scanned.
 
-**Cost.** A damaged run holds up the members' maintenance until it is back. The reader that meets the damage scans up to 16 segments first, and the validator learns that it is not whole only after that.
+**Cost.** A damaged run holds up the members' maintenance until it is back.
 
-**Review.** The delay in the cost stays. It ends with that reader's scans or its first error, the segments are all still there, and reads say "behind" and never "absent". The changed test of storage-50 keeps both old cases, and still catches its planted bug.
+**Review.** The validator still said "whole" while the reader that met the damage scanned up to 16 segments: [storage-55](storage-55-whole-during-a-scan.md). The changed test of storage-50 keeps both old cases, and still catches its planted bug.

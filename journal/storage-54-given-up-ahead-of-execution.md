@@ -12,3 +12,7 @@ The wait for the newest block stays, for a clock that is far behind. With such a
 The fix hid the planted bug `segment-given-up-unexecuted` from its test, so that test has a third case. It was not run with real processes, and the simulator has no unreadable objects.
 
 **Cost.** A validator with such an object is not whole for ten minutes more, and for as long as block time stands still. In return, an error that passes within that time no longer costs a check of all history.
+
+**Review.** Nothing is given up early. A restart begins the wait anew, and a clock that is ahead lengthens it by its error, or until a restart: `w10_a_restart_in_those_ten_minutes_gives_up_nothing`.
+The rest is by reading. The validator's time never trails its newest commit by more than the skew, so even with a clock that is far behind, about ten minutes of new blocks come first.
+A segment that has been given up does not come back when its object reads again. By then the check has read every executed block from elsewhere, and handovers and votes lie in files of their own.

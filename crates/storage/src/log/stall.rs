@@ -95,7 +95,9 @@ impl Log {
         now: Timestamp,
     ) -> Result<(), Error> {
         let executed = head.height.min(durable);
-        let stall = &mut self.upkeep.lock().stall;
+        // Like `maintain`, it never waits for a reader's scan.
+        let Some(mut upkeep) = self.upkeep.try_lock() else { return Ok(()) };
+        let stall = &mut upkeep.stall;
         if stall.rounds < MOST_ROUNDS || self.newest_unindexed().is_none() {
             return Ok(());
         }
