@@ -32,5 +32,5 @@ So the halt of 49 s did not come back. But hosts of half a core fall behind even
 The last row is `starved-dead-leader-300` in `scripts/simulator-campaign run FOLDER --long`, and is expected to fail.
 
 **The 23% may be the machine's.** In that run the easy load already took 3 s and more before the overload began, while other work ran beside it. We made the same burst once at c98d9fbf, with the validators ahead of all other work on their two vCPUs.
-It acked about 8,000 a second during the overload, and left 30% unanswered. [The cause of that, and a rule against it](limits-16-overload.md#the-collapse-on-real-processes-mended-in-part), are with limits-16.
-A stricter trial of that rule answered every transfer, at about 7,000 a second. We have not run `overload` with the rule as it was kept.
+It acked about 7,000 a second during the overload, and left 30% unanswered. [The cause of that, and a rule against it](limits-16-overload.md#the-collapse-on-real-processes-mended-in-part), are with limits-16.
+A stricter trial of that rule answered every transfer, at the same rate. We have not run `overload` with the rule as it was kept.

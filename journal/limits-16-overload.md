@@ -140,7 +140,7 @@ The command is that above, on one vCPU of a Xeon that carries about 2,000 a seco
 | 11,000 | 165,071 | 11 | 8.8 | 31 | 3.5 |
 | 13,000 | 195,191 | 7; 2 | **16.2; 15.7** | 30; 21; 45 | 2.4; 6.7; 3.1 |
 
-Six of the runs with the rule were of a trial build, whose least pace was 6% lower. In two runs with the rule some client still waited over 10 s, and up to 17% of a hard overload got no answer, where it was 86 to 96%.
+Six of the runs with the rule were of a trial build, whose least pace was 6% lower. In two runs with the rule some client still waited over 10 s, and up to 14% of a hard overload got no answer, where it was 86 to 96%.
 
 **Cost.** A short load of about one and a half times the capacity gets fewer receipts. Before, validators often queued all of it and worked it off just in time. Now they begin to refuse, and the SDKs' retries then bring about 70,000 refusals.
 We think that these take the CPU, and that transfers grow old in the SDK meanwhile. We kept the rule, since a halt is worse.

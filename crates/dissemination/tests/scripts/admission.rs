@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewater_dissemination::Admission;
-use tidewater_protocol::TransferOrder;
+use tidewater_protocol::{TransferOrder, ValidatorIndex};
 
 use crate::cluster::{Cluster, Disk, ms};
 
@@ -280,12 +280,15 @@ fn d2_small_machines_that_are_behind_with_checks_refuse_what_would_expire() {
 
 #[test]
 fn d2_a_checker_that_keeps_its_share_back_has_nobody_refused() {
-    for liar in 1..4 {
-        let mut cluster = small_machines();
-        cluster.lose(move |sent| sent.from == liar && sent.message.kind() == "shares");
-        for _ in 0..8 {
-            assert_eq!(offer(&mut cluster, ms(8_000)), 400);
-            cluster.run(ms(500));
-        }
-    }
+    let mut cluster = small_machines();
+    cluster.lose(|sent| sent.message.kind() == "shares");
+    cluster.submit_one(0);
+    let excused = cluster.batches_by(0).last().unwrap().header().excused;
+    let liar = (1..4).find(|&peer| !excused.contains(ValidatorIndex(peer))).unwrap();
+    cluster.lose(move |sent| sent.from == liar && sent.message.kind() == "shares");
+    cluster.connect_all();
+    cluster.run(ms(3_000));
+    assert_eq!(cluster.nodes[0].log.len(), 1, "the second batch waits for its checker");
+    let clump = cluster.transfers_due_in(ms(8_000), 2_000, 500);
+    assert_eq!(accepted(&cluster.submit(0, 1, &clump)), 2_000);
 }
