@@ -147,3 +147,11 @@ We think that these take the CPU, and that transfers grow old in the SDK meanwhi
 
 **What lost.** Refusing from a sixteenth of the time left, with work ahead of a third of it, acked 35,000 to 55,000 of a hard overload and answered nearly all. But it refused part of 2,500 a second in two runs of three.
 Leaving out of a batch what will probably expire was no help, in one run. At most one or two uncertified batches for each author gave mixed results, and is the next thing to try: each batch costs every validator a signature.
+
+**Review.** The limit to a slowdown over 1 is caution, and not a cause. A deadline is missed in the same way on any machine, and the rule was tuned on one lab setting and never tried with the usual cores.
+It does apply to real networks whose genesis is made for fewer than four cores. But a network made for four cores that runs on less gets no help from it. Why it may need none: its other limits refuse after 0.5 s and 1 s.
+
+The refusal does not stick, and a repeat of a queued transfer is accepted: `d2_the_long_wait_of_a_partition_does_not_keep_clients_out_after_it`. But only the next batch's quorum ends a long measure.
+So after a partition, however long ago, an idle author may call part of its first large clump busy until then. A restart with old uncertified batches should do the same.
+The rest is by reading. A repeat of a logged transfer is answered before it reaches the rule. A short deadline has only its own transfer refused. If f liars keep their shares back, the wait is that of the slowest honest validator.
+The work ahead also counts parcels that are with helpers, which a lying helper can hold, but that alone refuses nobody. Planted bugs: `admits-what-would-expire` and `refuses-for-a-silent-checker`.

@@ -25,3 +25,6 @@ Before, leaders were deposed to the end of the load in the first case and in see
 
 **What else we tried,** in seed 0 only. Twice the block interval gave 4.1 / 9.1 s. No head start for a new leader (L4) gave 4.7 / 11.2 s, but would help liars on every network.
 On hosts of half a core the fix does not help, and leaders are still deposed in turn.
+
+**Review,** by reading. No network that the ceremony accepts changes, so neither does its bound of 10 s. A lying leader gets the timeout twice, to propose and to commit, so it gains twice the cost above: 1 s, and 3 s at the longest.
+With 200 members or more and a block interval of 2 s, it can then hold a certificate for 8 s before an election begins. Such a test network cannot count on 10 s against a lying leader.

@@ -12,3 +12,6 @@
 
 **Still open.** The keeper may meet a damaged run itself, when it reads recent blocks for a snapshot. It then scans before it reports: `w15_nor_while_the_keeper_itself_is_that_reader`, which is expected to fail.
 We tried to let no reader scan. That closes it, but two tests of the store rely on those scans and failed. Every read under a small damaged run would also be refused until the keeper came, and a start has no keeper yet.
+
+**Review,** by reading. No client can hold that lock at will: a reader takes it only for a damaged run, which it then drops. The archive's thread holds it while it copies a run back, and goes straight on to the next.
+Upkeep used to get a turn between two runs, and may now wait until all are back. Closed segments keep their index in memory meanwhile, and released batches their space. That ends with the last run, and after an error that thread rests.

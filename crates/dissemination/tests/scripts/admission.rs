@@ -292,3 +292,24 @@ fn d2_a_checker_that_keeps_its_share_back_has_nobody_refused() {
     let clump = cluster.transfers_due_in(ms(8_000), 2_000, 500);
     assert_eq!(accepted(&cluster.submit(0, 1, &clump)), 2_000);
 }
+
+#[test]
+fn d2_the_long_wait_of_a_partition_does_not_keep_clients_out_after_it() {
+    let mut cluster = small_machines();
+    cluster.lose(|_| true);
+    let backlog = cluster.transfers(2_000, 500);
+    assert_eq!(accepted(&cluster.submit(0, 1, &backlog)), 2_000);
+    cluster.run(ms(15_000));
+    assert_eq!(offer(&mut cluster, ms(8_000)), 0);
+    assert_eq!(accepted(&cluster.submit(0, 1, &backlog)), 2_000, "a repeat is not refused");
+
+    cluster.lose(|_| false);
+    cluster.connect_all();
+    cluster.run(ms(20_000));
+    assert_eq!(BTreeSet::from_iter(&cluster.nodes[0].log).len(), 2_001);
+    // No batch has renewed the measure yet, so of a clump only what the least pace carries gets in.
+    let clump = cluster.transfers_due_in(ms(8_000), 2_000, 500);
+    assert!(accepted(&cluster.submit(0, 1, &clump)) >= 800);
+    cluster.run(ms(300));
+    assert_eq!(accepted(&cluster.submit(0, 1, &clump)), 2_000);
+}
