@@ -2,7 +2,7 @@
 
 mod frames;
 
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, ErrorKind, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -47,12 +47,16 @@ impl Target {
         TcpStream::connect(self.address).unwrap()
     }
 
-    /// On loopback, a stranger is an address and a port.
+    /// On loopback, a stranger is an address and a port. A process that another test is starting
+    /// holds all our sockets for a moment, so the port's last connection may not have ended yet.
     fn connect_from(&self, port: u16) -> TcpStream {
         let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
         socket.set_reuse_address(true).unwrap();
         socket.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, port)).into()).unwrap();
-        socket.connect(&self.address.into()).unwrap();
+        eventually("the port is free", || match socket.connect(&self.address.into()) {
+            Err(error) if error.kind() == ErrorKind::AddrNotAvailable => false,
+            outcome => outcome.map(|()| true).unwrap(),
+        });
         socket.into()
     }
 
