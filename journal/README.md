@@ -147,6 +147,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [ordering-19: the leader of an epoch's last block could choose the next epoch's draws](ordering-19-last-block-chooses-the-draws.md)
 - [ordering-20: anyone can foresee the lots of keys that are not in genesis](ordering-20-lots-of-later-keys-are-public.md)
 - [ordering-22: a lying leader could keep f honest validators from taking transfers](ordering-22-a-leader-keeps-members-behind.md)
+- [ordering-23: on a large and slow test network, one dead leader had every later one deposed](ordering-23-slow-leaders-deposed-in-turn.md)
 
 ### Epochs and forgetting
 
@@ -186,6 +187,10 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [epochs-60: a forged chain that was shorter than the true one was not compared](epochs-60-a-shorter-forged-chain.md)
 - [epochs-61: a handover that a client learned between refreshes was never compared](epochs-61-a-handover-between-refreshes.md)
 - [epochs-62: a client that had met a forgery still verified saved receipts](epochs-62-a-stopped-client-verified-receipts.md)
+- [epochs-63: an idle client asked a committee that had long retired](epochs-63-an-idle-client-asked-retired-members.md)
+- [epochs-64: in Rust, a call from outside the runtime skipped the comparison](epochs-64-no-comparison-outside-the-runtime.md)
+- [epochs-65: in Python and Java, the comparison waited for the client's next call](epochs-65-the-comparison-waited-for-the-next-call.md)
+- [epochs-66: of the clients that share handovers, only the first compared a new one](epochs-66-only-the-first-client-compared.md)
 
 ### The ledger
 
@@ -270,8 +275,9 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [clients-51: the gateway rejected a payment that a repeat would then pay](clients-51-rejected-and-then-paid.md)
 - [clients-52: `evidence verify` ignored `--trust-handover`](clients-52-evidence-without-the-trusted-handover.md)
 - [clients-60: while one member had yet to move, liars could stop confirmed reads](clients-60-a-liar-outvotes-too-few-heights.md)
-- [clients-61: no confirmed read while most members have published URLs and have not moved (open)](clients-61-most-members-have-yet-to-move.md)
+- [clients-61: no confirmed read while most members had published URLs and had not moved](clients-61-most-members-have-yet-to-move.md)
 - [clients-70: the audit ignored options that it accepted](clients-70-audit-ignored-options.md)
+- [clients-71: a liar at a member's former URL could make up what is in force](clients-71-governance-from-a-former-url.md)
 
 ### Storage
 
@@ -317,10 +323,15 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [storage-42: an object that always gave an error was never repaired](storage-42-an-object-that-never-reads.md)
 - [storage-43, storage-44: the list of moved segments vouched for other objects](storage-43-what-the-moved-list-vouched-for.md)
 - [storage-45: a copy of a run that always timed out still stopped all archiving of the index](storage-45-a-copy-that-times-out.md)
-- [storage-46: the rebuild of a lost run stops at an object that always gives an error (open)](storage-46-a-rebuild-that-meets-a-bad-object.md)
+- [storage-46: the rebuild of a lost run stopped at an object that always gave an error](storage-46-a-rebuild-that-meets-a-bad-object.md)
 - [storage-47: an unreadable object kept the segment of its name from moving](storage-47-an-unreadable-name.md)
 - [storage-48: while a rebuild waited, no segment left the data folder](storage-48-a-stalled-rebuild-held-every-segment.md)
 - [storage-50: a start that had lost its index was whole without having read anything](storage-50-whole-without-an-index.md)
+- [storage-51: a restored folder that lost `versions` and `moved-A-B` noted nothing](storage-51-both-lists-lost.md)
+- [storage-52: a validator stayed whole while a run of its index was being rebuilt](storage-52-whole-during-a-rebuild.md)
+- [storage-53: after a store had failed for long, no segment could leave a full disk](storage-53-no-room-for-a-version.md)
+- [storage-54: a rebuild gave up a segment that held what was yet to be executed](storage-54-given-up-ahead-of-execution.md)
+- [storage-55: a validator stays whole while the reader that met a damaged run scans](storage-55-whole-during-a-scan.md)
 
 ### Clocks and outages
 
@@ -357,6 +368,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [ports-14: three buffers of a call did not count as its client's memory](ports-14-buffers-not-counted.md)
 - [ports-15: one or two strangers could put all strangers in debt for reads](ports-15-dear-pages.md)
 - [ports-16 and ports-17: strangers could keep out other strangers, and new connections from their own address](ports-16-strangers-share.md)
+- [ports-17: a stranger's TLS handshakes keep out a token at the same address](ports-17-handshakes-behind-one-address.md)
 - [ports-18: a flood of connections passed `max_connections` sixfold, and each new one cost more CPU than the last](ports-18-evicted-connections-stayed-open.md)
 - [ports-19: under a flood, new connections waited for seconds, or pushed each other out](ports-19-new-connections-kept-out.md)
 - [ports-20: a flood of connections with a token closed other clients' connections, and its own payments'](ports-20-credentials-evicted-each-other.md)
@@ -413,3 +425,5 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [campaign-10: a test demanded two handovers where the rules allow one](campaign-10-two-changes-in-one-handover.md)
 - [campaign-20: two runs of the SDKs' tests could choose the same ports](campaign-20-sdk-tests-shared-ports.md)
 - [campaign-21: just after a start, `/ready` said "refilling" and `/whole` said "catching up"](campaign-21-refilling-but-no-count.md)
+- [campaign-22: with 100 validators, a third that returns keeps the slowest 1% waiting for over 2 s](campaign-22-a-third-returns-among-a-hundred.md)
+- [campaign-25: a test could not connect again from the port that it had just closed](campaign-25-a-port-still-held.md)
