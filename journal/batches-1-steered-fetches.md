@@ -14,6 +14,6 @@ at every attempt, asked one liar after another.
 We charge before the read and refund, and do not charge after it: 33 liars could otherwise start 66 MB of reads on credit.
 Drawing every second attempt evenly, tried first, only makes a long stall unlikely, and the draws can be predicted.
 
-**Tests.** `greed::d13_…`, `greed::d14_…` and `greed::d6_authors_that_fill…` in the dissemination scripts. Under `steer-fetches` the longest gap is now 0.43 s.
+**Tests.** `d13_liars_with_the_best_records_hold_a_batch_up_for_a_few_timeouts_only`, `greed::d14_…` and `d6_authors_that_fill_the_room_for_checks_cannot_keep_another_out` in the dissemination scripts. Under `steer-fetches` the longest gap is now 0.43 s.
 
 **Cost.** A batch that is hard to find may arrive several times; at most four batches are hedged at once, within the fetch budget. Busy authors share three quarters of the room for pushes.

@@ -8,11 +8,11 @@ A crash does not count among the f, so that broke the promise that a confirmed b
 **Fix.** No SDK takes a height from a former URL. Such a member counts as having answered, and the read goes on until it has f+1 heights.
 What else is unsigned there proves nothing: a refusal, "pending", or the end of the log.
 
-**Tests.** `k4_a_liar_at_a_former_url_cannot_make_a_confirmed_balance_older`, and `k4_no_height_is_taken_from_a_former_url` in Python and, in its spelling, in Java.
+**Tests.** `k4_a_liar_at_a_former_url_cannot_make_a_confirmed_balance_older`, and now `test_k4_a_height_from_a_former_url_needs_the_members_signature` in Python and `k4NoUnsignedHeightIsTakenFromAFormerUrl` in Java.
 
 **Cost.** A confirmed read needs f+1 members at their published URLs.
 In Python and Java that member is asked for its status in place of the balance.
 
-**Review.** We found no way to an older balance. The fix let liars stop reads ([clients-60](clients-60-a-liar-outvotes-too-few-heights.md)), and its cost is a known issue ([clients-61](clients-61-most-members-have-yet-to-move.md)).
+**Review.** We found no way to an older balance. The fix let liars stop reads ([clients-60](clients-60-a-liar-outvotes-too-few-heights.md)), and its cost was a bug of its own ([clients-61](clients-61-most-members-have-yet-to-move.md)).
 
 **Since then,** a height from a former URL counts if the member has signed it with a challenge, which has mended clients-61. The state of governance had the same fault: [clients-71](clients-71-governance-from-a-former-url.md).

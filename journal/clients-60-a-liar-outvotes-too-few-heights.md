@@ -6,7 +6,7 @@
 
 **Fix.** In all three SDKs such a member counts as silent for 1 s. After half of that, the read asks others.
 
-**Tests.** `k4_a_member_that_has_yet_to_move_does_not_let_a_liar_stop_confirmed_reads`. In Python and Java, `k4_no_height_is_taken_from_a_former_url` checks only the wait.
+**Tests.** `k4_a_member_that_has_yet_to_move_does_not_let_a_liar_stop_confirmed_reads`. The tests in Python and Java checked only the wait, and were replaced together with it.
 
 **Cost.** A confirmed read that asks such a member takes 0.5 to 1 s longer. Liars can still fail it if fewer than f+1 honest members give a height in that second.
 

@@ -12,7 +12,7 @@ We closed two siblings. A move could take effect with an amendment whose G10 had
 A clean machine could declare its member ready for an amendment, although the old machine might keep the seat, or the other way round: now only the seated key counts,
 and a move voids the declaration.
 
-**Tests.** `governance::moves` in the ledger's tests.
+**Tests.** `governance::moves` in the ledger's tests, such as `g13_members_move_oldest_first_and_each_only_once_the_last_has_refilled`.
 
 **Cost.** One member of four moves in each interval, and the next waits for its refill. f members that never declare themselves whole hold up all moves until they are removed.
 A network of one cannot move a member. The governance state in snapshots and in `GET /v1/governance` changed: `ready_since` replaces `is_ready`.

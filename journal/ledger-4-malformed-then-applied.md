@@ -10,7 +10,7 @@ covered "larger than a batch", which an amendment can change. limits-13 was the 
 documents; Java calls no refusal permanent. A tail is `surplus_signature`, and a cut in the signatures is `missing_signature`. The text of all three says to wait for "expired".
 A co-signer can also alter the signed bytes, and so earn a permanent reason for another id. No validator can know of the original, so docs/api.md tells the payer to compare ids.
 
-**Tests.** `crates/rpc/tests/refusals.rs` tries every cut and several tails. Two older tests expected `malformed` for a tail, and now expect `surplus_signature`.
+**Tests.** `no_tail_and_no_cut_has_a_sound_transfer_refused_for_good` tries every cut and several tails. Two older tests expected `malformed` for a tail, and now expect `surplus_signature`.
 A second reader found both as strict as before, and the outside judge too: it still fails a `malformed` answer for a valid or logged transfer.
 
 **Cost.** A client that has really signed nonsense waits for its deadline before it signs again.

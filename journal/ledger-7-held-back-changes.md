@@ -10,6 +10,6 @@ An amendment that resets an issuer voids both roles' orders too, which was the s
 
 An order of the recovery key still outlives changes by the signing key. That cannot be otherwise, or a thief could block the owner.
 
-**Tests.** `authority::e17_…`. One moves three keys through both roles at random, and checks that no voided number comes back.
+**Tests.** `authority::e17_…`. Of those, `e17_no_order_that_is_held_back_comes_alive_again_however_the_roles_move` moves three keys through both roles at random, and checks that no voided number comes back.
 
 **Cost.** A new rule of execution. The numbers no longer count each role's changes. No format changed, and the SDKs already read them from the settings.

@@ -16,6 +16,6 @@ and one clock 0.95 s behind found four. Each drew a complaint every few seconds 
 With ten validators and 150 seeds each, the gaps of six attacks on leadership were as before.
 
 **What went wrong on the way.** With the greatest skew and the shortest life of a batch, the longer margin and a feigned slow clock together left no certificate that counted, and a leader could censor for good.
-So the margin has a cap: `l4_even_the_greatest_skew_and_the_shortest_lifetime_let_no_leader_censor`. Where the cap applies, the fourth way is still open: that is ordering-14.
+So the margin has a cap: `l4_even_the_greatest_skew_and_the_shortest_lifetime_let_no_leader_censor`. Where the cap applies, the fourth way remained: that was ordering-14, which has been mended since.
 
 **What is left.** We found these by reading, and have no proof that there are no more.

@@ -12,6 +12,6 @@ The second note first came before the upload. While the archive was down, that s
 
 Scanning the bytes alone was the first idea. It misses a file that ends at a record's boundary, and cannot say which records a gap held.
 
-**Tests:** the `w6_` tests in `bad_sectors`.
+**Tests:** the `w6_` tests in `bad_sectors`, such as `w6_a_read_error_that_passes_puts_no_zeros_in_the_archive`.
 
 **Cost:** each move reads one run of the index (22 MB at most) and computes the segment's checksums.
