@@ -6,7 +6,7 @@
 
 **Fix.** The floor is multiplied by the number of guests that are waiting, within the server's whole budget. The guests in that seed now catch up in 16 s, where they took 40 s or more.
 
-**Test.** `d14_each_guest_gets_a_floor_of_its_own`, and that seed, unchanged.
+**Test.** `d14_each_guest_gets_a_floor_of_its_own`, and that seed, unchanged, in `guests_that_share_the_members_budgets_catch_up`. fba5c9c9 removed the latter just before the fix, and gave no reason. It is back as it was.
 
 **Cost.** While several guests catch up, live traffic has less of a full uplink.
 

@@ -149,7 +149,7 @@ impl Keeper {
         rounds.save(&self.shared.store)
     }
 
-    /// After a wipe, the refill fetches nothing that this validator's earlier archive has (E20). It
+    /// After a wipe, the refill fetches nothing that this validator's earlier archive has (E21). It
     /// still reads all of that, since objects may have been lost meanwhile.
     ///
     /// The archive is believed only once the refill has come down to it, and the chain of execution

@@ -92,7 +92,7 @@ fn hold_the_oldest_records(action: &mut Action, _: &Committee, _: &dyn Signer) {
 static OLDEST_GIVEN: AtomicU64 = AtomicU64::new(0);
 
 #[test]
-fn e20_a_wiped_validator_takes_up_its_archive_and_needs_no_peer_for_it() {
+fn e21_a_wiped_validator_takes_up_its_archive_and_needs_no_peer_for_it() {
     let mut testnet = Testnet::write(4);
     for config in &mut testnet.configs {
         config.snapshots.interval_mb = NonZeroU32::MIN;

@@ -173,7 +173,7 @@ fn wiped_with_archive<'a>(peer: &Rig<'a>, height: u64, finish: impl Fn(&Rig)) ->
 }
 
 #[test]
-fn e20_a_wiped_validator_fetches_only_what_its_archive_lacks() {
+fn e21_a_wiped_validator_fetches_only_what_its_archive_lacks() {
     let history = History::new();
     let peer = Rig::at(&history, BLOCKS);
     for rounds in 0..6 {
@@ -201,7 +201,7 @@ fn e20_a_wiped_validator_fetches_only_what_its_archive_lacks() {
 }
 
 #[test]
-fn e20_an_archive_that_ends_in_another_history_is_not_used() {
+fn e21_an_archive_that_ends_in_another_history_is_not_used() {
     let history = History::new();
     let peer = Rig::at(&history, BLOCKS);
     let mut rig = wiped_with_archive(&peer, 70, |rig| {
