@@ -48,6 +48,7 @@ pub(crate) struct Connection {
     channel: OnceLock<Way>,
 }
 
+#[derive(Clone)]
 struct Target {
     endpoint: transport::Endpoint,
     authorization: Option<AsciiMetadataValue>,
@@ -56,6 +57,13 @@ struct Target {
 impl Connection {
     pub fn new(network: Arc<Network>, address: Address, timeout: Duration) -> Arc<Self> {
         let target = address.target().map_err(|error| error.to_string());
+        Arc::new(Self { address, network, target, timeout, channel: OnceLock::new() })
+    }
+
+    /// Another connection to the same address.
+    pub fn another(&self) -> Arc<Self> {
+        let (address, network) = (self.address.clone(), self.network.clone());
+        let (target, timeout) = (self.target.clone(), self.timeout);
         Arc::new(Self { address, network, target, timeout, channel: OnceLock::new() })
     }
 

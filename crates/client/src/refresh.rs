@@ -102,7 +102,7 @@ impl Directory {
         };
         let members = roster.validators.iter().map(|it| call(&it.connection, false));
         let mut calls: FuturesUnordered<_> =
-            self.seeds.iter().map(|seed| call(seed, true)).chain(members).collect();
+            self.seeds.iter().map(|seed| call(&seed.another(), true)).chain(members).collect();
         let mut members_wanted = roster.committee.quorum().min(roster.validators.len());
         let mut seeds_wanted = self.seeds.len();
         while members_wanted + seeds_wanted > 0 {

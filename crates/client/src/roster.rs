@@ -4,6 +4,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_protocol::{Committee, Epochs, Member, PublicKey, ValidatorIndex};
 use tokio::runtime::Handle;
@@ -14,6 +15,9 @@ use crate::{ClientConfig, ConfigError, Endpoint, Network, Validator};
 
 /// How many of a member's former URLs are tried. It may have corrected a mistake or two.
 const FORMER_URLS: usize = 3;
+/// How many seeds are asked at once after a handover. All clients of a process do that together,
+/// and each call takes an open file.
+const SEEDS_AT_ONCE: usize = 16;
 
 /// One epoch's validators. There is at least one, and each is another member.
 pub(crate) struct Roster {
@@ -40,6 +44,7 @@ impl Roster {
 pub(crate) struct Directory {
     pub network: Arc<Network>,
     pub config: ClientConfig,
+    /// These are never opened. A seed is seldom asked, so each time gets another connection.
     pub seeds: Vec<Arc<Connection>>,
     /// The member that last gave a long read first.
     pub last_winner: Mutex<Option<PublicKey>>,
@@ -98,11 +103,15 @@ impl Directory {
     /// One liar's answer may have ended the outgoing epoch, and a forged committee would hide the
     /// true one for good. So its members and the seeds are asked once more, in the background (K6).
     fn compare_with(&self, outgoing: &Epochs, former: &[Arc<Validator>]) {
-        let members = self.make_roster(outgoing, former).validators;
-        for connection in members.iter().map(|it| &it.connection).chain(&self.seeds) {
-            let (connection, known) = (connection.clone(), outgoing.clone());
-            self.runtime.spawn(async move { connection.refresh(known).await });
+        let ask = |connection: Arc<Connection>| {
+            let known = outgoing.clone();
+            async move { drop(connection.refresh(known).await) }
+        };
+        for member in self.make_roster(outgoing, former).validators {
+            self.runtime.spawn(ask(member.connection.clone()));
         }
+        let calls: Vec<_> = self.seeds.iter().map(|seed| ask(seed.another())).collect();
+        self.runtime.spawn(stream::iter(calls).for_each_concurrent(SEEDS_AT_ONCE, |call| call));
     }
 
     fn make_roster(&self, epochs: &Epochs, former: &[Arc<Validator>]) -> Roster {
@@ -168,7 +177,8 @@ mod tests {
     use std::time::Duration;
 
     use tidewater_testkit::TestNetwork;
-    use tokio::net::TcpListener;
+    use tokio::io::copy_bidirectional;
+    use tokio::net::{TcpListener, TcpStream};
     use tokio::time::timeout;
 
     use super::*;
@@ -202,6 +212,59 @@ mod tests {
             |member: usize, secs| timeout(Duration::from_secs(secs), listeners[member].accept());
         assert!(asked(1, 30).await.is_ok(), "it has not asked the outgoing member");
         assert!(asked(0, 1).await.is_err(), "it has asked a retired one");
+    }
+
+    const PATIENCE: Duration = Duration::from_secs(60);
+
+    /// A client with `count` seeds, which has just taken a handover, and where all those seeds are.
+    async fn after_a_handover(count: usize) -> (Arc<Directory>, TcpListener) {
+        let keys = TestNetwork::new(4);
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let config = ClientConfig {
+            only_listed: true,
+            seeds: vec![format!("http://{}", listener.local_addr().unwrap()); count],
+            read_timeout: 100 * PATIENCE,
+            ..ClientConfig::new(vec![Endpoint::new(keys.governance_key(1), "http://127.0.0.1:1")])
+        };
+        let network = Network::of(keys.committee.clone());
+        let directory = Directory::new(network.clone(), config).unwrap();
+        directory.roster();
+        let handover = keys.hand_over(&network.committee(), 10, &[4, 1, 2, 3], |_| {});
+        network.extend(vec![handover]).unwrap();
+        directory.roster();
+        (directory, listener)
+    }
+
+    #[tokio::test]
+    async fn k6_all_of_many_seeds_are_asked_but_not_all_at_once() {
+        let (_directory, seeds) = after_a_handover(100).await;
+        let next = async || timeout(PATIENCE, seeds.accept()).await.expect("one is left out");
+        let mut unanswered = Vec::new();
+        for _ in 0..SEEDS_AT_ONCE {
+            unanswered.push(next().await.unwrap());
+        }
+        let more = timeout(Duration::from_secs(1), seeds.accept()).await;
+        assert!(more.is_err(), "it has too many connections");
+        drop(unanswered);
+        for _ in SEEDS_AT_ONCE..100 {
+            next().await.unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn no_connection_to_a_seed_is_kept_once_it_has_answered() {
+        let (directory, seed) = after_a_handover(1).await;
+        let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = server.local_addr().unwrap();
+        tokio::spawn(axum::serve(server, axum::Router::new()).into_future());
+        let relay_until_closed = async || {
+            let (mut caller, _) = seed.accept().await.unwrap();
+            let mut callee = TcpStream::connect(address).await.unwrap();
+            let _ = copy_bidirectional(&mut caller, &mut callee).await;
+        };
+        timeout(PATIENCE, relay_until_closed()).await.expect("it is kept after a handover");
+        let refresh = async { tokio::join!(directory.refresh(), relay_until_closed()) };
+        timeout(PATIENCE, refresh).await.expect("it is kept after a refresh");
     }
 
     #[test]
