@@ -6,12 +6,33 @@ The bound held by a wide margin, with the old code too. But the honest client wi
 **Four more attacks** came later: the largest frames on every lane, a liar at its rate cap, a full admin port, and floods of handshakes at the API and the peer port. They found no bug.
 
 - The liar first stayed far below its cap, because the lab's genesis was for small machines, and D20 then holds it back. The run now claims four cores for each validator.
-- We first asked that over half of the cap be *committed*. Four runs missed that, with 10 to 45%, and we did not trace why. The run now asks that the target has *read* three quarters of the cap on the batch lane, and reports both.
+- We first asked that over half of the cap be *committed*. Four runs missed that, with 10 to 45%, and we did not trace why. We replaced it: the target had to have *read* three quarters of the cap on the batch lane. That was too weak, and [the run now asks both](#review-of-the-check-on-the-liars-cap).
 - In one run the attackers were so short of CPU that their last attack never began. Their first connections no longer wait for each other.
 
 **What the run leaves out.** It has four validators and one liar, so nothing shows 33 liars' frames at once. The attackers get a few thousand receipts a second and open no accounts, so the ledger's part of the bound stays almost empty.
-The liar was not committed at its cap, and used the default cap of 80 MB/s only with traffic that peers mostly refuse. On loopback each handshake is a stranger of its own, and the flood waits for its answers, so it is no flood of packets.
+The liar was committed at caps of up to 30 MB/s, mostly with repeats. It used the default cap of 80 MB/s only with traffic that peers mostly refuse. On loopback each handshake is a stranger of its own, and the flood waits for its answers, so it is no flood of packets.
 The honest clients only pay, and do not verify their receipts.
+
+## Review of the check on the liar's cap
+
+**The first check was right, and its replacement was not as strict.** It is back, for the careful liar. The low figures are no bug in a validator: they mean that the attack had failed.
+
+We made four runs at 2545af0, and read each validator's metrics every 5 s. In the first three the attackers had a core of their own, though compilers still shared all.
+In the last they shared the validators' cores, and twelve busy loops ran on the two cores of the target's peers.
+
+| liar, cap in MB/s, and time | read, of the cap | committed | most of its quota in use | peak, and bound, in MiB |
+|---|--:|--:|--:|--:|
+| without the largest frames, 10, 90 s | 98% | 98% | 19% | 1,711 of 8,317 |
+| the same, 30, 45 s | 98% | 98% | 26% | 1,942 of 9,731 |
+| [careful, 10, 90 s](../results/memory/siege-careful-at-its-cap.json) | 112% | 96% | 54% | 1,985 of 8,317 |
+| [careful, 10, 60 s, with starved peers](../results/memory/siege-careful-starved.json) | 106% | **1%** | 100% | 1,241 of 8,317 |
+
+**Why less was committed.** The liar pushes at its cap whatever comes back, and never offers a batch again. Starved peers read too slowly, so its links dropped 2,774 and 1,458 pushes for them, and their checks waited for seconds.
+A batch that misses its quorum counts against the liar's quota until it expires, after 30 s. Within 15 s the target's quota for it was full, and the target then dropped most pushes unchecked, as D6 says.
+An honest author stops at half of its quota, and offers again (D4, D10). The honest clients waited 4.5 s at most. We have no metrics of the four earlier runs, and only infer that they went the same way.
+
+**Why reading is not enough.** The last run passes that check with 1% committed, and so does the blatant liar with 0.2%. It counts what is dropped at once, and the largest frames too, which alone are a fifth of a cap of 10 MB/s.
+So it shows the memory for peers' lanes, and not that for checking, storing and executing. With the liar at its cap the peak was 330 MiB higher than in the earlier run of that command, and still under a quarter of the bound.
 
 ## ports-29: four more things that a call kept, and no limit counted
 
