@@ -10,4 +10,6 @@ Our guess is that connections were dialled again while the old ones still held b
 
 **Fix.** A process now serves 8 validators, so it needs at most 6,400 sockets and has room for three times as many. A run of 100 has 13 relay processes in place of 7.
 
-**Still open.** Nothing bounds the connections that are being closed, and a run that ends early prints only its progress. There is no test, and we have not yet repeated the run of 100.
+**Still open.** Nothing bounds the connections that are being closed, and a run that ends early prints only its progress. There is no test.
+
+**Since then** the run of 100 has held at ba7a1b5 and [at 2545af0](../results/faults/100-validators-2545af0.md), where no relay ran out in any run. The process that plays the clients did, for [another reason](campaign-26-a-connection-for-every-seed.md).

@@ -1,0 +1,17 @@
+# campaign-26: a hundred clients in one process ran out of open files
+
+**How it showed.** `NETWORK= scripts/fault-campaign FOLDER 100 8000 handovers-crashes` at 2545af0 ended with `Too many open files`, about 5 s after its first handover. The limit was 20,000.
+
+**Cause.** Since [epochs-66](epochs-66-only-the-first-client-compared.md), each client asks every outgoing member and every seed after a handover (K6). The Rust SDK asked all at once, and kept its connection to each seed for good.
+The lab plays 100 clients in one process, each with 100 members and 100 seeds, so they wanted 20,000 sockets and more. `replace-all` held, probably because it has no relays, so a seed that is not running refuses at once.
+
+**Fix.** A seed gets a connection for each asking, which is then closed. After a handover, 16 seeds are asked at a time. A refresh (K3) still asks all at once, since only one client of a process makes it. The lab is unchanged.
+
+**Tests.** `k6_all_of_many_seeds_are_asked_but_not_all_at_once` and `no_connection_to_a_seed_is_kept_once_it_has_answered` both fail without the fix.
+
+**The run again gave no verdict.** It passed that handover with at most 14,444 open files, counted once a second, and acked every transfer. Then the kernel killed it for lack of memory, during the second of its amendments.
+We had left 49 GB of the failed runs' data in memory. So we do not know how long its clients waited, and its logs were not checked.
+
+**Cost.** A handshake with each seed at every refresh. With over 16 seeds, silent ones delay the comparison with those that are listed later, by 10 s for each 16, and lying ones for longer.
+
+**Not changed.** The SDKs for Python and Java still keep a connection to each seed, and ask all at once. That is one more socket for each seed, and matters only with thousands of them in a process.
