@@ -7,7 +7,7 @@ use borsh::BorshDeserialize;
 use crate::Error;
 use crate::disk::File;
 use crate::fuse::Fuse;
-use crate::record::{Extent, HEADER_BYTES, Header, Kind, Record, Seal};
+use crate::record::{Extent, HEADER_BYTES, Header, Key, Kind, Record, Seal};
 use crate::scan::Scan;
 
 /// What one bad sector makes unreadable.
@@ -44,6 +44,12 @@ impl RecordFile {
         let bytes = self.read_bytes(extent.offset, extent.size_bytes.into())?;
         Record::decode(self.seal, extent.offset, bytes)
             .ok_or_else(|| Error::damaged(&self.name, extent.offset))
+    }
+
+    /// Whether the header at `extent` can be read, and is that of a record under `key`.
+    pub fn holds(&self, key: Key, extent: Extent) -> bool {
+        let bytes = self.read_bytes(extent.offset, HEADER_BYTES as u64).unwrap_or_default();
+        self.seal.decode_header(&bytes, extent.offset).is_some_and(|header| header.key == key)
     }
 
     /// Bytes as they are, unchecked.

@@ -36,7 +36,7 @@ use self::upkeep::Upkeep;
 use self::watermark::{End, Watermark};
 use crate::index::{ArchivedRuns, Entry, Index};
 use crate::objects::Objects;
-use crate::record::{Extent, Kind, Location, Record};
+use crate::record::{Extent, Key, Kind, Location, Record};
 use crate::record_file::RecordWriter;
 use crate::volume::Volume;
 use crate::{DamageNotes, Error, Options};
@@ -71,7 +71,7 @@ struct State {
     staged_bytes: usize,
     index: Index,
     /// Batches whose release is durable and whose space is still to be given back.
-    released: Vec<Location>,
+    released: Vec<(Key, Location)>,
     /// Where the last synced write ends.
     end: End,
 }
@@ -165,7 +165,7 @@ impl State {
         let segment = self.index.open_segment();
         for (record, extent) in group.iter().zip(extents) {
             self.index.insert(Entry::for_record(record.key, Location { segment, extent }));
-            self.released.extend(released_location(record.key.kind, &record.body));
+            self.released.extend(released_batch(record.key, &record.body));
         }
         let drained = self.staged.drain(..staged_count);
         self.staged_bytes -= drained.map(|record| record.body.len()).sum::<usize>();
@@ -173,6 +173,7 @@ impl State {
 }
 
 /// If the record is a release, the batch that it frees.
-fn released_location(kind: Kind, body: &[u8]) -> Option<Location> {
-    (kind == Kind::Release).then(|| Location::try_from_slice(body).ok())?
+fn released_batch(key: Key, body: &[u8]) -> Option<(Key, Location)> {
+    let location = (key.kind == Kind::Release).then(|| Location::try_from_slice(body).ok())??;
+    Some((Key { kind: Kind::Batch, ..key }, location))
 }

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use super::segments::file_name;
 use super::stall::Stall;
-use super::{Log, released_location};
+use super::{Log, released_batch};
 use crate::Error;
 use crate::damage::ALL_HEIGHTS;
 use crate::index::{Entry, Run, RunWriter, Table, merge};
@@ -40,10 +40,11 @@ impl Log {
     /// Gives back the space of the batches whose release is durable.
     fn reclaim(&self) -> Result<(), Error> {
         let mut released = std::mem::take(&mut self.state.write().released);
-        released.sort_by_key(|location| location.segment);
-        for locations in released.chunk_by(|one, other| one.segment == other.segment) {
-            let Some(file) = self.segments.local(locations[0].segment)? else { continue };
-            for location in locations {
+        released.sort_by_key(|(_, location)| location.segment);
+        for batches in released.chunk_by(|one, other| one.1.segment == other.1.segment) {
+            let Some(file) = self.segments.local(batches[0].1.segment)? else { continue };
+            // A release from another backup's segment names a place in that backup's log (W13).
+            for (_, location) in batches.iter().filter(|(key, at)| file.holds(*key, at.extent)) {
                 file.discard_body(location.extent)?;
             }
             file.sync()?;
@@ -161,8 +162,7 @@ impl Log {
             let location = Location { segment, extent: found.extent };
             let entry = Entry::for_record(found.header.key, location);
             table.insert(entry.key, entry.location);
-            released
-                .extend(found.body.and_then(|body| released_location(found.header.key.kind, body)));
+            released.extend(found.body.and_then(|body| released_batch(found.header.key, body)));
         }
         let mut state = self.state.write();
         state.index.install_table(segment, table);
