@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use super::segments::file_name;
 use super::stall::Stall;
-use super::{Log, released_batch};
+use super::{End, Log, released_batch};
 use crate::Error;
 use crate::damage::ALL_HEIGHTS;
 use crate::index::{Entry, Run, RunWriter, Table, merge};
@@ -119,6 +119,12 @@ impl Log {
         self.state.read().index.open_segment() == segment + 1
     }
 
+    /// Whether the log is known to end with just these bytes, although no file may say so.
+    fn ends_the_log(&self, segment: u64, bytes: &[u8]) -> bool {
+        let end = End { segment, size_bytes: bytes.len() as u64 };
+        self.is_newest(segment) && self.state.read().end == end
+    }
+
     /// For segments that are indexed from the archive. If this folder did not put them there, they
     /// are another backup's, and its own are lost (W13).
     pub(super) fn note_unless_moved(&self, segments: &Range<u64>) {
@@ -136,7 +142,7 @@ impl Log {
         if bytes.is_none() {
             tracing::error!(file = name, "a whole segment is lost");
         }
-        if let Some(bytes) = bytes.as_ref().filter(|_| !self.is_newest(segment))
+        if let Some(bytes) = bytes.as_ref().filter(|it| !self.ends_the_log(segment, it))
             && self.segments.is_cut_short(segment, bytes.len() as u64)?
         {
             // That leaves no gap to see, and what is gone may have been repairs of any age.
