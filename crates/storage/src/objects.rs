@@ -14,6 +14,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::archive::put_and_compare;
 use crate::catalog::Inheritance;
+use crate::log::Stamp;
 use crate::record::{FolderKey, Key, Kind, Record};
 use crate::volume::Volume;
 use crate::{Archive, Error};
@@ -170,6 +171,7 @@ impl Objects {
     pub fn store(
         &self,
         archive: &dyn Archive,
+        stamp: &Stamp,
         file: Archived<'_>,
         bytes: Vec<u8>,
     ) -> Result<(), Error> {
@@ -185,7 +187,8 @@ impl Objects {
                 version += 1;
                 continue;
             }
-            match if is_unfinished { None } else { self.fetch_or_count(archive, &object)? } {
+            let look = || stamp.confirm(self.fetch_or_count(archive, &object)?);
+            match if is_unfinished { None } else { look()? } {
                 Some(stored) if stored == bytes => break,
                 Some(_) => version += 1,
                 None => {

@@ -1,6 +1,6 @@
 //! An object store in memory.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::ops::Range;
 
@@ -34,6 +34,8 @@ pub struct MemoryArchive {
     pub hanging: Mutex<Option<&'static str>>,
     /// Objects with these names give an error, as in cold storage.
     pub cold: Mutex<BTreeSet<String>>,
+    /// For each of the next calls, whether it finds only an empty mount point that takes no objects.
+    pub unmounted: Mutex<VecDeque<bool>>,
     /// What it holds.
     pub objects: Mutex<BTreeMap<String, Vec<u8>>>,
 }
@@ -52,6 +54,9 @@ impl MemoryArchive {
     }
 
     fn reach(&self) -> io::Result<MutexGuard<'_, BTreeMap<String, Vec<u8>>>> {
+        if self.unmounted.lock().pop_front() == Some(true) {
+            return Err(io::ErrorKind::NotFound.into());
+        }
         let is_up = *self.health.lock() != Health::Unreachable;
         is_up.then(|| self.objects.lock()).ok_or(io::ErrorKind::TimedOut.into())
     }

@@ -69,7 +69,7 @@ impl Log {
     }
 
     fn fetch_catalog(&self, archive: &dyn Archive) -> Result<Known, Error> {
-        let catalog = Catalog::fetch(archive, self.volume.key())?;
+        let catalog = self.stamp.confirm(Catalog::fetch(archive, self.volume.key())?)?;
         let own = catalog.as_ref().and_then(|catalog| catalog.own_part(self.volume.key()));
         self.restore_lost_files(catalog.as_ref())?;
         let foreign = catalog.clone().filter(|catalog| !catalog.lists(self.volume.key()));

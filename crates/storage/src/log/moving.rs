@@ -159,7 +159,7 @@ impl Log {
         bytes: Vec<u8>,
     ) -> Result<(), Error> {
         self.stamp.check_or_make(archive)?;
-        self.objects.store(archive, file, bytes)?;
+        self.objects.store(archive, &self.stamp, file, bytes)?;
         self.stamp.check()
     }
 

@@ -73,11 +73,12 @@ impl Log {
         stall: &mut Stall,
     ) -> Result<Option<Vec<u8>>, Error> {
         // This is asked first, because the archive's client rests after a read that timed out.
-        let counts =
-            !self.segments.is_local(self.volume.key(), segment) && self.does_archive_answer();
+        let is_local = self.segments.is_local(self.volume.key(), segment);
+        let checked = if is_local { Ok(()) } else { self.stamp.check() };
+        let counts = !is_local && checked.is_ok();
         match self.segments.read_all(segment) {
             // An empty run would hide for good what is only out of reach (W11).
-            Ok(None) => self.stamp.check().map(|()| None),
+            Ok(None) => checked.and_then(|()| self.stamp.confirm(None)),
             Err(Error::Unavailable(_)) if counts && stall.stage == Stage::Checked => Ok(None),
             Err(error) if counts => {
                 stall.pass_over(segment);

@@ -63,6 +63,12 @@ impl Stamp {
         self.look(|archive, object| archive.get(object))
     }
 
+    /// Passes on what a read has found just after a check. A mount may have gone in between, so
+    /// "absent" counts only if the stamp is still there.
+    pub fn confirm<T>(&self, found: Option<T>) -> Result<Option<T>, Error> {
+        if found.is_none() { self.check().map(|()| None) } else { Ok(found) }
+    }
+
     fn look(&self, get: impl Fn(&dyn Archive, &str) -> io::Result<Vec<u8>>) -> Result<(), Error> {
         if !self.is_made.load(Ordering::Acquire) {
             return Ok(());
