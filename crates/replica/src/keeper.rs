@@ -1,9 +1,10 @@
 //! Work that nobody waits for: snapshots, repairing history, and the store's own upkeep.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use tidewater_protocol::{BlockResults, Height, Timestamp};
+use tidewater_protocol::{BlockResults, Certificate, Height, Timestamp};
 use tidewater_storage::{Checkpoint, Error, Store};
 use tidewater_validator::Missing;
 
@@ -40,6 +41,9 @@ pub struct Keeper {
     rebuild: Option<Sweep>,
     /// Over blocks that are noted as damaged.
     scrub: Option<Sweep>,
+    /// Those of them that were stored and not yet executed when it began. Execution may take them
+    /// from memory, so they are read too.
+    unexecuted: Range<Height>,
     /// Over all history, for as long as the archive is missing (W11). It stays when it is done.
     salvage: Option<Sweep>,
     /// While it is missing: how often it had come back before, and the newest block that it may hold.
@@ -67,6 +71,7 @@ impl Keeper {
             refill,
             rebuild,
             scrub,
+            unexecuted: Range::default(),
             salvage,
             archive_loss: None,
             overdue_blocks,
@@ -192,8 +197,13 @@ impl Keeper {
             self.salvage.get_or_insert_with(|| after_a_loss(Height(1)..newest.next()));
         }
         // The damage may lie below the blocks that a join jumped over, so those come first.
-        if self.scrub.is_none() && self.refill.is_none() {
-            self.scrub = shared.store.damage().begin_check(newest).map(after_a_loss);
+        if self.scrub.is_none()
+            && self.refill.is_none()
+            && !self.is_lagging()
+            && let Some(noted) = shared.store.damage().begin_check(shared.durable_height())
+        {
+            self.scrub = Some(after_a_loss(noted.start..noted.end.min(newest.next())));
+            self.unexecuted = noted.start.max(newest.next())..noted.end;
         }
     }
 
@@ -225,7 +235,11 @@ impl Keeper {
         let Some(scrub) = &mut self.scrub else { return Ok(false) };
         let Shared { store, .. } = &*self.shared;
         let has_advanced = unless_fatal(scrub.step(&self.shared))? == Some(true);
-        if scrub.is_done() && unless_fatal(store.end_check())?.is_some() {
+        while !self.unexecuted.is_empty() && is_held(&self.shared, self.unexecuted.start) {
+            self.unexecuted.start = self.unexecuted.start.next();
+        }
+        let is_done = scrub.is_done() && self.unexecuted.is_empty();
+        if is_done && unless_fatal(store.end_check())?.is_some() {
             self.scrub = None;
         }
         Ok(has_advanced)
@@ -318,6 +332,19 @@ fn remove_old_snapshots(store: &Store, newest: Height) -> Result<(), Error> {
         }
     }
     Ok(())
+}
+
+/// Whether the disk gives back a block and its batches, unless a handover has taken that block away.
+fn is_held(shared: &Shared, height: Height) -> bool {
+    // Until the block is executed, its batches are being fetched anyway.
+    let has_batch = |certificate: &Certificate| {
+        if height <= shared.executed_height() {
+            return shared.durable_batch(height, certificate).is_some();
+        }
+        shared.found(shared.store.durable_batch(certificate.statement.digest())).is_some()
+    };
+    height > shared.durable_height()
+        || shared.block(height).is_some_and(|block| block.certificates().iter().all(has_batch))
 }
 
 /// Steps a sweep if there is one, ends it when it is done, and says whether it moved.

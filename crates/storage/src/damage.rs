@@ -99,7 +99,7 @@ impl DamageNotes {
     }
 
     /// The highest blocks that are noted. Those beyond `newest` are left out, and count as checked
-    /// with the rest: execution has yet to read them.
+    /// with the rest: they have yet to be written.
     pub fn begin_check(&self, newest: Height) -> Option<Range<Height>> {
         let mut notes = self.notes.lock();
         let note = notes.ranges.last()?;

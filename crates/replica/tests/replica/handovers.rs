@@ -91,6 +91,18 @@ fn h1_a_restart_before_the_handover_keeps_the_blocks_that_prove_the_last_one_fin
 }
 
 #[test]
+fn w10_a_scrub_does_not_wait_for_the_blocks_beyond_the_last() {
+    let history = history();
+    let (mut rig, handover) = at_the_end(&history);
+    rig.store.damage().add_everywhere().unwrap();
+    assert!(rig.write([Write::Handovers(vec![handover])]));
+    rig.keep();
+    rig.replica.executor.enter_epoch(Carryover::default()).unwrap();
+    (0..10).for_each(|_| rig.keep());
+    assert!(rig.store.damage().is_empty());
+}
+
+#[test]
 fn h4_only_transfers_that_are_not_in_the_log_are_carried_over() {
     let history = history();
     let (mut rig, handover) = at_the_end(&history);
