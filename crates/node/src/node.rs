@@ -214,6 +214,8 @@ fn spawn_disk_threads(
         let scrub = move |parts: &Parts| threads::patrol(parts, patrol, reader == 0);
         group.spawn_at(Priority::Background, "archive", scrub)?;
     }
+    let tally = keeper.tally();
+    group.spawn("tally", |parts| threads::tally(parts, tally))?;
     group.spawn_at(Priority::Background, "keeper", |parts| threads::keep(parts, keeper))?;
     for _ in 0..tidewater_archive::PARALLEL_SEGMENTS {
         group.spawn_at(Priority::Background, "archive", threads::archive_segments)?;

@@ -8,11 +8,11 @@ use tidewater_protocol::{BlockResults, Certificate, Height, Timestamp};
 use tidewater_storage::{Checkpoint, Error, Store};
 use tidewater_validator::Missing;
 
-use crate::Patrol;
 use crate::late_runs::Writing;
 use crate::shared::{Shared, unless_fatal};
 use crate::snapshot::{self, Step, Taking};
 use crate::sweep::Sweep;
+use crate::{Patrol, Tally};
 
 /// The newest, and one to fall back on.
 const SNAPSHOTS_KEPT: usize = 2;
@@ -50,21 +50,21 @@ pub struct Keeper {
     archive_loss: Option<(u64, Height)>,
     /// What the slow scrub must read before history counts as whole again (W15).
     overdue_blocks: u64,
-    /// What [`Self::take_refill`] last said.
-    reported_refill: Option<u64>,
+    tally: Tally,
     now: Timestamp,
 }
 
 impl Keeper {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
         let refill = Some(Sweep::over(shared.unfilled.lock().clone())).filter(|it| !it.is_done());
-        let (taking, late_run, rebuild, scrub, salvage, reported_refill) = Default::default();
+        let (taking, late_run, rebuild, scrub, salvage) = Default::default();
         let overdue_blocks = 0;
         Self {
             snapshot_height: shared.executed_height(),
             steps_since_taking: 0,
             steps_without_room: 0,
             least_lag_blocks: u64::MAX,
+            tally: Tally::new(shared.clone()),
             shared,
             taking,
             late_run,
@@ -75,7 +75,6 @@ impl Keeper {
             salvage,
             archive_loss: None,
             overdue_blocks,
-            reported_refill,
             now: Timestamp(0),
         }
     }
@@ -104,6 +103,7 @@ impl Keeper {
             || (self.may_sweep() && self.step_sweeps()?);
         let is_salvaged = self.salvage.as_ref().is_some_and(Sweep::is_done);
         self.shared.is_salvaged.store(is_salvaged, Ordering::Release);
+        self.count_unswept();
         self.shared.is_taking.store(self.taking.is_some(), Ordering::Release);
         Ok(unless_fatal(self.shared.store.maintain())? == Some(true) || is_busy)
     }
@@ -122,15 +122,21 @@ impl Keeper {
         trouble.missing.drain(..).chain(unsigned).collect()
     }
 
-    /// How many old blocks must still be fetched after a join, checked after damage, or read
-    /// again (W15), if that has changed since the last call. The
-    /// validator must be told, after every [`Self::step`].
+    /// A worker that says whether history is whole, even in the middle of a step. It needs a thread
+    /// of its own.
+    pub fn tally(&self) -> Tally {
+        Tally::new(self.shared.clone())
+    }
+
+    /// [`Tally::take_refill`], for a caller in whose time a step takes none.
     pub fn take_refill(&mut self) -> Option<u64> {
-        let unread = self.shared.spot_check.blocks_left().max(self.overdue_blocks);
-        // This is asked before the notes of damage, which a rebuild adds to before it ends.
-        let unindexed = self.shared.store.awaits_index().into();
-        let blocks = self.blocks_to_refill().max(unread).max(unindexed);
-        (self.reported_refill.replace(blocks) != Some(blocks)).then_some(blocks)
+        self.count_unswept();
+        self.tally.take_refill()
+    }
+
+    fn count_unswept(&self) {
+        let blocks = self.blocks_to_refill().max(self.overdue_blocks);
+        *self.shared.unswept_blocks.lock() = Some(blocks);
     }
 
     fn blocks_to_refill(&self) -> u64 {

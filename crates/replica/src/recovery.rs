@@ -115,6 +115,7 @@ impl Replica {
             is_taking: false.into(),
             unfilled: Mutex::new(unfilled),
             is_salvaged: false.into(),
+            unswept_blocks: Mutex::default(),
             installing: Mutex::default(),
             loans: Mutex::default(),
             late_runs: Default::default(),

@@ -49,6 +49,8 @@ pub(crate) struct Shared {
     /// Whether all history has been read or fetched since the archive went missing (W11). Written
     /// by the keeper.
     pub is_salvaged: AtomicBool,
+    /// How many blocks the keeper knew to be lacking after its last step, once it has done one.
+    pub unswept_blocks: Mutex<Option<u64>>,
     /// A peer's snapshot, which the log writer is writing.
     pub installing: Mutex<Option<Installing>>,
     /// The snapshots that peers are downloading. Readers add them, and the keeper ends them.

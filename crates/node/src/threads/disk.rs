@@ -4,7 +4,7 @@ use std::sync::mpsc::{Receiver, SyncSender};
 use std::time::{Duration, Instant};
 
 use tidewater_protocol::Epoch;
-use tidewater_replica::{Error, Keeper, LogWriter, Patrol, Prepared, VoteWriter};
+use tidewater_replica::{Error, Keeper, LogWriter, Patrol, Prepared, Tally, VoteWriter};
 use tidewater_validator::{Execution, Input, VotingRecord};
 
 use super::{Stop, gathering};
@@ -101,11 +101,18 @@ pub(crate) fn keep(parts: &Parts, mut keeper: Keeper) -> Result<(), Stop> {
             metrics.repairs.inc();
             mailboxes.tell_core(Input::Missing(missing));
         }
-        if let Some(blocks_left) = keeper.take_refill() {
-            mailboxes.tell_core(Input::Refill(blocks_left));
-        }
         evidence.save();
         mailboxes.rest(if has_more { Duration::ZERO } else { UPKEEP_INTERVAL })?;
+    }
+}
+
+/// Tells the core whether history is whole (W15). The keeper's steps can take too long.
+pub(crate) fn tally(parts: &Parts, mut tally: Tally) -> Result<(), Stop> {
+    loop {
+        if let Some(blocks_left) = tally.take_refill() {
+            parts.mailboxes.tell_core(Input::Refill(blocks_left));
+        }
+        parts.mailboxes.rest(UPKEEP_INTERVAL)?;
     }
 }
 

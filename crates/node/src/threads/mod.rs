@@ -28,7 +28,7 @@ mod workers;
 pub(crate) use self::core::{Core, Machines};
 pub(crate) use self::disk::{
     archive_index, archive_segments, execute, keep, note_time, patrol, persist_votes, prepare,
-    write_log,
+    tally, write_log,
 };
 pub(crate) use self::group::{Stop, ThreadGroup};
 pub(crate) use self::lookout::look_out;

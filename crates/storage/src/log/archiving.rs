@@ -132,6 +132,8 @@ impl Log {
         let Some(wanted) = ours.iter().rev().find(is_wanted) else { return Ok(false) };
         // This holds upkeep up, which would otherwise wait for the archive to rebuild the same run.
         let mut upkeep = self.upkeep.lock();
+        // Upkeep may get no turn between two runs, and a segment without a run cannot leave.
+        while self.flush_one_table(&mut upkeep)? {}
         if self.state.read().index.lacks(&wanted.segments) {
             self.note_unless_moved(&wanted.segments);
             self.damage.save()?;

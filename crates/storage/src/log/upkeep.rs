@@ -27,7 +27,7 @@ pub struct Upkeep {
 impl Log {
     /// Does the most urgent step of upkeep, and says whether there was one.
     pub fn maintain(&self) -> Result<bool, Error> {
-        // A reader may be scanning for long. The caller must get to say that the index is lacking (W15).
+        // A reader may be scanning for long, and the caller has snapshots and repairs to see to.
         let Some(mut upkeep) = self.upkeep.try_lock() else { return Ok(false) };
         if self.flush_one_table(&mut upkeep)? {
             return Ok(true);
