@@ -322,6 +322,39 @@ fn full_and_far_behind(history: &History) -> (Arc<MemoryArchive>, Rig<'_>) {
     (archive, rig)
 }
 
+/// The damaged segment waits for a scrub, the scrub for execution, and execution for room.
+#[test]
+fn w12_a_damaged_segment_does_not_keep_such_a_disk_full() {
+    let history = History::new();
+    for is_run_lost in [false, true] {
+        let (_, mut rig) = archiving(&history);
+        rig.run_to(33);
+        (34..=90).for_each(|height| assert!(rig.store_block(Height(height))));
+        let batch = history.batches_of(&history.block(Height(2))).remove(2);
+        let spoil_its_header = |bytes: &mut Vec<u8>| {
+            let at = bytes.windows(batch.payload().len()).position(|it| it == batch.payload());
+            bytes[at.unwrap() - 200..][..200].fill(0);
+        };
+        rig.disk.tamper("segment-0000000000", spoil_its_header).unwrap();
+        if is_run_lost {
+            let runs = rig.disk.list().unwrap().into_iter().filter(|it| it.starts_with("index-"));
+            rig.disk.remove(&runs.min().unwrap()).unwrap();
+            rig.disk.sync_names().unwrap();
+            rig = rig.after_power_loss(0);
+        }
+        let reserve_bytes = rig.store.options().reserve_bytes;
+        for step in 0..500 {
+            if step < 100 {
+                rig.disk.set_capacity(Some(rig.disk.used_bytes() + reserve_bytes * 3 / 4));
+            }
+            rig.keep();
+            while rig.store.archive_one_segment().unwrap_or(true) {}
+        }
+        assert!(!rig.store.is_full(), "the disk stays full");
+        assert!(rig.disk.open("segment-0000000000").is_ok() && !rig.store.damage().is_empty());
+    }
+}
+
 #[test]
 fn w12_a_full_disk_that_gave_up_its_replay_takes_a_snapshot_as_soon_as_it_has_room() {
     let history = History::new();

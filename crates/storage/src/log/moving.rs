@@ -98,7 +98,6 @@ impl Log {
         let is_free = |segment: &u64| {
             self.state.read().index.run_for(*segment).is_some()
                 && !moving.under_way.contains(segment)
-                && (!self.noted.held.lock().contains_key(segment) || self.damage.is_empty())
         };
         let Some(segment) = due.into_iter().find(is_free) else { return Ok(false) };
         moving.under_way.insert(segment);
@@ -114,6 +113,8 @@ impl Log {
         let keep = if self.is_short_of_space() { 1 } else { self.options.local_segments.max(1) };
         let mut due = self.volume.list_numbered(FILE_PREFIX)?;
         due.truncate(due.len().saturating_sub(keep as usize));
+        // A scrub may have to wait for room, so what waits for a scrub does not count as due.
+        due.retain(|&segment| self.damage.is_empty() || !self.may_wait_for_a_scrub(segment));
         let has_room =
             self.volume.require_space(RESERVES_FOR_FALLBACK * self.options.reserve_bytes).is_ok();
         let kept_from =
@@ -123,6 +124,12 @@ impl Log {
         moving.is_only_replay_due = first_replayed == 0 && !due.is_empty();
         due.truncate(first_replayed);
         Ok(due)
+    }
+
+    /// Whether it has unreadable records, or no run, as after a gap.
+    fn may_wait_for_a_scrub(&self, segment: u64) -> bool {
+        let has_run = self.state.read().index.run_for(segment).is_some();
+        !has_run || self.noted.held.lock().contains_key(&segment)
     }
 
     fn move_segment(&self, archive: &dyn Archive, segment: u64) -> Result<(), Error> {
