@@ -14,7 +14,7 @@
 We tried to let no reader scan. That closes it, but two tests of the store rely on those scans and failed. Every read under a small damaged run would also be refused until the keeper came, and a start has no keeper yet.
 
 **Review,** by reading. No client can hold that lock at will: a reader takes it only for a damaged run, which it then drops. The archive's thread holds it while it copies a run back, and goes straight on to the next.
-Upkeep used to get a turn between two runs, and may now wait until all are back. Closed segments keep their index in memory meanwhile, and released batches their space. That ends with the last run, and after an error that thread rests.
+Upkeep used to get a turn between two runs, and could then wait until all were back. Closed segments kept their index in memory meanwhile, and released batches their space. That ended with the last run.
 
 **Second fix (W15).** Any long step of the keeper kept "whole" standing, whatever had been found meanwhile. So the keeper no longer reports.
 A thread of its own, the *tally*, does that ten times a second. It takes the keeper's last count, and itself looks for a lacking index, a missing archive and notes of damage.
