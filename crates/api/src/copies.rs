@@ -1,14 +1,14 @@
-//! Keeps a sound transfer on a stream from getting the "bad signature" of a copy of it.
+//! Keeps a sound transfer on a stream from getting the refusal of a badly signed copy of it.
 //!
 //! Answers name transfers by id, and an id leaves the signatures out. So of copies that are under way
-//! together, "bad signature" is said only to the last, and only if it is true of them all. The others
-//! that are badly signed hear "behind", which promises nothing.
+//! together, a bad or missing signature is named only to the last, and only if they all have one. The
+//! others that are badly signed hear "behind", which promises nothing.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 
 use tidewater_protocol::TransferId;
-use tidewater_rpc::{Answer, Reason, Subject};
+use tidewater_rpc::{Answer, Subject};
 
 /// The map is not made smaller than for this many ids.
 const KEPT_PLACES: usize = 16;
@@ -35,7 +35,7 @@ impl Copies {
     pub fn answer(&mut self, answer: &mut Answer) {
         let Subject::Id(id) = answer.subject() else { return };
         let Entry::Occupied(mut entry) = self.0.entry(id) else { return };
-        let is_bad = matches!(answer, Answer::Refused(_, it) if it.reason == Reason::BadSignature);
+        let is_bad = matches!(answer, Answer::Refused(_, it) if it.reason.is_about_signatures());
         let group = entry.get_mut();
         group.unanswered -= 1;
         group.may_be_sound |= !is_bad;

@@ -19,11 +19,12 @@ use tidewater_api::{
     SettingsQuery, SpareCpu, StatementPage, StatementQuery, Unavailable, async_trait, json,
 };
 use tidewater_protocol::{
-    Batch, BatchDigest, EpochShare, Epochs, Genesis, Governance, Height, LatestGovernance, Outcome,
-    Position, Timestamp, Transfer, TransferId,
+    Action, Batch, BatchDigest, Currency, EpochShare, Epochs, Genesis, Governance, Height,
+    LatestGovernance, Outcome, Position, Timestamp, Transfer, TransferId,
 };
 use tidewater_rpc::proto::tidewater_client::TidewaterClient;
 use tidewater_rpc::proto::{FollowLogRequest, SubmitRequest};
+use tidewater_rpc::{Reason, Replies};
 use tidewater_testkit::{TestNetwork, claim_ports};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
@@ -93,7 +94,11 @@ impl Backend for Notes {
     fn submit(&self, _: ClientId, transfers: Vec<Transfer>, answers: Answers) {
         self.submitted_at.lock().push(Instant::now());
         self.taken.get().inspect(|id| answers.accepted(**id));
-        let answer = move || transfers.iter().for_each(|it| answers.send(Answer::Pending(it.id())));
+        let judge = |transfer: &Transfer| match transfer.missing_signers().next() {
+            Some(_) => Answer::refused(transfer.id(), Reason::MissingSignature),
+            None => Answer::Pending(transfer.id()),
+        };
+        let answer = move || transfers.iter().for_each(|it| answers.send(judge(it)));
         let Some(&delay) = self.delay.get() else { return answer() };
         tokio::spawn(tokio::time::sleep(delay).map(move |()| answer()));
     }
@@ -284,6 +289,45 @@ async fn without_a_wait_only_a_transfer_that_was_taken_is_pending() {
     let statuses: Vec<_> =
         answer.split('"').filter(|it| ["pending", "behind"].contains(it)).collect();
     assert_eq!(statuses, ["pending", "behind"], "{answer}");
+}
+
+/// Requests with two copies of one payment, each with the number of them that both parties have signed.
+fn copies_of_a_payment() -> [(Vec<Bytes>, usize); 3] {
+    let (network, signers) = (TestNetwork::new(1), [(0, 0), (1, 1)]);
+    let legs = vec![network.leg(0, 1, Currency::USD, 5)];
+    let order = network.draft(&signers, Action::Pay { legs });
+    [[2, 1], [1, 2], [1, 1]].map(|counts| {
+        let copies = counts.map(|count| network.cosign(&signers[..count], &order).bytes().clone());
+        (copies.into(), counts.iter().filter(|&&count| count == 2).count())
+    })
+}
+
+#[tokio::test]
+async fn a_sound_payment_never_gets_the_missing_signature_of_its_copy() {
+    let (address, ..) = serve(config()).await;
+    for (copies, sound) in copies_of_a_payment() {
+        let body =
+            serde_json::json!({ "transfers": Vec::from_iter(copies.iter().map(hex::encode)) });
+        let mut socket = TcpStream::connect(address).await.unwrap();
+        let answer = answer_to(&mut socket, "POST /v1/transfers", "", &body.to_string()).await;
+        assert_eq!(answer.contains("missing_signature"), sound == 0, "{answer}");
+    }
+}
+
+#[tokio::test]
+async fn nor_does_it_get_that_missing_signature_on_a_stream() {
+    let (address, ..) = serve(config()).await;
+    let mut client = TidewaterClient::connect(format!("http://{address}")).await.unwrap();
+    for (transfers, sound) in copies_of_a_payment() {
+        let request = SubmitRequest { transfers, sheddable: false };
+        let mut answers = client.submit(stream::iter([request])).await.unwrap().into_inner();
+        let mut reasons = Vec::new();
+        while let Some(message) = answers.message().await.unwrap() {
+            reasons
+                .extend(Replies::try_from(message).unwrap().refused.iter().map(|it| it.1.reason));
+        }
+        assert_eq!(reasons.contains(&Reason::MissingSignature), sound == 0, "{reasons:?}");
+    }
 }
 
 #[tokio::test]

@@ -113,6 +113,11 @@ impl Reason {
         )
     }
 
+    /// Whether the fault may lie in what an id leaves out, so that another copy may be sound.
+    pub fn is_about_signatures(self) -> bool {
+        matches!(self, Self::BadSignature | Self::MissingSignature | Self::SurplusSignature)
+    }
+
     /// Whether a sound transfer may hear this, even one that has been applied.
     pub fn is_about_timing(self) -> bool {
         self.is_temporary() || self == Self::DeadlinePassed

@@ -1,7 +1,7 @@
 //! Matches answers, which name transfers by id, to the places of one request.
 //!
 //! An id leaves the signature out, so a request can hold a sound transfer and a badly signed copy
-//! of it. So "bad signature" is said of an id only once it has been said of every copy.
+//! of it. So an id is refused for a bad or missing signature only once every copy has been.
 
 use std::collections::HashMap;
 
@@ -32,7 +32,7 @@ impl AnswerSheet {
     pub fn note(&mut self, answers: Vec<Answer>) {
         for answer in answers {
             let subject = answer.subject();
-            if matches!(&answer, Answer::Refused(_, it) if it.reason == Reason::BadSignature) {
+            if matches!(&answer, Answer::Refused(_, it) if it.reason.is_about_signatures()) {
                 let copies = self.undisproved.entry(subject).or_default();
                 *copies = copies.saturating_sub(1);
                 if *copies > 0 {

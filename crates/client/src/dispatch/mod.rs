@@ -35,7 +35,7 @@ use bytes::Bytes;
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
 use tidewater_protocol::{Parameters, TransferId};
-use tidewater_rpc::{Reason, Refusal};
+use tidewater_rpc::Refusal;
 
 use self::backlog::Backlog;
 use self::balancer::Balancer;
@@ -229,7 +229,7 @@ impl<W> Dispatcher<W> {
         let Some(flight) = self.take_flight(id) else { return };
         let failure = flight.failure(self.one_honest());
         let is_badly_signed =
-            matches!(failure, Failure::Refused(it) if it.reason == Reason::BadSignature);
+            matches!(failure, Failure::Refused(it) if it.reason.is_about_signatures());
         let may_be_elsewhere = flight.may_be_elsewhere();
         self.failures.push((id, flight.waiter, failure));
         for (bytes, waiter) in flight.other_callers {

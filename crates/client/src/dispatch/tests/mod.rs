@@ -200,18 +200,19 @@ fn a_transfer_is_invalid_once_one_honest_validator_must_have_said_so() {
 
 #[test]
 fn a_sound_transfer_is_not_refused_for_the_signature_of_its_copy() {
-    let badly_signed = Refusal::from(Reason::BadSignature);
-    let mut world = World::new(4, 0);
-    world.conduct.fill(Conduct::Refuses(badly_signed));
-    world.submit_signed(0, 1);
-    world.submit_signed(0, 2);
-    while world.endings.is_empty() {
-        world.step();
+    for badly_signed in [Reason::BadSignature, Reason::MissingSignature].map(Refusal::from) {
+        let mut world = World::new(4, 0);
+        world.conduct.fill(Conduct::Refuses(badly_signed));
+        world.submit_signed(0, 1);
+        world.submit_signed(0, 2);
+        while world.endings.is_empty() {
+            world.step();
+        }
+        world.conduct.fill(Conduct::Honest);
+        world.drain();
+        assert_eq!(world.endings[&0], Err(Failure::Refused(badly_signed)));
+        assert!(world.endings[&1].is_ok(), "{:?}", world.endings[&1]);
     }
-    world.conduct.fill(Conduct::Honest);
-    world.drain();
-    assert_eq!(world.endings[&0], Err(Failure::Refused(badly_signed)));
-    assert!(world.endings[&1].is_ok());
 }
 
 /// The validator that kept the first copy might yet call it badly signed, and be taken to mean the second.
