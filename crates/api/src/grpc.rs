@@ -145,11 +145,11 @@ impl Tidewater for Grpc {
         request: Request<proto::GetGovernanceRequest>,
     ) -> Reply<proto::GetGovernanceResponse> {
         let (service, message) = open(request);
-        let Some(challenge) = message.challenge else {
+        // This drops the slice, which would keep the whole request in memory while the call waits.
+        let Some(challenge) = message.challenge.map(|slice| Digest::try_from(&slice[..])) else {
             return Ok(Response::new(service.governance().await?.as_ref().into()));
         };
-        let malformed = |_| CallError::from(Malformed("challenge"));
-        let challenge = Digest::try_from(&challenge[..]).map_err(malformed)?;
+        let challenge = challenge.map_err(|_| CallError::from(Malformed("challenge")))?;
         let (state, share) = service.signed_governance(challenge).await?;
         let share = Some(share.into());
         Ok(Response::new(proto::GetGovernanceResponse { share, ..state.as_ref().into() }))

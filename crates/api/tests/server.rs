@@ -19,7 +19,7 @@ use tidewater_api::{
     SettingsQuery, SpareCpu, StatementPage, StatementQuery, Unavailable, async_trait, json,
 };
 use tidewater_protocol::{
-    Action, Batch, BatchDigest, Currency, EpochShare, Epochs, Genesis, Governance, Height,
+    Action, Batch, BatchDigest, Currency, Digest, EpochShare, Epochs, Genesis, Governance, Height,
     LatestGovernance, Outcome, Position, Timestamp, Transfer, TransferId,
 };
 use tidewater_rpc::proto::tidewater_client::TidewaterClient;
@@ -74,7 +74,7 @@ struct Notes {
     taken: OnceLock<TransferId>,
     /// If it is set, it gives the usual backpressure so many times, and then one without end.
     stalls_after: Mutex<Option<usize>>,
-    /// If it is set, reads of a transfer, the log or batches never end, and are counted here.
+    /// If it is set, signing and reads of a transfer, the log or batches hang, and are counted here.
     hanging_reads: OnceLock<AtomicUsize>,
     /// Otherwise every follower of the log is far behind.
     is_followed_closely: AtomicBool,
@@ -118,7 +118,7 @@ impl Backend for Notes {
         unreachable!()
     }
     fn governance(&self) -> Arc<Governance> {
-        unreachable!()
+        Arc::new(Governance::new(&TestNetwork::new(1).committee))
     }
     fn now(&self) -> Timestamp {
         Timestamp(0)
@@ -143,6 +143,7 @@ impl Backend for Notes {
         _: &Caller,
         _: LatestGovernance,
     ) -> Result<EpochShare, Unavailable> {
+        self.hang_if_told().await;
         unreachable!()
     }
     async fn balance(&self, _: &Caller, _: BalanceQuery) -> Result<BalanceAnswer, Unavailable> {
@@ -670,8 +671,11 @@ async fn send_unary(address: SocketAddr, method: &str, message: &[u8]) -> TcpStr
 #[tokio::test]
 async fn a_read_that_waits_keeps_nothing_of_a_padded_request() {
     const CALLS: usize = 16;
-    let sizes =
-        [("GetTransfer", size_of::<TransferId>()), ("GetBatches", size_of::<BatchDigest>())];
+    let sizes = [
+        ("GetTransfer", size_of::<TransferId>()),
+        ("GetBatches", size_of::<BatchDigest>()),
+        ("GetGovernance", size_of::<Digest>()),
+    ];
     let mut sockets = Vec::new();
     for (method, size_bytes) in sizes {
         // Field 1. If that is no list, the last of many counts.
