@@ -188,21 +188,25 @@ impl Committee {
     }
 
     /// Checks transfers' fields and signatures, and answers for each in turn.
-    /// Signatures are checked together unless one is bad.
+    /// Signatures are checked together unless one is bad. That is slow, and so never goes without
+    /// a [`TransferError::BadSignature`]: the signatures beside a faulty field are not looked at.
     pub fn verify_transfers(
         &self,
         transfers: Vec<Transfer>,
     ) -> Vec<Result<Verified<Transfer>, TransferError>> {
-        let all_signed = self.verifier.verify_transfers(&transfers);
-        let verify = |transfer: Transfer| {
-            transfer.check_fields(self)?;
+        let check = |transfer: Transfer| transfer.check_fields(self).map(|()| transfer);
+        let checked: Vec<_> = transfers.into_iter().map(check).collect();
+        let fit: Vec<_> = checked.iter().flatten().cloned().collect();
+        let all_signed = self.verifier.verify_transfers(&fit);
+        let verify = |checked: Result<Transfer, TransferError>| {
+            let transfer = checked?;
             if all_signed || self.verifier.verify_transfers(std::slice::from_ref(&transfer)) {
                 Ok(Verified::assume(transfer))
             } else {
                 Err(TransferError::BadSignature)
             }
         };
-        transfers.into_iter().map(verify).collect()
+        checked.into_iter().map(verify).collect()
     }
 }
 

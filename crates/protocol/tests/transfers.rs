@@ -1,10 +1,14 @@
 //! Transfers and batches, with the Ed25519 library held against an independent one.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use ed25519_consensus::{SigningKey, VerificationKey};
 use proptest::prelude::*;
 use tidewater_protocol::{
-    Action, Batch, Currency, Leg, Order, Parameters, Setting, Transfer, TransferError,
-    TransferOrder, WalletId, WalletKey, codec,
+    Action, Batch, Claim, Committee, Currency, GenesisError, Leg, Member, Order, Parameters,
+    Setting, Signature, Transfer, TransferError, TransferOrder, Verifier, WalletId, WalletKey,
+    codec,
 };
 use tidewater_testkit::{START, TestNetwork};
 
@@ -106,6 +110,44 @@ fn one_bad_transfer_harms_no_other() {
         network.committee.verify_transfers(offered).into_iter().map(Result::err).collect();
     use TransferError::{BadSignature, WrongNetwork, ZeroAmount};
     assert_eq!(errors, [Some(BadSignature), None, Some(ZeroAmount), Some(WrongNetwork)]);
+}
+
+/// Counts how often it is asked to check transfers.
+struct Counting(TestNetwork, Arc<AtomicUsize>);
+
+impl Verifier for Counting {
+    fn for_members(&self, _: &[Member]) -> Result<Box<dyn Verifier>, GenesisError> {
+        unreachable!()
+    }
+    fn aggregate(&self, _: &[Signature]) -> Option<Signature> {
+        unreachable!()
+    }
+    fn verify(&self, _: &[Claim]) -> bool {
+        unreachable!()
+    }
+    fn verify_transfers(&self, transfers: &[Transfer]) -> bool {
+        self.1.fetch_add(1, Relaxed);
+        self.0.committee.verifier().verify_transfers(transfers)
+    }
+}
+
+/// Admission keeps clients apart only after a "bad signature", so nothing else may slow a check.
+#[test]
+fn a_forgery_that_has_another_fault_does_not_have_the_others_checked_one_by_one() {
+    let (network, checks) = (TestNetwork::with_real_keys(1), Arc::<AtomicUsize>::default());
+    let counting = Counting(TestNetwork::with_real_keys(1), checks.clone());
+    let committee = Committee::new(&network.genesis, Box::new(counting));
+    let zero = network.transfer(0, 1, 0).with_signature(network.wallet(0), &[1; 64]).unwrap();
+    let legs = vec![network.leg(0, 1, Currency::USD, 1)];
+    let unsigned = network.draft(&[(0, 0)], Action::Pay { legs }).unsigned().unwrap();
+    for (forgery, fault) in
+        [(zero, TransferError::ZeroAmount), (unsigned, TransferError::MissingSignature)]
+    {
+        let sound = (1..=20).map(|amount| network.transfer(2, 3, amount));
+        let verdicts = committee.verify_transfers(sound.chain([forgery]).collect());
+        assert!(verdicts.into_iter().filter_map(Result::err).eq([fault]));
+        assert_eq!(checks.swap(0, Relaxed), 1, "with {fault:?}");
+    }
 }
 
 #[test]
