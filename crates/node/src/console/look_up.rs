@@ -121,7 +121,11 @@ impl Finder {
         height: Height,
         cursor: Option<Position>,
     ) -> Result<Finding, Unavailable> {
-        if height == Height(0) || height > self.backend.status().executed_height {
+        let is_unknown = || height > self.backend.status().executed_height;
+        if is_unknown() {
+            self.backend.confirm_current(self.backend.now()).await?;
+        }
+        if height == Height(0) || is_unknown() {
             return Ok(Finding::Nothing);
         }
         let read = self.backend.read(&self.caller, move |reader, _| reader.results_at(height));

@@ -112,6 +112,21 @@ fn c9_a_validator_that_has_yet_to_notice_its_lag_denies_nothing_that_was_acked()
     });
 }
 
+#[test]
+fn c9_the_console_of_a_validator_that_lags_does_not_deny_a_block() {
+    let (testnet, _) = with_defect(4, Defect::Ignores(is_about_blocks));
+    let mut receipt = None;
+    wait_until("a receipt", || {
+        receipt = testnet.pay(0, &testnet.transfer()).ok();
+        receipt.is_some()
+    });
+    let look_up =
+        |index, height| testnet.admin(index, &format!("/console/look-up?text=block%20{height}"));
+    let (code, finding) = look_up(3, receipt.unwrap().results.statement.height);
+    assert_eq!(code, 503, "{finding}");
+    wait_until("a current one can tell", || look_up(0, Height(u64::MAX)).1.contains("nothing"));
+}
+
 /// Its ledger has nothing against the repeat, so it takes that for a new transfer.
 #[test]
 fn c9_a_validator_that_has_yet_to_notice_its_lag_calls_no_repeat_of_an_acked_transfer_pending() {
