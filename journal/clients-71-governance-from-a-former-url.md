@@ -14,3 +14,4 @@ With four members, one liar that held another's former URL was enough. It could 
 **Cost.** A new kind of signed statement (18), and two new fields in `GetGovernance`.
 
 **Review.** By reading, we found nothing. The validator signs the very state that it sends, and takes that state after it has confirmed that it is current.
+A second reading found that the call kept its whole request while it waited: [ports-33](ports-33-a-challenge-kept-its-request.md).
