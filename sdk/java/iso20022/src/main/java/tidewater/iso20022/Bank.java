@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import tidewater.Address;
 import tidewater.Amount;
 import tidewater.Bytes;
@@ -26,12 +27,15 @@ import tidewater.Wallet;
 record Bank(
     Client client,
     Outbox outbox,
+    Rejections rejections,
     Wallet wallet,
     Provider provider,
     Map<String, Address> banks,
     Memo memos) {
   private static final Status UETR_IN_USE =
       Status.rejected("AM05", "this UETR was used for another payment");
+  private static final Status REJECTED_BEFORE =
+      Status.rejected(Status.NARRATIVE, "it was rejected before, and needs a new UETR");
 
   Status settle(Part transaction) throws InterruptedException {
     try {
@@ -72,22 +76,48 @@ record Bank(
     if (!memos.isOf(instruction, memo)) {
       return UETR_IN_USE;
     }
+    boolean wasRejected = rejections.mayHold(memos.of(instruction));
     List<Leg> legs;
     try {
       legs = legs(instruction);
     } catch (IllegalArgumentException error) {
-      // It may have been paid under other settings.
-      Status invalid = Status.rejected(Status.NARRATIVE, error.getMessage());
-      return earlier.isPresent() ? outcomeOf(earlier.get()) : invalid;
+      return rejectForGood(instruction, Status.rejected(Status.NARRATIVE, error.getMessage()));
+    }
+    if (wasRejected) {
+      return rejectForGood(instruction, REJECTED_BEFORE);
     }
     try {
       var order = client.draft(legs).withReference(reference).withMemo(memo);
       order = order.withDeadline(client.now().plus(provider.quoteLife()));
-      return Status.of(outbox.submit(order, this::collectSignatures));
+      return Status.of(outbox.submit(order, it -> collectSignatures(instruction, it)));
     } catch (NoReceiptException.ReferenceInUse conflict) {
       return afterConflict(instruction, conflict.id());
+    } catch (CancellationException rejectedMeanwhile) {
+      return rejectForGood(instruction, REJECTED_BEFORE);
     } catch (NoReceiptException | UnavailableException | Provider.Declined doubt) {
       // A provider that declines holds our signature, and can still submit.
+      return Status.pending(doubt.getMessage());
+    }
+  }
+
+  /**
+   * For a reason that depends on the settings. Under others it may have been signed, even just now.
+   * So this notes the rejection and then looks for an order, and a signer does the reverse.
+   */
+  private Status rejectForGood(Instruction instruction, Status rejection)
+      throws IOException, InterruptedException {
+    rejections.add(memos.of(instruction));
+    Optional<Transfer> stored = outbox.find(wallet.address(), Reference.of(instruction.uetr()));
+    if (stored.isEmpty()) {
+      return rejection;
+    } else if (!memos.isOf(instruction, stored.get().order().memo())) {
+      return UETR_IN_USE;
+    }
+    try {
+      return Status.of(client.resolve(stored.get().id()));
+    } catch (NoReceiptException.Expired neverTookEffect) {
+      return rejection;
+    } catch (NoReceiptException doubt) {
       return Status.pending(doubt.getMessage());
     }
   }
@@ -96,16 +126,18 @@ record Bank(
   private Status afterConflict(Instruction instruction, TransferId holder)
       throws IOException, InterruptedException {
     Reference reference = Reference.of(instruction.uetr());
-    if (outbox.find(wallet.address(), reference).isEmpty()) {
+    Optional<Transfer> stored = outbox.find(wallet.address(), reference);
+    if (stored.isEmpty()) {
       // A kill has left it under the provider alone. Once it has expired, a repeat would be paid.
       try {
         client.resolve(holder);
       } catch (NoReceiptException doubt) {
         return Status.pending(doubt.getMessage());
       }
+      // Or it is another bank's payment, which would not be in the way of another provider.
+      return rejectForGood(instruction, UETR_IN_USE);
     }
-    Optional<Transfer> stored = outbox.find(wallet.address(), reference);
-    boolean isSame = stored.isPresent() && memos.isOf(instruction, stored.get().order().memo());
+    boolean isSame = memos.isOf(instruction, stored.get().order().memo());
     return isSame ? outcomeOf(stored.get()) : UETR_IN_USE;
   }
 
@@ -124,7 +156,10 @@ record Bank(
         new Leg(provider.address(), creditor, bought));
   }
 
-  private Transfer collectSignatures(Transfer unsigned) {
+  private Transfer collectSignatures(Instruction instruction, Transfer unsigned) {
+    if (rejections.mayHold(memos.of(instruction))) {
+      throw new CancellationException();
+    }
     Reference uetr = unsigned.order().reference();
     String ours = unsigned.signedBy(wallet.signer()).toString();
     System.err.println(uetr + " signed by the bank");

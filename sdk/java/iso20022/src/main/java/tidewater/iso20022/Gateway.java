@@ -118,10 +118,12 @@ public final class Gateway {
             new BigDecimal(get(settings, "provider.rate")),
             Duration.ofSeconds(Long.parseLong(get(settings, "provider.quote_seconds"))),
             client::now);
-    var outbox = new Outbox(client, Path.of(get(settings, "outbox")));
+    Path folder = Path.of(get(settings, "outbox"));
+    var outbox = new Outbox(client, folder);
+    var rejections = new Rejections(folder, client.genesis().network());
     var wallet = Wallet.load(Path.of(get(settings, "key")));
     var memos = new Memo(get(settings, "salt"));
-    return new Bank(client, outbox, wallet, provider, banks(settings), memos);
+    return new Bank(client, outbox, rejections, wallet, provider, banks(settings), memos);
   }
 
   private static Map<String, Address> banks(Properties settings) throws IOException {

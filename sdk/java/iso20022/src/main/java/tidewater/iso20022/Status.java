@@ -36,7 +36,7 @@ record Status(String code, String reason, String detail) {
     return code.equals("PDNG");
   }
 
-  /** It says that nothing was ever signed for the UETR. */
+  /** It says that nothing was paid under the UETR. */
   boolean isInvalid() {
     return code.equals("RJCT") && reason.equals(NARRATIVE);
   }
