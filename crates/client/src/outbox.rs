@@ -126,8 +126,10 @@ impl Outbox {
         let deadline = self.client.now().await + lifetime;
         let fresh = unsigned(&Order { deadline, ..order.clone() })?;
         let mut chosen = fresh.clone();
+        // Not the order's, since only a network's own validators can say what has expired on it.
+        let network = self.client.network().committee().network();
         for wallet in wallets_of(order) {
-            let name = format!("{}-{wallet}-{}", order.network, order.reference);
+            let name = format!("{network}-{wallet}-{}", order.reference);
             match self.store_under(&name, chosen).await? {
                 Stored::New(transfer) | Stored::Open(transfer) => chosen = transfer,
                 settled => return Ok(settled),

@@ -206,3 +206,14 @@ def test_a_reference_has_one_spelling() -> None:
     for text in [*inside, "INV-42\xad", "INV-42\ufe0f", "INV-42\U000e0020"]:
         with pytest.raises(ValueError, match="reference"):
             reference(text)
+
+
+def test_a_transfer_of_another_network_is_not_called_expired(localnet: Localnet) -> None:
+    """It may have been paid there, and the caller has taken the wrong genesis file."""
+    client, alice, folder = localnet.client(), localnet.alice, localnet.folder / "shared"
+    order = replace(signed(client, alice, localnet.bob, 1, -60).order, network=bytes(16))
+    with pytest.raises(Refused, match="wrong_network"):
+        client.submit(order.signed_by(alice))
+    with pytest.raises(Refused, match="wrong_network"):
+        Outbox(client, folder).submit(order, lambda it: it.signed_by(alice))
+    assert not list(folder.glob(f"{order.network.hex()}-*")), "it can free that network's names"

@@ -4,11 +4,11 @@ use std::time::{Duration, SystemTime};
 
 use futures_util::StreamExt;
 use tidewater_client::{
-    Answer, LogQuery, LogRecord, Lookup, Network, Reason, Resolution, Route, StatementPage,
+    Answer, LogQuery, LogRecord, Lookup, Network, Outbox, Reason, Resolution, Route, StatementPage,
     StatementQuery, Submission, SubmitError,
 };
 use tidewater_protocol::{
-    Currency, Expired, Outcome, Position, Receipt, Rejection, Signature, Timestamp, TransferOrder,
+    Currency, Expired, Outcome, Position, Receipt, Rejection, Signature, Timestamp, TransferId, TransferOrder,
     ValidatorIndex,
 };
 use tidewater_rpc::proto;
@@ -214,4 +214,41 @@ async fn a_permanent_refusal_is_believed_only_if_the_client_sees_the_fault() {
         let is_refused = matches!(ending, Err(SubmitError::Refused(_)));
         assert_eq!((is_refused, ending.is_ok()), (amount == 0, amount > 0), "{ending:?}");
     }
+}
+
+/// Honest validators, which have never seen the transfer that they are asked about.
+fn calling_all_expired() -> [Script; 4] {
+    [0, 1, 2, 3].map(|signer| {
+        let keys = std::sync::Arc::new(TestNetwork::new(4));
+        let script = Script::default().at_height(&keys, 1);
+        script.on("GetTransfer", move |asked: proto::GetTransferRequest| {
+            let id = TransferId(asked.id[..].try_into().unwrap());
+            let answer = Lookup::Expired(share(&keys, signer, &Expired { id }));
+            vec![proto::GetTransferResponse::from(answer)]
+        })
+    })
+}
+
+/// It may have been paid there, and the caller has taken the wrong genesis file.
+#[tokio::test]
+async fn a_transfer_of_another_network_is_not_called_expired() {
+    let client = client_of(&TestNetwork::new(4), calling_all_expired()).await;
+    let ending = client.submit(TestNetwork::new(5).transfer(0, 1, 5)).await;
+    let is_refused = matches!(ending, Err(SubmitError::Refused(it)) if it.reason == Reason::WrongNetwork);
+    assert!(is_refused, "{ending:?}");
+}
+
+#[tokio::test]
+async fn nor_does_an_outbox_free_its_reference() {
+    let (keys, folder) = (TestNetwork::new(5), tempfile::tempdir().unwrap());
+    let own = client_of(&keys, [Script::default()]).await;
+    let other = client_of(&TestNetwork::new(4), calling_all_expired()).await;
+    let usual = keys.transfer(0, 1, 5);
+    let order = own.order_for(usual.signers().collect(), usual.action().unwrap()).await;
+    let mut ids = Vec::new();
+    for client in [&own, &other, &own] {
+        let stored = Outbox::new(client.clone(), folder.path()).store(&order).await.unwrap();
+        ids.push(stored.into_transfer().id());
+    }
+    assert_eq!(ids[0], ids[2]);
 }

@@ -221,12 +221,15 @@ class Client:
         )
 
     def _submit(self, group: list[Transfer]) -> list[Receipt | NoReceipt]:
-        sent = {it.id: it for it in reversed(group)}
-        firsts = [it for it in group if sent[it.id] is it]
+        # Our validators would sign that another network's transfer has expired, even a paid one.
+        sent = {it.id: it for it in reversed(group) if it.order.network == self.genesis.network}
+        firsts = [it for it in group if sent.get(it.id) is it]
         results = Submission(firsts, self._accounts).run()
         now = time.time()
 
         def result(transfer: Transfer) -> Receipt | NoReceipt:
+            if transfer.id not in sent:
+                return Refused(transfer.id, "wrong_network")
             found = results.get(transfer.id)
             # An id leaves out the signature, so this copy may be sound where the one sent was not.
             if isinstance(found, Refused) and transfer.data != sent[transfer.id].data:

@@ -56,7 +56,8 @@ class Outbox:
     def _store_under(self, wallet: str, wanted: Transfer) -> Transfer | Receipt:
         """The order that holds the reference for this wallet, or its receipt if it has one."""
         order, attempt = wanted.order, 0
-        name = f"{order.network.hex()}-{wallet}-{order.reference.hex()}"
+        # Not the order's, since only a network's own validators can say what has expired on it.
+        name = f"{self._client.genesis.network.hex()}-{wallet}-{order.reference.hex()}"
         while (self._folder / f"{name}.{attempt + 1}").exists():
             attempt += 1
         while True:

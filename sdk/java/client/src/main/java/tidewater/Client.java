@@ -157,6 +157,11 @@ public final class Client implements AutoCloseable {
    * way. The future fails with a {@link NoReceiptException}.
    */
   public CompletableFuture<Receipt> submitAsync(Transfer transfer) throws InterruptedException {
+    // Our validators would sign that it has expired, although its own may have applied it.
+    if (!transfer.order().network().equals(genesis().network())) {
+      var refused = new NoReceiptException.Refused(transfer.id(), "wrong_network");
+      return CompletableFuture.failedFuture(refused);
+    }
     return pipeline.submit(transfer);
   }
 

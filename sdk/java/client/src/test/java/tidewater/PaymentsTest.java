@@ -158,6 +158,18 @@ class PaymentsTest extends NetworkTest {
     }
   }
 
+  /** It may have been paid there, and the caller has taken the wrong genesis file. */
+  @Test
+  void aTransferOfAnotherNetworkIsNotCalledExpired() {
+    Order it = aliceToBob(1).order();
+    Bytes other = Bytes.of(new byte[Order.NETWORK_SIZE]);
+    Instant past = Instant.now().minusSeconds(60);
+    var order = new Order(other, it.reference(), past, it.memo(), it.signers(), it.action());
+    Transfer transfer = order.signedBy(alice.signer());
+    var refused = assertThrows(NoReceiptException.Refused.class, () -> client.submit(transfer));
+    assertEquals("wrong_network", refused.reason());
+  }
+
   @Test
   void aReferenceHasOneSpelling() {
     assertEquals(4, Reference.of("a\u00f1o").bytes().toString().indexOf("b1"));

@@ -1,0 +1,12 @@
+# clients-76: a transfer of another network was called expired
+
+**How it showed.** In a review. After a crash, a bank submits its saved transfers again, but with the genesis file of its test network. Once their deadlines have passed, Java and Python ended with
+"expired without taking effect; it is safe to sign it anew", although they had been paid. In Rust and Python, an outbox with such a client also gave the paid reference a new attempt.
+
+**Cause.** A transfer that has no verdict by its deadline is looked up by its id, and an id does not show its network. The outbox named its files by the order's network, and asked the client's.
+
+**Fix.** `submit` refuses such a transfer as `wrong_network`, and asks nobody, as Rust's did. An outbox names its files by the client's network, as Java's did. The refusal's text now says that only the other network can tell the outcome.
+
+**Tests.** `test_a_transfer_of_another_network_is_not_called_expired`, its namesake in Java, and `nor_does_an_outbox_free_its_reference` in Rust failed before. Its namesake in Rust passed already.
+
+**Limit.** Whoever gives only an id, as to `receipt get`, gets the answer of the network that they ask.
