@@ -44,13 +44,15 @@ impl Reference {
 }
 
 /// Control characters, marks that are not drawn, and all white space but the plain space. The list is
-/// fixed (docs/formats.md), since each language has its own idea of white space.
+/// fixed (docs/formats.md), since each language has its own idea of white space. It includes U+FFFD,
+/// which stands for a character that was lost in decoding.
 fn is_invisible(character: char) -> bool {
     matches!(
         u32::from(character),
         0..=0x1f | 0x7f..=0xa0 | 0xad | 0x34f | 0x61c | 0x115f | 0x1160 | 0x1680 | 0x17b4 | 0x17b5
             | 0x180b..=0x180f | 0x2000..=0x200f | 0x2028..=0x202f | 0x205f..=0x206f | 0x3000 | 0x3164
-            | 0xfe00..=0xfe0f | 0xfeff | 0xffa0 | 0xe0000..=0xe0fff
+            | 0xfe00..=0xfe0f | 0xfeff | 0xffa0 | 0xfff0..=0xffff | 0x1bca0..=0x1bca3
+            | 0x1d173..=0x1d17a | 0xe0000..=0xe0fff
     )
 }
 
@@ -63,7 +65,8 @@ mod tests {
         assert!(["a\u{f1}o", "INV 42"].iter().all(|text| Reference::from_text(text).is_some()));
         let inside = ["an\u{303}o", "\u{212b}-1", "INV\u{a0}42", "INV\u{200b}-42", "INV\t42"];
         let last = ["INV-42 ", "INV-42\u{ad}", "INV-42\u{fe0f}", "INV-42\u{e0020}"];
-        for text in inside.into_iter().chain(last) {
+        let rare = ["a\u{fffd}\u{fffd}o", "INV\u{fff9}", "INV\u{1bca0}", "INV\u{1d173}"];
+        for text in inside.into_iter().chain(last).chain(rare) {
             assert_eq!(Reference::from_text(text), None, "{text:?}");
         }
     }

@@ -217,3 +217,10 @@ def test_a_transfer_of_another_network_is_not_called_expired(localnet: Localnet)
     with pytest.raises(Refused, match="wrong_network"):
         Outbox(client, folder).submit(order, lambda it: it.signed_by(alice))
     assert not list(folder.glob(f"{order.network.hex()}-*")), "it can free that network's names"
+
+
+def test_a_reference_with_a_lost_or_a_rare_invisible_character_is_refused() -> None:
+    lost = "a\u00f1o".encode().decode("ascii", "replace")
+    for text in (lost, "INV\ufff9", "INV\U0001bca0", "INV\U0001d173"):
+        with pytest.raises(ValueError, match="invisible"):
+            reference(text)

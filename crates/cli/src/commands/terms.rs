@@ -17,7 +17,7 @@ use crate::output;
 /// After this long without an answer, the user is told what is going on.
 const QUIET_WAIT: Duration = Duration::from_secs(3);
 const BAD_REFERENCE: &str =
-    "it is empty, has a space at one end or an invisible character, or is not in Unicode's NFC";
+    "it is empty, has a space at one end or a lost or invisible character, or is not in NFC";
 
 #[derive(Args)]
 pub struct Terms {

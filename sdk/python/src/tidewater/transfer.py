@@ -20,11 +20,11 @@ MAX_MEMO_BYTES = 4096
 _PLAIN_TAG, _ORDER_TAG = b"\x11T", b"\x11O"
 _SIGNATURE_BYTES = 64
 _UUID = r"[0-9a-f]{32}|[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}"
-# A space is allowed only between other characters.
+# A space is allowed only between other characters. U+FFFD stands for one that decoding has lost.
 _INVISIBLE = (
     r"\A | \Z|[\x00-\x1f\x7f-\xa0\xad\u034f\u061c\u115f\u1160\u1680\u17b4\u17b5\u180b-\u180f"
     r"\u2000-\u200f\u2028-\u202f\u205f-\u206f\u3000\u3164\ufe00-\ufe0f\ufeff\uffa0"
-    r"\U000e0000-\U000e0fff]"
+    r"\ufff0-\uffff\U0001bca0-\U0001bca3\U0001d173-\U0001d17a\U000e0000-\U000e0fff]"
 )
 
 
@@ -136,7 +136,7 @@ def reference(text: str) -> bytes:
         raise ValueError("a reference cannot be empty")
     # A second spelling of a reference would be paid again.
     if re.search(_INVISIBLE, text):
-        raise ValueError(f"the reference {text!a} has an invisible character")
+        raise ValueError(f"the reference {text!a} has a lost or invisible character")
     if not unicodedata.is_normalized("NFC", text):
         raise ValueError(f"the reference {text!a} must be in Unicode's composed form, NFC")
     if re.fullmatch(_UUID, text, re.IGNORECASE):

@@ -10,12 +10,13 @@ import java.util.regex.Pattern;
 public record Reference(Bytes bytes) {
   static final int SIZE = 16;
   private static final SecureRandom RANDOM = new SecureRandom();
-  /** A space is allowed only between other characters. */
+  /** A space is allowed only between other characters. U+FFFD stands for one lost in decoding. */
   private static final Pattern INVISIBLE =
       Pattern.compile(
           "\\A | \\z|[\\x00-\\x1f\\x7f-\\xa0\\xad\\u034f\\u061c\\u115f\\u1160\\u1680\\u17b4\\u17b5"
               + "\\u180b-\\u180f\\u2000-\\u200f\\u2028-\\u202f\\u205f-\\u206f\\u3000\\u3164"
-              + "\\ufe00-\\ufe0f\\ufeff\\uffa0\\x{e0000}-\\x{e0fff}]");
+              + "\\ufe00-\\ufe0f\\ufeff\\uffa0\\ufff0-\\uffff\\x{1bca0}-\\x{1bca3}"
+              + "\\x{1d173}-\\x{1d17a}\\x{e0000}-\\x{e0fff}]");
 
   public Reference {
     bytes.sized(SIZE);
@@ -28,7 +29,7 @@ public record Reference(Bytes bytes) {
     }
     // A second spelling of a reference would be paid again.
     if (INVISIBLE.matcher(text).find()) {
-      throw new IllegalArgumentException("a reference has an invisible character");
+      throw new IllegalArgumentException("a reference has a lost or invisible character");
     }
     if (!Normalizer.isNormalized(text, Normalizer.Form.NFC)) {
       throw new IllegalArgumentException("a reference must be in Unicode's composed form, NFC");

@@ -176,7 +176,8 @@ class PaymentsTest extends NetworkTest {
     for (String text :
         List.of(
             "an\u0303o", "\u212b-1", "INV\u00a042", "INV\u200b-42", "INV\t42", "INV-42\u00ad",
-            "INV-42\ufe0f", "INV-42\udb40\udc20")) {
+            "INV-42\ufe0f", "INV-42\udb40\udc20", "a\ufffd\ufffdo", "INV\ufff9", "INV\ud82f\udca0",
+            "INV\ud834\udd73")) {
       assertThrows(IllegalArgumentException.class, () -> Reference.of(text), text);
     }
   }
