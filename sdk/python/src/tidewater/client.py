@@ -225,16 +225,21 @@ class Client:
         sent = {it.id: it for it in reversed(group) if it.order.network == self.genesis.network}
         firsts = [it for it in group if sent.get(it.id) is it]
         results = Submission(firsts, self._accounts).run()
-        now = time.time()
+        # The time runs anew after each outcome, or a slow validator could use it up for the rest.
+        since = time.time()
 
         def result(transfer: Transfer) -> Receipt | NoReceipt:
+            nonlocal since
             if transfer.id not in sent:
                 return Refused(transfer.id, "wrong_network")
             found = results.get(transfer.id)
             # An id leaves out the signature, so this copy may be sound where the one sent was not.
             if isinstance(found, Refused) and transfer.data != sent[transfer.id].data:
                 return self._submit([transfer])[0]
-            return found or self._resolve(transfer.id, now)
+            if not found:
+                found = self._resolve(transfer.id, since)
+                since = since if isinstance(found, UnknownOutcome) else time.time()
+            return found
 
         return [result(it) for it in group]
 

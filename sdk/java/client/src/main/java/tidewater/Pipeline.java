@@ -82,13 +82,18 @@ final class Pipeline {
       } finally {
         groups.release();
       }
+      // The time runs anew after each outcome, or a slow validator could use it up for the rest.
       Instant since = Instant.now();
       for (Item item : unanswered) {
         try {
           item.ending().complete(reads.resolve(item.transfer().id(), since));
-        } catch (NoReceiptException error) {
-          item.ending().completeExceptionally(error);
+        } catch (NoReceiptException.Unknown doubt) {
+          item.ending().completeExceptionally(doubt);
+          continue;
+        } catch (NoReceiptException expired) {
+          item.ending().completeExceptionally(expired);
         }
+        since = Instant.now();
       }
     } catch (InterruptedException | RejectedExecutionException closed) {
       // What is still open ends below.
