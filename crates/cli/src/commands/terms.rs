@@ -20,15 +20,27 @@ const BAD_REFERENCE: &str =
     "it is empty, has a space at one end or a lost or invisible character, or is not in NFC";
 
 #[derive(Args)]
+pub struct OutboxFolder {
+    /// The folder that remembers which references are used [default: `outbox`, beside genesis].
+    #[arg(long, env = "TIDEWATER_OUTBOX", value_name = "FOLDER")]
+    outbox: Option<PathBuf>,
+}
+
+impl OutboxFolder {
+    pub fn open(&self, client: &Client, connection: &Connection) -> Outbox {
+        Outbox::new(client.clone(), self.outbox.clone().unwrap_or_else(|| connection.outbox()))
+    }
+}
+
+#[derive(Args)]
 pub struct Terms {
     /// Your own name for the payment, such as INV-42 or a UETR. Each is paid at most once: run the
     /// same command again after any doubt [default: a random one].
     #[arg(long, value_name = "TEXT")]
     #[arg(value_parser = |text: &str| Reference::from_text(text).ok_or(BAD_REFERENCE))]
     reference: Option<Reference>,
-    /// The folder that remembers which references are used [default: `outbox`, beside genesis].
-    #[arg(long, env = "TIDEWATER_OUTBOX", value_name = "FOLDER")]
-    outbox: Option<PathBuf>,
+    #[command(flatten)]
+    folder: OutboxFolder,
     /// Free text, of up to 4,096 bytes. It is public, and is kept for ever.
     #[arg(long, default_value = "", hide_default_value = true)]
     memo: String,
@@ -53,8 +65,7 @@ impl Terms {
 
     /// `None` without a reference, since a random one never comes again.
     pub fn outbox(&self, client: &Client, connection: &Connection) -> Option<Outbox> {
-        let folder = self.outbox.clone().unwrap_or_else(|| connection.outbox());
-        self.reference.map(|_| Outbox::new(client.clone(), folder))
+        self.reference.map(|_| self.folder.open(client, connection))
     }
 }
 

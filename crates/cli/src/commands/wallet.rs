@@ -5,12 +5,12 @@ use std::path::PathBuf;
 use anyhow::ensure;
 use clap::{Args, Subcommand, ValueEnum};
 use serde_json::json;
-use tidewater_client::{Client, Outbox};
+use tidewater_client::Client;
 use tidewater_protocol::{Action, Currency, Leg, PublicKey, Reference, Setting, WalletId};
 
 use super::account::Account;
 use super::receipt::Keep;
-use super::terms;
+use super::terms::{self, OutboxFolder};
 use super::verdict::Verdict;
 use crate::connection::Connection;
 use crate::describe;
@@ -194,6 +194,8 @@ pub struct Open {
     #[arg(long, default_value = "USD")]
     currency: Currency,
     #[command(flatten)]
+    folder: OutboxFolder,
+    #[command(flatten)]
     connection: Connection,
 }
 
@@ -251,7 +253,7 @@ impl Open {
         let mut order =
             client.order_for(vec![funder.signatory()], Action::Pay { legs: vec![leg] }).await;
         order.reference = Reference::from_text(&format!("open {}", leg.to)).expect("it has text");
-        let outbox = Outbox::new(client.clone(), self.connection.outbox());
+        let outbox = self.folder.open(client, &self.connection);
         terms::settle(client, Some(outbox), &order, |it| terms::sign(it, &[&funder.key])).await
     }
 }
