@@ -15,3 +15,6 @@ To remember only the last outgoing committee would not do: a second forged hando
 **Cost.** One status from each outgoing member and seed for each client, as after epochs-61. Retired keys can stop clients for 60 s after the first of them has left that committee.
 
 **What remains** is [epochs-9](epochs-9-retired-keys.md): a client that is idle for those 60 s does not compare.
+
+**Review.** Two forged handovers, a skipped epoch and rival threads leave no client in use without a comparison. A clock that is set back was a bug: [epochs-67](epochs-67-a-clock-set-back.md).
+The changed tests are as strict. They gave up only the case with no time between the two clients, which was this bug, and the new tests demand its opposite. Each still fails if the 60 s never end.

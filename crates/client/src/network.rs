@@ -21,7 +21,8 @@ use crate::{ConfigError, Forgery, ReadError, SavedHandovers};
 
 const REMEMBERED_BLOCKS: u64 = 512;
 /// A committee is asked for this long after the first client has replaced it. Later its keys may be
-/// anybody's. It is counted by the wall clock, which runs on while the machine sleeps.
+/// anybody's. It is counted by the wall clock, which runs on while the machine sleeps, and in
+/// both directions, since it may be set back.
 const OUTGOING_TIME: Duration = Duration::from_secs(60);
 
 /// What a client starts from besides genesis.
@@ -125,7 +126,7 @@ impl Network {
         let epochs = self.epochs();
         let last = newest.replace(epochs.clone()).unwrap_or_else(|| epochs.clone());
         let own = own.unwrap_or(epoch_of(&last));
-        replaced.retain(|(_, at)| now < *at + OUTGOING_TIME);
+        replaced.retain(|(_, at)| now < *at + OUTGOING_TIME && *at < now + OUTGOING_TIME);
         if epoch_of(&last) < epoch_of(&epochs) {
             replaced.push((last, now));
         }

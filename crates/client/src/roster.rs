@@ -268,6 +268,16 @@ mod tests {
     }
 
     #[test]
+    fn k6_a_clock_that_is_set_back_does_not_keep_a_retired_committee_asked() {
+        let (keys, now) = (TestNetwork::new(4), SystemTime::now());
+        let network = Network::of(keys.committee.clone());
+        let (_, founders) = (network.seat_newest(None, now), Some(keys.committee.epoch()));
+        network.extend(vec![keys.hand_over(&keys.committee, 10, &[4, 1, 2, 3], |_| {})]).unwrap();
+        let asks = |secs| network.seat_newest(founders, now - Duration::from_secs(secs)).1.is_some();
+        assert_eq!([0, 59, 61].map(asks), [true, true, false]);
+    }
+
+    #[test]
     fn k4_a_former_url_counts_only_under_the_same_key_and_if_nobody_else_has_it() {
         let keys = TestNetwork::new(4);
         let founders = &keys.committee.configuration().validators;

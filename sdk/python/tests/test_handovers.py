@@ -197,7 +197,8 @@ def test_a_client_compares_although_another_has_just_replaced_its_committee() ->
                 time.sleep(0.1)
 
 
-def test_an_idle_client_does_not_ask_a_committee_that_another_has_replaced() -> None:
+@pytest.mark.parametrize("later_s", [61, -3600])
+def test_an_idle_client_does_not_ask_a_committee_that_another_has_replaced(later_s: int) -> None:
     epochs, forged = Epochs(GENESIS), {"epoch": 1, "handovers": CHAIN["rival_handovers"]}
     with liar(lambda _: forged) as (thief, asked):
         idle, busy = (
@@ -208,7 +209,7 @@ def test_an_idle_client_does_not_ask_a_committee_that_another_has_replaced() -> 
         busy.line()
         epochs.adopt(epochs.chain.extended(HANDOVERS[:1]))
         busy.line()
-        with mock.patch("tidewater.epochs.time", lambda: time.time() + 61):
+        with mock.patch("tidewater.epochs.time", lambda: time.time() + later_s):
             idle.line()
         time.sleep(1)  # Time for the thief to answer, had it been asked.
         epochs.check_no_forgery()

@@ -121,7 +121,8 @@ class Epochs:
         with self._seating:
             chain, now = self.chain, time()
             last, self._seated = self._seated or chain, chain
-            self._replaced = [(it, at) for it, at in self._replaced if now - at < _OUTGOING_S]
+            # The clock may have been set back.
+            self._replaced = [(it, at) for it, at in self._replaced if abs(now - at) < _OUTGOING_S]
             if last is not chain:
                 self._replaced.append((last, now))
             epoch = (own or last).newest.epoch

@@ -104,7 +104,8 @@ public final class Epochs {
       Chain last = seated == null ? newer : seated;
       boolean isFirst = last.newest().epoch() < newer.newest().epoch();
       seated = isFirst ? newer : last;
-      replaced.removeIf(it -> !now.isBefore(it.at.plus(OUTGOING_TIME)));
+      // The clock may have been set back.
+      replaced.removeIf(it -> Duration.between(it.at, now).abs().compareTo(OUTGOING_TIME) >= 0);
       if (isFirst) {
         replaced.add(new Replaced(last, now));
       }

@@ -236,13 +236,22 @@ class HandoverVectorsTest {
 
   @Test
   void anIdleClientDoesNotAskACommitteeThatAnotherHasReplaced() {
+    assertAnIdleClientAsksNobodyAfter(61);
+  }
+
+  @Test
+  void norIfTheClockHasBeenSetBack() {
+    assertAnIdleClientAsksNobodyAfter(-3600);
+  }
+
+  private void assertAnIdleClientAsksNobodyAfter(int seconds) {
     var epochs = new Epochs(genesis);
     var calls = new ArrayList<Runnable>();
     Roster idle = seated(epochs, calls);
     Roster busy = seated(epochs, new ArrayList<>());
     epochs.adopt(epochs.chain().extended(handovers));
     busy.line();
-    now = now.plusSeconds(61);
+    now = now.plusSeconds(seconds);
     idle.line();
     assertEquals(List.of(), calls);
   }
