@@ -6,3 +6,5 @@
 Meanwhile the first connection has not ended. A small program gave the same error when a child held the socket, and never in 2,000 tries without one. We did not catch the child in the run that failed.
 
 **Fix.** The test was wrong, and now waits until its own port is free. Any other error still fails it, and the validator has as long to answer as before.
+
+**Review.** It is as strict. Only the test's own kernel gives that error, and only while the reset has not been sent, so the validator cannot cause the wait. The wait is bounded, and the test's assertions are unchanged.

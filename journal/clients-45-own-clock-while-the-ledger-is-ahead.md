@@ -14,3 +14,4 @@ That was so in Rust and Python. Java has no such follower. And `payment draft`, 
 **Cost.** A liar's status can make a follower read one balance after each refresh.
 
 **Review of the changed tests.** Python's test of `Pace` passes it the clock that it used to read itself, and the test of the drip only moved into a function. Their numbers and assertions are the same.
+The later test of `governance status` was checked too. Its retries cannot hide the bug, since the own clock stays a day behind. It accepted any later date, and now allows only the 30 s that K7 may add.

@@ -22,3 +22,4 @@ Rust's test of clients-50 listed three members, of which one was down. That read
 **Review.** By reading, we found no way to an older height. Each question has a new challenge, the validator confirms that it is current after that has come, and only that member's signature in the newest epoch counts.
 The kind is part of what is signed. The signature is made on a reader's thread and charged to the caller, like that of a balance. The changed tests refuse every unsigned height that the old ones did.
 But Java's no longer put a liar behind a whole read, so `k4NoUnsignedHeightIsTakenFromAFormerUrl` now does.
+That change was checked. `publishADeadUrl` now waits for that very URL in place of any later epoch, which is stricter. The new test fails if the signature on the challenge is not checked.

@@ -75,6 +75,7 @@ async fn k7_a_change_of_keys_that_is_due_is_dated_by_the_ledgers_time() {
         let shown = folder.run("governance status --genesis genesis.json").output;
         let date = shown.split_once("takes effect at ").map(|it| it.1.trim().trim_end_matches('.'));
         let due = date.map(|it| humantime::parse_rfc3339(it).unwrap());
-        due.is_some_and(|it| it + Duration::from_secs(1) > ahead)
+        let latest = ahead + Duration::from_secs(30);
+        due.is_some_and(|it| it + Duration::from_secs(1) > ahead && it <= latest)
     });
 }
