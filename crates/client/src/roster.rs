@@ -273,7 +273,8 @@ mod tests {
         let network = Network::of(keys.committee.clone());
         let (_, founders) = (network.seat_newest(None, now), Some(keys.committee.epoch()));
         network.extend(vec![keys.hand_over(&keys.committee, 10, &[4, 1, 2, 3], |_| {})]).unwrap();
-        let asks = |secs| network.seat_newest(founders, now - Duration::from_secs(secs)).1.is_some();
+        let asks =
+            |secs| network.seat_newest(founders, now - Duration::from_secs(secs)).1.is_some();
         assert_eq!([0, 59, 61].map(asks), [true, true, false]);
     }
 

@@ -72,7 +72,9 @@ pub enum TransferError {
     #[error("the memo is longer than {} bytes", Transfer::MAX_MEMO_BYTES)]
     MemoTooLong,
     /// It was signed for another network.
-    #[error("signed for another network, and only that one can tell its outcome; check the genesis")]
+    #[error(
+        "signed for another network, and only that one can tell its outcome; check the genesis"
+    )]
     WrongNetwork,
     /// Genesis names no issuer for the currency.
     #[error("this network does not carry {0}")]

@@ -52,7 +52,9 @@ pub enum Reason {
     Malformed,
     #[error("the memo is over 4,096 bytes; shorten it and sign again")]
     MemoTooLong,
-    #[error("signed for another network, and only that one can tell its outcome; check the genesis")]
+    #[error(
+        "signed for another network, and only that one can tell its outcome; check the genesis"
+    )]
     WrongNetwork,
     #[error(
         "this network does not carry the currency; one can be added, so wait until the transfer has expired before signing anew"

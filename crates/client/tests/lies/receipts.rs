@@ -8,8 +8,8 @@ use tidewater_client::{
     StatementQuery, Submission, SubmitError,
 };
 use tidewater_protocol::{
-    Currency, Expired, Outcome, Position, Receipt, Rejection, Signature, Timestamp, TransferId, TransferOrder,
-    ValidatorIndex,
+    Currency, Expired, Outcome, Position, Receipt, Rejection, Signature, Timestamp, TransferId,
+    TransferOrder, ValidatorIndex,
 };
 use tidewater_rpc::proto;
 use tidewater_testkit::TestNetwork;
@@ -234,7 +234,8 @@ fn calling_all_expired() -> [Script; 4] {
 async fn a_transfer_of_another_network_is_not_called_expired() {
     let client = client_of(&TestNetwork::new(4), calling_all_expired()).await;
     let ending = client.submit(TestNetwork::new(5).transfer(0, 1, 5)).await;
-    let is_refused = matches!(ending, Err(SubmitError::Refused(it)) if it.reason == Reason::WrongNetwork);
+    let is_refused =
+        matches!(ending, Err(SubmitError::Refused(it)) if it.reason == Reason::WrongNetwork);
     assert!(is_refused, "{ending:?}");
 }
 
