@@ -7,6 +7,6 @@
 
 **Fix.** `submit` refuses such a transfer as `wrong_network`, and asks nobody, as Rust's did. An outbox names its files by the client's network, as Java's did. The refusal's text now says that only the other network can tell the outcome.
 
-**Tests.** `test_a_transfer_of_another_network_is_not_called_expired`, its namesake in Java, and `nor_does_an_outbox_free_its_reference` in Rust failed before. Its namesake in Rust passed already.
+**Tests.** `test_a_transfer_of_another_network_is_not_called_expired`, its namesake in Java, and `nor_does_an_outbox_free_its_reference` in Rust failed before. Its namesake in Rust passed already. The planted bug is `another-network-frees-a-reference`.
 
 **Limit.** Whoever gives only an id, as to `receipt get`, gets the answer of the network that they ask.

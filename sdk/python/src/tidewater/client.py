@@ -236,10 +236,10 @@ class Client:
             # An id leaves out the signature, so this copy may be sound where the one sent was not.
             if isinstance(found, Refused) and transfer.data != sent[transfer.id].data:
                 return self._submit([transfer])[0]
-            if not found:
-                found = self._resolve(transfer.id, since)
-                since = since if isinstance(found, UnknownOutcome) else time.time()
-            return found
+            ending = found or self._resolve(transfer.id, since)
+            if not found and not isinstance(ending, UnknownOutcome):
+                since = time.time()
+            return ending
 
         return [result(it) for it in group]
 
