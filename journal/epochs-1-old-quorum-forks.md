@@ -53,3 +53,7 @@ In 240 runs without liars, 2f validators were wiped or restored together, and ev
 **Those runs, traced.** Their wrong balances are the checker's: it replays the log that it could read back, and that was short. In the seeds that we looked at, the network stood still because more than f members had forgotten, as S7 and S8 require.
 We then kept all marks, and drew no lying faults. Of 200 seeds 32 stood still. In 21, nobody held some committed batch any more. In 9, nobody held a certificate that the marks named. In 2, only a guest or a former member
 had executed that far, and members do not fetch from those. Each had lost the data of more than f members, which is outside the promises. No false answer was reported before they stopped.
+
+**A later review,** by reading only, followed S0 to S10 through ordering, the voting log, the mark's file and the start. It found no fork and no double vote.
+It found one more way into what remains, which needs no image: a validator moves to another machine, and later goes back to the first, whose mark is no copy. That is the same bytes as an image, so no rule can see it.
+The guide now says to delete the mark that is left behind.
