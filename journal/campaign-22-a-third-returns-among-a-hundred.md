@@ -15,6 +15,20 @@ We do not know the cause of the narrow miss that came before.
 | believe such validators without a trial | 2.02 | It still misses, and takes out the fix for batches-6. |
 | never stretch the batch interval (D3), our old suspect | 2.77 | It is worse. |
 
+**A second attempt.** By reading, the trial is slow in three ways. It is sent only once the uplink is full, and waits there, so an honest peer can miss its second to be seen. One such miss
+stops all trials for 10 s. And a peer that passes gets only two parcels, after an execution, so real help is three executions away. We traced none of this in a run.
+
+We gave the trial 4 s, took out the pause, and let a peer pass as soon as its trial was seen in a batch, and then hold eight parcels.
+
+| worst p99, s | seed 0 | seed 1 |
+|---|--:|--:|
+| at c98d9fb | 2.41 | 2.58 |
+| with that change | 2.10 | 2.51 |
+
+All tests held, and `feign-backlog` was as before. We did not keep it. It still misses, and it brings back a part of batches-6: a liar passes with a batch that it shows to the author alone,
+and can then hold up seven parcels for 4 s. `d21_a_batch_that_is_shown_to_us_alone_passes_no_trial` fails with the change, and stays as a guard.
+Not measured: to let a peer pass when that batch is certified, or to take out only the pause and the short wait.
+
 `hosts-third-returns`, whose hosts have cores, missed its like target with 2.08 s in seed 0. Older code gave 1.96 and 2.14 s.
 
 **Run.** `third-returns-100` in `scripts/simulator-campaign run FOLDER --long` is expected to fail. A seed takes 6 GB and over eight minutes. We know no smaller case.
