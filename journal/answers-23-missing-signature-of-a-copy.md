@@ -12,3 +12,6 @@ The reason is not final, so a client that keeps the rules did not pay twice.
 The planted bug is `refused-for-an-unsigned-copy`.
 
 **Cost.** Of several partly signed copies on a stream, all but the last hear "behind".
+
+**A review** found no other way, in the validator or in the three SDKs. It added `no_mix_of_copies_in_a_request_has_the_sound_one_refused_for_a_signature`, which sends sound, forged and unsigned copies
+to a real validator, with and without a wait. That fails without the fix.

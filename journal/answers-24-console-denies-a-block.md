@@ -9,3 +9,5 @@
 **Test.** `c9_the_console_of_a_validator_that_lags_does_not_deny_a_block`.
 
 **Cost.** Looking for a block that does not exist takes a round trip to a quorum.
+
+**A review,** by reading, found nothing. The height is read from the ledger itself after the confirmation, and the console's other denials do confirm first.

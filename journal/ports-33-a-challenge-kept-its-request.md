@@ -9,3 +9,5 @@
 **Test.** `a_read_that_waits_keeps_nothing_of_a_padded_request` now makes this call too.
 
 **Cost.** None.
+
+**A review** read the other gRPC calls again, and found none that keeps its request.

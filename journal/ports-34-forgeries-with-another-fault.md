@@ -10,3 +10,5 @@ But a forgery of amount 0, or an order that nobody had signed, spoilt the check 
 **Test.** `a_forgery_that_has_another_fault_does_not_have_the_others_checked_one_by_one`. It counted 21 checks for 20 sound transfers, and now counts one.
 
 **Cost.** Two more lists for each group. We measured neither that nor what the attack cost in throughput.
+
+**A review,** by reading, found no transfer that is now admitted unchecked, and no other way to spoil a joint check without a `bad_signature`. A forger can still keep all clients apart, at one forgery every 10 s.

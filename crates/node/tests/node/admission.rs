@@ -7,11 +7,11 @@ use tidewater_client::{
 };
 use tidewater_node::Hooks;
 use tidewater_protocol::{
-    Currency, NetworkId, Outcome, Parameters, Position, Transfer, TransferOrder, ValidatorIndex,
-    WalletId, WalletKey,
+    Action, Currency, NetworkId, Order, Outcome, Parameters, Position, Transfer, TransferOrder,
+    ValidatorIndex, WalletId, WalletKey,
 };
 
-use crate::harness::{FUNDS, Testnet, now, payer, wait_until};
+use crate::harness::{FUNDS, Testnet, now, payer, request, response_on, wait_until};
 
 fn balance(testnet: &Testnet, index: usize) -> Option<u64> {
     let query = BalanceQuery::latest(payer().id(), Currency::USD);
@@ -50,6 +50,45 @@ fn each_bad_transfer_is_refused_for_its_reason_and_harms_no_other() {
     let answers = testnet.submit(0, &transfers).into_iter();
     assert_eq!(answers.map(|it| it.map(|it| it.entry().outcome)).collect::<Vec<_>>(), expected);
     assert_eq!(balance(&testnet, 0), Some(FUNDS - 2));
+}
+
+/// A bad signature is refused at once, and a missing one only after a look at the log.
+#[test]
+fn no_mix_of_copies_in_a_request_has_the_sound_one_refused_for_a_signature() {
+    let testnet = Testnet::running(1);
+    let (api, headers) = (testnet.configs[0].api.listen, "Content-Type: application/json\r\n");
+    let [sound, forged, unsigned] = [0, 1, 2];
+    let mixes = [
+        [sound, forged, unsigned],
+        [unsigned, sound, forged],
+        [forged, unsigned, sound],
+        [unsigned, unsigned, sound],
+        [unsigned, forged, unsigned],
+    ];
+    for (mix, wait_ms) in mixes.into_iter().flat_map(|mix| [(mix, 0), (mix, 20_000)]) {
+        let plain = testnet.transfer();
+        let order = Order {
+            network: plain.network(),
+            reference: plain.reference(),
+            deadline: plain.deadline(),
+            signers: plain.signers().collect(),
+            action: Action::Pay { legs: plain.legs().collect() },
+            memo: Vec::new(),
+        };
+        let draft = order.unsigned().unwrap();
+        let forgery = draft.with_signature(payer().id(), &plain.signature()).unwrap();
+        let copies = [payer().cosign(&draft).unwrap(), forgery, draft];
+        let transfers = mix.map(|copy| hex::encode(copies[copy].bytes()));
+        let body = serde_json::json!({ "transfers": transfers, "wait_ms": wait_ms }).to_string();
+        // A slow machine may not be able to tell at first.
+        wait_until("a verdict", || {
+            let (_, answers) = response_on(request(api, "POST /v1/transfers", headers, &body));
+            let is_blamed = answers.contains("_signature\"");
+            assert!(!(is_blamed && mix.contains(&sound)), "{mix:?}, {wait_ms} ms: {answers}");
+            let is_taken = answers.contains("\"pending\"") || answers.contains("\"receipt\"");
+            if mix.contains(&sound) { is_taken } else { is_blamed }
+        });
+    }
 }
 
 #[test]
