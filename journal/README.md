@@ -191,6 +191,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [epochs-64: in Rust, a call from outside the runtime skipped the comparison](epochs-64-no-comparison-outside-the-runtime.md)
 - [epochs-65: in Python and Java, the comparison waited for the client's next call](epochs-65-the-comparison-waited-for-the-next-call.md)
 - [epochs-66: of the clients that share handovers, only the first compared a new one](epochs-66-only-the-first-client-compared.md)
+- [epochs-67: a clock that was set back kept a retired committee asked](epochs-67-a-clock-set-back.md)
 
 ### The ledger
 
@@ -228,6 +229,8 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [answers-20: a validator that had not noticed its lag called the repeat of an acked transfer "pending"](answers-20-pending-for-a-repeat.md)
 - [answers-21: a test forbade an answer that is true, and would have failed now and then](answers-21-test-forbids-a-true-pending.md)
 - [answers-22: with `"wait_ms": 0`, a transfer that had not been checked yet was called "pending"](answers-22-pending-before-it-was-taken.md)
+- [answers-23: a sound payment could get the `missing_signature` of its partly signed copy](answers-23-missing-signature-of-a-copy.md)
+- [answers-24: the console of a validator that lagged said that a committed block was not in the log](answers-24-console-denies-a-block.md)
 
 ### SDKs and the command
 
@@ -278,6 +281,11 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [clients-61: no confirmed read while most members had published URLs and had not moved](clients-61-most-members-have-yet-to-move.md)
 - [clients-70: the audit ignored options that it accepted](clients-70-audit-ignored-options.md)
 - [clients-71: a liar at a member's former URL could make up what is in force](clients-71-governance-from-a-former-url.md)
+- [clients-72: under other settings, the gateway paid what it had rejected](clients-72-rejected-and-paid-under-other-settings.md)
+- [clients-73: a character that was lost in decoding made a second reference](clients-73-a-character-lost-in-decoding.md)
+- [clients-74: one slow validator left most old transfers of a batch unknown](clients-74-one-timeout-for-many-lookups.md)
+- [clients-75: `wallet open` ignored the outbox that was named](clients-75-wallet-open-ignored-the-outbox.md)
+- [clients-76: a transfer of another network was called expired](clients-76-another-networks-transfer-called-expired.md)
 
 ### Storage
 
@@ -331,7 +339,12 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [storage-52: a validator stayed whole while a run of its index was being rebuilt](storage-52-whole-during-a-rebuild.md)
 - [storage-53: after a store had failed for long, no segment could leave a full disk](storage-53-no-room-for-a-version.md)
 - [storage-54: a rebuild gave up a segment that held what was yet to be executed](storage-54-given-up-ahead-of-execution.md)
-- [storage-55: a validator stays whole while the reader that met a damaged run scans](storage-55-whole-during-a-scan.md)
+- [storage-55: a validator stayed whole while the reader that met a damaged run scanned](storage-55-whole-during-a-scan.md)
+- [storage-56: noted damage was forgotten if its block was not executed yet](storage-56-noted-ahead-of-execution.md)
+- [storage-57: a mount that came or went between two calls made an object seem absent](storage-57-a-mount-between-two-calls.md)
+- [storage-58: the newest closed segment could lose its end unnoticed](storage-58-the-newest-segment-lost-its-end.md)
+- [storage-59: another backup's releases erased this folder's records](storage-59-another-backups-releases.md)
+- [storage-60: one damaged segment kept a full disk full](storage-60-a-damaged-segment-kept-the-disk-full.md)
 
 ### Clocks and outages
 
@@ -377,6 +390,8 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [ports-28: a stranger's connection could hold six times what the plan allows](ports-28-heads-that-repeat-the-request.md)
 - [ports-29, ports-30, ports-31: what all attackers at once can do](ports-29-attacks-from-all-sides.md)
 - [ports-32: a follower at the end of the log had to save up for a full page](ports-32-followers-paid-for-full-pages.md)
+- [ports-33: `GetGovernance` with a challenge kept its whole request, which no limit counted](ports-33-a-challenge-kept-its-request.md)
+- [ports-34: a forgery with a second fault slowed the check of other clients' transfers, for as long as it was sent](ports-34-forgeries-with-another-fault.md)
 - [promises-6: strangers' pages kept a client with a token out of a validator that was short of CPU](promises-6-strangers-pages-keep-a-token-out.md)
 - [promises-7: the admin port is no longer read-only](promises-7-admin-port-takes-a-turn.md)
 
@@ -416,7 +431,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 
 ### Fault tests
 
-- [campaign-1: six fault runs with 100 processes failed, and one still does](campaign-1-a-hundred-starved-processes.md)
+- [campaign-1: six fault runs with 100 processes failed, and two still do](campaign-1-a-hundred-starved-processes.md)
 - [campaign-2: the lab's relay ran out of open files](campaign-2-relay-out-of-open-files.md)
 - [campaign-3: three tests of real processes failed on a busy machine](campaign-3-three-tests-on-a-busy-machine.md)
 - [campaign-4: older failures on small machines](campaign-4-older-failures.md)
@@ -427,3 +442,4 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [campaign-21: just after a start, `/ready` said "refilling" and `/whole` said "catching up"](campaign-21-refilling-but-no-count.md)
 - [campaign-22: with 100 validators, a third that returns keeps the slowest 1% waiting for over 2 s](campaign-22-a-third-returns-among-a-hundred.md)
 - [campaign-25: a test could not connect again from the port that it had just closed](campaign-25-a-port-still-held.md)
+- [campaign-26: a hundred clients in one process ran out of open files](campaign-26-a-connection-for-every-seed.md)
