@@ -24,3 +24,7 @@ The archive's thread now also writes the runs of closed segments before each run
 `w15_nor_once_any_read_has_met_damage_or_a_missing_archive`, `w5_new_segments_get_their_runs_while_old_runs_are_copied_back`, and the planted bug `whole-until-the-keeper-looks`.
 
 **Cost.** One more thread, and "whole" comes up to a tenth of a second later.
+
+**Second review.** The tally still took the keeper's word that history had been fetched for a missing archive. If the archive came back, took those copies and went again during one long step, "whole" stood.
+That word now holds for one loss only: `w15_history_is_not_whole_from_the_moment_that_the_archive_goes_missing_again`, which failed before, and the planted bug `whole-by-an-earlier-salvage`.
+The changed test is stricter than the old one, since it allows no object to be read before the report.

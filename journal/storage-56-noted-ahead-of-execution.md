@@ -12,3 +12,6 @@ The scrub ended without it, the note went, and the validator called itself whole
 **Test.** `w10_so_is_damage_to_a_block_that_is_yet_to_be_executed`, which failed before, `w10_a_scrub_does_not_wait_for_the_blocks_beyond_the_last`, and the planted bug `scrub-ends-at-execution`.
 
 **Cost.** A scrub reads up to 40 blocks more, and ends only once their batches are stored.
+
+**Review.** It left the batches that no stored block names yet: [storage-61](storage-61-noted-ahead-of-the-commit.md). By reading, there is one more cost.
+After a torn write, the scrub of a start with over 40 blocks to replay used to be empty. It now reads all that was replayed, so "whole" comes that much later. We did not measure it.

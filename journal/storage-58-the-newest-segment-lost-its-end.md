@@ -10,3 +10,5 @@ A reader indexed it again. Its records then seemed never to have been written, a
 **Test.** `w10_so_may_the_newest_closed_segment_under_a_running_validator`, which failed before, and the planted bug `newest-end-trusted`.
 
 **Cost.** None in normal running.
+
+**Review,** by reading. A start finds the log's end before it scans, so a full disk causes no false alarm there. One that could not note a short segment may cost one check of all history later, as for any older segment.

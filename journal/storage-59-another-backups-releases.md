@@ -10,3 +10,5 @@ A sound batch in the segment before was then overwritten with zeros. The check o
 **Test.** `w13_the_releases_in_that_segment_erase_none_of_our_batches`, which failed before, and the planted bug `erases-for-a-backup`.
 
 **Cost.** One small read for each released batch. One whose header is damaged keeps its space until its segment moves.
+
+**Review,** by reading. The same batch in the same place is still erased, and rightly, since it expired uncommitted for every backup. An error in the new read only keeps space. Nothing found.

@@ -10,3 +10,5 @@ It took no snapshot for room and never gave up its replay, so it stayed behind u
 **Test.** `w12_a_damaged_segment_does_not_keep_such_a_disk_full`, which failed before.
 
 **Cost.** None in normal running.
+
+**Review,** by reading. A held segment still leaves only once no damage is noted, and the replay still goes only from a full disk that is behind. Nothing found.

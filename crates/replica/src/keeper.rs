@@ -1,10 +1,11 @@
 //! Work that nobody waits for: snapshots, repairing history, and the store's own upkeep.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use tidewater_protocol::{BlockResults, Certificate, Height, Timestamp};
+use tidewater_protocol::{BatchDigest, BlockResults, Certificate, Height, Timestamp};
 use tidewater_storage::{Checkpoint, Error, Store};
 use tidewater_validator::Missing;
 
@@ -44,6 +45,8 @@ pub struct Keeper {
     /// Those of them that were stored and not yet executed when it began. Execution may take them
     /// from memory, so they are read too.
     unexecuted: Range<Height>,
+    /// The batches that were in memory then, and that a later block could name. So are these.
+    in_memory: BTreeSet<BatchDigest>,
     /// Over all history, for as long as the archive is missing (W11). It stays when it is done.
     salvage: Option<Sweep>,
     /// While it is missing: how often it had come back before, and the newest block that it may hold.
@@ -72,6 +75,7 @@ impl Keeper {
             rebuild,
             scrub,
             unexecuted: Range::default(),
+            in_memory: BTreeSet::new(),
             salvage,
             archive_loss: None,
             overdue_blocks,
@@ -88,6 +92,7 @@ impl Keeper {
     /// Does one step. Call it about ten times a second, and again at once while it returns `true`.
     pub fn step(&mut self) -> Result<bool, Error> {
         self.start_sweeps();
+        unless_fatal(self.check_batches_in_memory())?;
         let head = self.shared.head();
         self.shared.loans.lock().expire(&self.shared.store, head.timestamp);
         unless_fatal(self.watch_slow_scrub(&head))?;
@@ -102,7 +107,8 @@ impl Keeper {
             || advance(&mut self.rebuild, &self.shared)?
             || (self.may_sweep() && self.step_sweeps()?);
         let is_salvaged = self.salvage.as_ref().is_some_and(Sweep::is_done);
-        self.shared.is_salvaged.store(is_salvaged, Ordering::Release);
+        *self.shared.salvaged_loss.lock() =
+            self.archive_loss.filter(|_| is_salvaged).map(|(returns, _)| returns);
         self.count_unswept();
         self.shared.is_taking.store(self.taking.is_some(), Ordering::Release);
         Ok(unless_fatal(self.shared.store.maintain())? == Some(true) || is_busy)
@@ -210,7 +216,25 @@ impl Keeper {
         {
             self.scrub = Some(after_a_loss(noted.start..noted.end.min(newest.next())));
             self.unexecuted = noted.start.max(newest.next())..noted.end;
+            let now = shared.head().timestamp;
+            let digests = [shared.store.cached_batches(), shared.upcoming.digests()].concat();
+            self.in_memory = digests.into_iter().filter(|it| now <= it.expiry()).collect();
         }
+    }
+
+    /// One that the disk has lost is written again, or else forgotten, so that execution misses it.
+    /// This cannot wait for the scrub's steps, since the cache soon lets them go.
+    fn check_batches_in_memory(&mut self) -> Result<(), Error> {
+        while let Some(&digest) = self.in_memory.first() {
+            match self.shared.store.durable_batch(digest) {
+                Ok(None) | Err(Error::Damaged { .. }) => _ = self.shared.upcoming.take(&digest),
+                // What is only out of reach is no damage.
+                Ok(Some(_)) | Err(Error::Unavailable(_)) => {}
+                Err(error) => return Err(error),
+            }
+            self.in_memory.remove(&digest);
+        }
+        Ok(())
     }
 
     /// Without its archive a validator can pass nothing on, so old history must not fill the disk.
@@ -244,7 +268,7 @@ impl Keeper {
         while !self.unexecuted.is_empty() && is_held(&self.shared, self.unexecuted.start) {
             self.unexecuted.start = self.unexecuted.start.next();
         }
-        let is_done = scrub.is_done() && self.unexecuted.is_empty();
+        let is_done = scrub.is_done() && self.unexecuted.is_empty() && self.in_memory.is_empty();
         if is_done && unless_fatal(store.end_check())?.is_some() {
             self.scrub = None;
         }

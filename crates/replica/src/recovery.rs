@@ -114,7 +114,7 @@ impl Replica {
             pinned: Mutex::default(),
             is_taking: false.into(),
             unfilled: Mutex::new(unfilled),
-            is_salvaged: false.into(),
+            salvaged_loss: Mutex::default(),
             unswept_blocks: Mutex::default(),
             installing: Mutex::default(),
             loans: Mutex::default(),

@@ -46,9 +46,9 @@ pub(crate) struct Shared {
     pub durable_height: AtomicU64,
     /// The blocks that a join jumped over and that are not filled in yet. Written by the keeper.
     pub unfilled: Mutex<Range<Height>>,
-    /// Whether all history has been read or fetched since the archive went missing (W11). Written
-    /// by the keeper.
-    pub is_salvaged: AtomicBool,
+    /// How often the archive had come back before the loss for which all history has been read or
+    /// fetched, if it has (W11). Written by the keeper.
+    pub salvaged_loss: Mutex<Option<u64>>,
     /// How many blocks the keeper knew to be lacking after its last step, once it has done one.
     pub unswept_blocks: Mutex<Option<u64>>,
     /// A peer's snapshot, which the log writer is writing.
@@ -95,6 +95,11 @@ impl Shared {
 
     pub fn durable_height(&self) -> Height {
         Height(self.durable_height.load(Ordering::Acquire))
+    }
+
+    /// Whether all history has been read or fetched since the archive last went missing (W11).
+    pub fn is_salvaged(&self) -> bool {
+        *self.salvaged_loss.lock() == Some(self.store.archive_returns())
     }
 
     /// Pins the ledger for a snapshot of its last final block, and says whether it could.

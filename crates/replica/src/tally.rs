@@ -4,7 +4,6 @@
 //! may find damage meanwhile, the keeper too, and nobody must count on this copy from then on.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use crate::shared::Shared;
 
@@ -23,12 +22,12 @@ impl Tally {
     /// How many old blocks must still be fetched after a join, checked after damage, or read again,
     /// if that has changed since the last call. Call it about ten times a second, and tell the validator.
     pub fn take_refill(&mut self) -> Option<u64> {
-        let Shared { store, spot_check, unswept_blocks, is_salvaged, .. } = &*self.shared;
+        let Shared { store, spot_check, unswept_blocks, .. } = &*self.shared;
         let unswept = (*unswept_blocks.lock())?;
         let unread = spot_check.blocks_left();
         // The notes of damage come last, since a sample and a rebuild add to them before they end.
         let is_lacking = store.awaits_index()
-            || (store.is_archive_missing() && !is_salvaged.load(Ordering::Acquire))
+            || (store.is_archive_missing() && !self.shared.is_salvaged())
             || !store.damage().is_empty();
         let blocks = unswept.max(unread).max(is_lacking.into());
         (self.reported.replace(blocks) != Some(blocks)).then_some(blocks)

@@ -8,7 +8,6 @@ mod spot_check;
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use tidewater_protocol::{Height, codec};
 use tidewater_storage::Error;
@@ -118,7 +117,7 @@ impl Patrol {
 /// of it is out of reach, which is no damage.
 fn check(shared: &Shared, height: Height) -> Result<Option<usize>, Error> {
     // The sweep for a missing archive counts what it can still read there, and that may go later.
-    let was_salvaged = shared.is_salvaged.load(Ordering::Acquire);
+    let was_salvaged = shared.is_salvaged();
     match read(shared, height) {
         Ok(None) | Err(Error::Damaged { .. })
             if was_salvaged || !shared.store.is_archive_missing() =>

@@ -3,8 +3,6 @@
 //! A bad sector, or an object that has been put in cold storage, gives errors as an outage does.
 //! But in an outage the archive's stamp cannot be read either.
 
-use std::sync::atomic::Ordering;
-
 use tidewater_protocol::Height;
 use tidewater_storage::Error;
 
@@ -36,8 +34,7 @@ impl Patience {
     pub fn check(&mut self, shared: &Shared, height: Height) -> Result<Reading, Error> {
         let is_retry = self.failed_at == Some(height);
         // This is asked first, because the archive's client rests after a read that timed out.
-        let counts = is_retry
-            && (shared.is_salvaged.load(Ordering::Acquire) || shared.store.does_archive_answer());
+        let counts = is_retry && (shared.is_salvaged() || shared.store.does_archive_answer());
         if let Some(bytes) = super::check(shared, height)? {
             if is_retry {
                 *self = Self::default();

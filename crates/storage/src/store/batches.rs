@@ -69,6 +69,11 @@ impl Store {
         read
     }
 
+    /// The batches that [`Self::batch`] would give without reading the disk.
+    pub fn cached_batches(&self) -> Vec<BatchDigest> {
+        self.cache.digests()
+    }
+
     fn read_batch(&self, digest: BatchDigest) -> Result<Option<Batch>, Error> {
         let Some(record) = self.log.get(key(digest))? else { return Ok(None) };
         let batch: Batch = decode(&record)?;
