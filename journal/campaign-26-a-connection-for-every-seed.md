@@ -12,6 +12,10 @@ The lab plays 100 clients in one process, each with 100 members and 100 seeds, s
 **The run again gave no verdict.** It passed that handover with at most 14,444 open files, counted once a second, and acked every transfer. Then the kernel killed it for lack of memory, during the second of its amendments.
 We had left 49 GB of the failed runs' data in memory. So we do not know how long its clients waited, and its logs were not checked.
 
-**Cost.** A handshake with each seed at every refresh. With over 16 seeds, silent ones delay the comparison with those that are listed later, by 10 s for each 16, and lying ones for longer.
+**Cost.** A handshake with each seed at every refresh. With over 16 seeds, silent ones delay the comparison with those that are listed later, by 2 s for each 16, and so do lying ones.
 
 **Not changed.** The SDKs for Python and Java still keep a connection to each seed, and ask all at once. That is one more socket for each seed, and matters only with thousands of them in a process.
+
+**Review.** The first fix weakened K6. A seed kept its place until its call ended, which a liar can put off for minutes, so 16 liars at the head of the list kept every honest seed unasked.
+A call now gives up its place after 2 s, and goes on. `k6_seeds_that_stall_keep_no_later_one_from_being_asked` failed before, and the planted bug is `seeds-that-stall-hide-the-others`.
+The test of the limit watched for one second, and now demands that the 17th connection comes no sooner than those 2 s. Slow seeds take more files again: up to 80 for each client, if all are silent. The run with 100 validators was not repeated with this change.

@@ -41,7 +41,8 @@ pub struct ClientConfig {
     pub only_listed: bool,
     /// Addresses of any present validators, which are asked for handovers. They are needed only if
     /// no member that the client knows of is still there, and they need not be trusted.
-    /// After a handover they are asked 16 at a time, in this order.
+    /// After a handover they are asked 16 at a time, in this order. One that is slow holds up the
+    /// next for 2 s at most.
     pub seeds: Vec<String>,
     /// A PEM certificate authority to trust, instead of the system's.
     pub authority: Option<String>,

@@ -2,12 +2,13 @@
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_protocol::{Committee, Epochs, Member, PublicKey, ValidatorIndex};
 use tokio::runtime::Handle;
+use tokio::time::timeout;
 
 use crate::connection::{Address, Connection};
 use crate::dispatch::Slot;
@@ -18,6 +19,8 @@ const FORMER_URLS: usize = 3;
 /// How many seeds are asked at once after a handover. All clients of a process do that together,
 /// and each call takes an open file.
 const SEEDS_AT_ONCE: usize = 16;
+/// After this long the next seed is asked too, since a liar can keep its call going for minutes.
+const SEED_TURN: Duration = Duration::from_secs(2);
 
 /// One epoch's validators. There is at least one, and each is another member.
 pub(crate) struct Roster {
@@ -111,7 +114,9 @@ impl Directory {
             self.runtime.spawn(ask(member.connection.clone()));
         }
         let calls: Vec<_> = self.seeds.iter().map(|seed| ask(seed.another())).collect();
-        self.runtime.spawn(stream::iter(calls).for_each_concurrent(SEEDS_AT_ONCE, |call| call));
+        // A call goes on after its turn.
+        let turn = |call| async { drop(timeout(SEED_TURN, tokio::spawn(call)).await) };
+        self.runtime.spawn(stream::iter(calls).for_each_concurrent(SEEDS_AT_ONCE, turn));
     }
 
     fn make_roster(&self, epochs: &Epochs, former: &[Arc<Validator>]) -> Roster {
@@ -174,12 +179,11 @@ fn former_urls(member: &Member, committee: &Committee, epochs: &Epochs) -> Vec<S
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
+    use std::time::Instant;
 
     use tidewater_testkit::TestNetwork;
     use tokio::io::copy_bidirectional;
     use tokio::net::{TcpListener, TcpStream};
-    use tokio::time::timeout;
 
     use super::*;
 
@@ -237,17 +241,32 @@ mod tests {
 
     #[tokio::test]
     async fn k6_all_of_many_seeds_are_asked_but_not_all_at_once() {
+        let began = Instant::now();
         let (_directory, seeds) = after_a_handover(100).await;
         let next = async || timeout(PATIENCE, seeds.accept()).await.expect("one is left out");
         let mut unanswered = Vec::new();
-        for _ in 0..SEEDS_AT_ONCE {
+        for _ in 0..=SEEDS_AT_ONCE {
             unanswered.push(next().await.unwrap());
         }
-        let more = timeout(Duration::from_secs(1), seeds.accept()).await;
-        assert!(more.is_err(), "it has too many connections");
+        assert!(began.elapsed() >= SEED_TURN, "it has too many connections");
         drop(unanswered);
-        for _ in SEEDS_AT_ONCE..100 {
+        for _ in SEEDS_AT_ONCE + 1..100 {
             next().await.unwrap();
+        }
+    }
+
+    /// Liars answer pings, and can keep a call going for minutes. These never end theirs.
+    #[tokio::test]
+    async fn k6_seeds_that_stall_keep_no_later_one_from_being_asked() {
+        let (_directory, seeds) = after_a_handover(SEEDS_AT_ONCE + 1).await;
+        let (calls, mut called) = tokio::sync::mpsc::channel(1);
+        let stall = async move || {
+            calls.send(()).await.unwrap();
+            std::future::pending::<()>().await;
+        };
+        tokio::spawn(axum::serve(seeds, axum::Router::new().fallback(stall)).into_future());
+        for _ in 0..=SEEDS_AT_ONCE {
+            timeout(PATIENCE / 2, called.recv()).await.expect("one is left out");
         }
     }
 
