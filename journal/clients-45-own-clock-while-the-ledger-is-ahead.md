@@ -15,3 +15,4 @@ That was so in Rust and Python. Java has no such follower. And `payment draft`, 
 
 **Review of the changed tests.** Python's test of `Pace` passes it the clock that it used to read itself, and the test of the drip only moved into a function. Their numbers and assertions are the same.
 The later test of `governance status` was checked too. Its retries cannot hide the bug, since the own clock stays a day behind. It accepted any later date, and now allows only the 30 s that K7 may add.
+That upper bound was checked: it is only stricter, and the client cannot add more than 30 s on a slow machine.

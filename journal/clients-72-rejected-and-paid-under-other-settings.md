@@ -12,3 +12,6 @@ A signer stores its order first, and then looks for that file. So of two gateway
 
 **Cost.** One synced file for each such rejection. To pay that very transaction later, it needs a new UETR. A corrected one can keep its UETR.
 A pending payment that meets settings which forbid it is now rejected once it has expired. Rejections by earlier builds are not remembered.
+
+**Review.** By reading, no kill between two steps and no rival gateway pays what was rejected, or rejects what was paid. A rejection waits for any stored order, and an order that is stored later is never signed.
+The memo has a fixed size and one spelling, so the file's name does too. The older tests' helper got a salt for each bank, and their assertions are the same.

@@ -10,3 +10,5 @@ Then about 60 transfers of each request got their outcome, and the rest were "un
 **Tests.** `test_a_slow_validator_leaves_no_old_transfer_of_many_unknown`, and its namesake in Java, failed before.
 
 **Cost.** Such a call takes longer: half a second for each old transfer behind one slow validator.
+
+**Review.** Only a verified outcome starts the timeout anew, so a liar cannot make a call endless. One transfer that stays unknown still leaves the later ones of its request unknown, which is safe.

@@ -10,3 +10,5 @@
 **Test.** `opening_a_wallet_again_is_paid_once_through_the_outbox_that_is_named` failed before.
 
 **Cost.** Whoever sets the variable, and repeats an opening that an earlier build made, must first copy the files from beside genesis into that outbox.
+
+**Review.** By reading, no other command takes a reference without this option. Only `localnet` keeps an outbox of its own, beside its ledger.

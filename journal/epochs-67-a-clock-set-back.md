@@ -10,3 +10,5 @@ For that year an idle client would ask the retired committee, whose keys could s
 **Tests.** `k6_a_clock_that_is_set_back_does_not_keep_a_retired_committee_asked`, a second case of Python's test of epochs-63, and `norIfTheClockHasBeenSetBack` in Java failed before.
 
 **Cost.** A step of over a minute in either direction makes a client count as idle.
+
+**Review.** The three SDKs have the same bounds. The older tests keep their case of 61 s, and only gained one.

@@ -123,13 +123,15 @@ impl Outbox {
     /// Files the order under each of its wallets. All writers go through those in the same order, so
     /// an order that is found under one is under the earlier ones too, and can be taken up.
     async fn store_for(&self, order: &Order, lifetime: Duration) -> Result<Stored, OutboxError> {
+        // Only a network's own validators can say what has expired on it.
+        if order.network != self.client.network().committee().network() {
+            return Err(TransferError::WrongNetwork.into());
+        }
         let deadline = self.client.now().await + lifetime;
         let fresh = unsigned(&Order { deadline, ..order.clone() })?;
         let mut chosen = fresh.clone();
-        // Not the order's, since only a network's own validators can say what has expired on it.
-        let network = self.client.network().committee().network();
         for wallet in wallets_of(order) {
-            let name = format!("{network}-{wallet}-{}", order.reference);
+            let name = format!("{}-{wallet}-{}", order.network, order.reference);
             match self.store_under(&name, chosen).await? {
                 Stored::New(transfer) | Stored::Open(transfer) => chosen = transfer,
                 settled => return Ok(settled),

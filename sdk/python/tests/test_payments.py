@@ -212,11 +212,11 @@ def test_a_transfer_of_another_network_is_not_called_expired(localnet: Localnet)
     """It may have been paid there, and the caller has taken the wrong genesis file."""
     client, alice, folder = localnet.client(), localnet.alice, localnet.folder / "shared"
     order = replace(signed(client, alice, localnet.bob, 1, -60).order, network=bytes(16))
-    with pytest.raises(Refused, match="wrong_network"):
+    with pytest.raises(Refused, match=r"wrong_network.*only that one"):
         client.submit(order.signed_by(alice))
     with pytest.raises(Refused, match="wrong_network"):
-        Outbox(client, folder).submit(order, lambda it: it.signed_by(alice))
-    assert not list(folder.glob(f"{order.network.hex()}-*")), "it can free that network's names"
+        Outbox(client, folder).submit(order, lambda _: pytest.fail("a second order is signed"))
+    assert not list(folder.glob(f"*-{order.reference.hex()}.*")), "it has taken the reference"
 
 
 def test_a_reference_with_a_lost_or_a_rare_invisible_character_is_refused() -> None:

@@ -173,8 +173,11 @@ async fn spare_draft(path: &Path, new: &Transfer, client: &Client) -> Option<Tra
     let digits = path.is_file().then(|| files::read(path).ok())??;
     let old = Transfer::parse(hex::decode(digits.trim()).ok()?.into()).ok();
     let old = old.filter(|old| old.id() != new.id())?;
+    // Our validators call another network's transfer expired, even a paid one.
+    let is_ours = old.network() == new.network();
     let is_spare = old.missing_signers().count() == old.signers().count()
-        || client.lookup(old.id()).await.is_ok_and(|it| !matches!(it, Resolution::Pending));
+        || is_ours
+            && client.lookup(old.id()).await.is_ok_and(|it| !matches!(it, Resolution::Pending));
     is_spare.then(|| old.id())
 }
 

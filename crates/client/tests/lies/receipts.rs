@@ -4,12 +4,12 @@ use std::time::{Duration, SystemTime};
 
 use futures_util::StreamExt;
 use tidewater_client::{
-    Answer, LogQuery, LogRecord, Lookup, Network, Outbox, Reason, Resolution, Route, StatementPage,
-    StatementQuery, Submission, SubmitError,
+    Answer, Client, LogQuery, LogRecord, Lookup, Network, Outbox, OutboxError, Reason, Resolution,
+    Route, StatementPage, StatementQuery, Submission, SubmitError,
 };
 use tidewater_protocol::{
-    Currency, Expired, Outcome, Position, Receipt, Rejection, Signature, Timestamp, TransferId,
-    TransferOrder, ValidatorIndex,
+    Currency, Expired, Outcome, Position, Receipt, Rejection, Signature, Timestamp, TransferError,
+    TransferId, TransferOrder, ValidatorIndex,
 };
 use tidewater_rpc::proto;
 use tidewater_testkit::TestNetwork;
@@ -246,10 +246,13 @@ async fn nor_does_an_outbox_free_its_reference() {
     let other = client_of(&TestNetwork::new(4), calling_all_expired()).await;
     let usual = keys.transfer(0, 1, 5);
     let order = own.order_for(usual.signers().collect(), usual.action().unwrap()).await;
-    let mut ids = Vec::new();
-    for client in [&own, &other, &own] {
-        let stored = Outbox::new(client.clone(), folder.path()).store(&order).await.unwrap();
-        ids.push(stored.into_transfer().id());
-    }
-    assert_eq!(ids[0], ids[2]);
+    let store = async |client: &Client| {
+        let stored = Outbox::new(client.clone(), folder.path()).store(&order).await;
+        stored.map(|it| it.into_transfer().id())
+    };
+    let first = store(&own).await.unwrap();
+    let second = store(&other).await;
+    let is_refused = matches!(second, Err(OutboxError::Invalid(TransferError::WrongNetwork)));
+    assert!(is_refused, "a second order is given out to be signed: {second:?}");
+    assert_eq!(store(&own).await.unwrap(), first);
 }

@@ -57,11 +57,13 @@ class Refused(NoReceipt):
 
     Sign anew only if `is_permanent`, and `id` is that of what you signed. Any other fault can heal,
     as when an amendment adds the currency or a co-signer corrects its signature, and is final only
-    once the transfer has expired.
+    once the transfer has expired. After `wrong_network`, first ask the network for which it was
+    signed: it may have been paid there.
     """
 
     def __init__(self, id: bytes, reason: str) -> None:
-        super().__init__(id, f"refused as {reason}")
+        advice = ": it is for another, and only that one can tell its outcome; check the genesis"
+        super().__init__(id, f"refused as {reason}{advice if reason == 'wrong_network' else ''}")
         self.reason = reason
         self.is_permanent = reason in _PERMANENT
 

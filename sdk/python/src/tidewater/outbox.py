@@ -13,7 +13,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from .client import Client
-from .errors import Expired, ReferenceInUse, Unavailable
+from .errors import Expired, ReferenceInUse, Refused, Unavailable
 from .proofs import Receipt
 from .transfer import Order, Transfer
 
@@ -32,6 +32,9 @@ class Outbox:
 
         Raises as `Client.submit` does, or `ReferenceInUse` if the reference names other contents.
         """
+        # Only a network's own validators can say what has expired on it.
+        if order.network != self._client.genesis.network:
+            raise Refused(order.signed_by().id, "wrong_network")
         # The order may have been dated by a later time than this client knows (K7), and a stored
         # deadline holds the reference until it has passed.
         left_us = order.deadline_us - self._client.now_us()
@@ -56,8 +59,7 @@ class Outbox:
     def _store_under(self, wallet: str, wanted: Transfer) -> Transfer | Receipt:
         """The order that holds the reference for this wallet, or its receipt if it has one."""
         order, attempt = wanted.order, 0
-        # Not the order's, since only a network's own validators can say what has expired on it.
-        name = f"{self._client.genesis.network.hex()}-{wallet}-{order.reference.hex()}"
+        name = f"{order.network.hex()}-{wallet}-{order.reference.hex()}"
         while (self._folder / f"{name}.{attempt + 1}").exists():
             attempt += 1
         while True:

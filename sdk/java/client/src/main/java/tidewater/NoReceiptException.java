@@ -38,13 +38,17 @@ public abstract sealed class NoReceiptException extends Exception {
 
   /**
    * f+1 validators call it invalid, or all that the client may ask. That is not signed, and some
-   * faults can heal, so {@link Client#resolve} the id before signing anew.
+   * faults can heal, so {@link Client#resolve} the id before signing anew. After {@code
+   * wrong_network}, do that on the network for which it was signed: it may have been paid there.
    */
   public static final class Refused extends NoReceiptException {
+    private static final String ASK_ITS_OWN =
+        ": it is for another, and only that one can tell its outcome; check the genesis";
+
     private final String reason;
 
     Refused(TransferId id, String reason) {
-      super(id, "refused as " + reason);
+      super(id, "refused as " + reason + (reason.equals("wrong_network") ? ASK_ITS_OWN : ""));
       this.reason = reason;
     }
 

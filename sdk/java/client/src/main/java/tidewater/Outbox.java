@@ -43,6 +43,10 @@ public final class Outbox {
    */
   public Receipt submit(Order order, UnaryOperator<Transfer> sign)
       throws NoReceiptException, IOException, InterruptedException {
+    // Only a network's own validators can say what has expired on it.
+    if (!order.network().equals(client.genesis().network())) {
+      throw new NoReceiptException.Refused(order.signedBy().id(), "wrong_network");
+    }
     Duration lifetime = lifetimeOf(order);
     while (true) {
       Transfer fresh = order.withDeadline(client.now().plus(lifetime)).signedBy();

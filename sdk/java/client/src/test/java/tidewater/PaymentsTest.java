@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import java.time.Instant;
 import java.util.List;
@@ -168,6 +169,13 @@ class PaymentsTest extends NetworkTest {
     Transfer transfer = order.signedBy(alice.signer());
     var refused = assertThrows(NoReceiptException.Refused.class, () -> client.submit(transfer));
     assertEquals("wrong_network", refused.reason());
+
+    var outbox = new Outbox(client, folder.resolve("outbox"));
+    refused =
+        assertThrows(
+            NoReceiptException.Refused.class,
+            () -> outbox.submit(order, second -> fail("a second order is signed")));
+    assertTrue(refused.getMessage().contains("only that one"), refused.getMessage());
   }
 
   @Test
