@@ -20,10 +20,10 @@ stops all trials for 10 s. And a peer that passes gets only two parcels, after a
 
 We gave the trial 4 s, took out the pause, and let a peer pass as soon as its trial was seen in a batch, and then hold eight parcels.
 
-| worst p99, s | seed 0 | seed 1 |
-|---|--:|--:|
-| at c98d9fb | 2.41 | 2.58 |
-| with that change | 2.10 | 2.51 |
+| worst p99, s | seed 0 | seed 1 | seed 2 |
+|---|--:|--:|--:|
+| at c98d9fb | 2.41 | 2.58 | 2.47 |
+| with that change | 2.10 | 2.51 | 2.40 |
 
 All tests held, and `feign-backlog` was as before. We did not keep it. It still misses, and it brings back a part of batches-6: a liar passes with a batch that it shows to the author alone,
 and can then hold up seven parcels for 4 s. `d21_a_batch_that_is_shown_to_us_alone_passes_no_trial` fails with the change, and stays as a guard.
