@@ -14,3 +14,6 @@
 **Review.** The first fix named an outbox's files by the client's network, as Java's did. That was worse: the outbox no longer met the paid order, and gave out a fresh one to be signed, valid on the real network.
 The three tests now demand the refusal. `payment draft --out` also replaced another network's signed transfer, on our validators' word that it had expired: `nor_a_payment_of_another_network` failed before.
 Python and Java now give the refusal's warning too, since their callers were told to sign anew, or to look the id up.
+
+**Second review.** Python's test fails with the outbox of the first fix: "a second order is signed". The three tests are only stricter, and none depends on the machine's speed.
+By reading, each outbox refuses before its first file and its first signature, and `payment draft --out` was the only command that replaced a transfer on the strength of a lookup.

@@ -248,7 +248,7 @@ mod tests {
         for _ in 0..=SEEDS_AT_ONCE {
             unanswered.push(next().await.unwrap());
         }
-        assert!(began.elapsed() >= SEED_TURN, "it has too many connections");
+        assert!(began.elapsed() >= Duration::from_secs(2), "it has too many connections");
         drop(unanswered);
         for _ in SEEDS_AT_ONCE + 1..100 {
             next().await.unwrap();
