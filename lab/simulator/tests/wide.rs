@@ -83,3 +83,9 @@ fn a_leader_that_hides_its_proposals_cannot_keep_a_member_from_serving_its_clien
 fn the_last_receipt_is_read_back_even_without_a_sound_quorum() {
     passing(1, |_| with_a_leader_that_splits_votes(1671));
 }
+
+/// This seed cuts off v2 for good, with its clients, and replaces it. They then ask v4 first.
+#[test]
+fn a_member_is_not_blamed_for_requests_that_a_partition_dropped() {
+    passing(1, |_| Scenario::wide(4, 5_000_021));
+}

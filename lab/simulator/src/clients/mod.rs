@@ -55,6 +55,8 @@ pub struct Flight {
     pub submission: Submission,
     /// Where a simple client sent it first: at home, unless it was shunning that validator.
     pub first_asked: Option<ValidatorIndex>,
+    /// Whether a partition lay between the client and that validator at the time.
+    pub was_cut_off: bool,
     pub was_told_busy: bool,
     pub is_repeat: bool,
 }
@@ -271,6 +273,7 @@ impl Clients {
             tried: SignerSet::default(),
             asked: None,
             first_asked: None,
+            was_cut_off: false,
             silences: 0,
             is_open: true,
             is_with_sdk,
@@ -374,9 +377,12 @@ impl Clients {
         world.agenda.schedule(world.now() + patience, Event::Client(ClientEvent::Retry(caller)));
         for _ in 0..width {
             let validator = self.choose(caller, world);
-            self.flights[index].asked = Some(validator);
-            self.flights[index].first_asked.get_or_insert(validator);
-            self.post(caller, validator, world);
+            let is_in_reach = self.post(caller, validator, world);
+            let flight = &mut self.flights[index];
+            flight.asked = Some(validator);
+            if flight.first_asked.is_none() {
+                (flight.first_asked, flight.was_cut_off) = (Some(validator), !is_in_reach);
+            }
         }
     }
 
@@ -401,10 +407,18 @@ impl Clients {
         choice
     }
 
-    fn post(&self, caller: Caller, validator: ValidatorIndex, world: &mut Surroundings<'_>) {
+    /// Returns false if a partition is in the way of the request, or of its answer.
+    fn post(
+        &self,
+        caller: Caller,
+        validator: ValidatorIndex,
+        world: &mut Surroundings<'_>,
+    ) -> bool {
         let [first, twin] = HostId::copies(validator);
         let host = if caller.flight % 2 == 1 && world.life(twin).is_some() { twin } else { first };
-        if world.network.is_open(HostId::first(caller.home), host) {
+        let home = HostId::first(caller.home);
+        let is_open = world.network.is_open(home, host);
+        if is_open {
             let Flight { client, transfer, .. } = &self.flights[caller.flight];
             let request = Request {
                 caller,
@@ -415,6 +429,7 @@ impl Clients {
             let arrival = world.now().0 + world.network.one_way_us(caller.home, validator);
             world.assign(Timestamp(arrival), host, Task::Request(Box::new(request)));
         }
+        is_open && world.network.is_open(host, home)
     }
 
     fn retry(&mut self, caller: Caller, hosts: &[Host], world: &mut Surroundings<'_>) {

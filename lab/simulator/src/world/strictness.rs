@@ -45,6 +45,8 @@ impl World<'_> {
         let firsts = flights.iter().filter(|it| !it.is_repeat);
         let end = firsts.clone().map(|it| it.submission.sent_at).max()?;
         let last = firsts.filter(|it| end.since(it.submission.sent_at) < LAST_STRETCH);
+        // The clients beside a member that was cut off and replaced ask its successor in vain.
+        let last = last.filter(|it| !it.was_cut_off);
         let roster = self.around.watch.newest_roster();
         stability.majority.iter().filter(|it| roster.has_member(it.validator)).find_map(|host| {
             let (own, others): (Vec<_>, Vec<_>) =

@@ -74,6 +74,26 @@ fn a_member_that_is_shunned_for_its_silence_is_useless_unless_it_serves_what_it_
 }
 
 #[test]
+fn clients_that_are_cut_off_neither_accuse_a_member_nor_excuse_it() {
+    let mut scenario = Scenario::calm(4, 0);
+    (scenario.workload.rate_per_s, scenario.workload.seconds) = (40.0, 4.0);
+    scenario.uses_sdk = false;
+    let (world, Load { clients, stability, .. }) = loaded(&scenario);
+    let mut flights = clients.close();
+    assert!(flights.iter().all(|it| !it.was_cut_off));
+    for flight in flights.iter_mut().filter(|it| it.submission.home >= 2) {
+        (flight.first_asked, flight.was_cut_off) = (Some(ValidatorIndex(2)), true);
+        flight.submission.ending = tidewater_checker::Ending::Unanswered;
+    }
+    assert!(world.useless_member(&flights, &stability).is_none());
+
+    let got = flights.iter_mut().filter(|it| it.first_asked == Some(ValidatorIndex(0)));
+    got.for_each(|it| it.submission.ending = tidewater_checker::Ending::Unanswered);
+    let violation = world.useless_member(&flights, &stability).unwrap();
+    assert!(violation.detail.contains("v0 served 0"), "{violation:?}");
+}
+
+#[test]
 fn a_receipt_beyond_every_log_is_found_out_even_without_a_sound_quorum() {
     let [scenario, _] = forks();
     let mut shorter = scenario.clone();
