@@ -11,3 +11,6 @@ If only its instructions are left, they are dropped, so that execution asks peer
 **Test.** `w10_and_damage_to_a_batch_that_no_block_names_yet`, which failed before, and the planted bug `scrub-ends-at-the-commits`.
 
 **Cost.** Each scrub begins with one step that reads up to a cache's worth of batches. We did not measure it.
+
+**Review.** Two ways to a false "whole" were left: [storage-62](storage-62-batches-that-execution-held.md). By reading, the check does no harm. It takes no lock that execution holds for long, and reads at most a cache's worth, which delays only the keeper's other work.
+It drops only instructions, and never a batch. Each lost batch is written again or leaves memory, so it cannot start scrubs for ever.

@@ -39,6 +39,8 @@ pub struct Executor {
 struct Tentative {
     executed: ExecutedBlock,
     records: Vec<BatchRecord>,
+    /// [`Shared::doubts`] before its batches were taken.
+    doubts: u64,
 }
 
 impl Executor {
@@ -90,14 +92,17 @@ impl Executor {
 
     /// Carries out an assignment. A committed block that is not the next is ignored.
     pub fn execute(&mut self, work: impl Into<Prepared>) -> Result<Option<Execution>, Error> {
-        let Prepared { assignment, batches } = work.into();
+        let Prepared { assignment, batches, doubts } = work.into();
+        let doubts = doubts.unwrap_or_else(|| self.shared.doubts());
         let shared = self.shared.clone();
         let _turn = shared.turn.lock();
         match assignment {
             Assignment::Tentative(block) => {
-                Ok(Some(Execution::Tentative(self.execute_tentatively(&block, &batches))))
+                Ok(Some(Execution::Tentative(self.execute_tentatively(&block, &batches, doubts))))
             }
-            Assignment::Final(block) | Assignment::Confirm(block) => self.commit(block, &batches),
+            Assignment::Final(block) | Assignment::Confirm(block) => {
+                self.commit(block, &batches, doubts)
+            }
         }
     }
 
@@ -106,6 +111,7 @@ impl Executor {
         &mut self,
         block: &Block,
         prepared: &[Vec<Instruction>],
+        doubts: u64,
     ) -> Option<BlockResults> {
         let parent = block.header().parent;
         if parent == self.shared.ledger.read().head().block {
@@ -118,13 +124,14 @@ impl Executor {
         let can_run = parent == tip
             && !self.ends_our_epoch(handover)
             && prepared.len() == block.certificates().len();
-        can_run.then(|| self.run(block, prepared).ok()).flatten()
+        can_run.then(|| self.run(block, prepared, doubts).ok()).flatten()
     }
 
     fn commit(
         &mut self,
         block: Arc<Block>,
         prepared: &[Vec<Instruction>],
+        doubts: u64,
     ) -> Result<Option<Execution>, Error> {
         let height = block.height();
         let is_beyond_last = self.ends_our_epoch(self.shared.ledger.read().head_handover());
@@ -136,9 +143,12 @@ impl Executor {
         }
         if self.tentative.front().is_none_or(|it| it.executed.results().block != block.digest()) {
             self.roll_back();
-            if let Err(lost) = self.run(&block, prepared) {
+            if let Err(lost) = self.run(&block, prepared, doubts) {
                 return Ok(Some(Execution::Blocked { height, lost }));
             }
+        }
+        if self.tentative[0].doubts != self.shared.doubts() {
+            self.note_lost_batches(&block)?;
         }
         let Some(record) = unless_fatal(self.store(&block, &self.tentative[0]))? else {
             return Ok(Some(Execution::Blocked { height, lost: Vec::new() }));
@@ -152,6 +162,7 @@ impl Executor {
         &mut self,
         block: &Block,
         prepared: &[Vec<Instruction>],
+        doubts: u64,
     ) -> Result<BlockResults, Vec<Certificate>> {
         self.shared.ledger.write().begin_block(block);
         let first_position = self.shared.ledger.read().tip().next_position();
@@ -172,8 +183,20 @@ impl Executor {
         let executed = ExecutedBlock::new(block, first_position, batches);
         let results = *executed.results();
         self.shared.ledger.write().finish_block(results);
-        self.tentative.push_back(Tentative { executed, records });
+        self.tentative.push_back(Tentative { executed, records, doubts });
         Ok(results)
+    }
+
+    /// A scrub cannot see the batches that execution holds ahead of their commit (W10).
+    fn note_lost_batches(&self, block: &Block) -> Result<(), Error> {
+        let store = &self.shared.store;
+        for certificate in block.certificates() {
+            let read = unless_fatal(store.durable_batch(certificate.statement.digest()))?;
+            if read.flatten().is_none() {
+                store.damage().add(block.height());
+            }
+        }
+        Ok(())
     }
 
     fn roll_back(&mut self) {

@@ -219,6 +219,7 @@ impl Keeper {
             let now = shared.head().timestamp;
             let digests = [shared.store.cached_batches(), shared.upcoming.digests()].concat();
             self.in_memory = digests.into_iter().filter(|it| now <= it.expiry()).collect();
+            shared.doubts.fetch_add(1, Ordering::AcqRel);
         }
     }
 
@@ -227,7 +228,12 @@ impl Keeper {
     fn check_batches_in_memory(&mut self) -> Result<(), Error> {
         while let Some(&digest) = self.in_memory.first() {
             match self.shared.store.durable_batch(digest) {
-                Ok(None) | Err(Error::Damaged { .. }) => _ = self.shared.upcoming.take(&digest),
+                Ok(None) | Err(Error::Damaged { .. }) => {
+                    self.shared.upcoming.take(&digest);
+                    // Execution may have taken it since the scrub began.
+                    self.shared.doubts.fetch_add(1, Ordering::AcqRel);
+                    self.unexecuted.end = self.shared.durable_height().next();
+                }
                 // What is only out of reach is no damage.
                 Ok(Some(_)) | Err(Error::Unavailable(_)) => {}
                 Err(error) => return Err(error),

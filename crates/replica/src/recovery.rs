@@ -101,6 +101,7 @@ impl Replica {
         let filled = if unfilled.is_empty() { head.height } else { unfilled.start - 1 };
         let shared = Arc::new(Shared {
             epochs: RwLock::new(epochs),
+            doubts: Default::default(),
             upcoming: Upcoming::new(store.options().cache_bytes / PARTS_OF_CACHE),
             rounds: Mutex::new(Rounds::load(&store, &head, &unfilled)?),
             spot_check: SpotCheck::up_to(filled),

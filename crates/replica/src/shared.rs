@@ -51,6 +51,9 @@ pub(crate) struct Shared {
     pub salvaged_loss: Mutex<Option<u64>>,
     /// How many blocks the keeper knew to be lacking after its last step, once it has done one.
     pub unswept_blocks: Mutex<Option<u64>>,
+    /// How often batches that execution had taken from memory may have been missed by a scrub.
+    /// Written by the keeper.
+    pub doubts: AtomicU64,
     /// A peer's snapshot, which the log writer is writing.
     pub installing: Mutex<Option<Installing>>,
     /// The snapshots that peers are downloading. Readers add them, and the keeper ends them.
@@ -95,6 +98,10 @@ impl Shared {
 
     pub fn durable_height(&self) -> Height {
         Height(self.durable_height.load(Ordering::Acquire))
+    }
+
+    pub fn doubts(&self) -> u64 {
+        self.doubts.load(Ordering::Acquire)
     }
 
     /// Whether all history has been read or fetched since the archive last went missing (W11).
