@@ -345,6 +345,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [storage-58: the newest closed segment could lose its end unnoticed](storage-58-the-newest-segment-lost-its-end.md)
 - [storage-59: another backup's releases erased this folder's records](storage-59-another-backups-releases.md)
 - [storage-60: one damaged segment kept a full disk full](storage-60-a-damaged-segment-kept-the-disk-full.md)
+- [storage-61: damage to a batch that no block named yet was forgotten](storage-61-noted-ahead-of-the-commit.md)
 
 ### Clocks and outages
 
@@ -443,3 +444,4 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [campaign-22: with 100 validators, a third that returns keeps the slowest 1% waiting for over 2 s](campaign-22-a-third-returns-among-a-hundred.md)
 - [campaign-25: a test could not connect again from the port that it had just closed](campaign-25-a-port-still-held.md)
 - [campaign-26: a hundred clients in one process ran out of open files](campaign-26-a-connection-for-every-seed.md)
+- [campaign-27: the simulator blamed a member for clients that could not reach it](campaign-27-blamed-for-a-partition.md)

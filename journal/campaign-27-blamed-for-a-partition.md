@@ -12,3 +12,6 @@ Such transfers also no longer count as failures of the *other* members, where th
 **Tests.** `a_member_is_not_blamed_for_requests_that_a_partition_dropped` runs the seed. `clients_that_are_cut_off_neither_accuse_a_member_nor_excuse_it` shows both sides. Both fail without the fix.
 
 **Cost.** None. Only the simulator has changed.
+
+**Review.** A second reader confirmed the cause from the trace, and that no draw or event changes. In one case the new check was looser: a silent member could escape if its own clients had turned to a member that they could not reach.
+Those transfers count again. The second test has that case, and failed before.

@@ -34,7 +34,7 @@ The last row is `starved-dead-leader-300` in `scripts/simulator-campaign run FOL
 **The 23% may be the machine's.** In that run the easy load already took 3 s and more before the overload began, while other work ran beside it. We made the same burst once at c98d9fbf, with the validators ahead of all other work on their two vCPUs.
 It acked about 7,000 a second during the overload, and left 30% unanswered. [The cause of that, and a rule against it](limits-16-overload.md#the-collapse-on-real-processes-mended-in-part), are with limits-16.
 A stricter trial of that rule answered every transfer, at the same rate. With the rule as it was kept, [one run at 2545af0](../results/faults/failures/overload-on-two-vcpus-2545af0.json) kept 95% of its capacity, and was back to normal after 8 s.
-It missed one limit: 2.7% got no answer. The run's mark now excuses only that miss.
+It missed one limit: 2.7% got no answer. The run's mark now excuses only that miss. A second reader found that stricter than before.
 
 ## A hundred validators on eight vCPUs
 

@@ -46,16 +46,18 @@ impl World<'_> {
         let end = firsts.clone().map(|it| it.submission.sent_at).max()?;
         let last = firsts.filter(|it| end.since(it.submission.sent_at) < LAST_STRETCH);
         // The clients beside a member that was cut off and replaced ask its successor in vain.
-        let last = last.filter(|it| !it.was_cut_off);
+        let arrived = last.clone().filter(|it| !it.was_cut_off);
         let roster = self.around.watch.newest_roster();
         stability.majority.iter().filter(|it| roster.has_member(it.validator)).find_map(|host| {
             let (own, others): (Vec<_>, Vec<_>) =
-                last.clone().partition(|it| it.first_asked == Some(host.validator));
+                arrived.clone().partition(|it| it.first_asked == Some(host.validator));
             let served =
                 |some: &[&Flight]| some.iter().filter(|it| it.was_served_at_once()).count();
             // One that stays silent is shunned, and gets only a few of its own clients' transfers.
-            let at_home = last.clone().filter(|it| it.submission.home == host.validator.0).count();
-            let is_useless = own.len().max(at_home) >= LEAST_TRANSFERS
+            let at_home = last.clone().filter(|it| it.submission.home == host.validator.0);
+            let at_home =
+                at_home.filter(|it| !it.was_cut_off || it.first_asked != Some(host.validator));
+            let is_useless = own.len().max(at_home.count()) >= LEAST_TRANSFERS
                 && served(&own) <= own.len() / 5
                 && served(&others) > others.len() / 2;
             let detail =

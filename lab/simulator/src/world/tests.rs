@@ -82,7 +82,8 @@ fn clients_that_are_cut_off_neither_accuse_a_member_nor_excuse_it() {
     let mut flights = clients.close();
     assert!(flights.iter().all(|it| !it.was_cut_off));
     for flight in flights.iter_mut().filter(|it| it.submission.home >= 2) {
-        (flight.first_asked, flight.was_cut_off) = (Some(ValidatorIndex(2)), true);
+        flight.first_asked = Some(ValidatorIndex(flight.submission.home));
+        flight.was_cut_off = true;
         flight.submission.ending = tidewater_checker::Ending::Unanswered;
     }
     assert!(world.useless_member(&flights, &stability).is_none());
@@ -91,6 +92,12 @@ fn clients_that_are_cut_off_neither_accuse_a_member_nor_excuse_it() {
     got.for_each(|it| it.submission.ending = tidewater_checker::Ending::Unanswered);
     let violation = world.useless_member(&flights, &stability).unwrap();
     assert!(violation.detail.contains("v0 served 0"), "{violation:?}");
+
+    flights.retain(|it| it.first_asked != Some(ValidatorIndex(0)));
+    let shunning = flights.iter_mut().filter(|it| it.submission.home == 3);
+    shunning.for_each(|it| it.first_asked = Some(ValidatorIndex(2)));
+    let violation = world.useless_member(&flights, &stability).unwrap();
+    assert!(violation.detail.contains("v3 served 0"), "{violation:?}");
 }
 
 #[test]
