@@ -17,4 +17,4 @@ The planted bugs are `scrub-misses-tentative-batches` and `scrub-forgets-an-exec
 
 **Review.** By reading, we found no harm. Results do not depend on the check, a full disk or an archive that is down only adds a note, and a new scrub follows only while a batch in execution cannot be read.
 The check can wait for the archive, but only if the batch or its index has left the disk. A batch that is merely out of reach is noted too, which costs another scrub.
-One false "whole" is left, and is older than this fix (storage-63, open). Execution does not wait for a commit's sync, and a scrub ends at the synced blocks, so it misses one that is executed and not yet synced. `w10_and_to_one_whose_block_is_executed_and_not_yet_stored_when_the_scrub_begins` shows it. We have tried no fix.
+The review found one more false "whole", [storage-63](storage-63-executed-before-it-was-stored.md).

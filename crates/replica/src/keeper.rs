@@ -42,7 +42,7 @@ pub struct Keeper {
     rebuild: Option<Sweep>,
     /// Over blocks that are noted as damaged.
     scrub: Option<Sweep>,
-    /// Those of them that were stored and not yet executed when it began. Execution may take them
+    /// Those of them that were only stored, or only executed, when it began. Execution may take them
     /// from memory, so they are read too.
     unexecuted: Range<Height>,
     /// The batches that were in memory then, and that a later block could name. So are these.
@@ -212,7 +212,10 @@ impl Keeper {
         if self.scrub.is_none()
             && self.refill.is_none()
             && !self.is_lagging()
-            && let Some(noted) = shared.store.damage().begin_check(shared.durable_height())
+            && !shared.store.damage().is_empty()
+            // So each block is either executed by now, or will meet the new doubt.
+            && let _turn = shared.turn.lock()
+            && let Some(noted) = shared.store.damage().begin_check(stored_or_executed(shared))
         {
             self.scrub = Some(after_a_loss(noted.start..noted.end.min(newest.next())));
             self.unexecuted = noted.start.max(newest.next())..noted.end;
@@ -232,7 +235,8 @@ impl Keeper {
                     self.shared.upcoming.take(&digest);
                     // Execution may have taken it since the scrub began.
                     self.shared.doubts.fetch_add(1, Ordering::AcqRel);
-                    self.unexecuted.end = self.shared.durable_height().next();
+                    let _turn = self.shared.turn.lock();
+                    self.unexecuted.end = stored_or_executed(&self.shared).next();
                 }
                 // What is only out of reach is no damage.
                 Ok(Some(_)) | Err(Error::Unavailable(_)) => {}
@@ -370,6 +374,11 @@ fn remove_old_snapshots(store: &Store, newest: Height) -> Result<(), Error> {
     Ok(())
 }
 
+/// Execution does not wait for a commit's sync, so either can be ahead.
+fn stored_or_executed(shared: &Shared) -> Height {
+    shared.durable_height().max(shared.executed_height())
+}
+
 /// Whether the disk gives back a block and its batches, unless a handover has taken that block away.
 fn is_held(shared: &Shared, height: Height) -> bool {
     // Until the block is executed, its batches are being fetched anyway.
@@ -379,8 +388,10 @@ fn is_held(shared: &Shared, height: Height) -> bool {
         }
         shared.found(shared.store.durable_batch(certificate.statement.digest())).is_some()
     };
-    height > shared.durable_height()
-        || shared.block(height).is_some_and(|block| block.certificates().iter().all(has_batch))
+    if height > shared.durable_height() {
+        return height > shared.executed_height();
+    }
+    shared.block(height).is_some_and(|block| block.certificates().iter().all(has_batch))
 }
 
 /// Steps a sweep if there is one, ends it when it is done, and says whether it moved.
