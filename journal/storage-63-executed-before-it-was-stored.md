@@ -10,3 +10,5 @@ The batch left the cache and a scrub began, both before the block's commit was s
 **Test.** `w10_and_to_one_whose_block_is_executed_and_not_yet_stored_when_the_scrub_begins` failed before. No test forces the race with the executor's step.
 
 **Cost.** A scrub waits for the executor's present step before it begins, and for one sync before it ends. We did not measure that.
+
+**Review.** By reading, we found no deadlock, endless scrub, disk that stays full or further false "whole". If the executor is waiting for the archive when a scrub begins or gives up a batch, the keeper's upkeep waits with it. The report of "whole" does not.
