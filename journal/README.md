@@ -346,6 +346,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [storage-59: another backup's releases erased this folder's records](storage-59-another-backups-releases.md)
 - [storage-60: one damaged segment kept a full disk full](storage-60-a-damaged-segment-kept-the-disk-full.md)
 - [storage-61: damage to a batch that no block named yet was forgotten](storage-61-noted-ahead-of-the-commit.md)
+- [storage-62: a scrub missed the lost batches that execution held](storage-62-batches-that-execution-held.md)
 
 ### Clocks and outages
 

@@ -18,7 +18,10 @@ We had left 49 GB of the failed runs' data in memory. So we do not know how long
 
 **Review.** The first fix weakened K6. A seed kept its place until its call ended, which a liar can put off for minutes, so 16 liars at the head of the list kept every honest seed unasked.
 A call now gives up its place after 2 s, and goes on. `k6_seeds_that_stall_keep_no_later_one_from_being_asked` failed before, and the planted bug is `seeds-that-stall-hide-the-others`.
-The test of the limit watched for one second, and now demands that the 17th connection comes no sooner than those 2 s. Slow seeds take more files again: up to 80 for each client, if all are silent. The run with 100 validators was not repeated with this change.
+The test of the limit watched for one second, and now demands that the 17th connection comes no sooner than those 2 s. Slow seeds take more files again: up to 80 for each client, if all are silent.
 
 **Second review.** The changed test compared the wait with the client's own constant, so a turn of no length, and with it no limit at all, would have passed. It now names the 2 s itself.
 That is a lower bound, which a slow machine cannot break. The limit is now one of rate: 16 new calls in 2 s, and seeds that stall keep their files for as long as their calls last.
+
+**With both changes,** at 525f7c8, [a third run held](../results/faults/handovers-crashes-100-validators-525f7c8.json), on the idle machine. All was acked, receipts paused for 2.5 s at most, and one client waited 8.8 s.
+It was slow: the median transfer took 18 s, and the slowest 1% took 38 s. The host took 1.1 s of CPU away.
