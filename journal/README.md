@@ -347,6 +347,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [storage-60: one damaged segment kept a full disk full](storage-60-a-damaged-segment-kept-the-disk-full.md)
 - [storage-61: damage to a batch that no block named yet was forgotten](storage-61-noted-ahead-of-the-commit.md)
 - [storage-62: a scrub missed the lost batches that execution held](storage-62-batches-that-execution-held.md)
+- [storage-63: a scrub missed a block that was executed and not yet stored](storage-63-executed-before-it-was-stored.md)
 
 ### Clocks and outages
 
