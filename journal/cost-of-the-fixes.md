@@ -48,3 +48,20 @@ We ran eaedd3b and 41a0531 in the same way, on an EPYC. Every transfer was acked
 | the bound on memory, MB | 6,498 | 11,824 | 5,150 | 10,259 |
 
 The API's threads take a seventh to a fifth more. The bound on memory has nearly doubled, because it now counts what it had left out. Nothing else stands out from the noise, and the blind spots are the same.
+
+## All fixes up to 525f7c8c, on a busy host
+
+We ran eaedd3b and 525f7c8c in the same way, on an EPYC. Every transfer was acked, and every promise held. But the host was busy: over a run of both benches, our 32 vCPUs together
+waited for it 885, 393 and 100 seconds with eaedd3b, and 537, 554 and 182 with 525f7c8c. Each such run took 55 to 81 seconds.
+
+| | 4 validators, eaedd3b | 525f7c8c | 16 validators, eaedd3b | 525f7c8c |
+|---|---|---|---|---|
+| p50, ms | 4,665, 152, 128 | 2,679, 1,964, 107 | 1,177, 762, 113 | 447, 251, 187 |
+| p99, ms | 8,970, 270, 199 | 4,968, 5,100, 300 | 2,761, 1,583, 176 | 834, 686, 347 |
+| CPU for a transfer, µs | 28.3, 22.8, 23.9 | 23.0, 23.0, 22.0 | 38.8, 35.7, 52.7 | 40.0, 43.5, 46.0 |
+| peak memory, MB | 967, 729, 698 | 962, 901, 821 | 330, 311, 235 | 293, 276, 246 |
+| the bound on memory, MB | 6,498 | 11,824 | 5,150 | 10,259 |
+
+**These runs neither show a cost in speed nor rule one out.** The median run of 525f7c8c is much slower with 4 validators and faster with 16, but the p50 of eaedd3b alone, which was under 100 ms in the section before,
+runs from 113 ms to 4.7 seconds. In latency, CPU and peak memory, each median of 525f7c8c lies within the range of eaedd3b. The bound on memory is the same as at 41a0531.
+We did not record the API's threads, and the blind spots are the same. The comparison needs repeating on a quiet host.
