@@ -25,3 +25,5 @@ That is a lower bound, which a slow machine cannot break. The limit is now one o
 
 **With both changes,** at 525f7c8, [a third run held](../results/faults/handovers-crashes-100-validators-525f7c8.json), on the idle machine. All was acked, receipts paused for 2.5 s at most, and one client waited 8.8 s.
 It was slow: the median transfer took 18 s, and the slowest 1% took 38 s. The host took 1.1 s of CPU away.
+
+**Third review.** That change is only stricter: the same 2 s, which no longer follow the client's constant. The test still takes the 16 from the client, so it shows that there is a limit under 100, and not which.

@@ -15,3 +15,6 @@ Such transfers also no longer count as failures of the *other* members, where th
 
 **Review.** A second reader confirmed the cause from the trace, and that no draw or event changes. In one case the new check was looser: a silent member could escape if its own clients had turned to a member that they could not reach.
 Those transfers count again. The second test has that case, and failed before.
+
+**Second review.** By reading, the check is now as strict as before for every request that could reach a member. Only the scenario's partitions decide what is left out, so no validator can bring that about,
+and the checks of safety and of the 10 s are untouched. A member whose only clients are cut off from it, like v4 in this seed, is not judged by this one check.

@@ -43,3 +43,10 @@ It missed one limit: 2.7% got no answer. The run's mark now excuses only that mi
 Certifying a batch took 10.6 s, and the deadline was 8 s. So the rule of limits-16 refuses, but not enough: a validator that has yet to see a quorum sign late has no reason to, and may by then have taken more than it can finish. That is by reading.
 
 We tried no further fix, and the run is marked. The campaign called it "DID NOT RUN", which hid the broken promise. It now keeps the run's output, and names the promise.
+
+## Review of the simulator's marks
+
+A seed reports only its first finding. A fork, lost data, a wrong answer and a gap of over 10 s are all judged before any single wait or figure, so none of the five marks in `scripts/simulator-campaign` could hide those.
+But this mark and that of limits-21 excused any wait at all, and any number of transfers without a receipt. The lab also says nothing of a fault that never took effect, once a seed has failed.
+A mark can now set limits on other figures, excuses only P6, and demands that each fault took effect. The script's examples test that.
+This one allows a p99 of under 55 s, and under 1% without a receipt. At 9a790e52 seed 0 had 43 s, all was acked, and the longest gap was 7.2 s.

@@ -54,3 +54,4 @@ We found no way to make it lose a transfer or give a wrong answer: only a commit
 **What stays.** `glut` keeps its impatient clients, and so misses its limit. `p5_clients_that_repeat_themselves_early…` is expected to fail again. The next attempt should be judged at several scales.
 
 `glut-100` in the simulator's campaign is marked as expected to fail too. At c98d9fb we ran only 60 s of its ten minutes, and 0.83 of the caps went to distinct transfers.
+A review found that this mark hides nothing: the figure is the last to be judged, and under 0.8 it is not excused.

@@ -15,3 +15,5 @@ Giving a winner [less time for all that waits](ordering-6-odds.md#a-third-attemp
 **Test.** `leaders_that_stretch_the_patience_keep_nobody_waiting_for_3_s_in_any_seed` is expected to fail. It runs seeds until one misses, since any change of timing picks others.
 
 `leaders-stretch-patience-100` in the simulator's campaign may miss that limit too, and no other. At c98d9fb all of its 50 seeds held.
+
+**Review.** That mark would have let every seed miss, by up to 5 s. It now excuses under 4.5 s, in at most a tenth of the seeds and four more. All other checks come before this figure, so it hides none.
