@@ -1,5 +1,6 @@
 //! TLS 1.3 with raw public keys (RFC 7250): the roster is the only authority, so there are no
-//! certificates to issue, parse or let expire. The application protocol names network and lane.
+//! certificates to issue, parse or let expire. The application protocol names the network, the key
+//! that is called and the lane.
 
 use std::collections::HashSet;
 use std::io;
@@ -11,12 +12,12 @@ use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, aws_lc_rs, verify_tls13_signature_with_raw_key};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
+use rustls::server::{ClientHello, NoServerSessionStorage, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use rustls::version::TLS13;
 use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error,
-    PeerIncompatible, ServerConfig, SignatureScheme,
+    AlertDescription, CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName,
+    Error, PeerIncompatible, ServerConfig, SignatureScheme,
 };
 use tidewater_protocol::Lane;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -59,7 +60,11 @@ impl Identity {
     }
 
     pub(crate) fn has_public_key(&self, public_key: &[u8; 32]) -> bool {
-        self.key.cert[0].strip_prefix(PUBLIC_KEY_PREFIX) == Some(public_key)
+        self.public_key() == public_key
+    }
+
+    fn public_key(&self) -> &[u8] {
+        &self.key.cert[0][PUBLIC_KEY_PREFIX.len()..]
     }
 
     pub(crate) fn connector(&self, public_key: [u8; 32], lane: Lane) -> Result<Connector, Error> {
@@ -69,7 +74,7 @@ impl Identity {
             .dangerous()
             .with_custom_certificate_verifier(self.pin([public_key]))
             .with_client_cert_resolver(Arc::new(own_key));
-        config.alpn_protocols = vec![self.protocol(lane)];
+        config.alpn_protocols = vec![self.protocol(&public_key, lane)];
         config.resumption = Resumption::disabled();
         Ok(Connector(Arc::new(config).into()))
     }
@@ -79,8 +84,8 @@ impl Identity {
         peers: impl IntoIterator<Item = [u8; 32]>,
     ) -> Result<Acceptor, Error> {
         let pinned = self.pin(peers);
-        let protocols = Lane::ALL.map(|lane| self.protocol(lane));
-        let own_key = AlwaysResolvesServerRawPublicKeys::new(self.key.clone());
+        let protocols = Lane::ALL.map(|lane| self.protocol(self.public_key(), lane));
+        let own_key = OwnKey { key: self.key.clone(), protocols: protocols.clone() };
         let mut config = ServerConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(pinned.clone())
@@ -95,8 +100,9 @@ impl Identity {
         Arc::new(PinnedKeys { keys: peers.into_iter().collect(), provider: self.provider.clone() })
     }
 
-    fn protocol(&self, lane: Lane) -> Vec<u8> {
-        format!("tidewater/3/{}/{}", hex::encode(self.network), lane as u8).into_bytes()
+    fn protocol(&self, callee: &[u8], lane: Lane) -> Vec<u8> {
+        let (network, callee) = (hex::encode(self.network), hex::encode(callee));
+        format!("tidewater/4/{network}/{callee}/{}", lane as u8).into_bytes()
     }
 }
 
@@ -104,7 +110,17 @@ impl Connector {
     pub(crate) async fn connect(&self, transport: Transport) -> io::Result<Stream> {
         // The key is what is checked. An address as the name keeps it out of the handshake.
         let name = ServerName::from(Ipv4Addr::UNSPECIFIED);
-        Ok(self.0.connect(name, transport).await?.into())
+        Ok(self.0.connect(name, transport).await.map_err(explain)?.into())
+    }
+}
+
+/// [`OwnKey`] can say no more than "access denied".
+fn explain(error: io::Error) -> io::Error {
+    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(Error::AlertReceived(AlertDescription::AccessDenied)) => {
+            io::Error::other("the validator there has another key, or another genesis")
+        }
+        _ => error,
     }
 }
 
@@ -122,6 +138,27 @@ impl Acceptor {
             .find(|&lane| session.alpn_protocol() == Some(&self.protocols[lane as usize]));
         let (peer, lane) = peer.zip(lane).ok_or_else(|| io::Error::other("no lane was named"))?;
         Ok((peer, lane, stream.into()))
+    }
+}
+
+/// Refuses a call that is meant for another key, at its first message and before any cryptography.
+///
+/// Liars can publish our address as theirs. Their peers' calls then come from honest addresses. If
+/// each kept its place for a round trip, they would displace every true handshake.
+#[derive(Debug)]
+struct OwnKey {
+    key: Arc<CertifiedKey>,
+    protocols: [Vec<u8>; 3],
+}
+
+impl ResolvesServerCert for OwnKey {
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        let is_ours = |named: &[u8]| self.protocols.iter().any(|own| own == named);
+        hello.alpn()?.any(is_ours).then(|| self.key.clone())
+    }
+
+    fn only_raw_public_keys(&self) -> bool {
+        true
     }
 }
 
@@ -207,4 +244,32 @@ impl ClientCertVerifier for PinnedKeys {
     }
 
     signature_methods!();
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+    use crate::socket::transport;
+
+    /// An impostor answers whichever key is called, so only the caller's own check keeps it out.
+    #[tokio::test]
+    async fn a_caller_refuses_another_key_that_answers_in_its_peers_name() {
+        let [caller, peer, impostor] =
+            [0, 1, 2].map(|it| Identity::new([7; 32], &[it; 32]).unwrap());
+        let key_of = |it: &Identity| it.public_key().try_into().unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        for (answering, is_taken) in [(&peer, true), (&impostor, false)] {
+            let Acceptor { tls, protocols, .. } = peer.acceptor([key_of(&caller)]).unwrap();
+            let mut config = ServerConfig::clone(tls.config());
+            config.cert_resolver = Arc::new(OwnKey { key: answering.key.clone(), protocols });
+            let near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            let (far, _) = listener.accept().await.unwrap();
+            let connector = caller.connector(key_of(&peer), Lane::Control).unwrap();
+            let answer = TlsAcceptor::from(Arc::new(config)).accept(far);
+            let (called, _) = tokio::join!(connector.connect(transport(near).unwrap()), answer);
+            assert_eq!(called.is_ok(), is_taken);
+        }
+    }
 }

@@ -160,12 +160,22 @@ impl Relay {
         target: SocketAddr,
         may_pass: impl FnMut(&TcpStream) -> bool + Send + 'static,
     ) -> Self {
+        Self::meddling(target, may_pass, || ())
+    }
+
+    /// Also runs `meanwhile` once it has reached the target, and before any byte passes.
+    pub fn meddling(
+        target: SocketAddr,
+        may_pass: impl FnMut(&TcpStream) -> bool + Send + 'static,
+        mut meanwhile: impl FnMut() + Send + 'static,
+    ) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let controls = Arc::new(Controls { generation: 0.into(), most_bytes: u64::MAX.into() });
         let relay = Self { address: listener.local_addr().unwrap(), controls: controls.clone() };
         thread::spawn(move || {
             for near in listener.incoming().flatten().filter(may_pass) {
                 let Ok(far) = TcpStream::connect(target) else { return };
+                meanwhile();
                 forward(near.try_clone().unwrap(), far.try_clone().unwrap(), controls.clone());
                 forward(far, near, controls.clone());
             }

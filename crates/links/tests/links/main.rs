@@ -4,8 +4,8 @@ mod epochs;
 mod harness;
 
 use std::io::{Read, Write};
-use std::net::TcpStream;
-use std::sync::Arc;
+use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use harness::{LIMITS, Mailbox, Member, Relay, configs, connect, frame, public_key, wait_until};
@@ -246,6 +246,44 @@ fn strangers_who_stall_or_babble_do_not_keep_a_peer_out() {
         let end = stranger.read_to_end(&mut Vec::new());
         assert!(!end.is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock));
     }
+}
+
+/// Waits for a caller that is not a greeting, and returns its first record.
+fn first_flight_at(listener: &TcpListener) -> Vec<u8> {
+    let mut caller = listener.incoming().flatten().find(is_handshake).unwrap();
+    let mut record = vec![0; 5];
+    caller.read_exact(&mut record).unwrap();
+    record.resize(5 + usize::from(u16::from_be_bytes([record[3], record[4]])), 0);
+    caller.read_exact(&mut record[5..]).unwrap();
+    record
+}
+
+fn is_handshake(caller: &TcpStream) -> bool {
+    let mut first = [0];
+    caller.peek(&mut first).is_ok() && first == [22]
+}
+
+/// Liars publish the victim's address as theirs. So while a member's handshake with the victim is
+/// under way, that member's calls to the liars arrive there too, and more than there are places for.
+#[test]
+fn calls_that_liars_have_pointed_at_a_validator_do_not_keep_its_peers_out() {
+    let [mut member, victim, liar] = configs();
+    let target = victim.listener.local_addr().unwrap();
+    let (misdirected, mut calls) = (Arc::new(OnceLock::<Vec<u8>>::new()), Vec::new());
+    let first_flight = misdirected.clone();
+    let relay = Relay::meddling(target, is_handshake, move || {
+        let call = |_| {
+            let mut socket = TcpStream::connect(target).ok()?;
+            socket.write_all(first_flight.wait()).ok()?;
+            socket.read_exact(&mut [0]).ok().map(|()| socket)
+        };
+        calls.clear();
+        calls.extend((0..140).filter_map(call));
+    });
+    member.roster.peers[1].address = relay.address.to_string();
+    let [member, _victim] = [member, victim].map(Member::start);
+    misdirected.set(first_flight_at(&liar.listener)).unwrap();
+    wait_until("the victim is reached", || member.connected_peers() == 1);
 }
 
 #[test]
