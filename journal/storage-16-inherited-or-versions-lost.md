@@ -10,4 +10,4 @@ Until its versions are back, nothing moves to the archive. What the catalog cann
 
 **Cost:** none in normal running.
 
-**Left:** a `versions` file that is gone, and not damaged, is noticed only when something reads a backup's object in place of ours (limits-11).
+**What that left.** A `versions` file that was gone, and not damaged, went unnoticed: [storage-44](storage-43-what-the-moved-list-vouched-for.md) and [storage-51](storage-51-both-lists-lost.md).

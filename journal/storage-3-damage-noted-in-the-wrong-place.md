@@ -21,7 +21,7 @@ The same damage to a batch is therefore noted once while it is in force, and onc
 **Cost:** the files are now `damage-A-B` and `scrubbed-H`. A wiped validator is whole only after reading its whole archive. The slow scrub reads up to 8 MiB a second,
 and a scrub after damage runs at full speed.
 
-**Left:** at the target rate history grows ten times as fast as the slow scrub reads. No validator can know of damage before something has read it.
+**What that left.** At the target rate history grew ten times as fast as the slow scrub read. And no validator can know of damage before something has read it. See [limits-11](limits-11-whole-on-unread-history.md).
 
 **Review.** On four real validators under load, we removed, cut, changed or rolled back files of every kind but the identity and the archive's stamp, or restored older and newer backups in turn. Once the validator was whole, we read its log and audited it.
 Of about 270 rounds, one found [storage-39](storage-39-another-backups-segment.md). In two more a read said "behind" while `/whole` said 200, and the audit was sound. One of those had just met unread damage (limits-11), and the other is not explained.

@@ -15,6 +15,6 @@ The planted bugs are `absent-without-a-second-look` and `lost-without-a-first-lo
 
 **Cost.** One more small request for each object that is stored. We did not measure the archiver again.
 
-**Limit.** A mount that is away for just that one call is a store that denies an object which it has. No second look can rule that out.
+**What that left.** A mount that was away for just that one call was believed: [storage-65](storage-65-a-copy-under-the-mount-point.md).
 
 **Review,** by reading. The added request is a write's, so it counts against no limit of W16, and a start asks the archive nothing new. A run that seems absent is only copied or scanned again. Nothing found.

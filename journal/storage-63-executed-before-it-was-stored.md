@@ -12,3 +12,6 @@ The batch left the cache and a scrub began, both before the block's commit was s
 **Cost.** A scrub waits for the executor's present step before it begins, and for one sync before it ends. We did not measure that.
 
 **Review.** By reading, we found no deadlock, endless scrub, disk that stays full or further false "whole". If the executor is waiting for the archive when a scrub begins or gives up a batch, the keeper's upkeep waits with it. The report of "whole" does not.
+
+**Second review,** with tests. The scrub read such a block and its batches, but not its execution record: [storage-64](storage-64-the-record-of-a-block-not-yet-stored.md).
+With that mended, 20,000 random orders of storing, executing and scrubbing, with lost segments and full disks, all ended whole and lacked nothing. They take turns on one thread, so the race within a step is still untested.

@@ -42,7 +42,7 @@ pub struct Keeper {
     rebuild: Option<Sweep>,
     /// Over blocks that are noted as damaged.
     scrub: Option<Sweep>,
-    /// Those of them that were only stored, or only executed, when it began. Execution may take them
+    /// Those of them that were stored and not yet executed when it began. Execution may take them
     /// from memory, so they are read too.
     unexecuted: Range<Height>,
     /// The batches that were in memory then, and that a later block could name. So are these.
@@ -205,8 +205,12 @@ impl Keeper {
             Sweep::over(heights)
         };
         // A sweep covers only executed blocks, and a start may have read later ones from the archive.
-        if self.archive_loss.is_some_and(|(_, top)| top.min(shared.durable_height()) <= newest) {
-            self.salvage.get_or_insert_with(|| after_a_loss(Height(1)..newest.next()));
+        if self.salvage.is_none()
+            && self.archive_loss.is_some_and(|(_, top)| top.min(shared.durable_height()) <= newest)
+        {
+            self.salvage = Some(after_a_loss(Height(1)..newest.next()));
+            // It may also hold batches that later blocks name, and that execution takes from memory.
+            shared.store.damage().add_above(newest);
         }
         // The damage may lie below the blocks that a join jumped over, so those come first.
         if self.scrub.is_none()
@@ -217,8 +221,10 @@ impl Keeper {
             && let _turn = shared.turn.lock()
             && let Some(noted) = shared.store.damage().begin_check(stored_or_executed(shared))
         {
-            self.scrub = Some(after_a_loss(noted.start..noted.end.min(newest.next())));
-            self.unexecuted = noted.start.max(newest.next())..noted.end;
+            // The sweep waits for any of them that is not stored yet.
+            let first_unexecuted = shared.executed_height().next();
+            self.scrub = Some(after_a_loss(noted.start..noted.end.min(first_unexecuted)));
+            self.unexecuted = noted.start.max(first_unexecuted)..noted.end;
             let now = shared.head().timestamp;
             let digests = [shared.store.cached_batches(), shared.upcoming.digests()].concat();
             self.in_memory = digests.into_iter().filter(|it| now <= it.expiry()).collect();

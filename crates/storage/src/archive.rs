@@ -30,15 +30,21 @@ pub trait Archive: Send + Sync {
 }
 
 /// Stores an object, and makes sure that it reads back unchanged.
+///
+/// A mount point takes objects and gives them back too. So `check_place` must find the right
+/// archive between the two calls, and after them (W11).
 pub(crate) fn put_and_compare(
     archive: &dyn Archive,
     object: &str,
     bytes: Vec<u8>,
+    check_place: impl Fn() -> Result<(), Error>,
 ) -> Result<(), Error> {
     let failed = |reason: &str| Error::Unavailable(format!("cannot archive {object}: {reason}"));
     let hash = xxh3_128(&bytes);
-    match archive.put(object, bytes).and_then(|()| archive.get(object)) {
-        Ok(stored) if xxh3_128(&stored) == hash => Ok(()),
+    archive.put(object, bytes).map_err(|error| failed(&error.to_string()))?;
+    check_place()?;
+    match archive.get(object) {
+        Ok(stored) if xxh3_128(&stored) == hash => check_place(),
         Ok(_) => Err(failed("it read back changed")),
         Err(error) => Err(failed(&error.to_string())),
     }

@@ -8,7 +8,9 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{Digest, Height, codec};
 
+use crate::archive::put_and_compare;
 use crate::index::RunSummary;
+use crate::log::Stamp;
 use crate::objects::Versions;
 use crate::record::{FolderKey, Key, Kind, Record};
 use crate::volume::Volume;
@@ -75,10 +77,15 @@ impl Catalog {
         Ok(catalog)
     }
 
-    pub fn publish(&self, archive: &dyn Archive, folder: FolderKey) -> Result<(), Error> {
+    pub fn publish(
+        &self,
+        archive: &dyn Archive,
+        stamp: &Stamp,
+        folder: FolderKey,
+    ) -> Result<(), Error> {
         let (object, key) = place(folder);
         let record = Record::encoding(Key::numbered(Kind::Catalog, 0), self);
-        crate::archive::put_and_compare(archive, &object, record.encode_alone(key.seal(&object)))
+        put_and_compare(archive, &object, record.encode_alone(key.seal(&object)), || stamp.check())
     }
 
     /// Whether it relies on the data folder with this key. If another folder wrote it, then this one

@@ -77,7 +77,7 @@ impl DamageNotes {
     }
 
     /// Notes exactly the blocks above `height`.
-    pub(crate) fn add_above(&self, height: Height) {
+    pub fn add_above(&self, height: Height) {
         self.notes.lock().add(height.next().0..u64::MAX);
     }
 

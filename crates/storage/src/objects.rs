@@ -187,13 +187,13 @@ impl Objects {
                 version += 1;
                 continue;
             }
-            let look = || stamp.confirm(self.fetch_or_count(archive, &object)?);
-            match if is_unfinished { None } else { look()? } {
-                Some(stored) if stored == bytes => break,
+            let read = || self.fetch_or_count(archive, &object);
+            match if is_unfinished { None } else { stamp.confirm(read()?, read)? } {
+                Some(stored) if stored == bytes => break stamp.check()?,
                 Some(_) => version += 1,
                 None => {
                     self.unfinished.lock().insert(object.clone());
-                    put_and_compare(archive, &object, bytes)?;
+                    put_and_compare(archive, &object, bytes, || stamp.check())?;
                     self.unfinished.lock().remove(&object);
                     break;
                 }

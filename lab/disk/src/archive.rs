@@ -34,8 +34,10 @@ pub struct MemoryArchive {
     pub hanging: Mutex<Option<&'static str>>,
     /// Objects with these names give an error, as in cold storage.
     pub cold: Mutex<BTreeSet<String>>,
-    /// For each of the next calls, whether it finds only an empty mount point that takes no objects.
+    /// For each of the next calls, whether it finds only the mount point.
     pub unmounted: Mutex<VecDeque<bool>>,
+    /// What lies under the mount point, if that takes objects.
+    pub hidden: Mutex<Option<BTreeMap<String, Vec<u8>>>>,
     /// What it holds.
     pub objects: Mutex<BTreeMap<String, Vec<u8>>>,
 }
@@ -53,12 +55,14 @@ impl MemoryArchive {
         objects.iter_mut().filter(|it| it.0.ends_with(ending)).map(|it| it.1).for_each(change);
     }
 
-    fn reach(&self) -> io::Result<MutexGuard<'_, BTreeMap<String, Vec<u8>>>> {
+    fn reach(&self) -> io::Result<MappedMutexGuard<'_, BTreeMap<String, Vec<u8>>>> {
         if self.unmounted.lock().pop_front() == Some(true) {
-            return Err(io::ErrorKind::NotFound.into());
+            let hidden = MutexGuard::try_map(self.hidden.lock(), Option::as_mut);
+            return hidden.map_err(|_| io::ErrorKind::NotFound.into());
         }
         let is_up = *self.health.lock() != Health::Unreachable;
-        is_up.then(|| self.objects.lock()).ok_or(io::ErrorKind::TimedOut.into())
+        let objects = || MutexGuard::map(self.objects.lock(), |objects| objects);
+        is_up.then(objects).ok_or(io::ErrorKind::TimedOut.into())
     }
 
     fn object(&self, name: &str) -> io::Result<MappedMutexGuard<'_, Vec<u8>>> {
@@ -73,7 +77,7 @@ impl MemoryArchive {
         if self.cold.lock().contains(name) {
             return Err(io::Error::other("the object must be restored first"));
         }
-        let object = MutexGuard::try_map(self.reach()?, |objects| objects.get_mut(name));
+        let object = MappedMutexGuard::try_map(self.reach()?, |objects| objects.get_mut(name));
         object.map_err(|_| io::ErrorKind::NotFound.into())
     }
 }

@@ -69,7 +69,8 @@ impl Log {
     }
 
     fn fetch_catalog(&self, archive: &dyn Archive) -> Result<Known, Error> {
-        let catalog = self.stamp.confirm(Catalog::fetch(archive, self.volume.key())?)?;
+        let read = || Catalog::fetch(archive, self.volume.key());
+        let catalog = self.stamp.confirm(read()?, read)?;
         let own = catalog.as_ref().and_then(|catalog| catalog.own_part(self.volume.key()));
         self.restore_lost_files(catalog.as_ref())?;
         let foreign = catalog.clone().filter(|catalog| !catalog.lists(self.volume.key()));
@@ -228,8 +229,7 @@ impl Log {
             let inheritance = self.state.read().index.inheritance.clone();
             folders.extend(inheritance.iter().flat_map(|it| it.folders.clone()));
             let catalog = Catalog { folders, checkpoint };
-            catalog.publish(archive, folder)?;
-            self.stamp.check()?;
+            catalog.publish(archive, &self.stamp, folder)?;
             known.catalog = Some(catalog);
         }
         known.settled = state;

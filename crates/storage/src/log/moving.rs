@@ -157,8 +157,7 @@ impl Log {
         self.segments.remove(segment, size_bytes)
     }
 
-    /// Stores a copy in the right archive. A mount may come or go at any moment, so the stamp is
-    /// looked for again once the object has read back.
+    /// Stores a copy in the right archive.
     pub(super) fn copy_to(
         &self,
         archive: &dyn Archive,
@@ -166,8 +165,7 @@ impl Log {
         bytes: Vec<u8>,
     ) -> Result<(), Error> {
         self.stamp.check_or_make(archive)?;
-        self.objects.store(archive, &self.stamp, file, bytes)?;
-        self.stamp.check()
+        self.objects.store(archive, &self.stamp, file, bytes)
     }
 
     /// The records that the index expects of a segment and that `bytes` lacks, with their offsets.

@@ -76,15 +76,16 @@ impl Log {
         let is_local = self.segments.is_local(self.volume.key(), segment);
         let checked = if is_local { Ok(()) } else { self.stamp.check() };
         let counts = !is_local && checked.is_ok();
-        match self.segments.read_all(segment) {
+        let read = || self.segments.read_all(segment);
+        match read() {
             // An empty run would hide for good what is only out of reach (W11).
-            Ok(None) => checked.and_then(|()| self.stamp.confirm(None)),
+            Ok(None) => checked.and_then(|()| self.stamp.confirm(None, read)),
             Err(Error::Unavailable(_)) if counts && stall.stage == Stage::Checked => Ok(None),
             Err(error) if counts => {
                 stall.pass_over(segment);
                 Err(error)
             }
-            read => read,
+            outcome => outcome,
         }
     }
 

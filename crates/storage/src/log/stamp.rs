@@ -63,10 +63,14 @@ impl Stamp {
         self.look(|archive, object| archive.get(object))
     }
 
-    /// Passes on what a read has found just after a check. A mount may have gone in between, so
-    /// "absent" counts only if the stamp is still there.
-    pub fn confirm<T>(&self, found: Option<T>) -> Result<Option<T>, Error> {
-        if found.is_none() { self.check().map(|()| None) } else { Ok(found) }
+    /// Passes on what a read has found just after a check. A mount may have been away for that call,
+    /// so "absent" counts only if the stamp is still there, and the archive then says so again.
+    pub fn confirm<T>(
+        &self,
+        found: Option<T>,
+        read_again: impl FnOnce() -> Result<Option<T>, Error>,
+    ) -> Result<Option<T>, Error> {
+        if found.is_none() { self.check().and_then(|()| read_again()) } else { Ok(found) }
     }
 
     fn look(&self, get: impl Fn(&dyn Archive, &str) -> io::Result<Vec<u8>>) -> Result<(), Error> {
@@ -92,9 +96,9 @@ impl Stamp {
             return self.check();
         }
         self.check_marker(archive)?;
-        put_and_compare(archive, &self.object(), b"tidewater".into())?;
-        // The mount may have gone meanwhile.
-        self.check_marker(archive)?;
+        put_and_compare(archive, &self.object(), b"tidewater".into(), || {
+            self.check_marker(archive)
+        })?;
         self.volume.create(FILE)?;
         self.is_made.store(true, Ordering::Release);
         Ok(())
