@@ -105,6 +105,7 @@ fn configs() -> Vec<Config> {
         public_key: ed25519_consensus::SigningKey::from([index; 32]).verification_key().into(),
         address: listener.local_addr().unwrap().to_string(),
         former_addresses: Vec::new(),
+        name: String::new(),
     };
     let peers: Vec<_> = (0..).zip(&listeners).map(peer).collect();
     let limits = LaneLimits {

@@ -42,6 +42,8 @@ pub struct Roster {
 /// One member of the committee, or a guest.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Peer {
+    /// The member whose entry it is. That stays when keys and addresses change.
+    pub name: String,
     /// Of two peers, the one with the lower number dials. Both must agree on it, even if they are
     /// in different epochs.
     pub seniority: u32,

@@ -12,6 +12,7 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::link::PeerLinks;
+use crate::lookups::{Lookups, Owner};
 use crate::socket::{self, Stream};
 use crate::tls::Connector;
 use crate::{Peer, connection, listener};
@@ -29,6 +30,7 @@ pub(crate) struct Dialer {
     pub(crate) lane: Lane,
     pub(crate) listing: Arc<RwLock<Peer>>,
     pub(crate) connector: Connector,
+    pub(crate) lookups: Lookups,
     /// The first eight bytes of every connection: see [`crate::incumbent`].
     pub(crate) process: u64,
     pub(crate) congestion_control: Option<String>,
@@ -52,10 +54,10 @@ impl Dialer {
     /// Returns a connection, and when the attempt that made it began.
     async fn reach_published(&self, backoff: &mut Duration) -> (Stream, Instant) {
         loop {
-            let (attempted, address) = (Instant::now(), self.listing.read().address.clone());
-            match self.dial(&address).await {
+            let (attempted, peer) = (Instant::now(), self.listing.read().clone());
+            match self.dial(Owner::of(&peer, false), &peer.address).await {
                 Ok(stream) => return (stream, attempted),
-                Err(error) => self.report(&address, &error, *backoff),
+                Err(error) => self.report(&peer.address, &error, *backoff),
             }
             back_off(attempted, backoff).await;
         }
@@ -65,9 +67,9 @@ impl Dialer {
     async fn reach_former(&self) -> Stream {
         loop {
             sleep(FORMER_ADDRESS_PAUSE).await;
-            let addresses = self.listing.read().former_addresses.clone();
-            for address in addresses {
-                if let Ok(stream) = self.dial(&address).await {
+            let peer = self.listing.read().clone();
+            for address in &peer.former_addresses {
+                if let Ok(stream) = self.dial(Owner::of(&peer, true), address).await {
                     return stream;
                 }
             }
@@ -85,8 +87,9 @@ impl Dialer {
         connected.elapsed()
     }
 
-    async fn dial(&self, address: &str) -> io::Result<Stream> {
-        let transport = socket::transport(connect(address).await?)?;
+    async fn dial(&self, owner: Owner, address: &str) -> io::Result<Stream> {
+        let found = self.lookups.find(owner, address).await?;
+        let transport = socket::transport(connect(found).await?)?;
         let handshake = self.connector.connect(transport);
         let mut stream = timeout(listener::HANDSHAKE_TIMEOUT, handshake).await??;
         socket::tune(&mut stream, self.congestion_control.as_deref());
@@ -109,9 +112,9 @@ async fn back_off(attempted: Instant, backoff: &mut Duration) {
     *backoff = LONGEST_BACKOFF.min(*backoff * 2);
 }
 
-pub(crate) async fn connect(address: &str) -> io::Result<TcpStream> {
+pub(crate) async fn connect(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
     let mut outcome = Err(io::ErrorKind::AddrNotAvailable.into());
-    for address in tokio::net::lookup_host(address).await? {
+    for address in addresses {
         outcome = connect_to(address).await;
         if outcome.is_ok() {
             break;

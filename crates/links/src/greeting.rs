@@ -26,6 +26,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::link::PeerLinks;
 use crate::listener::HANDSHAKE_TIMEOUT;
+use crate::lookups::{Lookups, Owner};
 use crate::table::SharedTable;
 use crate::{Rate, Receiver, dialer};
 
@@ -46,6 +47,7 @@ pub(crate) struct Greeter {
     epochs: Mutex<Epochs>,
     /// The addresses whose greetings are being answered. Each gets one at a time.
     callers: Mutex<HashSet<IpAddr>>,
+    lookups: Lookups,
 }
 
 impl Greeter {
@@ -55,7 +57,8 @@ impl Greeter {
         receiver: Arc<dyn Receiver>,
         epochs: Epochs,
     ) -> Self {
-        Self { network, table, receiver, epochs: Mutex::new(epochs), callers: Mutex::default() }
+        let (callers, lookups) = Default::default();
+        Self { network, table, receiver, epochs: Mutex::new(epochs), callers, lookups }
     }
 
     pub(crate) fn learn(&self, epochs: Epochs) {
@@ -74,18 +77,18 @@ impl Greeter {
         loop {
             sleep(INTERVAL).await;
             self.report();
-            for address in self.choose(&seeds) {
+            for (owner, address) in self.choose(&seeds) {
                 let greeter = self.clone();
                 tokio::spawn(async move {
                     // A peer that is down is reported by its dialler.
-                    _ = timeout(HANDSHAKE_TIMEOUT, greeter.greet(&address)).await;
+                    _ = timeout(HANDSHAKE_TIMEOUT, greeter.greet(owner, &address)).await;
                 });
             }
         }
     }
 
     /// Both sides try, since a firewall may let only one of them dial.
-    fn choose(&self, seeds: &[String]) -> Vec<String> {
+    fn choose(&self, seeds: &[String]) -> Vec<(Owner, String)> {
         let (ours, table, random) = (self.newest(), self.table.read(), &mut rand::rng());
         let peers = |is_wanted: fn(&PeerLinks, Epoch) -> bool| {
             table.all().filter(move |it| is_wanted(&it.links, ours)).map(|it| &it.peer)
@@ -96,11 +99,12 @@ impl Greeter {
             peers(|peer, ours| !peer.is_connected() || peer.epoch().is_some_and(|it| it < ours));
         chosen.extend(behind_or_absent.choose(random));
         let is_alone = peers(|peer, _| peer.is_connected()).next().is_none();
-        let mut addresses =
-            Vec::from_iter(seeds.iter().filter(|_| is_alone).choose(random).cloned());
+        let seed = seeds.iter().filter(|_| is_alone).choose(random);
+        let mut addresses = Vec::from_iter(seed.map(|it| (Owner::Seed(it.clone()), it.clone())));
         for peer in chosen.into_iter().map(|it| it.read()) {
-            addresses.push(peer.address.clone());
-            addresses.extend(peer.former_addresses.iter().choose(random).cloned());
+            addresses.push((Owner::of(&peer, false), peer.address.clone()));
+            let former = peer.former_addresses.iter().choose(random);
+            addresses.extend(former.map(|it| (Owner::of(&peer, true), it.clone())));
         }
         addresses
     }
@@ -112,8 +116,9 @@ impl Greeter {
         }
     }
 
-    async fn greet(&self, address: &str) -> io::Result<()> {
-        let (mut socket, ours) = (dialer::connect(address).await?, self.newest());
+    async fn greet(&self, owner: Owner, address: &str) -> io::Result<()> {
+        let found = self.lookups.find(owner, address).await?;
+        let (mut socket, ours) = (dialer::connect(found).await?, self.newest());
         socket.write_all(&codec::encode(&(FIRST_BYTE, self.network, ours))).await?;
         let theirs = Epoch(socket.read_u32_le().await?);
         self.exchange(socket, ours, theirs).await

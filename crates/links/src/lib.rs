@@ -33,6 +33,7 @@ mod intake;
 mod link;
 mod links;
 mod listener;
+mod lookups;
 mod outbox;
 mod socket;
 mod statistics;

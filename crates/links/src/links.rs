@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
-use tidewater_protocol::{Lane, ValidatorIndex};
+use tidewater_protocol::{Committee, Lane, ValidatorIndex};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::greeting::Greeter;
@@ -15,6 +15,9 @@ use crate::{Config, Frame, PeerStatistics, Receiver, Roster};
 
 /// In the order of `Lane::ALL`.
 const LANE_THREADS: [&str; 3] = ["link-control", "link-batches", "link-repair"];
+
+/// Four for each member: its own and its guest's, at the published address and at a former one.
+const MAX_LOOKUPS: usize = 4 * Committee::MAX_SIZE;
 
 /// Why the links could not start.
 #[derive(Debug, thiserror::Error)]
@@ -57,6 +60,7 @@ impl Links {
             congestion_control: congestion_control.clone(),
             process: rand::random(),
             lanes: runtimes.iter().map(|runtime| runtime.handle().clone()).collect(),
+            lookups: Default::default(),
         };
         let table = Arc::new(RwLock::new(maker.make(&roster, None)?));
         let greeter = Arc::new(Greeter::new(network, table.clone(), receiver, roster.epochs));
@@ -147,7 +151,7 @@ fn thread(name: &'static str) -> Builder {
     let name = Mutex::new(Some(name));
     let mut builder = Builder::new_multi_thread();
     builder.thread_name_fn(move || name.lock().take().unwrap_or("link-resolve").into());
-    builder.worker_threads(1).enable_all();
+    builder.worker_threads(1).max_blocking_threads(MAX_LOOKUPS).enable_all();
     builder
 }
 

@@ -10,6 +10,7 @@ use tokio::task::AbortHandle;
 
 use crate::dialer::Dialer;
 use crate::link::PeerLinks;
+use crate::lookups::Lookups;
 use crate::socket::Stream;
 use crate::tls::{Acceptor, Identity};
 use crate::{Peer, Receiver, Roster, StartError, listener};
@@ -86,6 +87,8 @@ pub(crate) struct TableMaker {
     pub(crate) process: u64,
     /// In the order of `Lane::ALL`.
     pub(crate) lanes: Vec<Handle>,
+    /// In the same order.
+    pub(crate) lookups: [Lookups; 3],
 }
 
 impl TableMaker {
@@ -142,6 +145,7 @@ impl TableMaker {
                 lane,
                 listing: entry.peer.clone(),
                 connector: identity.connector(entry.peer.read().public_key, lane)?,
+                lookups: self.lookups[lane as usize].clone(),
                 process: self.process,
                 congestion_control: self.congestion_control.clone(),
             };

@@ -34,7 +34,8 @@ impl Rosters {
         let committee = &seat.committee;
         let seniorities = self.seniorities(seat);
         let addresses = self.addresses(seat);
-        let peer = |key: LinkKey, address: &str| Peer {
+        let peer = |name: &str, key: LinkKey, address: &str| Peer {
+            name: name.into(),
             seniority: seniorities.get(&key).copied().unwrap_or(u32::MAX),
             public_key: key.0,
             address: address.into(),
@@ -42,16 +43,16 @@ impl Rosters {
         };
         let listing = |member: &Member| {
             if let Some(detour) = self.detours.get(&member.name) {
-                return peer(member.link_key, detour);
+                return peer(&member.name, member.link_key, detour);
             }
             let all = addresses.get(&*member.name).into_iter().flatten().rev();
             let former = all.filter(|&&it| it != member.peer_address).take(FORMER_ADDRESSES);
             let former_addresses = former.map(ToString::to_string).collect();
-            Peer { former_addresses, ..peer(member.link_key, &member.peer_address) }
+            Peer { former_addresses, ..peer(&member.name, member.link_key, &member.peer_address) }
         };
         let listed = committee.configuration().validators.iter().chain(guests);
         let mut peers: Vec<_> = listed.map(listing).collect();
-        peers.extend((!seat.is_member()).then(|| peer(seat.keys.link_key(), "")));
+        peers.extend((!seat.is_member()).then(|| peer("", seat.keys.link_key(), "")));
         Roster {
             epochs: seat.epochs.clone(),
             me: seat.me(),

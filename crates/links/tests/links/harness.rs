@@ -99,6 +99,7 @@ pub fn configs<const N: usize>() -> [Config; N] {
     let listeners = [(); N].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
     let peers: Vec<_> = (0..N)
         .map(|index| Peer {
+            name: format!("member-{index}"),
             seniority: index as u32,
             public_key: public_key([index as u8; 32]),
             address: listeners[index].local_addr().unwrap().to_string(),

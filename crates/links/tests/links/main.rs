@@ -248,6 +248,15 @@ fn strangers_who_stall_or_babble_do_not_keep_a_peer_out() {
     }
 }
 
+/// Only the system's resolver can read this form, and it needs no name server for it.
+#[test]
+fn an_address_that_needs_a_lookup_is_reached() {
+    let mut configs = configs::<2>();
+    let address = &mut configs[0].roster.peers[1].address;
+    *address = address.replace("127.0.0.1", "127.1");
+    connect(configs);
+}
+
 /// Waits for a caller that is not a greeting, and returns its first record.
 fn first_flight_at(listener: &TcpListener) -> Vec<u8> {
     let mut caller = listener.incoming().flatten().find(is_handshake).unwrap();
