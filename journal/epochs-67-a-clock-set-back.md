@@ -12,3 +12,5 @@ For that year an idle client would ask the retired committee, whose keys could s
 **Cost.** A step of over a minute in either direction makes a client count as idle.
 
 **Review.** The three SDKs have the same bounds. The older tests keep their case of 61 s, and only gained one.
+
+A later review, by reading the Rust SDK, found nothing in this rule or in those of epochs-63 to epochs-66.

@@ -155,3 +155,5 @@ The refusal does not stick, and a repeat of a queued transfer is accepted: `d2_t
 So after a partition, however long ago, an idle author may call part of its first large clump busy until then. A restart with old uncertified batches should do the same.
 The rest is by reading. A repeat of a logged transfer is answered before it reaches the rule. A short deadline has only its own transfer refused. If f liars keep their shares back, the wait is that of the slowest honest validator.
 The work ahead also counts parcels that are with helpers, which a lying helper can hold, but that alone refuses nobody. Planted bugs: `admits-what-would-expire` and `refuses-for-a-silent-checker`.
+
+A later review, by reading, found no way for a peer to make the rule for early refusals overflow, or refuse clients once the queue and the uncertified batches are gone. Declarations and transfers that a handover has cut off do not pass through it.

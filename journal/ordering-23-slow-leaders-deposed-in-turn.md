@@ -28,3 +28,5 @@ On hosts of half a core the fix does not help, and leaders are still deposed in 
 
 **Review,** by reading. No network that the ceremony accepts changes, so neither does its bound of 10 s. A lying leader gets the timeout twice, to propose and to commit, so it gains twice the cost above: 1 s, and 3 s at the longest.
 With 200 members or more and a block interval of 2 s, it can then hold a certificate for 8 s before an election begins. Such a test network cannot count on 10 s against a lying leader.
+
+A second review, by reading, found nothing: the limit changes a timeout, and no rule of safety.

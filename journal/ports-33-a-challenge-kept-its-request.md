@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **A review** read the other gRPC calls again, and found none that keeps its request.
+
+A second review read the two statements that are signed with a challenge. Each has its own kind, and names the network and the epoch. A challenge has exactly 32 bytes, and the call pays its quota before anything is hashed or signed.

@@ -12,3 +12,5 @@ But a forgery of amount 0, or an order that nobody had signed, spoilt the check 
 **Cost.** Two more lists for each group. We measured neither that nor what the attack cost in throughput.
 
 **A review,** by reading, found no transfer that is now admitted unchecked, and no other way to spoil a joint check without a `bad_signature`. A forger can still keep all clients apart, at one forgery every 10 s.
+
+A second review, by reading, found that batches and parcels do not go through this function, so no validator's verdict on a peer has changed.
