@@ -6,9 +6,11 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use tidewater_client::Lookup;
-use tidewater_node::NodeError;
-use tidewater_protocol::{Committee, Height, Recipients, Signer};
-use tidewater_validator::{Action, HistoryMessage, HistoryRequest, Message, TIME_TO_STOP};
+use tidewater_node::{Hooks, NodeError, WrapMachine};
+use tidewater_protocol::{Committee, Height, Recipients, Signer, Timestamp, Transfer};
+use tidewater_validator::{
+    Action, HistoryMessage, HistoryRequest, Input, Machine, Message, Status, TIME_TO_STOP,
+};
 
 use crate::faults::editing;
 use crate::harness::{Testnet, request, response_on, wait_until};
@@ -31,8 +33,8 @@ fn hold_the_catch_up(action: &mut Action, _: &Committee, _: &dyn Signer) {
     }
 }
 
-#[test]
-fn a_validator_that_joined_from_a_snapshot_is_neither_ready_nor_whole_until_it_has_refilled() {
+/// Validator 3 has been wiped, and has stopped to start from a snapshot that has passed the transfer.
+fn wiped_and_given_a_snapshot() -> (Testnet, Transfer) {
     let mut testnet = Testnet::write(4);
     for config in &mut testnet.configs {
         config.snapshots.interval_mb = NonZeroU32::MIN;
@@ -57,6 +59,40 @@ fn a_validator_that_joined_from_a_snapshot_is_neither_ready_nor_whole_until_it_h
     assert!(matches!(ending, Err(NodeError::Restart)));
     // With so short a lead it could choose to join again, and here no process would restart it.
     testnet.configs[3].snapshots.join_lead_s = 3600;
+    (testnet, early)
+}
+
+/// A machine that never hears the disk thread's count of blocks to refill.
+struct Uncounted(Box<dyn Machine>);
+
+impl Machine for Uncounted {
+    fn handle(&mut self, now: Timestamp, input: Input, actions: &mut Vec<Action>) {
+        if !matches!(input, Input::Refill(_)) {
+            self.0.handle(now, input, actions);
+        }
+    }
+
+    fn next_wake(&self) -> Timestamp {
+        self.0.next_wake()
+    }
+
+    fn status(&self) -> Status {
+        self.0.status()
+    }
+}
+
+#[test]
+fn a_validator_says_that_it_is_refilling_before_its_disk_thread_has_counted() {
+    let (mut testnet, _) = wiped_and_given_a_snapshot();
+    (0..3).for_each(|index| testnet.stop(index));
+    let machine: WrapMachine = Box::new(|honest, _, _| Box::new(Uncounted(honest)));
+    testnet.start(3, Hooks { machine, ..Hooks::default() });
+    assert_eq!(testnet.admin(3, "/whole"), (503, "refilling: 1 blocks left\n".into()));
+}
+
+#[test]
+fn a_validator_that_joined_from_a_snapshot_is_neither_ready_nor_whole_until_it_has_refilled() {
+    let (mut testnet, early) = wiped_and_given_a_snapshot();
     testnet.start(3, editing(hold_the_refill));
     wait_until("it takes transfers", || testnet.pay(3, &testnet.transfer()).is_ok());
     wait_until("it has caught up", || {
