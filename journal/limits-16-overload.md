@@ -152,7 +152,7 @@ Leaving out of a batch what will probably expire was no help, in one run. At mos
 It does apply to real networks whose genesis is made for fewer than four cores. But a network made for four cores that runs on less gets no help from it. Why it may need none: its other limits refuse after 0.5 s and 1 s.
 
 The refusal does not stick, and a repeat of a queued transfer is accepted: `d2_the_long_wait_of_a_partition_does_not_keep_clients_out_after_it`. But only the next batch's quorum ends a long measure.
-So after a partition, however long ago, an idle author may call part of its first large clump busy until then. A restart with old uncertified batches should do the same.
+So after a partition, however long ago, an idle author may call part of its first large clump busy until then. A restart with old uncertified batches should do the same. That was [limits-53](limits-53-busy-long-after-a-partition.md), which is mended.
 The rest is by reading. A repeat of a logged transfer is answered before it reaches the rule. A short deadline has only its own transfer refused. If f liars keep their shares back, the wait is that of the slowest honest validator.
 The work ahead also counts parcels that are with helpers, which a lying helper can hold, but that alone refuses nobody. Planted bugs: `admits-what-would-expire` and `refuses-for-a-silent-checker`.
 

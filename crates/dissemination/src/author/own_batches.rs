@@ -93,7 +93,8 @@ impl OwnBatches {
         let from = self.quorum_delay.answered_until + Duration::from_micros(1);
         let oldest = self.uncertified.range(from..).next();
         let waited = oldest.map_or(Duration::ZERO, |(&sealed_at, _)| step.now.since(sealed_at));
-        waited.max(self.quorum_delay.longest).saturating_sub(step.limits.quorum_round_trip)
+        let lately = self.quorum_delay.longest_for(step.now - waited);
+        waited.max(lately).saturating_sub(step.limits.quorum_round_trip)
     }
 
     /// Whether our batches wait to be sent. A slow quorum would not delay the first share (D21).

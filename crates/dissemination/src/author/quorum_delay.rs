@@ -15,8 +15,9 @@ pub(super) struct QuorumDelay {
     /// The sealing date of the newest batch that has had a quorum.
     pub answered_until: Timestamp,
     /// The longest delay of late.
-    pub longest: Duration,
+    longest: Duration,
     longest_at: Timestamp,
+    answered_at: Timestamp,
 }
 
 impl QuorumDelay {
@@ -24,10 +25,16 @@ impl QuorumDelay {
         if sealed_at <= self.answered_until {
             return;
         }
-        self.answered_until = sealed_at;
+        (self.answered_until, self.answered_at) = (sealed_at, now);
         let delay = now.since(sealed_at);
         if delay >= self.longest || now.since(self.longest_at) > MEMORY {
             (self.longest, self.longest_at) = (delay, now);
         }
+    }
+
+    /// The longest delay of late, for a batch sealed at this time. Only a batch renews it, so after
+    /// a rest without any it says nothing of the present.
+    pub fn longest_for(&self, sealed_at: Timestamp) -> Duration {
+        if sealed_at.since(self.answered_at) > MEMORY { Duration::ZERO } else { self.longest }
     }
 }

@@ -307,9 +307,8 @@ fn d2_the_long_wait_of_a_partition_does_not_keep_clients_out_after_it() {
     cluster.connect_all();
     cluster.run(ms(20_000));
     assert_eq!(BTreeSet::from_iter(&cluster.nodes[0].log).len(), 2_001);
-    // No batch has renewed the measure yet, so of a clump only what the least pace carries gets in.
     let clump = cluster.transfers_due_in(ms(8_000), 2_000, 500);
-    assert!(accepted(&cluster.submit(0, 1, &clump)) >= 800);
+    assert_eq!(accepted(&cluster.submit(0, 1, &clump)), 2_000, "it has been idle since");
     cluster.run(ms(300));
     assert_eq!(accepted(&cluster.submit(0, 1, &clump)), 2_000);
 }
