@@ -23,20 +23,25 @@ const MIN_CORES_FOR_HUGE_PAGES: f64 = 1.0;
 /// Runs a validator until SIGTERM or SIGINT, or until it fails. It blocks, and takes over the
 /// process's logging.
 pub fn run(config: &NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
+    let is_starting = exit_on_signals().map_err(NodeError::System)?;
     let log = Log::start(&config.log)?;
     flush_before_abort(log.clone());
-    let ending = serve(config, hooks, &log);
+    let ending = serve(config, hooks, &log, &is_starting);
     log.flush();
     ending.inspect_err(|_| end_soon(|| process::exit(1)))
 }
 
-fn serve(config: &NodeConfig, hooks: Hooks, log: &Log) -> Result<(), NodeError> {
+fn serve(
+    config: &NodeConfig,
+    hooks: Hooks,
+    log: &Log,
+    is_starting: &AtomicBool,
+) -> Result<(), NodeError> {
     allow_many_files();
     allow_huge_pages(config.resources.planned_cores() >= MIN_CORES_FOR_HUGE_PAGES);
     let after_recovery = || {
         allow_huge_pages(false);
-        // Until now a signal simply kills, so that it never has to wait.
-        Signals::catch()
+        Signals::catch().inspect(|_| is_starting.store(false, SeqCst))
     };
     let (node, mut signals) = Node::start_with(config, hooks, after_recovery)?;
     tell_supervisor();
@@ -55,22 +60,32 @@ fn serve(config: &NodeConfig, hooks: Hooks, log: &Log) -> Result<(), NodeError> 
     Err(NodeError::System(start_again()))
 }
 
+/// Until the returned flag is cleared, a signal ends the process at once, with status 0. It never
+/// has to wait for a recovery, which is safe to cut short.
+fn exit_on_signals() -> io::Result<Arc<AtomicBool>> {
+    let is_on = Arc::new(AtomicBool::new(true));
+    for signal in [SIGTERM, SIGINT] {
+        flag::register_conditional_shutdown(signal, 0, is_on.clone())?;
+    }
+    Ok(is_on)
+}
+
 /// SIGTERM and SIGINT.
 struct Signals {
     streams: [Signal; 2],
     has_come: Arc<AtomicBool>,
-    do_kill: Arc<AtomicBool>,
+    do_exit: Arc<AtomicBool>,
 }
 
 impl Signals {
     fn catch() -> io::Result<Self> {
-        let [has_come, do_kill]: [Arc<AtomicBool>; 2] = Default::default();
+        let [has_come, do_exit]: [Arc<AtomicBool>; 2] = Default::default();
         let streams = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
         for signal in [SIGTERM, SIGINT] {
             flag::register(signal, has_come.clone())?;
-            flag::register_conditional_default(signal, do_kill.clone())?;
+            flag::register_conditional_shutdown(signal, 0, do_exit.clone())?;
         }
-        Ok(Self { streams, has_come, do_kill })
+        Ok(Self { streams, has_come, do_exit })
     }
 
     async fn next(&mut self) {
@@ -81,9 +96,9 @@ impl Signals {
         }
     }
 
-    /// Lets the signals kill again, and says whether one has come. A new run would forget it.
+    /// Lets the signals end the process again, and says whether one has come. A new run would forget it.
     fn stop_catching(self) -> bool {
-        self.do_kill.store(true, SeqCst);
+        self.do_exit.store(true, SeqCst);
         self.has_come.load(SeqCst)
     }
 }

@@ -40,6 +40,27 @@ fn a_node_logs_json_keeps_a_second_one_out_and_stops_cleanly_on_sigterm() {
 }
 
 #[test]
+fn a_node_that_is_told_to_stop_while_it_starts_exits_at_once_and_cleanly() {
+    let folder = Folder::new();
+    drop(folder.localnet(1));
+    // The start waits for as long as this pipe gives nothing.
+    let genesis = folder.path("localnet/genesis.json");
+    std::fs::remove_file(&genesis).unwrap();
+    assert!(Command::new("mkfifo").arg(&genesis).status().unwrap().success());
+    for name in ["TERM", "INT"] {
+        let mut node = folder.node(CONFIG);
+        let pipe = std::thread::spawn({
+            let genesis = genesis.clone();
+            || File::options().write(true).open(genesis).unwrap()
+        });
+        eventually("it reads genesis", || pipe.is_finished());
+        signal(name, node.0.id().into());
+        eventually("it has ended", || node.0.try_wait().unwrap().is_some());
+        assert_eq!(node.0.wait().unwrap().code(), Some(0), "after SIG{name}");
+    }
+}
+
+#[test]
 fn a_running_validator_takes_no_more_huge_pages() {
     let folder = Folder::new();
     let network = folder.localnet(1);

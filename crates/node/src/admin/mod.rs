@@ -138,8 +138,15 @@ async fn take_turn(parts: &Parts) -> bool {
 }
 
 async fn record_turn(parts: Arc<Parts>) -> Result<(), FileError> {
-    let record = tokio::task::spawn_blocking(move || parts.mark.on_turn(parts.clock.now()));
-    record.await.expect("a panic stops the process")
+    run_blocking(move || parts.mark.on_turn(parts.clock.now())).await
+}
+
+/// Does something that waits for the disk. If a stop cancels it, the caller gets no answer.
+async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Err(error) if error.is_cancelled() => std::future::pending().await,
+        outcome => outcome.expect("a panic stops the process"),
+    }
 }
 
 async fn status(State(admin): State<Arc<Admin>>) -> Json<NodeStatus> {
@@ -148,4 +155,23 @@ async fn status(State(admin): State<Arc<Admin>>) -> Json<NodeStatus> {
 
 async fn evidence(State(admin): State<Arc<Admin>>) -> Json<Vec<Evidence>> {
     Json(admin.parts.evidence.all())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+    use std::task::{Context, Waker};
+
+    use super::*;
+
+    /// A stop closes the runtime's pool of threads while its worker may still be serving a request.
+    #[test]
+    fn work_that_a_stop_cancels_is_no_panic() {
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let handle = runtime.handle().clone();
+        drop(runtime);
+        let _inside = handle.enter();
+        let request = pin!(run_blocking(|| ()));
+        assert!(request.poll(&mut Context::from_waker(Waker::noop())).is_pending());
+    }
 }

@@ -1,0 +1,24 @@
+# ports-10: a validator that was told to stop could end with an error status
+
+**How it showed.** Once, before 9e62154, a test on an overloaded machine saw a status other than 0 after SIGTERM. It kept neither the status nor the log. Over 8,000 later stops were clean.
+**We do not know the cause of that sighting.** It may have been the first way below, which then lasted until after the validator had logged that it was ready. It was not the second: that test never asks `/safe-to-stop`.
+
+So we read the code for every way from a stop signal to such a status.
+
+| way | finding |
+|---|---|
+| The signal comes before the handlers are set. | **Real, and mended.** During recovery, and while a validator restarted itself, the signal killed it. A shell or a container shows that as 143. |
+| A stop cancels work that a request waits for. | **Real, and mended.** `/safe-to-stop` took the cancelled write of its turn for a panic, and panicked itself, which aborts a release build. The client API already allowed for this. |
+| A thread fails because a queue or the archive has closed before it. | None found. A closed queue ends a thread without an error, a closed archive is "unavailable", and nothing reads a thread's error after the stop has begun. We read each `expect`, `unwrap` and `select!` in the node, the API, the links, the archive, the replica and admission. |
+| A runtime is dropped inside a task. | None found. The main thread keeps the shared parts until the runtimes that use them have ended. |
+| The signal meets a restart, or the log cannot be written. | Mended earlier: [ports-12](ports-12-signal-during-restart.md), [ports-5](ports-5-log-that-cannot-be-written.md). |
+| The last writes fail, or a thread fails in the same moment. | The status is 1, rightly. A full disk does not count as a failure. |
+| The stop takes too long. | The validator has no timeout of its own. It waits for a disk that hangs, and systemd kills it after 30 s, which is safe. |
+
+**Fix.** From its first step, a validator answers SIGTERM and SIGINT by exiting at once with status 0, until recovery is over and the orderly stop takes over. It does the same just before a restart. A request whose work a stop has cancelled gets no answer.
+
+**Tests.** `a_node_that_is_told_to_stop_while_it_starts_exits_at_once_and_cleanly` holds the start at a named pipe. `work_that_a_stop_cancels_is_no_panic` calls the admin port's helper on a runtime that has stopped. Both fail without the fix. We did not force the second on a whole validator.
+
+**What remains.** A signal kills any program before it has set a handler. Here that is until `node.toml` has been read, also after a restart. Nothing has been opened for writing by then, and systemd counts it as a clean stop.
+
+**Cost.** None.
