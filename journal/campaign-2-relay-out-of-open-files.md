@@ -10,6 +10,13 @@ Our guess is that connections were dialled again while the old ones still held b
 
 **Fix.** A process now serves 8 validators, so it needs at most 6,400 sockets and has room for three times as many. A run of 100 has 13 relay processes in place of 7.
 
-**Still open.** Nothing bounds the connections that are being closed, and a run that ends early prints only its progress. There is no test.
-
 **Since then** the run of 100 has held at ba7a1b5 and [at 2545af0](../results/faults/100-validators-2545af0.md), where no relay ran out in any run. The process that plays the clients did, for [another reason](campaign-26-a-connection-for-every-seed.md).
+
+**Forced.** Four validators with a limit of 52 open files end in the same way. By reading there was a worse way too: if the last file went to a caller's socket, the relay could not dial the callee, and closed the call in silence. A run would blame the validators for that.
+
+**Second fix.** A relay takes a call only if its limit has room for both sockets, and 64 files besides. Otherwise it ends the run with status 2, and gives the limit and the number of calls that are open to each validator.
+`scripts/fault-campaign` puts that line in its table. Such a run has no verdict, on purpose: to drop or delay a call would be a fault that nobody planned.
+
+**Tests.** `a_relay_without_room_for_a_call_ends_the_run_and_says_who_was_called` runs under a limit of 96, where the old relay counted nothing and went on. `a_call_has_room_for_two_sockets_until_it_ends` checks the count.
+
+**Not known.** We still cannot say what took the other 8,400 files. If it happens again, the message will show whether one validator had them. We did not close a caller's older calls to make room, since the relay cannot tell which of them are still in use.

@@ -239,6 +239,22 @@ fn a_leader_that_turns_cannot_stop_or_fork_the_log() {
     }
 }
 
+/// Four validators call each other 18 times, and the limit leaves their relay room for 16 calls.
+#[test]
+fn a_relay_without_room_for_a_call_ends_the_run_and_says_who_was_called() {
+    let lab = Lab::new();
+    lab.write("wan.toml", "regions = ['a']\nvalidators = [1]\nround_trip_ms = [[2]]");
+    let run =
+        "bench --validators 4 --wallets 1000 --rate 10 --seconds 60 --wan wan.toml --dir data";
+    let mut command = Command::new("sh");
+    command.args(["-c", &format!("ulimit -n 96 && exec \"$0\" {run}"), PROGRAM]);
+    let output = command.current_dir(&lab.folder).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(2), "{said}");
+    let reason = "error: a limit of 96 open files has room for 16 calls; open calls by callee: {";
+    assert!(said.contains("relay-0 has ended") && said.contains(reason), "{said}");
+}
+
 #[test]
 fn a_relay_that_dies_ends_the_run_and_no_validator_is_blamed() {
     let lab = Lab::new();

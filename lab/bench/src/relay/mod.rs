@@ -7,6 +7,7 @@
 //! It is not a packet network. Bytes are delayed faithfully, but TCP's congestion control and
 //! retransmission see only the loopback hop to the relay.
 
+mod calls;
 mod pipe;
 mod route;
 #[cfg(test)]
@@ -18,10 +19,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
+use self::calls::Calls;
 pub(crate) use self::route::Caller;
 use self::route::Route;
 use crate::layout::Service;
@@ -41,12 +44,13 @@ struct Shared {
     /// Those of them that are in force.
     strikes: watch::Sender<Vec<Strike>>,
     effects: Mutex<Effects>,
+    calls: Arc<Calls>,
 }
 
 impl Shared {
     fn new(layout: Layout) -> Arc<Self> {
-        let (announced, strikes, effects) = Default::default();
-        Arc::new(Self { layout, announced, strikes, effects })
+        let (announced, strikes, effects, calls) = Default::default();
+        Arc::new(Self { layout, announced, strikes, effects, calls })
     }
 
     fn read_announcements(&self) -> Result<()> {
@@ -132,9 +136,18 @@ async fn accept(
         if let Some(caller) =
             caller.filter(|caller| shared.layout.everyone().contains(&caller.home()))
         {
-            tokio::spawn(pipe::connect(shared.clone(), socket, Route { caller, callee }, door));
+            let place = shared.calls.admit(callee, open_file_limit())?;
+            let call = pipe::connect(shared.clone(), socket, Route { caller, callee }, door);
+            tokio::spawn(async move {
+                call.await;
+                drop(place);
+            });
         }
     }
+}
+
+fn open_file_limit() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
 async fn follow_strikes(shared: Arc<Shared>) -> Result<()> {
