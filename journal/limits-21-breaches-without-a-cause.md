@@ -1,6 +1,6 @@
 # limits-21, limits-22: five breaches of P6 were put aside without a confirmed cause
 
-Open. One of these still fails [in the simulator](#tried-again-at-c98d9fb). The others have not come back, but no fix has been shown to be the reason.
+Open. Each has [a small case](#small-cases) that fails in the simulator, on starved hosts. None of the old runs has failed again on real processes, but no fix has been shown to be the reason.
 
 **How it showed.** A review found three reports in [results/faults/failures](../results/faults/README.md#runs-that-failed) that broke P6 and had no entry in the register (limits-21).
 Two more breaches were closed on a likely cause, and one long gap was never looked into (limits-22).
@@ -35,3 +35,32 @@ It does not confirm that the relays caused the old gap, since the simulator has 
 **Run.** `starved-liars-100` in `scripts/simulator-campaign run FOLDER --long` is the fourth row, and is expected to fail.
 
 **Review.** That mark [excused any wait](campaign-4-older-failures.md#review-of-the-simulators-marks). It now allows a p99 of under 60 s, and under 1% without a receipt. At 9a790e52 seed 0 had 50 s, all was acked, and the longest gap was 3.3 s.
+
+## Small cases
+
+These ran in the simulator, with the SDK, and each host also pays for its client. The tests are in `lab/simulator/tests/starvation.rs`.
+
+**limits-22.** Ten validators get 400 transfers a second. All are frozen for 1.5 s, and 1.5 s later the next three leaders die.
+
+| cores of a host | intervals for | faults | seeds | with a gap over 10 s | longest gap |
+|---|---|---|--:|--:|--:|
+| a third | a third | those steps | 40 | 0 | under 7 s |
+| a third | one core | those steps | 20 | 0 | 6.9 s |
+| a third | a third | twins among seven | 40 | 0 | under 7 s |
+| a third | one core | twins among seven | 20 | 0 | 7.2 s, and in one seed a transfer waited 25.5 s |
+| a sixth | one core | those steps | 20 | **8** | 20 s |
+| a sixth | one core | the leaders die, without a freeze | 20 | **9** | 28 s |
+| a sixth | one core | none | 20 | **2** | 11 s |
+
+So the symptom comes back, but only on hosts that already keep transfers waiting for 25 s without any fault, and the freeze adds nothing to it. In two of the eight seeds the gap began within 2 s of the crash.
+The rate depends on the sampling too: with a weight of 8 in place of 4, the last three rows had 1, 12 and 2 of 24. On a quarter and a fifth of a core, with the intervals for one, 1 and 3 of 24 seeds had such a gap at that weight. With intervals of 300 and 400 ms, none of 40 had.
+The first and third rows are an ordinary test, and the fifth is expected to fail. We made no fix: the remedy is machines that carry the load, as in [limits-16](limits-16-overload.md).
+
+We also removed the three rules of L4 that were made for the old run: a freeze is one sample, a stale average is taken again, and a dead leader gets the long timeout at most.
+On a third of a core the longest gap in 40 runs was then 6.2 s, and 6.5 s with the rules. So the simulator does not confirm that they mended it.
+Only the script `p6_a_freeze_of_busy_machines…` fails without the first of them, at its limit of 1.9 s. That is now the planted bug `freeze-counts-many-times`.
+
+For the transfer that waited 16 s, five of 16 validators lost power for 15 s, at 4,000 transfers a second. On hosts of one core the slowest transfer of 12 seeds took 4.2 s.
+On a third of a core, with the same intervals, some took over 25 s in 10 seeds. The old run's hosts were not known to be starved, so that does not explain it.
+
+**limits-21.** The small case is `starved-liars-100` with ten validators. Without liars, all of 12 seeds hold, with a median of 5.5 s. With them the median is 13 s, and in 10 seeds a transfer waits over 25 s.

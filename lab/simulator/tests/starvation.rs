@@ -1,0 +1,82 @@
+//! The steps of old runs that broke P6, on hosts that have a part of a core.
+
+use std::time::Duration;
+
+use tidewater_checker::Promise;
+use tidewater_protocol::Parameters;
+use tidewater_scenario::FaultPlan;
+use tidewater_simulator::{Run, Scenario, simulate};
+use tidewater_testkit::expect_failure;
+
+const FREEZE_AND_THEN_CRASH: &str = "
+    [[fault]]
+    at_s = 8
+    for_s = 1.5
+    kind = 'pause'
+    who = 'all'
+
+    [[fault]]
+    at_s = 11
+    kind = 'crash'
+    who = 'next-leaders:f'
+";
+const TWINS: &str = include_str!("../../../faults/leaders-equivocate.toml");
+const LIARS: &str = include_str!("../../../faults/liars.toml");
+
+/// Runs on hosts that have so many cores, with the intervals for those that were planned.
+fn starved(scenario: Scenario, faults: &str, cores: f64, planned_cores: f64) -> Scenario {
+    let faults = FaultPlan::parse_for(faults, scenario.validators).unwrap();
+    let mut scenario = scenario.on_hosts(1).slower_by(1.0 / cores).with_faults_as_they_fall(faults);
+    let suited = Parameters::for_machines(scenario.validators, planned_cores);
+    scenario.parameters.batch_interval_ms = suited.batch_interval_ms;
+    scenario.parameters.block_interval_ms = suited.block_interval_ms;
+    scenario
+}
+
+fn lightly_loaded(validators: usize, seed: u64) -> Scenario {
+    let mut scenario = Scenario::at_target(validators, seed, 4);
+    scenario.workload.rate_per_s = 400.0;
+    scenario
+}
+
+/// A mark must not hide that another promise was broken too.
+fn breaking_only_p6(scenario: &Scenario) -> Run {
+    let run = simulate(scenario, None);
+    let other = run.violations.iter().find(|it| it.promise != Promise::Recovery);
+    assert!(other.is_none(), "another promise is broken in seed {}", run.seed);
+    run
+}
+
+#[test]
+fn p6_a_third_of_a_core_is_enough_for_leaders_that_die_after_a_freeze_and_for_twins() {
+    for (validators, faults) in [(10, FREEZE_AND_THEN_CRASH), (7, TWINS)] {
+        let scenario = starved(lightly_loaded(validators, 0), faults, 1.0 / 3.0, 1.0 / 3.0);
+        assert_eq!(simulate(&scenario, None).violations, [], "{faults}");
+    }
+}
+
+/// It stops at the first seed that fails. About two in five do.
+#[test]
+fn p6_leaders_that_die_after_a_freeze_are_replaced_in_time_on_a_sixth_of_a_core() {
+    expect_failure("limits-22", "without a receipt", || {
+        for seed in 0..40 {
+            let scenario = starved(lightly_loaded(10, seed), FREEZE_AND_THEN_CRASH, 1.0 / 6.0, 1.0);
+            let gap = breaking_only_p6(&scenario).longest_gap;
+            assert!(gap < Duration::from_secs(10), "{gap:?} without a receipt in seed {seed}");
+        }
+    });
+}
+
+/// `starved-liars-100` with ten validators. It stops at the first seed that fails. Most do.
+#[test]
+fn p6_no_transfer_waits_long_while_a_third_lies_on_a_third_of_a_core() {
+    expect_failure("limits-21", "on a stable network", || {
+        for seed in 0..20 {
+            let mut scenario = Scenario::at_target(10, seed, 128);
+            (scenario.workload.rate_per_s, scenario.workload.seconds) = (4_000.0, 35.0);
+            let run = breaking_only_p6(&starved(scenario, LIARS, 1.0 / 3.0, 1.0 / 3.0));
+            assert!(run.longest_gap < Duration::from_secs(10), "receipts stop in seed {seed}");
+            assert!(run.violations.is_empty(), "{:?}", run.violations);
+        }
+    });
+}
