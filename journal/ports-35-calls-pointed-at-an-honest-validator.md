@@ -20,4 +20,8 @@ An honest validator no longer answers for another key, so `a_key_outside_genesis
 
 **Cost.** The links' protocol is now `tidewater/4`, and does not connect to earlier builds. Whoever watches the network sees which key is called, which the address told already.
 
-**What remains.** The victim's one thread for handshakes must still accept and refuse each such call. With 67 honest members that could be 20,000 a second, which we have not tried.
+**What remains.** The victim's one thread for handshakes must still accept and refuse each such call. With 67 honest members that could be 20,000 a second.
+
+**Review.** We replayed a misdirected first message 24,000 to 37,000 times a second, which took 65 to 95% of that thread. All of 66 members, 150 ms away, reached the victim within a second of its start.
+With 66 members' own diallers making the calls, all on the victim's four cores and from one address, they managed 10,000 a second. Then 42 were in after 1 s, and the last after 10 s. We suspect the starved callers, and did not confirm that.
+No other program speaks this protocol. The two tests of an outsider's key together check both ends, as the one did before.

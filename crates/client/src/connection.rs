@@ -202,7 +202,6 @@ impl Address {
 
     fn endpoint(&self, url: &str) -> Result<transport::Endpoint, transport::Error> {
         let mut endpoint = transport::Endpoint::from_shared(url.to_owned())?
-            .connect_timeout(CONNECT_TIMEOUT)
             .http2_keep_alive_interval(PING_INTERVAL)
             .keep_alive_timeout(PING_TIMEOUT)
             .initial_stream_window_size(WINDOW_BYTES)

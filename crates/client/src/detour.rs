@@ -14,6 +14,8 @@ use tonic::body::Body;
 use tonic::codegen::{Service, http};
 use tonic::transport::{Channel, Endpoint, Error};
 
+use crate::lookups::connector;
+
 /// The published URL gets this long to answer first, which is enough for TLS across the world. With
 /// less, whoever holds a former URL now could speak for a member that is only far away.
 const HEAD_START: Duration = Duration::from_secs(2);
@@ -39,7 +41,8 @@ struct Chosen {
 
 impl Way {
     pub fn new(published: Endpoint, former: Vec<Endpoint>) -> Self {
-        let direct = || Chosen { channel: published.connect_lazy(), until: None };
+        let direct =
+            || Chosen { channel: published.connect_with_connector_lazy(connector()), until: None };
         let chosen = former.is_empty().then(direct).into();
         Self(Arc::new(Endpoints { published, former, chosen }))
     }
@@ -50,11 +53,13 @@ impl Way {
         if let Some(chosen) = kept {
             return Ok(chosen);
         }
-        let published =
-            async { Ok(Chosen { channel: self.0.published.connect().await?, until: None }) };
+        let published = async {
+            let channel = self.0.published.connect_with_connector(connector()).await?;
+            Ok(Chosen { channel, until: None })
+        };
         let former = self.0.former.iter().map(|endpoint| {
             let attempt = async {
-                let channel = endpoint.connect().await?;
+                let channel = endpoint.connect_with_connector(connector()).await?;
                 Ok::<_, Error>(Chosen { channel, until: Some(Instant::now() + DETOUR_TIME) })
             };
             attempt.boxed()
@@ -138,6 +143,29 @@ mod tests {
         assert_eq!(found(far.boxed()).await, "published");
         assert_eq!(found(async { Err(()) }.boxed()).await, "former");
         assert_eq!(found(std::future::pending().boxed()).await, "former");
+    }
+
+    /// Lookups of liars' names would keep all of those threads.
+    #[test]
+    fn a_member_is_reached_by_name_without_the_runtimes_blocking_threads() {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        runtime.enable_all().max_blocking_threads(1).build().unwrap().block_on(async {
+            let (_keep, kept) = std::sync::mpsc::sync_channel::<()>(0);
+            tokio::task::spawn_blocking(move || kept.recv());
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+            let url = format!("http://localhost:{}", socket.local_addr().unwrap().port());
+            let named = || Endpoint::from_shared(url.clone()).unwrap();
+            let dead = || Endpoint::from_static("http://127.0.0.1:0");
+            serve(socket, "member");
+            for (published, former) in
+                [(named(), vec![]), (named(), vec![dead()]), (dead(), vec![named()])]
+            {
+                let call = Way::new(published, former).send(http::Request::new(Body::empty()));
+                let answer = tokio::time::timeout(Duration::from_secs(60), call).await;
+                answer.expect("it waits for a thread").unwrap();
+            }
+        });
     }
 
     #[tokio::test]

@@ -33,6 +33,7 @@ mod durable;
 mod error;
 mod ledger_clock;
 mod link;
+mod lookups;
 mod network;
 mod orders;
 mod outbox;

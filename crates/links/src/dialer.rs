@@ -24,6 +24,9 @@ const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The pause before each attempt at a former address, which lets the published one answer first.
 const FORMER_ADDRESS_PAUSE: Duration = Duration::from_millis(500);
+/// Of a host name's addresses, for each version of IP. A liar's name can have thousands, all of which
+/// refuse at once, and calling them would keep the lane's thread busy.
+const MOST_ADDRESSES: usize = 8;
 
 pub(crate) struct Dialer {
     pub(crate) peer: Arc<PeerLinks>,
@@ -114,7 +117,13 @@ async fn back_off(attempted: Instant, backoff: &mut Duration) {
 
 pub(crate) async fn connect(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
     let mut outcome = Err(io::ErrorKind::AddrNotAvailable.into());
-    for address in addresses {
+    let mut counts = [0; 2];
+    let is_among_first = |address: &SocketAddr| {
+        let count = &mut counts[usize::from(address.is_ipv4())];
+        *count += 1;
+        *count <= MOST_ADDRESSES
+    };
+    for address in addresses.into_iter().filter(is_among_first) {
         outcome = connect_to(address).await;
         if outcome.is_ok() {
             break;
@@ -129,4 +138,21 @@ async fn connect_to(address: SocketAddr) -> io::Result<TcpStream> {
     // listen on. With this option on both sockets, it still can.
     socket.set_reuseaddr(true)?;
     timeout(CONNECT_TIMEOUT, socket.connect(address)).await?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_the_first_few_addresses_of_each_version_are_called() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        for (dead, count, is_reached) in
+            [("127.0.0.1:0", 7, true), ("127.0.0.1:0", 4000, false), ("[::1]:0", 4000, true)]
+        {
+            let mut addresses = vec![dead.parse().unwrap(); count];
+            addresses.push(listener.local_addr().unwrap());
+            assert_eq!(connect(addresses).await.is_ok(), is_reached);
+        }
+    }
 }

@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import socket
 import socketserver
 import threading
 import time
@@ -187,6 +188,24 @@ def test_a_validator_that_never_finishes_an_answer_keeps_no_thread_and_no_follow
         while left := set(threading.enumerate()) - before:
             assert time.monotonic() < due, left
             time.sleep(0.1)
+
+
+@pytest.mark.parametrize("scheme", ["http", "https"])
+def test_a_name_with_thousands_of_silent_addresses_keeps_no_thread_for_hours(
+    monkeypatch: pytest.MonkeyPatch, scheme: str
+) -> None:
+    called: list[str] = []
+
+    def connect(_: socket.socket, address: tuple[str, int]) -> None:
+        called.append(address[0])
+        raise TimeoutError
+
+    found = [(socket.AF_INET, socket.SOCK_STREAM, 0, "", ("127.0.0.1", 1))] * 4000
+    monkeypatch.setattr(socket, "getaddrinfo", lambda *_, **__: found)
+    monkeypatch.setattr(socket.socket, "connect", connect)
+    with pytest.raises(Unavailable):
+        Connection(Endpoint("", f"{scheme}://liar.invalid")).call("status")
+    assert len(called) == 4
 
 
 def test_a_sound_transfer_is_not_refused_for_the_signature_of_its_copy(localnet: Localnet) -> None:

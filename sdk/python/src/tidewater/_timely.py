@@ -8,9 +8,15 @@ import http.client
 import io
 import socket
 import time
+from collections import Counter
+from contextlib import ExitStack
 from typing import Any
 
 import urllib3
+
+# Of a host name's addresses, for each version of IP. A liar's name can have thousands that never
+# answer, and each would get the whole timeout.
+_MOST_ADDRESSES = 4
 
 
 class _Reader(io.RawIOBase):
@@ -49,12 +55,37 @@ class _Response(http.client.HTTPResponse):
         return super().read1(n)
 
 
+def _connect(host: str, port: int, timeout_s: Any) -> socket.socket:
+    failure, counts = OSError("its name has no address"), Counter[int]()
+    for family, kind, _, _, address in socket.getaddrinfo(host, port, type=socket.SOCK_STREAM):
+        counts[family] += 1
+        if counts[family] > _MOST_ADDRESSES:
+            continue
+        try:
+            with ExitStack() as unless_connected:
+                sock = unless_connected.enter_context(socket.socket(family, kind))
+                sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                sock.settimeout(timeout_s)
+                sock.connect(address)
+                unless_connected.pop_all()
+                return sock
+        except OSError as error:
+            failure = error
+    raise failure
+
+
 class _Plain(urllib3.connection.HTTPConnection):
     response_class = _Response
 
+    def _new_conn(self) -> socket.socket:
+        try:
+            return _connect(self._dns_host.strip("[]"), self.port, self.timeout)
+        except (OSError, UnicodeError) as error:
+            raise urllib3.exceptions.NewConnectionError(self, f"cannot connect: {error}") from error
 
-class _Secure(urllib3.connection.HTTPSConnection):
-    response_class = _Response
+
+class _Secure(_Plain, urllib3.connection.HTTPSConnection):
+    pass
 
 
 class _PlainPool(urllib3.HTTPConnectionPool):
