@@ -23,3 +23,5 @@ Rust's test of clients-50 listed three members, of which one was down. That read
 The kind is part of what is signed. The signature is made on a reader's thread and charged to the caller, like that of a balance. The changed tests refuse every unsigned height that the old ones did.
 But Java's no longer put a liar behind a whole read, so `k4NoUnsignedHeightIsTakenFromAFormerUrl` now does.
 That change was checked. `publishADeadUrl` now waits for that very URL in place of any later epoch, which is stricter. The new test fails if the signature on the challenge is not checked.
+
+**Second review.** By reading, the three SDKs choose the same height, and each decides that it is at a former URL before it asks. But refusals and the end of the log still counted from there: [clients-77](clients-77-refusals-from-a-former-url.md).

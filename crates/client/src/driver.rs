@@ -148,6 +148,8 @@ impl Driver {
                 && let Some(wait) = self.directory.network.wait_for_lower_limit(id.deadline())
             {
                 self.dispatcher.too_early(slot, id, now + wait, now);
+            } else if answers.is_detour && !refusal.reason.is_about_timing() {
+                self.dispatcher.refused_by_anybody(slot, id, now);
             } else {
                 self.dispatcher.refused(slot, id, refusal, now);
             }

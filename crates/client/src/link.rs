@@ -38,6 +38,8 @@ pub(crate) struct Answers {
     pub receipts: Vec<Verified<Receipt>>,
     pub refused: Vec<(Subject, Refusal)>,
     pub pending: Vec<TransferId>,
+    /// They came from a former URL, so their refusals may be anybody's (K4).
+    pub is_detour: bool,
     pub verified_at: Instant,
 }
 
@@ -86,6 +88,7 @@ async fn converse(
         .ready_chunks(TRANSFERS_PER_MESSAGE)
         .inspect(move |gathered| sent.lock().add(gathered.iter().map(|it| it.id)))
         .flat_map(|gathered| stream::iter(requests_for(gathered)));
+    let is_detour = connection.is_detour().await?;
     let mut responses = connection.open_submissions(requests).await?;
     while let Some(message) = responses.message().await? {
         let replies = Replies::try_from(message)?;
@@ -93,7 +96,7 @@ async fn converse(
         directory.stay_current().await;
         let epochs = replies.receipts.iter().map(|(results, _)| results.statement.epoch);
         connection.reach(epochs.max().unwrap_or_default()).await?;
-        let answers = verify(&connection.network, replies).await?;
+        let answers = verify(&connection.network, replies, is_detour).await?;
         let _ = news.send((connection.clone(), News::Answers(answers))).await;
     }
     Ok(())
@@ -108,7 +111,11 @@ fn requests_for(gathered: Vec<Outgoing>) -> impl Iterator<Item = proto::SubmitRe
     requests.into_iter().filter(|request| !request.transfers.is_empty())
 }
 
-async fn verify(network: &Network, replies: Replies) -> Result<Answers, ReadError> {
+async fn verify(
+    network: &Network,
+    replies: Replies,
+    is_detour: bool,
+) -> Result<Answers, ReadError> {
     let Replies { receipts: blocks, mut refused, pending } = replies;
     let mut receipts = Vec::with_capacity(blocks.iter().map(|(_, each)| each.len()).sum());
     for (place, (results, inclusions)) in blocks.into_iter().enumerate() {
@@ -129,5 +136,5 @@ async fn verify(network: &Network, replies: Replies) -> Result<Answers, ReadErro
             receipts.push(include(&results, inclusion)?);
         }
     }
-    Ok(Answers { receipts, refused, pending, verified_at: Instant::now() })
+    Ok(Answers { receipts, refused, pending, is_detour, verified_at: Instant::now() })
 }

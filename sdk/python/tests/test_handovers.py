@@ -15,6 +15,7 @@ import pytest
 import urllib3
 from conftest import Localnet, signed
 from test_client import BOBS_BALANCE, liar
+from test_one_liar import Reply, server, truth
 from test_vectors import GENESIS, VECTORS
 
 from tidewater import (
@@ -393,11 +394,11 @@ def test_k4_a_height_from_a_former_url_needs_the_members_signature(localnet: Loc
     read()
     heard: list[Any] = []
 
-    def truth(path: str) -> Any:
+    def honestly(path: str) -> Any:
         heard.append(ask(path))
         return heard[-1]
 
-    read_through(truth)
+    read_through(honestly)
     lies: list[Callable[[str], Any]] = [
         lambda _: heard[0],
         lambda path: (it := ask(path)) | {"height": it["height"] - 1},
@@ -408,6 +409,21 @@ def test_k4_a_height_from_a_former_url_needs_the_members_signature(localnet: Loc
     for lie in lies:
         with pytest.raises(Unavailable):
             read_through(lie)
+
+
+def test_k4_a_liar_at_a_former_url_cannot_make_a_paid_transfer_refused(localnet: Localnet) -> None:
+    """Validator 0 lies, and holds the former URL of validator 3. It passes the transfer on."""
+    epochs, members = publish_a_dead_url(localnet), localnet.genesis.members
+    lies = [{"answers": [{"status": "refused", "refusal": {"reason": "unknown_sender"}}]}] * 2
+
+    def answer(path: str, body: bytes) -> Reply:
+        said = truth(localnet.genesis.urls[0], path, body)
+        return (200, [json.dumps(lies.pop()).encode()]) if body and lies else said
+
+    with server(answer) as url, mock.patch.object(Committee, "former_urls", return_value=[url]):
+        client = Client(epochs, [Endpoint(members[3]), Endpoint(members[0], url)], only_listed=True)
+        assert client.submit(signed(client, localnet.alice, localnet.bob, 1)).applied
+    assert not lies
 
 
 def test_a_member_is_reached_at_its_former_url_and_without_its_token(localnet: Localnet) -> None:

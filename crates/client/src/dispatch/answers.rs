@@ -51,6 +51,18 @@ impl<W> Dispatcher<W> {
         }
     }
 
+    /// The transfer was called invalid at a former URL, where anybody may answer (K4). It goes
+    /// elsewhere, as after any objection, but that reason does not count.
+    pub fn refused_by_anybody(&mut self, slot: Slot, id: TransferId, now: Instant) {
+        self.heard(slot, now);
+        self.counters.refusals += 1;
+        if let Some(flight) = self.flights.get_mut(&id).filter(|flight| flight.is_at(slot)) {
+            flight.objections.push((slot, None));
+            self.leave(id, false);
+            self.place(id, now);
+        }
+    }
+
     /// The endpoint has rightly refused a transfer that will be valid at `valid_at`. It is sent again then.
     pub fn too_early(&mut self, slot: Slot, id: TransferId, valid_at: Instant, now: Instant) {
         self.heard(slot, now);
@@ -103,7 +115,7 @@ impl<W> Dispatcher<W> {
         let one_honest = self.one_honest();
         let Some(flight) = self.flights.get_mut(&id) else { return };
         if !reason.is_about_timing() {
-            flight.objections.push((refuser, reason));
+            flight.objections.push((refuser, Some(reason)));
         }
         let is_too_late = reason == Reason::DeadlinePassed && flight.deadline <= now;
         if is_too_late || flight.objections_for(reason) >= one_honest {

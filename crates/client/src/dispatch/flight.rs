@@ -37,8 +37,8 @@ pub(super) struct Flight<W> {
     /// Whether the caller had it sent to endpoints that we expect nothing of (F3).
     pub has_stray_copy: bool,
     pub hedging: Hedging,
-    /// The endpoints that called it invalid, each with its reason.
-    pub objections: Vec<(Slot, Reason)>,
+    /// The endpoints that called it invalid, each with its reason if that is surely its member's.
+    pub objections: Vec<(Slot, Option<Reason>)>,
     /// The last word on it, if that was a refusal.
     pub refusal: Option<Refusal>,
 }
@@ -120,7 +120,7 @@ impl<W> Flight<W> {
 
     /// Reasons count apart, or liars could add theirs to an honest validator's milder one.
     pub fn objections_for(&self, reason: Reason) -> usize {
-        self.objections.iter().filter(|(_, given)| *given == reason).count()
+        self.objections.iter().filter(|(_, given)| *given == Some(reason)).count()
     }
 
     /// "Invalid" is passed on only when enough have said it: the word of one

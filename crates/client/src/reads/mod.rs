@@ -97,14 +97,22 @@ impl Client {
 }
 
 async fn read_log(roster: Arc<Roster>, query: LogQuery) -> Result<Vec<LogRecord>, ReadError> {
-    let mut read = HedgedRead::new(&roster.validators, |validator| validator.log(query));
+    let mut read = HedgedRead::new(&roster.validators, |validator| async move {
+        Ok((validator.connection.is_detour().await?, validator.log(query).await?))
+    });
     let enough = roster.committee.quorum().min(roster.validators.len());
-    for ends in 0..enough {
-        match read.next(if ends == 0 { 1 } else { enough - ends }).await {
-            Ok(records) if records.is_empty() => {}
-            Err(_) if ends > 0 => return Err(ReadError::Unconfirmed),
-            answer => return answer,
+    // Anybody may answer at a former URL, so f+1 of them must be at their published ones (K4).
+    let mut members_lacking = roster.committee.one_honest().min(enough);
+    let mut ends = 0;
+    while ends < enough || members_lacking > 0 {
+        let wanted = if ends == 0 { 1 } else { enough.saturating_sub(ends).max(members_lacking) };
+        match read.next(wanted).await {
+            Ok((_, records)) if !records.is_empty() => return Ok(records),
+            Ok((true, _)) => {}
+            Ok((false, _)) => members_lacking = members_lacking.saturating_sub(1),
+            Err(error) => return Err(if ends == 0 { error } else { ReadError::Unconfirmed }),
         }
+        ends += 1;
     }
     Ok(Vec::new())
 }

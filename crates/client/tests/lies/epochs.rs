@@ -323,6 +323,35 @@ async fn k4_a_liar_at_a_former_url_cannot_make_up_what_is_in_force() {
     assert_eq!(client_while_moving(4, honest.collect()).await.governance().await.unwrap(), truth);
 }
 
+/// Member 1 lies, holds the former URL of member 0, and has passed the transfer on.
+#[tokio::test]
+async fn k4_a_liar_at_a_former_url_cannot_make_a_paid_transfer_refused() {
+    let mut story = Story::new().then(&[0, 1, 2, 3]).then(&[0, 1, 2, 3]);
+    let deadline = Timestamp::from(SystemTime::now()) + Duration::from_secs(3);
+    story.transfer = story.keys.sign(0, &TransferOrder { deadline, ..story.keys.order(1, 1) });
+    let paid = story.record(2, Outcome::Applied).receipt.unwrap();
+    let refusal = [Answer::refused(story.transfer.id(), Reason::UnknownSender)];
+    let liar = looked_up(Lookup::Settled(story.transfer.clone(), paid))
+        .always("Submit", proto::SubmitResponse::from(&refusal[..]));
+    let client = client_while_moving(1, vec![liar; 2]).await;
+    let ending = client.submit(story.transfer.clone()).await;
+    assert!(ending.is_ok(), "{ending:?}");
+}
+
+/// Member 2 lies, and holds the former URLs of members 0 and 1.
+#[tokio::test]
+async fn k4_nor_end_the_log() {
+    let truth = Story::new().then(&[0, 1, 2, 3]).then(&[0, 1, 2, 3]).truth();
+    let empty = || Script::default().always("GetLog", proto::LogPage::default());
+    let log = async |last: Script| {
+        let client = client_while_moving(2, vec![empty(), empty(), empty(), last]).await;
+        client.log(truth.position, 1).await
+    };
+    assert_eq!(log(telling(&truth)).await.unwrap(), std::slice::from_ref(&truth));
+    assert!(matches!(log(Script::default()).await, Err(ReadError::Unconfirmed)));
+    assert_eq!(log(empty()).await.unwrap(), []);
+}
+
 #[tokio::test]
 async fn a_forged_handover_is_a_lie() {
     let story = Story::new().then(&[4, 1, 2, 3]);

@@ -44,6 +44,8 @@ class _Call:
     transfers: list[Transfer]
     wait_s: float
     due: float
+    # Anybody may answer at a former URL, so a refusal from there is not the member's (K4).
+    may_be_detour: bool
 
 
 class Submission:
@@ -98,7 +100,8 @@ class Submission:
 
     def _start(self, connection: Connection) -> _Call:
         due = time.monotonic() + self._wait_s + _WAY_BACK_S
-        call = _Call(connection, list(self._open.values()), self._wait_s, due)
+        transfers = list(self._open.values())
+        call = _Call(connection, transfers, self._wait_s, due, connection.may_be_detour())
         threading.Thread(target=self._make, args=[call], daemon=True).start()
         return call
 
@@ -133,12 +136,12 @@ class Submission:
         with suppress(TidewaterError), untrusted("answer"):
             for transfer, each in zip(call.transfers, answer["answers"], strict=True):
                 if transfer.id not in self._results:
-                    self._take(transfer, each, call.connection.member)
+                    self._take(transfer, each, call)
             if any(each["status"] in ("pending", "behind") for each in answer["answers"]):
                 self._wait_s = max(self._wait_s, min(1.5 * call.wait_s, _LONGEST_WAIT_S))
 
-    def _take(self, transfer: Transfer, answer: Json, member: str) -> None:
-        id = transfer.id
+    def _take(self, transfer: Transfer, answer: Json, call: _Call) -> None:
+        id, member = transfer.id, call.connection.member
         if "receipt" in answer:
             self._results[id] = Receipt.answered(answer["receipt"], id, self._roster.epochs)
         elif refusal := answer.get("refusal"):
@@ -146,7 +149,8 @@ class Submission:
             if refusal["reason"] == "deadline_passed":
                 self._roster.clock.hint(deadline_s(id))
             is_member = member in self._committee.urls and not self._is_outdated()
-            if is_member and (reason := refusal["reason"]) not in _ABOUT_TIMING:
+            reason = refusal["reason"]
+            if is_member and not call.may_be_detour and reason not in _ABOUT_TIMING:
                 if not _REASON.fullmatch(reason):
                     raise InvalidProof("the reason is no name")
                 self._object(transfer, Refused(id, reason), member)

@@ -88,12 +88,15 @@ class Connection:
                     raise
         return self.call(path)
 
+    def may_be_detour(self) -> bool:
+        """Whether the next call may go to a former URL. Once false, it stays so."""
+        return bool(self.former_urls) and not self._has_moved
+
     def is_detour(self) -> bool:
         """Whether calls go to a former URL, where anybody may answer. Once false, it stays so."""
-        if self.former_urls and not self._has_moved:
+        if self.may_be_detour():
             self.call_patiently("status")
-            return not self._has_moved
-        return False
+        return self.may_be_detour()
 
     def lines(self, path: str) -> Iterator[Json]:
         """A stream of JSON lines. It fails if a line is long in coming."""

@@ -123,13 +123,17 @@ final class Connection {
     }
   }
 
+  /** Whether the next call may go to a former URL. Once false, it stays so. */
+  boolean mayBeDetour() {
+    return !formerUrls.isEmpty() && !hasMoved;
+  }
+
   /** Whether calls go to a former URL, where anybody may answer. Once false, it stays so. */
   boolean isDetour() throws InterruptedException {
-    if (formerUrls.isEmpty() || hasMoved) {
-      return false;
+    if (mayBeDetour()) {
+      getPatiently("status");
     }
-    getPatiently("status");
-    return !hasMoved;
+    return mayBeDetour();
   }
 
   /** Once {@code over} opens no call is repeated, or a liar could keep a thread for every read. */

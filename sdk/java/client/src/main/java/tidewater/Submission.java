@@ -42,7 +42,9 @@ final class Submission {
   /** A transfer, and where its ending goes. */
   record Item(Transfer transfer, CompletableFuture<Receipt> ending) {}
 
-  private record Call(Connection connection, List<Item> items, long waitMs, long dueMs) {}
+  /** Anybody may answer at a former URL, so a refusal from there is not the member's (K4). */
+  private record Call(
+      Connection connection, List<Item> items, long waitMs, long dueMs, boolean mayBeDetour) {}
 
   /** With no {@code answer} if the call failed. */
   private record Ended(Call call, JsonNode answer, Duration retryAfter) {}
@@ -127,7 +129,8 @@ final class Submission {
   }
 
   private Call start(Connection connection) {
-    var call = new Call(connection, open, waitMs, clockMs() + waitMs + WAY_BACK_MS);
+    long dueMs = clockMs() + waitMs + WAY_BACK_MS;
+    var call = new Call(connection, open, waitMs, dueMs, connection.mayBeDetour());
     var body = Json.MAPPER.createObjectNode().put("wait_ms", call.waitMs);
     var transfers = body.putArray("transfers");
     call.items.forEach(item -> transfers.add(item.transfer.bytes().toString()));
@@ -186,7 +189,9 @@ final class Submission {
       if (Json.text(refusal.path("reason")).equals("deadline_passed")) {
         roster.clock.hint(id.deadline());
       }
-    } else if (!isOutdated() && committee.urlOf(call.connection.member()) != null) {
+    } else if (!call.mayBeDetour
+        && !isOutdated()
+        && committee.urlOf(call.connection.member()) != null) {
       var objection = new Objection(item, Json.text(refusal.path("reason")));
       InvalidProofException.unless(objection.reason.matches(REASON), "the reason is no name");
       Set<Address> validators = objectors.computeIfAbsent(objection, it -> new HashSet<>());

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -94,6 +95,32 @@ class HandoversTest extends NetworkTest {
       network.amend("--set", "key_change_interval_ms=10000");
       publishADeadUrl();
       assertThrows(UnavailableException.class, () -> readFrom(3, 2));
+    }
+  }
+
+  /** Validator 0 lies, and holds the former URL of validator 3. It passes the transfer on. */
+  @Test
+  void k4ALiarAtAFormerUrlCannotMakeAPaidTransferRefused() throws Exception {
+    var liesLeft = new AtomicInteger();
+    BiConsumer<String, ObjectNode> refusing =
+        (path, it) -> {
+          if (path.equals("transfers") && liesLeft.get() > 0) {
+            liesLeft.decrementAndGet();
+            it.putArray("answers").addObject().putObject("refusal").put("reason", "unknown_sender");
+          }
+        };
+    List<Endpoint> founders = network.genesis.endpoints();
+    try (var liar = new Liar(founders.get(0), refusing)) {
+      publish(liar.url());
+      network.amend("--set", "key_change_interval_ms=10000");
+      publishADeadUrl();
+      var moving = new Endpoint(founders.get(3).member(), null);
+      var endpoints = List.of(moving, new Endpoint(founders.get(0).member(), liar.url()));
+      var options = new Options(endpoints, true, List.of(), null, Duration.ofSeconds(30));
+      try (var deceived = new Client(client.epochs(), options)) {
+        liesLeft.set(2);
+        assertTrue(deceived.submit(aliceToBob(1)).isApplied());
+      }
     }
   }
 
