@@ -15,3 +15,5 @@ A pending payment that meets settings which forbid it is now rejected once it ha
 
 **Review.** By reading, no kill between two steps and no rival gateway pays what was rejected, or rejects what was paid. A rejection waits for any stored order, and an order that is stored later is never signed.
 The memo has a fixed size and one spelling, so the file's name does too. The older tests' helper got a salt for each bank, and their assertions are the same.
+
+**Second review.** The salt is a setting too: [clients-78](clients-78-another-salt.md). And one `AM05` was not remembered: [clients-79](clients-79-two-more-ways-to-reject-a-payment.md).

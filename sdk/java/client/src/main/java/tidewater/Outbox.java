@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
@@ -90,8 +91,7 @@ public final class Outbox {
    */
   public Optional<Transfer> find(Address wallet, Reference reference) throws IOException {
     Path path = path(wallet, reference, latestAttempt(wallet, reference));
-    // A file that cannot be read is an error, and not a sign that nothing was paid.
-    return Files.notExists(path) ? Optional.empty() : Optional.of(read(path));
+    return exists(path) ? Optional.of(read(path)) : Optional.empty();
   }
 
   /** Those for which the order uses up its reference: the debited ones, and the first signer. */
@@ -140,12 +140,22 @@ public final class Outbox {
     return client.submit(signed);
   }
 
-  private int latestAttempt(Address wallet, Reference reference) {
+  private int latestAttempt(Address wallet, Reference reference) throws IOException {
     int attempt = 0;
-    while (Files.exists(path(wallet, reference, attempt + 1))) {
+    while (exists(path(wallet, reference, attempt + 1))) {
       attempt++;
     }
     return attempt;
+  }
+
+  /** A file that cannot be seen is an error, and not a sign that nothing was paid. */
+  private static boolean exists(Path path) throws IOException {
+    try {
+      Files.size(path);
+      return true;
+    } catch (NoSuchFileException absent) {
+      return false;
+    }
   }
 
   private Path path(Address wallet, Reference reference, int attempt) {

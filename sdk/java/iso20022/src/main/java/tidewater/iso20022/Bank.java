@@ -39,6 +39,7 @@ record Bank(
 
   Status settle(Part transaction) throws InterruptedException {
     try {
+      rejections.checkSalt(wallet.address(), memos);
       Instruction instruction;
       try {
         instruction = Instruction.of(transaction);
@@ -74,7 +75,7 @@ record Bank(
     Optional<Transfer> earlier = outbox.find(wallet.address(), reference);
     Bytes memo = earlier.map(it -> it.order().memo()).orElse(memos.of(instruction));
     if (!memos.isOf(instruction, memo)) {
-      return UETR_IN_USE;
+      return rejectForGood(instruction, UETR_IN_USE);
     }
     boolean wasRejected = rejections.mayHold(memos.of(instruction));
     List<Leg> legs;
@@ -101,8 +102,9 @@ record Bank(
   }
 
   /**
-   * For a reason that depends on the settings. Under others it may have been signed, even just now.
-   * So this notes the rejection and then looks for an order, and a signer does the reverse.
+   * For a reason that another gateway may not see, as one with other settings. That one may have
+   * signed it just now. So this notes the rejection and then looks for an order, and a signer does
+   * the reverse.
    */
   private Status rejectForGood(Instruction instruction, Status rejection)
       throws IOException, InterruptedException {
@@ -138,7 +140,7 @@ record Bank(
       return rejectForGood(instruction, UETR_IN_USE);
     }
     boolean isSame = memos.isOf(instruction, stored.get().order().memo());
-    return isSame ? outcomeOf(stored.get()) : UETR_IN_USE;
+    return isSame ? outcomeOf(stored.get()) : rejectForGood(instruction, UETR_IN_USE);
   }
 
   private List<Leg> legs(Instruction it) throws InterruptedException {

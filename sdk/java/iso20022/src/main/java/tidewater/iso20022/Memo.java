@@ -32,6 +32,11 @@ record Memo(String salt) {
     return Bytes.of(memo.array());
   }
 
+  /** Differs for another salt, and does not show the salt. */
+  Bytes fingerprint() {
+    return Bytes.of(hash("salt", List.of()));
+  }
+
   /** An outbox may hold one with fewer short hashes, or one made from a UETR in capitals. */
   boolean isOf(Instruction it, Bytes memo) {
     String capitals = it.uetr().toUpperCase(Locale.ROOT);
