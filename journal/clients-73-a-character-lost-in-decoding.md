@@ -9,6 +9,6 @@ Two invoices that differ only in such a letter got the same reference.
 
 **Tests.** `a_reference_has_one_spelling` and its namesake in Java have new cases, and Python has `test_a_reference_with_a_lost_or_a_rare_invisible_character_is_refused`. All failed before.
 
-**Cost and limits.** A payment that was made under such a text can be repeated only by its reference's hexadecimal digits. Text that was decoded into other valid letters, as from UTF-8 read as Latin-1, cannot be recognized.
+**Cost and limits.** A payment that was made under such a text can be repeated only by its reference's hexadecimal digits. Text that was decoded into other valid letters, as from UTF-8 read as Latin-1, was left to [clients-80](clients-80-a-reference-read-as-latin-1.md).
 
 **Review.** The three lists are the same, and Java and Python refuse half a surrogate pair too. The older tests only gained cases.

@@ -6,6 +6,8 @@ use crate::{Digest, Reference};
 
 /// Where the hyphens of a UUID stand.
 const HYPHENS: [usize; 4] = [8, 13, 18, 23];
+/// What the bytes from 0x80 to 0x9f mean in Windows-1252. The others are as in Latin-1.
+const WINDOWS_1252: &str = "€\u{81}‚ƒ„…†‡ˆ‰Š‹Œ\u{8d}Ž\u{8f}\u{90}‘’“”•–—˜™š›œ\u{9d}žŸ";
 
 impl Reference {
     /// From a UETR, an invoice number or any other text. `None` if the text is empty, or looks
@@ -13,6 +15,7 @@ impl Reference {
     pub fn from_text(text: &str) -> Option<Self> {
         if text.trim_matches(' ') != text
             || text.contains(is_invisible)
+            || is_misread(text)
             || !ComposingNormalizerBorrowed::new_nfc().is_normalized(text)
         {
             return None;
@@ -43,6 +46,14 @@ impl Reference {
     }
 }
 
+/// Whether it is UTF-8 that was read as Windows-1252, which has every letter of Latin-1.
+fn is_misread(text: &str) -> bool {
+    let listed = |character| (0x80..).zip(WINDOWS_1252.chars()).find(|(_, it)| *it == character);
+    let byte = |character| u8::try_from(character).ok().or(listed(character).map(|it| it.0));
+    let bytes: Option<Vec<u8>> = text.chars().map(byte).collect();
+    !text.is_ascii() && bytes.is_some_and(|bytes| str::from_utf8(&bytes).is_ok())
+}
+
 /// Control characters, marks that are not drawn, and all white space but the plain space. The list is
 /// fixed (docs/formats.md), since each language has its own idea of white space. It includes U+FFFD,
 /// which stands for a character that was lost in decoding.
@@ -68,6 +79,16 @@ mod tests {
         let rare = ["a\u{fffd}\u{fffd}o", "INV\u{fff9}", "INV\u{1bca0}", "INV\u{1d173}"];
         for text in inside.into_iter().chain(last).chain(rare) {
             assert_eq!(Reference::from_text(text), None, "{text:?}");
+        }
+    }
+
+    #[test]
+    fn a_reference_that_was_read_as_latin_1_or_windows_1252_is_refused() {
+        for text in ["aÃ±o", "AÃ‘O", "5â‚¬", "è«‹æ±‚", "ðŸ’¶"] {
+            assert_eq!(Reference::from_text(text), None, "{text}");
+        }
+        for text in ["AÑO", "5€", "請求", "SÃO", "Nº 5", "É–é", "É–Č", "à¡"] {
+            assert!(Reference::from_text(text).is_some(), "{text}");
         }
     }
 }

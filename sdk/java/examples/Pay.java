@@ -9,6 +9,11 @@ import tidewater.Wallet;
 /** Pays one wallet, once: {@code Pay GENESIS KEY_FILE PAYEE DOLLARS REFERENCE}. */
 public class Pay {
   public static void main(String[] arguments) throws Exception {
+    // Java reads arguments by the locale. In another, the same bytes would be paid again.
+    boolean isUtf8 = "UTF-8".equals(System.getProperty("sun.jnu.encoding"));
+    if (!isUtf8 && !arguments[4].matches("\\p{ASCII}*")) {
+      throw new IllegalArgumentException("this reference needs a locale with UTF-8");
+    }
     var genesis = Genesis.load(Path.of(arguments[0]));
     var wallet = Wallet.load(Path.of(arguments[1]));
     try (var client = new Client(genesis)) {

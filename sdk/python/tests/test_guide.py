@@ -78,3 +78,17 @@ def test_a_payout_that_is_killed_again_and_again_pays_everyone_once(localnet: Lo
     log = client.follow(1)
     paid = [next(log).transfer.order.reference for _ in references]
     assert sorted(paid) == sorted(reference.bytes for reference in references)
+
+
+def test_the_java_example_takes_a_reference_beyond_ascii_only_as_utf_8(localnet: Localnet) -> None:
+    """Another locale may read it as valid letters. Only this one is on every machine."""
+    jars = f"{ROOT}/sdk/java/client/target/*:{ROOT}/sdk/java/client/target/lib/*"
+    files = ["localnet/genesis.json", "localnet/wallets/alice.key"]
+    pay = ["java", "-cp", jars, f"{ROOT}/sdk/java/examples/Pay.java", *files, localnet.bob.address]
+    run = subprocess.run(
+        [*pay, "1.00", b"a\xc3\xb1o"],
+        cwd=localnet.folder,
+        env=os.environ | {"LC_ALL": "C"},
+        capture_output=True,
+    )
+    assert run.returncode != 0 and b"needs a locale with UTF-8" in run.stderr, run

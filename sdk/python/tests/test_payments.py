@@ -219,6 +219,16 @@ def test_a_transfer_of_another_network_is_not_called_expired(localnet: Localnet)
     assert not list(folder.glob(f"*-{order.reference.hex()}.*")), "it has taken the reference"
 
 
+def test_a_reference_that_was_read_as_latin_1_or_windows_1252_is_refused() -> None:
+    for text in ("a\xf1o", "A\xd1O", "5\u20ac", "\u8acb\u6c42", "\U0001f4b6"):
+        reference(text)
+        for encoding in ("latin-1", "cp1252"):
+            with pytest.raises(ValueError):
+                reference(text.encode().decode(encoding))
+    for text in ("S\xc3O", "N\xba 5", "\xc9\u2013\xe9", "\xc9\u2013\u010c", "\xe0\xa1"):
+        reference(text)
+
+
 def test_a_reference_with_a_lost_or_a_rare_invisible_character_is_refused() -> None:
     lost = "a\u00f1o".encode().decode("ascii", "replace")
     for text in (lost, "INV\ufff9", "INV\U0001bca0", "INV\U0001d173"):

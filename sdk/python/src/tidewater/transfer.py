@@ -139,6 +139,8 @@ def reference(text: str) -> bytes:
         raise ValueError(f"the reference {text!a} has a lost or invisible character")
     if not unicodedata.is_normalized("NFC", text):
         raise ValueError(f"the reference {text!a} must be in Unicode's composed form, NFC")
+    if _is_misread(text):
+        raise ValueError(f"the reference {text!a} is UTF-8 that was read in another encoding")
     if re.fullmatch(_UUID, text, re.IGNORECASE):
         return uuid.UUID(text).bytes
     encoded = text.encode()
@@ -154,6 +156,14 @@ def reference_text(data: bytes) -> str:
 def deadline_s(id: bytes) -> float:
     """A transfer's deadline as a Unix time, which its id begins with."""
     return int.from_bytes(id[:8], "big") / 1e6
+
+
+def _is_misread(text: str) -> bool:
+    """Whether it is UTF-8 that was read as Windows-1252, which has every letter of Latin-1."""
+    try:
+        return text.encode("cp1252").decode() != text
+    except UnicodeError:
+        return False
 
 
 def _first_key_of(leg: Leg) -> tuple[Party, ...]:

@@ -2,6 +2,9 @@ package tidewater;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.security.SecureRandom;
 import java.text.Normalizer;
 import java.util.regex.Pattern;
@@ -38,11 +41,24 @@ public record Reference(Bytes bytes) {
     if (!UTF_8.newEncoder().canEncode(text)) {
       throw new IllegalArgumentException("a reference holds half a surrogate pair");
     }
+    if (isMisread(text)) {
+      throw new IllegalArgumentException("a reference is UTF-8 that was read in another encoding");
+    }
     if (text.matches("\\p{XDigit}{32}|\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}")) {
       return new Reference(Bytes.fromHex(text.replace("-", "")));
     }
     var encoded = new Bytes(text.getBytes(UTF_8));
     return new Reference((encoded.size() <= SIZE ? encoded : encoded.sha256()).first(SIZE));
+  }
+
+  /** Whether it is UTF-8 that was read as Windows-1252, which has every letter of Latin-1. */
+  private static boolean isMisread(String text) {
+    try {
+      var bytes = Charset.forName("windows-1252").newEncoder().encode(CharBuffer.wrap(text));
+      return !text.contentEquals(UTF_8.newDecoder().decode(bytes));
+    } catch (CharacterCodingException notSo) {
+      return false;
+    }
   }
 
   public static Reference random() {

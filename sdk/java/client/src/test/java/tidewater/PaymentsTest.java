@@ -179,6 +179,19 @@ class PaymentsTest extends NetworkTest {
   }
 
   @Test
+  void aReferenceThatWasReadAsLatin1OrWindows1252IsRefused() throws Exception {
+    for (String text : List.of("a\u00f1o", "A\u00d1O", "5\u20ac", "\u8acb\u6c42", "\ud83d\udcb6")) {
+      Reference.of(text);
+      for (String encoding : List.of("ISO-8859-1", "windows-1252")) {
+        String misread = new String(text.getBytes("UTF-8"), encoding);
+        assertThrows(IllegalArgumentException.class, () -> Reference.of(misread), misread);
+      }
+    }
+    List.of("S\u00c3O", "N\u00ba 5", "\u00c9\u2013\u00e9", "\u00c9\u2013\u010c", "\u00e0\u00a1")
+        .forEach(Reference::of);
+  }
+
+  @Test
   void aReferenceHasOneSpelling() {
     assertEquals(4, Reference.of("a\u00f1o").bytes().toString().indexOf("b1"));
     for (String text :
