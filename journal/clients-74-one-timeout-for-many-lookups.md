@@ -12,3 +12,5 @@ Then about 60 transfers of each request got their outcome, and the rest were "un
 **Cost.** Such a call takes longer: half a second for each old transfer behind one slow validator.
 
 **Review.** Only a verified outcome starts the timeout anew, so a liar cannot make a call endless. One transfer that stays unknown still leaves the later ones of its request unknown, which is safe.
+
+**Second review.** By reading, Java and Python start the timeout anew at the same events, and neither can end a lookup with anything but a verified outcome or "unknown".

@@ -12,3 +12,5 @@
 **Cost.** Whoever sets the variable, and repeats an opening that an earlier build made, must first copy the files from beside genesis into that outbox.
 
 **Review.** By reading, no other command takes a reference without this option. Only `localnet` keeps an outbox of its own, beside its ledger.
+
+**Second review.** By reading, we found nothing. A kill at any step of `wallet open` leaves the key or the stored order that the next run takes up.

@@ -9,7 +9,7 @@
 
 **Tests.** `test_a_transfer_of_another_network_is_not_called_expired`, its namesake in Java, and `nor_does_an_outbox_free_its_reference` in Rust failed before. Its namesake in Rust passed already. The planted bug is `another-network-frees-a-reference`.
 
-**Limit.** Whoever gives only an id, as to `receipt get`, gets the answer of the network that they ask.
+**Limit.** Whoever gives only an id, as to `receipt get`, gets the answer of the network that they ask. [clients-81](clients-81-advice-that-asked-another-network.md) shows why that is the right one.
 
 **Review.** The first fix named an outbox's files by the client's network, as Java's did. That was worse: the outbox no longer met the paid order, and gave out a fresh one to be signed, valid on the real network.
 The three tests now demand the refusal. `payment draft --out` also replaced another network's signed transfer, on our validators' word that it had expired: `nor_a_payment_of_another_network` failed before.

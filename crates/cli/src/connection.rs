@@ -120,6 +120,10 @@ impl Connection {
         Ok(self.open().await?.1)
     }
 
+    pub fn genesis(&self) -> &Path {
+        self.chain.genesis.path()
+    }
+
     /// The folder that remembers which references are used, unless another is named.
     pub fn outbox(&self) -> PathBuf {
         self.chain.genesis.beside(Path::new(OUTBOX))

@@ -59,7 +59,8 @@ impl Send {
             Ok(signed)
         };
         if !self.sign_only {
-            let verdict = terms::settle(&client, outbox, &order, sign).await?;
+            let verdict =
+                terms::settle(&client, self.connection.genesis(), outbox, &order, sign).await?;
             return self.keep.conclude(verdict, &client, output);
         }
         let transfer = match outbox {
@@ -87,6 +88,7 @@ impl Submit {
         let (transfer, client) = (self.source.read()?, self.connection.client().await?);
         let missing: Vec<_> = transfer.missing_signers().map(|it| it.wallet.to_string()).collect();
         ensure!(missing.is_empty(), "it still needs the signature of {}", missing.join(" and "));
-        self.keep.conclude(terms::submit(&client, transfer).await, &client, output)
+        let verdict = terms::submit(&client, self.connection.genesis(), transfer).await;
+        self.keep.conclude(verdict, &client, output)
     }
 }

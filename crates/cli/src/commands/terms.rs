@@ -1,6 +1,6 @@
 //! The options that every payment has, and the one way in which an order is signed and sent.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -16,8 +16,7 @@ use crate::output;
 
 /// After this long without an answer, the user is told what is going on.
 const QUIET_WAIT: Duration = Duration::from_secs(3);
-const BAD_REFERENCE: &str =
-    "it is empty, has a space at one end or a lost or invisible character, or is not in NFC";
+const BAD_REFERENCE: &str = "it is empty, has a space at one end or a lost, misread or invisible character, or is not in NFC";
 
 #[derive(Args)]
 pub struct OutboxFolder {
@@ -96,19 +95,23 @@ pub fn sign(transfer: &Transfer, keys: &[&WalletKey]) -> anyhow::Result<Transfer
 /// Signs an order and sends it, through the outbox if there is one.
 pub async fn settle(
     client: &Client,
+    genesis: &Path,
     outbox: Option<Outbox>,
     order: &Order,
     sign: impl Fn(&Transfer) -> anyhow::Result<Transfer>,
 ) -> anyhow::Result<Verdict> {
-    let Some(outbox) = outbox else { return Ok(submit(client, sign(&unsigned(order)?)?).await) };
+    let Some(outbox) = outbox else {
+        return Ok(submit(client, genesis, sign(&unsigned(order)?)?).await);
+    };
     let advice = "run the same command again".into();
     let (transfer, result) = explaining(advice, outbox.submit(order, async |it| sign(it))).await?;
     Ok(Verdict::new(transfer.id(), Some(&transfer), result))
 }
 
-pub async fn submit(client: &Client, transfer: Transfer) -> Verdict {
-    let id = transfer.id();
-    let advice = format!("learn the outcome with `tidewater receipt get {id}`");
+/// The advice names `genesis`, since any other network would call that id expired.
+pub async fn submit(client: &Client, genesis: &Path, transfer: Transfer) -> Verdict {
+    let (id, genesis) = (transfer.id(), genesis.display());
+    let advice = format!("learn the outcome with `tidewater receipt get --genesis {genesis} {id}`");
     Verdict::new(id, Some(&transfer), explaining(advice, client.submit(transfer.clone())).await)
 }
 

@@ -117,7 +117,10 @@ impl Verdict {
             (Some(receipt), _) => output::outcome(receipt.entry().outcome),
             (_, Some(refusal)) => format!("refused: {}", refusal.message),
             _ if self.expired.is_some() => "expired: it never took effect; sign it anew".into(),
-            _ => "not known yet: do not sign anew; ask again with `tidewater receipt get`".into(),
+            _ => {
+                "not known yet: do not sign anew; ask with `tidewater receipt get` and this genesis"
+                    .into()
+            }
         }
     }
 }

@@ -1,6 +1,6 @@
 //! `tidewater wallet`: keys, and who controls a wallet.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use clap::{Args, Subcommand, ValueEnum};
@@ -125,13 +125,15 @@ impl Signing {
         output: Output,
     ) -> anyhow::Result<Ending> {
         let (client, owner) = (self.connection.client().await?, wallet_file::read(&self.key)?);
-        let verdict = change(&client, &owner, self.currency, setting, new).await?;
+        let verdict =
+            change(&client, self.connection.genesis(), &owner, self.currency, setting, new).await?;
         self.keep.conclude(verdict, &client, output)
     }
 }
 
 async fn change(
     client: &Client,
+    genesis: &Path,
     owner: &KeyFile,
     currency: Currency,
     setting: Setting,
@@ -139,7 +141,7 @@ async fn change(
 ) -> anyhow::Result<Verdict> {
     let order = client.change(owner.signatory(), currency, setting).await?;
     let keys: Vec<_> = [owner].into_iter().chain(new).map(|file| &file.key).collect();
-    terms::settle(client, None, &order, |transfer| terms::sign(transfer, &keys)).await
+    terms::settle(client, genesis, None, &order, |transfer| terms::sign(transfer, &keys)).await
 }
 
 #[derive(Args)]
@@ -176,7 +178,8 @@ impl Subject {
         ensure!(is_issuer, "{} is not a key of the issuer of {currency}", key.display());
         let order = client.freeze(issuer.signatory(), self.wallet, currency, frozen).await?;
         let sign = |transfer: &_| terms::sign(transfer, &[&issuer.key]);
-        keep.conclude(terms::settle(&client, None, &order, sign).await?, &client, output)
+        let verdict = terms::settle(&client, connection.genesis(), None, &order, sign).await?;
+        keep.conclude(verdict, &client, output)
     }
 }
 
@@ -235,7 +238,9 @@ impl Open {
         } else {
             let recovery = recovery()?;
             let setting = Setting::RecoveryKey(recovery.key.id());
-            let verdict = change(&client, &owner, currency, setting, Some(&recovery)).await?;
+            let genesis = self.connection.genesis();
+            let verdict =
+                change(&client, genesis, &owner, currency, setting, Some(&recovery)).await?;
             if verdict.ending() != Ending::Success {
                 return failed(verdict);
             }
@@ -254,6 +259,7 @@ impl Open {
             client.order_for(vec![funder.signatory()], Action::Pay { legs: vec![leg] }).await;
         order.reference = Reference::from_text(&format!("open {}", leg.to)).expect("it has text");
         let outbox = self.folder.open(client, &self.connection);
-        terms::settle(client, Some(outbox), &order, |it| terms::sign(it, &[&funder.key])).await
+        let sign = |transfer: &_| terms::sign(transfer, &[&funder.key]);
+        terms::settle(client, self.connection.genesis(), Some(outbox), &order, sign).await
     }
 }

@@ -149,7 +149,7 @@ impl Submit {
             .context("not submitted, and nothing has changed")?;
         let lifetime = governance.configuration().parameters.max_deadline_ahead() / 2;
         let transfer = proposal.transfer(client.now().await + lifetime)?;
-        let verdict = terms::submit(&client, transfer).await;
+        let verdict = terms::submit(&client, self.signed.connection.genesis(), transfer).await;
         // The exit code is the entry's, even if nothing can be printed.
         let ending = verdict.ending();
         let _ = verdict.show(&client.network().committee(), output);

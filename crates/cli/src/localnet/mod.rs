@@ -107,7 +107,8 @@ impl Localnet {
         order.reference = Reference(*b"first payment\0\0\0");
         let outbox = Some(Outbox::new(client.clone(), self.dir.join(OUTBOX)));
         let sign = |transfer: &_| terms::sign(transfer, &[&alice.key]);
-        let verdict = terms::settle(client, outbox, &order, sign).await?;
+        let verdict =
+            terms::settle(client, &Network::genesis_path(&self.dir), outbox, &order, sign).await?;
         let text = verdict.text(&client.network().committee());
         ensure!(verdict.is_final(), "the first transfer failed:\n{text}");
         Ok(verdict)
