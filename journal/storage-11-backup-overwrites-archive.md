@@ -17,4 +17,4 @@ if both folders mean the same objects by all its segments.
 The case that first showed the bug passes too, with its control.
 
 **The cost.** One more request for each object. A restored folder downloads each object whose name it finds taken, and the archive keeps both copies for good. The catalog and the `inherited` file have a new field.
-Looking and putting are two requests, so two folders that run *at the same time* with one key and one archive can still collide. The operations guide forbids that for other reasons. It stays open as [storage-66](storage-66-looking-and-storing-are-two-steps.md).
+Looking and putting are two requests, so two folders that run *at the same time* with one key and one archive can still collide. The operations guide forbids that for other reasons. [storage-66](storage-66-looking-and-storing-are-two-steps.md) has since ended that for stores that can refuse a name.

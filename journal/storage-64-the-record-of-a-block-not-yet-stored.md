@@ -11,3 +11,5 @@ A scrub began before that sync. The validator then called its history whole with
 `w10_whole_history_lacks_nothing_in_whatever_order_the_workers_ran` finds it too, among random orders of the workers' steps.
 
 **Cost.** A sweep goes from the newest block down, so it passes none until that sync.
+
+**Review.** Nothing was found. The end of a scrub already waited for that block to be stored, so the fix adds no new way to wait for good. The planted bug is caught.

@@ -16,3 +16,6 @@ All five failed before. The planted bugs are `copy-under-the-mount-point` and `a
 **Cost.** Two more small requests for each object that is stored. We did not measure the archiver again.
 
 **What is left** takes two absences, one of which lasts for a single call: [storage-66](storage-66-looking-and-storing-are-two-steps.md).
+
+**Review.** Nothing was found beyond storage-66. The three tests of storage-57 still have every earlier absence, and `lost-without-a-first-look` removes the same check as before and is caught.
+The tests of the node and of the command pass, those with an S3 server too.

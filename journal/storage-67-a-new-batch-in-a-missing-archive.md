@@ -9,4 +9,7 @@ The validator fetched its history, executed the batch's block from memory, and w
 
 **Test.** `w11_nor_is_it_whole_without_a_new_batch_that_only_a_missing_archive_has`, which failed before, and the planted bug `salvage-misses-new-batches`.
 
-**Cost.** One short scrub each time that the archive goes missing. A scrub that is under way then repeats its present part.
+**Cost.** One short scrub each time that the archive goes missing.
+
+**Review.** A scrub that was under way repeated its present part at each loss, and so might never end: [storage-68](storage-68-a-scrub-that-began-again-and-again.md).
+The planted bug `salvage-ends-at-execution` had gained the edit of `salvage-misses-new-batches`, so the test above caught it whatever its own tests did. Now only its own count.

@@ -81,8 +81,9 @@ impl ArchiveConfig {
     /// Options for a store that archives as set here. The object store is not contacted, so one
     /// that is down cannot keep a validator from starting.
     pub fn store_options(&self) -> Result<Options, ConfigError> {
+        let folder = self.is_folder().then(|| PathBuf::from(&self.location));
         Ok(Options {
-            archive: Some(Arc::new(ObjectArchive::new(self.objects()?))),
+            archive: Some(Arc::new(ObjectArchive::new(self.objects()?, folder))),
             // A bucket that is not there refuses objects by itself.
             archive_needs_marker: self.needs_marker && self.is_folder(),
             segment_bytes: u64::from(self.segment_kib) << 10,

@@ -1,15 +1,20 @@
 //! Blocking calls, with deadlines, to an asynchronous object store.
 
+use std::error::Error;
 use std::io;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryError};
 use parking_lot::Mutex;
+use rustix::io::Errno;
 use tidewater_storage::Archive;
+use tidewater_storage::disk::create_folder;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 /// For a whole segment, which only background work waits for.
@@ -25,9 +30,15 @@ const REST_PER_FAILED_READ: u32 = 4;
 /// A wait is counted in steps, so that a freeze of our own process uses up only one, and is not
 /// taken for the store's silence.
 const WAIT_STEP: Duration = Duration::from_millis(100);
+/// What a file system without hard links says when it is asked for one.
+const NO_LINKS: [Errno; 4] = [Errno::PERM, Errno::NOSYS, Errno::NOTSUP, Errno::OPNOTSUPP];
 
 pub struct ObjectArchive {
     objects: Arc<dyn ObjectStore>,
+    /// Where they are, if that is a folder.
+    folder: Option<PathBuf>,
+    /// Whether the store has turned out to know no put that only creates.
+    always_replaces: Arc<AtomicBool>,
     driver: Mutex<Driver>,
     last_timeout: Mutex<Option<Instant>>,
     /// Until then, or until any call succeeds, no record is asked for.
@@ -42,9 +53,10 @@ enum Driver {
 }
 
 impl ObjectArchive {
-    pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
-        let (last_timeout, reads_rest_until) = Default::default();
-        Self { objects, driver: Mutex::new(Driver::Unstarted), last_timeout, reads_rest_until }
+    pub fn new(objects: Arc<dyn ObjectStore>, folder: Option<PathBuf>) -> Self {
+        let (always_replaces, last_timeout, reads_rest_until) = Default::default();
+        let driver = Mutex::new(Driver::Unstarted);
+        Self { objects, folder, always_replaces, driver, last_timeout, reads_rest_until }
     }
 
     fn runtime(&self) -> io::Result<Handle> {
@@ -93,6 +105,18 @@ fn closed() -> io::Error {
     io::Error::other("the archive has been closed")
 }
 
+/// Whether the store says that it has no put that only creates. An error that may pass never counts.
+fn is_unsupported(error: &object_store::Error) -> bool {
+    let mut causes = std::iter::successors(error.source(), |&cause| cause.source());
+    matches!(error, object_store::Error::NotImplemented { .. })
+        || causes.any(|cause| {
+            let status = cause.downcast_ref().and_then(RetryError::status);
+            let errno = cause.downcast_ref().and_then(Errno::from_io_error);
+            status.is_some_and(|it| it.as_u16() == 501)
+                || errno.is_some_and(|it| NO_LINKS.contains(&it))
+        })
+}
+
 impl Archive for ObjectArchive {
     fn put(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
         let (objects, path) = (self.objects.clone(), Path::from(name));
@@ -100,6 +124,34 @@ impl Archive for ObjectArchive {
             SEGMENT_TIMEOUT,
             async move { objects.put(&path, bytes.into()).await.map(drop) },
         )
+    }
+
+    fn create(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
+        if self.always_replaces.load(Ordering::Relaxed) {
+            return self.put(name, bytes);
+        }
+        let (objects, path) = (self.objects.clone(), Path::from(name));
+        let (always_replaces, payload) = (self.always_replaces.clone(), PutPayload::from(bytes));
+        let parent = self.folder.as_ref().and_then(|it| Some(it.join(name).parent()?.to_owned()));
+        self.wait_for(SEGMENT_TIMEOUT, async move {
+            match objects.put_opts(&path, payload.clone(), PutMode::Create.into()).await {
+                Err(object_store::Error::AlreadyExists { .. }) => {
+                    // The try that gave the name may have failed before it had synced it.
+                    let sync = move || parent.as_deref().map_or(Ok(()), create_folder);
+                    let synced = tokio::task::spawn_blocking(sync).await?;
+                    Ok(synced.and(Err(io::ErrorKind::AlreadyExists.into())))
+                }
+                // Refusing would fill the disk, and stop a validator whose archive is sound.
+                Err(error) if is_unsupported(&error) => {
+                    objects.put(&path, payload).await?;
+                    if !always_replaces.swap(true, Ordering::Relaxed) {
+                        tracing::warn!(%error, "the archive cannot refuse a name that is taken");
+                    }
+                    Ok(Ok(()))
+                }
+                outcome => outcome.map(|_| Ok(())),
+            }
+        })?
     }
 
     fn get(&self, name: &str) -> io::Result<Vec<u8>> {
@@ -141,5 +193,20 @@ impl Archive for ObjectArchive {
 impl Drop for ObjectArchive {
     fn drop(&mut self) {
         self.close();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_file_system_without_hard_links_gets_a_plain_put() {
+        let counts = |errno: Errno| {
+            let source = Box::new(io::Error::from(errno));
+            is_unsupported(&object_store::Error::Generic { store: "folder", source })
+        };
+        assert!([Errno::PERM, Errno::NOSYS, Errno::OPNOTSUPP].into_iter().all(counts));
+        assert!(![Errno::IO, Errno::NOSPC, Errno::ACCESS, Errno::STALE].into_iter().any(counts));
     }
 }

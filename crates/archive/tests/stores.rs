@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 
+use axum::http::{HeaderMap, StatusCode, header};
+use parking_lot::Mutex;
 use tempfile::TempDir;
 use tidewater_archive::{ArchiveConfig, ConfigError};
 use tidewater_protocol::Batch;
@@ -154,6 +156,52 @@ fn a_range_that_runs_past_an_object_s_end_is_cut_short() {
             assert_eq!(archive.get_range("object", start..2 << 20).unwrap(), b"");
         }
         assert_eq!(archive.get_range("absent", 0..1).unwrap_err().kind(), ErrorKind::NotFound);
+    }
+}
+
+#[test]
+fn w13_a_name_that_is_taken_is_refused() {
+    let (root, port) = (tempfile::tempdir().unwrap(), free_port());
+    let _server = S3Server::start(root.path(), port);
+    fs::write(root.path().join("s3.key"), S3Server::CREDENTIALS).unwrap();
+    for mut config in [ArchiveConfig::default(), s3_config(port)] {
+        config.resolve_paths(root.path());
+        let archive = config.store_options().unwrap().archive.unwrap();
+        archive.create("folder/object", b"first".to_vec()).unwrap();
+        for bytes in [b"first", b"other"] {
+            let error = archive.create("folder/object", bytes.to_vec()).unwrap_err();
+            assert_eq!(error.kind(), ErrorKind::AlreadyExists);
+        }
+        assert_eq!(archive.get("folder/object").unwrap(), b"first");
+    }
+}
+
+#[test]
+fn w13_only_a_server_that_knows_no_conditions_gets_a_plain_put() {
+    let (root, runtime) = (tempfile::tempdir().unwrap(), tokio::runtime::Runtime::new().unwrap());
+    fs::write(root.path().join("s3.key"), S3Server::CREDENTIALS).unwrap();
+    for status in [501, 500, 503, 409, 403, 400] {
+        let are_conditional = Arc::new(Mutex::new(Vec::new()));
+        let seen = are_conditional.clone();
+        let answer = move |headers: HeaderMap, _body: String| async move {
+            let is_conditional = headers.contains_key(header::IF_NONE_MATCH);
+            seen.lock().push(is_conditional);
+            let status = StatusCode::from_u16(if is_conditional { status } else { 200 }).unwrap();
+            (status, [(header::ETAG, "\"1\"")])
+        };
+        let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+        let mut config = s3_config(listener.local_addr().unwrap().port());
+        runtime.spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+        config.resolve_paths(root.path());
+        let archive = config.store_options().unwrap().archive.unwrap();
+
+        let are_stored = ["one", "two"].map(|name| archive.create(name, b"a".to_vec()).is_ok());
+        assert_eq!(are_stored, [status == 501; 2], "{status}");
+        if status == 501 {
+            assert_eq!(*are_conditional.lock(), [true, false, false]);
+        } else {
+            assert!(!are_conditional.lock().contains(&false), "{status}");
+        }
     }
 }
 

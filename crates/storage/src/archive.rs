@@ -19,6 +19,10 @@ pub trait Archive: Send + Sync {
     /// Stores a whole object durably, in place of any of that name.
     fn put(&self, name: &str, bytes: Vec<u8>) -> io::Result<()>;
 
+    /// Like [`Self::put`], but if the name is taken it fails with [`io::ErrorKind::AlreadyExists`].
+    /// What has that name is then durable too. A store that has no such call does a plain put.
+    fn create(&self, name: &str, bytes: Vec<u8>) -> io::Result<()>;
+
     /// Reads a whole object.
     fn get(&self, name: &str) -> io::Result<Vec<u8>>;
 
@@ -29,6 +33,14 @@ pub trait Archive: Send + Sync {
     fn close(&self);
 }
 
+/// What becomes of an object that has the name already.
+#[derive(Clone, Copy)]
+pub(crate) enum IfTaken {
+    Replace,
+    /// It stays, and is no error if it holds the same bytes: an earlier try may have stored it.
+    Keep,
+}
+
 /// Stores an object, and makes sure that it reads back unchanged.
 ///
 /// A mount point takes objects and gives them back too. So `check_place` must find the right
@@ -36,16 +48,25 @@ pub trait Archive: Send + Sync {
 pub(crate) fn put_and_compare(
     archive: &dyn Archive,
     object: &str,
+    if_taken: IfTaken,
     bytes: Vec<u8>,
     check_place: impl Fn() -> Result<(), Error>,
 ) -> Result<(), Error> {
     let failed = |reason: &str| Error::Unavailable(format!("cannot archive {object}: {reason}"));
     let hash = xxh3_128(&bytes);
-    archive.put(object, bytes).map_err(|error| failed(&error.to_string()))?;
+    let outcome = match if_taken {
+        IfTaken::Replace => archive.put(object, bytes),
+        IfTaken::Keep => archive.create(object, bytes),
+    };
+    let mismatch = match outcome {
+        Ok(()) => "it read back changed",
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => "its name has been taken",
+        Err(error) => return Err(failed(&error.to_string())),
+    };
     check_place()?;
     match archive.get(object) {
         Ok(stored) if xxh3_128(&stored) == hash => check_place(),
-        Ok(_) => Err(failed("it read back changed")),
+        Ok(_) => Err(failed(mismatch)),
         Err(error) => Err(failed(&error.to_string())),
     }
 }

@@ -8,7 +8,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{Digest, Height, codec};
 
-use crate::archive::put_and_compare;
+use crate::archive::{IfTaken, put_and_compare};
 use crate::index::RunSummary;
 use crate::log::Stamp;
 use crate::objects::Versions;
@@ -85,7 +85,8 @@ impl Catalog {
     ) -> Result<(), Error> {
         let (object, key) = place(folder);
         let record = Record::encoding(Key::numbered(Kind::Catalog, 0), self);
-        put_and_compare(archive, &object, record.encode_alone(key.seal(&object)), || stamp.check())
+        let bytes = record.encode_alone(key.seal(&object));
+        put_and_compare(archive, &object, IfTaken::Replace, bytes, || stamp.check())
     }
 
     /// Whether it relies on the data folder with this key. If another folder wrote it, then this one

@@ -42,13 +42,13 @@ pub struct DamageNotes {
 struct Notes {
     /// In order, and apart.
     ranges: Vec<Range<u64>>,
-    /// Where the check that is under way starts, unless damage has been found there since.
-    checked_from: Option<u64>,
+    /// What the check that is under way will remove, unless damage has been found there since.
+    checked: Option<Range<u64>>,
 }
 
 impl Notes {
     fn add(&mut self, mut new: Range<u64>) {
-        self.checked_from.take_if(|from| *from < new.end);
+        self.checked.take_if(|checked| checked.start < new.end);
         let touches = |old: &Range<u64>| old.start <= new.end && new.start <= old.end;
         for old in Vec::from_iter(self.ranges.extract_if(.., |old| touches(old))) {
             new = old.start.min(new.start)..old.end.max(new.end);
@@ -76,9 +76,13 @@ impl DamageNotes {
         self.save()
     }
 
-    /// Notes exactly the blocks above `height`.
+    /// Notes exactly the blocks above `height`. A check that is under way still counts for the
+    /// others, or an archive that keeps coming and going would never let it end.
     pub fn add_above(&self, height: Height) {
-        self.notes.lock().add(height.next().0..u64::MAX);
+        let (mut notes, first) = (self.notes.lock(), height.next().0);
+        let checked = notes.checked.take().filter(|checked| checked.start < first);
+        notes.add(first..u64::MAX);
+        notes.checked = checked.map(|checked| checked.start..checked.end.min(first));
     }
 
     pub(crate) fn add_between(&self, heights: RangeInclusive<Height>) {
@@ -105,7 +109,7 @@ impl DamageNotes {
         let note = notes.ranges.last()?;
         let end = note.end.min(newest.next().0);
         let start = note.start.max(end.saturating_sub(BLOCKS_PER_CHECK));
-        notes.checked_from = Some(start);
+        notes.checked = Some(start..u64::MAX);
         Some(Height(start.max(1))..Height(end))
     }
 
@@ -113,11 +117,11 @@ impl DamageNotes {
     /// meanwhile, since that may lie in what the check had already passed.
     pub(crate) fn end_check(&self) -> Result<(), Error> {
         let mut notes = self.notes.lock();
-        if let Some(from) = notes.checked_from.take() {
-            notes.ranges.retain_mut(|note| {
-                note.end = note.end.min(from);
-                !note.is_empty()
+        if let Some(checked) = notes.checked.take() {
+            let sides = notes.ranges.iter().flat_map(|note| {
+                [note.start..note.end.min(checked.start), note.start.max(checked.end)..note.end]
             });
+            notes.ranges = sides.filter(|side| !side.is_empty()).collect();
         }
         drop(notes);
         self.save()

@@ -2,7 +2,8 @@
 //!
 //! A data folder and its backups share a salt, and so the names of their objects. Once a backup is
 //! restored, it fills the same segments with other bytes. So a folder that finds a name taken uses
-//! the next *version* of it, and remembers that it did.
+//! the next *version* of it, and remembers that it did. It looks before it stores, which is all
+//! that protects an object in a store that cannot refuse a name.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -12,7 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, RwLock};
 
-use crate::archive::put_and_compare;
+use crate::archive::{IfTaken, put_and_compare};
 use crate::catalog::Inheritance;
 use crate::log::Stamp;
 use crate::record::{FolderKey, Key, Kind, Record};
@@ -89,7 +90,8 @@ pub struct Objects {
     are_versions_lost: AtomicBool,
     /// Held while this folder's versions are being saved.
     saving: Mutex<()>,
-    /// What this process has found free, and has failed to store. Nothing relies on those objects.
+    /// What this process has found free, and has failed to store. Such an object may be spoiled, or
+    /// not durable yet.
     unfinished: Mutex<BTreeSet<String>>,
     /// How often in a row it could not be told whether a name is free.
     failures: Mutex<BTreeMap<String, u32>>,
@@ -180,6 +182,7 @@ impl Objects {
         }
         let folder = self.volume.key();
         let mut version = self.version(folder, file);
+        let mut has_spoiled_one = false;
         loop {
             let object = name_of(folder, file, version);
             let is_unfinished = self.unfinished.lock().contains(&object);
@@ -188,12 +191,21 @@ impl Objects {
                 continue;
             }
             let read = || self.fetch_or_count(archive, &object);
-            match if is_unfinished { None } else { stamp.confirm(read()?, read)? } {
-                Some(stored) if stored == bytes => break stamp.check()?,
-                Some(_) => version += 1,
-                None => {
+            match stamp.confirm(read()?, read)? {
+                Some(stored) if stored != bytes => {
+                    has_spoiled_one |= is_unfinished;
+                    version += 1;
+                }
+                Some(_) if !is_unfinished => break stamp.check()?,
+                _ => {
+                    let check = || stamp.check();
+                    // Otherwise a store that changes all it gets would use up a name at every try.
+                    if has_spoiled_one {
+                        let trial = format!("{}.trial", name_of(folder, file, 0));
+                        put_and_compare(archive, &trial, IfTaken::Replace, bytes.clone(), check)?;
+                    }
                     self.unfinished.lock().insert(object.clone());
-                    put_and_compare(archive, &object, bytes, || stamp.check())?;
+                    put_and_compare(archive, &object, IfTaken::Keep, bytes, check)?;
                     self.unfinished.lock().remove(&object);
                     break;
                 }

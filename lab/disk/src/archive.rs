@@ -38,6 +38,8 @@ pub struct MemoryArchive {
     pub unmounted: Mutex<VecDeque<bool>>,
     /// What lies under the mount point, if that takes objects.
     pub hidden: Mutex<Option<BTreeMap<String, Vec<u8>>>>,
+    /// Whether it cannot refuse a name that is taken.
+    pub always_replaces: Mutex<bool>,
     /// What it holds.
     pub objects: Mutex<BTreeMap<String, Vec<u8>>>,
 }
@@ -65,6 +67,18 @@ impl MemoryArchive {
         is_up.then(objects).ok_or(io::ErrorKind::TimedOut.into())
     }
 
+    fn store(&self, name: &str, mut bytes: Vec<u8>, replaces: bool) -> io::Result<()> {
+        if let Some(first) = bytes.first_mut() {
+            *first ^= u8::from(*self.health.lock() == Health::Careless);
+        }
+        let mut objects = self.reach()?;
+        if !replaces && objects.contains_key(name) {
+            return Err(io::ErrorKind::AlreadyExists.into());
+        }
+        objects.insert(name.into(), bytes);
+        Ok(())
+    }
+
     fn object(&self, name: &str) -> io::Result<MappedMutexGuard<'_, Vec<u8>>> {
         if self.hanging.lock().is_some_and(|ending| name.ends_with(ending)) {
             *self.health.lock() = Health::Unreachable;
@@ -83,12 +97,13 @@ impl MemoryArchive {
 }
 
 impl Archive for MemoryArchive {
-    fn put(&self, name: &str, mut bytes: Vec<u8>) -> io::Result<()> {
-        if let Some(first) = bytes.first_mut() {
-            *first ^= u8::from(*self.health.lock() == Health::Careless);
-        }
-        self.reach()?.insert(name.into(), bytes);
-        Ok(())
+    fn put(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
+        self.store(name, bytes, true)
+    }
+
+    fn create(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
+        let replaces = *self.always_replaces.lock();
+        self.store(name, bytes, replaces)
     }
 
     fn get(&self, name: &str) -> io::Result<Vec<u8>> {

@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use crate::archive::put_and_compare;
+use crate::archive::{IfTaken, put_and_compare};
 use crate::volume::Volume;
 use crate::{ARCHIVE_MARKER, Archive, Error, Options};
 
@@ -96,7 +96,7 @@ impl Stamp {
             return self.check();
         }
         self.check_marker(archive)?;
-        put_and_compare(archive, &self.object(), b"tidewater".into(), || {
+        put_and_compare(archive, &self.object(), IfTaken::Replace, b"tidewater".into(), || {
             self.check_marker(archive)
         })?;
         self.volume.create(FILE)?;

@@ -130,6 +130,11 @@ impl Archive for Gathering {
         self.0.put(name, bytes)
     }
 
+    fn create(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
+        self.1.wait();
+        self.0.create(name, bytes)
+    }
+
     fn get(&self, name: &str) -> io::Result<Vec<u8>> {
         self.0.get(name)
     }
