@@ -18,6 +18,28 @@ After later, unrelated changes the first seed waited 26.8 s again, so that it he
 The transfer that waited 28 s never reached a validator: it stood in the SDK's queue, behind others that were called busy, until it had expired.
 `p6_nor_while_slow_disks_and_small_windows_carry_less_than_is_offered` is expected to fail.
 
+## Wide seed 6000827
+
+With 4 validators, at 9a790e5, one transfer waited 25.5 s on a stable network. It is this bug again. Receipts never paused for over 2.8 s.
+
+- Twins split the network for about 15 s, which left a backlog in the one SDK that sent all 100 transfers a second.
+- The transfer was handed to the SDK at 15.9 s, and stood in that backlog until 36.3 s, while validators called thousands of other submissions busy.
+  The first validator that got it accepted it. Its receipt came at 43.6 s, two handovers later.
+- The backlog stayed because the seed has a quota of 8 batches, round trips of up to 346 ms and seven handovers. An author uses half of its quota,
+  so each sealed about four batches a second, and most were far from full: D2 refuses a client whose oldest transfer has waited 500 ms, and F4 then narrows the SDK's window.
+
+The same scenario with only the quota changed, each in the seed's own course and in six with other luck:
+
+| quota of batches | courses that fail, of 7 | median wait, s |
+|---|--:|--:|
+| 8, as drawn | 5 | 18 to 23 |
+| 16, the least that a real network may set | 0 | 4.4 to 9.6 |
+| 32 | 0 | 2.6 to 4.0 |
+| 128, the least default | 0 | 1.8 to 2.3 |
+
+We did not mend it. Spreading a small quota over the time that a commit takes might fill the batches. We have not tried that, and it would not tell a transfer in the backlog "busy".
+`p6_no_transfer_waits_long_behind_a_backlog_that_a_small_quota_cannot_clear` is expected to fail, and requires the seed to hold with a quota of 16.
+
 ## Refusing in the SDK: tried, and not kept
 
 The transfers that wait are in the SDK's backlog (F6), where no validator can refuse them. So we let the SDK end one as "busy" once it had waited there for a fixed time while receipts were coming.

@@ -3,7 +3,7 @@
 use tidewater_protocol::Parameters;
 use tidewater_scenario::FaultPlan;
 use tidewater_simulator::{Scenario, Summary, Trace, Widening, run_seeds, simulate};
-use tidewater_testkit::TestNetwork;
+use tidewater_testkit::{TestNetwork, expect_failure};
 
 fn passing(count: u64, scenario: impl Fn(u64) -> Scenario + Sync) -> Summary {
     let summary = run_seeds(0..count, |seed| simulate(&scenario(seed), None), |_| {});
@@ -88,4 +88,29 @@ fn the_last_receipt_is_read_back_even_without_a_sound_quorum() {
 #[test]
 fn a_member_is_not_blamed_for_requests_that_a_partition_dropped() {
     passing(1, |_| Scenario::wide(4, 5_000_021));
+}
+
+/// Partitions leave a backlog in the SDK. This seed's quota of 8 batches, half of the least that a
+/// real network may set, then carries no more than is offered, so the backlog stays.
+#[test]
+fn p6_no_transfer_waits_long_behind_a_backlog_that_a_small_quota_cannot_clear() {
+    let drawn = Scenario::wide(4, 6_000_827);
+    let mut roomier = drawn.clone();
+    roomier.parameters.author_window_batches = 16;
+    passing(1, |_| roomier.clone());
+
+    // A change to the protocol changes the luck, and with some luck the wait stays just under the limit.
+    let violations = (0..8)
+        .map(|luck| {
+            let mut scenario = drawn.clone();
+            scenario.seed += 2 * luck;
+            simulate(&scenario, None).violations
+        })
+        .find(|violations| !violations.is_empty())
+        .unwrap_or_default();
+    let is_one_transfers_wait = |it| format!("{it:?}").contains("on a stable network");
+    assert!(violations.iter().all(is_one_transfers_wait), "{violations:?}");
+    expect_failure("batches-4", "on a stable network", || {
+        assert!(violations.is_empty(), "{violations:?}");
+    });
 }
