@@ -20,3 +20,5 @@ Our guess is that connections were dialled again while the old ones still held b
 **Tests.** `a_relay_without_room_for_a_call_ends_the_run_and_says_who_was_called` runs under a limit of 96, where the old relay counted nothing and went on. `a_call_has_room_for_two_sockets_until_it_ends` checks the count.
 
 **Not known.** We still cannot say what took the other 8,400 files. If it happens again, the message will show whether one validator had them. We did not close a caller's older calls to make room, since the relay cannot tell which of them are still in use.
+
+**Review.** The second fix explains a failure and prevents none, so the README's line is back. The command of the test with real processes ended as it expects in 30 of 30 runs, on loaded cores.

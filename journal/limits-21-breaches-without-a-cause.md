@@ -54,7 +54,7 @@ These ran in the simulator, with the SDK, and each host also pays for its client
 
 So the symptom comes back, but only on hosts that already keep transfers waiting for 25 s without any fault, and the freeze adds nothing to it. In two of the eight seeds the gap began within 2 s of the crash.
 The rate depends on the sampling too: with a weight of 8 in place of 4, the last three rows had 1, 12 and 2 of 24. On a quarter and a fifth of a core, with the intervals for one, 1 and 3 of 24 seeds had such a gap at that weight. With intervals of 300 and 400 ms, none of 40 had.
-The first and third rows are an ordinary test, and the fifth is expected to fail. We made no fix: the remedy is machines that carry the load, as in [limits-16](limits-16-overload.md).
+The first and third rows are an ordinary test, and the fifth is expected to fail, with a gap that begins within 3 s of the crash. We made no fix: the remedy is machines that carry the load, as in [limits-16](limits-16-overload.md).
 
 We also removed the three rules of L4 that were made for the old run: a freeze is one sample, a stale average is taken again, and a dead leader gets the long timeout at most.
 On a third of a core the longest gap in 40 runs was then 6.2 s, and 6.5 s with the rules. So the simulator does not confirm that they mended it.
@@ -64,3 +64,6 @@ For the transfer that waited 16 s, five of 16 validators lost power for 15 s, at
 On a third of a core, with the same intervals, some took over 25 s in 10 seeds. The old run's hosts were not known to be starved, so that does not explain it.
 
 **limits-21.** The small case is `starved-liars-100` with ten validators. Without liars, all of 12 seeds hold, with a median of 5.5 s. With them the median is 13 s, and in 10 seeds a transfer waits over 25 s.
+
+**Review of the small cases.** Both repeat exactly. But the mark of limits-22 took any gap, and its first began 6.5 s after the crash, when receipts had resumed. It now takes only a gap that begins within 3 s of the crash.
+Seeds 12, 13 and 20 of the first 40 have one, of 12 to 20 s. Without the faults, their longest gap is under 7 s.

@@ -1,5 +1,6 @@
 //! The steps of old runs that broke P6, on hosts that have a part of a core.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tidewater_checker::Promise;
@@ -55,13 +56,23 @@ fn p6_a_third_of_a_core_is_enough_for_leaders_that_die_after_a_freeze_and_for_tw
     }
 }
 
-/// It stops at the first seed that fails. About two in five do.
+/// The longest time between two receipts, the first of which came in these seconds of the load.
+fn longest_gap_from(run: &Run, seconds: Range<f64>) -> Duration {
+    let acked = run.submissions.iter().filter(|it| it.position().is_some());
+    let mut times: Vec<_> = acked.map(|it| it.ended_at.since(run.origin)).collect();
+    times.sort();
+    let meant = times.windows(2).filter(|pair| seconds.contains(&pair[0].as_secs_f64()));
+    meant.map(|pair| pair[1] - pair[0]).max().unwrap_or_default()
+}
+
+/// Such hosts have long gaps without any fault too, so only one that begins with the crash counts.
+/// It stops at the first seed that fails. About one in thirteen does.
 #[test]
 fn p6_leaders_that_die_after_a_freeze_are_replaced_in_time_on_a_sixth_of_a_core() {
     expect_failure("limits-22", "without a receipt", || {
-        for seed in 0..40 {
+        for seed in 0..100 {
             let scenario = starved(lightly_loaded(10, seed), FREEZE_AND_THEN_CRASH, 1.0 / 6.0, 1.0);
-            let gap = breaking_only_p6(&scenario).longest_gap;
+            let gap = longest_gap_from(&breaking_only_p6(&scenario), 11.0..14.0);
             assert!(gap < Duration::from_secs(10), "{gap:?} without a receipt in seed {seed}");
         }
     });
