@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use axum::body::Bytes;
 use axum::extract::{Request, State};
-use axum::http::{Method, header};
+use axum::http::{Method, StatusCode, header};
 use axum::response::IntoResponse;
 use parking_lot::Mutex;
 use tidewater_archive::{ArchiveConfig, PARALLEL_SEGMENTS};
@@ -66,18 +66,25 @@ fn main() -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
-/// Each object is read back once, and is then forgotten.
+/// Each segment is read back once, and is then forgotten.
 async fn answer(State(objects): State<Objects>, request: Request) -> impl IntoResponse {
     let (began, name) = (Instant::now(), request.uri().path().to_owned());
-    let (size_bytes, body) = if request.method() == Method::PUT {
+    let (status, size_bytes, body) = if request.method() == Method::PUT {
         let object = axum::body::to_bytes(request.into_body(), usize::MAX).await.expect("a body");
         objects.lock().insert(name, object.clone());
-        (object.len(), Bytes::new())
+        (StatusCode::OK, object.len(), Bytes::new())
     } else {
-        let object = objects.lock().remove(&name).expect("it was put before");
-        (object.len(), object)
+        let mut objects = objects.lock();
+        let object = if name.ends_with("stamp") {
+            objects.get(&name).cloned()
+        } else {
+            objects.remove(&name)
+        };
+        object.map_or((StatusCode::NOT_FOUND, 0, Bytes::new()), |it| (StatusCode::OK, it.len(), it))
     };
     let duration = LATENCY + Duration::from_secs_f64(size_bytes as f64 / BYTES_PER_S);
     tokio::time::sleep_until((began + duration).into()).await;
-    ([(header::ETAG, "\"1\""), (header::LAST_MODIFIED, "Fri, 01 Jan 2027 00:00:00 GMT")], body)
+    let headers =
+        [(header::ETAG, "\"1\""), (header::LAST_MODIFIED, "Fri, 01 Jan 2027 00:00:00 GMT")];
+    (status, headers, body)
 }
