@@ -174,6 +174,7 @@ impl LeaderWatch {
             || overdue.is_some()
             || self.is_round_held_open(findings, view, out)
             || has_resigned
+            || is_hopeless(findings, view)
             || self.has_equivocated
             || is_rejected
         {
@@ -298,6 +299,19 @@ fn lacks_quorum(findings: Findings<'_>, view: &View) -> bool {
             && (it == view.me || view.peers.round_trip(it, view.now).is_some())
     };
     findings.timeouts.has_anyone_given_up()
+        && view.committee.members().filter(may_vote).count() < view.committee.quorum()
+}
+
+/// Whether the banned and those who have given up the round leave no quorum. Liars are too few to
+/// make it so by themselves. A peer that is only silent may be slow, and does not count. Without
+/// bans, f+1 timeouts end the round anyway.
+fn is_hopeless(findings: Findings<'_>, view: &View) -> bool {
+    let banned = view.suspects.banned();
+    let may_vote = |&it: &ValidatorIndex| {
+        !banned.contains(it) && !findings.timeouts.has_given_up(it, view.round)
+    };
+    !banned.is_empty()
+        && findings.timeouts.has_anyone_given_up()
         && view.committee.members().filter(may_vote).count() < view.committee.quorum()
 }
 

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use tidewater_ordering::{Message, Timeout};
-use tidewater_protocol::ValidatorIndex;
+use tidewater_protocol::{Signed, ValidatorIndex};
 
 use crate::network::{Disk, Network, ms};
 
@@ -312,4 +312,40 @@ fn p6_blocks_that_are_only_in_the_voting_logs_are_committed_after_a_restart_of_a
         let commits = network.nodes.iter().flat_map(|node| &node.disk.commits);
         assert!(commits.into_iter().all(|it| it.blocks.len() < 64), "a reply can hold any of them");
     }
+}
+
+/// Has the followers with these places banned by everyone, for a vote in another's name.
+fn ban_followers(network: &mut Network, places: std::ops::Range<usize>) {
+    let vote = network.log.last().unwrap().vote();
+    let signer = network.keys.signer(ValidatorIndex(network.leader()));
+    let share = signer.share(&network.keys.committee, &vote);
+    for liar in network.followers().drain(places) {
+        network.crash(liar);
+        network.inject_everywhere(liar, Message::Vote(Signed { statement: vote, share }));
+    }
+}
+
+/// So it is after a handover, where each validator starts afresh, and some later than the others.
+#[test]
+fn l4_the_rounds_that_a_latecomer_sits_out_are_not_waited_out_while_f_are_banned() {
+    let mut network = Network::local(10);
+    let latecomer = network.followers()[3];
+    ban_followers(&mut network, 0..3);
+    network.crash(latecomer);
+    network.start(latecomer);
+    let took = network.order_within(ms(5_000), latecomer);
+    assert!(took < network.config.election_window * 3 / 2, "{took:?}");
+}
+
+#[test]
+fn l4_a_restart_deposes_nobody_while_the_banned_leave_a_quorum_without_it() {
+    let mut network = Network::local(10);
+    network.run(ms(2_000));
+    let (failed_rounds, restarted) = (network.failed_rounds(), network.followers()[3]);
+    ban_followers(&mut network, 0..2);
+    network.crash(restarted);
+    network.start(restarted);
+    network.load(&network.running(), ms(5_000));
+    assert!(network.have_all_rejoined());
+    assert_eq!(network.failed_rounds(), failed_rounds);
 }
