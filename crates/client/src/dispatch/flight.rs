@@ -37,6 +37,8 @@ pub(super) struct Flight<W> {
     /// Whether the caller had it sent to endpoints that we expect nothing of (F3).
     pub has_stray_copy: bool,
     pub hedging: Hedging,
+    /// Whether it has been moved because its deadline is near (F14).
+    pub has_had_last_call: bool,
     /// The endpoints that called it invalid, each with its reason if that is surely its member's.
     pub objections: Vec<(Slot, Option<Reason>)>,
     /// The last word on it, if that was a refusal.
@@ -66,6 +68,7 @@ impl<W> Flight<W> {
             copied: false,
             has_stray_copy: false,
             hedging: Hedging::default(),
+            has_had_last_call: false,
             objections: Vec::new(),
             refusal: None,
         }

@@ -1,6 +1,6 @@
 //! Decides where each transfer goes, and when it goes again.
 //!
-//! The dispatcher does no I/O and reads no clock. It keeps rules F1 to F13 of `docs/failover.md`, and so
+//! The dispatcher does no I/O and reads no clock. It keeps rules F1 to F14 of `docs/failover.md`, and so
 //! guarantees that
 //!
 //! - every transfer handed in ends exactly once, at the latest shortly after
@@ -183,6 +183,7 @@ impl<W> Dispatcher<W> {
         if now - self.swept_at >= SWEEP_INTERVAL {
             self.swept_at = now;
             self.sweep(now);
+            self.make_last_calls(now);
         }
         self.release(now);
         // Last, so that it finds a transfer which liars hand back between any two ticks.

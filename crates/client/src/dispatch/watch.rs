@@ -1,16 +1,21 @@
 //! Looks over the endpoints, and moves the transfers that are in danger.
 
 use std::cmp::Reverse;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tidewater_protocol::TransferId;
 
+use super::balancer::Wish;
+use super::flight::Flight;
 use super::record::Record;
 use super::track::{Attempt, Verdict};
 use super::{CheckResult, Dispatcher, Slot};
 
 /// How many transfers at a time are copied to learn whether the network moves.
 const PROBES: usize = 4;
+/// With this much time left, a late transfer stops waiting for proof that it is lost. After an
+/// outage that proof can take longer.
+const LAST_CALL: Duration = Duration::from_secs(5);
 
 /// What an endpoint has done, as the method that records it.
 type Fault = fn(&mut Record, Instant);
@@ -128,6 +133,33 @@ impl<W> Dispatcher<W> {
     /// A probe that was refused has cost the network nothing, and shown us nothing.
     pub(super) fn replace_probe(&mut self) {
         self.probes_due = PROBES.min(self.probes_due + 1);
+    }
+
+    /// Moves the late transfers whose deadlines are near to endpoints that are known to serve (F14).
+    /// Nobody is blamed. A mere copy would earn the holder a receipt, and so hide a censor from F8.
+    pub(super) fn make_last_calls(&mut self, now: Instant) {
+        let timeout = self.timing.timeout;
+        if self.laps.has_no_news_of(timeout, now) {
+            return;
+        }
+        let is_due = |flight: &Flight<W>| {
+            !flight.has_had_last_call
+                && flight.objections.is_empty()
+                && now - flight.first_sent_at > timeout
+                && (now + timeout / 2..now + LAST_CALL).contains(&flight.deadline)
+                && flight.current.is_some_and(|it| !self.balancer[it.slot].is_proven(now))
+        };
+        let flights = self.flights.iter().filter(|(_, flight)| is_due(flight));
+        let mut due: Vec<_> = flights.map(|(id, flight)| (flight.deadline, *id)).collect();
+        due.sort_unstable();
+        for (_, id) in due {
+            let best = self.balancer.choose(Wish::Proven, self.flights.len(), now);
+            let Some(slot) = best.filter(|it| self.balancer[*it].is_proven(now)) else { return };
+            self.flights.entry(id).and_modify(|flight| flight.has_had_last_call = true);
+            self.counters.failovers += 1;
+            self.leave(id, true);
+            self.send(id, slot, now);
+        }
     }
 
     /// Sends elsewhere whatever went to `slot` up to `limit`.

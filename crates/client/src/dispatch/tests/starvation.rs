@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidewater_protocol::Parameters;
 use tidewater_rpc::Refusal;
 
 use super::SEEDS;
@@ -124,4 +125,49 @@ fn f4_in_a_crowd_an_old_client_stakes_no_more_on_its_validator_than_a_young_one(
     };
     let (young, old) = (staked_after(3000), staked_after(60_000));
     assert!(old < young * 11 / 10, "{old} against {young}");
+}
+
+/// A client of small machines, whose transfers have 15 s.
+fn hurried(seed: u64) -> World {
+    let mut world = World::with_parameters(100, seed, &Parameters::for_machines(100, 0.32));
+    (world.lifetime_ms, world.latency_ms) = (15_000, 1_200..3_000);
+    world
+}
+
+/// The outage makes long waits look usual, so F8 needs over 6 s to find a lost attempt.
+#[test]
+fn f14_censors_do_not_run_out_the_deadlines_of_what_has_waited_through_an_outage() {
+    let (mut missed, mut all) = (0, 0);
+    for seed in SEEDS {
+        let mut world = hurried(seed);
+        world.offer(12, 12_000);
+        world.crash();
+        world.stalled_until_ms = 20_000;
+        world.offer(12, 2_000);
+        world.conduct.fill(behind());
+        world.offer(12, 3_000);
+        for slot in (0..100).rev() {
+            world.conduct[slot] =
+                if slot % 3 == 1 { Conduct::Censors(100) } else { Conduct::Honest };
+            world.offer(12, 24);
+        }
+        world.offer(12, 16_000);
+        world.drain();
+        missed += world.endings.values().filter(|it| !it.is_ok_and(|ms| ms <= 15_000)).count();
+        all += world.endings.len();
+    }
+    assert!(missed <= all / 1000, "{missed} of {all} missed their deadlines");
+}
+
+#[test]
+fn f14_near_deadlines_cause_no_storm_in_a_network_that_is_slow_for_all() {
+    for seed in SEEDS {
+        let mut world = hurried(seed);
+        world.offer(12, 5_000);
+        world.latency_ms = 11_000..13_000;
+        world.offer(12, 30_000);
+        world.drain();
+        println!("slow: {:.4} repeats a transfer", world.repeats());
+        assert!(world.repeats() < 0.02);
+    }
 }

@@ -70,6 +70,8 @@ pub struct World {
     /// Nothing commits before this.
     pub stalled_until_ms: u64,
     pub now_ms: u64,
+    /// From handing a transfer in to its deadline.
+    pub lifetime_ms: u64,
     /// Where first attempts are to go.
     pub home: Slot,
     /// Whether they must go there.
@@ -106,6 +108,7 @@ impl World {
             latency_ms: 500..800,
             stalled_until_ms: 0,
             now_ms: 0,
+            lifetime_ms: LIFETIME_MS,
             home: 0,
             is_via_home: false,
             sendings: Vec::new(),
@@ -153,7 +156,7 @@ impl World {
         let order = Order {
             id,
             bytes: Bytes::from([&id.0[..], &[signature]].concat()),
-            deadline: self.now() + Duration::from_millis(LIFETIME_MS),
+            deadline: self.now() + Duration::from_millis(self.lifetime_ms),
             start: match self.is_via_home {
                 true => Start::AllOf(vec![self.home]),
                 false => Start::Prefer(Some(self.home)),
@@ -185,6 +188,14 @@ impl World {
         rearrange(&mut self.conduct, former, || Conduct::Honest);
         let (parameters, now) = (Parameters::for_committee_of(size), self.now());
         self.dispatcher.regroup(former, (size - 1) / 3, &parameters, now);
+    }
+
+    /// Every validator dies, and forgets what it has not committed.
+    pub fn crash(&mut self) {
+        self.conduct.fill(Conduct::Dead);
+        self.events.values_mut().for_each(|due| due.retain(|it| matches!(it, Event::Checked(..))));
+        self.fates.values_mut().for_each(|fate| fate.watchers.clear());
+        (0..self.conduct.len()).for_each(|slot| self.after(1, Event::Disconnect(slot)));
     }
 
     /// Whether [`Conduct::Targets`] picks on the transfer that has this number.
