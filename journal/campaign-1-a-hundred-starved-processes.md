@@ -1,4 +1,4 @@
-# campaign-1: six fault runs with 100 processes failed, and two still do
+# campaign-1: six fault runs with 100 processes failed, and two are still marked
 
 Open. `handovers-liars` and `replay` are marked as expected to fail in `scripts/fault-campaign`.
 
@@ -50,3 +50,11 @@ With these intervals the SDK's timeout is 3 s. A transfer that meets two or thre
 **A second reader checked the marks.** No limit, load or timing of a run has changed, and no mark hides a broken promise other than P6.
 But a verdict names only the first fault, so the marks of `replay` and `handovers-liars` passed their reports even with half of the acks taken away.
 Now `replay` must still ack 99% and keep no client waiting for over 10 s, and `handovers-liars` must ack 99.9% with every fault in effect.
+
+## Two causes found
+
+The failed rounds are [campaign-30](campaign-30-rounds-that-cannot-be-won.md). The reading of `replay` was right about the liars, but one is enough: [campaign-29](campaign-29-a-loss-found-too-late.md). Each file says what its fix leaves.
+[With both fixes](../results/faults/100-validators-two-fixes.md), `handovers-liars` held three times of three, and `replay` twice of three. Both keep their marks, and that of `handovers-liars` now lets it hold too.
+
+**The median of 18 s in `handovers-crashes` is no regression.** It was [22 s at 25dc094](../results/faults/100-validators.md#runs-that-held), long before epochs-66. That run has 200 processes, and restarts them all.
+Its report at 525f7c8 shows next to no idle core from 10 to 53 s but for the outage, so the backlog cannot be worked off until the load ends. We did not repeat it.

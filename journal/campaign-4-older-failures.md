@@ -50,3 +50,19 @@ A seed reports only its first finding. A fork, lost data, a wrong answer and a g
 But this mark and that of limits-21 excused any wait at all, and any number of transfers without a receipt. The lab also says nothing of a fault that never took effect, once a seed has failed.
 A mark can now set limits on other figures, excuses only P6, and demands that each fault took effect. The script's examples test that.
 This one allows a p99 of under 55 s, and under 1% without a receipt. At 9a790e52 seed 0 had 43 s, all was acked, and the longest gap was 7.2 s.
+
+## One more attempt on two vCPUs
+
+A transfer gets no answer if it is accepted and then expires. So we had the SDK keep back what has less than twice the usual latency left, in place of 1.25 times (F6). That did not help, and we dropped it.
+We made the burst of the run at 2545af0, without measuring capacity first, with three builds in turn. Other work ran on the machine.
+
+    tidewater-lab bench --validators 16 --wallets 100000 --wan networks/kelpline-wan.toml --validator-cpus 24,25 \
+        --rate 5000 --seconds 35 --deadline-s 8 --burst 8:10:4.7064
+
+| code | acked, thousands of 361 | no answer, % |
+|---|---|---|
+| 9a790e5 | 242; 251; 254 | 0.25; 0.00; **1.03** |
+| a3bf0e7 with [F14](campaign-29-a-loss-found-too-late.md) | 256; 261; 261 | 0.16; 0.60; 0.37 |
+| that, and twice the usual latency | 247; 215; 275 | 0.90; **1.80**; 0.02 |
+
+Every promise held in all nine. They are not the campaign's run, whose burst follows the capacity that it measures, so its mark stays. We tried nothing for a hundred validators on eight vCPUs.
