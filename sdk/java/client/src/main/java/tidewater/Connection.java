@@ -2,8 +2,6 @@ package tidewater;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.net.ConnectException;
-import java.net.NoRouteToHostException;
 import java.net.ProxySelector;
 import java.net.URI;
 import java.net.UnknownHostException;
@@ -18,6 +16,9 @@ import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.apache.hc.client5.http.ConnectTimeoutException;
+import org.apache.hc.client5.http.DnsResolver;
+import org.apache.hc.client5.http.SchemePortResolver;
+import org.apache.hc.client5.http.SystemDefaultDnsResolver;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
@@ -25,7 +26,10 @@ import org.apache.hc.client5.http.impl.classic.HttpClients;
 import org.apache.hc.client5.http.impl.io.ManagedHttpClientConnectionFactory;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
 import org.apache.hc.client5.http.impl.routing.SystemDefaultRoutePlanner;
+import org.apache.hc.client5.http.io.HttpClientConnectionOperator;
+import org.apache.hc.client5.http.protocol.HttpClientContext;
 import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
+import org.apache.hc.client5.http.ssl.TlsSocketStrategy;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.ContentType;
 import org.apache.hc.core5.http.config.Http1Config;
@@ -93,9 +97,17 @@ final class Connection {
   }
 
   Connection(Endpoint endpoint, List<String> formerUrls) {
+    this(
+        endpoint,
+        formerUrls,
+        CLIENTS.computeIfAbsent(
+            Optional.ofNullable(endpoint.tls()), tls -> http(tls, SystemDefaultDnsResolver.INSTANCE)));
+  }
+
+  Connection(Endpoint endpoint, List<String> formerUrls, CloseableHttpClient http) {
     this.endpoint = endpoint;
     this.formerUrls = formerUrls;
-    this.http = CLIENTS.computeIfAbsent(Optional.ofNullable(endpoint.tls()), Connection::http);
+    this.http = http;
   }
 
   Address member() {
@@ -198,17 +210,19 @@ final class Connection {
 
   private Reply send(HttpUriRequestBase request, Duration wait) throws Unreachable {
     long limitMs = wait.plus(READ_TIMEOUT).toMillis();
+    var progress = new Dialer.Progress(request);
+    var context = HttpClientContext.create();
+    context.setAttribute(Dialer.Progress.NAME, progress);
     var alarm = WATCHDOG.schedule(request::cancel, limitMs, TimeUnit.MILLISECONDS);
     try {
-      return http.execute(request, response -> read(request, response));
-    } catch (ConnectException
-        | ConnectTimeoutException
-        | NoRouteToHostException
-        | UnknownHostException
-        | SSLException error) {
+      return http.execute(request, context, response -> read(request, response));
+    } catch (ConnectTimeoutException | UnknownHostException | SSLException error) {
       throw new Unreachable(error.toString());
     } catch (IOException | RuntimeException error) {
       String why = alarm.getDelay(TimeUnit.MILLISECONDS) > 0 ? error.toString() : "it is too slow";
+      if (progress.isDialing) {
+        throw new Unreachable(why);
+      }
       throw new UnavailableException(endpoint + ": " + shortened(why));
     } finally {
       alarm.cancel(false);
@@ -261,15 +275,25 @@ final class Connection {
     return watchdog;
   }
 
-  private static CloseableHttpClient http(Optional<SSLContext> tls) {
+  static CloseableHttpClient http(Optional<SSLContext> tls, DnsResolver names) {
+    var dialer =
+        new Dialer(
+            names,
+            tls.map(DefaultClientTlsStrategy::new)
+                .orElseGet(DefaultClientTlsStrategy::createSystemDefault));
+    var builder =
+        new PoolingHttpClientConnectionManagerBuilder() {
+          @Override
+          protected HttpClientConnectionOperator createConnectionOperator(
+              SchemePortResolver ports, DnsResolver resolver, TlsSocketStrategy strategy) {
+            return dialer;
+          }
+        };
     var timing = ConnectionConfig.custom().setConnectTimeout(CONNECT_TIMEOUT);
     var sockets =
-        PoolingHttpClientConnectionManagerBuilder.create()
+        builder
             .setConnectionFactory(new ManagedHttpClientConnectionFactory(HEAD_LIMITS, null, null))
             .setDefaultConnectionConfig(timing.setValidateAfterInactivity(TEST_AFTER).build())
-            .setTlsSocketStrategy(
-                tls.map(DefaultClientTlsStrategy::new)
-                    .orElseGet(DefaultClientTlsStrategy::createSystemDefault))
             // The callers' threads are the bound. A pool that is full would let liars starve others.
             .setMaxConnTotal(Integer.MAX_VALUE)
             .setMaxConnPerRoute(Integer.MAX_VALUE);

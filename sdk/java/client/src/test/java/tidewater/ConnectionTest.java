@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Collections.nCopies;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpServer;
@@ -12,7 +13,9 @@ import com.sun.net.httpserver.HttpsServer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.SocketException;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.security.KeyStore;
@@ -20,9 +23,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.FutureTask;
 import java.util.function.BiFunction;
 import javax.net.ssl.SSLContext;
+import org.apache.hc.client5.http.impl.InMemoryDnsResolver;
 import org.apache.hc.core5.ssl.SSLContexts;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,6 +63,49 @@ class ConnectionTest {
     }
   }
 
+  /** Two are enough to use up a call's time, and a liar's 4,000 would take two hours. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4000})
+  void aNameWhoseAddressesAreSilentIsLeftForAFormerUrl(int addresses) throws Exception {
+    InetAddress loopback = InetAddress.getByName("127.0.0.1");
+    var names = new InMemoryDnsResolver();
+    names.add("silent.invalid", nCopies(addresses, loopback).toArray(InetAddress[]::new));
+    names.add("127.0.0.1", loopback);
+    HttpServer former = answering("7");
+    var queued = new ArrayList<Socket>();
+    try (var silent = new ServerSocket(0, 1, loopback);
+        var http = Connection.http(Optional.empty(), names)) {
+      // Once its queue is full, it neither accepts nor refuses.
+      assertThrows(
+          SocketTimeoutException.class,
+          () -> {
+            while (queued.add(new Socket())) {
+              queued.get(queued.size() - 1).connect(silent.getLocalSocketAddress(), 1000);
+            }
+          });
+      var published = new Endpoint(null, URI.create("http://silent.invalid:" + silent.getLocalPort()));
+      var formerUrls = List.of("http://127.0.0.1:" + former.getAddress().getPort());
+      var moving = new Connection(published, formerUrls, http);
+      assertTimeoutPreemptively(
+          Duration.ofMinutes(1),
+          () -> {
+            while (true) {
+              try {
+                assertEquals(7, moving.get("x").intValue());
+                return;
+              } catch (UnavailableException onASlowMachine) {
+                // The former URL gets only 3 s too.
+              }
+            }
+          });
+    } finally {
+      former.stop(0);
+      for (Socket socket : queued) {
+        socket.close();
+      }
+    }
+  }
+
   /** Each of the first three takes 30 to 50 times its size in memory. */
   @Test
   void anAnswerIsNotParsedIfThatWouldFillTheMemory() throws Exception {
@@ -75,7 +123,7 @@ class ConnectionTest {
     assertEquals(1024 * 800 + 1, answerOf(receipts, 1024).size());
   }
 
-  private static JsonNode answerOf(String answer, int transfers) throws Exception {
+  private static HttpServer answering(String answer) throws Exception {
     var server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     server.createContext(
         "/",
@@ -87,6 +135,11 @@ class ConnectionTest {
           }
         });
     server.start();
+    return server;
+  }
+
+  private static JsonNode answerOf(String answer, int transfers) throws Exception {
+    HttpServer server = answering(answer);
     try {
       URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
       JsonNode body = Json.MAPPER.valueToTree(Map.of("transfers", nCopies(transfers, "")));
