@@ -15,3 +15,5 @@ The planted bugs are `a-refusal-from-a-former-url` and `the-logs-end-from-a-form
 
 **Cost.** While fewer than f+1 members answer at their published URLs, a transfer that only validators can see to be invalid ends as expired, at its deadline, in place of refused at once.
 A read past the log's end then fails as unconfirmed, so `tidewater log` prints every record and then an error. Following the log is as before.
+
+**Review.** By reading: an endpoint that has objected is not asked again, so none counts twice and nothing spins when all have. "Not a former URL" is learned before the call and stays true. `read_log` asks each member once, and ends.

@@ -13,3 +13,5 @@ Rust and Python have no `find`, and their outboxes go on to read the next file w
 **Tests.** `norOnceTheOtherPaymentOfItsUetrHasExpired` and `anAttemptThatCannotBeSeenIsNotTakenForNone` failed before.
 
 **Cost.** One synced file for each such `AM05`.
+
+**Review.** By reading: a note never hides a payment, since a rejection looks for the order afterwards and reports its receipt. A kill before the note has reported nothing.

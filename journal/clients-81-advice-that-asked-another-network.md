@@ -14,3 +14,5 @@ Whatever is given the transfer itself, as `submit` and the outboxes are, refuses
 **Tests.** `the_advice_after_a_silence_asks_the_network_that_was_paid` failed before. `a_proof_of_expiry_says_nothing_of_another_network` passed already.
 
 **Cost.** None.
+
+**Review.** The argument holds. An id names no network, the proof names the one that was asked, and the other advice, after "not known yet", names the genesis too.

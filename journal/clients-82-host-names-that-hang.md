@@ -12,3 +12,5 @@ We did not stage it with a resolver that hangs. The test takes the threads direc
 
 **The other SDKs.** By reading: Python and Java give each call a thread, from no pool that can fill, so a lookup that hangs holds up only that call. A URL that points at an honest member draws only the calls that a liar's own would.
 Python had another fault: [clients-83](clients-83-names-with-thousands-of-addresses.md).
+
+**Review.** By reading: the connector has the settings that `tonic`'s own had, and TLS is still laid over it.

@@ -39,7 +39,7 @@ record Bank(
 
   Status settle(Part transaction) throws InterruptedException {
     try {
-      rejections.checkSalt(wallet.address(), memos);
+      new Pairing(rejections.folder(), rejections.network(), wallet.address(), memos).check();
       Instruction instruction;
       try {
         instruction = Instruction.of(transaction);

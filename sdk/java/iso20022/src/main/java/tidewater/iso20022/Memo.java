@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import tidewater.Bytes;
+import tidewater.Order;
 
 /**
  * Makes and recognizes a payment's memo. The ledger is public and is kept for ever, so the memo holds
@@ -35,6 +36,20 @@ record Memo(String salt) {
   /** Differs for another salt, and does not show the salt. */
   Bytes fingerprint() {
     return Bytes.of(hash("salt", List.of()));
+  }
+
+  /** Whether the order looks like a gateway's, with a short hash of the currency that it pays. */
+  static boolean showsASalt(Order order) {
+    int size = order.memo().size();
+    return order.action().legs().size() == 2
+        && order.reference().toString().matches(Instruction.UETR)
+        && (size == HASH_BYTES + 8 * TAG_BYTES || size == HASH_BYTES + 10 * TAG_BYTES);
+  }
+
+  /** For an order that {@link #showsASalt}: whether it is this one. The currency is term 1. */
+  boolean hasMade(Order order) {
+    String currency = order.action().legs().get(0).amount().currency();
+    return holds(order.memo(), HASH_BYTES + TAG_BYTES, tag(order.reference().toString(), 1, currency));
   }
 
   /** An outbox may hold one with fewer short hashes, or one made from a UETR in capitals. */
