@@ -39,6 +39,7 @@ The same scenario with only the quota changed, each in the seed's own course and
 
 We did not mend it. Spreading a small quota over the time that a commit takes might fill the batches. We have not tried that, and it would not tell a transfer in the backlog "busy".
 `p6_no_transfer_waits_long_behind_a_backlog_that_a_small_quota_cannot_clear` is expected to fail, and requires the seed to hold with a quota of 16.
+A review found that mark sound. Its eight courses are fixed, the drawn one comes first, and any other finding in the one that fails breaks the test, a pause of 10 s too. It sets no limit on the one wait.
 
 ## Refusing in the SDK: tried, and not kept
 

@@ -50,6 +50,7 @@ A seed reports only its first finding. A fork, lost data, a wrong answer and a g
 But this mark and that of limits-21 excused any wait at all, and any number of transfers without a receipt. The lab also says nothing of a fault that never took effect, once a seed has failed.
 A mark can now set limits on other figures, excuses only P6, and demands that each fault took effect. The script's examples test that.
 This one allows a p99 of under 55 s, and under 1% without a receipt. At 9a790e52 seed 0 had 43 s, all was acked, and the longest gap was 7.2 s.
+A second reader compared all five with the order in which the simulator judges, and with the old marks. None is looser. The limit on how many seeds a rare bug may fail is applied by `merge`, since a piece has too few. The long parts were not run again.
 
 ## One more attempt on two vCPUs
 

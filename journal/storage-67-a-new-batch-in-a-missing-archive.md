@@ -13,3 +13,4 @@ The validator fetched its history, executed the batch's block from memory, and w
 
 **Review.** A scrub that was under way repeated its present part at each loss, and so might never end: [storage-68](storage-68-a-scrub-that-began-again-and-again.md).
 The planted bug `salvage-ends-at-execution` had gained the edit of `salvage-misses-new-batches`, so the test above caught it whatever its own tests did. Now only its own count.
+A second review ran that. With both edits one of its own tests fails, and with either edit alone they pass, so the planted bug needs both.

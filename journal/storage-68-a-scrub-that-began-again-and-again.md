@@ -10,3 +10,6 @@ The scrub never finished that part, so the validator was not whole even while th
 **Test.** `w10_a_scrub_ends_although_the_archive_keeps_coming_and_going`, which failed before. `w10_a_note_on_newer_blocks_outlives_the_check_that_is_under_way` shows that the new note is kept, and so does the planted bug `check-drops-newer-note`.
 
 **Cost.** None. Each loss still costs one short scrub, which comes before the next part.
+
+**Review.** Nothing was found, by reading. A check removes no block above the newest loss, in whatever order losses and damage come, and the new notes are durable before the old one goes.
+The blocks below are the sweep's for as long as the archive is missing, and history is not whole until that has ended.

@@ -81,9 +81,13 @@ impl ArchiveConfig {
     /// Options for a store that archives as set here. The object store is not contacted, so one
     /// that is down cannot keep a validator from starting.
     pub fn store_options(&self) -> Result<Options, ConfigError> {
-        let folder = self.is_folder().then(|| PathBuf::from(&self.location));
+        let objects = self.objects()?;
+        // The client follows symbolic links once too, and both must mean the same folder.
+        let folder = self.is_folder().then(|| fs::canonicalize(&self.location)).transpose();
+        let folder =
+            folder.map_err(|source| ConfigError::File { path: (&self.location).into(), source })?;
         Ok(Options {
-            archive: Some(Arc::new(ObjectArchive::new(self.objects()?, folder))),
+            archive: Some(Arc::new(ObjectArchive::new(objects, folder))),
             // A bucket that is not there refuses objects by itself.
             archive_needs_marker: self.needs_marker && self.is_folder(),
             segment_bytes: u64::from(self.segment_kib) << 10,

@@ -1,7 +1,8 @@
 //! Blocking calls, with deadlines, to an asynchronous object store.
 
 use std::error::Error;
-use std::io;
+use std::fs::File;
+use std::io::{self, Read};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use std::time::{Duration, Instant};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryError};
 use parking_lot::Mutex;
+use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use tidewater_storage::Archive;
 use tidewater_storage::disk::create_folder;
@@ -117,6 +119,22 @@ fn is_unsupported(error: &object_store::Error) -> bool {
         })
 }
 
+/// `None` if it is absent. An open folder stays on its file system, whatever is mounted meanwhile,
+/// so the witness and the object are looked for in the same one.
+fn read_beside(folder: &File, name: &str, witness: &str) -> io::Result<Option<Vec<u8>>> {
+    let open = |name: &str| {
+        rustix::fs::openat(folder, name, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())
+    };
+    let object = open(name);
+    open(witness).map_err(|error| io::Error::other(format!("cannot open {witness}: {error}")))?;
+    if object.as_ref().is_err_and(|&error| error == Errno::NOENT) {
+        return Ok(None);
+    }
+    let mut bytes = Vec::new();
+    File::from(object?).read_to_end(&mut bytes)?;
+    Ok(Some(bytes))
+}
+
 impl Archive for ObjectArchive {
     fn put(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
         let (objects, path) = (self.objects.clone(), Path::from(name));
@@ -160,6 +178,21 @@ impl Archive for ObjectArchive {
             .map(Vec::from)
     }
 
+    fn get_beside(&self, name: &str, witness: &str) -> io::Result<Vec<u8>> {
+        let Some(folder) = self.folder.clone() else { return self.get(name) };
+        let (name, witness) = (name.to_owned(), witness.to_owned());
+        let read = move || read_beside(&File::open(folder)?, &name, &witness);
+        let found = self.wait_for(SEGMENT_TIMEOUT, async move {
+            // No other failure may pass for an object that is absent or damaged.
+            let failed = |error: io::Error| object_store::Error::Generic {
+                store: "folder",
+                source: error.into(),
+            };
+            tokio::task::spawn_blocking(read).await?.map_err(failed)
+        })?;
+        found.ok_or_else(|| io::ErrorKind::NotFound.into())
+    }
+
     fn get_range(&self, name: &str, range: Range<u64>) -> io::Result<Vec<u8>> {
         let (objects, path) = (self.objects.clone(), Path::from(name));
         let started = Instant::now();
@@ -199,6 +232,23 @@ impl Drop for ObjectArchive {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn w11_an_object_and_its_witness_are_read_in_one_place_although_the_mount_changes() {
+        let home = tempfile::tempdir().unwrap();
+        let mount = |file: &str| {
+            _ = std::fs::rename(home.path().join("archive"), home.path().join("away"));
+            std::fs::create_dir(home.path().join("archive")).unwrap();
+            std::fs::write(home.path().join("archive").join(file), file).unwrap();
+            File::open(home.path().join("archive")).unwrap()
+        };
+        let (stamped, other) = (mount("stamp"), mount("object"));
+        assert_eq!(read_beside(&stamped, "stamp", "stamp").unwrap().unwrap(), b"stamp");
+        assert_eq!(read_beside(&stamped, "object", "stamp").unwrap(), None);
+        for name in ["object", "absent"] {
+            read_beside(&other, name, "stamp").unwrap_err();
+        }
+    }
 
     #[test]
     fn only_a_file_system_without_hard_links_gets_a_plain_put() {

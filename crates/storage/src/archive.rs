@@ -26,11 +26,26 @@ pub trait Archive: Send + Sync {
     /// Reads a whole object.
     fn get(&self, name: &str) -> io::Result<Vec<u8>>;
 
+    /// Like [`Self::get`], but only in a place that has the object `witness` too. Any other gives an
+    /// error that is not "not found". A store that cannot tie two reads to one place does a plain get.
+    fn get_beside(&self, name: &str, _witness: &str) -> io::Result<Vec<u8>> {
+        self.get(name)
+    }
+
     /// Reads a part of an object. A range that runs past its end is cut short.
     fn get_range(&self, name: &str, range: Range<u64>) -> io::Result<Vec<u8>>;
 
     /// Makes every call that is waiting, and every later one, fail at once.
     fn close(&self);
+}
+
+/// Reads a whole object, beside the witness if there is one.
+pub(crate) fn get_beside(
+    archive: &dyn Archive,
+    object: &str,
+    witness: Option<&str>,
+) -> io::Result<Vec<u8>> {
+    witness.map_or_else(|| archive.get(object), |witness| archive.get_beside(object, witness))
 }
 
 /// What becomes of an object that has the name already.
@@ -43,13 +58,15 @@ pub(crate) enum IfTaken {
 
 /// Stores an object, and makes sure that it reads back unchanged.
 ///
-/// A mount point takes objects and gives them back too. So `check_place` must find the right
+/// A mount point takes objects and gives them back too. So it is read beside `witness`, which only
+/// the right archive has. Not every store can do that, so `check_place` must also find the right
 /// archive between the two calls, and after them (W11).
 pub(crate) fn put_and_compare(
     archive: &dyn Archive,
     object: &str,
     if_taken: IfTaken,
     bytes: Vec<u8>,
+    witness: Option<&str>,
     check_place: impl Fn() -> Result<(), Error>,
 ) -> Result<(), Error> {
     let failed = |reason: &str| Error::Unavailable(format!("cannot archive {object}: {reason}"));
@@ -64,7 +81,7 @@ pub(crate) fn put_and_compare(
         Err(error) => return Err(failed(&error.to_string())),
     };
     check_place()?;
-    match archive.get(object) {
+    match get_beside(archive, object, witness) {
         Ok(stored) if xxh3_128(&stored) == hash => check_place(),
         Ok(_) => Err(failed(mismatch)),
         Err(error) => Err(failed(&error.to_string())),

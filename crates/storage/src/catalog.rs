@@ -8,7 +8,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{Digest, Height, codec};
 
-use crate::archive::{IfTaken, put_and_compare};
+use crate::archive::{IfTaken, get_beside, put_and_compare};
 use crate::index::RunSummary;
 use crate::log::Stamp;
 use crate::objects::Versions;
@@ -62,9 +62,13 @@ fn place(folder: FolderKey) -> (String, FolderKey) {
 
 impl Catalog {
     /// `None` if the archive has none, or one that this validator did not write.
-    pub fn fetch(archive: &dyn Archive, folder: FolderKey) -> Result<Option<Self>, Error> {
+    pub fn fetch(
+        archive: &dyn Archive,
+        stamp: &Stamp,
+        folder: FolderKey,
+    ) -> Result<Option<Self>, Error> {
         let (object, key) = place(folder);
-        let bytes = match archive.get(&object) {
+        let bytes = match get_beside(archive, &object, stamp.witness()) {
             Ok(bytes) => bytes,
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             Err(error) => return Err(Error::Unavailable(format!("cannot read {object}: {error}"))),
@@ -86,7 +90,9 @@ impl Catalog {
         let (object, key) = place(folder);
         let record = Record::encoding(Key::numbered(Kind::Catalog, 0), self);
         let bytes = record.encode_alone(key.seal(&object));
-        put_and_compare(archive, &object, IfTaken::Replace, bytes, || stamp.check())
+        put_and_compare(archive, &object, IfTaken::Replace, bytes, stamp.witness(), || {
+            stamp.check()
+        })
     }
 
     /// Whether it relies on the data folder with this key. If another folder wrote it, then this one

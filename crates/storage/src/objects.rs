@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, RwLock};
 
-use crate::archive::{IfTaken, put_and_compare};
+use crate::archive::{IfTaken, get_beside, put_and_compare};
 use crate::catalog::Inheritance;
 use crate::log::Stamp;
 use crate::record::{FolderKey, Key, Kind, Record};
@@ -154,7 +154,7 @@ impl Objects {
         archive: &dyn Archive,
         file: Archived<'_>,
     ) -> Result<Option<Vec<u8>>, Error> {
-        fetch(archive, &self.name(self.volume.key(), file))
+        fetch(archive, &self.name(self.volume.key(), file), None)
     }
 
     /// Leaves this folder's copy of a file behind, so that the next is stored under another name.
@@ -180,17 +180,18 @@ impl Objects {
         if self.are_versions_lost() {
             return Err(Error::Unavailable("the archive's catalog has not been read yet".into()));
         }
-        let folder = self.volume.key();
+        let (folder, witness) = (self.volume.key(), stamp.witness());
         let mut version = self.version(folder, file);
         let mut has_spoiled_one = false;
         loop {
             let object = name_of(folder, file, version);
             let is_unfinished = self.unfinished.lock().contains(&object);
             if self.failures.lock().get(&object).is_some_and(|&it| it >= MOST_FAILURES) {
+                has_spoiled_one |= is_unfinished;
                 version += 1;
                 continue;
             }
-            let read = || self.fetch_or_count(archive, &object);
+            let read = || self.fetch_or_count(archive, &object, witness);
             match stamp.confirm(read()?, read)? {
                 Some(stored) if stored != bytes => {
                     has_spoiled_one |= is_unfinished;
@@ -198,14 +199,16 @@ impl Objects {
                 }
                 Some(_) if !is_unfinished => break stamp.check()?,
                 _ => {
-                    let check = || stamp.check();
-                    // Otherwise a store that changes all it gets would use up a name at every try.
+                    let put = |object: &str, if_taken, bytes| {
+                        put_and_compare(archive, object, if_taken, bytes, witness, || stamp.check())
+                    };
+                    // Otherwise a store that gives nothing back unchanged would use up name after name.
                     if has_spoiled_one {
                         let trial = format!("{}.trial", name_of(folder, file, 0));
-                        put_and_compare(archive, &trial, IfTaken::Replace, bytes.clone(), check)?;
+                        put(&trial, IfTaken::Replace, bytes.clone())?;
                     }
                     self.unfinished.lock().insert(object.clone());
-                    put_and_compare(archive, &object, IfTaken::Keep, bytes, check)?;
+                    put(&object, IfTaken::Keep, bytes)?;
                     self.unfinished.lock().remove(&object);
                     break;
                 }
@@ -219,8 +222,9 @@ impl Objects {
         &self,
         archive: &dyn Archive,
         object: &str,
+        witness: Option<&str>,
     ) -> Result<Option<Vec<u8>>, Error> {
-        fetch(archive, object)
+        fetch(archive, object, witness)
             .inspect(|_| _ = self.failures.lock().remove(object))
             .inspect_err(|_| *self.failures.lock().entry(object.into()).or_default() += 1)
     }
@@ -235,8 +239,12 @@ impl Objects {
     }
 }
 
-fn fetch(archive: &dyn Archive, object: &str) -> Result<Option<Vec<u8>>, Error> {
-    match archive.get(object) {
+fn fetch(
+    archive: &dyn Archive,
+    object: &str,
+    witness: Option<&str>,
+) -> Result<Option<Vec<u8>>, Error> {
+    match get_beside(archive, object, witness) {
         Ok(stored) => Ok(Some(stored)),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(error) => Err(Error::Unavailable(format!("cannot read {object}: {error}"))),

@@ -17,6 +17,8 @@ pub enum Health {
     Unreachable,
     /// It changes a byte of what it is given.
     Careless,
+    /// What it is given goes to cold storage at once.
+    Freezing,
 }
 
 /// An archive that a test can look into, count the requests of, and break.
@@ -70,6 +72,9 @@ impl MemoryArchive {
     fn store(&self, name: &str, mut bytes: Vec<u8>, replaces: bool) -> io::Result<()> {
         if let Some(first) = bytes.first_mut() {
             *first ^= u8::from(*self.health.lock() == Health::Careless);
+        }
+        if *self.health.lock() == Health::Freezing {
+            self.cold.lock().insert(name.into());
         }
         let mut objects = self.reach()?;
         if !replaces && objects.contains_key(name) {

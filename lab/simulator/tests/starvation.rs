@@ -61,6 +61,8 @@ fn longest_gap_from(run: &Run, seconds: Range<f64>) -> Duration {
     let acked = run.submissions.iter().filter(|it| it.position().is_some());
     let mut times: Vec<_> = acked.map(|it| it.ended_at.since(run.origin)).collect();
     times.sort();
+    let have_resumed = times.last().is_some_and(|last| last.as_secs_f64() >= seconds.end);
+    assert!(have_resumed, "receipts stop for good in seed {}", run.seed);
     let meant = times.windows(2).filter(|pair| seconds.contains(&pair[0].as_secs_f64()));
     meant.map(|pair| pair[1] - pair[0]).max().unwrap_or_default()
 }

@@ -69,7 +69,7 @@ impl Log {
     }
 
     fn fetch_catalog(&self, archive: &dyn Archive) -> Result<Known, Error> {
-        let read = || Catalog::fetch(archive, self.volume.key());
+        let read = || Catalog::fetch(archive, &self.stamp, self.volume.key());
         let catalog = self.stamp.confirm(read()?, read)?;
         let own = catalog.as_ref().and_then(|catalog| catalog.own_part(self.volume.key()));
         self.restore_lost_files(catalog.as_ref())?;

@@ -7,6 +7,7 @@ use lru::LruCache;
 use parking_lot::Mutex;
 
 use super::read_ahead::ReadAhead;
+use crate::archive::get_beside;
 use crate::objects::{Archived, Objects};
 use crate::record::{FolderKey, Key, Location, Record};
 use crate::record_file::RecordFile;
@@ -107,13 +108,14 @@ impl Segments {
     }
 
     /// A whole segment, unchecked. `None` if it is nowhere to be found.
-    pub fn read_all(&self, segment: u64) -> Result<Option<Vec<u8>>, Error> {
+    pub fn read_all(&self, segment: u64, witness: Option<&str>) -> Result<Option<Vec<u8>>, Error> {
         let name = file_name(segment);
         let outcome = match (self.local(segment)?, &self.archive) {
             (Some(file), _) => file.read_all_but_bad_sectors(),
-            (None, Some(archive)) => archive
-                .get(&self.object(self.volume.key(), segment))
-                .map_err(|error| Error::reading(&name, 0, &error)),
+            (None, Some(archive)) => {
+                get_beside(archive.as_ref(), &self.object(self.volume.key(), segment), witness)
+                    .map_err(|error| Error::reading(&name, 0, &error))
+            }
             (None, None) => Err(Error::damaged(&name, 0)),
         };
         match outcome {

@@ -76,7 +76,7 @@ impl Log {
         let is_local = self.segments.is_local(self.volume.key(), segment);
         let checked = if is_local { Ok(()) } else { self.stamp.check() };
         let counts = !is_local && checked.is_ok();
-        let read = || self.segments.read_all(segment);
+        let read = || self.segments.read_all(segment, self.stamp.witness().filter(|_| counts));
         match read() {
             // An empty run would hide for good what is only out of reach (W11).
             Ok(None) => checked.and_then(|()| self.stamp.confirm(None, read)),

@@ -21,6 +21,7 @@ const MISSING: &str = "the archive is not the one that this data folder has used
 
 pub struct Stamp {
     volume: Volume,
+    object: String,
     archive: Option<Arc<dyn Archive>>,
     needs_marker: bool,
     is_made: AtomicBool,
@@ -35,12 +36,18 @@ impl Stamp {
         let is_made = volume.open(FILE)?.is_some().into();
         let (archive, needs_marker) = (options.archive.clone(), options.archive_needs_marker);
         let (is_missing, returns) = Default::default();
-        Ok(Self { volume, archive, needs_marker, is_made, is_missing, returns })
+        let object = volume.key().object_name(OBJECT);
+        Ok(Self { volume, object, archive, needs_marker, is_made, is_missing, returns })
     }
 
     /// Whether a segment that is not in the data folder may be elsewhere.
     pub fn may_have_archived(&self) -> bool {
         self.archive.is_some() || self.is_made.load(Ordering::Acquire)
+    }
+
+    /// An object that only the right archive has, once one has been used.
+    pub fn witness(&self) -> Option<&str> {
+        self.is_made.load(Ordering::Acquire).then_some(&self.object)
     }
 
     pub fn is_missing(&self) -> bool {
@@ -77,7 +84,7 @@ impl Stamp {
         if !self.is_made.load(Ordering::Acquire) {
             return Ok(());
         }
-        let is_there = match self.archive.as_deref().map(|archive| get(archive, &self.object())) {
+        let is_there = match self.archive.as_deref().map(|archive| get(archive, &self.object)) {
             Some(Ok(_)) => true,
             Some(Err(error)) if error.kind() != io::ErrorKind::NotFound => {
                 return Err(Error::Unavailable(format!("cannot reach the archive: {error}")));
@@ -96,9 +103,15 @@ impl Stamp {
             return self.check();
         }
         self.check_marker(archive)?;
-        put_and_compare(archive, &self.object(), IfTaken::Replace, b"tidewater".into(), || {
-            self.check_marker(archive)
-        })?;
+        let marker = self.needs_marker.then_some(ARCHIVE_MARKER);
+        put_and_compare(
+            archive,
+            &self.object,
+            IfTaken::Replace,
+            b"tidewater".into(),
+            marker,
+            || self.check_marker(archive),
+        )?;
         self.volume.create(FILE)?;
         self.is_made.store(true, Ordering::Release);
         Ok(())
@@ -122,9 +135,5 @@ impl Stamp {
     pub fn forget(volume: &Volume) -> Result<(), Error> {
         volume.remove(FILE)?;
         volume.sync_names()
-    }
-
-    fn object(&self) -> String {
-        self.volume.key().object_name(OBJECT)
     }
 }
