@@ -31,3 +31,9 @@ A copy does harm because its receipt is earned by the liar that holds the attemp
 
 **What is left.** In the run that we traced, 80 of the 93 failures had been found lost, and most of those that we read then waited in the client until they expired. F6 sends a transfer with under 5 s left last,
 and not at all with less than the needed time, which the stall had raised to about 4 s. F14 does not look at transfers that wait there. To send them first is the next thing to try, but F6 is what keeps an overload from collapsing.
+
+**Review.** By reading, a last call is a move like F8's: the first holder's receipt still counts, no objection is added, and "expired" still needs its proof.
+We ran the model with and without F14, with ten kinds of trouble, `via` included, 4 to 100 validators and deadlines of 3 to 15 s, 20 seeds each. Every transfer ended once. Under a mild overload the late ones and the repeats rose by about 2% at most.
+But the cost above is too low for short deadlines. With 3 to 8 s, slow honest validators and quick liars that drop some transfers, a last call often goes to a liar.
+Repeats then rose by up to 70%, and the late transfers by up to 11% among 16 validators, while among 100 they fell by up to 43%. With 15 s the repeats rose by under 1%. A last call can also count as a setback, and then goes to several validators (F11).
+The Python and Java SDKs do not wait longer because receipts were slow. But they give a validator up to 8 s however near the deadline is, which [the API's page](../docs/api.md#how-the-sdks-fail-over) now says.

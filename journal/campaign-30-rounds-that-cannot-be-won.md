@@ -21,4 +21,8 @@ But so did one run of the old code, with 6.2 s, after two with 8.6 and 10.2 s. S
 
 **What is left.** The same liars send old certificates to everyone, and only a new leader verifies those. A group with a forgery is verified again one by one, up to 96 certificates at a time.
 With a tenth of a core, each winner then fell 1 to 3 s behind and was deposed, up to twelve in a row. That this is the cause is by reading, but without those lies nobody was deposed. Receipts went on, slowly.
-To refuse a certificate by its epoch would pass this run, and do nothing against one that is labelled anew, so we left it.
+To refuse a certificate by its epoch would pass this run, and do nothing against one that is labelled anew, so we left it. It is now [campaign-31](campaign-31-forgeries-await-each-new-leader.md).
+
+**Review.** Nothing found. Wherever a ban draws this complaint, the same liars could have sent timeouts in its place, and f+1 of those always ended the round.
+In `bans.rs`, liars are banned at some validators, on and off, give up rounds at others, and keep complaining. They draw no honest complaint. A restart costs two rounds with the fix and without it, and the longest wait fell from 2.6 to 1.0 s.
+Both tests fail if the rule asks for one voter more than a quorum. Their liars do not stand in elections, so that they gain nothing in ordering-6 is by the argument alone.

@@ -3,6 +3,7 @@
 
 mod backlogs;
 mod backoff;
+mod bans;
 mod complaints;
 mod equivocation;
 mod forgeries;

@@ -99,8 +99,11 @@ impl Network {
                 let checks = job.signature_checks();
                 self.node_mut(index).signature_checks += checks;
                 let slowness = if checks == 0 { Duration::ZERO } else { slowness };
-                let outcome = Event::Outcome(job.run(&self.keys.committee));
-                self.schedule(SIGNATURE_CHECK * checks as u32 + slowness, index, outcome);
+                let (outcome, time) = match &mut self.cores {
+                    Some(cores) => cores.run(index, job, self.now),
+                    None => (job.run(&self.keys.committee), SIGNATURE_CHECK * checks as u32),
+                };
+                self.schedule(time + slowness, index, Event::Outcome(outcome));
             }
             Action::Persist(record) => {
                 let delay = SYNC + slowness + self.node(index).disk_slowness;

@@ -1,6 +1,7 @@
 //! A committee of ordering machines, with their links, disks and workers, in virtual time.
 
 mod audit;
+mod cores;
 mod events;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +18,7 @@ use tidewater_protocol::{
 use tidewater_scenario::Wan;
 use tidewater_testkit::{START, TestNetwork};
 
+pub use self::cores::Cores;
 use self::events::Event;
 
 pub const fn ms(milliseconds: u64) -> Duration {
@@ -71,6 +73,8 @@ pub struct Network {
     /// For each validator's next start.
     pub config: Config,
     pub incumbent: Option<ValidatorIndex>,
+    /// Without them, jobs run side by side, and cost what they would if nobody lied.
+    pub cores: Option<Cores>,
     delays: Vec<Vec<Duration>>,
     meddler: Box<dyn FnMut(&mut Letter)>,
     events: BTreeMap<(Timestamp, u64), (u16, u32, Event)>,
@@ -115,6 +119,7 @@ impl Network {
             waits: Vec::new(),
             config: Config::default(),
             incumbent: None,
+            cores: None,
             delays: vec![vec![ms(5); size]; size],
             meddler: Box::new(|_| {}),
             events: BTreeMap::new(),
