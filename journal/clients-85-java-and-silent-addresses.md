@@ -12,3 +12,5 @@
 **Test.** `aNameWhoseAddressesAreSilentIsLeftForAFormerUrl` fails without it, for 2 addresses and for 4,000. The late address and the missing route were tried by hand, before and after.
 
 **Cost.** The SDK extends two classes of the HTTP library, with hooks that it marks as internal. The test would show if a new version stopped calling them.
+
+**Review.** By hand, through a proxy: a wrong name and an untrusted certificate are refused, and the proxy sees no token. 1,000 calls to a dead proxy left no thread and no socket.

@@ -44,7 +44,7 @@ record Pairing(Path folder, Bytes network, Address wallet, Memo memos) {
     }
   }
 
-  /** Fails if either was used with another. Settings that are refused leave nothing behind. */
+  /** Fails if either was used with another. Settings that are refused do not tie the wallet. */
   void check() throws IOException {
     String salt = memos.fingerprint().toString();
     var ofWallet = new Note(path(wallet + ".salt"), salt, ANOTHER_SALT);
@@ -54,8 +54,9 @@ record Pairing(Path folder, Bytes network, Address wallet, Memo memos) {
     ofSalt.check();
     if (!isNoted) {
       checkOrders();
-      ofWallet.keep();
+      // A rival or a kill may leave only the first. A bank can give up a salt, but not its wallet.
       ofSalt.keep();
+      ofWallet.keep();
     }
   }
 

@@ -1,0 +1,11 @@
+# clients-86: a race for a salt locked a wallet out of the gateway
+
+**How it showed.** In a review of [clients-84](clients-84-another-wallet.md). Two banks start on one outbox at once, both with the example's salt. The loser is rightly refused, but it was then refused with any other salt too. It got only `PDNG`, so no answer was wrong.
+
+**Cause.** The file that ties the wallet was made first, and stayed when the second could not be made. A kill between the two could leave the same.
+
+**Fix.** The file that ties the salt comes first. What a race or a kill leaves then holds only a salt that nothing was paid with.
+
+**Test.** `aBankThatLosesARaceForASaltCanTakeAnother` failed before.
+
+**Cost.** None.
