@@ -15,4 +15,4 @@ So did `test_the_java_example_takes_a_reference_beyond_ascii_only_as_utf_8`, but
 **Cost.** A few true texts are refused too, such as `CAFÉ–42` with a dash, whose only two such characters happen to form one in UTF-8. A payment that was made under a refused text can be repeated by its reference's hexadecimal digits.
 
 **Review.** We tried each word beyond ASCII in the translations of a Debian system, also in capitals. None was refused in French, German, Swedish, Danish or Finnish. In Spanish, Portuguese, Icelandic and Vietnamese the rule met one each, which ended in a quotation mark or an ellipsis.
-Czech and Slovak lose about 2 in 1,000, such as `VÝŠKU`, if the reference has no other such letter. That is an error before anything is signed. By reading, the three SDKs refuse the same texts: the five bytes on which their tables differ are control characters.
+Until [clients-87](clients-87-czech-and-slovak-words.md), Czech and Slovak lost about 2 in 1,000, such as `VÝŠKU`, if the reference has no other such letter. That is an error before anything is signed. By reading, the three SDKs refuse the same texts: the five bytes on which their tables differ are control characters.

@@ -8,6 +8,8 @@ use crate::{Digest, Reference};
 const HYPHENS: [usize; 4] = [8, 13, 18, 23];
 /// What the bytes from 0x80 to 0x9f mean in Windows-1252. The others are as in Latin-1.
 const WINDOWS_1252: &str = "€\u{81}‚ƒ„…†‡ˆ‰Š‹Œ\u{8d}Ž\u{8f}\u{90}‘’“”•–—˜™š›œ\u{9d}žŸ";
+/// Pairs of these are valid UTF-8 by chance, in Czech and Slovak words such as `VÝŠKU`.
+const CZECH_AND_SLOVAK: &str = "ÉÍÓÔÚÝŠŽšž";
 
 impl Reference {
     /// From a UETR, an invoice number or any other text. `None` if the text is empty, or looks
@@ -51,7 +53,8 @@ fn is_misread(text: &str) -> bool {
     let listed = |character| (0x80..).zip(WINDOWS_1252.chars()).find(|(_, it)| *it == character);
     let byte = |character| u8::try_from(character).ok().or(listed(character).map(|it| it.0));
     let bytes: Option<Vec<u8>> = text.chars().map(byte).collect();
-    !text.is_ascii() && bytes.is_some_and(|bytes| str::from_utf8(&bytes).is_ok())
+    let is_telling = |it: char| !it.is_ascii() && !CZECH_AND_SLOVAK.contains(it);
+    text.contains(is_telling) && bytes.is_some_and(|bytes| str::from_utf8(&bytes).is_ok())
 }
 
 /// Control characters, marks that are not drawn, and all white space but the plain space. The list is
@@ -89,6 +92,17 @@ mod tests {
         }
         for text in ["AÑO", "5€", "請求", "SÃO", "Nº 5", "É–é", "É–Č", "à¡"] {
             assert!(Reference::from_text(text).is_some(), "{text}");
+        }
+    }
+
+    /// The last two are Ď and Úžas when they have been misread.
+    #[test]
+    fn czech_and_slovak_words_are_not_taken_for_misread() {
+        for text in ["VÝŠKU", "TÉŽ", "NÍŽE", "MÔŽE", "RÓŽA", "Úžas", "Úšklebek"] {
+            assert!(Reference::from_text(text).is_some(), "{text}");
+        }
+        for text in ["ÄŽ", "ÃšÅ¾as"] {
+            assert_eq!(Reference::from_text(text), None, "{text}");
         }
     }
 }

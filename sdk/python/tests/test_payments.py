@@ -229,6 +229,14 @@ def test_a_reference_that_was_read_as_latin_1_or_windows_1252_is_refused() -> No
         reference(text)
 
 
+def test_czech_and_slovak_words_are_not_taken_for_misread() -> None:
+    for text in ("VÝŠKU", "TÉŽ", "NÍŽE", "MÔŽE", "RÓŽA", "Úžas", "Úšklebek"):
+        reference(text)
+    for text in ("Ď", "Úžas"):
+        with pytest.raises(ValueError):
+            reference(text.encode().decode("cp1252"))
+
+
 def test_a_reference_with_a_lost_or_a_rare_invisible_character_is_refused() -> None:
     lost = "a\u00f1o".encode().decode("ascii", "replace")
     for text in (lost, "INV\ufff9", "INV\U0001bca0", "INV\U0001d173"):

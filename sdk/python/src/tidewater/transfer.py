@@ -160,6 +160,9 @@ def deadline_s(id: bytes) -> float:
 
 def _is_misread(text: str) -> bool:
     """Whether it is UTF-8 that was read as Windows-1252, which has every letter of Latin-1."""
+    # Pairs of these are valid UTF-8 by chance, in Czech and Slovak words such as VÝŠKU.
+    if all(it.isascii() or it in "ÉÍÓÔÚÝŠŽšž" for it in text):
+        return False
     try:
         return text.encode("cp1252").decode() != text
     except UnicodeError:

@@ -53,6 +53,10 @@ public record Reference(Bytes bytes) {
 
   /** Whether it is UTF-8 that was read as Windows-1252, which has every letter of Latin-1. */
   private static boolean isMisread(String text) {
+    // Pairs of these are valid UTF-8 by chance, in Czech and Slovak words such as VÝŠKU.
+    if (text.chars().allMatch(it -> it < 0x80 || "ÉÍÓÔÚÝŠŽšž".indexOf(it) >= 0)) {
+      return false;
+    }
     try {
       var bytes = Charset.forName("windows-1252").newEncoder().encode(CharBuffer.wrap(text));
       return !text.contentEquals(UTF_8.newDecoder().decode(bytes));

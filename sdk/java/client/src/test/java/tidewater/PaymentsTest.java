@@ -192,6 +192,15 @@ class PaymentsTest extends NetworkTest {
   }
 
   @Test
+  void czechAndSlovakWordsAreNotTakenForMisread() throws Exception {
+    List.of("VÝŠKU", "TÉŽ", "NÍŽE", "MÔŽE", "RÓŽA", "Úžas", "Úšklebek").forEach(Reference::of);
+    for (String text : List.of("Ď", "Úžas")) {
+      String misread = new String(text.getBytes("UTF-8"), "windows-1252");
+      assertThrows(IllegalArgumentException.class, () -> Reference.of(misread), misread);
+    }
+  }
+
+  @Test
   void aReferenceHasOneSpelling() {
     assertEquals(4, Reference.of("a\u00f1o").bytes().toString().indexOf("b1"));
     for (String text :
