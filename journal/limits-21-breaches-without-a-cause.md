@@ -68,3 +68,4 @@ On a third of a core, with the same intervals, some took over 25 s in 10 seeds. 
 **Review of the small cases.** Both repeat exactly. But the mark of limits-22 took any gap, and its first began 6.5 s after the crash, when receipts had resumed. It now takes only a gap that begins within 3 s of the crash.
 Seeds 12, 13 and 20 of the first 40 have one, of 12 to 20 s. Without the faults, their longest gap is under 7 s.
 A second review found that the new mark saw no gap if receipts never came again, which the old one did. That now breaks the test.
+A third reader found that the added assertion only makes the mark stricter: its message does not hold the mark's reason.

@@ -33,9 +33,13 @@ Of the 16 tests that noticed `object-replaced`, only one said "one was replaced"
 **Fix (W6, W9, W11).** These reads open the folder once, and then the object and the stamp relative to that handle. At the first use the marker takes the stamp's place. An open folder stays on its file system, so no timing can separate the two.
 The handle is not kept, since it would be dead after a mount has been renewed.
 
-**Test.** The four in `crates/archive/tests/mounts.rs` swap two real folders between calls. Each failed without the fix, which is the planted bug `read-without-a-witness`. It was not run with a real mount.
+**Test.** The four in `crates/archive/tests/mounts.rs` swap two real folders between calls. Each failed without the fix, which is the planted bug `read-without-a-witness`. It was not run with a real mount until its review.
 
-**Cost.** Two more opens for each such read. We did not measure that.
+**Cost.** Two more opens for each such read. We did not measure that. The archive's folder must now be readable, and not only searchable.
+
+**Review.** Nothing was found. By reading, only `ENOENT` for the object, with the witness open, passes for "absent". Ten odd names of the folder work, behind a symbolic link too.
+A real bind mount came and went 7,000 times while 519 segments moved: none was lost, and no handle leaked. That shows little, since none was lost without the fix either. The systemd unit was only read.
+`object-replaced` is still caught, and the mark that came back differs from a passing test only in the store's lack of that call.
 
 ## What is left
 

@@ -10,3 +10,5 @@ One segment was stored under ten names in 1,000 tries, and there was no end to t
 **Test.** `w13_nor_does_one_that_gives_an_error_for_every_new_object_use_up_more_names`, which failed before.
 
 **Cost.** One `.trial` object.
+
+**Review.** Nothing was found, by reading. A name that another folder has taken still needs no trial, and the trial never touches a name that is read later.

@@ -47,6 +47,9 @@ pub struct Keeper {
     unexecuted: Range<Height>,
     /// The batches that were in memory then, and that a later block could name. So are these.
     in_memory: BTreeSet<BatchDigest>,
+    /// The newest snapshot that the start found. If that did not load, the next start may yet load
+    /// it, and never meet a gap below it. So no check ends before the log has got there again (W10).
+    found_snapshot: Height,
     /// Over all history, for as long as the archive is missing (W11). It stays when it is done.
     salvage: Option<Sweep>,
     /// While it is missing: how often it had come back before, and the newest block that it may hold.
@@ -58,7 +61,7 @@ pub struct Keeper {
 }
 
 impl Keeper {
-    pub(crate) fn new(shared: Arc<Shared>) -> Self {
+    pub(crate) fn new(shared: Arc<Shared>, found_snapshot: Height) -> Self {
         let refill = Some(Sweep::over(shared.unfilled.lock().clone())).filter(|it| !it.is_done());
         let (taking, late_run, rebuild, scrub, salvage) = Default::default();
         let overdue_blocks = 0;
@@ -76,6 +79,7 @@ impl Keeper {
             scrub,
             unexecuted: Range::default(),
             in_memory: BTreeSet::new(),
+            found_snapshot,
             salvage,
             archive_loss: None,
             overdue_blocks,
@@ -285,7 +289,8 @@ impl Keeper {
             self.unexecuted.start = self.unexecuted.start.next();
         }
         let is_done = scrub.is_done() && self.unexecuted.is_empty() && self.in_memory.is_empty();
-        if is_done && unless_fatal(store.end_check())?.is_some() {
+        let reached = self.shared.executed_height().min(self.shared.durable_height());
+        if is_done && self.found_snapshot <= reached && unless_fatal(store.end_check())?.is_some() {
             self.scrub = None;
         }
         Ok(has_advanced)

@@ -73,6 +73,7 @@ impl Replica {
         let at_genesis = || Ledger::new(&founders, opening);
         let State { ledger, record, blocks, proof, unfilled, progress } =
             newest_state(&store, epochs.newest(), at_genesis)?;
+        let found_snapshot = store.snapshots()?.pop().unwrap_or(Height(0));
         let head = *ledger.head();
         let commit = proof.map(|proof| Verified::assume(Commit { blocks: blocks.clone(), proof }));
         let is_from_a_peer = unfilled.contains(&head.height);
@@ -140,7 +141,7 @@ impl Replica {
             writer: LogWriter::new(shared.clone()),
             executor: Executor::new(shared.clone(), schedule, votes),
             reader: Reader::new(shared.clone()),
-            keeper: Keeper::new(shared),
+            keeper: Keeper::new(shared, found_snapshot),
         })
     }
 }

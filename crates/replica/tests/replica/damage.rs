@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::mem::discriminant;
 
 use tidewater_lab_disk::MemoryDisk;
-use tidewater_protocol::Height;
+use tidewater_protocol::{Height, codec};
 use tidewater_storage::Disk;
 use tidewater_validator::{Execution, Write};
 
@@ -123,4 +123,46 @@ fn w10_damage_below_the_blocks_that_a_join_jumped_over_is_repaired() {
     // Its snapshot still names the gap, so the next start passes over it again.
     assert!((0..20).any(|_| !rig.supply(&peer)));
     assert_is_whole_when_it_says_so(harmed(rig, spoil_first_header), &peer);
+}
+
+/// The start in between stops at the gap. The one after it begins above the gap, and never meets it.
+#[test]
+fn w10_a_gap_below_a_snapshot_that_failed_to_load_once_is_not_forgotten() {
+    let history = History::new();
+    let (peer, rig) = (Rig::at(&history, BLOCKS), Rig::at(&history, BLOCKS));
+    let [older, newer] = rig.store.snapshots().unwrap()[..] else { panic!("two are kept") };
+    let toggle_error = |disk: &MemoryDisk| {
+        disk.tamper(&format!("snapshot-{:020}", newer.0), |bytes| bytes[200] ^= 1).unwrap();
+    };
+    toggle_error(&rig.disk);
+    let lost = codec::encode(&history.block(older + 10));
+    for name in rig.disk.list().unwrap() {
+        let mut is_lost = name.starts_with("index-");
+        if name.starts_with("segment-") {
+            let look =
+                |bytes: &mut Vec<u8>| is_lost = bytes.windows(lost.len()).any(|it| it == lost);
+            rig.disk.tamper(&name, look).unwrap();
+        }
+        if is_lost {
+            rig.disk.remove(&name).unwrap();
+        }
+    }
+    rig.disk.sync_names().unwrap();
+    let mut rig = rig.after_power_loss(0);
+    assert_eq!(rig.replica.restored.executed_height, older);
+    (0..20).for_each(|_| _ = rig.supply(&peer));
+    rig.disk.sync_names().unwrap();
+    let between = rig.disk.image();
+
+    rig.run_to(newer.0);
+    (0..20).for_each(|_| _ = rig.supply(&peer));
+    assert!(rig.store.damage().is_empty(), "the check ends once execution has passed the gap");
+
+    rig.disk.restore(&between);
+    toggle_error(&rig.disk);
+    let rig = rig.after_power_loss(0);
+    assert_eq!(rig.replica.restored.executed_height, newer);
+    assert!(rig.store.block(older + 10).unwrap().is_none());
+    assert!(!rig.store.damage().is_empty(), "the loss is forgotten");
+    assert_is_whole_when_it_says_so(rig, &peer);
 }
