@@ -41,6 +41,9 @@ We did not mend it. Spreading a small quota over the time that a commit takes mi
 `p6_no_transfer_waits_long_behind_a_backlog_that_a_small_quota_cannot_clear` is expected to fail, and requires the seed to hold with a quota of 16.
 A review found that mark sound. Its eight courses are fixed, the drawn one comes first, and any other finding in the one that fails breaks the test, a pause of 10 s too. It sets no limit on the one wait.
 
+Wide seed 9000641 is the same: a quota of 8, validators far apart, and a backlog from full disks and a pause. A transfer expired after 29 s, and no validator's trace shows it. Receipts never paused for over 2.6 s.
+Of five courses, all fail with a quota of 8, **two with 16**, and none with 32 or 128. So a real network with the least quota can meet this too.
+
 ## Refusing in the SDK: tried, and not kept
 
 The transfers that wait are in the SDK's backlog (F6), where no validator can refuse them. So we let the SDK end one as "busy" once it had waited there for a fixed time while receipts were coming.

@@ -96,3 +96,28 @@ No run passed 10 s. None of these attacks uses junk or chooses draws, so they sh
 
 **Review.** We tried to frame an honest winner with the shorter time: a TC that is early for one victim, quick pings, messages of 175 ms, and junk for the winner to verify.
 With checks of up to 100 ms and syncs of up to 60 ms it drew no complaint. But at a block interval of 200 ms it has less than 50 ms to spare: `l4_a_hurried_winner_has_time_to_verify_what_was_not_announced` fails with that much more head start.
+
+## After an outage
+
+**How it showed.** Seeds 9000017 and 9000098 of `backoff` with 31 validators have no receipt for 11.36 and 11.30 s. Both did so before campaign-30 too.
+
+**Cause.** This bug, and no other. In both, the election that was under way when the partition ended was lost, and liars then won the next seven. Six of those took 1.0 s each, and the patient one 3.5 s.
+No wait had grown: the timeout was 750 ms throughout, in the first seed's trace. Two seeds with 8.3 and 9.4 s had five wins each, one of them patient.
+
+**The odds.** Of 3,306 seeds, from 6,000,000, 9,000,000 and 12,000,000:
+
+| longest gap, s | under 2 | 2 to 4 | 4 to 6 | 6 to 10 | over 10 |
+|---|--:|--:|--:|--:|--:|
+| runs | 2,686 | 588 | 22 | 8 | 2 |
+
+Ten liars of 31 win six draws in a row in one try of 890, and seven in one of 2,750. Our attack does not waste every draw that it wins, so these runs understate a perfect one.
+
+**What the documents had left out.** They named the patient election, but not the time for links to come back, nor the election under way. We ran 686 outages of 6 to 32 s with every message at 174 ms.
+Links took about 0.7 s, the rest of an ordinary election up to 1.2 s, a win 1.2 s, a patient win 3.65 s, and the honest election with its receipt mostly 1.2 s. One run broke P6, with six wins and 12.2 s.
+By these figures five wins are enough if one is patient, and four if the outage ends at the worst moment. That is one fewer than without an outage, and [the odds](../docs/ordering.md#how-long-a-recovery-takes) now say so. We saw no breach with so few.
+
+**No fix.** We tried nothing new. The patient election's votes were split 11 to 10, which is just what ten liars that feign dissent can show. Heeding that, or a shorter patient election, shuts slow voters out (limits-19).
+Making patient elections rarer would not help, since liars choose how many fail during the outage.
+
+**Tests.** `p6_holds_after_an_outage_even_if_liars_win_seven_elections_in_a_row` is the first seed, and is expected to fail. The campaign's part `backoff-31` may fail in one seed of 1,000 and four more,
+only by a gap that begins as the outage ends and is shorter than 15 s.

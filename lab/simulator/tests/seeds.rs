@@ -221,3 +221,14 @@ fn no_attack_on_elections_and_no_outage_makes_recovery_slow() {
         passing(0..6, |seed| situation.simulate(&situation.scenario(validators, seed), None));
     }
 }
+
+/// One of the seven is patient. About one seed in a thousand breaks P6 in this way.
+#[test]
+fn p6_holds_after_an_outage_even_if_liars_win_seven_elections_in_a_row() {
+    let situation = Situation::named("backoff").unwrap();
+    expect_failure("ordering-6", "no new receipt for 11.", || {
+        passing(9_000_017..9_000_018, |seed| {
+            situation.simulate(&situation.scenario(31, seed), None)
+        });
+    });
+}
