@@ -9,3 +9,6 @@
 **Test.** `aBankThatLosesARaceForASaltCanTakeAnother` failed before.
 
 **Cost.** None.
+
+**Review.** Nothing was found, by reading. No order is made until both files are there and agree, and the first order syncs their names. With either file alone, the same settings make the other.
+The salt's file alone lets that wallet take another salt, after which the first is refused. Of two salts that race for one wallet, the loser is refused at the second file.

@@ -2,10 +2,13 @@
 
 use std::collections::HashSet;
 use std::mem::discriminant;
+use std::sync::Arc;
 
-use tidewater_lab_disk::MemoryDisk;
+use tidewater_lab_disk::{MemoryArchive, MemoryDisk};
 use tidewater_protocol::{Height, codec};
-use tidewater_storage::Disk;
+use tidewater_storage::disk::WriteMode;
+use tidewater_storage::{Disk, Options};
+use tidewater_testkit::expect_failure;
 use tidewater_validator::{Execution, Write};
 
 use crate::history::{BLOCKS, History};
@@ -125,17 +128,13 @@ fn w10_damage_below_the_blocks_that_a_join_jumped_over_is_repaired() {
     assert_is_whole_when_it_says_so(harmed(rig, spoil_first_header), &peer);
 }
 
-/// The start in between stops at the gap. The one after it begins above the gap, and never meets it.
-#[test]
-fn w10_a_gap_below_a_snapshot_that_failed_to_load_once_is_not_forgotten() {
-    let history = History::new();
-    let (peer, rig) = (Rig::at(&history, BLOCKS), Rig::at(&history, BLOCKS));
-    let [older, newer] = rig.store.snapshots().unwrap()[..] else { panic!("two are kept") };
-    let toggle_error = |disk: &MemoryDisk| {
-        disk.tamper(&format!("snapshot-{:020}", newer.0), |bytes| bytes[200] ^= 1).unwrap();
-    };
-    toggle_error(&rig.disk);
-    let lost = codec::encode(&history.block(older + 10));
+fn toggle_error(disk: &MemoryDisk, snapshot: Height) {
+    disk.tamper(&format!("snapshot-{:020}", snapshot.0), |bytes| bytes[200] ^= 1).unwrap();
+}
+
+/// Removes the segment that holds this block, and the index.
+fn lose_segment_of(rig: &Rig, height: Height) {
+    let lost = codec::encode(&rig.history.block(height));
     for name in rig.disk.list().unwrap() {
         let mut is_lost = name.starts_with("index-");
         if name.starts_with("segment-") {
@@ -148,6 +147,16 @@ fn w10_a_gap_below_a_snapshot_that_failed_to_load_once_is_not_forgotten() {
         }
     }
     rig.disk.sync_names().unwrap();
+}
+
+/// The start in between stops at the gap. The one after it begins above the gap, and never meets it.
+#[test]
+fn w10_a_gap_below_a_snapshot_that_failed_to_load_once_is_not_forgotten() {
+    let history = History::new();
+    let (peer, rig) = (Rig::at(&history, BLOCKS), Rig::at(&history, BLOCKS));
+    let [older, newer] = rig.store.snapshots().unwrap()[..] else { panic!("two are kept") };
+    toggle_error(&rig.disk, newer);
+    lose_segment_of(&rig, older + 10);
     let mut rig = rig.after_power_loss(0);
     assert_eq!(rig.replica.restored.executed_height, older);
     (0..20).for_each(|_| _ = rig.supply(&peer));
@@ -159,10 +168,111 @@ fn w10_a_gap_below_a_snapshot_that_failed_to_load_once_is_not_forgotten() {
     assert!(rig.store.damage().is_empty(), "the check ends once execution has passed the gap");
 
     rig.disk.restore(&between);
-    toggle_error(&rig.disk);
+    toggle_error(&rig.disk, newer);
     let rig = rig.after_power_loss(0);
     assert_eq!(rig.replica.restored.executed_height, newer);
     assert!(rig.store.block(older + 10).unwrap().is_none());
     assert!(!rig.store.damage().is_empty(), "the loss is forgotten");
     assert_is_whole_when_it_says_so(rig, &peer);
+}
+
+#[test]
+fn w10_a_join_ends_the_wait_for_a_snapshot_that_never_loads() {
+    let history = History::new();
+    let peer = Rig::at(&history, BLOCKS);
+    let joined = peer.store.snapshots().unwrap()[0];
+    // Its own newest snapshot is below the peer's, the same one, or above it.
+    for own_height in [joined.0 - 1, joined.0 + 1, BLOCKS] {
+        let rig = Rig::at(&history, own_height);
+        let snapshots = rig.store.snapshots().unwrap();
+        snapshots.into_iter().for_each(|it| toggle_error(&rig.disk, it));
+        lose_segment_of(&rig, Height(50));
+        let mut rig = rig.after_power_loss(0);
+        rig.run_to(30);
+        assert!(!rig.store.damage().is_empty());
+        assert_is_whole_when_it_says_so(join(rig, &peer), &peer);
+    }
+}
+
+/// Such a file may also be of blocks beyond the end of an epoch, or have been copied in by mistake.
+fn with_a_stray_snapshot(history: &History, height: u64) -> Rig<'_> {
+    let rig = Rig::at(history, 70);
+    rig.disk.create(&format!("snapshot-{height:020}"), WriteMode::Buffered).unwrap();
+    harmed(rig, spoil_first_header)
+}
+
+#[test]
+fn w10_a_check_ends_when_the_log_passes_a_snapshot_that_never_loads() {
+    let history = History::new();
+    let (peer, mut rig) = (Rig::at(&history, BLOCKS), with_a_stray_snapshot(&history, BLOCKS - 5));
+    rig.run_to(BLOCKS);
+    assert_is_whole_when_it_says_so(rig, &peer);
+}
+
+#[test]
+fn w10_a_check_ends_although_a_snapshot_names_a_height_that_never_comes() {
+    let history = History::new();
+    let (peer, mut rig) = (Rig::at(&history, BLOCKS), with_a_stray_snapshot(&history, 1 << 50));
+    rig.run_to(BLOCKS);
+    (0..100).for_each(|_| _ = rig.supply(&peer));
+    assert!(rig.answers_like(&peer));
+    let is_checked = rig.store.damage().is_empty();
+
+    rig.store.remove_snapshot(Height(1 << 50)).unwrap();
+    rig.disk.sync_names().unwrap();
+    let mut rig = rig.after_power_loss(0);
+    rig.run_to(BLOCKS);
+    assert_is_whole_when_it_says_so(rig, &peer);
+    expect_failure("storage-71", "the check never ends", || {
+        assert!(is_checked, "the check never ends");
+    });
+}
+
+#[test]
+fn w10_damaged_segments_leave_a_full_disk_that_has_a_gap_to_fetch() {
+    let history = History::new();
+    let peer = Rig::at(&history, BLOCKS);
+    let options = Options { archive: Some(Arc::new(MemoryArchive::default())), ..Options::tiny() };
+    let mut rig = Rig::open_with(&history, MemoryDisk::new(0), options);
+    rig.run_to(BLOCKS);
+    let [older, newer] = rig.store.snapshots().unwrap()[..] else { panic!("two are kept") };
+    toggle_error(&rig.disk, newer);
+    lose_segment_of(&rig, older + 10);
+    let mut rig = rig.after_power_loss(0);
+    (0..20).for_each(|_| _ = rig.supply(&peer));
+    while rig.store.archive_index().unwrap() {}
+    // These records are small, so even a full disk takes their repairs.
+    for block in [5, 15, 25, 35].map(|height| codec::encode(&history.block(Height(height)))) {
+        for name in rig.disk.list().unwrap().iter().filter(|it| it.starts_with("segment-")) {
+            let spoil = |bytes: &mut Vec<u8>| {
+                let place = bytes.windows(block.len()).position(|it| it == block);
+                place.into_iter().for_each(|place| bytes[place] ^= 1);
+            };
+            rig.disk.tamper(name, spoil).unwrap();
+        }
+    }
+    let tend = |rig: &mut Rig| {
+        rig.supply(&peer);
+        (0..100).for_each(|_| _ = rig.store.archive_one_segment());
+    };
+    // Something else takes whatever room the other segments leave.
+    let reserve_bytes = rig.store.options().reserve_bytes;
+    rig.store.give_up_replay();
+    for _ in 0..3 {
+        rig.disk.set_capacity(Some(rig.disk.used_bytes() + reserve_bytes - (8 << 10)));
+        (0..100).for_each(|_| _ = rig.store.archive_one_segment());
+    }
+    assert!(rig.store.is_full());
+    let has_drained = (0..400).any(|_| {
+        tend(&mut rig);
+        !rig.store.is_full()
+    });
+
+    rig.disk.set_capacity(None);
+    rig.run_to(BLOCKS);
+    (0..20).for_each(|_| tend(&mut rig));
+    assert!(rig.store.damage().is_empty() && rig.answers_like(&peer), "more room ends the wait");
+    expect_failure("storage-71", "the disk stays full", || {
+        assert!(has_drained, "the disk stays full");
+    });
 }
