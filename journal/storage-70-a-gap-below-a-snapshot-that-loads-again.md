@@ -5,12 +5,10 @@ The check then removed its note. If the validator restarted before it had fetche
 
 **Cause.** A check counts the blocks beyond the newest as yet to be written. That holds only if every later start must pass them.
 
-**Fix (W10).** No check ends until the block of the newest snapshot that the start found is stored and executed. If that snapshot loaded, this holds from the start.
+**Fix (W10).** A check that ends below a snapshot first notes that snapshot in an empty file, `unchecked-below-H`. A start that loads a snapshot with such a note checks all history.
 
 **Test.** `w10_a_gap_below_a_snapshot_that_failed_to_load_once_is_not_forgotten`, which failed before. The planted bug is `scrub-ends-at-a-gap`.
 
-**Cost.** A validator with damage that has fallen back on an older snapshot is not whole until it is as far as it had been. Its damaged segments stay in the data folder for that long.
+**Cost.** One more check of all history at such a start, even if the validator has filled the gap and taken that snapshot anew by then.
 
-**Review.** The wait ends when the log passes a snapshot that never loads, and after a join from a peer's snapshot below, at or above it. Both have tests now.
-A snapshot from beyond the end of an epoch was only read: it does not load, and the next epoch passes its height.
-The wait does not end on a full disk that can move only damaged segments, or for a height that never comes. That is [storage-71](storage-71-a-check-that-waits-for-a-snapshot.md), which is the lesser bug.
+**What failed.** Our first fix let no check end until the log had reached that snapshot. A review showed that this can take for ever, which is [storage-71](storage-71-a-check-that-waits-for-a-snapshot.md).

@@ -47,9 +47,6 @@ pub struct Keeper {
     unexecuted: Range<Height>,
     /// The batches that were in memory then, and that a later block could name. So are these.
     in_memory: BTreeSet<BatchDigest>,
-    /// The newest snapshot that the start found. If that did not load, the next start may yet load
-    /// it, and never meet a gap below it. So no check ends before the log has got there again (W10).
-    found_snapshot: Height,
     /// Over all history, for as long as the archive is missing (W11). It stays when it is done.
     salvage: Option<Sweep>,
     /// While it is missing: how often it had come back before, and the newest block that it may hold.
@@ -61,7 +58,7 @@ pub struct Keeper {
 }
 
 impl Keeper {
-    pub(crate) fn new(shared: Arc<Shared>, found_snapshot: Height) -> Self {
+    pub(crate) fn new(shared: Arc<Shared>) -> Self {
         let refill = Some(Sweep::over(shared.unfilled.lock().clone())).filter(|it| !it.is_done());
         let (taking, late_run, rebuild, scrub, salvage) = Default::default();
         let overdue_blocks = 0;
@@ -79,7 +76,6 @@ impl Keeper {
             scrub,
             unexecuted: Range::default(),
             in_memory: BTreeSet::new(),
-            found_snapshot,
             salvage,
             archive_loss: None,
             overdue_blocks,
@@ -283,14 +279,12 @@ impl Keeper {
     /// The note of the damage stays on the disk until the repairs are below the watermark (W10, W14).
     fn step_scrub(&mut self) -> Result<bool, Error> {
         let Some(scrub) = &mut self.scrub else { return Ok(false) };
-        let Shared { store, .. } = &*self.shared;
         let has_advanced = unless_fatal(scrub.step(&self.shared))? == Some(true);
         while !self.unexecuted.is_empty() && is_held(&self.shared, self.unexecuted.start) {
             self.unexecuted.start = self.unexecuted.start.next();
         }
         let is_done = scrub.is_done() && self.unexecuted.is_empty() && self.in_memory.is_empty();
-        let reached = self.shared.executed_height().min(self.shared.durable_height());
-        if is_done && self.found_snapshot <= reached && unless_fatal(store.end_check())?.is_some() {
+        if is_done && unless_fatal(end_check(&self.shared))?.is_some() {
             self.scrub = None;
         }
         Ok(has_advanced)
@@ -383,6 +377,15 @@ fn remove_old_snapshots(store: &Store, newest: Height) -> Result<(), Error> {
         }
     }
     Ok(())
+}
+
+/// A snapshot beyond the log did not load at the start. The next start may yet load it, and would
+/// never meet a gap below it (W10).
+fn end_check(shared: &Shared) -> Result<(), Error> {
+    let reached = shared.executed_height().min(shared.durable_height());
+    let mut beyond = shared.store.snapshots()?.into_iter().filter(|&height| height > reached);
+    beyond.try_for_each(|height| shared.store.damage().leave_unchecked_below(height))?;
+    shared.store.end_check()
 }
 
 /// Execution does not wait for a commit's sync, so either can be ahead.

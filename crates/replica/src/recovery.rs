@@ -73,8 +73,8 @@ impl Replica {
         let at_genesis = || Ledger::new(&founders, opening);
         let State { ledger, record, blocks, proof, unfilled, progress } =
             newest_state(&store, epochs.newest(), at_genesis)?;
-        let found_snapshot = store.snapshots()?.pop().unwrap_or(Height(0));
         let head = *ledger.head();
+        unless_fatal(store.damage().recall_unchecked(head.height))?;
         let commit = proof.map(|proof| Verified::assume(Commit { blocks: blocks.clone(), proof }));
         let is_from_a_peer = unfilled.contains(&head.height);
         // At a later start, the lag is that of the stop, which another join would not repeat.
@@ -141,7 +141,7 @@ impl Replica {
             writer: LogWriter::new(shared.clone()),
             executor: Executor::new(shared.clone(), schedule, votes),
             reader: Reader::new(shared.clone()),
-            keeper: Keeper::new(shared, found_snapshot),
+            keeper: Keeper::new(shared),
         })
     }
 }

@@ -9,10 +9,12 @@ use std::ops::{Range, RangeInclusive};
 use parking_lot::Mutex;
 use tidewater_protocol::Height;
 
-use crate::Error;
 use crate::volume::Volume;
+use crate::{Error, snapshot};
 
 const FILE_PREFIX: &str = "damage-";
+/// An empty file that names a snapshot below which a check did not see all blocks.
+const UNCHECKED_PREFIX: &str = "unchecked-below-";
 /// Damage seldom comes alone, so a note reaches at least this far beyond it on either side. Its
 /// ends are multiples of this too, which bounds the number of files.
 const MARGIN_BLOCKS: u64 = 4_096;
@@ -23,6 +25,10 @@ pub(crate) const ALL_HEIGHTS: RangeInclusive<Height> = Height(0)..=Height(u64::M
 
 fn file_name(note: &Range<u64>) -> String {
     format!("{FILE_PREFIX}{:020}-{:020}", note.start, note.end)
+}
+
+fn unchecked_name(snapshot: u64) -> String {
+    format!("{UNCHECKED_PREFIX}{snapshot:020}")
 }
 
 fn parse_file_name(name: &str) -> Option<Range<u64>> {
@@ -89,6 +95,31 @@ impl DamageNotes {
         let [first, last] = [heights.start(), heights.end()].map(|it| it.0 / MARGIN_BLOCKS);
         let [start, end] = [first.saturating_sub(1), last + 2];
         self.notes.lock().add(start * MARGIN_BLOCKS..end.saturating_mul(MARGIN_BLOCKS));
+    }
+
+    /// Notes, durably, that a check ends although the log has not reached this snapshot. A start
+    /// from it would jump over blocks that the check took for yet to be written.
+    pub fn leave_unchecked_below(&self, snapshot: Height) -> Result<(), Error> {
+        if !self.volume.list_numbered(UNCHECKED_PREFIX)?.contains(&snapshot.0) {
+            self.volume.create(&unchecked_name(snapshot.0))?;
+        }
+        self.volume.sync_names()
+    }
+
+    /// For a start from `snapshot`: notes all history again, if a check has left blocks below it
+    /// unchecked. Forgets the same of snapshots that are gone.
+    pub fn recall_unchecked(&self, snapshot: Height) -> Result<(), Error> {
+        let unchecked = self.volume.list_numbered(UNCHECKED_PREFIX)?;
+        if unchecked.contains(&snapshot.0) {
+            self.add_everywhere()?;
+        }
+        let kept = self.volume.list_numbered(snapshot::FILE_PREFIX)?;
+        let mut done = unchecked.into_iter().filter(|it| *it == snapshot.0 || !kept.contains(it));
+        done.try_for_each(|height| {
+            // A power loss must not bring the snapshot back alone.
+            self.volume.sync_names()?;
+            self.volume.remove(&unchecked_name(height))
+        })
     }
 
     /// Whether all known damage has been checked.

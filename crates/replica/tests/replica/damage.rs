@@ -8,7 +8,6 @@ use tidewater_lab_disk::{MemoryArchive, MemoryDisk};
 use tidewater_protocol::{Height, codec};
 use tidewater_storage::disk::WriteMode;
 use tidewater_storage::{Disk, Options};
-use tidewater_testkit::expect_failure;
 use tidewater_validator::{Execution, Write};
 
 use crate::history::{BLOCKS, History};
@@ -149,6 +148,10 @@ fn lose_segment_of(rig: &Rig, height: Height) {
     rig.disk.sync_names().unwrap();
 }
 
+fn has_left_blocks_unchecked(rig: &Rig) -> bool {
+    rig.disk.list().unwrap().iter().any(|name| name.starts_with("unchecked-below-"))
+}
+
 /// The start in between stops at the gap. The one after it begins above the gap, and never meets it.
 #[test]
 fn w10_a_gap_below_a_snapshot_that_failed_to_load_once_is_not_forgotten() {
@@ -177,7 +180,7 @@ fn w10_a_gap_below_a_snapshot_that_failed_to_load_once_is_not_forgotten() {
 }
 
 #[test]
-fn w10_a_join_ends_the_wait_for_a_snapshot_that_never_loads() {
+fn w10_a_join_fills_a_gap_below_a_snapshot_that_never_loads() {
     let history = History::new();
     let peer = Rig::at(&history, BLOCKS);
     let joined = peer.store.snapshots().unwrap()[0];
@@ -188,8 +191,9 @@ fn w10_a_join_ends_the_wait_for_a_snapshot_that_never_loads() {
         snapshots.into_iter().for_each(|it| toggle_error(&rig.disk, it));
         lose_segment_of(&rig, Height(50));
         let mut rig = rig.after_power_loss(0);
-        rig.run_to(30);
         assert!(!rig.store.damage().is_empty());
+        rig.run_to(30);
+        assert!(has_left_blocks_unchecked(&rig), "the loss is forgotten");
         assert_is_whole_when_it_says_so(join(rig, &peer), &peer);
     }
 }
@@ -216,16 +220,14 @@ fn w10_a_check_ends_although_a_snapshot_names_a_height_that_never_comes() {
     rig.run_to(BLOCKS);
     (0..100).for_each(|_| _ = rig.supply(&peer));
     assert!(rig.answers_like(&peer));
-    let is_checked = rig.store.damage().is_empty();
+    assert!(rig.store.damage().is_empty(), "the check never ends");
 
     rig.store.remove_snapshot(Height(1 << 50)).unwrap();
     rig.disk.sync_names().unwrap();
     let mut rig = rig.after_power_loss(0);
     rig.run_to(BLOCKS);
+    assert!(!has_left_blocks_unchecked(&rig), "the note outlives its snapshot");
     assert_is_whole_when_it_says_so(rig, &peer);
-    expect_failure("storage-71", "the check never ends", || {
-        assert!(is_checked, "the check never ends");
-    });
 }
 
 #[test]
@@ -267,12 +269,10 @@ fn w10_damaged_segments_leave_a_full_disk_that_has_a_gap_to_fetch() {
         tend(&mut rig);
         !rig.store.is_full()
     });
+    assert!(has_drained, "the disk stays full");
 
     rig.disk.set_capacity(None);
     rig.run_to(BLOCKS);
     (0..20).for_each(|_| tend(&mut rig));
-    assert!(rig.store.damage().is_empty() && rig.answers_like(&peer), "more room ends the wait");
-    expect_failure("storage-71", "the disk stays full", || {
-        assert!(has_drained, "the disk stays full");
-    });
+    assert!(rig.store.damage().is_empty() && rig.answers_like(&peer));
 }
