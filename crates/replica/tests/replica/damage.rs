@@ -1,18 +1,21 @@
 //! Damage may delay an answer, and never changes one.
 
 use std::collections::HashSet;
+use std::io;
 use std::mem::discriminant;
 use std::sync::Arc;
 
 use tidewater_lab_disk::{MemoryArchive, MemoryDisk};
 use tidewater_protocol::{Height, codec};
-use tidewater_storage::disk::WriteMode;
-use tidewater_storage::{Disk, Options};
+use tidewater_replica::Replica;
+use tidewater_storage::disk::{File, WriteMode};
+use tidewater_storage::{Disk, Error, Identity, Options, Store};
+use tidewater_testkit::expect_failure;
 use tidewater_validator::{Execution, Write};
 
 use crate::history::{BLOCKS, History};
 use crate::joining::join;
-use crate::rig::Rig;
+use crate::rig::{CONFIG, Rig};
 
 #[test]
 fn random_damage_gives_no_wrong_answer_and_is_mended() {
@@ -179,6 +182,116 @@ fn w10_a_gap_below_a_snapshot_that_failed_to_load_once_is_not_forgotten() {
     assert_is_whole_when_it_says_so(rig, &peer);
 }
 
+/// A disk that has no room for one kind of file, however small.
+struct Refusing(MemoryDisk, &'static str);
+
+impl Disk for Refusing {
+    fn create(&self, name: &str, mode: WriteMode) -> io::Result<Arc<dyn File>> {
+        if name.starts_with(self.1) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        self.0.create(name, mode)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.0.open(name)
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        self.0.sync_names()
+    }
+
+    fn available_bytes(&self) -> io::Result<u64> {
+        self.0.available_bytes()
+    }
+
+    fn random_salt(&self) -> u64 {
+        self.0.random_salt()
+    }
+}
+
+/// Starts, and lets the keeper work for a while, with no peer.
+fn start_and_keep(history: &History, disk: impl Disk + 'static) -> Result<(), Error> {
+    let network = &history.network;
+    let identity = Identity { network: network.committee.network(), owner: 0 };
+    let store = Store::open(Arc::new(disk), identity, Options::tiny())?;
+    let mut replica =
+        Replica::open(store, network.committee.clone(), &network.opening_balances, CONFIG)?;
+    (0..20).try_for_each(|_| replica.keeper.step().map(drop))
+}
+
+/// A disk whose snapshots do not load, and whose log has a gap below them.
+fn with_a_gap_below_both_snapshots(history: &History) -> (MemoryDisk, Vec<Height>) {
+    let rig = Rig::at(history, BLOCKS);
+    let snapshots = rig.store.snapshots().unwrap();
+    snapshots.iter().for_each(|&it| toggle_error(&rig.disk, it));
+    lose_segment_of(&rig, Height(1));
+    (rig.disk, snapshots)
+}
+
+fn assert_a_start_knows_of_damage(history: &History, disk: &MemoryDisk, snapshot: Height) {
+    let rig = Rig::open(history, disk.clone());
+    assert_eq!(rig.replica.restored.executed_height, snapshot);
+    assert!(!rig.store.damage().is_empty(), "the loss is forgotten");
+}
+
+#[test]
+fn w10_no_power_loss_forgets_a_gap_below_snapshots_that_load_again() {
+    let history = History::new();
+    let (disk, snapshots) = with_a_gap_below_both_snapshots(&history);
+    // Cuts the power at each write of a run, and leaves the disk as the whole run does.
+    let cut_each_write = |check: &dyn Fn()| {
+        let before = disk.image();
+        for (writes, seed) in (0..).flat_map(|writes| (0..4).map(move |seed| (writes, seed))) {
+            disk.restore(&before);
+            disk.fail_after(Some(writes));
+            if start_and_keep(&history, disk.clone()).is_ok() {
+                return disk.restore(&disk.image());
+            }
+            disk.power_loss(seed);
+            check();
+        }
+    };
+    cut_each_write(&|| {
+        toggle_error(&disk, snapshots[1]);
+        assert_a_start_knows_of_damage(&history, &disk, snapshots[1]);
+    });
+    assert!(Rig::open(&history, disk.clone()).store.damage().is_empty(), "the check has ended");
+    let checked = disk.image();
+    for snapshot in snapshots {
+        disk.restore(&checked);
+        toggle_error(&disk, snapshot);
+        cut_each_write(&|| assert_a_start_knows_of_damage(&history, &disk, snapshot));
+        assert_a_start_knows_of_damage(&history, &disk, snapshot);
+    }
+}
+
+#[test]
+fn w10_nor_does_a_disk_that_has_no_room_for_a_note() {
+    let history = History::new();
+    let (disk, snapshots) = with_a_gap_below_both_snapshots(&history);
+    start_and_keep(&history, Refusing(disk.clone(), "unchecked-below-")).unwrap();
+    assert_a_start_knows_of_damage(&history, &disk, Height(0));
+
+    start_and_keep(&history, disk.clone()).unwrap();
+    assert!(Rig::open(&history, disk.clone()).store.damage().is_empty(), "the check has ended");
+    toggle_error(&disk, snapshots[1]);
+    start_and_keep(&history, Refusing(disk.clone(), "damage-")).unwrap();
+    assert_a_start_knows_of_damage(&history, &disk, snapshots[1]);
+}
+
 #[test]
 fn w10_a_join_fills_a_gap_below_a_snapshot_that_never_loads() {
     let history = History::new();
@@ -188,12 +301,19 @@ fn w10_a_join_fills_a_gap_below_a_snapshot_that_never_loads() {
     for own_height in [joined.0 - 1, joined.0 + 1, BLOCKS] {
         let rig = Rig::at(&history, own_height);
         let snapshots = rig.store.snapshots().unwrap();
-        snapshots.into_iter().for_each(|it| toggle_error(&rig.disk, it));
+        snapshots.iter().for_each(|&it| toggle_error(&rig.disk, it));
         lose_segment_of(&rig, Height(50));
         let mut rig = rig.after_power_loss(0);
         assert!(!rig.store.damage().is_empty());
         rig.run_to(30);
         assert!(has_left_blocks_unchecked(&rig), "the loss is forgotten");
+        let between = rig.disk.image();
+        for snapshot in snapshots {
+            let copy = MemoryDisk::new(0);
+            copy.restore(&between);
+            toggle_error(&copy, snapshot);
+            assert_a_start_knows_of_damage(&history, &copy, snapshot);
+        }
         assert_is_whole_when_it_says_so(join(rig, &peer), &peer);
     }
 }
@@ -230,6 +350,29 @@ fn w10_a_check_ends_although_a_snapshot_names_a_height_that_never_comes() {
     assert_is_whole_when_it_says_so(rig, &peer);
 }
 
+/// Leaves the disk full, and nothing but damaged segments that could move.
+fn fill_with_damaged_segments(rig: &Rig) {
+    while rig.store.archive_index().unwrap() {}
+    // These records are small, so even a full disk takes their repairs.
+    for block in [5, 15, 25, 35].map(|height| codec::encode(&rig.history.block(Height(height)))) {
+        for name in rig.disk.list().unwrap().iter().filter(|it| it.starts_with("segment-")) {
+            let spoil = |bytes: &mut Vec<u8>| {
+                let place = bytes.windows(block.len()).position(|it| it == block);
+                place.into_iter().for_each(|place| bytes[place] ^= 1);
+            };
+            rig.disk.tamper(name, spoil).unwrap();
+        }
+    }
+    // Something else takes whatever room the other segments leave.
+    let reserve_bytes = rig.store.options().reserve_bytes;
+    rig.store.give_up_replay();
+    for _ in 0..3 {
+        rig.disk.set_capacity(Some(rig.disk.used_bytes() + reserve_bytes - (8 << 10)));
+        (0..100).for_each(|_| _ = rig.store.archive_one_segment());
+    }
+    assert!(rig.store.is_full());
+}
+
 #[test]
 fn w10_damaged_segments_leave_a_full_disk_that_has_a_gap_to_fetch() {
     let history = History::new();
@@ -242,29 +385,11 @@ fn w10_damaged_segments_leave_a_full_disk_that_has_a_gap_to_fetch() {
     lose_segment_of(&rig, older + 10);
     let mut rig = rig.after_power_loss(0);
     (0..20).for_each(|_| _ = rig.supply(&peer));
-    while rig.store.archive_index().unwrap() {}
-    // These records are small, so even a full disk takes their repairs.
-    for block in [5, 15, 25, 35].map(|height| codec::encode(&history.block(Height(height)))) {
-        for name in rig.disk.list().unwrap().iter().filter(|it| it.starts_with("segment-")) {
-            let spoil = |bytes: &mut Vec<u8>| {
-                let place = bytes.windows(block.len()).position(|it| it == block);
-                place.into_iter().for_each(|place| bytes[place] ^= 1);
-            };
-            rig.disk.tamper(name, spoil).unwrap();
-        }
-    }
+    fill_with_damaged_segments(&rig);
     let tend = |rig: &mut Rig| {
         rig.supply(&peer);
         (0..100).for_each(|_| _ = rig.store.archive_one_segment());
     };
-    // Something else takes whatever room the other segments leave.
-    let reserve_bytes = rig.store.options().reserve_bytes;
-    rig.store.give_up_replay();
-    for _ in 0..3 {
-        rig.disk.set_capacity(Some(rig.disk.used_bytes() + reserve_bytes - (8 << 10)));
-        (0..100).for_each(|_| _ = rig.store.archive_one_segment());
-    }
-    assert!(rig.store.is_full());
     let has_drained = (0..400).any(|_| {
         tend(&mut rig);
         !rig.store.is_full()
@@ -275,4 +400,40 @@ fn w10_damaged_segments_leave_a_full_disk_that_has_a_gap_to_fetch() {
     rig.run_to(BLOCKS);
     (0..20).for_each(|_| tend(&mut rig));
     assert!(rig.store.damage().is_empty() && rig.answers_like(&peer));
+}
+
+#[test]
+fn w10_damaged_segments_leave_a_full_disk_that_lacks_the_batches_of_a_stored_block() {
+    let history = History::new();
+    let (peer, next) = (Rig::at(&history, BLOCKS), Height(71));
+    // With 50, execution lags, and then no check even begins.
+    for stored_blocks in [0, 50, 1] {
+        let archive = Arc::new(MemoryArchive::default());
+        let options = Options { archive: Some(archive), ..Options::tiny() };
+        let mut rig = Rig::open_with(&history, MemoryDisk::new(0), options);
+        rig.run_to(next.0 - 1);
+        let blocks = (0..stored_blocks).map(|index| history.block(next + index));
+        assert!(rig.write(blocks.map(|block| Write::Commit(history.network.commit(&[block])))));
+        fill_with_damaged_segments(&rig);
+        let tend = |rig: &mut Rig| {
+            rig.supply(&peer);
+            (0..100).for_each(|_| _ = rig.store.archive_one_segment());
+        };
+        let has_drained = (0..400).any(|_| {
+            tend(&mut rig);
+            rig.write(history.batches_of(&history.block(next)).into_iter().map(Write::Batch))
+        });
+        if stored_blocks == 0 {
+            assert!(has_drained, "without such a block, the check ends and makes room");
+            continue;
+        }
+
+        rig.disk.set_capacity(None);
+        rig.run_to(BLOCKS);
+        (0..20).for_each(|_| tend(&mut rig));
+        assert!(rig.store.damage().is_empty() && rig.answers_like(&peer), "more room ends it");
+        expect_failure("storage-72", "the disk stays full", || {
+            assert!(has_drained, "the disk stays full");
+        });
+    }
 }
