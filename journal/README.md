@@ -286,6 +286,15 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [clients-74: one slow validator left most old transfers of a batch unknown](clients-74-one-timeout-for-many-lookups.md)
 - [clients-75: `wallet open` ignored the outbox that was named](clients-75-wallet-open-ignored-the-outbox.md)
 - [clients-76: a transfer of another network was called expired](clients-76-another-networks-transfer-called-expired.md)
+- [clients-77: a liar at a member's former URL could have a paid transfer called refused](clients-77-refusals-from-a-former-url.md)
+- [clients-78: with another salt, the gateway rejected what it had paid, and paid what it had rejected](clients-78-another-salt.md)
+- [clients-79: two more ways in which the gateway rejected a transaction that was paid](clients-79-two-more-ways-to-reject-a-payment.md)
+- [clients-80: UTF-8 that was read as Latin-1 made a second reference](clients-80-a-reference-read-as-latin-1.md)
+- [clients-81: the command's own advice could ask another network](clients-81-advice-that-asked-another-network.md)
+- [clients-82: liars' host names could take all of the Rust SDK's blocking threads](clients-82-host-names-that-hang.md)
+- [clients-83, ports-37: every one of a host name's addresses was called](clients-83-names-with-thousands-of-addresses.md)
+- [clients-84: with another wallet in its settings, the gateway paid again](clients-84-another-wallet.md)
+- [clients-85: Java's watchdog did not end a call that had yet to connect](clients-85-java-and-silent-addresses.md)
 
 ### Storage
 
@@ -348,6 +357,12 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [storage-61: damage to a batch that no block named yet was forgotten](storage-61-noted-ahead-of-the-commit.md)
 - [storage-62: a scrub missed the lost batches that execution held](storage-62-batches-that-execution-held.md)
 - [storage-63: a scrub missed a block that was executed and not yet stored](storage-63-executed-before-it-was-stored.md)
+- [storage-64: a scrub missed the execution record of a block that was not yet stored](storage-64-the-record-of-a-block-not-yet-stored.md)
+- [storage-65: one short absence of the archive's mount could lose a segment](storage-65-a-copy-under-the-mount-point.md)
+- [storage-66: looking at a name and storing under it are two steps (mended in part)](storage-66-looking-and-storing-are-two-steps.md)
+- [storage-67: a validator was whole without a new batch that only its missing archive had](storage-67-a-new-batch-in-a-missing-archive.md)
+- [storage-68: a scrub never ended while the archive kept coming and going](storage-68-a-scrub-that-began-again-and-again.md)
+- [storage-69: a store that gave no new object back was filled with copies](storage-69-a-new-name-for-every-hundred-errors.md)
 
 ### Clocks and outages
 
@@ -379,6 +394,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [ports-7: one page of the log could take 1 GiB](ports-7-sparse-pages.md)
 - [ports-8: a peer's pings grew its outbox to eight times the bound](ports-8-pongs.md)
 - [ports-9: liars' reads of old history could take a whole core, however small the machine](ports-9-liars-read-history.md)
+- [ports-10: a validator that was told to stop could end with an error status](ports-10-error-status-on-a-stop.md)
 - [ports-12: a validator that restarted itself could lose a SIGTERM, and failed to restart after an upgrade](ports-12-signal-during-restart.md)
 - [ports-13: refused and cancelled calls held memory that no limit counted](ports-13-memory-that-h2-kept.md)
 - [ports-14: three buffers of a call did not count as its client's memory](ports-14-buffers-not-counted.md)
@@ -395,6 +411,8 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [ports-32: a follower at the end of the log had to save up for a full page](ports-32-followers-paid-for-full-pages.md)
 - [ports-33: `GetGovernance` with a challenge kept its whole request, which no limit counted](ports-33-a-challenge-kept-its-request.md)
 - [ports-34: a forgery with a second fault slowed the check of other clients' transfers, for as long as it was sent](ports-34-forgeries-with-another-fault.md)
+- [ports-35: liars could have the honest validators keep one of their own from reconnecting](ports-35-calls-pointed-at-an-honest-validator.md)
+- [ports-36: liars' host names could keep every validator from looking up the honest ones](ports-36-host-names-that-never-resolve.md)
 - [promises-6: strangers' pages kept a client with a token out of a validator that was short of CPU](promises-6-strangers-pages-keep-a-token-out.md)
 - [promises-7: the admin port is no longer read-only](promises-7-admin-port-takes-a-turn.md)
 
@@ -431,10 +449,11 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [limits-50: peers' messages took more memory than the plan counted](limits-50-decoded-messages.md)
 - [limits-51: liars' pending key changes could keep an honest member from moving](limits-51-liars-take-the-guests-places.md)
 - [limits-52: the test of smaller queues failed now and then](limits-52-racy-test-of-smaller-queues.md)
+- [limits-53: long after a partition, an idle small validator called a burst busy](limits-53-busy-long-after-a-partition.md)
 
 ### Fault tests
 
-- [campaign-1: six fault runs with 100 processes failed, and two still do](campaign-1-a-hundred-starved-processes.md)
+- [campaign-1: six fault runs with 100 processes failed, and two are still marked](campaign-1-a-hundred-starved-processes.md)
 - [campaign-2: the lab's relay ran out of open files](campaign-2-relay-out-of-open-files.md)
 - [campaign-3: three tests of real processes failed on a busy machine](campaign-3-three-tests-on-a-busy-machine.md)
 - [campaign-4: older failures on small machines](campaign-4-older-failures.md)
@@ -447,3 +466,5 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [campaign-25: a test could not connect again from the port that it had just closed](campaign-25-a-port-still-held.md)
 - [campaign-26: a hundred clients in one process ran out of open files](campaign-26-a-connection-for-every-seed.md)
 - [campaign-27: the simulator blamed a member for clients that could not reach it](campaign-27-blamed-for-a-partition.md)
+- [campaign-29: after an outage, the SDK found a lost attempt too late for its deadline](campaign-29-a-loss-found-too-late.md)
+- [campaign-30: after a handover, elections waited out rounds that could not be won](campaign-30-rounds-that-cannot-be-won.md)
