@@ -295,6 +295,8 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [clients-83, ports-37: every one of a host name's addresses was called](clients-83-names-with-thousands-of-addresses.md)
 - [clients-84: with another wallet in its settings, the gateway paid again](clients-84-another-wallet.md)
 - [clients-85: Java's watchdog did not end a call that had yet to connect](clients-85-java-and-silent-addresses.md)
+- [clients-86: a race for a salt locked a wallet out of the gateway](clients-86-a-race-for-a-salt.md)
+- [clients-87: Czech and Slovak words were refused as references](clients-87-czech-and-slovak-words.md)
 
 ### Storage
 
@@ -363,6 +365,9 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [storage-67: a validator was whole without a new batch that only its missing archive had](storage-67-a-new-batch-in-a-missing-archive.md)
 - [storage-68: a scrub never ended while the archive kept coming and going](storage-68-a-scrub-that-began-again-and-again.md)
 - [storage-69: a store that gave no new object back was filled with copies](storage-69-a-new-name-for-every-hundred-errors.md)
+- [storage-70: a gap below a snapshot that loaded again was forgotten](storage-70-a-gap-below-a-snapshot-that-loads-again.md)
+- [storage-71: a check that waited for a snapshot could never end](storage-71-a-check-that-waits-for-a-snapshot.md)
+- [storage-72: a check waits for batches, which wait for the check (open)](storage-72-a-check-that-waits-for-batches.md)
 
 ### Clocks and outages
 
@@ -468,3 +473,4 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [campaign-27: the simulator blamed a member for clients that could not reach it](campaign-27-blamed-for-a-partition.md)
 - [campaign-29: after an outage, the SDK found a lost attempt too late for its deadline](campaign-29-a-loss-found-too-late.md)
 - [campaign-30: after a handover, elections waited out rounds that could not be won](campaign-30-rounds-that-cannot-be-won.md)
+- [campaign-31: forged certificates wait for each new leader](campaign-31-forgeries-await-each-new-leader.md)
