@@ -44,6 +44,34 @@ A review found that mark sound. Its eight courses are fixed, the drawn one comes
 Wide seed 9000641 is the same: a quota of 8, validators far apart, and a backlog from full disks and a pause. A transfer expired after 29 s, and no validator's trace shows it. Receipts never paused for over 2.6 s.
 Of five courses, all fail with a quota of 8, **two with 16**, and none with 32 or 128. So a real network with the least quota can meet this too.
 
+## Wide seeds 10000059, 10001925 and 11000119
+
+All three report exactly the same at 9a790e5 as at cbbf6b0, so no fix in between caused them. In each a transfer stood in the SDK's backlog, and receipts never paused for over 2.8 s.
+
+**Seed 10000059** has 2 validators far apart and a quota of 8. They carry about 20 of the 100 transfers a second, in batches of two or three. The transfer expired after 29 s, and no validator took or refused it.
+Of five courses, all fail with a quota of 8, and none with 16, 32 or 128. With 8 it fails without any fault, too.
+For 8 s nobody was called busy, and the rate stayed as low. The SDKs then mostly asked about expired transfers of which a copy might have been in time, and such an attempt takes room in a window (F4). We did not measure what that costs.
+
+**Seed 10001925** also draws a quota of 8, but that is not the cause. From 14 s on, an amendment gives its 4 validators a quota of 16, a rate cap of 100,000 bytes a second and a batch interval of 300 ms.
+With so few validators that interval means a slowdown of 16, and so an uncertified limit (D4) of 4,687 bytes. Every author sealed a full batch of that size in each interval, which is a sixth of its cap.
+That was about nine transfers, so all four carried about 80 new ones a second, and the backlog of the earlier outages stayed. A validator accepted the transfer after 21 s.
+
+We took three failing courses, all with that interval and cap, and changed one value of the amendment:
+
+| change | courses that fail, of 3 | median wait, s |
+|---|--:|--:|
+| none | 3 | 4.4 to 19 |
+| a quota of 128, which one already had | 2 | 4.4 to 19 |
+| a block interval of 5 ms | 2 | 4.4 to 20 |
+| a batch interval of 50 ms | 0 | 0.6 to 1.8 |
+| a rate cap of 1,000,000 | 0 | 0.7 to 0.9 |
+
+**Seed 11000119** is amended to the same interval and cap, and batches of the same size, behind a backlog that twins left. A validator accepted the transfer after 34 s.
+The seed holds with an interval of 50 ms, and with a cap of 1,000,000. We ran only its own course with those.
+
+A real network may set these rules. The small limit is meant for slow machines, and [a higher floor let a flooder go without a ban](epochs-4-legal-parameters-choke.md). We tried no other fix.
+`p6_nor_while_a_long_batch_interval_leaves_little_of_a_low_rate_cap` is expected to fail. It has no faults, and requires the same load to hold with an interval of 50 ms.
+
 ## Refusing in the SDK: tried, and not kept
 
 The transfers that wait are in the SDK's backlog (F6), where no validator can refuse them. So we let the SDK end one as "busy" once it had waited there for a fixed time while receipts were coming.

@@ -60,6 +60,25 @@ fn p6_nor_while_slow_disks_and_small_windows_carry_less_than_is_offered() {
     expect_failure("batches-4", "on a stable network", || assert_sound(&run));
 }
 
+/// The same on idle machines. A batch interval for very slow ones divides the uncertified limit (D4)
+/// by 16, and with the least rate cap that leaves each batch a few kilobytes.
+#[test]
+fn p6_nor_while_a_long_batch_interval_leaves_little_of_a_low_rate_cap() {
+    let with_interval = |batch_interval_ms| {
+        let mut scenario = Scenario::calm(4, 0);
+        scenario.parameters.batch_interval_ms = batch_interval_ms;
+        scenario.parameters.author_rate_bytes_per_s = 100_000;
+        (scenario.workload.rate_per_s, scenario.workload.seconds) = (400.0, 25.0);
+        scenario.uses_sdk = true;
+        simulate(&scenario, None)
+    };
+    assert_sound(&with_interval(50));
+    let run = with_interval(300);
+    let is_one_transfers_wait = |it| format!("{it:?}").contains("on a stable network");
+    assert!(run.violations.iter().all(is_one_transfers_wait), "{:?}", run.violations);
+    expect_failure("batches-4", "on a stable network", || assert_sound(&run));
+}
+
 /// Seven validators with the caps of a hundred, each offered twelve times its cap as in `glut`.
 #[test]
 fn p5_clients_that_repeat_themselves_early_do_not_waste_the_caps_in_a_glut() {
