@@ -121,3 +121,6 @@ Making patient elections rarer would not help, since liars choose how many fail 
 
 **Tests.** `p6_holds_after_an_outage_even_if_liars_win_seven_elections_in_a_row` is the first seed, and is expected to fail. The campaign's part `backoff-31` may fail in one seed of 1,000 and four more,
 only by a gap that begins as the outage ends and is shorter than 15 s.
+
+**Review.** Both marks are sound, and both seeds fail in the same way at cbbf6b0c. Safety is judged first, and clients wait for a minute, so a halt cannot pass for a short gap. Every other mark keeps its share of a tenth.
+The campaign's mark cannot see the cause: it allows 7 of 3,000 seeds where about 2 are expected, so a new bug that is as rare could hide in it. In a seed that it excuses, it also hides one transfer's long wait.

@@ -19,3 +19,5 @@
 **Review.** Nothing was found against the fix. New tests cut the power at each write of the check and of the later start, with two snapshots passed over, and refuse each note for lack of room. The planted bug `start-ignores-an-unchecked-gap` is new too.
 By reading only: a backup copies the note with the folder, and a joined snapshot that gets a note, or takes the name of one that has it, costs one needless check.
 The full disk is mended only if the check begins before a block of the gap is stored. The other order is [storage-72](storage-72-a-check-that-waits-for-batches.md), which is older and open.
+
+A second reader checked the changed test, by reading. Its old demand stood for this: no later start forgets the gap. The new one makes that start from each snapshot, and checks that the snapshot did load. So it is as strict.
