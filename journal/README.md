@@ -297,7 +297,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [clients-85: Java's watchdog did not end a call that had yet to connect](clients-85-java-and-silent-addresses.md)
 - [clients-86: a race for a salt locked a wallet out of the gateway](clients-86-a-race-for-a-salt.md)
 - [clients-87: Czech and Slovak words were refused as references](clients-87-czech-and-slovak-words.md)
-- [clients-88: with another wallet and another salt, the gateway pays again (open)](clients-88-another-wallet-and-another-salt.md)
+- [clients-88: with another wallet and another salt, the gateway paid again](clients-88-another-wallet-and-another-salt.md)
 
 ### Storage
 

@@ -11,3 +11,5 @@
 **Cost.** One small file for each bank's wallet, which is read for each transaction. An outbox of an earlier build takes the salt of its next run.
 
 **Review.** The wallet is a setting too, and an outbox without the file took a wrong salt: [clients-84](clients-84-another-wallet.md). By reading, no kill or rival leaves a file that is half written.
+
+**Since then** an outbox serves one bank, and one file names its wallet and its salt: see [clients-88](clients-88-another-wallet-and-another-salt.md).

@@ -6,9 +6,11 @@
 
 **Fix.** The file that ties the salt comes first. What a race or a kill leaves then holds only a salt that nothing was paid with.
 
-**Test.** `aBankThatLosesARaceForASaltCanTakeAnother` failed before.
+**Test.** The test that is now `aBankThatLosesARaceForAnOutboxIsRefusedAndCanTakeAnother` failed before.
 
 **Cost.** None.
 
 **Review.** Nothing was found, by reading. No order is made until both files are there and agree, and the first order syncs their names. With either file alone, the same settings make the other.
 The salt's file alone lets that wallet take another salt, after which the first is refused. Of two salts that race for one wallet, the loser is refused at the second file.
+
+**Since then** an outbox serves one bank, and one file names its wallet and its salt: see [clients-88](clients-88-another-wallet-and-another-salt.md).

@@ -1,10 +1,16 @@
-# clients-88: with another wallet and another salt, the gateway pays again (open)
+# clients-88: with another wallet and another salt, the gateway paid again
 
 **How it showed.** In the check of the promises. It is what [clients-84](clients-84-another-wallet.md) left, and only the gateway's README said so.
-A bank changes both settings, keeps its outbox, and gives a paid message again. Through another provider it is paid a second time. Through the same one, by reading, it gets `RJCT AM05`.
+A bank changed both settings, kept its outbox, and gave a paid message again. Through another provider it was paid a second time.
 
-**Cause.** A bank is its wallet and its salt, and banks may share an outbox. So the gateway cannot tell a bank that has changed both from a second bank.
+**Cause.** Banks could share an outbox, so the gateway could not tell a bank that had changed both settings from a second bank.
 
-**Test.** `aUetrIsNotPaidAgainWithAnotherWalletAndAnotherSalt` is expected to fail.
+**Fix.** An outbox serves one wallet and one salt. One file, `NETWORK.bank`, names the pair, in the place of the two files of clients-78, clients-84 and clients-86.
+Without it, an outbox that holds a gateway's orders must hold one of this pair.
 
-**Why it is open.** No fix has been tried. An outbox that takes only one pair would close it, but banks could then no longer share one.
+**Test.** `aUetrIsNotPaidAgainWithAnotherWalletAndAnotherSalt` failed before.
+
+**Three tests had two banks on one outbox.** In `soIsAnotherWallet`, and in the race of clients-86, the second bank now pays through an outbox of its own. All their refusals are as before.
+In `norThroughAnotherProvider` the other payer keeps its notes elsewhere, and the assertions are unchanged.
+
+**Cost.** Two banks' gateways can no longer share an outbox. A bank that moves to a new wallet needs a new outbox, which knows nothing of its earlier payments.
