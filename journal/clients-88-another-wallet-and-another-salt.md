@@ -14,3 +14,7 @@ Without it, an outbox that holds a gateway's orders must hold one of this pair.
 In `norThroughAnotherProvider` the other payer keeps its notes elsewhere, and the assertions are unchanged.
 
 **Cost.** Two banks' gateways can no longer share an outbox. A bank that moves to a new wallet needs a new outbox, which knows nothing of its earlier payments.
+
+**Review.** No way to pay twice was found while the note is kept, by reading kills, races, the guide's steps and ordinary orders in the same outbox. The changed tests are as strict: they lose only the sharing, which was the bug.
+Three limits remain. The `.salt` and `.wallet` files of the builds since clients-78 are not read, so such an outbox goes by its orders. If two banks did share one, the first to run takes it, and the other needs a copy without the note, not an empty folder.
+And before there is a note, any wallet's two-leg order with a UUID for its reference and a memo of 64 or 72 bytes looks like a gateway's. A first gateway then gets only `PDNG` there.
