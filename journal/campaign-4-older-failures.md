@@ -67,3 +67,5 @@ We made the burst of the run at 2545af0, without measuring capacity first, with 
 | that, and twice the usual latency | 247; 215; 275 | 0.90; **1.80**; 0.02 |
 
 Every promise held in all nine. They are not the campaign's run, whose burst follows the capacity that it measures, so its mark stays. We tried nothing for a hundred validators on eight vCPUs.
+
+**Later runs.** With 16 validators on two vCPUs, [the overload's goodput](../results/faults/16-validators-cbbf6b0.md#the-overload-before-and-after-the-last-fixes) was 80 to 113% of capacity before the fixes of campaign-29 and limits-53, and 55 to 97% with both, in three runs each. We do not know whether they are the cause.
