@@ -58,7 +58,7 @@ keeps the archive out of the start.
 **Left open.** Nobody checks that every object still exists, before or after a wipe. A lost index
 object is not rebuilt: its records come from peers one by one when they are missed. And the secret
 comes from the signing key, so replacing keys will need a way to hand it on.
-Since then, [the slow scrub](limits-11-whole-on-unread-history.md) reads every object, a lost stretch is fetched as a whole, and the secret survives a change of keys.
+Since then, [the slow scrub](bugs/limits-11-whole-on-unread-history.md) reads every object, a lost stretch is fetched as a whole, and the secret survives a change of keys.
 
 ## The archiver
 

@@ -24,7 +24,7 @@ The code agrees with both accounts. But the reader could not have implemented al
 
 ## What broke
 
-Nothing that we tried forked the log. All three findings are in [the register](../docs/bugs.md), each with a test that failed before.
+Nothing that we tried forked the log. All three findings are in [the register](bugs/register.md), each with a test that failed before.
 
 1. **There was a third way to keep a block from its quorum.** A leader shows its own timeout to one validator, which follows it and never votes again in that round.
    The rest see a late commit, and grant the long timeout. Each won election wasted 3 s, where we had reckoned with 1.3 s.

@@ -15,10 +15,10 @@ Every transfer was acked in every run, and every promise held. Each cell has the
 | of that, the API's threads | 0.96, 0.87, 0.92 | 1.12, 1.31, 1.06 | 1.42, 1.44, 1.42 | 1.55, 1.56, 1.54 |
 | peak memory, MB | 804, 879, 871 | 881, 832, 869 | 227, 224, 225 | 220, 221, 225 |
 
-The only cost that stands out from the noise is in the API's threads, which take 9% to 22% more at the median. They now [copy](ports-1-pinned-buffers.md) and [meter](ports-4-uncharged-requests.md) each request.
+The only cost that stands out from the noise is in the API's threads, which take 9% to 22% more at the median. They now [copy](bugs/ports-1-pinned-buffers.md) and [meter](bugs/ports-4-uncharged-requests.md) each request.
 
-**These runs cannot see most of the cost.** The data was in memory, so the extra syncs of [the mark](epochs-1-old-quorum-forks.md) were free. There was no distance, so neither the quorum's round trip
-before [a read of the present](answers-2-old-state-as-present.md) nor the extra message delay after a dead leader shows. Nothing was run with 100 validators. Each bug's entry gives its own cost.
+**These runs cannot see most of the cost.** The data was in memory, so the extra syncs of [the mark](bugs/epochs-1-old-quorum-forks.md) were free. There was no distance, so neither the quorum's round trip
+before [a read of the present](bugs/answers-2-old-state-as-present.md) nor the extra message delay after a dead leader shows. Nothing was run with 100 validators. Each bug's entry gives its own cost.
 
 ## The second set of fixes
 
@@ -32,7 +32,7 @@ Again every transfer was acked, and every promise held. The host was noisier tha
 | the API's threads, µs for a transfer | 1.2, 1.2, 1.2 | 1.2, 1.3, 1.1 | 1.8, 1.6, 1.6 | 1.9, 1.8, 1.7 |
 
 No cost stands out from the noise, except perhaps another tenth in the API's threads with 16 validators. These runs have the same blind spots, and no old history to scrub.
-The largest costs are elsewhere: [the scrub](limits-11-whole-on-unread-history.md) reads all history every 30 days, and the least `memory_mib` rose from 7,695 to 8,117 with 4 validators, and from 7,301 to 10,557 with 100.
+The largest costs are elsewhere: [the scrub](bugs/limits-11-whole-on-unread-history.md) reads all history every 30 days, and the least `memory_mib` rose from 7,695 to 8,117 with 4 validators, and from 7,301 to 10,557 with 100.
 
 ## All fixes up to 41a0531
 

@@ -60,7 +60,7 @@ for pooled ones. After 645af1b the same rate had a p99 of 938 ms, but on a quiet
 **A validator with every client sent four times the mean,** where three is allowed. We had tried a hot
 spot on real processes only with a quarter of the traffic. It had two causes: in its own turn it sealed
 two turns' worth, and in a committee of even size validator 0 also takes the turn that is nobody's.
-[The fix](../docs/bugs.md) applies D16's allowance, which gave 1.65 in place of 4.08. The spare turn now goes round too (ed8a500).
+[The fix](bugs/register.md) applies D16's allowance, which gave 1.65 in place of 4.08. The spare turn now goes round too (ed8a500).
 
 **We measured with link-time optimisation off,** to build faster, in three of those runs. The profile
 showed that the vector code of the signature checks was then not inlined.

@@ -48,4 +48,4 @@ the longest pause between receipts was 0.62 s (`clients_receipts_and_audits_outl
 ## Left open
 
 - A receipt file carries the whole chain, about 80 kB for each handover of 100 members. Handovers that state only what changed would be a hundred times smaller.
-- Two valid handovers for one epoch are proof of a forgery. A client kept the first, and did not report the second. It now [stops](limits-30-rival-handovers.md).
+- Two valid handovers for one epoch are proof of a forgery. A client kept the first, and did not report the second. It now [stops](bugs/limits-30-rival-handovers.md).

@@ -81,6 +81,6 @@ So the old machine leaves those blocks too.
 
 ## What we got wrong
 
-- The commit that comes with a snapshot cannot be verified once its epoch has ended, and we stored its blocks anyway. See [the bugs](../docs/bugs.md).
+- The commit that comes with a snapshot cannot be verified once its epoch has ended, and we stored its blocks anyway. See [the bugs](bugs/register.md).
 - We reasoned that ordering needed no change but for three windows that counted from height 0. The simulator's first runs found a fourth: the root ranked above
   "no QC", so an epoch whose first election failed never started.

@@ -44,7 +44,7 @@ Old and new in turn on a 32-thread EPYC without IFMA, which these loads saturate
 | 16 at 150,000/s, thousands carried | 131, 134, 150, 153, 159 | **54, 74, 100** | **126, 137** |
 | 4 at 200/s, p50 ms | 24.6, 25.6, 26.7 | 24.3, 24.6, 27.2 | not run |
 
-We had not seen that the pace also stretched the timeout after which checkers are taken to be gone ([the bug](../docs/bugs.md#slow-checkers-were-taken-to-be-gone)).
+We had not seen that the pace also stretched the timeout after which checkers are taken to be gone ([the bug](bugs/register.md#slow-checkers-were-taken-to-be-gone)).
 The last column has that mended, and lets a small, near committee wait up to 100 ms. It is from before the window was widened.
 What remains is blocks: nothing spaces them out any more. With 16 there are 3.6 times as many, and eight times the votes.
 A leader that followed the same delay might close the gap. [We built that later](one-machine-again.md).

@@ -80,7 +80,7 @@ and bare factors from 31 to 23. **The code did not get shorter:** 4,722 lines be
 - **`leaders-stretch-patience` still misses its p99 of 3 s** in a few seeds, and not in the same ones: 2 of 60 with 31 validators (1 before), and 2 of 200 with 7 (5 before).
   Under so light a load a certificate waits for its author's timeout and then for everyone's. In the seed that we traced, a liar then won the election.
 - **One script failed under the new rule,** a leader that dies after a freeze. We had expected to keep some of the old rules for it. The cause was an older bug, which hasty complaints
-  had hidden: a leader could [save up time](../docs/bugs.md#a-leader-could-save-up-time-while-authors-were-busy) while authors were busy.
+  had hidden: a leader could [save up time](bugs/register.md#a-leader-could-save-up-time-while-authors-were-busy) while authors were busy.
 - **Our first `cancel-keys` did not stop the old code.** A liar's honest machine made the TC with its own true timeout, and showed it to everyone. An adversary proves nothing until it has been seen to win.
 - **The simulator missed two planted bugs.** It asked the code under test for a TC's highest rank, and it saw a missing fence only if that led to a double vote. It now works the rank out itself,
   and checks the fence directly. It finds the first within 600 seeds, and the second in half of all seeds.

@@ -75,5 +75,5 @@ It made two rows of our campaign pass, and that is what it was for. But it did s
 much the same harm. For that we would have had some 400 more lines of protocol, a new way for liars to starve honest authors, and a hot spot that breaks its limit of
 three times the mean. Without it every promise holds in those rows, and a few per cent of transfers pass their deadline on validators with a twelfth of the CPU that the caps are sized for.
 
-So [the bug](../docs/bugs.md#open-liars-within-the-caps-can-saturate-validators-that-have-a-third-of-a-core) is open again. One finding is worth keeping: a single stray
+So [the bug](bugs/register.md#open-liars-within-the-caps-can-saturate-validators-that-have-a-third-of-a-core) is open again. One finding is worth keeping: a single stray
 parcel, sent to everyone, has every honest helper make a batch. That multiplies a liar's cost by 67, and could be stopped without any budget.

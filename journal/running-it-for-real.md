@@ -21,7 +21,7 @@ sandboxing worked at the first try. Writing the test showed two other faults:
 Grafana is not among Debian's packages, and we had no other source for it, so **nobody has seen the dashboard
 drawn**. The tests do what they can without it, on a real Prometheus and real validators: every query gives a
 number, every line has a name of its own, and every series that an alert names exists. The last of these
-[found a fault](../docs/bugs.md#two-alerts-could-miss-what-they-watch-for).
+[found a fault](bugs/register.md#two-alerts-could-miss-what-they-watch-for).
 
 ## The drift in memory
 

@@ -28,7 +28,7 @@ back to the same liar three times, and its wait looked like a stall.
 A clean run said little, so the scenarios were made worse: partitions that deliver old frames late,
 storms of short accidents, one set of disks wiped after another. Seed 41 with 7 validators then
 panicked in ordering. Running 103,000 seeds found two more bugs, in 7 and in 2 of them. All three
-are in [bugs.md](../docs/bugs.md). The one that broke P6 needed f validators down and one more just
+are in [bugs.md](bugs/register.md). The one that broke P6 needed f validators down and one more just
 back from a full disk, which no hand-written test had tried.
 
 ## Planted bugs showed what the liars never did

@@ -61,7 +61,7 @@ deadline makes a run too large for a message, and the batches have to be read an
 
 The first sweep kept 128 blocks in flight and needed 96 s for 200 s of history at 20,000 transfers a
 second, which failed a check. With 1,024 it needed 53 s, and a stall of 10 s or more after the join
-turned out to be answers dropped by a link (both are in [the register](../docs/bugs.md)). With that
+turned out to be answers dropped by a link (both are in [the register](bugs/register.md)). With that
 mended, and 4,000,000 wallets, a wiped validator was ready 2.1 s after starting from the snapshot,
 and had a minute of history 16 s later. That is only a few times faster than the history was made.
 Filling in has not been timed at the target's rate, or over long distances.

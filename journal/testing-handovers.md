@@ -27,7 +27,7 @@ also means that no seed has more faults after the committee has grown than befor
 
 ## What it found
 
-All three are in [the register](../docs/bugs.md). None broke safety.
+All three are in [the register](bugs/register.md). None broke safety.
 
 | bug | how often |
 |---|---|
@@ -73,7 +73,7 @@ would lose its sources one by one, and at the target one member's serving budget
 page of 256 index entries for every look-up. Each run of the index now keeps its last eight pages. Twelve seeds took 30.6 s before and 10.9 s after, once each, on a busy machine.
 
 **Seeds that nearly failed.** We then traced the longest gaps among the seeds that had held. One was the simulator's fault: a health check went on waiting
-for 10 s after its connection had been reset, which a real one cannot do. The others were [a real bug](../docs/bugs.md#validators-that-differed-on-the-barred-leader-lost-election-after-election).
+for 10 s after its connection had been reset, which a real one cannot do. The others were [a real bug](bugs/register.md#validators-that-differed-on-the-barred-leader-lost-election-after-election).
 A restarted leader did not know that it was barred, and split five elections in a row.
 
 Our first fix (f904c23) added a rule: a leader that has been away bars itself. Half an hour later seed 15973 had a gap of 7.9 s, in which *all three*
@@ -131,7 +131,7 @@ Our second was that `join_lead_s`, which the simulator shrinks, made the newcome
 | no longer wait for guests | stuck | stuck | holds | holds |
 | `join_lead_s` of 60 | stuck | holds | holds | stuck |
 
-So the first guess was wrong, and the second explains one seed. We kept neither change, and [the bug stayed open](epochs-2-newcomers-never-catch-up.md).
+So the first guess was wrong, and the second explains one seed. We kept neither change, and [the bug stayed open](bugs/epochs-2-newcomers-never-catch-up.md).
 
 ## What we got wrong
 

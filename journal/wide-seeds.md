@@ -13,18 +13,18 @@ The simulator's page gives the reason for each excuse.
 
 | seeds | cause | now |
 |---|---|---|
-| 440 | [limits-34](limits-34-author-waited-for-false-dates.md) | mended |
-| 696, 30386 | [limits-35](limits-35-guest-waited-for-a-lost-answer.md) | mended |
-| 20330, 20773 | [limits-36](limits-36-stuck-behind-a-passed-handover.md) | mended |
-| 40434 | [limits-37](limits-37-lost-handover-cost-the-votes.md) | mended |
+| 440 | [limits-34](bugs/limits-34-author-waited-for-false-dates.md) | mended |
+| 696, 30386 | [limits-35](bugs/limits-35-guest-waited-for-a-lost-answer.md) | mended |
+| 20330, 20773 | [limits-36](bugs/limits-36-stuck-behind-a-passed-handover.md) | mended |
+| 40434 | [limits-37](bugs/limits-37-lost-handover-cost-the-votes.md) | mended |
 | 3415, 4367, 20036, 20078 | With a batch interval of 2 s, restarts cost two elections, and 10.4 to 11.4 s. That is epochs-12, without a liar's win. | They hold since small committees take turns, but any such change gives a seed another course. |
 | 1486 | Full disks, a restart, and archives that were out of reach. It looks like outages-2. | It takes another course. |
-| 60177 | After an outage, 100 transfers a second met syncs of 100 ms and a window of 8 batches. Validators said "busy" 2,200 times, but not of one transfer that waited 28 s. That is [batches-4](batches-4-slow-checkers.md). | It failed at 9a68ad6, and the bug is open. |
+| 60177 | After an outage, 100 transfers a second met syncs of 100 ms and a window of 8 batches. Validators said "busy" 2,200 times, but not of one transfer that waited 28 s. That is [batches-4](bugs/batches-4-slow-checkers.md). | It failed at 9a68ad6, and the bug is open. |
 | 564 | A newcomer was not ready after 40 s. | Not traced. It takes another course. |
 
 **What was the harness's own fault.**
 
-- The operators did not wait as G14 says, and did not replace an archive that was lost. Until they do, a validator can call itself whole and still answer "behind" to a look-up (seeds 3025 and 3245 of that build). That was a bug of the product: [limits-38](limits-38-whole-with-a-gap-in-the-index.md).
+- The operators did not wait as G14 says, and did not replace an archive that was lost. Until they do, a validator can call itself whole and still answer "behind" to a look-up (seeds 3025 and 3245 of that build). That was a bug of the product: [limits-38](bugs/limits-38-whole-with-a-gap-in-the-index.md).
 - Damage at every validator destroyed all three copies of one batch (2142). The promises count those validators among the f, so damage now leaves one honest copy.
 - Damaged validators could not start while their archives were down (3212, 4118, 4701, 4818). They count among the f until they have rejoined, so P6 now excuses exactly that.
 - A host with cores dropped the keeper's count of blocks to refill at a handover, which the node does not (71096, with seven validators).
@@ -44,8 +44,8 @@ None forked the log, lost data or gave a wrong answer. All five failures broke P
 
 | seeds | cause |
 |---|---|
-| 200341, 200407, 220167 | One transfer waited 25, 38 and 52 s in a backlog, with windows of 8 or 16 batches. Receipts went on. That looks like [batches-4](batches-4-slow-checkers.md). |
-| 220689, 221147 | [limits-40](limits-40-skew-uses-up-the-deadline.md) |
+| 200341, 200407, 220167 | One transfer waited 25, 38 and 52 s in a backlog, with windows of 8 or 16 batches. Receipts went on. That looks like [batches-4](bugs/batches-4-slow-checkers.md). |
+| 220689, 221147 | [limits-40](bugs/limits-40-skew-uses-up-the-deadline.md) |
 
 On the second build, 400 more seeds were aimed at limits-34 to limits-37, with jumps of clocks, small hosts, mixed files and amnesia. None failed.
 
@@ -54,7 +54,7 @@ On the second build, 400 more seeds were aimed at limits-34 to limits-37, with j
 | change | verdict |
 |---|---|
 | Damage leaves one honest copy. | Right. It still strikes twice as many as the promises allow. |
-| P6 excuses a damaged validator that waits for its archive. | Right for P6, but it hid [limits-39](limits-39-older-snapshot-needs-an-archive.md). Without it, 3 of 150 aimed seeds failed at 9a68ad6. |
+| P6 excuses a damaged validator that waits for its archive. | Right for P6, but it hid [limits-39](bugs/limits-39-older-snapshot-needs-an-archive.md). Without it, 3 of 150 aimed seeds failed at 9a68ad6. |
 | Operators replace lost archives. | It hid limits-38. Without it, 4 of 150 aimed seeds failed at 9a68ad6, and none at a048d67. |
 | Operators wait as G14 says. | Right. The wait is a documented rule. |
 | Clients leave room for the skew. | Right: the SDKs leave more. At the extremes no room is left, which is limits-40. |
@@ -65,7 +65,7 @@ Two seeds with four validators failed the check that each member serves its own 
 | seed | cause | verdict |
 |---|---|---|
 | 827 of `--wide` | The member gave receipts within about a second. But transfers with very short deadlines expired there, so its clients shunned it and tried the liar first. The check counted those tries against their home. | The check was wrong. It now counts a try against the validator that got it. A validator that refuses is not shunned, so it is judged as before. At 74a6555 the same run then passes, and the next still fails. |
-| 84 of `--wide odd-limits,clock-offsets,tail` | A lying leader showed that member no proposals, so it was behind and said so. | The check is right: [ordering-22](ordering-22-a-leader-keeps-members-behind.md). |
+| 84 of `--wide odd-limits,clock-offsets,tail` | A lying leader showed that member no proposals, so it was behind and said so. | The check is right: [ordering-22](bugs/ordering-22-a-leader-keeps-members-behind.md). |
 
 A second person checked the change for seed 827, and found it too loose. A member that stays silent is shunned for 5 s at a time, so it could get fewer than the 8 transfers that the check asks for, and was then not judged.
 Now it is judged if it got 8, or if its own clients sent 8 anywhere. Only transfers that it got count against it, which is right.

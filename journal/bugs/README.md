@@ -1,0 +1,357 @@
+# Bugs
+
+One entry for each bug: how it showed, its cause, the fix, the test and the cost. The README's [known issues](../../README.md#known-issues) say which are still open.
+
+- [The register of the bugs that the fault tests found first](register.md)
+- [The known issues at 0ee91255, in full](known-at-0ee91255.md)
+- [What the fixes cost together](../cost-of-the-fixes.md)
+
+## Leaders and elections
+
+- [ordering-1: one lying leader stopped all transfers, while empty blocks kept committing](ordering-1-decoy-blocks.md)
+- [ordering-2: liars spoiled the elections that honest validators won](ordering-2-spoiled-elections.md)
+- [ordering-3: batches that were dated ahead hid the honest candidates from a slow clock](ordering-3-candidates-dated-ahead.md)
+- [ordering-4, ordering-7: the backoff outlasted the outage](ordering-4-backoff.md)
+- [ordering-6, limits-7: against active liars, recovery within 10 s is only likely](ordering-6-odds.md)
+- [ordering-8: liars could depose every honest leader, if one clock was skewed](ordering-8-framed-leaders.md)
+- [ordering-9: a losing candidate was taken for a decoy, and the honest winner was blamed](ordering-9-loser-taken-for-a-decoy.md)
+- [ordering-10: a validator that lacked a block began the election alone](ordering-10-election-begun-alone.md)
+- [ordering-11: a leader could order only what an author complained of, and keep the lead](ordering-11-trickling-censor.md)
+- [ordering-12: `leaders-stretch-patience` misses its p99 of 3 s in a few seeds](ordering-12-stretched-patience.md)
+- [ordering-13: full blocks excused a censor, if a block could not hold one batch of every author](ordering-13-small-blocks-excuse-a-censor.md)
+- [ordering-14: with a great skew and a short life of batches, liars could frame an honest leader](ordering-14-short-lives-frame-leaders.md)
+- [ordering-15: a leader could let a backlog grow for ever, and keep the lead](ordering-15-full-blocks-excuse-a-slow-leader.md)
+- [ordering-16: each handover made validators forget the leaders that they had deposed](ordering-16-handovers-gave-liars-more-tries.md)
+- [ordering-17: an honest winner was blamed for an announcement that it had to pass over](ordering-17-announcement-passed-over.md)
+- [ordering-18: each handover was a new draw, and a liar could force one every 10 minutes](ordering-18-each-handover-was-a-draw.md)
+- [ordering-19: the leader of an epoch's last block could choose the next epoch's draws](ordering-19-last-block-chooses-the-draws.md)
+- [ordering-20: anyone can foresee the lots of keys that are not in genesis](ordering-20-lots-of-later-keys-are-public.md)
+- [ordering-22: a lying leader could keep f honest validators from taking transfers](ordering-22-a-leader-keeps-members-behind.md)
+- [ordering-23: on a large and slow test network, one dead leader had every later one deposed](ordering-23-slow-leaders-deposed-in-turn.md)
+
+## Epochs and forgetting
+
+- [epochs-1, ordering-5, limits-6: validators that had forgotten signed as if they had not](epochs-1-old-quorum-forks.md)
+- [epochs-2, limits-24: a newcomer could fail to catch up, and a validator that was slow to start joined for ever](epochs-2-newcomers-never-catch-up.md)
+- [epochs-3: every start verified every handover again](epochs-3-starts-verify-every-handover.md)
+- [epochs-4, limits-4, limits-15: parameters within their ranges choked the network, or kept every later amendment out](epochs-4-legal-parameters-choke.md)
+- [epochs-5: a leaver whose build was too old exited with the only certified handover](epochs-5-too-old-leaver-halts.md)
+- [epochs-6, limits-27: validators declared themselves ready for parameters with which they could not start again](epochs-6-ready-without-the-memory.md)
+- [epochs-7: two of four members that announced new addresses halted the network](epochs-7-new-addresses-halt.md)
+- [epochs-8: members that moved to clean machines together left acked blocks on no member's disk](epochs-8-moves-lose-the-last-blocks.md)
+- [epochs-9: retired keys can still sign for their own epoch (open)](epochs-9-retired-keys.md)
+- [epochs-10: an amendment counted a clean machine as holding the whole history](epochs-10-clean-machine-counted-as-whole.md)
+- [epochs-11: G13 kept a thief in his seat while other members refilled](epochs-11-moves-wait-for-refills.md)
+- [epochs-12: at the longest intervals, a few elections that liars win break P6](epochs-12-slow-elections.md)
+- [epochs-13: clients lost a member that had published a new `client_url` and had not moved yet](epochs-13-new-client-url.md)
+- [epochs-14: after the limit on deadlines was more than halved, a new client's first transfers were refused](epochs-14-first-deadline-too-far.md)
+- [epochs-15, epochs-16: the wait between two joins began at the wrong starts, and ended at a handover](epochs-15-joiners-wait.md)
+- [epochs-17: the memory plan assumed a lower limit on deadlines while the former one was still honoured](epochs-17-memory-during-the-grace.md)
+- [epochs-20: newcomers that had no mark declared themselves ready, and halted the next epoch](epochs-20-newcomers-without-marks.md)
+- [epochs-21: the mark's file could say too little, or stop a validator on a full disk](epochs-21-the-marks-file.md)
+- [epochs-22: a wiped validator votes before it holds the history (open in part)](epochs-22-votes-before-it-is-whole.md)
+- [epochs-23: a guest could renew its mark in an epoch that had ended](epochs-23-signers-that-answer-again.md)
+- [epochs-24: a validator that had lost its mark said "ready" before it had a new one](epochs-24-ready-without-a-mark.md)
+- [epochs-25: a validator that had forgotten counted its own answer in the read index](epochs-25-own-answer-while-forgotten.md)
+- [epochs-26: a backup of files that held the mark hid the loss, although a rule could see it](epochs-26-restored-marks.md)
+- [epochs-27: a validator forgot its turn at maintenance when it restarted](epochs-27-turn-forgotten-in-a-restart.md)
+- [epochs-28: `accept-loss` ignored what a copied mark knew, and spoiled the ceremony's mark](epochs-28-accept-loss-and-copied-marks.md)
+- [epochs-29: where a file's time of creation follows each write, every restart lost the mark](epochs-29-times-of-creation-that-change.md)
+- [epochs-30: a validator was ready for an amendment that spent the memory of a lower limit on deadlines at once](epochs-30-ready-for-a-trade.md)
+- [epochs-35: after a committee had tripled, every member with the history could move at once](epochs-35-the-last-copy-called-stolen.md)
+- [epochs-36: a trusted handover did not rule out a forged past](epochs-36-forged-past.md)
+- [epochs-37: a network that kept long intervals was judged as if they were short](epochs-37-kept-intervals-were-not-counted.md)
+- [epochs-38: lower rate caps freed planned memory while the ids from before still lived](epochs-38-ids-outlive-their-rate-cap.md)
+- [epochs-39: a client did not notice a forged past, although it heard the true chain](epochs-39-chains-with-the-same-end.md)
+- [epochs-40: a late replay was planned by the newest rate caps](epochs-40-a-replay-planned-by-the-clock.md)
+- [epochs-60: a forged chain that was shorter than the true one was not compared](epochs-60-a-shorter-forged-chain.md)
+- [epochs-61: a handover that a client learned between refreshes was never compared](epochs-61-a-handover-between-refreshes.md)
+- [epochs-62: a client that had met a forgery still verified saved receipts](epochs-62-a-stopped-client-verified-receipts.md)
+- [epochs-63: an idle client asked a committee that had long retired](epochs-63-an-idle-client-asked-retired-members.md)
+- [epochs-64: in Rust, a call from outside the runtime skipped the comparison](epochs-64-no-comparison-outside-the-runtime.md)
+- [epochs-65: in Python and Java, the comparison waited for the client's next call](epochs-65-the-comparison-waited-for-the-next-call.md)
+- [epochs-66: of the clients that share handovers, only the first compared a new one](epochs-66-only-the-first-client-compared.md)
+- [epochs-67: a clock that was set back kept a retired committee asked](epochs-67-a-clock-set-back.md)
+
+## The ledger
+
+- [ledger-1: one liar stopped all receipts with parcels that were costly to decode](ledger-1-costly-parcels.md)
+- [ledger-2, ports-6: reading an earlier balance of a busy account held execution up](ledger-2-reads-of-a-busy-account.md)
+- [ledger-3: when many deadlines fell in one second, one block took seconds on every validator](ledger-3-one-second-of-deadlines.md)
+- [ledger-4, limits-13: a payment was refused for good as `malformed`, and then applied](ledger-4-malformed-then-applied.md)
+- [ledger-5: amendments that waited for execution took 15 times the memory that was counted](ledger-5-amendments-in-memory.md)
+- [ledger-6: a wallet that replaced its stolen key still became an issuer, and the thief took it](ledger-6-issuer-by-a-stolen-key.md)
+- [ledger-7: an older change of a wallet's settings, held back, undid a newer one](ledger-7-held-back-changes.md)
+- [ledger-8: the memory plan left out wallets' settings](ledger-8-settings-in-the-memory-plan.md)
+- [ledger-9: a validator that joined from a peer's snapshot lost an id run, and still called itself whole](ledger-9-join-forgets-a-late-run.md)
+
+## Batches
+
+- [batches-1, batches-2: liars used up honest servers, and steered every fetch to themselves](batches-1-steered-fetches.md)
+- [batches-3: offers drew 110 MB/s of shares from one honest validator](batches-3-offers-draw-shares.md)
+- [batches-4: slow checkers were taken for dead ones](batches-4-slow-checkers.md)
+- [batches-5: the cap on the number of batches ignored the batch interval](batches-5-tiny-batches.md)
+- [batches-6: a validator that only claimed to be catching up was handed whole queues, and dropped them](batches-6-feigned-backlog.md)
+- [batches-7: key changes under load caused one handover after another, and each threw the work in flight away](batches-7-one-handover-after-another.md)
+- [batches-8: one liar's parcels got an honest helper throttled by all its peers](batches-8-throttled-helper.md)
+- [batches-9: an author ended a step with a batch due and not sealed](batches-9-due-batch-left-unsealed.md)
+- [batches-10: f liars could still get an honest helper throttled by its peers](batches-10-liars-raise-a-helpers-limit.md)
+
+## Answers
+
+- [answers-1, promises-3: a statement left out acked transfers, and said that it had ended](answers-1-statement-skips-acked.md)
+- [answers-2, answers-3, answers-7, answers-8, limits-8: a paused, lagging or departed validator passed an old state off as the present](answers-2-old-state-as-present.md)
+- [answers-4: a stream of the log stayed open and silent for good](answers-4-silent-stream.md)
+- [answers-5: after a handover a validator withheld receipts from clients that waited for them](answers-5-receipts-withheld.md)
+- [answers-6: `GetBlocks` gave two different blocks for one height](answers-6-blocks-beyond-last.md)
+- [answers-9: a validator that restarted told clients that it could not read its data](answers-9-stop-blamed-on-disk.md)
+- [answers-11: old receipts starved when the cores were full (mended in part)](answers-11-old-receipts-starve.md)
+- [answers-20: a validator that had not noticed its lag called the repeat of an acked transfer "pending"](answers-20-pending-for-a-repeat.md)
+- [answers-21: a test forbade an answer that is true, and would have failed now and then](answers-21-test-forbids-a-true-pending.md)
+- [answers-22: with `"wait_ms": 0`, a transfer that had not been checked yet was called "pending"](answers-22-pending-before-it-was-taken.md)
+- [answers-23: a sound payment could get the `missing_signature` of its partly signed copy](answers-23-missing-signature-of-a-copy.md)
+- [answers-24: the console of a validator that lagged said that a committed block was not in the log](answers-24-console-denies-a-block.md)
+
+## SDKs and the command
+
+- [clients-1: one liar froze the Rust SDK with genuine results that nobody had asked for](clients-1-unasked-results-freeze-rust.md)
+- [clients-2, clients-16: the Java and Python SDKs kept what a liar had added to a genuine proof](clients-2-padded-receipts.md)
+- [clients-3: the gateway paid one UETR twice, rejected a paid one, and paid messages that break the schema](clients-3-gateway-pays-a-uetr-twice.md)
+- [clients-4: a validator that dripped true records kept a follower behind for as long as it liked](clients-4-dripping-validator.md)
+- [clients-5: the outbox paid a reference twice if its legs came in another order](clients-5-outbox-order-of-legs.md)
+- [clients-6: Java believed a refusal before it had reached the trusted handover](clients-6-java-refusal-before-trusted-handover.md)
+- [clients-7, clients-17: `--receipt` and `--handovers` overwrote a key](clients-7-key-overwritten.md)
+- [clients-8: with a full disk the command aborted although it had paid](clients-8-full-disk-exit-code.md)
+- [clients-9: one liar made Python's reads raise `RecursionError`](clients-9-nested-error-message.md)
+- [clients-10: Java leaked a socket for each answer that was not HTTP](clients-10-java-leaks-sockets.md)
+- [clients-11: after a change of the committee, the command sent a token to another firm](clients-11-token-to-another-firm.md)
+- [clients-12: payout.py reported success for a row that was not paid](clients-12-payout-reports-success.md)
+- [clients-13: Python and Java accepted a balance of another height than they had asked for](clients-13-balance-of-another-height.md)
+- [clients-14: `tidewater log` ended where one validator said, and succeeded](clients-14-log-ends-early.md)
+- [clients-15: running `wallet open` again left a recovery key that recovers nothing](clients-15-false-recovery-key.md)
+- [clients-18: a confirmed balance could trail another process's receipt](clients-18-balance-trails-a-receipt.md)
+- [clients-19: the gateway called an invalid transaction paid, although its UETR had paid something else](clients-19-invalid-copy-called-paid.md)
+- [clients-20: the SDKs called a refusal permanent on a liar's word](clients-20-permanent-refusal-on-a-liars-word.md)
+- [clients-21: `payment draft --out` could replace a file of the outbox, or a saved transfer](clients-21-draft-replaces-an-outbox-file.md)
+- [clients-22: a liar that dripped just above the thresholds still set the pace](clients-22-dripping-at-the-thresholds.md)
+- [clients-23: in Java, two texts could give one reference](clients-23-half-a-surrogate-in-a-reference.md)
+- [clients-24: Java and Python kept a liar's reasons, whatever their size](clients-24-endless-reasons.md)
+- [clients-25: the gateway called a second invoice paid if it had the first one's UETR](clients-25-another-invoice-called-paid.md)
+- [clients-26: two references that look just the same were two payments](clients-26-references-that-look-the-same.md)
+- [clients-27: `payment draft --out` replaced another payment that had been signed](clients-27-draft-replaces-a-signed-payment.md)
+- [clients-28: one rare character made the gateway's whole report unreadable, after it had paid](clients-28-report-that-is-not-xml.md)
+- [clients-29: one liar's answer took 800 MiB of a client's memory](clients-29-answers-that-swell.md)
+- [clients-30: Java kept a liar's field names for good](clients-30-java-keeps-field-names.md)
+- [clients-31: one liar froze a Python program with signers whose hashes collide](clients-31-signers-that-collide.md)
+- [clients-32: Python kept a liar's false handovers](clients-32-python-keeps-false-handovers.md)
+- [clients-33: in Rust, each record of a statement kept its whole page in memory](clients-33-rust-keeps-padded-pages.md)
+- [clients-34: a liar that kept the Rust client busy set the pace of a statement](clients-34-a-busy-rust-client-asks-nobody-else.md)
+- [clients-40: after an outage, the SDKs signed deadlines that were hours ahead of the ledger](clients-40-estimate-runs-on-in-an-outage.md)
+- [clients-41: an outbox could store and sign a deadline that was a year away](clients-41-outbox-adds-the-lead-twice.md)
+- [clients-42: the gateway called a second invoice paid if the UETR had no letter](clients-42-uetr-without-a-letter.md)
+- [clients-43: liars that answered one after another made every confirmed read fail](clients-43-liars-answer-in-turn.md)
+- [clients-44: a liar kept a thread and a socket for half a minute after each read](clients-44-calls-that-outlive-their-read.md)
+- [clients-45: while the ledger was ahead, followers and the command went by their own clocks](clients-45-own-clock-while-the-ledger-is-ahead.md)
+- [clients-46: in Rust, whoever held a member's former URL could speak for it while it was in reach](clients-46-former-url-outruns-a-far-member.md)
+- [clients-47: a Rust follower that was not waited for could hang every other call of its client](clients-47-a-paused-follower-kept-its-turn.md)
+- [clients-50: a liar at a crashed member's former URL could make a confirmed balance miss a receipt](clients-50-height-from-a-former-url.md)
+- [clients-51: the gateway rejected a payment that a repeat would then pay](clients-51-rejected-and-then-paid.md)
+- [clients-52: `evidence verify` ignored `--trust-handover`](clients-52-evidence-without-the-trusted-handover.md)
+- [clients-60: while one member had yet to move, liars could stop confirmed reads](clients-60-a-liar-outvotes-too-few-heights.md)
+- [clients-61: no confirmed read while most members had published URLs and had not moved](clients-61-most-members-have-yet-to-move.md)
+- [clients-70: the audit ignored options that it accepted](clients-70-audit-ignored-options.md)
+- [clients-71: a liar at a member's former URL could make up what is in force](clients-71-governance-from-a-former-url.md)
+- [clients-72: under other settings, the gateway paid what it had rejected](clients-72-rejected-and-paid-under-other-settings.md)
+- [clients-73: a character that was lost in decoding made a second reference](clients-73-a-character-lost-in-decoding.md)
+- [clients-74: one slow validator left most old transfers of a batch unknown](clients-74-one-timeout-for-many-lookups.md)
+- [clients-75: `wallet open` ignored the outbox that was named](clients-75-wallet-open-ignored-the-outbox.md)
+- [clients-76: a transfer of another network was called expired](clients-76-another-networks-transfer-called-expired.md)
+- [clients-77: a liar at a member's former URL could have a paid transfer called refused](clients-77-refusals-from-a-former-url.md)
+- [clients-78: with another salt, the gateway rejected what it had paid, and paid what it had rejected](clients-78-another-salt.md)
+- [clients-79: two more ways in which the gateway rejected a transaction that was paid](clients-79-two-more-ways-to-reject-a-payment.md)
+- [clients-80: UTF-8 that was read as Latin-1 made a second reference](clients-80-a-reference-read-as-latin-1.md)
+- [clients-81: the command's own advice could ask another network](clients-81-advice-that-asked-another-network.md)
+- [clients-82: liars' host names could take all of the Rust SDK's blocking threads](clients-82-host-names-that-hang.md)
+- [clients-83, ports-37: every one of a host name's addresses was called](clients-83-names-with-thousands-of-addresses.md)
+- [clients-84: with another wallet in its settings, the gateway paid again](clients-84-another-wallet.md)
+- [clients-85: Java's watchdog did not end a call that had yet to connect](clients-85-java-and-silent-addresses.md)
+- [clients-86: a race for a salt locked a wallet out of the gateway](clients-86-a-race-for-a-salt.md)
+- [clients-87: Czech and Slovak words were refused as references](clients-87-czech-and-slovak-words.md)
+- [clients-88: with another wallet and another salt, the gateway paid again](clients-88-another-wallet-and-another-salt.md)
+
+## Storage
+
+- [promises-2: a power cut could take the archive's folder, or a new key's name](promises-2-folder-names-not-synced.md)
+- [promises-4: after one flipped bit a validator called itself whole, and could not be audited](promises-4-whole-but-no-audit.md)
+- [promises-5: a lost archive took fifteen times as long to repair as a lost validator](promises-5-slow-repair-of-a-lost-archive.md)
+- [storage-1: full disks and then a restart of all halted the network for good](storage-1-blocks-only-in-voting-logs.md)
+- [storage-2: `audit --trust-handover` called a forged history sound](storage-2-forgery-called-sound.md)
+- [storage-3, limits-11: old damage was not repaired, and the validator called itself whole again](storage-3-damage-noted-in-the-wrong-place.md)
+- [storage-4: the archiver uploaded zeros for sectors that it could not read, and deleted the good segment](storage-4-zeros-in-the-archive.md)
+- [storage-5: a validator that had lost the end of its log called itself whole](storage-5-log-ends-below-snapshot.md)
+- [storage-6: an archived object that had been cut short was never repaired](storage-6-truncated-object.md)
+- [storage-7: `tidewater audit` wrote to the data folder](storage-7-audit-wrote-to-the-folder.md)
+- [storage-8: one unreadable sector in the newest segment or the voting log stopped every start](storage-8-bad-sector-stopped-every-start.md)
+- [storage-9: a start without a snapshot took every batch since genesis for uncommitted](storage-9-every-batch-since-genesis.md)
+- [storage-10: both copies of the identity, and of a small handover, lay in one sector](storage-10-both-copies-in-one-sector.md)
+- [storage-11, limits-29: an older backup wrote over the archive of a newer one](storage-11-backup-overwrites-archive.md)
+- [storage-12: a batch that was released while it was read was taken for damage](storage-12-release-taken-for-damage.md)
+- [storage-13: a segment that had lost its end was indexed again as if it were complete](storage-13-segment-lost-its-end.md)
+- [storage-14: a scrub took batches in the cache for batches on the disk](storage-14-scrub-read-the-cache.md)
+- [storage-15: a sector that failed only now and then still put zeros in the archive](storage-15-sector-that-fails-now-and-then.md)
+- [storage-16: a damaged `inherited` or `versions` file stopped every start](storage-16-inherited-or-versions-lost.md)
+- [storage-17: damage to the last synced write was dropped without a note](storage-17-last-write-taken-for-torn.md)
+- [storage-18: archived history cannot be read while the object store is down (mended in part)](storage-18-archive-out-of-reach.md)
+- [storage-19: an object's name might never be synced, if the process that put it was killed](storage-19-name-of-an-object-not-synced.md)
+- [storage-20: local snapshots could keep every shared one from being taken](storage-20-local-snapshots-displaced-shared-ones.md)
+- [storage-21: after a start with unreadable batches, execution went at two blocks a second](storage-21-own-log-vouched-for-lost-batches.md)
+- [storage-22: a log that ended below its snapshot went unnoticed if the index was incomplete](storage-22-log-end-lost-with-the-index.md)
+- [storage-23: clients that read old history could fill the disk while the archive was down](storage-23-readers-filled-the-disk.md)
+- [storage-24: a start's sample passed over what was out of reach, and was never read again](storage-24-sample-was-never-repeated.md)
+- [storage-25: the audit called a data folder sound that had lost its newest segments](storage-25-audit-of-a-cut-folder.md)
+- [storage-26: a disk that refused batches just above its reserve made no room, and raised no alert](storage-26-full-just-above-the-reserve.md)
+- [storage-27: each small batch that still fitted hid that the disk refused larger ones](storage-27-small-batches-hid-a-full-disk.md)
+- [storage-30: without its archive, a validator could call itself whole and lack blocks](storage-30-whole-without-all-of-the-archive.md)
+- [storage-32: after a loss in the archive, a validator called itself whole by what it had in memory](storage-32-whole-by-what-was-in-memory.md)
+- [storage-33: two ways in which a nearly full disk did not make room](storage-33-two-ways-to-stay-without-room.md)
+- [storage-36: an index run left the data folder although the archive had lost its copy](storage-36-a-run-left-for-a-lost-copy.md)
+- [storage-37: a validator stayed whole while an archive without its stamp lost the rest](storage-37-whole-while-the-archive-expired.md)
+- [storage-38: a handover whose file was lost lived only in memory](storage-38-handovers-only-in-memory.md)
+- [storage-39: a lost segment was replaced by another backup's](storage-39-another-backups-segment.md)
+- [storage-40: an archived segment that had lost its end was indexed as if it were complete](storage-40-an-emptied-object-indexed-again.md)
+- [storage-41: one unreadable copy of a run stopped all archiving of the index](storage-41-one-unreadable-copy.md)
+- [storage-42: an object that always gave an error was never repaired](storage-42-an-object-that-never-reads.md)
+- [storage-43, storage-44: the list of moved segments vouched for other objects](storage-43-what-the-moved-list-vouched-for.md)
+- [storage-45: a copy of a run that always timed out still stopped all archiving of the index](storage-45-a-copy-that-times-out.md)
+- [storage-46: the rebuild of a lost run stopped at an object that always gave an error](storage-46-a-rebuild-that-meets-a-bad-object.md)
+- [storage-47: an unreadable object kept the segment of its name from moving](storage-47-an-unreadable-name.md)
+- [storage-48: while a rebuild waited, no segment left the data folder](storage-48-a-stalled-rebuild-held-every-segment.md)
+- [storage-50: a start that had lost its index was whole without having read anything](storage-50-whole-without-an-index.md)
+- [storage-51: a restored folder that lost `versions` and `moved-A-B` noted nothing](storage-51-both-lists-lost.md)
+- [storage-52: a validator stayed whole while a run of its index was being rebuilt](storage-52-whole-during-a-rebuild.md)
+- [storage-53: after a store had failed for long, no segment could leave a full disk](storage-53-no-room-for-a-version.md)
+- [storage-54: a rebuild gave up a segment that held what was yet to be executed](storage-54-given-up-ahead-of-execution.md)
+- [storage-55: a validator stayed whole while the reader that met a damaged run scanned](storage-55-whole-during-a-scan.md)
+- [storage-56: noted damage was forgotten if its block was not executed yet](storage-56-noted-ahead-of-execution.md)
+- [storage-57: a mount that came or went between two calls made an object seem absent](storage-57-a-mount-between-two-calls.md)
+- [storage-58: the newest closed segment could lose its end unnoticed](storage-58-the-newest-segment-lost-its-end.md)
+- [storage-59: another backup's releases erased this folder's records](storage-59-another-backups-releases.md)
+- [storage-60: one damaged segment kept a full disk full](storage-60-a-damaged-segment-kept-the-disk-full.md)
+- [storage-61: damage to a batch that no block named yet was forgotten](storage-61-noted-ahead-of-the-commit.md)
+- [storage-62: a scrub missed the lost batches that execution held](storage-62-batches-that-execution-held.md)
+- [storage-63: a scrub missed a block that was executed and not yet stored](storage-63-executed-before-it-was-stored.md)
+- [storage-64: a scrub missed the execution record of a block that was not yet stored](storage-64-the-record-of-a-block-not-yet-stored.md)
+- [storage-65: one short absence of the archive's mount could lose a segment](storage-65-a-copy-under-the-mount-point.md)
+- [storage-66: looking at a name and storing under it are two steps (mended in part)](storage-66-looking-and-storing-are-two-steps.md)
+- [storage-67: a validator was whole without a new batch that only its missing archive had](storage-67-a-new-batch-in-a-missing-archive.md)
+- [storage-68: a scrub never ended while the archive kept coming and going](storage-68-a-scrub-that-began-again-and-again.md)
+- [storage-69: a store that gave no new object back was filled with copies](storage-69-a-new-name-for-every-hundred-errors.md)
+- [storage-70: a gap below a snapshot that loaded again was forgotten](storage-70-a-gap-below-a-snapshot-that-loads-again.md)
+- [storage-71: a check that waited for a snapshot could never end](storage-71-a-check-that-waits-for-a-snapshot.md)
+- [storage-72: a check waits for batches, which wait for the check (open)](storage-72-a-check-that-waits-for-batches.md)
+
+## Clocks and outages
+
+- [outages-1, limits-1: once blocks were dated in the future, payments stopped for twice the error](outages-1-blocks-dated-in-the-future.md)
+- [outages-2, limits-2: a start needed the object store, if the disk had been short of space](outages-2-start-needed-the-archive.md)
+- [outages-3, limits-23: after its clock was far ahead twice, a validator took transfers and never batched them](outages-3-window-full-of-tomorrow.md)
+- [outages-4: a validator that started before its archive was mounted moved history under the mount point](outages-4-history-under-the-mount-point.md)
+- [outages-5: a validator that had joined from a snapshot could not send its blocks](outages-5-one-proof-for-a-lifetime.md)
+- [outages-6: validators that booted before their clocks were set stayed out of service for hours](outages-6-clock-set-after-the-start.md)
+- [outages-7: a handshake could count answers that were meant for an earlier process](outages-7-pongs-of-an-earlier-process.md)
+- [outages-8: a guest on a folder that was over a day old took old blocks for the present](outages-8-guest-on-an-old-folder.md)
+- [outages-9: the answer to the ping on a new link was ignored](outages-9-ping-on-a-new-link.md)
+- [outages-10: while the ledger's time is ahead, a deadline by the true time cannot be met (open)](outages-10-deadlines-by-the-true-time.md)
+- [outages-11: after an outage of over a day, the network waits for its operators (open)](outages-11-outage-of-over-a-day.md)
+- [outages-12: one liar could keep the ledger's time ahead for good](outages-12-liar-keeps-up-a-lead.md)
+- [outages-13: no validator could join while the ledger's time was ahead](outages-13-no-newcomer-while-ahead.md)
+- [outages-14: with the ledger ahead, a network whose validators started seconds apart did not serve](outages-14-staggered-start-while-ahead.md)
+- [outages-15: with the ledger ahead, a bare quorum recovered late, or restarted in turn without end](outages-15-a-bare-quorum-restarts-in-turn.md)
+- [outages-17: a start on another machine could jump months ahead, and liars could spread out the restarts](outages-17-a-note-from-another-machine.md)
+- [outages-18: two machines whose clocks were wrong in the same way passed for one](outages-18-two-clocks-wrong-alike.md)
+
+## The API and the process
+
+- [ports-1: an anonymous client could make a validator hold 128 MiB for each call](ports-1-pinned-buffers.md)
+- [ports-2: one stranger shut all strangers out for eight minutes](ports-2-shared-debt.md)
+- [ports-3, promises-1, outages-1, limits-1: a clock that was ahead for a second disabled a validator, or the network](ports-3-clock-steps.md)
+- [ports-4: refused requests cost their sender nothing, and a large request no more than a small one](ports-4-uncharged-requests.md)
+- [ports-5 and ports-11: a validator aborted or froze when its log could not be written](ports-5-log-that-cannot-be-written.md)
+- [ports-7: one page of the log could take 1 GiB](ports-7-sparse-pages.md)
+- [ports-8: a peer's pings grew its outbox to eight times the bound](ports-8-pongs.md)
+- [ports-9: liars' reads of old history could take a whole core, however small the machine](ports-9-liars-read-history.md)
+- [ports-10: a validator that was told to stop could end with an error status](ports-10-error-status-on-a-stop.md)
+- [ports-12: a validator that restarted itself could lose a SIGTERM, and failed to restart after an upgrade](ports-12-signal-during-restart.md)
+- [ports-13: refused and cancelled calls held memory that no limit counted](ports-13-memory-that-h2-kept.md)
+- [ports-14: three buffers of a call did not count as its client's memory](ports-14-buffers-not-counted.md)
+- [ports-15: one or two strangers could put all strangers in debt for reads](ports-15-dear-pages.md)
+- [ports-16 and ports-17: strangers could keep out other strangers, and new connections from their own address](ports-16-strangers-share.md)
+- [ports-17: a stranger's TLS handshakes keep out a token at the same address](ports-17-handshakes-behind-one-address.md)
+- [ports-18: a flood of connections passed `max_connections` sixfold, and each new one cost more CPU than the last](ports-18-evicted-connections-stayed-open.md)
+- [ports-19: under a flood, new connections waited for seconds, or pushed each other out](ports-19-new-connections-kept-out.md)
+- [ports-20: a flood of connections with a token closed other clients' connections, and its own payments'](ports-20-credentials-evicted-each-other.md)
+- [ports-21: one busy checker was enough to limit all reads, however many cores were idle](ports-21-reads-limited-beside-idle-cores.md)
+- [ports-22, ports-23: a gRPC stream that was not read made its client's other calls hang](ports-22-unread-stream-keeps-a-turn.md)
+- [ports-28: a stranger's connection could hold six times what the plan allows](ports-28-heads-that-repeat-the-request.md)
+- [ports-29, ports-30, ports-31: what all attackers at once can do](ports-29-attacks-from-all-sides.md)
+- [ports-32: a follower at the end of the log had to save up for a full page](ports-32-followers-paid-for-full-pages.md)
+- [ports-33: `GetGovernance` with a challenge kept its whole request, which no limit counted](ports-33-a-challenge-kept-its-request.md)
+- [ports-34: a forgery with a second fault slowed the check of other clients' transfers, for as long as it was sent](ports-34-forgeries-with-another-fault.md)
+- [ports-35: liars could have the honest validators keep one of their own from reconnecting](ports-35-calls-pointed-at-an-honest-validator.md)
+- [ports-36: liars' host names could keep every validator from looking up the honest ones](ports-36-host-names-that-never-resolve.md)
+- [promises-6: strangers' pages kept a client with a token out of a validator that was short of CPU](promises-6-strangers-pages-keep-a-token-out.md)
+- [promises-7: the admin port is no longer read-only](promises-7-admin-port-takes-a-turn.md)
+
+## Limits that stood in for a fix
+
+- [limits-3: a handover slowed a refill to three blocks a second, so the next amendment was stuck](limits-3-handover-slows-a-refill.md)
+- [limits-5: one lost record at the top of a refill stopped it for good](limits-5-refill-stuck-at-a-lost-record.md)
+- [limits-9: a restart of all took over 10 s unless the executor was three times as fast as the load](limits-9-replay-longer-than-promised.md)
+- [limits-10: two operators could both be told that it was safe to wipe](limits-10-two-operators-both-safe.md)
+- [limits-11: a validator was whole although history that nothing had read was damaged (mended in part)](limits-11-whole-on-unread-history.md)
+- [limits-12: on a raw gRPC stream, a sound transfer could get its copy's `bad_signature`](limits-12-bad-signature-of-a-copy.md)
+- [limits-14: `max_deadline_ahead_ms` could never be lowered, so one mistaken amendment raised the memory needed for good](limits-14-deadline-limit-could-not-fall.md)
+- [limits-16, limits-17, limits-18, limits-32: what overload and junk still cost](limits-16-overload.md)
+- [limits-17: a transfer that is repeated early is carried several times](limits-17-early-repeats.md)
+- [limits-19: one liar's timeout took the long timeout away from a quorum with a slow member](limits-19-feigned-dissent.md)
+- [limits-20: a network whose checks and syncs took over 2 s stalled](limits-20-slow-networks.md)
+- [limits-21, limits-22: five breaches of P6 were put aside without a confirmed cause](limits-21-breaches-without-a-cause.md)
+- [limits-24: two guests under a full log shared one floor, and hardly gained](limits-24-guests-share-one-floor.md)
+- [limits-25: one stranger could take all 256 places for signing old blocks](limits-25-places-for-old-blocks.md)
+- [limits-26: two addresses could hold up all strangers' reads](limits-26-strangers-reads.md)
+- [limits-27: after an amendment, caches and queues kept their sizes, and guests were in no plan](limits-27-sizes-fixed-at-the-start.md)
+- [limits-28: the bound on memory left out clients with a credential](limits-28-untaken-answers.md)
+- [limits-30: a client that met two valid handovers for one epoch kept the first, and said nothing](limits-30-rival-handovers.md)
+- [limits-31: validators that differed in `snapshots.interval_mb` had no snapshot in common](limits-31-no-snapshot-in-common.md)
+- [limits-32: liars can fill every disk at their rate caps](limits-32-junk-at-the-cap.md)
+- [limits-33: the bound on memory left out new accounts](limits-33-new-accounts.md)
+- [limits-34: after its clock was a little ahead, a validator sealed nothing until that time came](limits-34-author-waited-for-false-dates.md)
+- [limits-35: a newcomer waited 24 s for an answer that a member's restart had lost](limits-35-guest-waited-for-a-lost-answer.md)
+- [limits-36: a validator that read its own log past a handover never fetched the epochs after it](limits-36-stuck-behind-a-passed-handover.md)
+- [limits-37: one damaged handover file made a validator forget its sound voting log](limits-37-lost-handover-cost-the-votes.md)
+- [limits-38: a validator without its archive said "whole", and answered "behind" for acked transfers](limits-38-whole-with-a-gap-in-the-index.md)
+- [limits-39: a validator that has lost its newest snapshot waited for an archive](limits-39-older-snapshot-needs-an-archive.md)
+- [limits-40: the skew could use up all the time that a deadline may have](limits-40-skew-uses-up-the-deadline.md)
+- [limits-50: peers' messages took more memory than the plan counted](limits-50-decoded-messages.md)
+- [limits-51: liars' pending key changes could keep an honest member from moving](limits-51-liars-take-the-guests-places.md)
+- [limits-52: the test of smaller queues failed now and then](limits-52-racy-test-of-smaller-queues.md)
+- [limits-53: long after a partition, an idle small validator called a burst busy](limits-53-busy-long-after-a-partition.md)
+
+## Fault tests
+
+- [campaign-1: six fault runs with 100 processes failed, and two are still marked](campaign-1-a-hundred-starved-processes.md)
+- [campaign-2: the lab's relay ran out of open files](campaign-2-relay-out-of-open-files.md)
+- [campaign-3: three tests of real processes failed on a busy machine](campaign-3-three-tests-on-a-busy-machine.md)
+- [campaign-4: older failures on small machines](campaign-4-older-failures.md)
+- [campaign-5: after a long outage, a flood of lookups kept receipts from resuming](campaign-5-lookups-after-an-outage.md)
+- [campaign-9: a second `tidewater localnet` on one folder could run for ever, and hang a test](campaign-9-second-localnet-hung-a-test.md)
+- [campaign-10: a test demanded two handovers where the rules allow one](campaign-10-two-changes-in-one-handover.md)
+- [campaign-20: two runs of the SDKs' tests could choose the same ports](campaign-20-sdk-tests-shared-ports.md)
+- [campaign-21: just after a start, `/ready` said "refilling" and `/whole` said "catching up"](campaign-21-refilling-but-no-count.md)
+- [campaign-22: with 100 validators, a third that returns keeps the slowest 1% waiting for over 2 s](campaign-22-a-third-returns-among-a-hundred.md)
+- [campaign-25: a test could not connect again from the port that it had just closed](campaign-25-a-port-still-held.md)
+- [campaign-26: a hundred clients in one process ran out of open files](campaign-26-a-connection-for-every-seed.md)
+- [campaign-27: the simulator blamed a member for clients that could not reach it](campaign-27-blamed-for-a-partition.md)
+- [campaign-29: after an outage, the SDK found a lost attempt too late for its deadline](campaign-29-a-loss-found-too-late.md)
+- [campaign-30: after a handover, elections waited out rounds that could not be won](campaign-30-rounds-that-cannot-be-won.md)
+- [campaign-31: forged certificates wait for each new leader](campaign-31-forgeries-await-each-new-leader.md)

@@ -1,0 +1,36 @@
+# campaign-22: with 100 validators, a third that returns keeps the slowest 1% waiting for over 2 s
+
+Open. It was first listed as a part of campaign-4.
+
+**How it showed.** `third-returns` asks for a p99 of 2 s in every 5 s after the return. With 100 validators, seeds 0, 1 and 2 gave 2.41, 2.58 and 2.47 s at c98d9fb.
+[Before the outside review](../a-third-returns.md) they gave 1.97, 2.05 and 2.01 s. Every transfer was acked, receipts never paused for 0.5 s, and all were ready within 26 s.
+With 31 validators seed 1 holds, at 1.69 s.
+
+**Cause.** The rise is the price of [batches-6](batches-6-feigned-backlog.md): a validator that says that it is catching up must pass a trial before it is handed transfers.
+We do not know the cause of the narrow miss that came before.
+
+| what we tried, in seed 1 | worst p99, s | why we did not keep it |
+|---|--:|---|
+| nothing | 2.58 | |
+| believe such validators without a trial | 2.02 | It still misses, and takes out the fix for batches-6. |
+| never stretch the batch interval (D3), our old suspect | 2.77 | It is worse. |
+
+**A second attempt.** By reading, the trial is slow in three ways. It is sent only once the uplink is full, and waits there, so an honest peer can miss its second to be seen. One such miss
+stops all trials for 10 s. And a peer that passes gets only two parcels, after an execution, so real help is three executions away. We traced none of this in a run.
+
+We gave the trial 4 s, took out the pause, and let a peer pass as soon as its trial was seen in a batch, and then hold eight parcels.
+
+| worst p99, s | seed 0 | seed 1 | seed 2 |
+|---|--:|--:|--:|
+| at c98d9fb | 2.41 | 2.58 | 2.47 |
+| with that change | 2.10 | 2.51 | 2.40 |
+
+All tests held, and `feign-backlog` was as before. We did not keep it. It still misses, and it brings back a part of batches-6: a liar passes with a batch that it shows to the author alone,
+and can then hold up seven parcels for 4 s. `d21_a_batch_that_is_shown_to_us_alone_passes_no_trial` fails with the change, and stays as a guard.
+Not measured: to let a peer pass when that batch is certified, or to take out only the pause and the short wait.
+
+`hosts-third-returns`, whose hosts have cores, missed its like target with 2.08 s in seed 0. Older code gave 1.96 and 2.14 s.
+
+**Run.** `third-returns-100` in `scripts/simulator-campaign run FOLDER --long` is expected to fail. A seed takes 6 GB and over eight minutes. We know no smaller case.
+
+**Review.** The mark hid the one figure that is judged after it: that all are ready within 30 s. It now demands that too, and excuses a p99 of under 2.8 s, where it excused up to 3 s. At 9a790e52 seed 0 gave 2.41 s, and all were ready after 24 s.

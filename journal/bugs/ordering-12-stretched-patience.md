@@ -1,0 +1,19 @@
+# ordering-12: `leaders-stretch-patience` misses its p99 of 3 s in a few seeds
+
+Still open. It was first listed as a part of campaign-4.
+
+**How it showed.** With seven validators, 9 of 200 seeds missed the limit, with up to 4.1 s. With ten, 1 to 6 of 150 did.
+
+**Cause.** There are two, and neither is a wrong rule. A leader that drags is deposed after about 1.2 s, and an honest winner then needs 0.75 s. Either a liar's client has [waited 1.5 s before that](../attacking-the-new-rules.md#leaders-stretch-patience-a-wrong-guess),
+or a liar wins the election and has its own 1.2 s, as in seed 9. Both sums pass 3 s, and the timeouts in them are only about two round trips long.
+
+**What failed.** We also held against a winner the announced batches that were in force at its own date, however new. With that, 14 of 400 seeds missed the limit, and the first five were the same as without it.
+The dragging leader had proposed those batches, and the winner held back later ones. So we undid it.
+
+Giving a winner [less time for all that waits](ordering-6-odds.md#a-third-attempt) helps little. In 300 seeds from 3,000,000, the misses fell from 19 to 16 with ten validators, and from 6 to 5 with seven.
+
+**Test.** `leaders_that_stretch_the_patience_keep_nobody_waiting_for_3_s_in_any_seed` is expected to fail. It runs seeds until one misses, since any change of timing picks others.
+
+`leaders-stretch-patience-100` in the simulator's campaign may miss that limit too, and no other. At c98d9fb all of its 50 seeds held.
+
+**Review.** That mark would have let every seed miss, by up to 5 s. It now excuses under 4.5 s, in at most a tenth of the seeds and four more. All other checks come before this figure, so it hides none.
