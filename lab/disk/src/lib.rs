@@ -9,6 +9,7 @@ mod content;
 mod corruption;
 mod faulty;
 mod memory;
+mod objects;
 mod packer;
 mod packing;
 
@@ -16,4 +17,5 @@ pub use archive::{Health, MemoryArchive};
 pub use corruption::corrupt_folder;
 pub use faulty::{Controls, Effects, FaultyDisk};
 pub use memory::{Image, MemoryDisk};
+pub use objects::{MemoryObjects, ObjectFaults, ObjectRequests};
 pub use packer::Packer;

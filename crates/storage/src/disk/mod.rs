@@ -6,14 +6,18 @@
 //! and the simulated disk takes every liberty that this leaves.
 
 mod folder;
+mod objects;
 mod overlay;
+mod uncached;
 
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 pub use folder::{Folder, create_folder};
+pub use objects::{Caching, Listed, Objects};
 pub use overlay::Overlay;
+pub use uncached::read_uncached;
 
 /// How a new file will be written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

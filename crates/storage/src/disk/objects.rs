@@ -1,0 +1,49 @@
+//! The little that an archive asks of an object store.
+
+use std::io::{self, Read};
+use std::ops::Range;
+use std::sync::Arc;
+
+/// Whether a read may be answered from memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Caching {
+    /// It may. This is for readers who want the bytes.
+    Allowed,
+    /// It must reach the device. This is for checks, which want to know that they are still there.
+    Bypassed,
+}
+
+/// An object in a listing.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Listed {
+    /// Its name inside the folder that was listed.
+    pub name: String,
+    /// Its length.
+    pub size_bytes: u64,
+}
+
+/// An object store, which is not trusted. Calls may block, but give up when it is out of reach.
+///
+/// A name is a path with `/` between its parts. Nothing is ever deleted.
+pub trait Objects: Send + Sync {
+    /// Stores all of `source` durably, in place of any object of that name.
+    ///
+    /// The object appears whole or not at all. So a source that checks its bytes, and fails if they
+    /// are wrong, never replaces a sound object with a spoiled one.
+    fn put(&self, name: &str, source: &mut dyn Read) -> io::Result<()>;
+
+    /// Reads a part of an object. A range that runs past its end is cut short. An object that does
+    /// not exist is [`io::ErrorKind::NotFound`], and no other failure is.
+    fn get(&self, name: &str, range: Range<u64>, caching: Caching) -> io::Result<Vec<u8>>;
+
+    /// The next objects right inside `folder` whose names sort after `after`, in order. The listing
+    /// has ended when this is empty.
+    fn list(&self, folder: &str, after: &str) -> io::Result<Vec<Listed>>;
+
+    /// The store as it is mounted now, whatever is mounted later. It fails unless this is the place
+    /// that the operator has marked: a bare mount point takes objects too, and gives them back.
+    fn pin(self: Arc<Self>) -> io::Result<Arc<dyn Objects>>;
+
+    /// Makes every call that is waiting, and every later one, fail at once.
+    fn close(&self);
+}

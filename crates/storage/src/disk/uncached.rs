@@ -1,0 +1,62 @@
+//! Reads that reach the device, although the kernel has the pages in memory.
+
+use std::os::unix::fs::FileExt;
+use std::{fs, io};
+
+/// Direct reads must be aligned to the device's block, and no common device has a larger one.
+const BLOCK_BYTES: usize = 4096;
+
+/// Fills `buffer` from `offset`, past the page cache, or fails with [`io::ErrorKind::UnexpectedEof`].
+pub fn read_uncached(file: &fs::File, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+    let Some(direct) = platform::open_direct_or_drop_pages(file)? else {
+        return file.read_exact_at(buffer, offset);
+    };
+    let skipped = (offset % BLOCK_BYTES as u64) as usize;
+    let wanted = skipped + buffer.len();
+    // The kernel wants the memory aligned too, so leave room to slide to a boundary.
+    let mut memory = vec![0; wanted.next_multiple_of(BLOCK_BYTES) + BLOCK_BYTES];
+    let start = memory.as_ptr().align_offset(BLOCK_BYTES);
+    let aligned = &mut memory[start..][..wanted.next_multiple_of(BLOCK_BYTES)];
+    let mut filled = 0;
+    while filled < wanted {
+        let count =
+            direct.read_at(&mut aligned[filled..], offset - skipped as u64 + filled as u64)?;
+        filled += count;
+        if filled < wanted && (count == 0 || !count.is_multiple_of(BLOCK_BYTES)) {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    buffer.copy_from_slice(&aligned[skipped..wanted]);
+    Ok(())
+}
+
+#[cfg(target_os = "linux")]
+mod platform {
+    use std::os::fd::AsRawFd;
+
+    use rustix::fs::{Advice, Mode, OFlags};
+
+    use super::{fs, io};
+
+    /// A second handle, since the flag would change every other read of the first. Where direct
+    /// reads are refused, the kernel is told to forget the file's pages.
+    pub fn open_direct_or_drop_pages(file: &fs::File) -> io::Result<Option<fs::File>> {
+        let path = format!("/proc/self/fd/{}", file.as_raw_fd());
+        let flags = OFlags::RDONLY | OFlags::DIRECT | OFlags::CLOEXEC;
+        if let Ok(direct) = rustix::fs::open(path, flags, Mode::empty()) {
+            return Ok(Some(direct.into()));
+        }
+        rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?;
+        Ok(None)
+    }
+}
+
+/// Other systems are for development, and read through their cache.
+#[cfg(not(target_os = "linux"))]
+mod platform {
+    use super::{fs, io};
+
+    pub fn open_direct_or_drop_pages(_: &fs::File) -> io::Result<Option<fs::File>> {
+        Ok(None)
+    }
+}

@@ -1,0 +1,185 @@
+//! An object store in memory, which a test can look into, count the requests of, and break.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io::{self, Read};
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard};
+use tidewater_storage::disk::{Caching, Listed, Objects};
+
+/// Short, so that every test meets a listing of several pages.
+const PAGE_OBJECTS: usize = 3;
+
+type Contents = BTreeMap<String, Vec<u8>>;
+
+/// What is wrong with a [`MemoryObjects`].
+#[derive(Clone, Debug, Default)]
+pub struct ObjectFaults {
+    /// Every call fails.
+    pub is_unreachable: bool,
+    /// It changes a byte of what it is given.
+    pub is_careless: bool,
+    /// It says that it has stored an object, and has not.
+    pub is_forgetful: bool,
+    /// It refuses to store anything.
+    pub is_full: bool,
+    /// Objects with this in their name are listed, but give an error, as from a bad sector or cold
+    /// storage. The empty text makes it a store without ranged reads.
+    pub unreadable: Option<String>,
+    /// For each of the next calls, whether it finds only the mount point.
+    pub unmounted: VecDeque<bool>,
+}
+
+/// How many calls of each kind there have been.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ObjectRequests {
+    /// Objects stored.
+    pub puts: usize,
+    /// Reads of any kind.
+    pub gets: usize,
+    /// Pages listed.
+    pub lists: usize,
+}
+
+/// The store.
+#[derive(Default)]
+pub struct MemoryObjects {
+    /// How it behaves from now on.
+    pub faults: Mutex<ObjectFaults>,
+    /// What it has been asked.
+    pub requests: Mutex<ObjectRequests>,
+    /// What it holds.
+    pub objects: Mutex<Contents>,
+    /// What lies under the mount point.
+    pub hidden: Mutex<Contents>,
+    /// What a read gets instead, unless it bypasses the cache.
+    pub cached: Mutex<Contents>,
+}
+
+impl MemoryObjects {
+    /// Changes every object with `part` in its name. There must be one.
+    pub fn tamper(&self, part: &str, change: impl FnMut(&mut Vec<u8>)) {
+        let mut objects = self.objects.lock();
+        assert!(objects.keys().any(|name| name.contains(part)), "no object is called {part}");
+        objects.iter_mut().filter(|it| it.0.contains(part)).map(|it| it.1).for_each(change);
+    }
+
+    /// Puts all that it holds in the cache, which then hides later damage.
+    pub fn warm_cache(&self) {
+        *self.cached.lock() = self.objects.lock().clone();
+    }
+
+    fn is_mounted(&self) -> bool {
+        self.faults.lock().unmounted.pop_front() != Some(true)
+    }
+
+    fn reach(&self, is_mounted: bool) -> io::Result<MutexGuard<'_, Contents>> {
+        if self.faults.lock().is_unreachable {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        Ok(if is_mounted { self.objects.lock() } else { self.hidden.lock() })
+    }
+
+    fn store(&self, is_mounted: bool, name: &str, source: &mut dyn Read) -> io::Result<()> {
+        self.requests.lock().puts += 1;
+        let (faults, mut bytes) = (self.faults.lock().clone(), Vec::new());
+        source.read_to_end(&mut bytes)?;
+        let middle = bytes.len() / 2;
+        if let Some(byte) = bytes.get_mut(middle) {
+            *byte ^= u8::from(faults.is_careless);
+        }
+        let mut objects = self.reach(is_mounted)?;
+        if faults.is_full {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        if !faults.is_forgetful {
+            objects.insert(name.into(), bytes);
+        }
+        Ok(())
+    }
+
+    fn read(
+        &self,
+        is_mounted: bool,
+        name: &str,
+        range: Range<u64>,
+        caching: Caching,
+    ) -> io::Result<Vec<u8>> {
+        self.requests.lock().gets += 1;
+        let part = |object: &Vec<u8>| {
+            let [start, end] = [range.start, range.end].map(|at| object.len().min(at as usize));
+            object[start..end].to_vec()
+        };
+        if let (Caching::Allowed, Some(object)) = (caching, self.cached.lock().get(name)) {
+            return Ok(part(object));
+        }
+        if self.faults.lock().unreadable.as_ref().is_some_and(|it| name.contains(it)) {
+            return Err(io::Error::other("input/output error"));
+        }
+        self.reach(is_mounted)?.get(name).map(part).ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    fn page(&self, is_mounted: bool, folder: &str, after: &str) -> io::Result<Vec<Listed>> {
+        self.requests.lock().lists += 1;
+        let (objects, prefix) = (self.reach(is_mounted)?, format!("{folder}/"));
+        let inside = objects.range(format!("{prefix}{after}")..).map_while(|(name, bytes)| {
+            Some(Listed {
+                name: name.strip_prefix(&prefix)?.into(),
+                size_bytes: bytes.len() as u64,
+            })
+        });
+        let wanted = inside.filter(|it| it.name != after && !it.name.contains('/'));
+        Ok(wanted.take(PAGE_OBJECTS).collect())
+    }
+}
+
+impl Objects for MemoryObjects {
+    fn put(&self, name: &str, source: &mut dyn Read) -> io::Result<()> {
+        self.store(self.is_mounted(), name, source)
+    }
+
+    fn get(&self, name: &str, range: Range<u64>, caching: Caching) -> io::Result<Vec<u8>> {
+        self.read(self.is_mounted(), name, range, caching)
+    }
+
+    fn list(&self, folder: &str, after: &str) -> io::Result<Vec<Listed>> {
+        self.page(self.is_mounted(), folder, after)
+    }
+
+    fn pin(self: Arc<Self>) -> io::Result<Arc<dyn Objects>> {
+        if self.is_mounted() {
+            Ok(Arc::new(Pinned(self)))
+        } else {
+            Err(io::Error::other("no marker"))
+        }
+    }
+
+    fn close(&self) {
+        self.faults.lock().is_unreachable = true;
+    }
+}
+
+struct Pinned(Arc<MemoryObjects>);
+
+impl Objects for Pinned {
+    fn put(&self, name: &str, source: &mut dyn Read) -> io::Result<()> {
+        self.0.store(true, name, source)
+    }
+
+    fn get(&self, name: &str, range: Range<u64>, caching: Caching) -> io::Result<Vec<u8>> {
+        self.0.read(true, name, range, caching)
+    }
+
+    fn list(&self, folder: &str, after: &str) -> io::Result<Vec<Listed>> {
+        self.0.page(true, folder, after)
+    }
+
+    fn pin(self: Arc<Self>) -> io::Result<Arc<dyn Objects>> {
+        Ok(self)
+    }
+
+    fn close(&self) {
+        self.0.close();
+    }
+}
