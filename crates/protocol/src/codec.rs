@@ -77,6 +77,26 @@ pub fn invalid(reason: impl std::error::Error + Send + Sync + 'static) -> io::Er
     io::Error::new(io::ErrorKind::InvalidData, reason)
 }
 
+/// Refuses bytes that mean a value whose encoding is another.
+pub(crate) fn second_encoding() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "not the value's own encoding")
+}
+
+/// Reads a value that may have `marker` and an addition in front of it. That is how version 2 adds
+/// to a format of version 1, in which no valid value begins with the marker.
+pub(crate) fn read_with_addition<R: Read, A, T: BorshDeserialize, const SIZE: usize>(
+    reader: &mut R,
+    marker: [u8; SIZE],
+    read_addition: impl FnOnce(&mut R) -> io::Result<A>,
+) -> io::Result<(Option<A>, T)> {
+    let start = <[u8; SIZE]>::deserialize_reader(reader)?;
+    if start == marker {
+        Ok((Some(read_addition(reader)?), T::deserialize_reader(reader)?))
+    } else {
+        Ok((None, T::deserialize_reader(&mut start.chain(reader))?))
+    }
+}
+
 /// Declares a fixed-length byte string that people and JSON see as hexadecimal.
 macro_rules! byte_string {
     ($(#[$attribute:meta])* $name:ident, $length:literal) => {

@@ -62,7 +62,7 @@ impl Committee {
         handover: &Handover,
         former: &Parameters,
     ) -> Result<Self, GenesisError> {
-        let Handover { epoch, last, configuration } = handover.clone();
+        let Handover { epoch, last, configuration, .. } = handover.clone();
         Ok(Self {
             genesis_hash: self.genesis_hash,
             network: self.network,

@@ -22,6 +22,7 @@ pub struct Configuration {
     /// The version of the protocol.
     pub version: u32,
     /// The limits.
+    #[borsh(serialize_with = "Parameters::write_all", deserialize_with = "Parameters::read_all")]
     pub parameters: Parameters,
     /// The currencies that the network carries.
     pub currencies: Vec<CurrencyRules>,
@@ -58,7 +59,8 @@ impl Configuration {
     /// Checks that a network could run with it, and could amend it again (G5). The ceremony and
     /// every amendment are held to this. Only test networks make do with [`Self::check`].
     pub fn check_workable(&self) -> Result<(), GenesisError> {
-        self.check_workable_after(&self.parameters.clone().with_safe_intervals())
+        let safe = Parameters { added: [].into(), ..self.parameters.clone() };
+        self.check_workable_after(&safe.with_safe_intervals())
     }
 
     /// The same, but it may keep the long intervals of `former`: a test network's machines may need

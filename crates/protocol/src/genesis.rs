@@ -42,6 +42,7 @@ pub struct Genesis {
     /// The version of the protocol.
     pub version: u32,
     /// The limits.
+    #[borsh(serialize_with = "Parameters::write_all")]
     pub parameters: Parameters,
     /// The currencies that it carries.
     pub currencies: Vec<CurrencyRules>,

@@ -1,5 +1,6 @@
 //! How one committee names the next, so that trust in genesis carries over to every epoch.
 
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,7 +13,7 @@ use crate::{
 };
 
 /// "I have executed and synced this block. It is the last of my epoch, and this comes next."
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Handover {
     /// The epoch that begins. The committee of the one before signs.
@@ -21,6 +22,30 @@ pub struct Handover {
     pub last: BlockResults,
     /// The configuration of the epoch that begins.
     pub configuration: Configuration,
+    /// The [root over the results](crate::Seal::results_root) of all blocks up to `last`. A committee
+    /// of version 1 signed none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub results_root: Option<Digest>,
+}
+
+/// Announces a results root. No handover begins epoch 0.
+const ROOT_MARKER: [u8; 4] = [0; 4];
+
+impl BorshSerialize for Handover {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if let Some(root) = self.results_root {
+            BorshSerialize::serialize(&(ROOT_MARKER, root), writer)?;
+        }
+        BorshSerialize::serialize(&(self.epoch, self.last, &self.configuration), writer)
+    }
+}
+
+impl BorshDeserialize for Handover {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (results_root, (epoch, last, configuration)) =
+            codec::read_with_addition(reader, ROOT_MARKER, Digest::deserialize_reader)?;
+        Ok(Self { epoch, last, configuration, results_root })
+    }
 }
 
 impl Statement for Handover {

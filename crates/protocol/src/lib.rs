@@ -11,6 +11,7 @@
 //! [`Verified`], so that unchecked bytes cannot reach code that trusts them.
 
 mod action;
+mod added_parameters;
 mod address;
 pub mod amount;
 mod attestation;
@@ -20,11 +21,13 @@ mod block;
 pub mod codec;
 mod committee;
 mod configuration;
+mod cut;
 mod digest;
 mod genesis;
 mod governance;
 mod handover;
 mod merkle;
+mod mountain_range;
 mod numbers;
 mod opening_balances;
 mod order;
@@ -40,6 +43,7 @@ mod transfer;
 mod wallet;
 
 pub use action::{Action, Leg, Setting, Signatory};
+pub use added_parameters::{AddedParameter, UnknownParameter};
 pub use address::{AddressError, PublicKey, WalletId};
 pub use attestation::{
     Balance, Confirmed, EpochShare, Expired, LatestGovernance, LatestHeight, Settings,
@@ -52,6 +56,7 @@ pub use block::{
 };
 pub use committee::Committee;
 pub use configuration::{Configuration, FIRST_VERSION, NEWEST_VERSION};
+pub use cut::{CertifiedSeal, Cut, CutMeter, CutRanges, Seal, SealVote};
 pub use digest::Digest;
 pub use genesis::{CurrencyRules, Genesis, GenesisError, LinkKey, Member, NetworkId};
 pub use governance::{
@@ -61,7 +66,8 @@ pub use governance::{
 };
 pub use handover::{CertifiedHandover, Epochs, Handover, HandoverError};
 pub use merkle::{MerklePath, MerkleTree};
-pub use numbers::{Epoch, Height, Position, Round, ValidatorIndex};
+pub use mountain_range::{Peaks, RangeNode};
+pub use numbers::{CutNumber, Epoch, Height, Position, Round, ValidatorIndex};
 pub use opening_balances::{OpeningBalance, OpeningBalances, OpeningBalancesError};
 pub use order::Order;
 pub use outcome::{Outcome, Rejection};

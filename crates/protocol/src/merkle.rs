@@ -11,8 +11,10 @@ use crate::Digest;
 
 pub(crate) const LEAF_PREFIX: u8 = 0;
 const INNER_PREFIX: u8 = 1;
+pub(crate) const RESULTS_PREFIX: u8 = 2;
+pub(crate) const CUT_PREFIX: u8 = 3;
 
-fn join(left: &Digest, right: &Digest) -> Digest {
+pub(crate) fn join(left: &Digest, right: &Digest) -> Digest {
     Digest::sha256(&inner_node(left, right))
 }
 
@@ -60,8 +62,7 @@ impl MerkleTree {
         for (depth, level) in self.levels.iter().enumerate() {
             let node = leaf >> depth;
             if let Some(&sibling) = level.get(node ^ 1) {
-                path.left_sides |= u64::from(node & 1 == 1) << path.siblings.len();
-                path.siblings.push(sibling);
+                path.push(sibling, node & 1 == 1);
             }
         }
     }
@@ -78,6 +79,11 @@ pub struct MerklePath {
 }
 
 impl MerklePath {
+    pub(crate) fn push(&mut self, sibling: Digest, is_on_left: bool) {
+        self.left_sides |= u64::from(is_on_left) << self.siblings.len();
+        self.siblings.push(sibling);
+    }
+
     /// The root that this path leads to from `leaf`, unless it is impossibly long
     /// or gives a side to a sibling that it lacks.
     pub fn root_from(&self, leaf: Digest) -> Option<Digest> {

@@ -64,6 +64,11 @@ counter! {
     Position, u64
 }
 
+counter! {
+    /// A cut's place among all cuts, from 0, without gaps. Cut 0 begins with block 1.
+    CutNumber, u64
+}
+
 impl ValidatorIndex {
     /// For indexing a list with one item for each validator.
     pub fn as_usize(self) -> usize {

@@ -1,11 +1,13 @@
 //! The limits that every validator of a network must agree on.
 
+use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{GenesisError, Lane, Transfer};
+use crate::{AddedParameter, GenesisError, Lane, Transfer, added_parameters, codec};
 
 /// An author's rate cap also allows only one unit of [weight](Transfer::weight) for each so many
 /// bytes of it.
@@ -38,10 +40,12 @@ const SKEWS_IN_A_LIFETIME: u32 = 6;
 /// and the syncs and checks between them.
 const ORDERING_TRIPS: Duration = Duration::from_secs(1);
 
+/// Announces added parameters. No configuration has this `max_deadline_ahead_ms`.
+const ADDED_MARKER: [u8; 4] = [0; 4];
+
 /// The limits that genesis sets.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct Parameters {
     /// How far ahead a transfer's deadline may lie. Bounds the ids to remember.
     pub max_deadline_ahead_ms: u32,
@@ -67,6 +71,10 @@ pub struct Parameters {
     pub key_change_interval_ms: u32,
     /// The most accounts that credits may ever open in each currency. Bounds the ledger's memory.
     pub max_new_accounts: u32,
+    /// The added parameters that are set. Whatever holds the parameters encodes these in front.
+    #[borsh(skip)]
+    #[serde(flatten)]
+    pub added: BTreeMap<AddedParameter, u64>,
 }
 
 impl Parameters {
@@ -93,7 +101,43 @@ impl Parameters {
             block_interval_ms: (batch_interval_ms / 2).max(MIN_BLOCK_INTERVAL_MS),
             key_change_interval_ms: 600_000,
             max_new_accounts: 500_000,
+            added: BTreeMap::new(),
         }
+    }
+
+    /// The value of an added parameter.
+    pub fn get(&self, parameter: AddedParameter) -> u64 {
+        self.added.get(&parameter).copied().unwrap_or(parameter.default_value())
+    }
+
+    /// Sets an added parameter.
+    pub fn with(mut self, parameter: AddedParameter, value: u64) -> Self {
+        self.added.insert(parameter, value);
+        self
+    }
+
+    /// Invalid parameters that begin with the marker get one too. Their bytes could otherwise be
+    /// those of valid ones, and so borrow their signatures.
+    fn is_marked(&self) -> bool {
+        !self.added.is_empty() || self.max_deadline_ahead_ms.to_le_bytes() == ADDED_MARKER
+    }
+
+    /// Encodes them as part of a genesis or a configuration.
+    pub(crate) fn write_all(&self, writer: &mut impl Write) -> io::Result<()> {
+        if self.is_marked() {
+            writer.write_all(&ADDED_MARKER)?;
+            added_parameters::write_list(&self.added, writer)?;
+        }
+        BorshSerialize::serialize(self, writer)
+    }
+
+    /// The reverse of [`Self::write_all`].
+    pub(crate) fn read_all(reader: &mut impl Read) -> io::Result<Self> {
+        let (added, first) =
+            codec::read_with_addition(reader, ADDED_MARKER, added_parameters::read_list)?;
+        let is_marked = added.is_some();
+        let all = Self { added: added.unwrap_or_default(), ..first };
+        if all.is_marked() == is_marked { Ok(all) } else { Err(codec::second_encoding()) }
     }
 
     /// The same limits, with intervals for validators that have `cores` each, which may be less
@@ -233,7 +277,11 @@ impl Parameters {
             ("batch_interval_ms", self.batch_interval_ms.into(), 1..=longest_batch_ms.into()),
             ("block_interval_ms", self.block_interval_ms.into(), 1..=longest_block_ms.into()),
         ];
-        match ranges.into_iter().find(|(_, value, range)| !range.contains(value)) {
+        let added = AddedParameter::ALL.map(|it| {
+            let (least, most) = it.workable().into_inner();
+            (it.name(), self.get(it), least.min(former.get(it))..=most)
+        });
+        match ranges.into_iter().chain(added).find(|(_, value, range)| !range.contains(value)) {
             Some((name, _, range)) => {
                 Err(format!("{name} must be from {} to {}", range.start(), range.end()))
             }
@@ -262,6 +310,12 @@ impl Parameters {
 
     /// Refuses limits under which the network could not make progress.
     pub(crate) fn check(&self) -> Result<(), GenesisError> {
+        for (parameter, value) in &self.added {
+            let (name, most) = (parameter.name(), *parameter.workable().end());
+            if !(1..=most).contains(value) {
+                return Err(GenesisError::Invalid(format!("{name} must be from 1 to {most}")));
+            }
+        }
         let batch_bytes = self.max_batch_bytes as usize;
         let intervals_ms = [self.batch_interval_ms, self.block_interval_ms];
         let rules = [

@@ -5,10 +5,10 @@ use std::ops::Deref;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::merkle::LEAF_PREFIX;
+use crate::merkle::{LEAF_PREFIX, RESULTS_PREFIX};
 use crate::{
     BlockDigest, Certified, Committee, Digest, Epoch, Height, Kind, MerklePath, Outcome, Position,
-    SignatureError, Statement, Threshold, Timestamp, TransferId, Verified,
+    SignatureError, Statement, Threshold, Timestamp, TransferId, Verified, codec,
 };
 
 /// One line of the log, and a leaf of its block's results tree.
@@ -65,6 +65,11 @@ impl BlockResults {
     /// The length of the log after the block.
     pub fn next_position(&self) -> Position {
         self.first_position + u64::from(self.entry_count)
+    }
+
+    /// Their hash in the tree over their cut's blocks.
+    pub fn leaf(&self) -> Digest {
+        Digest::sha256(&codec::encode(&(RESULTS_PREFIX, self)))
     }
 
     /// The statement that a validator of `epoch` signs about them.

@@ -15,7 +15,7 @@ fn handover(committee: &Committee, height: u64, size: usize) -> Handover {
         entry_count: 1,
         root: Digest::default(),
     };
-    Handover { epoch: committee.epoch().next(), last, configuration }
+    Handover { epoch: committee.epoch().next(), last, configuration, results_root: None }
 }
 
 fn signed(network: &TestNetwork, by: &Committee, it: Handover, count: u16) -> CertifiedHandover {

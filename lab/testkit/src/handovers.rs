@@ -54,7 +54,8 @@ impl TestNetwork {
             entry_count: 1,
             root: Digest::default(),
         };
-        let mut handover = Handover { epoch: committee.epoch().next(), last, configuration };
+        let mut handover =
+            Handover { epoch: committee.epoch().next(), last, configuration, results_root: None };
         change(&mut handover);
         self.certify_in(committee, handover)
     }

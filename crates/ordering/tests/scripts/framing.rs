@@ -179,7 +179,7 @@ fn l4_even_the_greatest_skew_and_the_shortest_lifetime_let_no_leader_censor() {
 fn l4_nor_let_a_liar_frame_one_with_a_certificate_that_has_expired_on_its_clock() {
     let usual = Parameters { max_clock_skew_ms: 5_000, ..Parameters::for_committee_of(4) };
     let with_life = |max_batch_lifetime_ms| {
-        TestNetwork::with(4, 1, Parameters { max_batch_lifetime_ms, ..usual })
+        TestNetwork::with(4, 1, Parameters { max_batch_lifetime_ms, ..usual.clone() })
     };
     let is_accepted = |keys: &TestNetwork| keys.committee.configuration().check_workable().is_ok();
     let keys = (10_000..=300_000).step_by(1_000).map(with_life).find(is_accepted).unwrap();

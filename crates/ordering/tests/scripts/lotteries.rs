@@ -220,7 +220,11 @@ fn with_the_longest_intervals(size: usize) -> Network {
 fn with_the_longest_accepted_intervals(size: usize) -> Network {
     let usual = Parameters::for_committee_of(size);
     let keys = |batch_interval_ms, block_interval_ms| {
-        TestNetwork::with(size, 1, Parameters { batch_interval_ms, block_interval_ms, ..usual })
+        TestNetwork::with(
+            size,
+            1,
+            Parameters { batch_interval_ms, block_interval_ms, ..usual.clone() },
+        )
     };
     let is_accepted = |keys: TestNetwork| keys.committee.configuration().check_workable().is_ok();
     let longest_first = || (1..=40).rev().map(|it| it * 50);
@@ -479,7 +483,7 @@ fn handover(committee: &Committee, days_ago: u64, version: u64) -> Handover {
         root: Default::default(),
     };
     let configuration = committee.configuration().clone();
-    Handover { epoch: committee.epoch().next(), last, configuration }
+    Handover { epoch: committee.epoch().next(), last, configuration, results_root: None }
 }
 
 /// The next epoch, in which the first `count` members have their keys of `generation`.

@@ -1,15 +1,23 @@
 //! What a quorum of the members can change, and the configuration that results.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use super::error::{GovernanceError, unworkable};
 use super::proof::{Applicant, Document, Ed25519Signature};
-use crate::{Configuration, CurrencyRules, Digest, Parameters, PublicKey, Timestamp, WalletId};
+use crate::{
+    Configuration, CurrencyRules, Digest, Parameters, PublicKey, Timestamp, WalletId,
+    added_parameters, codec,
+};
 
 /// Any member can force a handover this often, and each pauses the network for up to 2 s (G5).
 /// Only genesis can set less, which suits a test network.
 const MIN_KEY_CHANGE_INTERVAL_MS: u32 = 10_000;
+
+/// Announces the added parameters of the [`Change::SetParameters`] that follows. It is no change's tag.
+const ADDED_MARKER: [u8; 1] = [0xff];
 
 /// Changes to the network that take effect together, or not at all.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -23,6 +31,7 @@ pub struct Amendment {
     /// It lapses unless it takes effect in a block dated no later than this.
     pub expiry: Timestamp,
     /// Made in this order. Without any, it only withdraws the amendment that is pending.
+    #[borsh(serialize_with = "write_changes", deserialize_with = "read_changes")]
     pub changes: Vec<Change>,
 }
 
@@ -66,6 +75,34 @@ pub enum Change {
     SetParameters(Parameters),
     /// Raises the version of the protocol to this.
     RaiseVersion(u32),
+}
+
+fn write_changes(changes: &[Change], writer: &mut impl Write) -> io::Result<()> {
+    BorshSerialize::serialize(&(changes.len() as u32), writer)?;
+    for change in changes {
+        if let Change::SetParameters(Parameters { added, .. }) = change
+            && !added.is_empty()
+        {
+            writer.write_all(&ADDED_MARKER)?;
+            added_parameters::write_list(added, writer)?;
+        }
+        BorshSerialize::serialize(change, writer)?;
+    }
+    Ok(())
+}
+
+fn read_changes(reader: &mut impl Read) -> io::Result<Vec<Change>> {
+    (0..u32::deserialize_reader(reader)?).map(|_| read_change(reader)).collect()
+}
+
+fn read_change(reader: &mut impl Read) -> io::Result<Change> {
+    match codec::read_with_addition(reader, ADDED_MARKER, added_parameters::read_list)? {
+        (None, change) => Ok(change),
+        (Some(added), Change::SetParameters(first)) if !added.is_empty() => {
+            Ok(Change::SetParameters(Parameters { added, ..first }))
+        }
+        _ => Err(codec::second_encoding()),
+    }
 }
 
 impl Amendment {

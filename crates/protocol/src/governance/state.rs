@@ -108,7 +108,12 @@ impl Governance {
     /// The handover that began the epoch, unless this is the first.
     pub fn handover(&self) -> Option<Handover> {
         let configuration = self.configuration.clone();
-        self.root.map(|last| Handover { epoch: self.epoch, last, configuration })
+        self.root.map(|last| Handover {
+            epoch: self.epoch,
+            last,
+            configuration,
+            results_root: None,
+        })
     }
 
     /// The amendment that is pending.

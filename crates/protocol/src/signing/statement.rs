@@ -31,6 +31,8 @@ pub enum Kind {
     Proposal = 10,
     /// The end of an epoch, and the configuration of the next.
     Handover = 11,
+    /// The state after a cut, and all history and results up to it.
+    Seal = 12,
     /// A wallet's keys and other settings.
     Settings = 16,
     /// The signer's latest height, in answer to a client's challenge.

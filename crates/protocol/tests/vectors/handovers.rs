@@ -45,7 +45,7 @@ fn handover(committee: &Committee) -> Handover {
         entry_count: 1,
         root: Digest([0xee; 32]),
     };
-    Handover { epoch: committee.epoch().next(), last, configuration }
+    Handover { epoch: committee.epoch().next(), last, configuration, results_root: None }
 }
 
 fn chain(founders: &std::sync::Arc<Committee>, length: usize) -> Epochs {

@@ -47,6 +47,7 @@ fn genesis() -> Genesis {
         block_interval_ms: 62,
         key_change_interval_ms: 600_000,
         max_new_accounts: 500_000,
+        added: [].into(),
     };
     let rules = |currency, issuer: u8, reserve| CurrencyRules {
         currency,

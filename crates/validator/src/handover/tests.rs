@@ -24,7 +24,12 @@ fn handover(network: &TestNetwork, epoch: u32) -> Handover {
         entry_count: 1,
         root: Digest::default(),
     };
-    Handover { epoch: Epoch(epoch), last, configuration: network.committee.configuration().clone() }
+    Handover {
+        epoch: Epoch(epoch),
+        last,
+        configuration: network.committee.configuration().clone(),
+        results_root: None,
+    }
 }
 
 /// One of 7 validators, of which five must sign.

@@ -76,7 +76,8 @@ fn at_the_end(mark: Mark) -> Restored {
         entry_count: 0,
         root: Default::default(),
     };
-    let handover = Some(Handover { epoch: Epoch(1), last, configuration }.into());
+    let handover =
+        Some(Handover { epoch: Epoch(1), last, configuration, results_root: None }.into());
     Restored { handover, ..running(mark) }
 }
 

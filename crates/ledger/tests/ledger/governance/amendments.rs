@@ -143,9 +143,9 @@ fn g5_a_test_network_may_keep_intervals_that_are_too_long_but_not_lengthen_them(
     let slow = Parameters { batch_interval_ms: 1_000, block_interval_ms: 500, ..usual };
     let mut it = council_with(4, slow.clone());
     let mut set = |parameters| it.amend(&[Change::SetParameters(parameters)]);
-    assert_eq!(set(Parameters { block_interval_ms: 501, ..slow }), Err(Unworkable));
-    assert_eq!(set(Parameters { max_clock_skew_ms: 1, ..slow }), Err(Unworkable));
-    set(Parameters { max_clock_skew_ms: 500, batch_interval_ms: 900, ..slow }).unwrap();
+    assert_eq!(set(Parameters { block_interval_ms: 501, ..slow.clone() }), Err(Unworkable));
+    assert_eq!(set(Parameters { max_clock_skew_ms: 1, ..slow.clone() }), Err(Unworkable));
+    set(Parameters { max_clock_skew_ms: 500, batch_interval_ms: 900, ..slow.clone() }).unwrap();
 }
 
 #[test]
@@ -159,7 +159,7 @@ fn g5_long_intervals_that_are_kept_count_in_full_in_the_limit_on_deadlines() {
         };
         let mut it = council_with(4, slow.clone());
         let mut set = |max_deadline_ahead_ms| {
-            it.amend(&[Change::SetParameters(Parameters { max_deadline_ahead_ms, ..slow })])
+            it.amend(&[Change::SetParameters(Parameters { max_deadline_ahead_ms, ..slow.clone() })])
         };
         assert_eq!(set(least_ms - 1), Err(Unworkable), "{least_ms}");
         set(least_ms).unwrap();
@@ -170,7 +170,7 @@ fn g5_long_intervals_that_are_kept_count_in_full_in_the_limit_on_deadlines() {
 fn g5_and_in_the_room_that_blocks_must_have() {
     let slow = Parameters { block_interval_ms: 2_000, ..Parameters::for_committee_of(32) };
     let mut it = council_with(32, slow.clone());
-    let narrow = Change::SetParameters(Parameters { max_block_certificates: 64, ..slow });
+    let narrow = Change::SetParameters(Parameters { max_block_certificates: 64, ..slow.clone() });
     assert_eq!(it.amend(&[narrow.clone(), it.network.admit(32)]), Err(Unworkable));
     it.amend(&[narrow]).unwrap();
     it.all_ready();

@@ -1,0 +1,103 @@
+//! The parameters that version 1 did not have.
+//!
+//! A configuration lists only those that were set. Without any, its JSON, its bytes and its hash
+//! are those of version 1.
+
+use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
+use std::ops::RangeInclusive;
+use std::str::FromStr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::codec;
+
+/// A parameter that has a default. Keep these in the order of their names: lists are sorted by it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(into = "&str", try_from = "String")]
+pub enum AddedParameter {
+    /// A cut ends when its blocks and their batches have so many bytes.
+    CutBytes,
+    /// A cut ends when so much block time has passed since its first block.
+    CutIntervalMs,
+    /// A cut ends at this weight: that of its transfers, 16 for a batch and 64 for a block.
+    CutWeight,
+}
+
+impl AddedParameter {
+    /// Every one.
+    pub const ALL: [Self; 3] = [Self::CutBytes, Self::CutIntervalMs, Self::CutWeight];
+
+    /// Its name in JSON and in bytes.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::CutBytes => "cut_bytes",
+            Self::CutIntervalMs => "cut_interval_ms",
+            Self::CutWeight => "cut_weight",
+        }
+    }
+
+    /// Its value unless it is set. This is part of the protocol, and can never change.
+    pub fn default_value(self) -> u64 {
+        *self.workable().end()
+    }
+
+    /// What the ceremony and amendments may set. A test network may have less, but nobody more:
+    /// validators plan their memory and their disks for the largest cut.
+    pub(crate) fn workable(self) -> RangeInclusive<u64> {
+        match self {
+            Self::CutBytes => 16 << 20..=256 << 20,
+            // That leaves two of the ten minutes for copying the chunk to the archive.
+            Self::CutIntervalMs => 10_000..=480_000,
+            Self::CutWeight => 30_000..=500_000,
+        }
+    }
+}
+
+/// A name that no parameter has.
+#[derive(Debug, thiserror::Error)]
+#[error("unknown field `{}`: there is no such parameter", .0.escape_debug())]
+pub struct UnknownParameter(String);
+
+impl FromStr for AddedParameter {
+    type Err = UnknownParameter;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        let found = Self::ALL.into_iter().find(|it| it.name() == name);
+        found.ok_or_else(|| UnknownParameter(name.into()))
+    }
+}
+
+impl TryFrom<String> for AddedParameter {
+    type Error = UnknownParameter;
+
+    fn try_from(name: String) -> Result<Self, Self::Error> {
+        name.parse()
+    }
+}
+
+impl From<AddedParameter> for &str {
+    fn from(parameter: AddedParameter) -> Self {
+        parameter.name()
+    }
+}
+
+pub(crate) type Added = BTreeMap<AddedParameter, u64>;
+
+pub(crate) fn write_list(added: &Added, writer: &mut impl Write) -> io::Result<()> {
+    let list: Vec<_> = added.iter().map(|(parameter, value)| (parameter.name(), value)).collect();
+    BorshSerialize::serialize(&list, writer)
+}
+
+pub(crate) fn read_list(reader: &mut impl Read) -> io::Result<Added> {
+    let mut added = Added::new();
+    for _ in 0..u32::deserialize_reader(reader)? {
+        let parameter = codec::read_text(reader)?.parse().map_err(codec::invalid)?;
+        if added.last_key_value().is_some_and(|(last, _)| *last >= parameter) {
+            return Err(codec::second_encoding());
+        }
+        added.insert(parameter, u64::deserialize_reader(reader)?);
+    }
+    Ok(added)
+}
