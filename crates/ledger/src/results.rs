@@ -38,6 +38,11 @@ impl ExecutedBatch {
         &self.entries
     }
 
+    /// Its subtree.
+    pub fn tree(&self) -> &MerkleTree {
+        &self.tree
+    }
+
     /// The root of its subtree.
     pub fn root(&self) -> Digest {
         self.tree.root()

@@ -49,6 +49,11 @@ impl MerkleTree {
         self.levels.last().and_then(|level| level.first()).copied().unwrap_or_default()
     }
 
+    /// The root over each 2^`depth` leaves, from the left.
+    pub fn level(&self, depth: u32) -> &[Digest] {
+        &self.levels[(self.levels.len() - 1).min(depth as usize)]
+    }
+
     /// The path from one leaf to the root.
     pub fn path(&self, leaf: usize) -> MerklePath {
         let mut path = MerklePath::default();

@@ -175,7 +175,7 @@ impl Transfer {
     }
 
     /// Takes the first transfer off the front of `bytes`.
-    pub(crate) fn split_from(bytes: &mut Bytes) -> Result<Self, TransferError> {
+    pub fn split_from(bytes: &mut Bytes) -> Result<Self, TransferError> {
         Ok(Self(bytes.split_to(Self::measure(bytes)?)))
     }
 

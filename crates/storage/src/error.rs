@@ -100,12 +100,13 @@ impl Error {
         Self::Io { operation, file: file.to_owned(), source }
     }
 
-    pub(crate) fn damaged(file: &str, offset: u64) -> Self {
+    /// Damage to `file` at `offset`.
+    pub fn damaged(file: &str, offset: u64) -> Self {
         Self::Damaged { file: file.to_owned(), offset }
     }
 
     /// Sorts a failure to write: a lack of space passes, anything else does not.
-    pub(crate) fn writing(operation: &'static str, file: &str, source: io::Error) -> Self {
+    pub fn writing(operation: &'static str, file: &str, source: io::Error) -> Self {
         match source.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
             _ => Self::io(operation, file, source),
@@ -113,7 +114,7 @@ impl Error {
     }
 
     /// Sorts a failure to read: bytes that are gone are damage, anything else may pass.
-    pub(crate) fn reading(file: &str, offset: u64, source: &io::Error) -> Self {
+    pub fn reading(file: &str, offset: u64, source: &io::Error) -> Self {
         let is_gone =
             matches!(source.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof);
         let is_bad_sector = source.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error());

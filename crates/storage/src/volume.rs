@@ -37,6 +37,10 @@ impl Volume {
         RecordFile::new(name, self.key.seal(name), file, self.fuse.clone())
     }
 
+    pub fn disk(&self) -> Arc<dyn Disk> {
+        self.disk.clone()
+    }
+
     pub fn list(&self) -> Result<Vec<String>, Error> {
         self.disk.list().map_err(|source| Error::io("list", "the data folder", source))
     }

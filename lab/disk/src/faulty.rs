@@ -148,6 +148,10 @@ impl File for FaultyFile {
         self.inner.read_at(offset, buffer)
     }
 
+    fn read_at_uncached(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.inner.read_at_uncached(offset, buffer)
+    }
+
     fn alignment_bytes(&self) -> usize {
         self.inner.alignment_bytes()
     }

@@ -148,6 +148,10 @@ impl File for RealFile {
         self.file.read_exact_at(buffer, offset)
     }
 
+    fn read_at_uncached(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        super::read_uncached(&self.file, offset, buffer)
+    }
+
     fn alignment_bytes(&self) -> usize {
         if self.direct.is_some() { BLOCK_BYTES } else { 1 }
     }

@@ -63,6 +63,12 @@ pub trait File: Send + Sync {
     /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`].
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
+    /// The same, but from the device and not from the kernel's cache. Every check reads this way.
+    /// A file that has no cache need not implement it.
+    fn read_at_uncached(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_at(offset, buffer)
+    }
+
     /// What the length of every append must be a multiple of. Bytes whose address is one too may
     /// be spared a copy.
     fn alignment_bytes(&self) -> usize;

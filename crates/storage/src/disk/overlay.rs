@@ -88,6 +88,24 @@ struct Contents {
     added: Vec<u8>,
 }
 
+impl OverlaidFile {
+    fn read_by(
+        &self,
+        offset: u64,
+        buffer: &mut [u8],
+        read: impl Fn(&dyn File, &mut [u8]) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let Contents { below_bytes, added } = &*self.contents.read();
+        let old_bytes = below_bytes.saturating_sub(offset).min(buffer.len() as u64);
+        let (old, new) = buffer.split_at_mut(old_bytes as usize);
+        self.below.iter().try_for_each(|below| read(below.as_ref(), old))?;
+        let start = offset.saturating_sub(*below_bytes) as usize;
+        let added = added.get(start..start + new.len()).ok_or(io::ErrorKind::UnexpectedEof)?;
+        new.copy_from_slice(added);
+        Ok(())
+    }
+}
+
 impl File for OverlaidFile {
     fn size_bytes(&self) -> io::Result<u64> {
         let contents = self.contents.read();
@@ -95,14 +113,11 @@ impl File for OverlaidFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let Contents { below_bytes, added } = &*self.contents.read();
-        let old_bytes = below_bytes.saturating_sub(offset).min(buffer.len() as u64);
-        let (old, new) = buffer.split_at_mut(old_bytes as usize);
-        self.below.iter().try_for_each(|below| below.read_at(offset, old))?;
-        let start = offset.saturating_sub(*below_bytes) as usize;
-        let added = added.get(start..start + new.len()).ok_or(io::ErrorKind::UnexpectedEof)?;
-        new.copy_from_slice(added);
-        Ok(())
+        self.read_by(offset, buffer, |below, old| below.read_at(offset, old))
+    }
+
+    fn read_at_uncached(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_by(offset, buffer, |below, old| below.read_at_uncached(offset, old))
     }
 
     fn alignment_bytes(&self) -> usize {

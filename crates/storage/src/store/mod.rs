@@ -63,6 +63,11 @@ impl Store {
         Ok(Self { log: Arc::new(log), cache, handovers, mending, refused_bytes, recovery })
     }
 
+    /// The folder that it is in.
+    pub fn disk(&self) -> Arc<dyn Disk> {
+        self.log.volume().disk()
+    }
+
     /// What it was opened with.
     pub fn options(&self) -> &Options {
         self.log.options()

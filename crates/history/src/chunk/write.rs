@@ -1,0 +1,128 @@
+//! Writing a chunk in one pass, with little of it in memory.
+
+use tidewater_ledger::{Bucket, Fingerprint};
+use tidewater_protocol::{
+    Batch, BlockResults, Cut, CutNumber, Digest, Epoch, MerkleTree, Position,
+};
+
+use super::index::{FAN_OUT, Index, IndexWriter, Row};
+use super::layout::{BatchOutline, BatchRow, BlockRow, Contents, FORMAT, IdRow, Outline};
+use crate::{BatchRecord, BlockRecord, FileKind, PAGE_BYTES, PageWriter};
+
+/// Makes the bytes of one chunk. Give it each block's batches and then that block, and after the
+/// last block the ids. Take the bytes at any time.
+pub struct ChunkWriter {
+    out: PageWriter,
+    number: CutNumber,
+    first_closed: Bucket,
+    /// The first block and the latest.
+    ends: Option<(BlockResults, BlockResults)>,
+    /// Of the block that comes next.
+    outlines: Vec<BatchOutline>,
+    blocks: Vec<BlockRow>,
+    batches: Vec<BatchRow>,
+    ids: Option<IndexWriter<IdRow>>,
+    last_id: Option<(Bucket, Fingerprint)>,
+}
+
+impl ChunkWriter {
+    /// Begins the chunk of cut `number`, which follows the block with the results `before`.
+    pub fn new(number: CutNumber, before: &BlockResults) -> Self {
+        let (out, ends, outlines, blocks, batches, ids, last_id) = Default::default();
+        let first_closed = Bucket::at(before.timestamp);
+        Self { out, number, first_closed, ends, outlines, blocks, batches, ids, last_id }
+    }
+
+    /// Adds the next batch of the next block.
+    pub fn add_batch(&mut self, batch: &Batch, record: &BatchRecord) {
+        let groups_offset = self.out.offset();
+        record.groups(batch).iter().for_each(|group| _ = self.out.encode(group));
+        self.out.write(&record.lines);
+        let bytes = self.out.encode(batch);
+        let payload_offset = bytes.end - batch.payload().len() as u64;
+        self.outlines.push(BatchOutline { tally: record.tally, groups_offset, payload_offset });
+        self.batches.push(BatchRow { digest: batch.digest(), bytes });
+    }
+
+    /// Adds the next block, after all of its batches.
+    pub fn add_block(&mut self, record: &BlockRecord) {
+        assert!(self.ids.is_none(), "ids come after the last block");
+        assert_eq!(self.outlines.len(), record.batches.len(), "a block comes after its batches");
+        let (results, batches) = (record.results, std::mem::take(&mut self.outlines));
+        self.blocks.push(BlockRow {
+            next_position: results.next_position(),
+            leaf: results.leaf(),
+            outline: self.out.encode(&Outline { results, batches }),
+            block_end: self.out.encode(&record.block).end,
+        });
+        self.ends = Some((self.ends.map_or(results, |(first, _)| first), results));
+    }
+
+    /// Adds ids of a bucket that the blocks sealed. All ids come in order, by bucket and then by
+    /// fingerprint.
+    pub fn add_ids(
+        &mut self,
+        bucket: Bucket,
+        ids: impl IntoIterator<Item = (Fingerprint, Position)>,
+    ) {
+        let index = self.ids.get_or_insert_with(|| IndexWriter::new(&self.out));
+        for (fingerprint, position) in ids {
+            let key = (bucket, fingerprint);
+            assert!(self.last_id.replace(key) < Some(key), "ids come in order");
+            index.push(&mut self.out, IdRow { key, position });
+        }
+    }
+
+    /// About how much [`Self::take`] would give.
+    pub fn buffered_bytes(&self) -> usize {
+        self.out.buffered_bytes()
+    }
+
+    /// The chunk's next pages.
+    pub fn take(&mut self) -> Vec<u8> {
+        self.out.take()
+    }
+
+    /// Returns the cut, and the rest of the chunk. The caller fills in the cut's checkpoint.
+    ///
+    /// # Panics
+    /// If there was no block.
+    pub fn finish(self, epoch: Epoch) -> (Cut, Vec<u8>) {
+        let Self { mut out, number, first_closed, ends, blocks, mut batches, ids, .. } = self;
+        let (first, last) = ends.expect("a cut has a block");
+        let results = MerkleTree::new(blocks.iter().map(|row| row.leaf).collect());
+        batches.sort_by_key(|row| row.digest);
+        let contents = Contents {
+            first_height: first.height,
+            closed: first_closed..Bucket::at(last.timestamp),
+            ids: ids.unwrap_or_else(|| IndexWriter::new(&out)).finish(&mut out),
+            batches: Index::write(&mut out, batches),
+            blocks: Index::write(&mut out, blocks),
+            roots_offset: out.offset(),
+            format: FORMAT,
+        };
+        results.level(FAN_OUT.ilog2()).iter().for_each(|root| out.write(&root.0));
+        let end = out.offset() + Contents::SIZE_BYTES;
+        out.write(&vec![0; (end.next_multiple_of(PAGE_BYTES) - end) as usize]);
+        out.encode(&contents);
+        let (id, rest) = out.finish(FileKind::Chunk, number);
+        let cut = Cut {
+            number,
+            epoch,
+            first_height: first.height,
+            first_position: first.first_position,
+            first_timestamp: first.timestamp,
+            last_height: last.height,
+            last_block: last.block,
+            next_position: last.next_position(),
+            last_timestamp: last.timestamp,
+            earliest_date: first.timestamp,
+            latest_date: last.timestamp,
+            results: results.root(),
+            chunk: id.hash,
+            chunk_size_bytes: id.size_bytes,
+            checkpoint: Digest::default(),
+        };
+        (cut, rest)
+    }
+}

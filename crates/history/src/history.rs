@@ -1,0 +1,138 @@
+//! The one way to read a chunk: from the shelf, or else from the archive. Clients, peers, auditors
+//! and the scrub all use it, and whatever fails is noted for repair.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::num::NonZeroUsize;
+use std::ops::Range;
+use std::sync::Arc;
+
+use lru::LruCache;
+use parking_lot::Mutex;
+use tidewater_storage::disk::Caching;
+use tidewater_storage::{Error, Store};
+
+use crate::{Chunk, Excerpt, FileId, FileKind, Pages, Shelf, Table};
+
+/// Each remembers up to 512 kB of its hashes and indexes.
+const OPEN_CHUNKS: NonZeroUsize = NonZeroUsize::new(32).unwrap();
+/// The most failures to remember. Others are noted by the next reader that meets them.
+const MAX_FAILURES: usize = 1_024;
+
+/// The archive, as readers see it. It is not trusted.
+pub trait Remote: Send + Sync {
+    /// A part of a chunk. One that is not there is [`io::ErrorKind::NotFound`].
+    fn read(&self, id: FileId, range: Range<u64>, caching: Caching) -> io::Result<Vec<u8>>;
+}
+
+/// Where a copy of a file is kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Place {
+    /// In the data folder.
+    Shelf,
+    /// In the archive.
+    Archive,
+}
+
+/// All history up to the last cut, for use on any thread.
+pub struct History {
+    shelf: Shelf,
+    table: Table,
+    archive: Option<Arc<dyn Remote>>,
+    open: Mutex<LruCache<(FileId, Place), Arc<Chunk>>>,
+    failures: Mutex<BTreeSet<(FileId, Place)>>,
+}
+
+impl History {
+    /// Opens the history on `shelf`. The archive is not asked for anything yet.
+    pub fn open(shelf: Shelf, archive: Option<Arc<dyn Remote>>) -> Self {
+        let (table, open) = (Table::open(shelf.clone()), LruCache::sparse(OPEN_CHUNKS).into());
+        Self { shelf, table, archive, open, failures: Mutex::default() }
+    }
+
+    /// The same in a store's folder. A cut may go as far into the disk's reserve as commits, because
+    /// it is how the write log gets trimmed.
+    pub fn beside(store: &Store, archive: Option<Arc<dyn Remote>>) -> Arc<Self> {
+        let shelf = Shelf::new(store.disk(), store.options().reserve_bytes / 2);
+        Arc::new(Self::open(shelf, archive))
+    }
+
+    /// The local files.
+    pub fn shelf(&self) -> &Shelf {
+        &self.shelf
+    }
+
+    /// The table of cuts.
+    pub fn table(&self) -> &Table {
+        &self.table
+    }
+
+    /// One copy of a file. `None` if there is no such place.
+    pub fn pages(&self, id: FileId, place: Place, caching: Caching) -> Option<Pages> {
+        if place == Place::Shelf {
+            return Some(self.shelf.pages(id, caching));
+        }
+        let archive = self.archive.clone()?;
+        Some(Pages::new(id, move |range| archive.read(id, range, caching)))
+    }
+
+    /// Runs `read` on the local copy of a chunk, and if that fails, on the archive's.
+    pub fn read<T>(
+        &self,
+        id: FileId,
+        caching: Caching,
+        read: impl Fn(&Chunk) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let attempt = |place| read(&*self.chunk(id, place, caching)?);
+        let mut outcome = attempt(Place::Shelf);
+        if outcome.is_ok() {
+            return outcome;
+        }
+        if self.archive.is_some() {
+            outcome = attempt(Place::Archive).inspect_err(|_| self.note(id, Place::Archive));
+        }
+        // A chunk that has only moved to the archive is not lost.
+        if outcome.is_err() || self.shelf.has(id) {
+            self.note(id, Place::Shelf);
+        }
+        outcome
+    }
+
+    fn chunk(&self, id: FileId, place: Place, caching: Caching) -> Result<Arc<Chunk>, Error> {
+        let may_cache = caching == Caching::Allowed;
+        if may_cache && let Some(chunk) = self.open.lock().get(&(id, place)) {
+            return Ok(chunk.clone());
+        }
+        let pages = self.pages(id, place, caching).expect("only a place that exists is tried");
+        let chunk = Arc::new(Chunk::open(pages)?);
+        if may_cache {
+            self.open.lock().put((id, place), chunk.clone());
+        }
+        Ok(chunk)
+    }
+
+    /// A part of a file, for a peer. A request for what never existed is noted as no failure.
+    pub fn excerpt(&self, id: FileId, range: Range<u64>) -> Result<Excerpt, Error> {
+        if id.kind == FileKind::Sheet {
+            return self.shelf.pages(id, Caching::Allowed).excerpt(range);
+        }
+        let is_known = self.table.get(id.number)?.is_some_and(|cut| FileId::chunk(&cut) == id);
+        if !is_known || range.is_empty() || range.end > id.size_bytes {
+            return Err(Error::Unavailable(format!("history has no such part of {}", id.name())));
+        }
+        self.read(id, Caching::Allowed, |chunk| chunk.pages().excerpt(range.clone()))
+    }
+
+    fn note(&self, id: FileId, place: Place) {
+        let mut failures = self.failures.lock();
+        if failures.len() < MAX_FAILURES {
+            failures.insert((id, place));
+        }
+    }
+
+    /// The copies that could not be read since the last call.
+    pub fn take_failures(&self) -> Vec<(FileId, Place)> {
+        let sheets = self.table.take_unreadable().into_iter().map(|id| (id, Place::Shelf));
+        sheets.chain(std::mem::take(&mut *self.failures.lock())).collect()
+    }
+}

@@ -1,0 +1,296 @@
+//! Files in which each page can be checked by itself, against the hash in the file's name.
+//!
+//! A file is its contents, in whole pages, and then the BLAKE3 hash of each page in order. That list
+//! goes on over its own pages, up to the last page, which the name vouches for. So the file is a
+//! hash tree with 128 children to a node, and a page of a 256 MiB file is three steps from the root.
+
+use std::io;
+use std::num::NonZeroUsize;
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use lru::LruCache;
+use parking_lot::Mutex;
+use tidewater_protocol::{CutNumber, Digest, codec};
+use tidewater_storage::Error;
+
+use crate::{FileId, FileKind};
+
+/// The size of a page. Every file is a whole number of them.
+pub const PAGE_BYTES: u64 = 4_096;
+const PAGE: usize = PAGE_BYTES as usize;
+const HASH_BYTES: usize = size_of::<Digest>();
+const HASHES_PER_PAGE: u64 = (PAGE / HASH_BYTES) as u64;
+
+/// What an open file remembers: 512 kB.
+const CACHED_PAGES: NonZeroUsize = NonZeroUsize::new(128).unwrap();
+/// A longer read is of payload, and would only push hashes and indexes out.
+const MOST_PAGES_TO_CACHE: u64 = 8;
+/// A whole file is read in steps of this size, which keep a distant store busy.
+const STEP_BYTES: u64 = 4 << 20;
+
+/// Where a file's bytes come from. It is not trusted.
+pub trait Source: Send + Sync {
+    /// The bytes in `range`, or fewer if the file ends first.
+    fn read(&self, range: Range<u64>) -> io::Result<Vec<u8>>;
+}
+
+impl<F: Fn(Range<u64>) -> io::Result<Vec<u8>> + Send + Sync> Source for F {
+    fn read(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
+        self(range)
+    }
+}
+
+impl Source for Vec<u8> {
+    fn read(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
+        Ok(self.get(range.start as usize..range.end as usize).unwrap_or_default().to_vec())
+    }
+}
+
+/// Turns contents into a file, a part at a time.
+#[derive(Default)]
+pub struct PageWriter {
+    /// The end of the contents, which has not been taken yet.
+    buffer: Vec<u8>,
+    /// Of the pages that have.
+    hashes: Vec<Digest>,
+}
+
+impl PageWriter {
+    /// The length of the contents so far.
+    pub fn offset(&self) -> u64 {
+        (self.hashes.len() * PAGE + self.buffer.len()) as u64
+    }
+
+    /// Adds to the contents.
+    pub fn write(&mut self, bytes: &[u8]) {
+        self.buffer.extend_from_slice(bytes);
+    }
+
+    /// Adds a value's encoding, and says where it lies.
+    pub(crate) fn encode(&mut self, value: &impl BorshSerialize) -> Range<u64> {
+        let start = self.offset();
+        codec::encode_into(value, &mut self.buffer);
+        start..self.offset()
+    }
+
+    pub(crate) fn buffered_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
+    /// The file's next pages, as far as they are full.
+    pub fn take(&mut self) -> Vec<u8> {
+        let rest = self.buffer.split_off(self.buffer.len() / PAGE * PAGE);
+        self.hashes.extend(self.buffer.chunks(PAGE).map(Digest::blake3));
+        std::mem::replace(&mut self.buffer, rest)
+    }
+
+    /// Fills the last page with zeros. Returns the file's name, and all of it that was not taken.
+    pub fn finish(mut self, kind: FileKind, number: CutNumber) -> (FileId, Vec<u8>) {
+        let padding = self.offset().max(1).next_multiple_of(PAGE_BYTES) - self.offset();
+        self.write(&vec![0; padding as usize]);
+        let (mut rest, mut listed) = (self.take(), 0);
+        while listed + 1 < self.hashes.len() {
+            let end = self.hashes.len().min(listed + HASHES_PER_PAGE as usize);
+            self.buffer = self.hashes[listed..end].iter().flat_map(|hash| hash.0).collect();
+            self.buffer.resize(PAGE, 0);
+            rest.extend(self.take());
+            listed = end;
+        }
+        let size_bytes = self.offset();
+        (FileId { kind, number, hash: root(size_bytes, self.hashes[listed]), size_bytes }, rest)
+    }
+}
+
+/// The size fixes the tree's shape, so no page can pass for one of another level.
+fn root(size_bytes: u64, last_page: Digest) -> Digest {
+    Digest::of("pages", &(size_bytes, last_page))
+}
+
+/// Consecutive pages of one file. There is at least one.
+#[derive(Clone, Copy)]
+struct Span<'a> {
+    file: &'a FileId,
+    first: u64,
+    end: u64,
+}
+
+impl<'a> Span<'a> {
+    fn covering(file: &'a FileId, range: &Range<u64>) -> Result<Self, Error> {
+        let is_inside = !range.is_empty() && range.end <= file.size_bytes;
+        if !is_inside || !file.size_bytes.is_multiple_of(PAGE_BYTES) {
+            return Err(file.damaged_at(range.start));
+        }
+        Ok(Self { file, first: range.start / PAGE_BYTES, end: range.end.div_ceil(PAGE_BYTES) })
+    }
+
+    fn size_bytes(self) -> usize {
+        (self.end - self.first) as usize * PAGE
+    }
+
+    /// The pages that hold these pages' hashes. The last page has none.
+    fn parents(self) -> Option<Self> {
+        let (end, base) = (self.end.min(last_page(self.file)), content_pages(self.file));
+        (self.first < end).then(|| Self {
+            file: self.file,
+            first: base + self.first / HASHES_PER_PAGE,
+            end: base + end.div_ceil(HASHES_PER_PAGE),
+        })
+    }
+
+    /// Checks `bytes`, given the checked bytes of [`Self::parents`].
+    fn check(self, bytes: &[u8], parents: &[u8]) -> Result<(), Error> {
+        let mut pages = bytes.chunks_exact(PAGE).map(Digest::blake3);
+        let mut listed = parents.chunks(HASH_BYTES).skip((self.first % HASHES_PER_PAGE) as usize);
+        let mut is_sound = |number| match pages.next() {
+            Some(hash) if number < last_page(self.file) => listed.next() == Some(&hash.0),
+            hash => hash.is_some_and(|it| root(self.file.size_bytes, it) == self.file.hash),
+        };
+        let spoiled = (self.first..self.end).find(|&number| !is_sound(number));
+        spoiled.map_or(Ok(()), |number| Err(self.file.damaged_at(number * PAGE_BYTES)))
+    }
+
+    /// The part of its `bytes` that lies in `range` of the file.
+    fn cut_out(self, bytes: &Bytes, range: Range<u64>) -> Bytes {
+        let start = self.first * PAGE_BYTES;
+        bytes.slice((range.start - start) as usize..(range.end - start) as usize)
+    }
+}
+
+fn last_page(file: &FileId) -> u64 {
+    (file.size_bytes / PAGE_BYTES).saturating_sub(1)
+}
+
+fn content_pages(file: &FileId) -> u64 {
+    file.size_bytes / PAGE_BYTES - last_page(file).div_ceil(HASHES_PER_PAGE)
+}
+
+/// An open file. Whatever it returns has been checked.
+pub struct Pages {
+    id: FileId,
+    source: Box<dyn Source>,
+    checked: Mutex<LruCache<u64, Box<[u8]>>>,
+}
+
+impl Pages {
+    /// Opens the file `id`, without reading anything yet.
+    pub fn new(id: FileId, source: impl Source + 'static) -> Self {
+        Self { id, source: Box::new(source), checked: Mutex::new(LruCache::sparse(CACHED_PAGES)) }
+    }
+
+    /// Which file it is.
+    pub fn id(&self) -> FileId {
+        self.id
+    }
+
+    /// The length of its contents, with their padding.
+    pub(crate) fn content_bytes(&self) -> u64 {
+        content_pages(&self.id) * PAGE_BYTES
+    }
+
+    /// Any part of the file. Bytes that are wrong or absent are [`Error::Damaged`], and a source
+    /// that fails is [`Error::Unavailable`].
+    pub fn read(&self, range: Range<u64>) -> Result<Bytes, Error> {
+        if range.start == range.end {
+            return Ok(Bytes::new());
+        }
+        let span = Span::covering(&self.id, &range)?;
+        Ok(span.cut_out(&self.read_span(span)?.into(), range))
+    }
+
+    /// The value that fills `range`.
+    pub(crate) fn decode<T: BorshDeserialize>(&self, range: Range<u64>) -> Result<T, Error> {
+        codec::decode(&self.read(range.clone())?).map_err(|_| self.id.damaged_at(range.start))
+    }
+
+    fn read_span(&self, span: Span) -> Result<Vec<u8>, Error> {
+        let is_small = span.end - span.first <= MOST_PAGES_TO_CACHE;
+        if is_small && let Some(bytes) = self.recall(span) {
+            return Ok(bytes);
+        }
+        let parents = span.parents().map(|it| self.read_span(it)).transpose()?;
+        let start = span.first * PAGE_BYTES;
+        let read = self.source.read(start..span.end * PAGE_BYTES);
+        let mut bytes = read.map_err(|error| Error::reading(&self.id.name(), start, &error))?;
+        bytes.truncate(span.size_bytes());
+        span.check(&bytes, &parents.unwrap_or_default())?;
+        if is_small {
+            let mut checked = self.checked.lock();
+            for (number, page) in (span.first..).zip(bytes.chunks(PAGE)) {
+                checked.put(number, page.into());
+            }
+        }
+        Ok(bytes)
+    }
+
+    fn recall(&self, span: Span) -> Option<Vec<u8>> {
+        let (mut checked, mut bytes) = (self.checked.lock(), Vec::new());
+        for number in span.first..span.end {
+            bytes.extend_from_slice(checked.get(&number)?);
+        }
+        Some(bytes)
+    }
+
+    /// The whole file in order, a few megabytes at a time. Each part is whole pages.
+    pub fn parts(&self) -> impl Iterator<Item = Result<Bytes, Error>> {
+        let end = self.id.size_bytes.max(1);
+        let starts = (0..end).step_by(STEP_BYTES as usize);
+        starts.map(move |start| self.read(start..end.min(start.saturating_add(STEP_BYTES))))
+    }
+
+    /// Reads the whole file.
+    pub fn check(&self) -> Result<(), Error> {
+        self.parts().try_for_each(|part| part.map(drop))
+    }
+
+    /// The whole file as a stream, which fails rather than give a wrong byte.
+    pub fn reader(&self) -> impl io::Read {
+        Stream { parts: self.parts(), part: Ok(Bytes::new()) }
+    }
+
+    /// A part of the file for a peer, who needs nothing else to check it.
+    pub fn excerpt(&self, range: Range<u64>) -> Result<Excerpt, Error> {
+        let spans =
+            std::iter::successors(Some(Span::covering(&self.id, &range)?), |it| it.parents());
+        let parts = spans.map(|span| self.read_span(span)).collect::<Result<Vec<_>, _>>()?;
+        Ok(Excerpt(parts.concat()))
+    }
+}
+
+struct Stream<I> {
+    parts: I,
+    /// An error stays, so that a reader who tries again cannot skip a part.
+    part: Result<Bytes, Error>,
+}
+
+impl<I: Iterator<Item = Result<Bytes, Error>>> io::Read for Stream<I> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.part.as_ref().is_ok_and(Bytes::is_empty) {
+            self.part = self.parts.next().unwrap_or(Ok(Bytes::new()));
+        }
+        let part = self.part.as_mut().map_err(|error| io::Error::other(error.to_string()))?;
+        let count = buffer.len().min(part.len());
+        buffer[..count].copy_from_slice(&part.split_to(count));
+        Ok(count)
+    }
+}
+
+/// Some pages of a file, and then the pages of hashes that lead from them to its name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Excerpt(#[borsh(deserialize_with = "codec::read_bytes")] pub Vec<u8>);
+
+impl Excerpt {
+    /// The bytes in `range` of the file `id`, if this is their excerpt.
+    pub fn verify(self, id: FileId, range: Range<u64>) -> Result<Bytes, Error> {
+        let span = Span::covering(&id, &range)?;
+        Self::check(span, &self.0)?;
+        Ok(span.cut_out(&self.0.into(), range))
+    }
+
+    fn check(span: Span, bytes: &[u8]) -> Result<(), Error> {
+        let (own, above) = bytes.split_at(span.size_bytes().min(bytes.len()));
+        span.parents().map_or(Ok(()), |parents| Self::check(parents, above))?;
+        span.check(own, above)
+    }
+}

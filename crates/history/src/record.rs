@@ -1,0 +1,85 @@
+//! What execution made of a block. With the block's batches, that is all of its history.
+
+use std::sync::Arc;
+
+use borsh::BorshDeserialize;
+use tidewater_ledger::{ExecutedBatch, ExecutedBlock, Line};
+use tidewater_protocol::{Batch, Block, BlockResults, Certificate, Digest, Position, codec};
+
+use crate::run::{GROUP_ENTRIES, Group, Run, Spot, Tally};
+
+/// An executed block, without its batches.
+#[derive(Clone, Debug)]
+pub struct BlockRecord {
+    /// The block.
+    pub block: Arc<Block>,
+    /// What validators sign about it.
+    pub results: BlockResults,
+    /// One for each of its certificates.
+    pub batches: Vec<BatchRecord>,
+}
+
+/// What became of each transfer in a batch.
+#[derive(Clone, Debug)]
+pub struct BatchRecord {
+    pub(crate) tally: Tally,
+    group_roots: Vec<Digest>,
+    /// Encoded and back to back, which takes a fifth of the memory.
+    pub(crate) lines: Vec<u8>,
+}
+
+impl BatchRecord {
+    /// Records a batch, given a line for each of its transfers.
+    pub fn new(executed: &ExecutedBatch, lines: &[Line]) -> Self {
+        let entry_count = executed.entries().len().try_into().expect("batches are small");
+        let mut encoded = Vec::new();
+        lines.iter().for_each(|line| codec::encode_into(line, &mut encoded));
+        encoded.shrink_to_fit();
+        Self {
+            tally: Tally { entry_count, root: executed.root() },
+            group_roots: executed.tree().level(GROUP_ENTRIES.ilog2()).to_vec(),
+            lines: encoded,
+        }
+    }
+
+    /// Finds where each group ends, in `batch` and in the lines.
+    pub(crate) fn groups(&self, batch: &Batch) -> Vec<Group> {
+        let (mut groups, mut rest) = (Vec::new(), &self.lines[..]);
+        let (mut payload_end, mut count) = (0, 0);
+        for transfer in batch.transfers() {
+            payload_end += transfer.bytes().len() as u32;
+            if Line::deserialize(&mut rest).expect("each transfer has a line") == Line::Skipped {
+                continue;
+            }
+            count += 1;
+            if count % GROUP_ENTRIES == 0 || count == self.tally.entry_count as usize {
+                let lines_end = (self.lines.len() - rest.len()) as u32;
+                groups.push(Group { root: self.group_roots[groups.len()], payload_end, lines_end });
+            }
+        }
+        groups
+    }
+}
+
+impl BlockRecord {
+    /// Up to `limit` entries from `position` on, as [`Chunk::run`](crate::Chunk::run) will give
+    /// them. `None` if the block does not hold that position, or `batch` finds nothing.
+    ///
+    /// `executed` spares it the hashing of the transfers.
+    pub fn run(
+        &self,
+        position: Position,
+        limit: usize,
+        executed: Option<&ExecutedBlock>,
+        batch: impl FnOnce(&Certificate) -> Option<Batch>,
+    ) -> Option<Run> {
+        let spot = Spot::find(self.results, self.batches.iter().map(|it| it.tally), position)?;
+        let (record, batch) =
+            (&self.batches[spot.index], batch(&self.block.certificates()[spot.index])?);
+        let known = executed.map(|it| it.batches()[spot.leaf].entries());
+        let wanted = spot.select(&record.groups(&batch), limit)?;
+        let payload = batch.payload().slice(wanted.payload.clone());
+        let lines = &record.lines[wanted.lines.clone()];
+        wanted.prove(payload, lines, known)
+    }
+}

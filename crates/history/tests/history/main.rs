@@ -1,0 +1,5 @@
+//! Files of pages, chunks, and the table of cuts.
+
+mod chunks;
+mod pages;
+mod table;
