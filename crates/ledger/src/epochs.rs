@@ -12,6 +12,7 @@ use tidewater_protocol::{
 
 use crate::Ledger;
 use crate::controls::{Control, Controls};
+use crate::cuts::Cuts;
 
 impl Ledger {
     /// What is in force and what is pending, after the last final block.
@@ -22,12 +23,12 @@ impl Ledger {
 
     /// The handover, if the last final block is the last of its epoch.
     pub fn head_handover(&self) -> Option<Handover> {
-        handover_after(&self.head, self.governance())
+        handover_after(&self.head, self.governance(), self.final_cuts())
     }
 
     /// The handover, if the last finished block, tentative or final, is the last of its epoch.
     pub fn tip_handover(&self) -> Option<Handover> {
-        handover_after(&self.tip, &self.governance)
+        handover_after(&self.tip, &self.governance, &self.cuts)
     }
 
     /// Says why an entry would be rejected, if it came right after the last final block.
@@ -77,8 +78,9 @@ impl Ledger {
     }
 }
 
-fn handover_after(block: &BlockResults, governance: &Governance) -> Option<Handover> {
-    (governance.root() == Some(block)).then(|| governance.handover())?
+fn handover_after(block: &BlockResults, governance: &Governance, cuts: &Cuts) -> Option<Handover> {
+    let handover = (governance.root() == Some(block)).then(|| governance.handover())??;
+    Some(Handover { results_root: cuts.results_root(), ..handover })
 }
 
 /// A wallet consents to become an issuer with its first key. That proves nothing once the wallet has

@@ -10,6 +10,7 @@ use tidewater_protocol::{
 
 use crate::accounts::Accounts;
 use crate::controls::Controls;
+use crate::cuts::Cuts;
 use crate::instruction::Body;
 use crate::recent::{RecentBlock, RecentBlocks};
 use crate::rules::Entry;
@@ -31,6 +32,8 @@ pub struct Ledger {
     pub(crate) controls: Controls,
     /// As the tip, or the block that is being executed, leaves it.
     pub(crate) governance: Arc<Governance>,
+    /// Likewise.
+    pub(crate) cuts: Cuts,
     pub(crate) seen: SeenIds,
     pub(crate) recent: RecentBlocks,
     /// The last final block.
@@ -58,6 +61,7 @@ impl Ledger {
             accounts: Accounts::new(committee.currencies(), opening),
             controls: Controls::new(committee.currencies()),
             governance: Arc::new(Governance::new(committee)),
+            cuts: Cuts::default(),
             seen: SeenIds::default(),
             recent: RecentBlocks::default(),
             head,
@@ -79,7 +83,16 @@ impl Ledger {
         let undo_log = UndoLog::new(self.tip.next_position(), self.lengths(), transfers);
         let (height, timestamp) = (block.height(), block.timestamp());
         let (parent, governance_before) = (self.tip, self.governance.clone());
-        self.recent.push(RecentBlock { height, timestamp, parent, undo_log, governance_before });
+        let cuts_before = self.cuts.clone();
+        self.cuts.begin_block(block, self.governance.configuration());
+        self.recent.push(RecentBlock {
+            height,
+            timestamp,
+            parent,
+            undo_log,
+            governance_before,
+            cuts_before,
+        });
         if self.governance.has_lapsed(timestamp) {
             Arc::make_mut(&mut self.governance).drop_amendment();
         }
@@ -167,7 +180,9 @@ impl Ledger {
         let finished = (block.height, block.undo_log.next_position());
         assert_eq!((results.height, results.next_position()), finished, "another block's results");
         self.tip = results;
-        if self.governance.is_handover_due(results.timestamp) {
+        let ends_epoch = self.governance.is_handover_due(results.timestamp);
+        self.cuts.finish_block(&results, ends_epoch);
+        if ends_epoch {
             self.hand_over();
         }
     }
@@ -201,6 +216,16 @@ impl Ledger {
     /// The results of the last final block.
     pub fn head(&self) -> &BlockResults {
         &self.head
+    }
+
+    /// Whether the last finished block is the last of its cut (Z1).
+    pub fn tip_ends_cut(&self) -> bool {
+        self.cuts.is_at_end
+    }
+
+    /// As the last final block leaves them.
+    pub(crate) fn final_cuts(&self) -> &Cuts {
+        self.recent.at(self.head.height.next()).map_or(&self.cuts, |block| &block.cuts_before)
     }
 
     fn lengths(&self) -> Lengths {

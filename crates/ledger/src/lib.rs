@@ -16,6 +16,7 @@
 
 mod accounts;
 mod controls;
+mod cuts;
 mod epochs;
 mod instruction;
 mod ledger;

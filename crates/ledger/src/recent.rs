@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use tidewater_protocol::{BlockResults, Governance, Height, Position, Timestamp};
 
+use crate::cuts::Cuts;
 use crate::undo_log::UndoLog;
 
 #[derive(Clone)]
@@ -15,6 +16,7 @@ pub(crate) struct RecentBlock {
     pub undo_log: UndoLog,
     /// As the parent left it. Few blocks change it, so nearly all share one.
     pub governance_before: Arc<Governance>,
+    pub cuts_before: Cuts,
 }
 
 /// Consecutive blocks, oldest first. The newest may be tentative, and the last still executing.

@@ -40,7 +40,8 @@ enum Contents {
     Ids(Bucket, Vec<PackedId>),
     /// Those that have changed since genesis.
     Controls(Vec<(RowNumber, Control)>),
-    /// A part of its encoding. These chunks come first, since they say who the issuers are.
+    /// A part of its encoding, which that of the cuts follows. These chunks come first, since they
+    /// say who the issuers are.
     Governance {
         part: Vec<u8>,
         is_last: bool,
@@ -62,7 +63,7 @@ struct PackedId {
 pub struct ChunkError;
 
 /// A snapshot that is being read.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Capture {
     head: BlockResults,
     lengths: Lengths,
@@ -153,7 +154,7 @@ impl Ledger {
         Some(Capture {
             head: self.head,
             lengths: self.final_lengths(),
-            governance: codec::encode(self.governance()),
+            governance: codec::encode(&(self.governance(), self.final_cuts())),
             next_control: 0,
             next_account: 0,
             next_id: (Bucket::at(self.head.timestamp), 0),
@@ -196,9 +197,9 @@ impl Ledger {
             Contents::Governance { part, is_last } => {
                 governance.extend(part);
                 if is_last {
-                    self.set_governance(Arc::new(
-                        codec::decode(governance).map_err(|_| ChunkError)?,
-                    ));
+                    let (governance, cuts) = codec::decode(governance).map_err(|_| ChunkError)?;
+                    self.set_governance(Arc::new(governance));
+                    self.cuts = cuts;
                 }
             }
             Contents::Accounts { opened, moved } => {

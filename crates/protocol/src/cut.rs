@@ -16,15 +16,11 @@ const BLOCK_WEIGHT: u64 = 64;
 const BATCH_WEIGHT: u64 = 16;
 
 /// Measures the blocks since the last cut, and so decides the next (Z1).
-///
-/// It is back at its default after each cut, so a checkpoint need not hold it. Keep a copy to roll
-/// a tentative block back.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CutMeter {
     size_bytes: u64,
     weight: u64,
-    elapsed: Duration,
-    latest: Option<Timestamp>,
+    first_timestamp: Option<Timestamp>,
 }
 
 impl CutMeter {
@@ -39,11 +35,11 @@ impl CutMeter {
             self.weight += BATCH_WEIGHT + u64::from(certificate.statement.weight);
         }
         let time = block.timestamp();
-        self.elapsed += time.since(self.latest.replace(time).unwrap_or(time));
+        let elapsed = time.since(*self.first_timestamp.get_or_insert(time));
         let is_last = ends_epoch
             || self.size_bytes >= parameters.get(AddedParameter::CutBytes)
             || self.weight >= parameters.get(AddedParameter::CutWeight)
-            || self.elapsed >= Duration::from_millis(parameters.get(AddedParameter::CutIntervalMs));
+            || elapsed >= Duration::from_millis(parameters.get(AddedParameter::CutIntervalMs));
         if is_last {
             *self = Self::default();
         }
