@@ -203,6 +203,7 @@ impl Ledger {
         while let Some(block) = self.recent.pop_above(self.head.height) {
             block.undo_log.undo(&mut self.accounts, &mut self.controls);
             self.set_governance(block.governance_before);
+            self.cuts = block.cuts_before;
         }
         self.seen.truncate(self.head.next_position());
         self.tip = self.head;
