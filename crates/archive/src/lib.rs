@@ -5,7 +5,6 @@
 //! within seconds, and for a while after that the next ones fail at once.
 
 mod config;
-mod objects;
 
 pub use config::{ArchiveConfig, ConfigError};
 

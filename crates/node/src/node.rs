@@ -145,7 +145,7 @@ impl Node {
         drop(self.admin_runtime);
         self.parts.mark.on_stop()?;
         // Nothing depends on this, but it spares the next start some signing and fetching.
-        match self.parts.store.raise_watermark() {
+        match self.parts.store.sync() {
             Err(error) if error.is_fatal() => Err(error.into()),
             _ => Ok(()),
         }
@@ -217,10 +217,6 @@ fn spawn_disk_threads(
     let tally = keeper.tally();
     group.spawn("tally", |parts| threads::tally(parts, tally))?;
     group.spawn_at(Priority::Background, "keeper", |parts| threads::keep(parts, keeper))?;
-    for _ in 0..tidewater_archive::PARALLEL_SEGMENTS {
-        group.spawn_at(Priority::Background, "archive", threads::archive_segments)?;
-    }
-    group.spawn_at(Priority::Background, "archive", threads::archive_index)?;
     let cores = config.resources.planned_cores();
     group.spawn("serve", move |parts| threads::serve(parts, cores))?;
     Ok(())

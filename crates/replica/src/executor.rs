@@ -234,9 +234,7 @@ impl Executor {
     fn finalize(&mut self, block: Arc<Block>) -> Executed {
         let executed = self.tentative.pop_front().expect("the block has been executed").executed;
         let (results, is_snapshot_due) = (*executed.results(), self.schedule.count(&block));
-        let local = || {
-            self.schedule.local(results.timestamp, self.shared.store.is_waiting_for_a_snapshot())
-        };
+        let local = || self.schedule.local(results.timestamp);
         // A new one would replace the snapshot that is being written.
         let is_free = !is_snapshot_due && !self.shared.is_taking.load(Ordering::Acquire);
         let progress = is_free.then(local).flatten();

@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use tidewater_protocol::{BatchDigest, BlockResults, Certificate, Height, Timestamp};
-use tidewater_storage::{Checkpoint, Error, Store};
+use tidewater_protocol::{BatchDigest, BlockResults, Certificate, Height};
+use tidewater_storage::{Error, Store};
 use tidewater_validator::Missing;
 
 use crate::late_runs::Writing;
@@ -19,22 +19,11 @@ use crate::{Patrol, Tally};
 const SNAPSHOTS_KEPT: usize = 2;
 /// Execution lags if it is more blocks than this behind the present. Sweeps over old history then wait.
 const MAX_LAG_BLOCKS: u64 = 40;
-/// About 3 s. A snapshot that has not made room must not be followed by another at once.
-const STEPS_BETWEEN_SNAPSHOTS_FOR_ROOM: u32 = 30;
-/// About 30 s. Snapshots have then had their chance to make room.
-const STEPS_UNTIL_REPLAY_GOES: u32 = 300;
 
 /// Does background work in short steps.
 pub struct Keeper {
     shared: Arc<Shared>,
     taking: Option<Taking>,
-    /// The snapshot that a start would load, and the steps since one was last being taken.
-    snapshot_height: Height,
-    steps_since_taking: u32,
-    /// The steps between snapshots for which the replay has kept the disk full, since execution
-    /// last came nearer to the newest block than it had been in that time.
-    steps_without_room: u32,
-    least_lag_blocks: u64,
     late_run: Option<Writing>,
     /// Over the blocks below the snapshot that this validator joined from.
     refill: Option<Sweep>,
@@ -47,26 +36,17 @@ pub struct Keeper {
     unexecuted: Range<Height>,
     /// The batches that were in memory then, and that a later block could name. So are these.
     in_memory: BTreeSet<BatchDigest>,
-    /// Over all history, for as long as the archive is missing (W11). It stays when it is done.
-    salvage: Option<Sweep>,
-    /// While it is missing: how often it had come back before, and the newest block that it may hold.
-    archive_loss: Option<(u64, Height)>,
     /// What the slow scrub must read before history counts as whole again (W15).
     overdue_blocks: u64,
     tally: Tally,
-    now: Timestamp,
 }
 
 impl Keeper {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
         let refill = Some(Sweep::over(shared.unfilled.lock().clone())).filter(|it| !it.is_done());
-        let (taking, late_run, rebuild, scrub, salvage) = Default::default();
+        let (taking, late_run, rebuild, scrub) = Default::default();
         let overdue_blocks = 0;
         Self {
-            snapshot_height: shared.executed_height(),
-            steps_since_taking: 0,
-            steps_without_room: 0,
-            least_lag_blocks: u64::MAX,
             tally: Tally::new(shared.clone()),
             shared,
             taking,
@@ -76,17 +56,8 @@ impl Keeper {
             scrub,
             unexecuted: Range::default(),
             in_memory: BTreeSet::new(),
-            salvage,
-            archive_loss: None,
             overdue_blocks,
-            now: Timestamp(0),
         }
-    }
-
-    /// Tells it the validator's time, before every [`Self::step`]. Block time does not show how far
-    /// behind execution is.
-    pub fn set_time(&mut self, now: Timestamp) {
-        self.now = now;
     }
 
     /// Does one step. Call it about ten times a second, and again at once while it returns `true`.
@@ -96,22 +67,16 @@ impl Keeper {
         let head = self.shared.head();
         self.shared.loans.lock().expire(&self.shared.store, head.timestamp);
         unless_fatal(self.watch_slow_scrub(&head))?;
-        let durable = self.shared.durable_height();
-        unless_fatal(self.shared.store.watch_rebuild(&head, durable, self.now))?;
-        unless_fatal(self.take_up_archive())?;
-        unless_fatal(self.make_room())?;
         let written =
             unless_fatal(self.shared.late_runs.step(&self.shared.store, &mut self.late_run))?;
         let is_busy = unless_fatal(self.step_snapshot())? == Some(true)
             || written == Some(true)
             || advance(&mut self.rebuild, &self.shared)?
-            || (self.may_sweep() && self.step_sweeps()?);
-        let is_salvaged = self.salvage.as_ref().is_some_and(Sweep::is_done);
-        *self.shared.salvaged_loss.lock() =
-            self.archive_loss.filter(|_| is_salvaged).map(|(returns, _)| returns);
+            || (!self.is_lagging() && self.step_sweeps()?);
         self.count_unswept();
         self.shared.is_taking.store(self.taking.is_some(), Ordering::Release);
-        Ok(unless_fatal(self.shared.store.maintain())? == Some(true) || is_busy)
+        unless_fatal(self.shared.store.maintain())?;
+        Ok(is_busy)
     }
 
     /// A worker that searches all history for damage, which this one then has repaired.
@@ -152,8 +117,7 @@ impl Keeper {
         let noted = store.damage().blocks_below(self.shared.executed_height().next());
         let passed = self.scrub.as_ref().map_or(0, Sweep::blocks_passed);
         let unchecked = noted.saturating_sub(passed).max((!store.damage().is_empty()).into());
-        let unsalvaged = left(&self.salvage).unwrap_or(store.is_archive_missing().into());
-        left(&self.refill).unwrap_or(0) + unchecked + unsalvaged
+        left(&self.refill).unwrap_or(0) + unchecked
     }
 
     fn watch_slow_scrub(&mut self, head: &BlockResults) -> Result<(), Error> {
@@ -166,51 +130,12 @@ impl Keeper {
         rounds.save(&self.shared.store)
     }
 
-    /// After a wipe, the refill fetches nothing that this validator's earlier archive has (E21). It
-    /// still reads all of that, since objects may have been lost meanwhile.
-    ///
-    /// The archive is believed only once the refill has come down to it, and the chain of execution
-    /// records from the peers' snapshot leads to the very record that the archive ends with.
-    fn take_up_archive(&self) -> Result<(), Error> {
-        let store = &self.shared.store;
-        if (self.refill.is_some() || self.scrub.is_some())
-            && let Some(Checkpoint { height, .. }) = store.earlier_archive()
-            && let Some(above) = self.shared.stored_record(height.next())
-        {
-            if store.take_up_archive(Checkpoint { height, record: above.previous })? {
-                tracing::info!(up_to_height = height.0, "took up this validator's earlier archive");
-            } else {
-                tracing::error!("the archive holds another history than the network; ignoring it");
-            }
-        }
-        Ok(())
-    }
-
     fn start_sweeps(&mut self) {
         let shared = &self.shared;
         let lost_run = shared.trouble.lock().lost_run.take();
         let unfilled = shared.unfilled.lock().clone();
         if let Some(sealer) = lost_run.filter(|sealer| !unfilled.contains(sealer)) {
             self.rebuild.get_or_insert_with(|| Sweep::over(sealer..sealer.next()));
-        }
-        let newest = shared.executed_height().min(shared.durable_height());
-        let loss = shared.store.is_archive_missing().then(|| shared.store.archive_returns());
-        if loss != self.archive_loss.map(|(returns, _)| returns) {
-            self.archive_loss = loss.map(|returns| (returns, shared.durable_height()));
-            self.salvage = None;
-        }
-        // What is still in memory may be a part of the loss.
-        let after_a_loss = |heights| {
-            shared.store.forget_reads();
-            Sweep::over(heights)
-        };
-        // A sweep covers only executed blocks, and a start may have read later ones from the archive.
-        if self.salvage.is_none()
-            && self.archive_loss.is_some_and(|(_, top)| top.min(shared.durable_height()) <= newest)
-        {
-            self.salvage = Some(after_a_loss(Height(1)..newest.next()));
-            // It may also hold batches that later blocks name, and that execution takes from memory.
-            shared.store.damage().add_above(newest);
         }
         // The damage may lie below the blocks that a join jumped over, so those come first.
         if self.scrub.is_none()
@@ -223,7 +148,8 @@ impl Keeper {
         {
             // The sweep waits for any of them that is not stored yet.
             let first_unexecuted = shared.executed_height().next();
-            self.scrub = Some(after_a_loss(noted.start..noted.end.min(first_unexecuted)));
+            shared.store.forget_reads();
+            self.scrub = Some(Sweep::over(noted.start..noted.end.min(first_unexecuted)));
             self.unexecuted = noted.start.max(first_unexecuted)..noted.end;
             let now = shared.head().timestamp;
             let digests = [shared.store.cached_batches(), shared.upcoming.digests()].concat();
@@ -253,12 +179,6 @@ impl Keeper {
         Ok(())
     }
 
-    /// Without its archive a validator can pass nothing on, so old history must not fill the disk.
-    fn may_sweep(&self) -> bool {
-        let Shared { store, .. } = &*self.shared;
-        !(self.is_lagging() || (self.archive_loss.is_some() && store.is_short_of_space()))
-    }
-
     fn is_lagging(&self) -> bool {
         self.lag_blocks() > MAX_LAG_BLOCKS
     }
@@ -271,9 +191,7 @@ impl Keeper {
         if self.refill.is_some() {
             return self.step_refill();
         }
-        let salvage = self.salvage.as_mut().filter(|salvage| !salvage.is_done());
-        let salvaged = salvage.map(|it| unless_fatal(it.step(&self.shared))).transpose()?;
-        Ok(self.step_scrub()? || salvaged == Some(Some(true)))
+        self.step_scrub()
     }
 
     /// The note of the damage stays on the disk until the repairs are below the watermark (W10, W14).
@@ -284,7 +202,7 @@ impl Keeper {
             self.unexecuted.start = self.unexecuted.start.next();
         }
         let is_done = scrub.is_done() && self.unexecuted.is_empty() && self.in_memory.is_empty();
-        if is_done && unless_fatal(end_check(&self.shared))?.is_some() {
+        if is_done && unless_fatal(self.shared.store.end_check())?.is_some() {
             self.scrub = None;
         }
         Ok(has_advanced)
@@ -300,42 +218,6 @@ impl Keeper {
         Ok(has_advanced)
     }
 
-    /// A full disk takes no batches, so execution may have stopped, and then it begins no snapshot.
-    /// If nothing else can make room, one is begun here, in the place of the older ones (W12).
-    fn make_room(&mut self) -> Result<(), Error> {
-        let Shared { store, turn, ledger, progress, .. } = &*self.shared;
-        self.steps_since_taking = self.steps_since_taking.saturating_add(1);
-        if !store.is_full() {
-            (self.steps_without_room, self.least_lag_blocks) = (0, u64::MAX);
-            return Ok(());
-        }
-        if !store.can_only_a_snapshot_make_room() {
-            return Ok(());
-        }
-        if self.lag_blocks() < self.least_lag_blocks {
-            (self.steps_without_room, self.least_lag_blocks) = (0, self.lag_blocks());
-        }
-        self.steps_without_room =
-            self.steps_without_room.saturating_add(self.taking.is_none().into());
-        if self.steps_without_room >= STEPS_UNTIL_REPLAY_GOES && self.is_lagging() {
-            // Otherwise it would stay behind for good.
-            tracing::warn!("no snapshot makes room, so what a start replays goes to the archive");
-            store.give_up_replay();
-        }
-        if self.steps_since_taking < STEPS_BETWEEN_SNAPSHOTS_FOR_ROOM {
-            return Ok(());
-        }
-        let mut older = store.snapshots()?.into_iter().filter(|&it| it < self.snapshot_height);
-        older.try_for_each(|height| store.remove_snapshot(height))?;
-        if self.shared.executed_height() > self.snapshot_height
-            && let Some(_turn) = turn.try_lock()
-        {
-            let progress = *progress.lock();
-            self.shared.pin(&mut ledger.write(), Some(progress));
-        }
-        Ok(())
-    }
-
     fn step_snapshot(&mut self) -> Result<bool, Error> {
         // A start from this snapshot would not seal the buckets below it again.
         let Shared { pinned, late_runs, .. } = &*self.shared;
@@ -346,17 +228,11 @@ impl Keeper {
             self.taking = Some(Taking::begin(&self.shared, pinned)?);
         }
         let Some(mut taking) = self.taking.take() else { return Ok(false) };
-        self.steps_since_taking = 0;
         let step = taking.step(&self.shared)?;
         if step == Step::Complete {
-            let checkpoint = taking.publish(&self.shared)?;
-            tracing::info!(height = checkpoint.height.0, "took a snapshot");
-            self.snapshot_height = checkpoint.height;
-            let store = &self.shared.store;
-            remove_old_snapshots(store, checkpoint.height)?;
-            if self.blocks_to_refill() == 0 {
-                store.put_checkpoint(checkpoint)?;
-            }
+            let height = taking.publish()?;
+            tracing::info!(height = height.0, "took a snapshot");
+            remove_old_snapshots(&self.shared.store, height)?;
         } else if step != Step::Abandoned {
             self.taking = Some(taking);
         }
@@ -377,15 +253,6 @@ fn remove_old_snapshots(store: &Store, newest: Height) -> Result<(), Error> {
         }
     }
     Ok(())
-}
-
-/// A snapshot beyond the log did not load at the start. The next start may yet load it, and would
-/// never meet a gap below it (W10).
-fn end_check(shared: &Shared) -> Result<(), Error> {
-    let reached = shared.executed_height().min(shared.durable_height());
-    let mut beyond = shared.store.snapshots()?.into_iter().filter(|&height| height > reached);
-    beyond.try_for_each(|height| shared.store.damage().leave_unchecked_below(height))?;
-    shared.store.end_check()
 }
 
 /// Execution does not wait for a commit's sync, so either can be ahead.

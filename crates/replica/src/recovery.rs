@@ -74,7 +74,6 @@ impl Replica {
         let State { ledger, record, blocks, proof, unfilled, progress } =
             newest_state(&store, epochs.newest(), at_genesis)?;
         let head = *ledger.head();
-        unless_fatal(store.damage().recall_unchecked(head.height))?;
         let commit = proof.map(|proof| Verified::assume(Commit { blocks: blocks.clone(), proof }));
         let is_from_a_peer = unfilled.contains(&head.height);
         // At a later start, the lag is that of the stop, which another join would not repeat.
@@ -82,15 +81,14 @@ impl Replica {
             is_from_a_peer && !matches!(store.has_executed(head.height.next()), Ok(true));
         if is_from_a_peer {
             unless_fatal(store_blocks_of_a_peer(&store, &blocks, commit.as_deref()))?;
-        } else if head.height > Height(0) && !store.is_known_to_reach(head.height) {
+        } else if head.height > Height(0) && !store.has_executed(head.height)? {
             // All below a snapshot was synced before it (E13). So the log has lost its end, and
             // that may have held repairs and refills of any age.
             tracing::error!(snapshot = head.height.0, "the log ends below its snapshot");
-            unless_fatal(store.damage().add_everywhere())?;
+            store.damage().add_everywhere();
         }
 
         let recent = &blocks[..blocks.partition_point(|block| block.height() <= head.height)];
-        store.keep_for_replay(&head, recent);
         // Without a snapshot, all history is unexecuted. Only its end is listed, to bound memory.
         let listed_from = if recent.is_empty() { end_of_the_log(&store) } else { head.timestamp };
         let unexecuted = unless_fatal(store.uncommitted_batches(recent, listed_from))?;
@@ -116,12 +114,10 @@ impl Replica {
             pinned: Mutex::default(),
             is_taking: false.into(),
             unfilled: Mutex::new(unfilled),
-            salvaged_loss: Mutex::default(),
             unswept_blocks: Mutex::default(),
             installing: Mutex::default(),
             loans: Mutex::default(),
             late_runs: Default::default(),
-            allowance: Mutex::default(),
             trouble: Mutex::default(),
         });
         let mut votes = voting_history.entries;

@@ -12,7 +12,6 @@ use tidewater_protocol::{
 use tidewater_storage::{Error, Store};
 use tidewater_validator::{Missing, Places, RecordsWanted};
 
-use crate::allowance::Allowance;
 use crate::fresh::FreshBlocks;
 use crate::late_runs::LateRuns;
 use crate::patrol::{Rounds, SpotCheck};
@@ -46,9 +45,6 @@ pub(crate) struct Shared {
     pub durable_height: AtomicU64,
     /// The blocks that a join jumped over and that are not filled in yet. Written by the keeper.
     pub unfilled: Mutex<Range<Height>>,
-    /// How often the archive had come back before the loss for which all history has been read or
-    /// fetched, if it has (W11). Written by the keeper.
-    pub salvaged_loss: Mutex<Option<u64>>,
     /// How many blocks the keeper knew to be lacking after its last step, once it has done one.
     pub unswept_blocks: Mutex<Option<u64>>,
     /// How often batches that execution had taken from memory may have been missed by a scrub.
@@ -70,8 +66,6 @@ pub(crate) struct Shared {
     pub rounds: Mutex<Rounds>,
     /// Written by the same readers.
     pub spot_check: SpotCheck,
-    /// Used by any worker that finds history out of reach.
-    pub allowance: Mutex<Allowance>,
     /// On its way from any worker to the keeper.
     pub trouble: Mutex<Trouble>,
 }
@@ -104,11 +98,6 @@ impl Shared {
         self.doubts.load(Ordering::Acquire)
     }
 
-    /// Whether all history has been read or fetched since the archive last went missing (W11).
-    pub fn is_salvaged(&self) -> bool {
-        *self.salvaged_loss.lock() == Some(self.store.archive_returns())
-    }
-
     /// Pins the ledger for a snapshot of its last final block, and says whether it could.
     pub fn pin(&self, ledger: &mut Ledger, progress: Option<Progress>) -> bool {
         // A snapshot needs a commit of the newest epoch, for ordering to start from.
@@ -138,16 +127,6 @@ impl Shared {
         read.inspect_err(|error| tracing::debug!(%error, "a read failed")).ok().flatten()
     }
 
-    /// Whether peers may be asked for what a read has not found. What is only out of reach is
-    /// fetched while there is room to spare (W16).
-    pub fn may_fetch<T>(&self, read: &Result<T, Error>) -> bool {
-        if !matches!(read, Err(Error::Unavailable(_))) {
-            return true;
-        }
-        let (now, free_bytes) = (self.head().timestamp, self.store.available_bytes().unwrap_or(0));
-        self.allowance.lock().permits(now, free_bytes) && !self.store.is_short_of_space()
-    }
-
     /// A committed batch.
     pub fn batch(&self, certificate: &Certificate) -> Option<Batch> {
         self.found_batch(certificate, self.store.batch(certificate.statement.digest()))
@@ -167,8 +146,8 @@ impl Shared {
         certificate: &Certificate,
         read: Result<Option<Batch>, Error>,
     ) -> Option<Batch> {
-        let (may_fetch, batch) = (self.may_fetch(&read), self.found(read));
-        if batch.is_none() && may_fetch {
+        let batch = self.found(read);
+        if batch.is_none() {
             self.report(Missing::Batch(certificate.clone()));
         }
         batch
@@ -243,9 +222,8 @@ impl Shared {
     /// The record of an executed block. One that a join jumped over is left to the refill.
     pub fn record(&self, height: Height) -> Option<Record> {
         let read = self.store.execution(height);
-        let may_fetch = self.may_fetch(&read);
         let record = self.found(read).and_then(|bytes| codec::decode(&bytes).ok());
-        if record.is_none() && may_fetch && !self.unfilled.lock().contains(&height) {
+        if record.is_none() && !self.unfilled.lock().contains(&height) {
             self.report_lost_records(height..=height);
         }
         record

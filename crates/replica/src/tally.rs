@@ -26,9 +26,7 @@ impl Tally {
         let unswept = (*unswept_blocks.lock())?;
         let unread = spot_check.blocks_left();
         // The notes of damage come last, since a sample and a rebuild add to them before they end.
-        let is_lacking = store.awaits_index()
-            || (store.is_archive_missing() && !self.shared.is_salvaged())
-            || !store.damage().is_empty();
+        let is_lacking = !store.damage().is_empty();
         let blocks = unswept.max(unread).max(is_lacking.into());
         (self.reported.replace(blocks) != Some(blocks)).then_some(blocks)
     }

@@ -83,9 +83,8 @@ fn vote(store: &Store, end: Instant) -> Vec<Duration> {
 
 fn keep_up(store: &Store, end: Instant) {
     while Instant::now() < end {
-        if !store.maintain().expect("upkeep") {
-            sleep(Duration::from_millis(100));
-        }
+        store.maintain().expect("upkeep");
+        sleep(Duration::from_millis(100));
     }
 }
 

@@ -22,7 +22,7 @@ pub enum Error {
         offset: u64,
     },
 
-    /// There is no telling just now: the archive is out of reach or the index is being rebuilt.
+    /// There is no telling just now: the error may pass, as when the archive is out of reach.
     #[error("storage cannot answer yet: {0}")]
     Unavailable(String),
 
@@ -49,7 +49,17 @@ pub enum Error {
         path: PathBuf,
     },
 
-    /// The folder was written in another format.
+    /// The folder was written in an earlier format.
+    #[error(
+        "the data folder was written by an earlier version, in format {found}; convert it with \
+         `tidewater upgrade`"
+    )]
+    NeedsUpgrade {
+        /// The folder's format.
+        found: u32,
+    },
+
+    /// The folder was written in a later format.
     #[error("the data folder is in format {found}, but this version reads format {expected}")]
     WrongFormat {
         /// The folder's format.

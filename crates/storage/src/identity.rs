@@ -14,11 +14,10 @@ use crate::volume::draft_name;
 
 const FILE: &str = "identity";
 const MAGIC: [u8; 8] = *b"TIDEWATR";
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 /// The file holds two copies, each in a sector of its own, because nothing can rebuild it.
 const COPY_BYTES: usize = 512;
-/// Where a copy may start. Older folders have their second right after the first.
-const COPY_OFFSETS: [usize; 3] = [0, SECTOR_BYTES, COPY_BYTES];
+const COPY_OFFSETS: [usize; 2] = [0, SECTOR_BYTES];
 
 /// The validator that a data folder belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -80,6 +79,7 @@ fn read_label(disk: &dyn Disk) -> Result<Option<Label>, Error> {
     };
     match COPY_OFFSETS.into_iter().find_map(read_copy).ok_or(Error::NoIdentity)? {
         label if label.format == FORMAT => Ok(Some(label)),
+        label if label.format < FORMAT => Err(Error::NeedsUpgrade { found: label.format }),
         label => Err(Error::WrongFormat { found: label.format, expected: FORMAT }),
     }
 }

@@ -13,21 +13,16 @@
 //!   writing the record again.
 //! - After a failed sync nothing is reported durable any more.
 //! - A full disk refuses batches first and votes last, and never stops a read or a start.
-//! - With an archive, the data folder, memory, the time to start and the cost of a look-up, a
-//!   merge or a damaged page are bounded, or grow with the logarithm of history.
+//! - The log holds only what is recent, so memory and the time to start are bounded.
 //!
 //! `docs/storage.md` describes the formats.
 
-mod archive;
-mod catalog;
 mod damage;
 pub mod disk;
 mod error;
 mod fuse;
 mod identity;
-mod index;
 mod log;
-mod objects;
 mod options;
 mod record;
 mod record_file;
@@ -37,8 +32,6 @@ mod store;
 mod volume;
 mod voting;
 
-pub use archive::{ARCHIVE_MARKER, Archive};
-pub use catalog::Checkpoint;
 pub use damage::DamageNotes;
 pub use disk::{Disk, Folder};
 pub use error::Error;
@@ -46,5 +39,5 @@ pub use identity::Identity;
 pub use log::Recovery;
 pub use options::Options;
 pub use snapshot::{SnapshotReader, SnapshotWriter};
-pub use store::{Fingerprint, IdLookup, ScrubProgress, Store, Uncommitted};
+pub use store::{Fingerprint, IdLookup, ScrubProgress, Store, TrimPoint, Uncommitted};
 pub use voting::{VotingEntry, VotingHistory, VotingLog};

@@ -1,8 +1,8 @@
-//! The record: the one frame in which the logs, the index and the snapshots are all written.
+//! The record: the one frame in which the logs and the snapshots are all written.
 //!
 //! A record's checksums are keyed by the validator's secret, the folder's salt and the file's
-//! name, and cover the record's offset. So a record is valid only where it was written. Neither a
-//! client who fills a memo with look-alike records nor whoever runs the archive can forge one.
+//! name, and cover the record's offset. So a record is valid only where it was written. A client
+//! who fills a memo with look-alike records cannot forge one.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -25,13 +25,9 @@ pub enum Kind {
     Results = 5,
     Execution = 6,
     IdPage = 7,
-    Checkpoint = 8,
     Vote = 9,
-    IndexPage = 10,
     SnapshotChunk = 11,
     SnapshotContents = 12,
-    IndexContents = 13,
-    Catalog = 14,
     PositionMark = 15,
     TimeMark = 16,
     Handover = 17,
@@ -44,8 +40,7 @@ impl Kind {
 /// What a record is found by.
 ///
 /// Every name in the log starts with a number that rises with time: a height, a position, a time
-/// or a bucket. It is big-endian, so names sort as their numbers do. This is what lets a
-/// look-up pass over all but a few minutes of history without reading anything.
+/// or a bucket. It is big-endian, so names sort as their numbers do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Key {
     pub kind: Kind,
@@ -120,7 +115,7 @@ impl Header {
     }
 }
 
-/// What the checksums and the archived objects of one data folder depend on.
+/// What the checksums of one data folder depend on.
 #[derive(Clone, Copy)]
 pub struct FolderKey {
     /// Secret, and the same for every data folder of one validator.
@@ -133,16 +128,6 @@ impl FolderKey {
     pub fn seal(&self, file: &str) -> Seal {
         let mut hasher = blake3::Hasher::new_keyed(&self.secret);
         Seal(hasher.update(&self.salt.to_le_bytes()).update(file.as_bytes()).finalize().into())
-    }
-
-    /// Each data folder has a prefix of its own in the archive, so that validators can share a
-    /// bucket and a wiped one overwrites nothing.
-    pub fn object_name(&self, file: &str) -> String {
-        format!("{}/{file}", self.public_id())
-    }
-
-    pub fn public_id(&self) -> String {
-        hex::encode(self.seal("id").keyed_hash(&[]))
     }
 }
 
@@ -157,7 +142,7 @@ impl Seal {
     }
 
     /// Nearly all bytes are batches and snapshots, so these get a fast checksum that stops only
-    /// accidents. A batch is also checked against its digest, and a snapshot is never archived.
+    /// accidents. A batch is also checked against its digest.
     pub fn body_checksum(self, kind: Kind, body: &[u8]) -> u64 {
         match kind {
             Kind::Batch | Kind::SnapshotChunk => xxh3_64(body),
@@ -192,13 +177,6 @@ impl Seal {
         Header::try_from_slice(fields).ok()
     }
 
-    /// Whether `file`, which is all of this file's bytes, has an unchanged record at `extent`.
-    pub fn is_intact(self, file: &[u8], extent: Extent) -> bool {
-        let bytes = file.get(extent.offset as usize..extent.end() as usize).unwrap_or_default();
-        let header = self.decode_header(bytes, extent.offset);
-        header.is_some_and(|header| self.checked_body(&header, bytes).is_some())
-    }
-
     /// The body that follows `header` at the start of `bytes`, if it is whole and unchanged.
     pub fn checked_body<'a>(self, header: &Header, bytes: &'a [u8]) -> Option<&'a [u8]> {
         let body = bytes.get(HEADER_BYTES..)?.get(..header.body_bytes as usize)?;
@@ -227,12 +205,6 @@ impl Record {
     /// Its size in a file, without padding.
     pub fn size_bytes(&self) -> usize {
         HEADER_BYTES + self.body.len() + self.bulk.len()
-    }
-
-    /// Its bytes as the only record of a file.
-    pub fn encode_alone(&self, seal: Seal) -> Vec<u8> {
-        let header = seal.encode_header(&Header::of(seal, self.key, &self.body), 0);
-        [&header[..], &self.body].concat()
     }
 
     /// The record that `bytes` holds from its start, if it was written at `offset`.

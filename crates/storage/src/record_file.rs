@@ -7,7 +7,7 @@ use borsh::BorshDeserialize;
 use crate::Error;
 use crate::disk::File;
 use crate::fuse::Fuse;
-use crate::record::{Extent, HEADER_BYTES, Header, Key, Kind, Record, Seal};
+use crate::record::{Extent, HEADER_BYTES, Header, Kind, Record, Seal};
 use crate::scan::Scan;
 
 /// What one bad sector makes unreadable.
@@ -46,16 +46,17 @@ impl RecordFile {
             .ok_or_else(|| Error::damaged(&self.name, extent.offset))
     }
 
-    /// Whether the header at `extent` can be read, and is that of a record under `key`.
-    pub fn holds(&self, key: Key, extent: Extent) -> bool {
-        let bytes = self.read_bytes(extent.offset, HEADER_BYTES as u64).unwrap_or_default();
-        self.seal.decode_header(&bytes, extent.offset).is_some_and(|header| header.key == key)
-    }
-
     /// Bytes as they are, unchecked.
     pub fn read_bytes(&self, offset: u64, size_bytes: u64) -> Result<Vec<u8>, Error> {
         let mut bytes = vec![0; size_bytes as usize];
         let outcome = self.file.read_at(offset, &mut bytes);
+        outcome.map(|()| bytes).map_err(|error| Error::reading(&self.name, offset, &error))
+    }
+
+    /// The same, from the device itself.
+    pub fn read_uncached(&self, offset: u64, size_bytes: u64) -> Result<Vec<u8>, Error> {
+        let mut bytes = vec![0; size_bytes as usize];
+        let outcome = self.file.read_at_uncached(offset, &mut bytes);
         outcome.map(|()| bytes).map_err(|error| Error::reading(&self.name, offset, &error))
     }
 
@@ -67,13 +68,13 @@ impl RecordFile {
     /// Also says where the last bad sector ends, or 0.
     fn read_around_bad_sectors(&self) -> Result<(Vec<u8>, u64), Error> {
         let size_bytes = self.size_bytes()?;
-        match self.read_bytes(0, size_bytes) {
+        match self.read_uncached(0, size_bytes) {
             Err(Error::Damaged { .. }) => {}
             outcome => return Ok((outcome?, 0)),
         }
         let (mut bytes, mut bad_until) = (vec![0; size_bytes as usize], 0);
         for (offset, sector) in (0..).step_by(SECTOR_BYTES).zip(bytes.chunks_mut(SECTOR_BYTES)) {
-            match self.read_bytes(offset, sector.len() as u64) {
+            match self.read_uncached(offset, sector.len() as u64) {
                 Ok(read) => sector.copy_from_slice(&read),
                 Err(Error::Damaged { .. }) => bad_until = offset + sector.len() as u64,
                 Err(error) => return Err(error),
@@ -82,14 +83,13 @@ impl RecordFile {
         Ok((bytes, bad_until))
     }
 
-    /// For the file that was last written to: all of it but a torn write. Its first `synced_bytes`
-    /// are known not to be one.
+    /// For the file that was last written to: all of it but a torn write.
     ///
     /// A sector that cannot be read looks like a tear, but may hold what was synced, and may be
     /// readable again. So it is left in place, as damage.
-    pub fn read_up_to_a_tear(&self, synced_bytes: u64) -> Result<Vec<u8>, Error> {
+    pub fn read_up_to_a_tear(&self) -> Result<Vec<u8>, Error> {
         let (mut bytes, bad_until) = self.read_around_bad_sectors()?;
-        let tear = Scan::of(self.seal, &bytes).tear.map(|tear| tear.max(synced_bytes));
+        let tear = Scan::of(self.seal, &bytes).tear;
         bytes
             .truncate(tear.filter(|&tear| tear >= bad_until).map_or(bytes.len(), |it| it as usize));
         Ok(bytes)

@@ -4,8 +4,8 @@
 //! written after a sync is damage, to be stepped over; a flaw that is not may be a torn write,
 //! and the file ends there. What is kept of a torn write is thus always a prefix of it.
 //!
-//! Damage to the very last write looks like tearing. Only the log's watermark tells them apart, so
-//! nothing may rest for good on a write above it (W14).
+//! Damage to the very last write looks like tearing. To the protocol that is a disk that has
+//! gone back in time, which it has to survive anyway.
 
 use crate::record::{Extent, Header, Seal};
 

@@ -45,12 +45,12 @@ impl SnapshotWriter {
         Ok(())
     }
 
-    /// Publishes the snapshot, after raising the log's watermark so that it is never ahead of that.
+    /// Publishes the snapshot, after syncing the log so that it is never ahead of that.
     pub fn finish(mut self) -> Result<(), Error> {
         let contents = (&self.chunks, self.draft.writer.size_bytes());
         let record = Record::encoding(Key::numbered(Kind::SnapshotContents, 0), &contents);
         self.draft.writer.append(&[&record])?;
-        self.store.raise_watermark()?;
+        self.store.sync()?;
         self.draft.publish().map(drop)
     }
 }

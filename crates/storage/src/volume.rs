@@ -29,10 +29,6 @@ impl Volume {
         Self { disk, key, fuse: Fuse::default() }
     }
 
-    pub fn key(&self) -> FolderKey {
-        self.key
-    }
-
     fn records(&self, name: &str, file: Arc<dyn File>) -> RecordFile {
         RecordFile::new(name, self.key.seal(name), file, self.fuse.clone())
     }

@@ -118,7 +118,7 @@ impl VotingLog {
 impl VotingHistory {
     fn read(&mut self, file: &RecordFile, is_last: bool) -> Result<(), Error> {
         let bytes =
-            if is_last { file.read_up_to_a_tear(0) } else { file.read_all_but_bad_sectors() }?;
+            if is_last { file.read_up_to_a_tear() } else { file.read_all_but_bad_sectors() }?;
         if is_last {
             file.cut(bytes.len() as u64)?;
         }

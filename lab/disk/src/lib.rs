@@ -2,9 +2,8 @@
 //!
 //! [`MemoryDisk`] is for the simulator and for tests: every failure follows from a seed.
 //! [`FaultyDisk`] wraps the real disk of a real validator process, and [`corrupt_folder`]
-//! damages that process's files from outside. [`MemoryArchive`] stands for an object store.
+//! damages that process's files from outside.
 
-mod archive;
 mod content;
 mod corruption;
 mod faulty;
@@ -13,7 +12,6 @@ mod objects;
 mod packer;
 mod packing;
 
-pub use archive::{Health, MemoryArchive};
 pub use corruption::corrupt_folder;
 pub use faulty::{Controls, Effects, FaultyDisk};
 pub use memory::{Image, MemoryDisk};

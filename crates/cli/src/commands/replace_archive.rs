@@ -1,13 +1,12 @@
 //! `tidewater replace-archive`.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use clap::Args;
 use serde_json::json;
 use tidewater_node::NodeConfig;
-use tidewater_storage::{Folder, Identity, Store};
+use tidewater_storage::{Folder, Identity};
 
 use crate::output::{Ending, Output};
 
@@ -25,7 +24,6 @@ impl ReplaceArchive {
         let folder = Folder::open(&data)?;
         Identity::of(&folder)?
             .with_context(|| format!("{} is not a data folder", data.display()))?;
-        Store::replace_archive(Arc::new(folder))?;
         let text = "At its next start the validator uses the archive that it finds. It checks all \
                     history, and fetches from its peers what is lacking.";
         output.show(&json!({ "status": "replaced" }), text).map(|()| Ending::Success)

@@ -4,7 +4,7 @@ use std::sync::mpsc::{Receiver, SyncSender};
 use std::time::{Duration, Instant};
 
 use tidewater_protocol::Epoch;
-use tidewater_replica::{Error, Keeper, LogWriter, Patrol, Prepared, Tally, VoteWriter};
+use tidewater_replica::{Keeper, LogWriter, Patrol, Prepared, Tally, VoteWriter};
 use tidewater_validator::{Execution, Input, VotingRecord};
 
 use super::{Stop, gathering};
@@ -12,7 +12,6 @@ use crate::parts::Parts;
 
 const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
 const FULL_MARK_RETRY: Duration = Duration::from_secs(1);
-const ARCHIVE_INTERVAL: Duration = Duration::from_secs(2);
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
 /// Well within the 3 s that T5 waits before a restart.
 const TIME_NOTE_INTERVAL: Duration = Duration::from_millis(250);
@@ -95,7 +94,6 @@ pub(crate) fn execute(parts: &Parts, ready: Receiver<Ready>) -> Result<(), Stop>
 pub(crate) fn keep(parts: &Parts, mut keeper: Keeper) -> Result<(), Stop> {
     let Parts { mailboxes, metrics, evidence, .. } = parts;
     loop {
-        keeper.set_time(parts.clock.now());
         let has_more = keeper.step()?;
         for missing in keeper.take_missing() {
             metrics.repairs.inc();
@@ -148,37 +146,5 @@ pub(crate) fn patrol(parts: &Parts, mut patrol: Patrol, is_first: bool) -> Resul
         }
         let hurries = is_late && !patrol.is_stalled();
         parts.mailboxes.rest(if hurries { Duration::ZERO } else { PATROL_STEP_INTERVAL })?;
-    }
-}
-
-/// Several threads do this at once, because one connection to an object store is too slow.
-pub(crate) fn archive_segments(parts: &Parts) -> Result<(), Stop> {
-    archive(parts, || {
-        let has_moved = parts.store.archive_one_segment()?;
-        parts.metrics.archived_segments.inc_by(has_moved.into());
-        Ok(has_moved)
-    })
-}
-
-pub(crate) fn archive_index(parts: &Parts) -> Result<(), Stop> {
-    archive(parts, || parts.store.archive_index())
-}
-
-/// Needs a thread of its own, because an object store can keep a step waiting for minutes.
-fn archive(parts: &Parts, step: impl Fn() -> Result<bool, Error>) -> Result<(), Stop> {
-    let Parts { mailboxes, metrics, .. } = parts;
-    loop {
-        match step() {
-            Ok(true) => mailboxes.rest(Duration::ZERO)?,
-            Ok(false) => mailboxes.rest(ARCHIVE_INTERVAL)?,
-            Err(error) if error.is_fatal() => return Err(error.into()),
-            Err(error) => {
-                // Stopping cuts a request short, and that is no failure of the archive.
-                mailboxes.rest(Duration::ZERO)?;
-                metrics.archive_failures.inc();
-                tracing::warn!(%error, "old history stays in the data folder for now");
-                mailboxes.rest(ARCHIVE_INTERVAL)?;
-            }
-        }
     }
 }

@@ -84,7 +84,6 @@ impl ThreadGroup {
 impl Drop for ThreadGroup {
     fn drop(&mut self) {
         self.parts.mailboxes.close();
-        self.parts.store.close_archive();
         self.threads.drain(..).for_each(|thread| _ = thread.join());
     }
 }

@@ -27,8 +27,7 @@ mod workers;
 
 pub(crate) use self::core::{Core, Machines};
 pub(crate) use self::disk::{
-    archive_index, archive_segments, execute, keep, note_time, patrol, persist_votes, prepare,
-    tally, write_log,
+    execute, keep, note_time, patrol, persist_votes, prepare, tally, write_log,
 };
 pub(crate) use self::group::{Stop, ThreadGroup};
 pub(crate) use self::lookout::look_out;

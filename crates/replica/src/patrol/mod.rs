@@ -2,7 +2,6 @@
 //!
 //! It only reads, and notes what is lacking. The keeper then has that repaired.
 
-mod patience;
 mod rounds;
 mod spot_check;
 
@@ -13,7 +12,6 @@ use tidewater_protocol::{Height, codec};
 use tidewater_storage::Error;
 use tidewater_validator::Missing;
 
-use self::patience::{Patience, Reading};
 pub(crate) use self::rounds::Rounds;
 use self::spot_check::Resampling;
 pub(crate) use self::spot_check::SpotCheck;
@@ -28,14 +26,12 @@ const STEP_BYTES: usize = 8 << 20;
 pub struct Patrol {
     shared: Arc<Shared>,
     is_stalled: bool,
-    patience: Patience,
     resampling: Resampling,
 }
 
 impl Patrol {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
-        let (patience, resampling) = Default::default();
-        Self { shared, is_stalled: false, patience, resampling }
+        Self { shared, is_stalled: false, resampling: Resampling::default() }
     }
 
     /// Reads one block of the sample that comes first after a start, and says whether one could be
@@ -104,7 +100,7 @@ impl Patrol {
             && self.is_nothing_lacking()
         {
             // What is only out of reach is read again later.
-            let Reading::Done(bytes) = self.patience.check(&self.shared, heights.start)? else {
+            let Some(bytes) = check(&self.shared, heights.start)? else {
                 break;
             };
             (read_bytes, heights.start) = (read_bytes + bytes, heights.start.next());
@@ -116,12 +112,8 @@ impl Patrol {
 /// Reads a block, notes it if it is not whole, and says how many bytes that took. `None` if a part
 /// of it is out of reach, which is no damage.
 fn check(shared: &Shared, height: Height) -> Result<Option<usize>, Error> {
-    // The sweep for a missing archive counts what it can still read there, and that may go later.
-    let was_salvaged = shared.is_salvaged();
     match read(shared, height) {
-        Ok(None) | Err(Error::Damaged { .. })
-            if was_salvaged || !shared.store.is_archive_missing() =>
-        {
+        Ok(None) | Err(Error::Damaged { .. }) => {
             tracing::warn!(height = height.0, "found an old block that is not whole");
             shared.store.damage().add(height);
             Ok(Some(0))

@@ -9,7 +9,6 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use tidewater_protocol::Height;
 use tidewater_storage::Error;
 
-use super::patience::{Patience, Reading};
 use crate::shared::{Shared, unless_fatal};
 
 /// How many blocks are read. More would keep the next operator waiting for longer.
@@ -32,13 +31,7 @@ impl SpotCheck {
     }
 
     /// Reads a block, and says whether there was one. One that is out of reach is passed over.
-    ///
-    /// None is read while a part of the index is lost, since all of them might be passed over. A
-    /// missing archive never gives that part back, and all history is read for it anyway (W11).
     pub fn step(&self, shared: &Shared) -> Result<bool, Error> {
-        if shared.store.lacks_index() && !shared.store.is_archive_missing() {
-            return Ok(false);
-        }
         let index = self.begun.fetch_add(1, Ordering::Relaxed);
         let Some(&height) = self.heights.get(index) else { return Ok(false) };
         super::check(shared, height)?;
@@ -52,7 +45,6 @@ impl SpotCheck {
 #[derive(Default)]
 pub(super) struct Resampling {
     unread: Vec<Height>,
-    patience: Patience,
 }
 
 impl Resampling {
@@ -63,10 +55,8 @@ impl Resampling {
             unless_fatal(shared.store.mend_handovers())?;
             self.unread = spread_up_to(newest);
         }
-        if let Some(height) = self.unread.pop()
-            && let Reading::Failed = self.patience.check(shared, height)?
-        {
-            self.unread.push(height);
+        if let Some(height) = self.unread.pop() {
+            super::check(shared, height)?;
         }
         Ok(())
     }

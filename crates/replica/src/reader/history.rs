@@ -205,7 +205,7 @@ impl History {
         }
         // If they are only out of reach, nobody should wait while they are gathered again.
         let stored = shared.stored_signatures(height);
-        if stored.is_err() && shared.may_fetch(&stored) {
+        if stored.is_err() {
             self.report_unsigned(height, height, asker);
         }
         let stored = stored.map_err(|_| ReadError::Behind)?;

@@ -66,9 +66,7 @@ impl Reader {
         if let Err(Error::Damaged { .. }) = lookup {
             self.shared.store.damage().add(sealer);
         }
-        if self.shared.may_fetch(&lookup) {
-            self.shared.trouble.lock().lost_run = Some(sealer);
-        }
+        self.shared.trouble.lock().lost_run = Some(sealer);
         Err(ReadError::Behind)
     }
 }

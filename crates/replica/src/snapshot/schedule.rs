@@ -20,8 +20,6 @@ const MIN_SHARE: u64 = 8;
 const COMMON_EVERY_BLOCKS: u64 = 4_096;
 /// The most execution that a start should have to repeat. It is a third of what P6 allows.
 const MAX_REPLAY: Duration = Duration::from_secs(3);
-/// The least time between two snapshots, if the second only lets segments go to the archive.
-const MIN_PERIOD_FOR_SPACE: Duration = Duration::from_secs(3);
 /// No local snapshot begins in the last quarter before a shared one, which it would have to give way to.
 const QUIET_SHARE: u32 = 4;
 
@@ -93,9 +91,8 @@ impl Schedule {
     }
 
     /// If a local snapshot is due after the block dated `now`, what it has to remember.
-    pub fn local(&self, now: Timestamp, is_space_wanted: bool) -> Option<Progress> {
-        let is_due = self.replay >= MAX_REPLAY
-            || (is_space_wanted && now >= self.last_taken + MIN_PERIOD_FOR_SPACE);
+    pub fn local(&self, now: Timestamp) -> Option<Progress> {
+        let is_due = self.replay >= MAX_REPLAY;
         let near_bytes = self.interval_bytes - self.interval_bytes / u64::from(QUIET_SHARE);
         let is_shared_near = self.has_reached(now, PERIOD - PERIOD / QUIET_SHARE, near_bytes);
         (is_due && !is_shared_near).then_some(self.progress)

@@ -1,11 +1,10 @@
 //! Writing a snapshot, a little at a time, while execution goes on.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_ledger::Capture;
-use tidewater_protocol::{Block, Digest, Height, codec};
-use tidewater_storage::{Checkpoint, Error, SnapshotWriter};
+use tidewater_protocol::{Digest, Height, codec};
+use tidewater_storage::{Error, SnapshotWriter};
 use tidewater_validator::{Description, Manifest};
 
 use super::{Item, Pinned, Progress, Trailer};
@@ -25,8 +24,6 @@ pub(crate) struct Taking {
     manifest: Manifest,
     lifetime: Duration,
     progress: Option<Progress>,
-    /// Those of the last batch lifetime that have been read so far.
-    recent: Vec<Arc<Block>>,
     stage: Stage,
     piece: Vec<Item>,
     piece_bytes: usize,
@@ -63,7 +60,6 @@ impl Taking {
             manifest: Manifest { head, record, pieces: Vec::new() },
             lifetime,
             progress,
-            recent: Vec::new(),
             stage: Stage::Ledger(capture),
             piece: Vec::new(),
             piece_bytes: 0,
@@ -111,7 +107,6 @@ impl Taking {
                 };
                 let is_last = block.timestamp() + self.lifetime < head.timestamp;
                 self.stage = if is_last { Stage::Trailer } else { Stage::Blocks(height - 1) };
-                self.recent.push(block.clone());
                 return self.push(Item::Block(block));
             }
             Stage::Trailer => return self.write_trailer(shared),
@@ -150,7 +145,6 @@ impl Taking {
             shared.report_damaged_commit(height);
             return Ok(Step::Waiting);
         };
-        self.recent.extend(anchor.blocks.first().cloned());
         self.write_piece()?;
         self.progress.iter().try_for_each(|it| self.writer.write_chunk(codec::encode(it)))?;
         let description = Description { manifest: self.manifest.clone(), anchor };
@@ -160,10 +154,7 @@ impl Taking {
     }
 
     /// Makes the snapshot visible, after syncing the records and runs that lie below it.
-    pub fn publish(self, shared: &Shared) -> Result<Checkpoint, Error> {
-        let Manifest { head, record, .. } = self.manifest;
-        self.writer.finish()?;
-        shared.store.keep_for_replay(&head, &self.recent);
-        Ok(Checkpoint { height: head.height, record })
+    pub fn publish(self) -> Result<Height, Error> {
+        self.writer.finish().map(|()| self.manifest.head.height)
     }
 }

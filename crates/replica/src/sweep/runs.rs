@@ -39,11 +39,7 @@ impl OpenRuns {
 
     pub fn open_those_not_whole(&mut self, shared: &Shared, record: &Record) -> Result<(), Error> {
         for &expected in &record.sealed {
-            let is_whole = match shared.has_run(expected.bucket) {
-                read @ Err(Error::Unavailable(_)) if shared.may_fetch(&read) => false,
-                read => read?,
-            };
-            if !is_whole {
+            if !shared.has_run(expected.bucket)? {
                 let run = IdRun { bucket: expected.bucket, entries: Vec::new() };
                 self.0.insert(run.bucket, OpenRun { sealer: record.results.height, expected, run });
             }

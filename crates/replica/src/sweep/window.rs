@@ -48,11 +48,6 @@ fn is_stored(shared: &Shared, certificate: &Certificate) -> bool {
     shared.store.has_batch(certificate.statement.digest()).unwrap_or(false)
 }
 
-fn is_to_be_fetched(shared: &Shared, certificate: &Certificate) -> bool {
-    let is_stored = shared.store.has_batch(certificate.statement.digest());
-    !matches!(is_stored, Ok(true)) && shared.may_fetch(&is_stored)
-}
-
 impl Window {
     pub fn below(end: Height) -> Self {
         Self {
@@ -121,7 +116,7 @@ impl Window {
             && let Some(record) = self.records.get(self.wanted_bytes.len())
             && let Some(block) = shared.block(record.results.height)
         {
-            let lacking = block.certificates().iter().filter(|it| is_to_be_fetched(shared, it));
+            let lacking = block.certificates().iter().filter(|it| !is_stored(shared, it));
             lacking.for_each(|certificate| shared.report(Missing::Batch(certificate.clone())));
             self.wanted_bytes.push_back(payload_bytes(&block));
             (bytes, batches) = (bytes + payload_bytes(&block), batches + record.batches.len());

@@ -5,7 +5,7 @@ use std::io;
 use std::mem::discriminant;
 use std::sync::Arc;
 
-use tidewater_lab_disk::{MemoryArchive, MemoryDisk};
+use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::{Height, codec};
 use tidewater_replica::Replica;
 use tidewater_storage::disk::{File, WriteMode};
@@ -151,37 +151,6 @@ fn lose_segment_of(rig: &Rig, height: Height) {
     rig.disk.sync_names().unwrap();
 }
 
-fn has_left_blocks_unchecked(rig: &Rig) -> bool {
-    rig.disk.list().unwrap().iter().any(|name| name.starts_with("unchecked-below-"))
-}
-
-/// The start in between stops at the gap. The one after it begins above the gap, and never meets it.
-#[test]
-fn w10_a_gap_below_a_snapshot_that_failed_to_load_once_is_not_forgotten() {
-    let history = History::new();
-    let (peer, rig) = (Rig::at(&history, BLOCKS), Rig::at(&history, BLOCKS));
-    let [older, newer] = rig.store.snapshots().unwrap()[..] else { panic!("two are kept") };
-    toggle_error(&rig.disk, newer);
-    lose_segment_of(&rig, older + 10);
-    let mut rig = rig.after_power_loss(0);
-    assert_eq!(rig.replica.restored.executed_height, older);
-    (0..20).for_each(|_| _ = rig.supply(&peer));
-    rig.disk.sync_names().unwrap();
-    let between = rig.disk.image();
-
-    rig.run_to(newer.0);
-    (0..20).for_each(|_| _ = rig.supply(&peer));
-    assert!(rig.store.damage().is_empty(), "the check ends once execution has passed the gap");
-
-    rig.disk.restore(&between);
-    toggle_error(&rig.disk, newer);
-    let rig = rig.after_power_loss(0);
-    assert_eq!(rig.replica.restored.executed_height, newer);
-    assert!(rig.store.block(older + 10).unwrap().is_none());
-    assert!(!rig.store.damage().is_empty(), "the loss is forgotten");
-    assert_is_whole_when_it_says_so(rig, &peer);
-}
-
 /// A disk that has no room for one kind of file, however small.
 struct Refusing(MemoryDisk, &'static str);
 
@@ -220,76 +189,6 @@ impl Disk for Refusing {
     fn random_salt(&self) -> u64 {
         self.0.random_salt()
     }
-}
-
-/// Starts, and lets the keeper work for a while, with no peer.
-fn start_and_keep(history: &History, disk: impl Disk + 'static) -> Result<(), Error> {
-    let network = &history.network;
-    let identity = Identity { network: network.committee.network(), owner: 0 };
-    let store = Store::open(Arc::new(disk), identity, Options::tiny())?;
-    let mut replica =
-        Replica::open(store, network.committee.clone(), &network.opening_balances, CONFIG)?;
-    (0..20).try_for_each(|_| replica.keeper.step().map(drop))
-}
-
-/// A disk whose snapshots do not load, and whose log has a gap below them.
-fn with_a_gap_below_both_snapshots(history: &History) -> (MemoryDisk, Vec<Height>) {
-    let rig = Rig::at(history, BLOCKS);
-    let snapshots = rig.store.snapshots().unwrap();
-    snapshots.iter().for_each(|&it| toggle_error(&rig.disk, it));
-    lose_segment_of(&rig, Height(1));
-    (rig.disk, snapshots)
-}
-
-fn assert_a_start_knows_of_damage(history: &History, disk: &MemoryDisk, snapshot: Height) {
-    let rig = Rig::open(history, disk.clone());
-    assert_eq!(rig.replica.restored.executed_height, snapshot);
-    assert!(!rig.store.damage().is_empty(), "the loss is forgotten");
-}
-
-#[test]
-fn w10_no_power_loss_forgets_a_gap_below_snapshots_that_load_again() {
-    let history = History::new();
-    let (disk, snapshots) = with_a_gap_below_both_snapshots(&history);
-    // Cuts the power at each write of a run, and leaves the disk as the whole run does.
-    let cut_each_write = |check: &dyn Fn()| {
-        let before = disk.image();
-        for (writes, seed) in (0..).flat_map(|writes| (0..4).map(move |seed| (writes, seed))) {
-            disk.restore(&before);
-            disk.fail_after(Some(writes));
-            if start_and_keep(&history, disk.clone()).is_ok() {
-                return disk.restore(&disk.image());
-            }
-            disk.power_loss(seed);
-            check();
-        }
-    };
-    cut_each_write(&|| {
-        toggle_error(&disk, snapshots[1]);
-        assert_a_start_knows_of_damage(&history, &disk, snapshots[1]);
-    });
-    assert!(Rig::open(&history, disk.clone()).store.damage().is_empty(), "the check has ended");
-    let checked = disk.image();
-    for snapshot in snapshots {
-        disk.restore(&checked);
-        toggle_error(&disk, snapshot);
-        cut_each_write(&|| assert_a_start_knows_of_damage(&history, &disk, snapshot));
-        assert_a_start_knows_of_damage(&history, &disk, snapshot);
-    }
-}
-
-#[test]
-fn w10_nor_does_a_disk_that_has_no_room_for_a_note() {
-    let history = History::new();
-    let (disk, snapshots) = with_a_gap_below_both_snapshots(&history);
-    start_and_keep(&history, Refusing(disk.clone(), "unchecked-below-")).unwrap();
-    assert_a_start_knows_of_damage(&history, &disk, Height(0));
-
-    start_and_keep(&history, disk.clone()).unwrap();
-    assert!(Rig::open(&history, disk.clone()).store.damage().is_empty(), "the check has ended");
-    toggle_error(&disk, snapshots[1]);
-    start_and_keep(&history, Refusing(disk.clone(), "damage-")).unwrap();
-    assert_a_start_knows_of_damage(&history, &disk, snapshots[1]);
 }
 
 #[test]
@@ -348,92 +247,4 @@ fn w10_a_check_ends_although_a_snapshot_names_a_height_that_never_comes() {
     rig.run_to(BLOCKS);
     assert!(!has_left_blocks_unchecked(&rig), "the note outlives its snapshot");
     assert_is_whole_when_it_says_so(rig, &peer);
-}
-
-/// Leaves the disk full, and nothing but damaged segments that could move.
-fn fill_with_damaged_segments(rig: &Rig) {
-    while rig.store.archive_index().unwrap() {}
-    // These records are small, so even a full disk takes their repairs.
-    for block in [5, 15, 25, 35].map(|height| codec::encode(&rig.history.block(Height(height)))) {
-        for name in rig.disk.list().unwrap().iter().filter(|it| it.starts_with("segment-")) {
-            let spoil = |bytes: &mut Vec<u8>| {
-                let place = bytes.windows(block.len()).position(|it| it == block);
-                place.into_iter().for_each(|place| bytes[place] ^= 1);
-            };
-            rig.disk.tamper(name, spoil).unwrap();
-        }
-    }
-    // Something else takes whatever room the other segments leave.
-    let reserve_bytes = rig.store.options().reserve_bytes;
-    rig.store.give_up_replay();
-    for _ in 0..3 {
-        rig.disk.set_capacity(Some(rig.disk.used_bytes() + reserve_bytes - (8 << 10)));
-        (0..100).for_each(|_| _ = rig.store.archive_one_segment());
-    }
-    assert!(rig.store.is_full());
-}
-
-#[test]
-fn w10_damaged_segments_leave_a_full_disk_that_has_a_gap_to_fetch() {
-    let history = History::new();
-    let peer = Rig::at(&history, BLOCKS);
-    let options = Options { archive: Some(Arc::new(MemoryArchive::default())), ..Options::tiny() };
-    let mut rig = Rig::open_with(&history, MemoryDisk::new(0), options);
-    rig.run_to(BLOCKS);
-    let [older, newer] = rig.store.snapshots().unwrap()[..] else { panic!("two are kept") };
-    toggle_error(&rig.disk, newer);
-    lose_segment_of(&rig, older + 10);
-    let mut rig = rig.after_power_loss(0);
-    (0..20).for_each(|_| _ = rig.supply(&peer));
-    fill_with_damaged_segments(&rig);
-    let tend = |rig: &mut Rig| {
-        rig.supply(&peer);
-        (0..100).for_each(|_| _ = rig.store.archive_one_segment());
-    };
-    let has_drained = (0..400).any(|_| {
-        tend(&mut rig);
-        !rig.store.is_full()
-    });
-    assert!(has_drained, "the disk stays full");
-
-    rig.disk.set_capacity(None);
-    rig.run_to(BLOCKS);
-    (0..20).for_each(|_| tend(&mut rig));
-    assert!(rig.store.damage().is_empty() && rig.answers_like(&peer));
-}
-
-#[test]
-fn w10_damaged_segments_leave_a_full_disk_that_lacks_the_batches_of_a_stored_block() {
-    let history = History::new();
-    let (peer, next) = (Rig::at(&history, BLOCKS), Height(71));
-    // With 50, execution lags, and then no check even begins.
-    for stored_blocks in [0, 50, 1] {
-        let archive = Arc::new(MemoryArchive::default());
-        let options = Options { archive: Some(archive), ..Options::tiny() };
-        let mut rig = Rig::open_with(&history, MemoryDisk::new(0), options);
-        rig.run_to(next.0 - 1);
-        let blocks = (0..stored_blocks).map(|index| history.block(next + index));
-        assert!(rig.write(blocks.map(|block| Write::Commit(history.network.commit(&[block])))));
-        fill_with_damaged_segments(&rig);
-        let tend = |rig: &mut Rig| {
-            rig.supply(&peer);
-            (0..100).for_each(|_| _ = rig.store.archive_one_segment());
-        };
-        let has_drained = (0..400).any(|_| {
-            tend(&mut rig);
-            rig.write(history.batches_of(&history.block(next)).into_iter().map(Write::Batch))
-        });
-        if stored_blocks == 0 {
-            assert!(has_drained, "without such a block, the check ends and makes room");
-            continue;
-        }
-
-        rig.disk.set_capacity(None);
-        rig.run_to(BLOCKS);
-        (0..20).for_each(|_| tend(&mut rig));
-        assert!(rig.store.damage().is_empty() && rig.answers_like(&peer), "more room ends it");
-        expect_failure("storage-72", "the disk stays full", || {
-            assert!(has_drained, "the disk stays full");
-        });
-    }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_lab_disk::{MemoryArchive, MemoryDisk};
+use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::{Digest, Height, Lane, Position, codec};
 use tidewater_replica::ReadError;
 use tidewater_storage::{Checkpoint, Options};
@@ -147,70 +147,6 @@ fn a_snapshot_is_kept_while_a_peer_asks_for_it_and_there_is_room() {
         assert!(!rig.store.snapshots().unwrap().contains(&height));
         assert_eq!(rig.ask(HistoryRequest::Piece(height, 0)), is_kept.then_some(piece));
     }
-}
-
-/// Runs to `height`, lets `finish` add to the log, archives it, and then loses its disk and joins.
-fn wiped_with_archive<'a>(peer: &Rig<'a>, height: u64, finish: impl Fn(&Rig)) -> Rig<'a> {
-    let archive = Arc::new(MemoryArchive::default());
-    let options = Options { archive: Some(archive), local_segments: 1, ..Options::tiny() };
-    let mut rig = Rig::open_with(peer.history, MemoryDisk::new(0), options.clone());
-    rig.run_to(height);
-    finish(&rig);
-    let head = rig.reader().head();
-    // Two more segments, so that all before them can leave.
-    for _ in 0..2 {
-        rig.store.put_ids(u64::MAX, &[]).unwrap();
-        rig.store.sync().unwrap();
-        rig = rig.after_power_loss(0);
-    }
-    // As if it had two snapshots of its head, so that no segment stays for a replay (W12).
-    (0..2).for_each(|_| rig.store.keep_for_replay(&head, &peer.history.blocks[..height as usize]));
-    while rig.store.archive_one_segment().unwrap() | rig.store.archive_index().unwrap() {}
-
-    let rig = join(Rig::open_with(peer.history, MemoryDisk::new(1), options), peer);
-    rig.store.archive_index().unwrap();
-    rig
-}
-
-#[test]
-fn e21_a_wiped_validator_fetches_only_what_its_archive_lacks() {
-    let history = History::new();
-    let peer = Rig::at(&history, BLOCKS);
-    for rounds in 0..6 {
-        let mut rig = wiped_with_archive(&peer, 70, |_| {});
-        let archived = rig.store.earlier_archive().unwrap().height;
-        (0..rounds).for_each(|_| _ = rig.supply(&peer));
-        rig = rig.after_power_loss(rounds);
-        rig.store.archive_index().unwrap();
-        rig.run_to(BLOCKS);
-        assert!((0..20).any(|_| !rig.supply(&peer)));
-
-        assert_eq!(rig.replica.keeper.take_refill(), Some(0));
-        assert!(rig.answers_like(&peer) && rig.whole_log() == peer.whole_log());
-        assert_eq!(rig.store.inherited().unwrap().height, archived);
-        let archived_until = history.block(archived).timestamp();
-        assert!(
-            archived > Height(50)
-                && rig.asked.iter().all(|missing| match missing {
-                    Missing::Batch(certificate) =>
-                        certificate.statement.not_before > archived_until,
-                    _ => true,
-                })
-        );
-    }
-}
-
-#[test]
-fn e21_an_archive_that_ends_in_another_history_is_not_used() {
-    let history = History::new();
-    let peer = Rig::at(&history, BLOCKS);
-    let mut rig = wiped_with_archive(&peer, 70, |rig| {
-        let other = Checkpoint { height: Height(70), record: Digest::default() };
-        rig.store.put_checkpoint(other).unwrap();
-    });
-    assert_eq!(rig.store.earlier_archive().unwrap().height, Height(70));
-    assert!((0..20).any(|_| !rig.supply(&peer)));
-    assert!(rig.store.inherited().is_none() && rig.answers_like(&peer));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_lab_disk::{MemoryArchive, MemoryDisk};
+use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::{
     Action, Basis, Currency, Epoch, Expired, Height, Outcome, Position, ValidatorIndex,
 };
@@ -234,20 +234,4 @@ fn c8_a_read_for_a_peer_that_is_out_of_time_answers_with_its_first_item() {
         };
         assert!(items(false) == 1 && items(true) >= 9, "{read:?}");
     }
-}
-
-#[test]
-fn an_old_entry_is_found_without_reading_the_blocks_around_it() {
-    let history = History::new();
-    let archive = Arc::new(MemoryArchive::default());
-    // Without a cache, every record that is read is one request.
-    let options = Options { archive: Some(archive.clone()), cache_bytes: 0, ..Options::tiny() };
-    let mut rig = Rig::open_with(&history, MemoryDisk::new(0), options);
-    rig.run_to(BLOCKS);
-    while rig.store.archive_one_segment().unwrap() {}
-
-    let requests_before = archive.requests();
-    rig.reader().entry(Position(30)).unwrap();
-    // Its execution record twice, the record before, its block, its batch and its signatures.
-    assert_eq!(archive.requests() - requests_before, 6);
 }

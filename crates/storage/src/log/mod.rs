@@ -1,42 +1,26 @@
-//! The segment log and its index: records by key, whatever they hold.
+//! The write log: recent records by key, whatever they hold.
 //!
-//! A record is written once and never moves within its segment. The newest record under a key
-//! is the one that counts, which is how damage is repaired. Records become durable in the order
-//! in which they were handed in, so a crash leaves a prefix.
+//! The newest record under a key is the one that counts, which is how damage is repaired. Records
+//! become durable in the order in which they were handed in, so a crash leaves a prefix. The log is
+//! short, so its index is only in memory, and a start reads all of it.
 //!
 //! Readers take no lock that is ever held across a write to the disk.
 
-mod archiving;
-mod moved;
-mod moving;
-mod noting;
-mod read_ahead;
+mod index;
 mod reading;
 mod recovery;
 mod segments;
-mod stall;
-mod stamp;
-mod upkeep;
-mod watermark;
+mod space;
 
 use std::sync::Arc;
 
-use borsh::BorshDeserialize;
 use parking_lot::{Mutex, RwLock};
 
-use self::archiving::Archiving;
-use self::moved::Moved;
-use self::moving::Moving;
-use self::noting::Noted;
+use self::index::Index;
 pub use self::recovery::Recovery;
+pub(crate) use self::segments::FILE_PREFIX;
 use self::segments::Segments;
-pub(crate) use self::segments::{FILE_PREFIX, file_name};
-pub use self::stamp::Stamp;
-use self::upkeep::Upkeep;
-use self::watermark::{End, Watermark};
-use crate::index::{ArchivedRuns, Entry, Index};
-use crate::objects::Objects;
-use crate::record::{Extent, Key, Kind, Location, Record};
+use crate::record::{Extent, Kind, Location, Record};
 use crate::record_file::RecordWriter;
 use crate::volume::Volume;
 use crate::{DamageNotes, Error, Options};
@@ -49,31 +33,21 @@ pub struct Log {
     volume: Volume,
     options: Options,
     segments: Segments,
-    archived_runs: ArchivedRuns,
-    archiving: Archiving,
-    objects: Arc<Objects>,
-    moving: Mutex<Moving>,
-    moved: Moved,
-    stamp: Stamp,
     /// Writes the open segment, which is only created when there is something to write.
     writer: Mutex<Option<RecordWriter>>,
     state: RwLock<State>,
-    upkeep: Mutex<Upkeep>,
     damage: DamageNotes,
-    noted: Noted,
-    watermark: Watermark,
 }
 
 /// What readers see. A record passes from `staged` to `index` in one step.
+#[derive(Default)]
 struct State {
     /// Handed in and not yet durable, oldest first.
     staged: Vec<Arc<Record>>,
     staged_bytes: usize,
     index: Index,
-    /// Batches whose release is durable and whose space is still to be given back.
-    released: Vec<(Key, Location)>,
-    /// Where the last synced write ends.
-    end: End,
+    /// The number of the segment that is being written, or will be.
+    open_segment: u64,
 }
 
 impl Log {
@@ -83,10 +57,6 @@ impl Log {
 
     pub fn damage(&self) -> &DamageNotes {
         &self.damage
-    }
-
-    pub fn resize_read_ahead(&self, cache_bytes: usize) {
-        self.segments.read_ahead.resize(cache_bytes);
     }
 
     pub fn options(&self) -> &Options {
@@ -125,20 +95,11 @@ impl Log {
         let is_segment_full = writer.size_bytes() >= self.options.segment_bytes;
         let mut state = self.state.write();
         state.publish(&group, extents, staged.len());
-        state.end = End { segment: state.index.open_segment(), size_bytes: writer.size_bytes() };
         if is_segment_full {
-            state.index.close_segment();
+            state.open_segment += 1;
             *slot = None;
         }
         Ok(())
-    }
-
-    /// Syncs, and makes sure that no start takes damage to what is there now for a torn write.
-    pub fn raise_watermark(&self) -> Result<(), Error> {
-        self.write(&[])?;
-        // The old one may be all that says that the log has lost its end.
-        self.damage.save()?;
-        self.watermark.move_to(|| self.state.read().end)
     }
 
     /// Releases are let into the votes' reserve, because they are how a full disk gets room.
@@ -150,8 +111,10 @@ impl Log {
     }
 
     fn create_open_segment(&self) -> Result<RecordWriter, Error> {
-        let number = self.state.read().index.open_segment();
-        self.volume.create(&segments::file_name(number))
+        let number = self.state.read().open_segment;
+        let writer = self.volume.create(&segments::file_name(number))?;
+        self.state.write().index.add_segment(number);
+        Ok(writer)
     }
 }
 
@@ -162,18 +125,11 @@ impl State {
 
     /// Indexes a group that has become durable, whose first `staged_count` records were staged.
     fn publish(&mut self, group: &[&Record], extents: Vec<Extent>, staged_count: usize) {
-        let segment = self.index.open_segment();
+        let segment = self.open_segment;
         for (record, extent) in group.iter().zip(extents) {
-            self.index.insert(Entry::for_record(record.key, Location { segment, extent }));
-            self.released.extend(released_batch(record.key, &record.body));
+            self.index.insert(record.key, Location { segment, extent });
         }
         let drained = self.staged.drain(..staged_count);
         self.staged_bytes -= drained.map(|record| record.body.len()).sum::<usize>();
     }
-}
-
-/// If the record is a release, the batch that it frees.
-fn released_batch(key: Key, body: &[u8]) -> Option<(Key, Location)> {
-    let location = (key.kind == Kind::Release).then(|| Location::try_from_slice(body).ok())??;
-    Some((Key { kind: Kind::Batch, ..key }, location))
 }

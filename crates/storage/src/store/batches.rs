@@ -10,7 +10,6 @@ use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Block, Height, Timesta
 use super::chain::intact;
 use super::{Store, decode};
 use crate::Error;
-use crate::index::Entry;
 use crate::record::{Key, Kind, Location, Record};
 
 /// A batch's header is at the start of its record, and is shorter than this.
@@ -49,7 +48,7 @@ impl Store {
         Ok(())
     }
 
-    /// The batch, from the cache, the disk or the archive.
+    /// The batch, from the cache or the disk.
     pub fn batch(&self, digest: BatchDigest) -> Result<Option<Batch>, Error> {
         if let Some(batch) = self.cache.get(&digest) {
             return Ok(Some(batch));
@@ -85,14 +84,12 @@ impl Store {
 
     /// Whether the batch was stored. Only reading it shows whether it is still intact.
     pub fn has_batch(&self, digest: BatchDigest) -> Result<bool, Error> {
-        self.log.holds(key(digest))
+        Ok(self.log.locate(key(digest)).is_some())
     }
 
-    /// Whether the batch was stored and, if this data folder wrote it, its header can be read.
+    /// Whether the batch was stored and its header can be read.
     pub fn can_reach_batch(&self, digest: BatchDigest) -> Result<bool, Error> {
-        let Some(location) = self.log.locate_own(key(digest))? else {
-            return self.has_batch(digest);
-        };
+        let Some(location) = self.log.locate(key(digest)) else { return Ok(false) };
         Ok(intact(self.header_at(key(digest), location))?.is_some())
     }
 
@@ -100,8 +97,10 @@ impl Store {
     /// only once the commits that were put before this call are durable too.
     pub fn release(&self, digest: BatchDigest) -> Result<(), Error> {
         self.cache.remove(&digest);
-        let Some(location) = self.log.locate_own(key(digest))? else { return Ok(()) };
-        self.log.stage(Record::encoding(Key { kind: Kind::Release, ..key(digest) }, &location))
+        if self.log.locate(key(digest)).is_none() {
+            return Ok(());
+        }
+        self.log.stage(Record::new(Key { kind: Kind::Release, ..key(digest) }, Vec::new()))
     }
 
     /// The stored batches that are in force at `time` or later and that `recent` does not name.
@@ -118,10 +117,9 @@ impl Store {
         let oldest = recent.first().filter(|block| block.height() > Height(1));
         let complete_from = oldest.map_or(Timestamp(0), |block| block.timestamp());
         let in_force = Key::numbered(Kind::Batch, time.0)..=Key::last_of(Kind::Batch);
-        let (entries, is_complete) = self.log.own_entries(in_force)?;
-        let mut found = Uncommitted { headers: Vec::new(), is_complete };
-        for Entry { key, location } in entries {
-            let Some(location) = location.filter(|_| !committed.contains(&key)) else { continue };
+        let mut found = Uncommitted { headers: Vec::new(), is_complete: true };
+        let stored = self.log.locate_all(in_force).into_iter();
+        for (key, location) in stored.filter(|(key, _)| !committed.contains(key)) {
             let header = match self.header_at(key, location) {
                 Err(error) if !error.is_fatal() => None,
                 read => read?,

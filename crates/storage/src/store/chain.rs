@@ -157,13 +157,6 @@ impl Store {
             && has(Key::numbered(Kind::Execution, height.0))?)
     }
 
-    /// The same, but where the index cannot tell just now, any later record will do.
-    pub fn is_known_to_reach(&self, height: Height) -> bool {
-        let later = Key::numbered(Kind::Execution, height.0)..=Key::last_of(Kind::Execution);
-        let has_later = |_| self.log.own_entries(later).is_ok_and(|(found, _)| !found.is_empty());
-        self.has_executed(height).unwrap_or_else(has_later)
-    }
-
     /// The greatest height up to `at_most` for which the ledger has a record.
     pub fn last_execution_height(&self, at_most: Height) -> Result<Option<Height>, Error> {
         self.last_height(Kind::Execution, at_most)

@@ -1,4 +1,4 @@
-//! The certified handovers, each in a small file that never moves to the archive.
+//! The certified handovers, each in a small file.
 //!
 //! They also decide which blocks are in the log. Ordering runs ahead of execution, so an epoch
 //! commits a few blocks beyond its last, and the next epoch uses those heights again. A block is

@@ -3,8 +3,6 @@
 //! A run is cut into pages, and each page says which fingerprints it speaks for. "Absent" is
 //! therefore proven by one intact page, and is never concluded from a page that is missing.
 
-use std::sync::Arc;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::Position;
 
@@ -82,31 +80,12 @@ impl Store {
     /// Looks an id up, reading one page.
     pub fn find_id(&self, bucket: u64, fingerprint: &Fingerprint) -> Result<IdLookup, Error> {
         let pages = key(bucket, &Fingerprint::default())..=key(bucket, fingerprint);
-        let record = match self.log.last_in(pages) {
-            Err(error @ Error::Unavailable(_)) => {
-                Some(self.walk_to_page(bucket, fingerprint).ok_or(error)?)
-            }
-            read => read?,
-        };
-        let Some(record) = record else { return Ok(IdLookup::NoRun) };
+        let Some(record) = self.log.last_in(pages)? else { return Ok(IdLookup::NoRun) };
         let page: Page = decode(&record)?;
         if page.until.is_some_and(|until| until <= *fingerprint) {
             return Ok(IdLookup::NoRun);
         }
         let found = page.ids.binary_search_by_key(fingerprint, |id| id.0);
         Ok(found.map_or(IdLookup::Absent, |index| IdLookup::Found(page.ids[index].1)))
-    }
-
-    /// A search for a page has to ask the archived index too. A run that was made again while that
-    /// is out of reach is found by the exact keys of its pages (W16).
-    fn walk_to_page(&self, bucket: u64, fingerprint: &Fingerprint) -> Option<Arc<Record>> {
-        let mut from = Fingerprint::default();
-        loop {
-            let record = self.log.get(key(bucket, &from)).ok()??;
-            match decode::<Page>(&record).ok()?.until {
-                Some(until) if until <= *fingerprint => from = until,
-                _ => return Some(record),
-            }
-        }
     }
 }

@@ -1,6 +1,5 @@
 //! The typed face of the log.
 
-mod archiving;
 mod batches;
 mod cache;
 mod chain;
@@ -9,6 +8,7 @@ mod ids;
 mod marks;
 mod scrubbing;
 mod time_note;
+mod trimming;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -21,6 +21,7 @@ pub use self::batches::Uncommitted;
 use self::cache::BatchCache;
 pub use self::ids::{Fingerprint, IdLookup};
 pub use self::scrubbing::ScrubProgress;
+pub use self::trimming::TrimPoint;
 use crate::log::Log;
 use crate::record::{Key, Record};
 use crate::volume::Volume;
@@ -28,6 +29,9 @@ use crate::{
     DamageNotes, Disk, Error, Identity, Options, Recovery, SnapshotReader, SnapshotWriter,
     VotingHistory, VotingLog, snapshot,
 };
+
+/// A disk is short of space when less than this many times its reserve is free.
+const RESERVES_IN_PLENTY: u64 = 4;
 
 /// Everything that a validator keeps. Clones are the same store, for use on any thread.
 ///
@@ -76,7 +80,6 @@ impl Store {
     /// Replaces [`Options::cache_bytes`], and drops what no longer fits.
     pub fn resize_cache(&self, cache_bytes: usize) {
         self.cache.resize(cache_bytes);
-        self.log.resize_read_ahead(cache_bytes);
     }
 
     /// What opening had to do.
@@ -100,27 +103,16 @@ impl Store {
         self.log.write(&[])
     }
 
-    /// Syncs, and records outside the log that it did (W14). Damage to what has been written so far
-    /// can then not pass for a torn write. Call it before anything is given up for that.
-    pub fn raise_watermark(&self) -> Result<(), Error> {
-        self.log.raise_watermark()
-    }
-
     /// Ends the [check of noted damage](DamageNotes::begin_check), once all its repairs have been put.
     pub fn end_check(&self) -> Result<(), Error> {
-        self.raise_watermark()?;
-        self.damage().end_check()
+        self.sync().map(|()| self.damage().end_check())
     }
 
-    /// Syncs, and does a bounded step of upkeep: reclaiming space and tending the index.
-    ///
-    /// Call it a few times a second, and again at once while it returns `true`. After an error
-    /// that is not fatal, just call it again later.
-    pub fn maintain(&self) -> Result<bool, Error> {
-        // Upkeep is what makes room, so a full disk must not skip it.
+    /// Syncs, and gives back the space of released batches. Call it a few times a second.
+    pub fn maintain(&self) -> Result<(), Error> {
+        // This is what makes room, so a full disk must not skip it.
         let synced = self.sync();
-        let has_worked = self.log.maintain()?;
-        synced.map(|()| has_worked)
+        self.log.reclaim().and(synced)
     }
 
     /// The free space on the disk, the reserve included.
@@ -139,18 +131,17 @@ impl Store {
 
     /// Whether the disk is close to full, so that whatever can go should go.
     pub fn is_short_of_space(&self) -> bool {
-        self.log.is_short_of_space()
+        let plenty_bytes = self.options().reserve_bytes.saturating_mul(RESERVES_IN_PLENTY);
+        self.available_bytes().is_ok_and(|free_bytes| free_bytes < plenty_bytes) || self.is_full()
     }
 
     fn require_room_for_bulk(&self, bytes: u64) -> Result<(), Error> {
         self.log.volume().require_space(self.log.options().reserve_bytes.saturating_add(bytes))
     }
 
-    /// A snapshot that is how the disk gets room may go as far into the reserve as commits (W12).
+    /// A snapshot is how the log gets trimmed, so it may go as far into the reserve as commits.
     pub(crate) fn require_room_for_snapshot(&self, bytes: u64) -> Result<(), Error> {
-        let divisor = if self.can_only_a_snapshot_make_room() { 2 } else { 1 };
-        let needed_bytes = (self.options().reserve_bytes / divisor).saturating_add(bytes);
-        self.log.volume().require_space(needed_bytes).inspect_err(|_| self.log.give_up_fallback())
+        self.log.volume().require_space((self.options().reserve_bytes / 2).saturating_add(bytes))
     }
 
     /// Starts the snapshot of the state after the block at `height`.

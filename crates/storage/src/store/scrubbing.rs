@@ -43,7 +43,6 @@ impl Store {
     /// Saves that, and before it the notes of what the scrub has found on its way.
     pub fn set_scrub_progress(&self, progress: ScrubProgress) -> Result<(), Error> {
         let (volume, name) = (self.log.volume(), progress.file_name());
-        self.damage().save()?;
         volume.create(&name)?;
         let is_stale = |old: &&String| old.starts_with(FILE_PREFIX) && **old != name;
         volume.list()?.iter().filter(is_stale).try_for_each(|old| volume.remove(old))

@@ -91,17 +91,3 @@ fn after_a_failed_sync_nothing_is_reported_durable() {
     assert!(!store.has_batch(batch(1).digest()).unwrap());
     assert_holds(&store, &stored);
 }
-
-#[test]
-fn a_restart_reads_only_the_end_of_a_long_log() {
-    let disk = MemoryDisk::new(0);
-    let batches = fill(&open(&disk), 2001);
-    assert!(files(&disk, "segment-").len() > 500);
-    assert!(files(&disk, "index-").len() <= 15);
-
-    let read_before = disk.read_bytes();
-    let store = open(&disk);
-    assert_eq!(store.recovery().scanned_segments, 1);
-    assert!(disk.read_bytes() - read_before < disk.used_bytes() / 50);
-    assert_holds(&store, &batches);
-}

@@ -2,7 +2,7 @@
 
 use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::{Height, TransferOrder};
-use tidewater_storage::{Disk, Error, Store};
+use tidewater_storage::{Disk, Error};
 use tidewater_testkit::START;
 
 use crate::fixtures::*;
@@ -62,47 +62,6 @@ fn a_record_inside_a_memo_is_not_taken_for_one() {
 }
 
 #[test]
-fn the_index_is_rebuilt_if_it_is_removed() {
-    let disk = MemoryDisk::new(0);
-    let mut script = Script::new(5);
-    script.run(&open(&disk), 300).unwrap();
-    files(&disk, "index-").iter().for_each(|run| disk.remove(run).unwrap());
-
-    let store = open(&disk);
-    assert_eq!(store.recovery().scanned_segments, files(&disk, "segment-").len() as u64);
-    script.check_survivors(&store);
-}
-
-#[test]
-fn while_a_large_run_is_rebuilt_nothing_is_said_to_be_absent() {
-    let disk = MemoryDisk::new(0);
-    let store = open(&disk);
-    let batches = fill(&store, 260);
-    let run = "index-0000000000-0000000064";
-    disk.tamper(run, |bytes| bytes.iter_mut().step_by(100).for_each(|byte| *byte ^= 1)).unwrap();
-
-    assert!(matches!(store.batch(batches[0].digest()), Err(Error::Unavailable(_))));
-    assert!(matches!(store.has_batch(batch(999).digest()), Err(Error::Unavailable(_))));
-    assert_holds(&store, &batches[200..]);
-
-    settle(&store);
-    assert_holds(&store, &batches);
-    assert!(files(&disk, "index-").contains(&run.to_owned()));
-}
-
-#[test]
-fn a_merge_that_meets_damage_rebuilds_its_input() {
-    let disk = MemoryDisk::new(0);
-    let store = open(&disk);
-    fill(&store, 12);
-    flip(&disk, "index-0000000001-0000000002", 100);
-    (12..40).for_each(|number| store.write_batches(&[batch(number)]).unwrap());
-    settle(&store);
-    assert_eq!(files(&disk, "index-")[0], "index-0000000000-0000000004");
-    assert_holds(&store, &(0..40).map(batch).collect::<Vec<_>>());
-}
-
-#[test]
 fn random_damage_to_any_file_costs_only_the_records_that_it_hits() {
     const HITS: u64 = 6;
     let mut damaged_reads = 0;
@@ -153,89 +112,4 @@ fn every_changed_byte_of_a_snapshot_is_noticed() {
         assert!(matches!(read_all(), Err(Error::Damaged { .. })), "byte {offset}");
         flip(&disk, file, offset);
     }
-}
-
-#[test]
-fn w10_damage_to_the_last_synced_write_is_noted() {
-    let disk = MemoryDisk::new(0);
-    let batch = fill(&open(&disk), 1).remove(0);
-    flip(&disk, FIRST_SEGMENT, 500);
-    for _ in 0..2 {
-        let store = open(&disk);
-        let is_gone = matches!(store.batch(batch.digest()), Ok(None));
-        assert!(!is_gone || !store.damage().is_empty(), "a synced batch is gone without a note");
-        disk.power_loss(0);
-    }
-}
-
-const OLD: Height = Height(50_000);
-const SNAPSHOT: Height = Height(100_000);
-
-/// Whether a scrub would read the block at `height`.
-fn is_noted(store: &Store, height: Height) -> bool {
-    store.damage().blocks_below(height.next()) > store.damage().blocks_below(height)
-}
-
-fn take_snapshot(store: &Store) {
-    store.write_snapshot(SNAPSHOT).unwrap().finish().unwrap();
-}
-
-/// A disk whose last write holds the record of an old block, and on which `rely` has come after it.
-fn ending_with_an_old_record(rely: fn(&Store)) -> MemoryDisk {
-    let disk = MemoryDisk::new(0);
-    let store = open(&disk);
-    store.put_execution(SNAPSHOT, vec![1; 8]).unwrap();
-    take_snapshot(&store);
-    store.damage().add(OLD);
-    store.damage().begin_check(SNAPSHOT);
-    store.put_execution(OLD, vec![2; 8]).unwrap();
-    rely(&store);
-    disk.sync_names().unwrap();
-    disk
-}
-
-#[test]
-fn w14_no_harm_to_the_end_of_the_log_hides_the_loss_of_a_repair() {
-    let harms: [fn(&mut Vec<u8>, usize); 3] =
-        [|file, at| file[at] ^= 1, |file, at| file[at..].fill(0), |file, at| file.truncate(at)];
-    for (harm, at) in harms.into_iter().flat_map(|harm| (0..144).map(move |at| (harm, at))) {
-        let disk = ending_with_an_old_record(|store| store.end_check().unwrap());
-        disk.tamper(FIRST_SEGMENT, |file| harm(file, at)).unwrap();
-        for _ in 0..2 {
-            let store = open(&disk);
-            assert!(is_noted(&store, OLD) || matches!(store.execution(OLD), Ok(Some(_))), "{at}");
-            disk.power_loss(0);
-        }
-    }
-}
-
-#[test]
-fn w14_nor_does_the_loss_of_the_last_segment_and_its_successor_starts_afresh() {
-    let disk = ending_with_an_old_record(|store| store.end_check().unwrap());
-    disk.remove(FIRST_SEGMENT).unwrap();
-    let store = open(&disk);
-    assert!(is_noted(&store, OLD));
-    while store.damage().begin_check(SNAPSHOT).is_some() {
-        store.end_check().unwrap();
-    }
-    assert!(open(&disk).damage().is_empty());
-}
-
-#[test]
-fn w14_nothing_that_a_snapshot_rests_on_is_cut_off() {
-    let disk = ending_with_an_old_record(take_snapshot);
-    flip(&disk, FIRST_SEGMENT, 140);
-    let store = open(&disk);
-    assert_eq!(store.recovery().torn_bytes, 0);
-    assert!(matches!(store.execution(OLD), Err(Error::Damaged { .. })));
-}
-
-#[test]
-fn w14_a_torn_write_costs_no_scrub_of_old_history() {
-    let disk = ending_with_an_old_record(|store| store.end_check().unwrap());
-    disk.tamper(FIRST_SEGMENT, |file| file.extend([7; 100])).unwrap();
-    let store = open(&disk);
-    assert_eq!(store.recovery().torn_bytes, 100);
-    assert!(is_noted(&store, SNAPSHOT.next()));
-    assert_eq!(store.damage().blocks_below(SNAPSHOT.next()), 0);
 }

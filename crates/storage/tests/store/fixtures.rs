@@ -26,7 +26,7 @@ pub fn open_with(disk: &MemoryDisk, options: Options) -> Store {
 
 /// Does all the upkeep that there is to do.
 pub fn settle(store: &Store) {
-    while store.maintain().unwrap() {}
+    store.maintain().unwrap();
 }
 
 /// A batch of about a kilobyte, which differs from that of any other number.

@@ -5,10 +5,7 @@ use std::time::Duration;
 
 use tidewater_protocol::Timestamp;
 use tidewater_replica::{Error, Keeper, Patrol};
-use tidewater_storage::Store;
 
-use crate::Widening;
-use crate::event::HostId;
 use crate::surroundings::Surroundings;
 
 const STEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -22,21 +19,7 @@ pub struct Upkeep {
 }
 
 impl Upkeep {
-    pub fn step(
-        &mut self,
-        host: HostId,
-        (store, keeper): (&Store, &Keeper),
-        world: &mut Surroundings<'_>,
-    ) -> Result<(), Error> {
-        if world.scenario.has(Widening::Archive) {
-            for step in [Store::archive_one_segment, Store::archive_index] {
-                match step(store) {
-                    Ok(has_moved) => world.meter.count("moves to the archive", has_moved.into()),
-                    Err(error) if error.is_fatal() => return Err(error),
-                    Err(error) => world.detail(host, format_args!("cannot archive: {error}")),
-                }
-            }
-        }
+    pub fn step(&mut self, keeper: &Keeper, world: &mut Surroundings<'_>) -> Result<(), Error> {
         let scrub = self.scrub.get_or_insert_with(|| keeper.patrol());
         while scrub.spot_check()? {}
         if scrub.is_late() || (world.is_scrubbing && world.now() >= self.scrub_at) {

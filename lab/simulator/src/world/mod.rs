@@ -240,7 +240,6 @@ impl<'a> World<'a> {
         }
         for host in &mut self.hosts {
             host.tend_archive(&self.around);
-            host.replace_lost_archive(&mut self.around);
         }
         let (around, hosts) = (&mut self.around, &self.hosts);
         if !load.clients.are_done() {

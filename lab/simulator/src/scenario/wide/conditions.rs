@@ -22,8 +22,8 @@ impl Scenario {
 
     pub(super) fn use_archive(&mut self, draw: &mut Draw) {
         self.storage = Options {
-            local_segments: *pick(&[1, 2, 4], &mut draw.random),
-            run_segments: *pick(&[2, 4, 256], &mut draw.random),
+            kept_segments: *pick(&[1, 2, 4], &mut draw.random),
+            segment_bytes: *pick(&[4 << 10, 8 << 10, 16 << 10], &mut draw.random),
             ..Options::tiny()
         };
     }

@@ -1,0 +1,64 @@
+//! From a key to the place of its newest durable record.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use crate::record::{Key, Kind, Location};
+
+#[derive(Default)]
+pub struct Index {
+    places: BTreeMap<Key, Location>,
+    /// Each segment in the data folder, with the keys that were written to it.
+    segments: BTreeMap<u64, Vec<Key>>,
+    /// Batches whose release is durable and whose space is still to be given back.
+    released: Vec<Location>,
+}
+
+impl Index {
+    pub fn add_segment(&mut self, segment: u64) {
+        self.segments.entry(segment).or_default();
+    }
+
+    /// Takes in the log's next record. A release takes its batch out.
+    pub fn insert(&mut self, key: Key, location: Location) {
+        if key.kind == Kind::Release {
+            self.released.extend(self.places.remove(&Key { kind: Kind::Batch, ..key }));
+        } else {
+            self.places.insert(key, location);
+            self.segments.entry(location.segment).or_default().push(key);
+        }
+    }
+
+    pub fn get(&self, key: &Key) -> Option<Location> {
+        self.places.get(key).copied()
+    }
+
+    pub fn range(
+        &self,
+        keys: RangeInclusive<Key>,
+    ) -> impl DoubleEndedIterator<Item = (Key, Location)> {
+        self.places.range(keys).map(|(&key, &location)| (key, location))
+    }
+
+    pub fn take_released(&mut self) -> Vec<Location> {
+        std::mem::take(&mut self.released)
+    }
+
+    /// Oldest first.
+    pub fn segments(&self) -> Vec<u64> {
+        self.segments.keys().copied().collect()
+    }
+
+    /// The records in `segment` that are neither replaced nor released.
+    pub fn live_in(&self, segment: u64) -> impl Iterator<Item = (Key, Location)> {
+        let keys = self.segments.get(&segment).into_iter().flatten();
+        keys.filter_map(move |key| Some((*key, self.get(key).filter(|it| it.segment == segment)?)))
+    }
+
+    pub fn remove_segment(&mut self, segment: u64) {
+        for (key, _) in Vec::from_iter(self.live_in(segment)) {
+            self.places.remove(&key);
+        }
+        self.segments.remove(&segment);
+    }
+}

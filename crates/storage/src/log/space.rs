@@ -1,0 +1,58 @@
+//! Giving space back: holes over released batches, and trimming whole segments.
+
+use super::Log;
+use crate::Error;
+use crate::record::{Key, Kind};
+
+/// A segment whose needed records take at most this share of it is removed after they are copied.
+/// Otherwise one batch that is never committed could keep each segment for its whole lifetime.
+const COPIED_SHARE: u64 = 8;
+
+impl Log {
+    /// Gives back the space of the batches whose release is durable.
+    pub fn reclaim(&self) -> Result<(), Error> {
+        let mut released = self.state.write().index.take_released();
+        released.sort_by_key(|location| location.segment);
+        for batches in released.chunk_by(|one, other| one.segment == other.segment) {
+            let Ok(file) = self.segments.open(batches[0].segment) else { continue };
+            batches.iter().try_for_each(|location| file.discard_body(location.extent))?;
+            file.sync()?;
+        }
+        Ok(())
+    }
+
+    /// Removes the oldest segment, unless it is among the newest `kept_segments` or holds too much
+    /// that `is_needed`. Says whether it did.
+    pub fn trim(
+        &self,
+        kept_segments: usize,
+        is_needed: impl Fn(&Key) -> bool,
+    ) -> Result<bool, Error> {
+        let state = self.state.read();
+        let segments = state.index.segments();
+        if segments.len() <= kept_segments.max(1) {
+            return Ok(false);
+        }
+        let oldest = segments[0];
+        let needed = Vec::from_iter(state.index.live_in(oldest).filter(|(key, _)| is_needed(key)));
+        drop(state);
+        let needed_bytes: u64 = needed.iter().map(|(_, at)| u64::from(at.extent.size_bytes)).sum();
+        if needed_bytes > self.options.segment_bytes / COPIED_SHARE
+            || needed.iter().any(|(key, _)| key.kind != Kind::Batch)
+        {
+            return Ok(false);
+        }
+        let mut copies = Vec::new();
+        for (key, location) in needed {
+            match self.read(key, location) {
+                Err(error @ Error::Damaged { .. }) => self.note(&error),
+                read => copies.push(read?),
+            }
+        }
+        if !copies.is_empty() {
+            self.write(&copies)?;
+        }
+        self.state.write().index.remove_segment(oldest);
+        self.segments.remove(oldest).map(|()| true)
+    }
+}
