@@ -106,8 +106,6 @@ fn open_store(path: &Path, genesis: &Genesis, options: Options) -> anyhow::Resul
         .with_context(|| format!("{} is not a data folder", path.display()))?;
     let identity = Identity { network: genesis.network(), ..owner };
     let store = Store::open(Arc::new(folder), identity, Options { cache_bytes: 0, ..options })?;
-    // If the index of archived segments is lost, this rebuilds it in memory. If it fails, reads say why.
-    while store.maintain().unwrap_or(false) {}
     Ok(store)
 }
 

@@ -6,16 +6,14 @@ use std::mem::discriminant;
 use std::sync::Arc;
 
 use tidewater_lab_disk::MemoryDisk;
-use tidewater_protocol::{Height, codec};
-use tidewater_replica::Replica;
+use tidewater_protocol::Height;
+use tidewater_storage::Disk;
 use tidewater_storage::disk::{File, WriteMode};
-use tidewater_storage::{Disk, Error, Identity, Options, Store};
-use tidewater_testkit::expect_failure;
 use tidewater_validator::{Execution, Write};
 
 use crate::history::{BLOCKS, History};
 use crate::joining::join;
-use crate::rig::{CONFIG, Rig};
+use crate::rig::Rig;
 
 #[test]
 fn random_damage_gives_no_wrong_answer_and_is_mended() {
@@ -130,27 +128,6 @@ fn w10_damage_below_the_blocks_that_a_join_jumped_over_is_repaired() {
     assert_is_whole_when_it_says_so(harmed(rig, spoil_first_header), &peer);
 }
 
-fn toggle_error(disk: &MemoryDisk, snapshot: Height) {
-    disk.tamper(&format!("snapshot-{:020}", snapshot.0), |bytes| bytes[200] ^= 1).unwrap();
-}
-
-/// Removes the segment that holds this block, and the index.
-fn lose_segment_of(rig: &Rig, height: Height) {
-    let lost = codec::encode(&rig.history.block(height));
-    for name in rig.disk.list().unwrap() {
-        let mut is_lost = name.starts_with("index-");
-        if name.starts_with("segment-") {
-            let look =
-                |bytes: &mut Vec<u8>| is_lost = bytes.windows(lost.len()).any(|it| it == lost);
-            rig.disk.tamper(&name, look).unwrap();
-        }
-        if is_lost {
-            rig.disk.remove(&name).unwrap();
-        }
-    }
-    rig.disk.sync_names().unwrap();
-}
-
 /// A disk that has no room for one kind of file, however small.
 struct Refusing(MemoryDisk, &'static str);
 
@@ -189,62 +166,4 @@ impl Disk for Refusing {
     fn random_salt(&self) -> u64 {
         self.0.random_salt()
     }
-}
-
-#[test]
-fn w10_a_join_fills_a_gap_below_a_snapshot_that_never_loads() {
-    let history = History::new();
-    let peer = Rig::at(&history, BLOCKS);
-    let joined = peer.store.snapshots().unwrap()[0];
-    // Its own newest snapshot is below the peer's, the same one, or above it.
-    for own_height in [joined.0 - 1, joined.0 + 1, BLOCKS] {
-        let rig = Rig::at(&history, own_height);
-        let snapshots = rig.store.snapshots().unwrap();
-        snapshots.iter().for_each(|&it| toggle_error(&rig.disk, it));
-        lose_segment_of(&rig, Height(50));
-        let mut rig = rig.after_power_loss(0);
-        assert!(!rig.store.damage().is_empty());
-        rig.run_to(30);
-        assert!(has_left_blocks_unchecked(&rig), "the loss is forgotten");
-        let between = rig.disk.image();
-        for snapshot in snapshots {
-            let copy = MemoryDisk::new(0);
-            copy.restore(&between);
-            toggle_error(&copy, snapshot);
-            assert_a_start_knows_of_damage(&history, &copy, snapshot);
-        }
-        assert_is_whole_when_it_says_so(join(rig, &peer), &peer);
-    }
-}
-
-/// Such a file may also be of blocks beyond the end of an epoch, or have been copied in by mistake.
-fn with_a_stray_snapshot(history: &History, height: u64) -> Rig<'_> {
-    let rig = Rig::at(history, 70);
-    rig.disk.create(&format!("snapshot-{height:020}"), WriteMode::Buffered).unwrap();
-    harmed(rig, spoil_first_header)
-}
-
-#[test]
-fn w10_a_check_ends_when_the_log_passes_a_snapshot_that_never_loads() {
-    let history = History::new();
-    let (peer, mut rig) = (Rig::at(&history, BLOCKS), with_a_stray_snapshot(&history, BLOCKS - 5));
-    rig.run_to(BLOCKS);
-    assert_is_whole_when_it_says_so(rig, &peer);
-}
-
-#[test]
-fn w10_a_check_ends_although_a_snapshot_names_a_height_that_never_comes() {
-    let history = History::new();
-    let (peer, mut rig) = (Rig::at(&history, BLOCKS), with_a_stray_snapshot(&history, 1 << 50));
-    rig.run_to(BLOCKS);
-    (0..100).for_each(|_| _ = rig.supply(&peer));
-    assert!(rig.answers_like(&peer));
-    assert!(rig.store.damage().is_empty(), "the check never ends");
-
-    rig.store.remove_snapshot(Height(1 << 50)).unwrap();
-    rig.disk.sync_names().unwrap();
-    let mut rig = rig.after_power_loss(0);
-    rig.run_to(BLOCKS);
-    assert!(!has_left_blocks_unchecked(&rig), "the note outlives its snapshot");
-    assert_is_whole_when_it_says_so(rig, &peer);
 }

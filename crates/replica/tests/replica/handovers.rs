@@ -94,7 +94,7 @@ fn h1_a_restart_before_the_handover_keeps_the_blocks_that_prove_the_last_one_fin
 fn w10_a_scrub_does_not_wait_for_the_blocks_beyond_the_last() {
     let history = history();
     let (mut rig, handover) = at_the_end(&history);
-    rig.store.damage().add_everywhere().unwrap();
+    rig.store.damage().add_everywhere();
     assert!(rig.write([Write::Handovers(vec![handover])]));
     rig.keep();
     rig.replica.executor.enter_epoch(Carryover::default()).unwrap();

@@ -1,11 +1,7 @@
 //! E14: starting from a peer's snapshot, and filling in what lies behind it.
 
-use std::sync::Arc;
-
-use tidewater_lab_disk::MemoryDisk;
-use tidewater_protocol::{Digest, Height, Lane, Position, codec};
+use tidewater_protocol::{Height, Lane, Position, codec};
 use tidewater_replica::ReadError;
-use tidewater_storage::{Checkpoint, Options};
 use tidewater_validator::{HistoryReply, HistoryRequest, Missing, SnapshotWrite, Write};
 
 use crate::history::{BLOCKS, History};

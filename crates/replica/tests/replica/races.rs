@@ -67,7 +67,7 @@ impl Race<'_> {
     /// Loses one of the newest segments with its run, and has readers meet that.
     fn lose_a_segment(&mut self) {
         let Rig { store, disk, history, .. } = &self.rig;
-        while store.maintain().unwrap_or(false) {}
+        _ = store.maintain();
         let files = disk.list().unwrap();
         let mut segments = files.iter().filter(|it| it.starts_with("segment-")).rev();
         let Some(segment) = segments.nth(self.random.random_range(0..3)) else { return };

@@ -1,13 +1,9 @@
 //! What clients and peers can read from a healthy replica.
 
-use std::sync::Arc;
-
-use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::{
     Action, Basis, Currency, Epoch, Expired, Height, Outcome, Position, ValidatorIndex,
 };
 use tidewater_replica::{Entry, Lookup, ReadError, Screening};
-use tidewater_storage::Options;
 use tidewater_testkit::OPENING_BALANCE;
 use tidewater_validator::{Execution, HistoryReply, HistoryRequest, Loaded, Read};
 

@@ -1,15 +1,11 @@
 //! Starting again after a power loss.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::Height;
 use tidewater_replica::Replica;
-use tidewater_storage::{Disk, Options};
-use tidewater_validator::{
-    Assignment, Execution, HistoryRequest, Loaded, Read, VotingRecord, Write,
-};
+use tidewater_validator::{HistoryRequest, Loaded, Read, VotingRecord, Write};
 
 use crate::history::{BLOCKS, History};
 use crate::rig::{CONFIG, Rig};
