@@ -31,10 +31,11 @@ pub enum Kind {
     PositionMark = 15,
     TimeMark = 16,
     Handover = 17,
+    Seal = 18,
 }
 
 impl Kind {
-    const LAST: u8 = Self::Handover as u8;
+    const LAST: u8 = Self::Seal as u8;
 }
 
 /// What a record is found by.

@@ -1,14 +1,11 @@
 //! Damage may delay an answer, and never changes one.
 
 use std::collections::HashSet;
-use std::io;
 use std::mem::discriminant;
-use std::sync::Arc;
 
 use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::Height;
 use tidewater_storage::Disk;
-use tidewater_storage::disk::{File, WriteMode};
 use tidewater_validator::{Execution, Write};
 
 use crate::history::{BLOCKS, History};
@@ -126,44 +123,4 @@ fn w10_damage_below_the_blocks_that_a_join_jumped_over_is_repaired() {
     // Its snapshot still names the gap, so the next start passes over it again.
     assert!((0..20).any(|_| !rig.supply(&peer)));
     assert_is_whole_when_it_says_so(harmed(rig, spoil_first_header), &peer);
-}
-
-/// A disk that has no room for one kind of file, however small.
-struct Refusing(MemoryDisk, &'static str);
-
-impl Disk for Refusing {
-    fn create(&self, name: &str, mode: WriteMode) -> io::Result<Arc<dyn File>> {
-        if name.starts_with(self.1) {
-            return Err(io::ErrorKind::StorageFull.into());
-        }
-        self.0.create(name, mode)
-    }
-
-    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        self.0.open(name)
-    }
-
-    fn list(&self) -> io::Result<Vec<String>> {
-        self.0.list()
-    }
-
-    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.0.rename(from, to)
-    }
-
-    fn remove(&self, name: &str) -> io::Result<()> {
-        self.0.remove(name)
-    }
-
-    fn sync_names(&self) -> io::Result<()> {
-        self.0.sync_names()
-    }
-
-    fn available_bytes(&self) -> io::Result<u64> {
-        self.0.available_bytes()
-    }
-
-    fn random_salt(&self) -> u64 {
-        self.0.random_salt()
-    }
 }

@@ -7,6 +7,7 @@ mod handovers;
 mod ids;
 mod marks;
 mod scrubbing;
+mod seal;
 mod time_note;
 mod trimming;
 
@@ -15,7 +16,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::BorshDeserialize;
 use parking_lot::{Mutex, RwLock};
-use tidewater_protocol::{CertifiedHandover, Height, codec};
+use tidewater_protocol::{CertifiedHandover, CertifiedSeal, Height, codec};
 
 pub use self::batches::Uncommitted;
 use self::cache::BatchCache;
@@ -47,6 +48,7 @@ pub struct Store {
     log: Arc<Log>,
     cache: Arc<BatchCache>,
     handovers: Arc<RwLock<Vec<CertifiedHandover>>>,
+    seal: Arc<RwLock<Option<CertifiedSeal>>>,
     /// Held while their files are mended, since two drafts of one file would clash.
     mending: Arc<Mutex<()>>,
     /// The size of the largest write of batches that was refused, until there has been room for it.
@@ -63,8 +65,9 @@ impl Store {
         let cache = Arc::new(BatchCache::new(options.cache_bytes));
         let (log, recovery) = Log::open(Volume::new(disk, key), options)?;
         let handovers = Arc::new(RwLock::new(handovers::load(log.volume())?));
+        let seal = Arc::new(RwLock::new(seal::load(&log)?));
         let (mending, refused_bytes) = Default::default();
-        Ok(Self { log: Arc::new(log), cache, handovers, mending, refused_bytes, recovery })
+        Ok(Self { log: Arc::new(log), cache, handovers, seal, mending, refused_bytes, recovery })
     }
 
     /// The folder that it is in.

@@ -26,8 +26,7 @@ fn power_may_be_lost_before_any_operation() {
             let disk = MemoryDisk::new(seed).with_alignment(alignment_bytes);
             let mut script = Script::new(seed);
             if !crash_at(&disk, &mut script, 160, point) {
-                let merged = "index-0000000000-0000000016".to_owned();
-                assert!(files(&disk, "index-").contains(&merged), "the script merges twice over");
+                assert!(files(&disk, "segment-").len() > 16, "the script closes many segments");
                 break;
             }
             disk.power_loss(seed << 32 | point);

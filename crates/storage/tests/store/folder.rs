@@ -57,11 +57,15 @@ fn a_folder_that_is_in_use_or_not_ours_is_refused_untouched() {
     std::fs::remove_file(&identity_file).unwrap();
     assert!(matches!(open_as(path, IDENTITY), Err(Error::NoIdentity)));
 
-    label[8] = 5;
-    let checksum = xxhash_rust::xxh3::xxh3_64(&label[..504]);
-    label[504..512].copy_from_slice(&checksum.to_le_bytes());
-    std::fs::write(&identity_file, &label).unwrap();
-    assert!(matches!(open_as(path, IDENTITY), Err(Error::WrongFormat { found: 5, expected: 4 })));
+    let mut open_in_format = |format| {
+        label[8] = format;
+        let checksum = xxhash_rust::xxh3::xxh3_64(&label[..504]);
+        label[504..512].copy_from_slice(&checksum.to_le_bytes());
+        std::fs::write(&identity_file, &label).unwrap();
+        open_as(path, IDENTITY)
+    };
+    assert!(matches!(open_in_format(6), Err(Error::WrongFormat { found: 6, expected: 5 })));
+    assert!(matches!(open_in_format(4), Err(Error::NeedsUpgrade { found: 4 })));
     assert_eq!(listing(), before);
 
     label[0] = 0;

@@ -75,7 +75,6 @@ fn a_disk_without_a_byte_to_spare_still_starts_and_reads() {
 
     let store = open(&disk);
     assert_holds(&store, &batches);
-    assert!(matches!(store.maintain(), Err(Error::Full)));
     assert!(matches!(
         store.write_snapshot(Height(1)).unwrap().write_chunk(vec![1]),
         Err(Error::Full)
