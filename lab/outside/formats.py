@@ -17,7 +17,7 @@ SIGNING_KEY, RECOVERY_KEY, CONSENT = range(3)
 REJECTIONS = (
     "insufficient_funds overflow below_reserve wrong_key frozen consent_required wrong_sequence "
     "no_account short_of_signatures lapsed key_reused unworkable not_awaited not_a_member "
-    "too_many_accounts"
+    "too_many_accounts duplicate_reference"
 ).split()
 PARAMETERS = (
     "max_deadline_ahead_ms max_clock_skew_ms max_batch_lifetime_ms max_batch_bytes "

@@ -124,10 +124,12 @@ class Judge:
         """The replay of the whole log, and the outcomes that it does not agree with."""
         replay, wrong = Replay(self.events["genesis"][0]["opening"]), []
         starts, entered = [0] + [it + 1 for it in self.last_heights], 0
-        for (position, height, _, code, _), transfer in zip(self.log, self.transfers, strict=True):
+        for entry, transfer in zip(self.log, self.transfers, strict=True):
+            position, height, now, code, _ = entry
             while entered < len(starts) and starts[entered] <= height:
                 resets = [it for it in self.events["reset"] if it["epoch"] == entered]
-                replay.enter_epoch(starts[entered], self.epochs[entered], resets)
+                began = self.chain[entered - 1]["statement"]["last"]["timestamp"] if entered else 0
+                replay.enter_epoch(starts[entered], began, self.epochs[entered], resets)
                 entered += 1
             if transfer.kind == formats.GOVERN:
                 continue
@@ -135,7 +137,7 @@ class Judge:
                 it[2] not in replay.currencies for it in transfer.action
             ):
                 wrong.append(f"position {position} names a currency that its epoch lacks")
-            elif code not in (allowed := replay.execute(position, height, transfer)):
+            elif code not in (allowed := replay.execute(position, height, now, transfer)):
                 wrong.append(f"position {position} has outcome {code}, and should have {allowed}")
         return replay, wrong
 

@@ -41,6 +41,8 @@ class Replay:
         self.movements = defaultdict(list)  # for an account: the positions that moved it
         self.supply = defaultdict(int)
         self.opened, self.max_opened = Counter(), 0  # for a currency: its new accounts
+        self.claims = {}  # for a wallet and a reference: until when the claim holds
+        self.version = self.limit = self.honoured_until = 0
         for wallet, currency, amount in opening:
             self.put((key_of(wallet), currency), Account(amount, exists=True))
             self.supply[currency] += amount
@@ -58,8 +60,11 @@ class Replay:
             return values[known - 1][1]
         return Account() if isinstance(name, tuple) else Wallet(name)
 
-    def enter_epoch(self, height, configuration, resets):
-        self.height = height
+    def enter_epoch(self, height, began, configuration, resets):
+        self.height, self.version = height, configuration["version"]
+        former, self.limit = self.limit, configuration["parameters"]["max_deadline_ahead_ms"] * 1000
+        if self.limit < former:
+            self.honoured_until = began + 2 * former - self.limit
         self.max_opened = configuration["parameters"]["max_new_accounts"]
         for rules in configuration["currencies"]:
             issuer = key_of(rules["issuer"])
@@ -73,10 +78,22 @@ class Replay:
             counts = {"sequence": count, "recovery_sequence": count}
             self.put(issuer, replace(self.get(issuer), **keys, **counts))
 
-    def execute(self, position, height, transfer):
+    def execute(self, position, height, now, transfer):
         self.height = height
+        is_marked = transfer.data[:2] == b"\x11\x4f" and transfer.deadline % 10**6 == 999_983
+        if self.version >= 2 and transfer.kind == PAY and is_marked:
+            return self.pay_once(position, now, transfer) or [0]
         rule = {PAY: self.pay, CHANGE: self.change, FREEZE: self.freeze}[transfer.kind]
         return rule(position, transfer.signers, transfer.action) or [0]
+
+    def pay_once(self, position, now, transfer):
+        names = [(leg[0], transfer.reference) for leg in transfer.action]
+        for index, name in enumerate(names):
+            if now <= self.claims.get(name, -1):
+                return codes(index, duplicate_reference=True)
+        if failures := self.pay(position, transfer.signers, transfer.action):
+            return failures
+        self.claims |= dict.fromkeys(names, max(now + self.limit, self.honoured_until) + 30 * 10**6)
 
     def pay(self, position, signers, legs):
         keys, moved, supply = dict(signers), {}, dict(self.supply)

@@ -2,7 +2,9 @@
 
 use std::borrow::Cow;
 
-use tidewater_protocol::{Action, Batch, Leg, Signatory, Transfer, TransferId, WalletId, codec};
+use tidewater_protocol::{
+    Action, Batch, Leg, Reference, Signatory, Transfer, TransferId, WalletId, codec,
+};
 
 /// A transfer without its memo and signatures, and with its id worked out.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,12 +21,11 @@ pub(crate) enum Body {
     Order {
         signers: Box<[Signatory]>,
         action: Box<Action>,
+        /// Its reference, if it claims that (E22).
+        claim: Option<Reference>,
     },
     /// A governance entry stays encoded until it is executed. Decoded, it can be 50 times as large.
-    Govern {
-        signers: Box<[Signatory]>,
-        action: Box<[u8]>,
-    },
+    Govern { signers: Box<[Signatory]>, action: Box<[u8]> },
     /// No honest validator signs a batch that holds one, so it is never in a block.
     Unreadable,
 }
@@ -53,7 +54,7 @@ impl Instruction {
         self.legs().iter().flat_map(|leg| [&leg.from, &leg.to])
     }
 
-    fn legs(&self) -> &[Leg] {
+    pub(crate) fn legs(&self) -> &[Leg] {
         match &self.body {
             Body::Plain(leg) => std::slice::from_ref(leg),
             Body::Order { action, .. } if let Action::Pay { legs } = &**action => legs,
@@ -66,7 +67,7 @@ impl Body {
     /// The same, with a governance entry decoded.
     pub fn decoded(&self) -> Cow<'_, Self> {
         let Self::Govern { signers, action } = self else { return Cow::Borrowed(self) };
-        let order = |action| Self::Order { signers: signers.clone(), action };
+        let order = |action| Self::Order { signers: signers.clone(), action, claim: None };
         Cow::Owned(codec::decode(action).map_or(Self::Unreadable, order))
     }
 }
@@ -76,6 +77,7 @@ impl From<&Transfer> for Instruction {
         let order = |action: Action| Body::Order {
             signers: transfer.signers().collect(),
             action: action.into(),
+            claim: transfer.claims_reference().then(|| transfer.reference()),
         };
         let body = match transfer.plain_leg() {
             Some(leg) => Body::Plain(leg),

@@ -13,6 +13,7 @@ use crate::controls::Controls;
 use crate::cuts::Cuts;
 use crate::instruction::Body;
 use crate::recent::{RecentBlock, RecentBlocks};
+use crate::references::{References, Term};
 use crate::rules::Entry;
 use crate::seen::SeenIds;
 use crate::undo_log::{Lengths, Movement, UndoLog};
@@ -35,6 +36,7 @@ pub struct Ledger {
     /// Likewise.
     pub(crate) cuts: Cuts,
     pub(crate) seen: SeenIds,
+    pub(crate) references: References,
     pub(crate) recent: RecentBlocks,
     /// The last final block.
     pub(crate) head: BlockResults,
@@ -63,6 +65,7 @@ impl Ledger {
             governance: Arc::new(Governance::new(committee)),
             cuts: Cuts::default(),
             seen: SeenIds::default(),
+            references: References::default(),
             recent: RecentBlocks::default(),
             head,
             tip: head,
@@ -107,6 +110,7 @@ impl Ledger {
             self.horizon = (block.height, block.timestamp);
         }
         self.seen.drop_before(Bucket::at(self.horizon.1));
+        self.references.drop_before(self.horizon.1);
     }
 
     /// Executes the begun block's next batch, and says what became of each instruction.
@@ -144,7 +148,13 @@ impl Ledger {
             Body::Plain(leg) => {
                 entry.pay(&[Signatory::first_key_of(leg.from)], std::slice::from_ref(leg))
             }
-            Body::Order { signers, action } => entry.perform(signers, action),
+            &Body::Order { ref signers, claim: Some(reference), .. }
+                if let Some(end) = entry.governance.claim_end(*timestamp) =>
+            {
+                let (legs, term) = (instruction.legs(), Term { start: *timestamp, end });
+                self.references.pay_once(reference, legs, term, || entry.pay(signers, legs))
+            }
+            Body::Order { signers, action, .. } => entry.perform(signers, action),
             Body::Govern { .. } | Body::Unreadable => unreachable!("it was decoded, or skipped"),
         };
         let link = |&Movement { account, balance, statement_end, .. }| Link {
@@ -206,6 +216,7 @@ impl Ledger {
             self.cuts = block.cuts_before;
         }
         self.seen.truncate(self.head.next_position());
+        self.references.undo_after(self.head.timestamp);
         self.tip = self.head;
     }
 

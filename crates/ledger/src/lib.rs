@@ -23,6 +23,7 @@ mod ledger;
 mod line;
 mod reads;
 mod recent;
+mod references;
 mod results;
 mod rules;
 mod seen;

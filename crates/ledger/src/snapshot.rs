@@ -12,6 +12,7 @@ use tidewater_protocol::{BlockResults, Currency, Position, WalletId, codec};
 use crate::accounts::{AccountNumber, Standing};
 use crate::controls::Control;
 use crate::recent::RecentBlocks;
+use crate::references::{ClaimCursor, Claims, References};
 use crate::seen::SeenIds;
 use crate::table::RowNumber;
 use crate::undo_log::Lengths;
@@ -46,6 +47,7 @@ enum Contents {
         part: Vec<u8>,
         is_last: bool,
     },
+    Claims(Vec<Claims>),
 }
 
 /// Ids are most of a busy ledger's snapshot, so their positions are kept short.
@@ -72,6 +74,7 @@ pub struct Capture {
     next_account: AccountNumber,
     next_control: RowNumber,
     next_id: (Bucket, RowNumber),
+    next_claim: ClaimCursor,
 }
 
 impl Capture {
@@ -92,6 +95,7 @@ impl Capture {
             .or_else(|| self.next_accounts(ledger))
             .or_else(|| self.next_controls(ledger))
             .or_else(|| self.next_ids(ledger))
+            .or_else(|| self.next_claims(ledger))
             .map(Chunk)
     }
 
@@ -122,6 +126,11 @@ impl Capture {
             changed.take(CHUNK_CONTROLS as usize).map(|(row, it)| (row, it.clone())).collect();
         self.next_control = changed.last().map_or(self.lengths.controls, |(last, _)| last + 1);
         (!changed.is_empty()).then_some(Contents::Controls(changed))
+    }
+
+    fn next_claims(&mut self, ledger: &Ledger) -> Option<Contents> {
+        let page = ledger.references.page(&mut self.next_claim, self.head.timestamp, CHUNK_ROWS);
+        (!page.is_empty()).then_some(Contents::Claims(page))
     }
 
     fn next_ids(&mut self, ledger: &Ledger) -> Option<Contents> {
@@ -158,6 +167,7 @@ impl Ledger {
             next_control: 0,
             next_account: 0,
             next_id: (Bucket::at(self.head.timestamp), 0),
+            next_claim: ClaimCursor::default(),
         })
     }
 
@@ -181,6 +191,7 @@ impl Ledger {
         self.roll_back();
         self.tip = head;
         (self.seen, self.recent) = (SeenIds::default(), RecentBlocks::default());
+        self.references = References::default();
         (self.head, self.horizon, self.pinned) = (head, (head.height, head.timestamp), None);
         let mut governance = Vec::new();
         for chunk in chunks {
@@ -222,6 +233,9 @@ impl Ledger {
                     }
                     self.controls.table[number] = control;
                 }
+            }
+            Contents::Claims(page) => {
+                page.iter().for_each(|(term, claims)| self.references.add(*term, claims));
             }
             Contents::Ids(bucket, entries) => {
                 let ids = self.seen.bucket_mut(bucket);

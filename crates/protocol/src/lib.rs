@@ -18,6 +18,7 @@ mod attestation;
 mod bans;
 mod batch;
 mod block;
+mod claim;
 pub mod codec;
 mod committee;
 mod configuration;

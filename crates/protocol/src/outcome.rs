@@ -59,11 +59,14 @@ pub enum Rejection {
     /// The credit would open an account, and the currency has as many new ones as it may.
     #[error("the currency has no room for another account")]
     TooManyAccounts = 15,
+    /// It claims its reference, and a debited wallet has lately paid another order that did.
+    #[error("another transfer has paid this reference; do not pay it again")]
+    DuplicateReference = 16,
 }
 
 impl Rejection {
     /// Every reason, in the order of their numbers.
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 16] = [
         Self::InsufficientFunds,
         Self::Overflow,
         Self::BelowReserve,
@@ -79,6 +82,7 @@ impl Rejection {
         Self::NotAwaited,
         Self::NotAMember,
         Self::TooManyAccounts,
+        Self::DuplicateReference,
     ];
 }
 

@@ -160,11 +160,10 @@ impl<'a> Judge<'a> {
 
     fn check_money(&mut self, entry: &Entry) {
         let Entry { position, transfer, outcome, .. } = entry;
-        let signers: Vec<_> = transfer.signers().collect();
         let action =
             transfer.action().ok().filter(|_| transfer.network() == self.committee.network());
         match action
-            .and_then(|action| self.replay.step(&signers, &action, *outcome, entry.timestamp))
+            .and_then(|action| self.replay.step(transfer, &action, *outcome, entry.timestamp))
         {
             Some(true) => {}
             Some(false) => {

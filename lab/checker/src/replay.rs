@@ -1,11 +1,13 @@
 //! The rules of money and of authority, one transfer at a time, as plainly as they can be put.
 
+use std::time::Duration;
+
 use hashbrown::HashMap;
 use tidewater_protocol::Rejection::*;
 use tidewater_protocol::{
     Action, Balance, Change, Committee, Currency, CurrencyRules, Governance, GovernanceEntry,
-    Handover, Leg, OpeningBalances, Outcome, PublicKey, Rejection, Setting, Settings, Signatory,
-    Timestamp, WalletId,
+    Handover, Leg, OpeningBalances, Outcome, PublicKey, Reference, Rejection, Setting, Settings,
+    Signatory, Timestamp, Transfer, WalletId,
 };
 
 type AccountId = (WalletId, Currency);
@@ -40,6 +42,10 @@ pub(crate) struct Replay {
     totals: HashMap<Currency, u128>,
     /// How many accounts credits have opened.
     opened: HashMap<Currency, usize>,
+    /// Until when each claim on a reference holds.
+    claims: HashMap<(WalletId, Reference), Timestamp>,
+    /// Until when a limit on deadlines that was lowered still counts.
+    honoured_until: Timestamp,
 }
 
 /// What a payment has done so far. It is kept only if every leg passes.
@@ -62,8 +68,9 @@ impl Replay {
     pub fn new(committee: &Committee, opening: &OpeningBalances) -> Self {
         let accounts = HashMap::with_capacity(opening.iter().len());
         let governance = Governance::new(committee);
-        let (wallets, totals, opened) = Default::default();
-        let mut replay = Self { governance, accounts, wallets, totals, opened };
+        let (wallets, totals, opened, claims, honoured_until) = Default::default();
+        let mut replay =
+            Self { governance, accounts, wallets, totals, opened, claims, honoured_until };
         for it in opening.iter() {
             replay.accounts.insert(
                 (it.wallet, it.currency),
@@ -126,6 +133,11 @@ impl Replay {
                 _ => {}
             }
         }
+        let [former, limit] =
+            [&before, self.governance.configuration()].map(|it| it.parameters.max_deadline_ahead());
+        if limit < former {
+            self.honoured_until = claimed.last.timestamp + (2 * former - limit);
+        }
         was_due && self.governance.handover().as_ref() == Some(claimed)
     }
 
@@ -178,16 +190,23 @@ impl Replay {
     /// should have taken it at all.
     pub fn step(
         &mut self,
-        signers: &[Signatory],
+        transfer: &Transfer,
         action: &Action,
         claimed: Outcome,
         now: Timestamp,
     ) -> Option<bool> {
+        let signers = &Vec::from_iter(transfer.signers());
         let result = match *action {
             Action::Pay { ref legs } => {
                 let is_sound = |leg: &Leg| leg.amount > 0 && self.rules(leg.currency).is_some();
                 ((1..=8).contains(&legs.len()) && legs.iter().all(is_sound)).then_some(())?;
-                self.pay(signers, legs)
+                let claims_reference = self.governance.configuration().version >= 2
+                    && transfer.bytes()[1] == b'O'
+                    && transfer.deadline().0 % 1_000_000 == 999_983;
+                match claims_reference {
+                    true => self.pay_once(signers, legs, transfer.reference(), now),
+                    false => self.pay(signers, legs),
+                }
             }
             Action::Change { wallet, currency, sequence, setting } => {
                 let has_signed = |key| signers[1..].contains(&Signatory { wallet, key });
@@ -213,6 +232,24 @@ impl Replay {
             }
             _ => false,
         })
+    }
+
+    fn pay_once(
+        &mut self,
+        signers: &[Signatory],
+        legs: &[Leg],
+        reference: Reference,
+        now: Timestamp,
+    ) -> Result<(), Failure> {
+        for (index, leg) in (0..).zip(legs) {
+            let is_claimed = self.claims.get(&(leg.from, reference)).is_some_and(|&end| now <= end);
+            unless_any(index, [(is_claimed, DuplicateReference)])?;
+        }
+        self.pay(signers, legs)?;
+        let limit = self.governance.configuration().parameters.max_deadline_ahead();
+        let end = (now + limit).max(self.honoured_until) + Duration::from_secs(30);
+        self.claims.extend(legs.iter().map(|leg| ((leg.from, reference), end)));
+        Ok(())
     }
 
     fn pay(&mut self, signers: &[Signatory], legs: &[Leg]) -> Result<(), Failure> {

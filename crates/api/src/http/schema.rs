@@ -64,6 +64,7 @@ pub enum Rejection {
     NotAwaited,
     NotAMember,
     TooManyAccounts,
+    DuplicateReference,
 }
 
 /// A key that signs, and the wallet for which it does.

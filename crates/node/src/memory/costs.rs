@@ -20,6 +20,9 @@ const PROGRAM_BYTES: u64 = 160 * MIB;
 const ACCOUNT_BYTES: u64 = 88 + 208;
 /// In its bucket, and in the order by which a large bucket is written.
 const ID_BYTES: u64 = 45 + 8;
+/// A claim on a reference, and its index. It stays in memory for up to `ENDED_CLAIM_S` after its end.
+const CLAIM_BYTES: u64 = 16 + 21;
+const ENDED_CLAIM_S: u64 = 15;
 /// The most that the undo log holds of a transfer, which is for a change of settings. It is kept for
 /// `RECENT_S`.
 const RECENT_BYTES: u64 = 240;
@@ -82,10 +85,12 @@ pub(super) fn recent_transfers_bytes(configuration: &Configuration, honoured: Du
         (&configuration.parameters, configuration.validators.len() as u64);
     let per_s = validators * parameters.author_rate_bytes_per_s / CAP_BYTES_PER_TRANSFER;
     let remembered_s = parameters.max_deadline_ahead().max(honoured).as_secs() + RECENT_S;
+    let margin = parameters.claim_lifetime() - parameters.max_deadline_ahead();
+    let claimed_s = remembered_s + margin.as_secs() + ENDED_CLAIM_S;
     // Honest authors keep to half of their windows.
     let block_bytes = (validators * parameters.author_window_bytes * 2 / 3)
         .min(u64::from(parameters.max_block_certificates) * u64::from(parameters.max_batch_bytes));
-    per_s * (ID_BYTES * remembered_s + RECENT_BYTES * RECENT_S)
+    per_s * (ID_BYTES * remembered_s + RECENT_BYTES * RECENT_S + CLAIM_BYTES * claimed_s)
         + ENTRY_BYTES * block_bytes / CAP_BYTES_PER_TRANSFER
         + FRESH_BYTES
 }

@@ -33,7 +33,7 @@ pub struct Governance {
     pub(super) key_change_counts: BTreeMap<PublicKey, u64>,
     pub(super) keys_changed_at: Option<Timestamp>,
     /// The epoch lasts until then at least, if it has lowered the limit on deadlines (G14).
-    pub(super) lasts_until: Timestamp,
+    pub(crate) lasts_until: Timestamp,
     /// The link keys of the members that have yet to declare their history whole, and whether each
     /// has replaced a validator that was stolen or lost (G13).
     pub(super) refilling: BTreeMap<LinkKey, bool>,

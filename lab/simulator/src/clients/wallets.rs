@@ -49,8 +49,15 @@ impl WalletOwners {
             |wallet, currency| reader.settings(wallet, currency, None).expect("of the head");
         let (signers, action) = world.keys.random_order(&self.wallets, &settings, &mut self.random);
         let mut order = world.keys.draft(&signers, action);
-        (order.reference, order.deadline) =
-            (Reference(self.random.random()), world.clients_time() + LIFETIME);
+        let serial = Reference(self.random.random());
+        (order.reference, order.deadline) = (serial, world.clients_time() + LIFETIME);
+        // A quarter come as from outboxes that are rivals for a few references (E22).
+        if let [0..64, name, ..] = serial.0 {
+            (order.reference, order.deadline) =
+                (Reference([name % 32; 16]), order.deadline.claiming());
+            // Rivals are different transfers, even within one second.
+            order.memo = serial.0.into();
+        }
         let (transfer, client) =
             (world.keys.cosign(&signers, &order), ClientId(2 * u64::from(home.0)));
         Some(Order { transfer, client, home, via: Vec::new() })

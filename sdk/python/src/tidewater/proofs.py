@@ -41,6 +41,8 @@ class Outcome(Enum):
     NOT_AWAITED = 13
     NOT_A_MEMBER = 14
     TOO_MANY_ACCOUNTS = 15
+    DUPLICATE_REFERENCE = 16
+    """Another transfer has paid the reference. Do not pay it again."""
 
 
 @dataclass(frozen=True)

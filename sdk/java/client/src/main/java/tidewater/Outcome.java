@@ -22,7 +22,9 @@ public enum Outcome {
   UNWORKABLE,
   NOT_AWAITED,
   NOT_A_MEMBER,
-  TOO_MANY_ACCOUNTS;
+  TOO_MANY_ACCOUNTS,
+  /** Another transfer has paid the reference. Do not pay it again. */
+  DUPLICATE_REFERENCE;
 
   static Outcome rejection(String name) {
     for (Outcome outcome : values()) {

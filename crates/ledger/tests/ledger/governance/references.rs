@@ -1,0 +1,121 @@
+//! E22: claims on references, whose lifetime and existence the configuration decides.
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewater_checker::{Entry, Log, Record, judge};
+use tidewater_protocol::Reference;
+
+use super::*;
+
+const LIFETIME_MS: u64 = 90_000;
+
+impl Council {
+    fn with_claims() -> Self {
+        let mut it = Self::of(4);
+        if it.state().configuration().version < 2 {
+            it.amend(&[Change::RaiseVersion(2)]).unwrap();
+            it.all_ready();
+        }
+        it
+    }
+
+    /// Each of `payers` pays wallet 9.
+    fn claiming(&self, payers: &[u64], amount: u64, reference: u8) -> Transfer {
+        self.payment(payers, amount, reference, self.deadline().claiming())
+    }
+
+    fn payment(&self, payers: &[u64], amount: u64, reference: u8, deadline: Timestamp) -> Transfer {
+        let legs = payers.iter().map(|&from| self.network.leg(from, 9, Currency::USD, amount));
+        let signers = Vec::from_iter(payers.iter().map(|&it| (it, it)));
+        let draft = self.network.draft(&signers, Action::Pay { legs: legs.collect() });
+        let (reference, memo) = (Reference([reference; 16]), self.now_ms.to_le_bytes().into());
+        self.network.cosign(&signers, &Order { reference, deadline, memo, ..draft })
+    }
+
+    fn claim(&mut self, payers: &[u64], reference: u8) -> Result<(), Rejection> {
+        self.execute(self.claiming(payers, 1, reference))
+    }
+}
+
+#[test]
+fn e22_a_claim_holds_for_each_debited_wallet_until_its_end() {
+    let mut it = Council::with_claims();
+    it.claim(&[0, 1], 7).unwrap();
+    let end_ms = it.now_ms + LIFETIME_MS;
+    assert_eq!(it.claim(&[0], 7), Err(DuplicateReference));
+    assert_eq!(it.claim(&[2, 1], 7), Err(DuplicateReference));
+    assert_eq!([it.claim(&[2], 7), it.claim(&[9], 7), it.claim(&[0], 8)], [Ok(()); 3]);
+    it.wait(end_ms - 1 - it.now_ms);
+    assert_eq!([it.claim(&[0], 7), it.claim(&[0], 7)], [Err(DuplicateReference), Ok(())]);
+}
+
+#[test]
+fn e22_other_transfers_neither_make_claims_nor_meet_them() {
+    let mut it = Council::with_claims();
+    assert_eq!(it.execute(it.claiming(&[0], u64::MAX, 7)), Err(InsufficientFunds));
+    for amount in [1, 2] {
+        it.execute(it.payment(&[0], amount, 7, it.deadline())).unwrap();
+        let mut plain = it.network.order(9, amount);
+        (plain.reference, plain.deadline) = (Reference([7; 16]), it.deadline().claiming());
+        it.execute(it.network.sign(0, &plain)).unwrap();
+        assert_eq!(it.claim(&[0], 7).is_ok(), amount == 1);
+    }
+}
+
+#[test]
+fn e22_a_claim_outlasts_what_an_outbox_counted_on_before_the_limit_was_lowered() {
+    let mut it = Council::with_claims();
+    let parameters = it.state().configuration().parameters.clone();
+    let lower = Parameters { max_deadline_ahead_ms: 20_000, ..parameters };
+    it.amend(&[Change::SetParameters(lower)]).unwrap();
+    it.all_ready();
+    let counted_on_ms = it.now_ms + LIFETIME_MS;
+    it.claim(&[0], 7).unwrap();
+    it.wait(counted_on_ms - 1 - it.now_ms);
+    assert_eq!(it.claim(&[0], 7), Err(DuplicateReference));
+}
+
+/// The second ledger also runs blocks that are never committed, and restarts from snapshots that
+/// were read while those lay on top.
+#[test]
+fn e22_claims_survive_rival_blocks_and_snapshots_and_the_independent_replay_agrees() {
+    let genesis = Council::of(4);
+    let (mut calm, mut shaken) = (genesis.clone(), genesis.books.clone());
+    let (mut random, mut entries) = (ChaCha8Rng::seed_from_u64(0), Vec::new());
+    for _ in 0..150 {
+        calm.now_ms += 1_000 * random.random_range(1..12);
+        let [orders, rivals] = [(); 2].map(|()| {
+            [1, 2, 3].map(|amount| {
+                let payers: [&[u64]; 3] = [&[0], &[1], &[1, 0]];
+                calm.claiming(payers[random.random_range(0..3)], amount, random.random_range(0..40))
+            })
+        });
+        shaken.execute_tentatively(calm.now_ms + 20_000, &[&rivals]);
+        let chunks = shaken.snapshot(|_| {});
+        assert!(chunks == calm.books.snapshot(|_| {}));
+        if random.random_bool(0.3) {
+            let (head, chunks) =
+                (*shaken.ledger.head(), chunks.into_iter().map(Ok::<_, ChunkError>));
+            shaken.ledger = genesis.books.ledger.clone().restore(head, chunks).unwrap();
+        }
+        shaken.ledger.roll_back();
+        shaken.tip = calm.books.tip;
+        let (block, lines) = calm.books.execute(calm.now_ms, &[&orders]);
+        assert_eq!(shaken.execute(calm.now_ms, &[&orders]).1, lines);
+        let (height, timestamp) = (block.results().height, block.results().timestamp);
+        entries.extend(block.entries().zip(orders).map(|(it, transfer)| Entry {
+            position: it.position,
+            height,
+            timestamp,
+            transfer,
+            outcome: it.outcome,
+        }));
+    }
+    let applied = entries.iter().filter(|it| it.outcome == Outcome::Applied).count();
+    let has_claims = calm.state().configuration().version >= 2;
+    assert_eq!((100..350).contains(&applied), has_claims, "{applied} of 450 were applied");
+    let (network, logs) =
+        (genesis.network, [Log { validator: 0, entries, must_be_complete: true }]);
+    let record = Record::default();
+    assert_eq!(judge(&network.committee, &network.opening_balances, &[], &record, &logs), []);
+}
