@@ -1,27 +1,36 @@
 //! The `[archive]` table of a node's configuration.
 
-use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
 
+use object_store::aws::AmazonS3Builder;
 use serde::{Deserialize, Serialize};
 use tidewater_storage::Options;
+use tidewater_storage::disk::{Objects, create_folder};
 
-/// Where old segments go, and when.
+use crate::bucket::Bucket;
+use crate::folder::{Folder, MARKER};
+
+const S3_SCHEME: &str = "s3://";
+
+/// Where history is archived, and how much of it stays in the data folder too.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ArchiveConfig {
     /// A folder, or `s3://bucket/prefix`.
     pub location: String,
-    /// Whether a folder is first used only once it holds the file `tidewater-archive`.
+    /// Whether it is the operator who puts the file `tidewater-archive` in a folder. Otherwise the
+    /// validator's first start does. No local copy is deleted while it is not there.
     pub needs_marker: bool,
     /// The URL of an S3-compatible server. Empty means Amazon's own.
     pub endpoint: String,
     /// A file with the access key's id on its first line and the secret on its second. Without
     /// one, they come from the `AWS_` environment variables or the machine's role.
     pub credentials: Option<PathBuf>,
-    /// The size of a segment, and so of an object.
+    /// The size of a segment of the write log.
     pub segment_kib: u32,
-    /// How many of the newest segments stay in the data folder.
+    /// How many segments' worth of the newest chunks stay in the data folder.
     pub local_segments: u64,
 }
 
@@ -46,13 +55,12 @@ pub enum ConfigError {
 
 impl Default for ArchiveConfig {
     fn default() -> Self {
-        let Options { segment_bytes, .. } = Options::default();
         Self {
             location: "archive".into(),
             needs_marker: true,
             endpoint: String::new(),
             credentials: None,
-            segment_kib: (segment_bytes >> 10) as u32,
+            segment_kib: (Options::default().segment_bytes >> 10) as u32,
             local_segments: 1024,
         }
     }
@@ -67,19 +75,73 @@ impl ArchiveConfig {
         self.credentials = self.credentials.take().map(|path| folder.join(path));
     }
 
-    /// Options for a store that archives as set here. The object store is not contacted, so one
-    /// that is down cannot keep a validator from starting.
-    pub fn store_options(&self) -> Result<Options, ConfigError> {
-        Ok(Options { segment_bytes: u64::from(self.segment_kib) << 10, ..Options::default() })
+    /// Options for a store whose segments are as set here.
+    pub fn store_options(&self) -> Options {
+        Options { segment_bytes: u64::from(self.segment_kib) << 10, ..Options::default() }
     }
 
-    /// The same for a store that is only read. A folder that is not there is not made.
-    pub fn options_to_read(&self) -> Result<Options, ConfigError> {
-        let is_absent = self.is_folder() && !Path::new(&self.location).exists();
-        if is_absent { Ok(Options::default()) } else { self.store_options() }
+    /// How much of the newest history stays in the data folder.
+    pub fn local_bytes(&self) -> u64 {
+        self.local_segments.saturating_mul(self.store_options().segment_bytes)
+    }
+
+    /// The object store. It is neither contacted nor changed, so one that is down cannot keep a
+    /// validator from starting.
+    pub fn objects(&self) -> Result<Arc<dyn Objects>, ConfigError> {
+        if self.is_folder() {
+            return Ok(Arc::new(Folder::new(self.location.clone().into())));
+        }
+        let path = self.location.strip_prefix(S3_SCHEME).unwrap_or_default();
+        let place = path.split_once('/').unwrap_or((path, ""));
+        if place.0.is_empty() {
+            return Err(ConfigError::Location(self.location.clone()));
+        }
+        let read = |path: &PathBuf| {
+            read_credentials(path)
+                .map_err(|source| ConfigError::File { path: path.clone(), source })
+        };
+        let key = self.credentials.as_ref().map(read).transpose()?;
+        Ok(Arc::new(Bucket::new(AmazonS3Builder::from_env(), place, &self.endpoint, key)?))
+    }
+
+    /// Lets the folder that is there now take copies from the validator with this prefix. This is
+    /// only for one that has no history yet. A bucket needs nothing.
+    pub fn begin(&self, prefix: &str) -> Result<(), ConfigError> {
+        self.mark_if_allowed()?;
+        self.in_folder(|path| create_folder(&path.join(prefix)))
+    }
+
+    /// Puts the marker in the folder, unless that is left to the operator. Says whether the archive
+    /// is ready to be relied on.
+    pub fn mark_if_allowed(&self) -> Result<bool, ConfigError> {
+        let is_marked = !self.is_folder() || Path::new(&self.location).join(MARKER).exists();
+        if is_marked || self.needs_marker {
+            return Ok(is_marked);
+        }
+        self.in_folder(|path| {
+            fs::create_dir_all(path)?;
+            fs::write(path.join(MARKER), "")?;
+            create_folder(path)
+        })?;
+        Ok(true)
+    }
+
+    fn in_folder(&self, change: impl FnOnce(&Path) -> io::Result<()>) -> Result<(), ConfigError> {
+        let path = Path::new(&self.location);
+        let outcome = if self.is_folder() { change(path) } else { Ok(()) };
+        outcome.map_err(|source| ConfigError::File { path: path.into(), source })
     }
 
     fn is_folder(&self) -> bool {
         !self.location.is_empty() && !self.location.contains("://")
+    }
+}
+
+fn read_credentials(path: &Path) -> io::Result<(String, String)> {
+    match fs::read_to_string(path)?.split_whitespace().collect::<Vec<_>>()[..] {
+        [id, secret] => Ok((id.into(), secret.into())),
+        _ => Err(io::Error::other(
+            "it must hold the access key's id, and on a second line its secret",
+        )),
     }
 }

@@ -1,13 +1,29 @@
-//! The object store that old segments move to: a folder, or anything that speaks S3.
+//! The object stores that history is archived in: a folder, or anything that speaks S3.
 //!
-//! Storage decides what moves and checks what comes back. This crate only carries bytes, and
-//! makes sure that a store which is out of reach costs its callers little time: a read gives up
-//! within seconds, and for a while after that the next ones fail at once.
+//! `tidewater-history` decides what is stored and checks what comes back. This crate only carries
+//! bytes, and makes sure that a store which is out of reach costs its callers little time: a
+//! client's read gives up within seconds, and for a while after that the next ones fail at once.
 
+mod bucket;
+mod caller;
 mod config;
+mod folder;
 
 pub use config::{ArchiveConfig, ConfigError};
+pub use folder::MARKER;
 
-/// How many segments a validator moves at once. Each is written and then read back, so one
-/// connection of 100 MB/s moves only 45 MB/s, and the target load makes 83 MB/s.
-pub const PARALLEL_SEGMENTS: usize = 6;
+/// An object is sent in parts of this size, so that a slow link only makes a put slow. S3 allows
+/// 10,000 parts, and none but the last under 5 MiB.
+pub const PART_BYTES: usize = 8 << 20;
+
+/// How many files a validator copies or checks at once. Each is written and later read, so one
+/// connection of 100 MB/s moves only 45 MB/s.
+pub const PARALLEL_FILES: usize = 6;
+
+/// The next part of `source`, which is short only at its end.
+fn read_part(source: &mut dyn std::io::Read) -> std::io::Result<Vec<u8>> {
+    use std::io::Read;
+    let mut part = Vec::new();
+    source.take(PART_BYTES as u64).read_to_end(&mut part)?;
+    Ok(part)
+}

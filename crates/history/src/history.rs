@@ -23,6 +23,9 @@ const MAX_FAILURES: usize = 1_024;
 pub trait Remote: Send + Sync {
     /// A part of a chunk. One that is not there is [`io::ErrorKind::NotFound`].
     fn read(&self, id: FileId, range: Range<u64>, caching: Caching) -> io::Result<Vec<u8>>;
+
+    /// Says that a reader could not use its copy of a chunk.
+    fn doubt(&self, _id: FileId) {}
 }
 
 /// Where a copy of a file is kept.
@@ -123,7 +126,8 @@ impl History {
         self.read(id, Caching::Allowed, |chunk| chunk.pages().excerpt(range.clone()))
     }
 
-    fn note(&self, id: FileId, place: Place) {
+    pub(crate) fn note(&self, id: FileId, place: Place) {
+        self.archive.iter().filter(|_| place == Place::Archive).for_each(|it| it.doubt(id));
         let mut failures = self.failures.lock();
         if failures.len() < MAX_FAILURES {
             failures.insert((id, place));

@@ -13,6 +13,7 @@
 //!
 //! `docs/ledger.md` describes the formats.
 
+mod archive;
 mod chunk;
 mod file_id;
 mod history;
@@ -22,6 +23,7 @@ mod run;
 mod shelf;
 mod table;
 
+pub use archive::{Archive, Archiver, GROUP_CUTS, Item, Items, Work};
 pub use chunk::{Chunk, ChunkWriter};
 pub use file_id::{FileId, FileKind};
 pub use history::{History, Place, Remote};

@@ -246,7 +246,7 @@ impl Pages {
 
     /// The whole file as a stream, which fails rather than give a wrong byte.
     pub fn reader(&self) -> impl io::Read {
-        Stream { parts: self.parts(), part: Ok(Bytes::new()) }
+        Stream::new(self.parts())
     }
 
     /// A part of the file for a peer, who needs nothing else to check it.
@@ -258,10 +258,21 @@ impl Pages {
     }
 }
 
-struct Stream<I> {
+pub(crate) struct Stream<I> {
     parts: I,
     /// An error stays, so that a reader who tries again cannot skip a part.
     part: Result<Bytes, Error>,
+}
+
+impl<I> Stream<I> {
+    pub(crate) fn new(parts: I) -> Self {
+        Self { parts, part: Ok(Bytes::new()) }
+    }
+
+    /// The error that it has met, if any.
+    pub(crate) fn finish(self) -> Result<(), Error> {
+        self.part.map(drop)
+    }
 }
 
 impl<I: Iterator<Item = Result<Bytes, Error>>> io::Read for Stream<I> {

@@ -263,7 +263,7 @@ pub(crate) fn open_store(
     let keys = identity.keyring.first();
     let secret = keys.storage_secret();
     let max_scrub_age = Duration::from_secs(config.scrub.max_age_s.get().into());
-    let options = Options { cache_bytes, secret, max_scrub_age, ..config.archive.store_options()? };
+    let options = Options { cache_bytes, secret, max_scrub_age, ..config.archive.store_options() };
     let store = Store::open(disk, folder_identity(identity), options)?;
     tracing::info!(recovery = ?store.recovery(), "opened the data folder");
     if let Some(path) = &config.trusted_handovers {

@@ -74,6 +74,11 @@ impl SnapshotReader {
         self.chunks.len()
     }
 
+    /// The size of all chunks.
+    pub fn size_bytes(&self) -> u64 {
+        self.chunks.last().map_or(0, |last| last.end())
+    }
+
     /// The chunk at `index`, checked, or `None` past the last.
     pub fn chunk(&self, index: usize) -> Result<Option<Vec<u8>>, Error> {
         self.chunks.get(index).map(|extent| Ok(self.file.read(*extent)?.body)).transpose()

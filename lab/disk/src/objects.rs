@@ -122,14 +122,15 @@ impl MemoryObjects {
 
     fn page(&self, is_mounted: bool, folder: &str, after: &str) -> io::Result<Vec<Listed>> {
         self.requests.lock().lists += 1;
-        let (objects, prefix) = (self.reach(is_mounted)?, format!("{folder}/"));
+        let objects = self.reach(is_mounted)?;
+        let prefix = if folder.is_empty() { String::new() } else { format!("{folder}/") };
         let inside = objects.range(format!("{prefix}{after}")..).map_while(|(name, bytes)| {
-            Some(Listed {
-                name: name.strip_prefix(&prefix)?.into(),
-                size_bytes: bytes.len() as u64,
-            })
+            let name = name.strip_prefix(&prefix)?.split_inclusive('/').next()?;
+            let size_bytes = if name.ends_with('/') { 0 } else { bytes.len() as u64 };
+            Some(Listed { name: name.into(), size_bytes })
         });
-        let wanted = inside.filter(|it| it.name != after && !it.name.contains('/'));
+        let mut last = after.to_owned();
+        let wanted = inside.filter(|it| std::mem::replace(&mut last, it.name.clone()) != it.name);
         Ok(wanted.take(PAGE_OBJECTS).collect())
     }
 }

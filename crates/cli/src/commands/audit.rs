@@ -81,7 +81,7 @@ impl Audit {
                 "{} is of another network than --genesis",
                 path.display()
             );
-            let store = open_store(&config.data, &genesis, config.archive.options_to_read()?)?;
+            let store = open_store(&config.data, &genesis, config.archive.store_options())?;
             return Ok((genesis, config.opening_balances, Box::new(store)));
         }
         let beside_genesis =

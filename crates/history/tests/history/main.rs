@@ -1,5 +1,6 @@
-//! Files of pages, chunks, and the table of cuts.
+//! Files of pages, chunks, the table of cuts, and the archive.
 
+mod archiver;
 mod chunks;
 mod pages;
 mod table;

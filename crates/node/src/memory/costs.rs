@@ -57,7 +57,7 @@ pub(super) fn by_part(sizes: &Sizes, needs: &Needs, guests: u64) -> [(&'static s
         ("batches", batches_bytes(sizes, configuration)),
         ("peers", peers_bytes(sizes, configuration, guests)),
         ("clients", clients_bytes(sizes, config)),
-        ("archive", archive_bytes(config)),
+        ("archive", archive_bytes()),
     ]
 }
 
@@ -121,10 +121,9 @@ fn peers_bytes(sizes: &Sizes, configuration: &Configuration, guests: u64) -> u64
     Lane::ALL.into_iter().map(lane_bytes).sum()
 }
 
-/// Each segment on its way to the archive is in memory whole, and so is one run of the index.
-fn archive_bytes(config: &NodeConfig) -> u64 {
-    (tidewater_archive::PARALLEL_SEGMENTS as u64 + 1)
-        * (u64::from(config.archive.segment_kib) << 10)
+/// Each file on its way to the archive has a part in memory, and its copies while it is read and sent.
+fn archive_bytes() -> u64 {
+    (4 * tidewater_archive::PARALLEL_FILES * tidewater_archive::PART_BYTES) as u64
 }
 
 fn clients_bytes(sizes: &Sizes, config: &NodeConfig) -> u64 {

@@ -16,7 +16,7 @@ pub enum Caching {
 /// An object in a listing.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Listed {
-    /// Its name inside the folder that was listed.
+    /// Its name inside the folder that was listed. That of an inner folder ends with a slash.
     pub name: String,
     /// Its length.
     pub size_bytes: u64,
@@ -36,7 +36,7 @@ pub trait Objects: Send + Sync {
     /// not exist is [`io::ErrorKind::NotFound`], and no other failure is.
     fn get(&self, name: &str, range: Range<u64>, caching: Caching) -> io::Result<Vec<u8>>;
 
-    /// The next objects right inside `folder` whose names sort after `after`, in order. The listing
+    /// The next objects and folders right inside `folder` whose names sort after `after`, in order. The listing
     /// has ended when this is empty.
     fn list(&self, folder: &str, after: &str) -> io::Result<Vec<Listed>>;
 

@@ -1,0 +1,120 @@
+//! Blocking calls, with deadlines, to a store that may hang.
+
+use std::io;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tidewater_storage::disk::Caching;
+use tokio::runtime::{Builder, Handle, Runtime};
+
+/// After a client's read has failed, the next ones fail at once for this many times as long as it
+/// took. A store that hangs then holds the validator's few reading threads for a fifth of the time.
+const REST_PER_FAILED_READ: u32 = 4;
+const LONGEST_REST: Duration = Duration::from_secs(8);
+/// A wait is counted in steps, so that a freeze of our own process uses up only one, and is not
+/// taken for the store's silence.
+const WAIT_STEP: Duration = Duration::from_millis(100);
+
+/// For a listing, which a start on an empty folder waits for.
+pub const LISTING_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// For background work on so many bytes. Half a Mbit/s is enough.
+pub fn patience_for(size_bytes: u64) -> Duration {
+    Duration::from_secs(30 + (size_bytes >> 16))
+}
+
+#[derive(Default)]
+pub struct Caller {
+    driver: Mutex<Driver>,
+    /// Until then, or until any call succeeds, no client's read is tried.
+    reads_rest_until: Mutex<Option<Instant>>,
+}
+
+/// What runs the calls. It is started on first use.
+#[derive(Default)]
+enum Driver {
+    #[default]
+    Unstarted,
+    Running(Runtime),
+    Closed,
+}
+
+impl Caller {
+    pub fn call<T: Send + 'static>(
+        &self,
+        timeout: Duration,
+        call: impl Future<Output = io::Result<T>> + Send + 'static,
+    ) -> io::Result<T> {
+        let (sender, receiver) = mpsc::sync_channel(1);
+        let task = self.runtime()?.spawn(async move { sender.send(call.await).is_ok() });
+        for _ in 0..timeout.as_millis() / WAIT_STEP.as_millis() {
+            match receiver.recv_timeout(WAIT_STEP) {
+                Ok(outcome) => {
+                    self.reads_rest_until.lock().take_if(|_| outcome.is_ok());
+                    return outcome;
+                }
+                Err(RecvTimeoutError::Disconnected) => return Err(closed()),
+                Err(RecvTimeoutError::Timeout) => {}
+            }
+        }
+        task.abort();
+        Err(io::Error::new(io::ErrorKind::TimedOut, "the archive does not answer"))
+    }
+
+    /// A client or a peer waits for a read that may be cached. Only checks bypass the cache.
+    pub fn read(
+        &self,
+        size_bytes: u64,
+        caching: Caching,
+        read: impl Future<Output = io::Result<Vec<u8>>> + Send + 'static,
+    ) -> io::Result<Vec<u8>> {
+        if caching == Caching::Bypassed {
+            return self.call(patience_for(size_bytes), read);
+        }
+        let started = Instant::now();
+        if self.reads_rest_until.lock().is_some_and(|until| started < until) {
+            return Err(io::Error::other("the archive has just failed"));
+        }
+        let outcome = self.call(Duration::from_secs(2 + (size_bytes >> 20)), read);
+        if outcome.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::NotFound) {
+            let rest = (started.elapsed() * REST_PER_FAILED_READ).min(LONGEST_REST);
+            *self.reads_rest_until.lock() = Some(Instant::now() + rest);
+        }
+        outcome
+    }
+
+    pub fn close(&self) {
+        // Merely dropping a runtime would wait for its work, and is not allowed inside another.
+        if let Driver::Running(runtime) =
+            std::mem::replace(&mut *self.driver.lock(), Driver::Closed)
+        {
+            runtime.shutdown_background();
+        }
+    }
+
+    fn runtime(&self) -> io::Result<Handle> {
+        let mut driver = self.driver.lock();
+        if matches!(*driver, Driver::Unstarted) {
+            let mut builder = Builder::new_multi_thread();
+            *driver = Driver::Running(
+                builder.worker_threads(1).thread_name("archive-io").enable_all().build()?,
+            );
+        }
+        if let Driver::Running(runtime) = &*driver {
+            Ok(runtime.handle().clone())
+        } else {
+            Err(closed())
+        }
+    }
+}
+
+impl Drop for Caller {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
+
+fn closed() -> io::Error {
+    io::Error::other("the archive has been closed")
+}

@@ -1,0 +1,308 @@
+//! What goes to the archive next, and what leaves the data folder: copy early, delete late.
+//!
+//! It keeps nothing on disk. After a start, and each hour, it compares the archive with the data
+//! folder anew.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewater_protocol::{CutNumber, Epoch};
+use tidewater_storage::{Error, Store};
+
+use super::copying::{Copier, Failure};
+use super::ending::seal_items;
+use super::{Archive, GROUP_CUTS, Item, SEALS, handover_name, numbered};
+use crate::{FileId, FileKind, History, Remote};
+
+/// Between two looks at the data folder, to which each chunk there adds a thousandth. It is also the
+/// rest after a failure.
+const PAUSE: Duration = Duration::from_secs(1);
+const REVIEW_INTERVAL: Duration = Duration::from_secs(3_600);
+/// If no seal has come for so long, as in a halted network, an ending is written (A1).
+const LONGEST_WAIT: Duration = Duration::from_secs(9 * 60);
+
+/// What a step did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Work {
+    /// Nothing is due.
+    None,
+    /// It stored a chunk.
+    Copied,
+    /// It deleted the local copy of one.
+    Deleted,
+    /// Anything else.
+    Other,
+}
+
+/// The most urgent comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Task {
+    Handover(Epoch),
+    Table(u64),
+    Seal,
+    Ending,
+    Chunk(FileId),
+    Checkpoint,
+    Delete(FileId),
+    /// A chunk that no seal waits for, such as one that repair has fetched.
+    OldChunk(FileId),
+}
+
+impl Task {
+    fn is_needed(self) -> bool {
+        !matches!(self, Self::Checkpoint | Self::Delete(_))
+    }
+}
+
+/// Fills one validator's archive. Any number of threads may step it at once.
+pub struct Archiver {
+    copier: Copier,
+    local_bytes: u64,
+    is_stopping: bool,
+    plan: Mutex<Plan>,
+}
+
+#[derive(Default)]
+struct Plan {
+    /// Each with the time from which it may be tried, which is never while a thread has it.
+    tasks: BTreeMap<Task, Duration>,
+    /// How often a task's object has been unreadable since the last review.
+    strikes: BTreeMap<Task, u32>,
+    /// Until then nothing is tried, because the last try did not reach the archive.
+    rest_until: Duration,
+    survey_at: Duration,
+    review_at: Duration,
+    /// The local chunks, handovers and groups of cuts that have had a task since the last review.
+    chunks: BTreeSet<FileId>,
+    epoch: Epoch,
+    groups: u64,
+    /// What the listings since then have shown.
+    listed: BTreeMap<u64, BTreeSet<FileId>>,
+    /// Chunks for which a listing is not enough.
+    doubts: BTreeSet<FileId>,
+    /// The last seal that has had a task. It is read at once, because the write log moves on.
+    seal: Option<(CutNumber, Vec<Item>)>,
+    checkpoint: Option<CutNumber>,
+    /// When a new seal or an ending last got a task.
+    advanced_at: Option<Duration>,
+}
+
+impl Archiver {
+    /// The newest `local_bytes` of chunks stay in the data folder, unless its disk is short of space.
+    pub fn new(
+        archive: Arc<Archive>,
+        history: Arc<History>,
+        store: Store,
+        local_bytes: u64,
+    ) -> Self {
+        let copier = Copier { archive, history, store };
+        Self { copier, local_bytes, is_stopping: false, plan: Mutex::default() }
+    }
+
+    /// For a stop, when nothing else uses the store. It adds all that a rebuild needs, up to the last
+    /// block and the last vote (A1). Step it while it [is behind](Self::is_behind).
+    pub fn for_a_stop(archive: Arc<Archive>, history: Arc<History>, store: Store) -> Self {
+        let archiver = Self { is_stopping: true, ..Self::new(archive, history, store, u64::MAX) };
+        archiver.plan.lock().add(Task::Ending);
+        archiver
+    }
+
+    /// Does the most urgent thing. `now` is by any clock that never goes back.
+    pub fn step(&self, now: Duration) -> Result<Work, Error> {
+        let Some(task) = self.claim(now)? else { return Ok(Work::None) };
+        let outcome = self.perform(task);
+        let mut plan = self.plan.lock();
+        plan.tasks.remove(&task);
+        match (&outcome, task) {
+            (Ok(_), _) => {}
+            (Err(Failure::Unreadable(_)), Task::Delete(id)) => {
+                // What else was stored at that time may be gone too, as under a mount point.
+                (plan.review_at, plan.rest_until) = (now, now + PAUSE);
+                self.copier.archive.doubt(id);
+            }
+            (Err(Failure::Unreadable(_)), _) => {
+                let strikes = plan.strikes.entry(task).or_default();
+                *strikes += 1;
+                let rest = PAUSE.saturating_mul(2u32.saturating_pow(*strikes));
+                plan.tasks.insert(task, now + rest.min(LONGEST_WAIT));
+            }
+            (Err(Failure::Unstored(_)), _) => {
+                plan.rest_until = now + PAUSE;
+                plan.tasks.insert(task, now + PAUSE);
+            }
+        }
+        Ok(outcome?)
+    }
+
+    /// Whether a rebuild would lack anything that [`Self::step`] has yet to copy.
+    pub fn is_behind(&self) -> bool {
+        let plan = self.plan.lock();
+        let sealed = self.copier.store.newest_seal().map(|it| it.statement.seal.cut);
+        plan.advanced_at.is_none()
+            || plan.seal.as_ref().map(|it| it.0) < sealed
+            || plan.tasks.keys().any(|task| task.is_needed())
+    }
+
+    /// Tasks that have never failed come first, and the others take turns.
+    fn claim(&self, now: Duration) -> Result<Option<Task>, Error> {
+        let mut plan = self.plan.lock();
+        if now >= plan.survey_at {
+            self.survey(&mut plan, now)?;
+        }
+        let ready = plan.tasks.iter().filter(|(task, at)| **at <= now && plan.allows(**task));
+        let ready = ready.filter(|(task, _)| task.is_needed() || !self.is_stopping);
+        let mut fresh = ready.clone().filter(|(_, at)| at.is_zero());
+        let next = fresh.next().or_else(|| ready.min_by_key(|(_, at)| **at)).map(|it| *it.0);
+        let next = next.filter(|_| now >= plan.rest_until);
+        plan.tasks.extend(next.map(|task| (task, Duration::MAX)));
+        Ok(next)
+    }
+
+    fn survey(&self, plan: &mut Plan, now: Duration) -> Result<(), Error> {
+        let Copier { archive, history, store } = &self.copier;
+        plan.survey_at = now + PAUSE + PAUSE * plan.chunks.len() as u32 / 1_000;
+        if now >= plan.review_at {
+            plan.review(now);
+        }
+        (plan.epoch.0 + 1..=store.epoch().0).for_each(|epoch| {
+            plan.add(Task::Handover(Epoch(epoch)));
+            plan.epoch = Epoch(epoch);
+        });
+        // Before the chunks, so that none that it covers is missed.
+        let known = plan.seal.as_ref().map(|it| it.0);
+        let seal = store.newest_seal().filter(|it| Some(it.statement.seal.cut) > known);
+        let seal = seal.filter(|it| it.statement.seal.cut.0 < history.table().count());
+        while plan.groups < history.table().count() / GROUP_CUTS {
+            plan.add(Task::Table(plan.groups));
+            plan.groups += 1;
+        }
+        std::mem::take(&mut *archive.doubts.lock()).into_iter().for_each(|id| plan.doubt(id));
+        self.survey_chunks(plan)?;
+
+        let newest =
+            store.snapshots()?.pop().map(|it| history.table().by_height(it)).transpose()?;
+        if let Some(cut) = newest.flatten().filter(|it| Some(it.number) != plan.checkpoint) {
+            plan.checkpoint = Some(cut.number);
+            plan.add(Task::Checkpoint);
+        }
+        if now >= *plan.advanced_at.get_or_insert(now) + LONGEST_WAIT {
+            plan.advanced_at = Some(now);
+            plan.add(Task::Ending);
+        }
+        if let Some(seal) = seal.filter(|_| !plan.tasks.contains_key(&Task::Seal)) {
+            plan.seal = Some((seal.statement.seal.cut, seal_items(store, history.table(), seal)?));
+            plan.advanced_at = Some(now);
+            plan.add(Task::Seal);
+        }
+        Ok(())
+    }
+
+    fn survey_chunks(&self, plan: &mut Plan) -> Result<(), Error> {
+        let Copier { history, store, .. } = &self.copier;
+        let room_bytes = if store.is_short_of_space() { 0 } else { self.local_bytes };
+        let (mut local, mut size_bytes) = (BTreeSet::new(), 0);
+        for file in history.shelf().list()?.iter().rev().filter(|it| it.kind == FileKind::Chunk) {
+            // A chunk is on the shelf a moment before it is in the table.
+            let Ok(Some(cut)) = history.table().get(file.number) else { continue };
+            let id = FileId::chunk(&cut);
+            if id.hash != file.hash {
+                continue;
+            }
+            if !plan.chunks.contains(&id) && !plan.is_copying(id) {
+                let is_sealed = plan.seal.as_ref().is_some_and(|it| id.number <= it.0);
+                plan.add(if is_sealed { Task::OldChunk(id) } else { Task::Chunk(id) });
+            }
+            size_bytes += id.size_bytes;
+            if size_bytes > room_bytes && id.number.0 + 1 < history.table().count() {
+                plan.add(Task::Delete(id));
+            }
+            local.insert(id);
+        }
+        plan.chunks = local;
+        Ok(())
+    }
+
+    fn perform(&self, task: Task) -> Result<Work, Failure> {
+        let copier @ Copier { history, store, .. } = &self.copier;
+        match task {
+            Task::Chunk(id) | Task::OldChunk(id) | Task::Delete(id) if !history.shelf().has(id) => {
+            }
+            Task::Chunk(id) | Task::OldChunk(id) => {
+                let is_copied = !self.is_listed(id)? && copier.chunk(id)?;
+                self.plan.lock().doubts.remove(&id);
+                return Ok(if is_copied { Work::Copied } else { Work::Other });
+            }
+            Task::Delete(id) => return copier.evict(id).map(|()| Work::Deleted),
+            Task::Handover(epoch) => {
+                let handover = store.handovers().swap_remove(epoch.0 as usize - 1);
+                copier.object(&handover_name(epoch), vec![Item::Handover(handover.into())])?;
+            }
+            Task::Table(group) => copier.table(group)?,
+            Task::Seal => {
+                let (cut, items) = self.plan.lock().seal.clone().expect("it came with its task");
+                copier.replace(&numbered(SEALS, cut), items.into_iter().map(Ok))?;
+            }
+            Task::Checkpoint => {
+                let number = self.plan.lock().checkpoint.expect("it came with its task");
+                history.table().get(number)?.iter().try_for_each(|cut| copier.checkpoint(cut))?;
+            }
+            Task::Ending => copier.ending(self.is_stopping)?,
+        }
+        Ok(Work::Other)
+    }
+
+    /// A chunk that is not is in doubt from then on, so that a later listing cannot vouch for a put
+    /// that was never read back.
+    fn is_listed(&self, id: FileId) -> Result<bool, Error> {
+        let group = id.number.0 / GROUP_CUTS;
+        let is_known = self.plan.lock().listed.contains_key(&group);
+        let listing = (!is_known).then(|| self.copier.archive.list_chunks(group)).transpose()?;
+        let mut plan = self.plan.lock();
+        plan.listed.extend(listing.map(|listing| (group, listing)));
+        if !plan.listed.get_mut(&group).is_some_and(|listing| listing.remove(&id)) {
+            plan.doubts.insert(id);
+        }
+        Ok(!plan.doubts.contains(&id))
+    }
+}
+
+impl Plan {
+    fn add(&mut self, task: Task) {
+        self.tasks.entry(task).or_default();
+    }
+
+    fn review(&mut self, now: Duration) {
+        (self.chunks, self.epoch, self.groups, self.listed, self.strikes) = Default::default();
+        self.doubts = self.doubts.iter().copied().filter(|id| self.is_copying(*id)).collect();
+        self.review_at = now + REVIEW_INTERVAL;
+        if self.seal.is_some() {
+            self.add(Task::Seal);
+        }
+    }
+
+    /// The next survey that finds a local copy has the archive's read in full.
+    fn doubt(&mut self, id: FileId) {
+        self.chunks.remove(&id);
+        self.doubts.insert(id);
+    }
+
+    fn is_copying(&self, id: FileId) -> bool {
+        [Task::Chunk(id), Task::OldChunk(id)].iter().any(|task| self.tasks.contains_key(task))
+    }
+
+    /// A seal is written after all that a rebuild from it needs.
+    fn allows(&self, task: Task) -> bool {
+        let comes_first = |it: &Task| match it {
+            Task::Handover(_) | Task::Table(_) => true,
+            Task::Chunk(id) => self.seal.as_ref().is_some_and(|seal| id.number <= seal.0),
+            _ => false,
+        };
+        match task {
+            Task::Seal => !self.tasks.keys().any(comes_first),
+            Task::Delete(id) => !self.is_copying(id),
+            _ => true,
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! Each thing that the archiver does to the archive. None remembers anything, so any can be repeated.
+
+use std::sync::Arc;
+
+use tidewater_protocol::{Cut, CutNumber};
+use tidewater_storage::disk::Caching;
+use tidewater_storage::{Error, SnapshotReader, Store};
+
+use super::ending::{Ending, cuts_up_to};
+use super::{Archive, CHECKPOINTS, ENDINGS, GROUP_CUTS, Item, chunk_name, numbered, table_name};
+use crate::{Chunk, FileId, History, Place};
+
+/// A checkpoint is kept whenever history has grown by this many times its size. That costs 2%.
+const HISTORY_PER_CHECKPOINT: u64 = 50;
+
+/// Why an object is not in the archive.
+pub(super) enum Failure {
+    /// It could not be stored.
+    Unstored(Error),
+    /// The store took it, and does not give it back. More of the same will hardly help.
+    Unreadable(Error),
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self::Unstored(error)
+    }
+}
+
+impl From<Failure> for Error {
+    fn from((Failure::Unstored(error) | Failure::Unreadable(error)): Failure) -> Self {
+        error
+    }
+}
+
+pub(super) struct Copier {
+    pub archive: Arc<Archive>,
+    pub history: Arc<History>,
+    pub store: Store,
+}
+
+impl Copier {
+    /// Makes sure that the archive has a sound copy of a local chunk. Says whether it had none.
+    pub fn chunk(&self, id: FileId) -> Result<bool, Failure> {
+        if check_chunk(&self.archive, id).is_ok() {
+            return Ok(false);
+        }
+        let local = self.history.shelf().pages(id, Caching::Bypassed);
+        let parts = local.parts().map(|it| it.inspect_err(|_| self.history.note(id, Place::Shelf)));
+        self.archive.put(&chunk_name(id), parts)?;
+        check_chunk(&self.archive, id).map(|()| true).map_err(Failure::Unreadable)
+    }
+
+    /// Deletes a local chunk, just after all of it has been read from the marked archive (A2).
+    pub fn evict(&self, id: FileId) -> Result<(), Failure> {
+        check_chunk(&self.archive.pinned()?, id).map_err(Failure::Unreadable)?;
+        Ok(self.history.shelf().remove(id)?)
+    }
+
+    /// Makes sure that the archive has a sound object of that name.
+    pub fn object(&self, name: &str, items: Vec<Item>) -> Result<(), Failure> {
+        self.archive.check_items(name).or_else(|_| self.replace(name, items.into_iter().map(Ok)))
+    }
+
+    /// After `accept-loss` a number can be used again, so an object of that name is not enough.
+    pub fn table(&self, group: u64) -> Result<(), Failure> {
+        let cuts = cuts_up_to(self.history.table(), CutNumber((group + 1) * GROUP_CUTS - 1))?;
+        if self.archive.cuts(group).is_ok_and(|archived| archived == cuts) {
+            return Ok(());
+        }
+        self.replace(&table_name(group), [Ok(Item::Cuts(cuts))])
+    }
+
+    /// Copies the checkpoint of `cut`, if enough history lies between it and the last one.
+    pub fn checkpoint(&self, cut: &Cut) -> Result<(), Failure> {
+        let Some(file) = self.store.snapshot(cut.last_height)? else { return Ok(()) };
+        let last = self.archive.checkpoints()?.next().transpose()?;
+        let mut wanted_bytes = file.size_bytes().saturating_mul(HISTORY_PER_CHECKPOINT);
+        for number in last.map_or(0, |(last, _)| last.0.saturating_add(1))..=cut.number.0 {
+            let row = self.history.table().get(CutNumber(number))?;
+            wanted_bytes = wanted_bytes.saturating_sub(row.map_or(0, |it| it.chunk_size_bytes));
+            if wanted_bytes == 0 {
+                return self.replace(&numbered(CHECKPOINTS, cut.number), records(&file));
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds an ending. It never replaces one, and one without votes never comes before one with them.
+    pub fn ending(&self, with_votes: bool) -> Result<(), Failure> {
+        let mut ending = Ending::of(&self.store, self.history.table())?;
+        let start = format!("{ENDINGS}/{:010}-{:020}-", self.store.epoch().0, ending.height.0);
+        let number_of = |(_, name): (_, String)| name.strip_prefix(&start)?.parse::<u32>().ok();
+        let last = self.archive.endings()?.into_iter().find_map(number_of);
+        let name = |number: u64| format!("{start}{number:010}");
+        if !with_votes && last.is_some_and(|it| self.archive.check_items(&name(it.into())).is_ok())
+        {
+            return Ok(());
+        }
+        if with_votes {
+            let votes = self.store.open_voting_log()?.1.entries.into_iter();
+            ending.add(Item::Votes(votes.map(|it| (it.epoch, it.keep_until, it.body)).collect()));
+        }
+        self.replace(&name(last.map_or(0, |it| u64::from(it) + 1)), ending.items(&self.store))
+    }
+
+    pub fn replace(
+        &self,
+        name: &str,
+        items: impl IntoIterator<Item = Result<Item, Error>>,
+    ) -> Result<(), Failure> {
+        self.archive.put_items(name, items)?;
+        self.archive.check_items(name).map_err(Failure::Unreadable)
+    }
+}
+
+/// Reads every page, and makes each call that a reader makes.
+fn check_chunk(archive: &Archive, id: FileId) -> Result<(), Error> {
+    Chunk::open(archive.pages(id, Caching::Bypassed))?.check()
+}
+
+/// The last record describes the others, so it goes first.
+fn records(file: &SnapshotReader) -> impl Iterator<Item = Result<Item, Error>> {
+    let last = file.chunk_count().saturating_sub(1);
+    let read = |index| Ok(Item::Record(file.chunk(index)?.unwrap_or_default()));
+    [last].into_iter().chain(0..last).map(read)
+}

@@ -1,0 +1,226 @@
+//! One validator's archive: what lies where in an object store.
+//!
+//! With genesis it is enough to audit the history, and to rebuild the validator. A name says what
+//! the object holds, so two processes that use one name store the same thing. Nothing is believed
+//! because it is here. `docs/archive.md` lists the names.
+
+mod archiver;
+mod copying;
+mod ending;
+mod items;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidewater_protocol::{CertifiedHandover, Cut, CutNumber, Epoch, Height, NetworkId};
+use tidewater_storage::disk::{Caching, Listed, Objects};
+use tidewater_storage::{Error, Identity};
+
+pub use self::archiver::{Archiver, Work};
+pub use self::items::{Item, Items};
+use crate::{FileId, Pages, Remote};
+
+/// How many cuts share a folder, and an object of the table.
+pub const GROUP_CUTS: u64 = 1_024;
+/// The most doubts to remember. Others are raised again by the next reader.
+const MAX_DOUBTS: usize = 1_024;
+
+const CHUNKS: &str = "chunks";
+const SEALS: &str = "seals";
+const CHECKPOINTS: &str = "checkpoints";
+const ENDINGS: &str = "endings";
+
+/// The objects under one prefix.
+pub struct Archive {
+    objects: Arc<dyn Objects>,
+    /// It is empty, or ends with a slash.
+    prefix: String,
+    secret: [u8; 32],
+    /// Chunks that a reader could not read here.
+    doubts: Mutex<BTreeSet<FileId>>,
+}
+
+impl Archive {
+    /// The name of a validator's own folder. It outlasts wipes and changes of keys.
+    pub fn prefix_of(identity: Identity) -> String {
+        format!("{}-{:016x}", identity.network, identity.owner)
+    }
+
+    /// The archive of the validator with this identity and storage secret.
+    pub fn new(objects: Arc<dyn Objects>, identity: Identity, secret: [u8; 32]) -> Self {
+        Self { objects, prefix: Self::prefix_of(identity) + "/", secret, doubts: Mutex::default() }
+    }
+
+    /// For an auditor: the one archive of `network` in `objects`, which may be its own folder too.
+    pub fn find(objects: Arc<dyn Objects>, network: NetworkId) -> Result<Self, Error> {
+        let (prefix, secret, doubts) = Default::default();
+        let root = Self { objects, prefix, secret, doubts };
+        let mut names: Vec<_> = root.list("")?.into_iter().map(|it| it.name).collect();
+        if [CHUNKS, ENDINGS].iter().any(|folder| names.contains(&format!("{folder}/"))) {
+            return Ok(root);
+        }
+        names.retain(|name| name.starts_with(&format!("{network}-")));
+        match &names[..] {
+            [prefix] => Ok(Self { prefix: prefix.clone(), ..root }),
+            [] => Err(Error::Unavailable(format!("there is no archive of network {network}"))),
+            _ => Err(Error::Unavailable(format!("name one of its archives: {}", names.join(", ")))),
+        }
+    }
+
+    /// Makes every call that is waiting, and every later one, fail at once.
+    pub fn close(&self) {
+        self.objects.close();
+    }
+
+    /// The chunks of the [`GROUP_CUTS`] cuts from `group` times that on, with the sizes that they
+    /// have here.
+    pub fn list_chunks(&self, group: u64) -> Result<BTreeSet<FileId>, Error> {
+        let parse =
+            |it: Listed| Some(FileId { size_bytes: it.size_bytes, ..FileId::parse(&it.name)? });
+        Ok(self.list(&group_folder(CHUNKS, group))?.into_iter().filter_map(parse).collect())
+    }
+
+    /// The archived copy of a chunk.
+    pub fn pages(&self, id: FileId, caching: Caching) -> Pages {
+        let (objects, name) = (self.objects.clone(), self.locate(&chunk_name(id)));
+        Pages::new(id, move |range| objects.get(&name, range, caching))
+    }
+
+    /// The handover that begins `epoch`, not yet verified.
+    pub fn handover(&self, epoch: Epoch) -> Result<Option<CertifiedHandover>, Error> {
+        let name = handover_name(epoch);
+        let first_byte = self.objects.get(&self.locate(&name), 0..1, Caching::Bypassed);
+        if first_byte.is_err_and(|error| error.kind() == io::ErrorKind::NotFound) {
+            return Ok(None);
+        }
+        match self.items(&name).next().transpose()? {
+            Some(Item::Handover(handover)) if handover.statement.epoch == epoch => {
+                Ok(Some(*handover))
+            }
+            _ => Err(Error::damaged(&name, 0)),
+        }
+    }
+
+    /// The names of the seals, newest first.
+    pub fn seals(&self) -> Result<impl Iterator<Item = Result<(CutNumber, String), Error>>, Error> {
+        self.newest_first(SEALS)
+    }
+
+    /// The names of the checkpoints, newest first.
+    pub fn checkpoints(
+        &self,
+    ) -> Result<impl Iterator<Item = Result<(CutNumber, String), Error>>, Error> {
+        self.newest_first(CHECKPOINTS)
+    }
+
+    /// The names of the endings, each with the height of its last block. The furthest comes first.
+    pub fn endings(&self) -> Result<Vec<(Height, String)>, Error> {
+        let parse = |it: Listed| {
+            Some((
+                Height(it.name.split('-').nth(1)?.parse().ok()?),
+                format!("{ENDINGS}/{}", it.name),
+            ))
+        };
+        Ok(self.list(ENDINGS)?.into_iter().rev().filter_map(parse).collect())
+    }
+
+    /// The cuts of a full group. Those of the last group are in each seal and ending.
+    pub fn cuts(&self, group: u64) -> Result<Vec<Cut>, Error> {
+        let name = table_name(group);
+        match self.items(&name).next().transpose()? {
+            Some(Item::Cuts(cuts)) => Ok(cuts),
+            _ => Err(Error::damaged(&name, 0)),
+        }
+    }
+
+    /// Reads any object but a chunk, past the cache.
+    pub fn items(&self, name: &str) -> Items {
+        Items::new(self, name)
+    }
+
+    fn locate(&self, name: &str) -> String {
+        format!("{}{name}", self.prefix)
+    }
+
+    fn pinned(&self) -> Result<Self, Error> {
+        let objects = self.objects.clone().pin().map_err(|error| failed("rely on", "", &error))?;
+        Ok(Self {
+            objects,
+            prefix: self.prefix.clone(),
+            secret: self.secret,
+            doubts: Mutex::default(),
+        })
+    }
+
+    fn list(&self, folder: &str) -> Result<Vec<Listed>, Error> {
+        let (path, mut all) = (self.locate(folder), Vec::<Listed>::new());
+        loop {
+            let page =
+                self.objects.list(path.trim_end_matches('/'), all.last().map_or("", |it| &it.name));
+            match page.map_err(|error| failed("list", folder, &error))? {
+                page if page.is_empty() => return Ok(all),
+                page => all.extend(page),
+            }
+        }
+    }
+
+    fn newest_first(
+        &self,
+        kind: &'static str,
+    ) -> Result<impl Iterator<Item = Result<(CutNumber, String), Error>>, Error> {
+        let numbers_in = |folder: &str| -> Result<Vec<u64>, Error> {
+            let names = self.list(folder)?.into_iter().rev();
+            Ok(names.filter_map(|it| it.name.trim_end_matches('/').parse().ok()).collect())
+        };
+        let named = move |number| Ok((CutNumber(number), numbered(kind, CutNumber(number))));
+        Ok(numbers_in(kind)?.into_iter().flat_map(move |group| {
+            match numbers_in(&group_folder(kind, group)) {
+                Ok(numbers) => numbers.into_iter().map(named).collect(),
+                Err(error) => vec![Err(error)],
+            }
+        }))
+    }
+}
+
+impl Remote for Archive {
+    fn read(&self, id: FileId, range: Range<u64>, caching: Caching) -> io::Result<Vec<u8>> {
+        self.objects.get(&self.locate(&chunk_name(id)), range, caching)
+    }
+
+    fn doubt(&self, id: FileId) {
+        let mut doubts = self.doubts.lock();
+        if doubts.len() < MAX_DOUBTS {
+            doubts.insert(id);
+        }
+    }
+}
+
+fn group_folder(kind: &str, group: u64) -> String {
+    format!("{kind}/{group:09}")
+}
+
+fn chunk_name(id: FileId) -> String {
+    format!("{}/{}", group_folder(CHUNKS, id.number.0 / GROUP_CUTS), id.name())
+}
+
+fn numbered(kind: &str, cut: CutNumber) -> String {
+    format!("{}/{:012}", group_folder(kind, cut.0 / GROUP_CUTS), cut.0)
+}
+
+fn handover_name(epoch: Epoch) -> String {
+    format!("handovers/{:010}", epoch.0)
+}
+
+fn table_name(group: u64) -> String {
+    format!("table/{group:09}")
+}
+
+/// No failure of the archive stops the validator.
+fn failed(operation: &str, name: &str, error: &io::Error) -> Error {
+    let place =
+        if name.is_empty() { "the archive".into() } else { format!("{name} in the archive") };
+    Error::Unavailable(format!("cannot {operation} {place}: {error}"))
+}
