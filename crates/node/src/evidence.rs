@@ -78,6 +78,7 @@ fn charge(evidence: &Evidence) -> Charge {
     let kind = match evidence {
         Evidence::DoubleVote(_) => "double-vote",
         Evidence::WrongResults { .. } => "wrong-results",
+        Evidence::WrongSeal { .. } => "wrong-seal",
     };
     (evidence.culprit(), kind)
 }

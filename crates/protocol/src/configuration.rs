@@ -7,10 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Committee, CurrencyRules, GenesisError, Member, Parameters, PublicKey, WalletId};
 
-/// The protocol version with which new networks are founded.
+/// The oldest protocol version. This build verifies its proofs and replays its history.
 pub const FIRST_VERSION: u32 = 1;
-/// The newest protocol version that this build supports. It supports all from the first.
-pub const NEWEST_VERSION: u32 = 1;
+/// The newest protocol version that this build supports, and with which it founds networks.
+pub const NEWEST_VERSION: u32 = 2;
 
 /// The most new accounts in all currencies together. The ledger numbers its accounts in 32 bits.
 const MAX_NEW_ACCOUNTS: u64 = 2_000_000_000;
@@ -31,6 +31,12 @@ pub struct Configuration {
 }
 
 impl Configuration {
+    /// Whether its committee signs seals, and a results root in its handover. This build votes in no
+    /// other epoch.
+    pub fn has_seals(&self) -> bool {
+        self.version > FIRST_VERSION
+    }
+
     /// How many validators may crash or lie: f.
     pub fn max_faulty(&self) -> usize {
         (self.validators.len() - 1) / 3

@@ -55,6 +55,7 @@ impl LogWriter {
                         unless_fatal(store.put_execution(height, bytes))?;
                     }
                 }
+                Write::Seal(_) => {}
                 Write::Snapshot(step) => answers.push(snapshot::install(&self.shared, step)?),
                 Write::Release(digests) => {
                     // A batch that fails to be released only wastes its space.

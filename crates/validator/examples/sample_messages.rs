@@ -8,13 +8,13 @@ use tidewater_ordering::{
     self as ordering, DoubleProposal, Fetch, Pong, Proposal, SyncInfo, Timeout, TimeoutCertificate,
 };
 use tidewater_protocol::{
-    Basis, Batch, Block, BlockResults, CommitVote, Digest, Governance, Height, Position, Ready,
-    Round, Signed, Statement, ValidatorIndex, Vote, codec,
+    Basis, Batch, Block, BlockResults, CommitVote, CutNumber, Digest, Governance, Height, Position,
+    Ready, Round, Seal, Signed, Statement, ValidatorIndex, Vote, codec,
 };
 use tidewater_testkit::{START, TestNetwork};
 use tidewater_validator::{
     CatchUpMessage, Description, HandoverMessage, HistoryMessage, HistoryReply, HistoryRequest,
-    Manifest, Message, ReadIndexMessage, RecordPiece, ResultsMessage,
+    Manifest, Message, ReadIndexMessage, RecordPiece, ResultsMessage, SealMessage,
 };
 
 struct Story {
@@ -149,7 +149,19 @@ impl Story {
         let ready = Ready { subject: Digest::sha256(b"amendment"), is_history_whole: true };
         let declaration = network.declaration(&network.applicant(4, 0).member, ready, START);
         let certified = network.certify(vote(Basis::Committed)).into_inner();
+        let root = self.results.root;
+        let seal = Seal {
+            cut: CutNumber(2),
+            height,
+            checkpoint: root,
+            history_root: root,
+            results_root: root,
+        };
+        let seal = seal.vote(committee.epoch());
         vec![
+            SealMessage::Share(self.signed(seal).into()).into(),
+            SealMessage::Request(CutNumber(1)..=CutNumber(2)).into(),
+            SealMessage::Sealed(network.certify(seal).into_inner().into()).into(),
             CatchUpMessage::Request(height).into(),
             CatchUpMessage::Reply(vec![network.commit(&blocks).into_inner()]).into(),
             CatchUpMessage::AncestorsRequest(height..=Height(9)).into(),

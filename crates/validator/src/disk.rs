@@ -9,8 +9,8 @@ use std::sync::Arc;
 use tidewater_ordering::Reach;
 use tidewater_protocol::{
     Batch, BatchDigest, BatchHeader, Block, BlockDigest, BlockResults, Certificate,
-    CertifiedHandover, CertifiedResults, Commit, CommitCertificate, Epoch, Handover, Height,
-    TimeNote, Timestamp, ValidatorIndex, Verified,
+    CertifiedHandover, CertifiedResults, CertifiedSeal, Commit, CommitCertificate, Epoch, Handover,
+    Height, Seal, TimeNote, Timestamp, ValidatorIndex, Verified,
 };
 
 use crate::{Asker, Carryover, HistoryReply, HistoryRequest, Mark, RecordsWanted, SnapshotWrite};
@@ -47,6 +47,8 @@ pub enum Write {
     Handovers(Vec<Arc<CertifiedHandover>>),
     /// The signatures that a block's receipts need.
     Results(Verified<CertifiedResults>),
+    /// A newer seal than the last, of a cut that is synced here. It is not answered.
+    Seal(Verified<CertifiedSeal>),
     /// Batches that expired without being committed.
     Release(Vec<BatchDigest>),
     /// Execution records that were [missing](Missing::Records).
@@ -276,6 +278,10 @@ pub struct Restored {
     /// The blocks that were executed just before this epoch was entered. Clients may still be
     /// waiting for their receipts.
     pub just_executed: Vec<BlockResults>,
+    /// The seal of the newest cut that is synced.
+    pub newest_cut: Option<Seal>,
+    /// The newest seal that is stored, by whichever committee.
+    pub sealed: Option<Verified<CertifiedSeal>>,
     /// What the validator of the epoch before has left, if it ran in this process.
     pub carryover: Carryover,
     /// Whether this is its first start from a snapshot that it has fetched from peers.

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 use tidewater_ordering::{DoubleVote, DoubleVoteError};
 use tidewater_protocol::{
-    Basis, CertifiedResults, Committee, ResultsVote, SignatureError, Signed, ValidatorIndex,
+    Basis, CertifiedResults, CertifiedSeal, Committee, ResultsVote, SealVote, SignatureError,
+    Signed, ValidatorIndex,
 };
 
 /// Signatures that no honest validator makes.
@@ -18,6 +19,13 @@ pub enum Evidence {
         signed: Signed<ResultsVote>,
         /// The true results at the same height.
         certified: CertifiedResults,
+    },
+    /// A signature on another seal than the true one.
+    WrongSeal {
+        /// What the accused signed.
+        signed: Signed<SealVote>,
+        /// The true seal of the same cut.
+        certified: CertifiedSeal,
     },
 }
 
@@ -41,6 +49,7 @@ impl Evidence {
         match self {
             Self::DoubleVote(votes) => votes.culprit(),
             Self::WrongResults { signed, .. } => signed.share.signer,
+            Self::WrongSeal { signed, .. } => signed.share.signer,
         }
     }
 
@@ -50,6 +59,12 @@ impl Evidence {
             Self::DoubleVote(votes) => Ok(votes.verify(committee).map(drop)?),
             Self::WrongResults { signed, certified } => {
                 if !contradicts(&signed.statement, certified) {
+                    return Err(EvidenceError::NoConflict);
+                }
+                Ok(signed.check(committee).and_then(|()| certified.check(committee))?)
+            }
+            Self::WrongSeal { signed, certified } => {
+                if !contradicts_seal(&signed.statement, certified) {
                     return Err(EvidenceError::NoConflict);
                 }
                 Ok(signed.check(committee).and_then(|()| certified.check(committee))?)
@@ -66,4 +81,9 @@ pub(crate) fn contradicts(vote: &ResultsVote, certified: &CertifiedResults) -> b
         Basis::CommitVoted => vote.block == truth.block,
     };
     is_about_the_final_block && vote.results != truth
+}
+
+pub(crate) fn contradicts_seal(vote: &SealVote, certified: &CertifiedSeal) -> bool {
+    let truth = certified.statement.seal;
+    vote.seal.cut == truth.cut && vote.seal != truth
 }

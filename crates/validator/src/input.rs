@@ -1,6 +1,6 @@
 //! Everything that can happen to a validator.
 
-use tidewater_protocol::{BatchHeader, Epochs, Transfer, ValidatorIndex, Verified};
+use tidewater_protocol::{BatchHeader, Epochs, Seal, Transfer, ValidatorIndex, Verified};
 
 use crate::{ClientId, Execution, JobOutcome, Loaded, Message, Missing, Written};
 
@@ -51,6 +51,8 @@ pub enum Input {
     Loaded(Loaded),
     /// An execution finished.
     Execution(Execution),
+    /// The cut with this seal is synced.
+    Cut(Seal),
     /// Something on the disk needs repair.
     Missing(Missing),
     /// So many old blocks must still be fetched or checked. Said at the start, and on each change.

@@ -5,8 +5,8 @@ use tidewater_ordering as ordering;
 use tidewater_protocol::{Committee, ValidatorIndex};
 
 use crate::{
-    ChainCheck, CheckedChain, CheckedHandover, CheckedResults, HandoverCheck, ResultsAnswer,
-    ResultsCheck, Signing,
+    ChainCheck, CheckedChain, CheckedHandover, CheckedResults, CheckedSeal, HandoverCheck,
+    ResultsAnswer, ResultsCheck, SealCheck, Signing,
 };
 
 /// Work for any thread. Jobs may finish in any order, but each must finish.
@@ -24,6 +24,8 @@ pub enum Job {
     Signing(Signing),
     /// Checks signatures on the handover.
     Handover(Box<HandoverCheck>),
+    /// Checks signatures on a seal.
+    Seal(Box<SealCheck>),
 }
 
 /// What a [`Job`] found.
@@ -41,6 +43,8 @@ pub enum JobOutcome {
     Signing(ResultsAnswer),
     /// From [`Job::Handover`].
     Handover(Box<CheckedHandover>),
+    /// From [`Job::Seal`].
+    Seal(Box<CheckedSeal>),
 }
 
 impl Job {
@@ -52,6 +56,7 @@ impl Job {
             Self::Chain(job) => JobOutcome::Chain(job.run(committee)),
             Self::Results(job) => JobOutcome::Results(job.run(committee)),
             Self::Signing(job) => JobOutcome::Signing(job.run(committee)),
+            Self::Seal(job) => JobOutcome::Seal(Box::new(job.run(committee))),
             Self::Handover(job) => JobOutcome::Handover(Box::new(job.run(committee))),
         }
     }
@@ -78,7 +83,10 @@ impl Job {
                 ResultsCheck::Certificates(peer, _) | ResultsCheck::OldShares(peer, _),
             ) => Some(*peer),
             Self::Signing(job) => Some(job.answer.peer),
-            Self::Ordering(_) | Self::Handover(_) | Self::Results(ResultsCheck::Shares(_)) => None,
+            Self::Ordering(_)
+            | Self::Handover(_)
+            | Self::Seal(_)
+            | Self::Results(ResultsCheck::Shares(_)) => None,
         }
     }
 
@@ -91,6 +99,7 @@ impl Job {
             Self::Results(_) => "check-results",
             Self::Signing(_) => "sign-results",
             Self::Handover(_) => "check-handover",
+            Self::Seal(_) => "check-seal",
         }
     }
 }

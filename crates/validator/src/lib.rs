@@ -34,6 +34,7 @@ mod read_index;
 mod readiness;
 mod request_limiter;
 mod results;
+mod seals;
 mod timekeeper;
 mod validator;
 
@@ -60,6 +61,7 @@ pub use readiness::Readiness;
 pub use results::{
     Asker, CheckedResults, Places, ResultsAnswer, ResultsCheck, ResultsMessage, Signing,
 };
+pub use seals::{CheckedSeal, SealCheck, SealMessage};
 pub use tidewater_dissemination::{ClientId, Config as DisseminationConfig};
 pub use timekeeper::{ClockFault, ClockReading, Timekeeper};
 pub use validator::Validator;

@@ -6,7 +6,8 @@ use tidewater_ordering as ordering;
 use tidewater_protocol::{BatchHeader, Lane, codec};
 
 use crate::{
-    CatchUpMessage, HandoverMessage, HistoryMessage, HistoryReply, ReadIndexMessage, ResultsMessage,
+    CatchUpMessage, HandoverMessage, HistoryMessage, HistoryReply, ReadIndexMessage,
+    ResultsMessage, SealMessage,
 };
 
 /// How the encoding of a push begins: it is the first kind of message of the first group.
@@ -32,6 +33,8 @@ pub enum Message {
     Handover(HandoverMessage),
     /// About whether a validator is current.
     ReadIndex(ReadIndexMessage),
+    /// About cuts.
+    Seal(SealMessage),
 }
 
 impl Message {
@@ -46,6 +49,7 @@ impl Message {
             | Self::Handover(_)
             | Self::ReadIndex(_)
             | Self::Results(_)
+            | Self::Seal(_)
             | Self::History(HistoryMessage::Request(_) | HistoryMessage::Whole(_))
             | Self::History(HistoryMessage::TurnWanted(_) | HistoryMessage::Staying(_)) => {
                 Lane::Control
@@ -105,6 +109,9 @@ impl Message {
             Self::Results(ResultsMessage::Shares(_)) => "result-shares",
             Self::Results(ResultsMessage::Request(_)) => "results-request",
             Self::Results(ResultsMessage::Certificates(_)) => "results",
+            Self::Seal(SealMessage::Share(_)) => "seal-share",
+            Self::Seal(SealMessage::Request(_)) => "seal-request",
+            Self::Seal(SealMessage::Sealed(_)) => "seal",
             Self::History(HistoryMessage::Request(_)) => "history-request",
             Self::History(HistoryMessage::Whole(_)) => "history-whole",
             Self::History(HistoryMessage::TurnWanted(_)) => "turn-wanted",
@@ -144,6 +151,12 @@ impl From<ReadIndexMessage> for Message {
 impl From<ResultsMessage> for Message {
     fn from(message: ResultsMessage) -> Self {
         Self::Results(message)
+    }
+}
+
+impl From<SealMessage> for Message {
+    fn from(message: SealMessage) -> Self {
+        Self::Seal(message)
     }
 }
 

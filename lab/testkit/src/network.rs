@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use tidewater_protocol::{
     Action, Batch, Block, BlockHeader, BlockRef, Certified, Commit, CommitVote, Committee,
-    Currency, CurrencyRules, Digest, FIRST_VERSION, Genesis, Handover, Leg, Member, OpeningBalance,
-    OpeningBalances, Order, Parameters, Reference, Signatory, Signature, Signer, Statement, Tally,
-    Timestamp, Transfer, TransferOrder, ValidatorIndex, ValidatorKey, Verified, WalletId,
-    WalletKey,
+    Currency, CurrencyRules, Digest, Genesis, Handover, Leg, Member, NEWEST_VERSION,
+    OpeningBalance, OpeningBalances, Order, Parameters, Reference, Signatory, Signature, Signer,
+    Statement, Tally, Timestamp, Transfer, TransferOrder, ValidatorIndex, ValidatorKey, Verified,
+    WalletId, WalletKey,
 };
 
 use crate::chosen_key;
@@ -181,7 +181,7 @@ impl TestNetwork {
         };
         let genesis = Genesis {
             name: "test".into(),
-            version: FIRST_VERSION,
+            version: NEWEST_VERSION,
             parameters,
             currencies: vec![
                 rules(Currency::USD, Self::ISSUER),

@@ -3,7 +3,7 @@
 use anyhow::{Context, ensure};
 use serde::Deserialize;
 use tidewater_protocol::{
-    Currency, CurrencyRules, FIRST_VERSION, Genesis, Member, OpeningBalance, OpeningBalances,
+    Currency, CurrencyRules, Genesis, Member, NEWEST_VERSION, OpeningBalance, OpeningBalances,
     Parameters, PublicKey, WalletId,
 };
 
@@ -71,7 +71,7 @@ impl Charter {
             Parameters::for_machines(members.len(), Parameters::USUAL_CORES).with_safe_intervals();
         let genesis = Genesis {
             name: self.name,
-            version: FIRST_VERSION,
+            version: NEWEST_VERSION,
             parameters: self.parameters.unwrap_or(usual_parameters),
             currencies,
             opening_balances: balances.digest(),

@@ -76,6 +76,9 @@ fn judge(proof: &validator::Evidence, epochs: &Epochs, output: Output) -> anyhow
         validator::Evidence::WrongResults { signed, .. } => {
             format!("signed false results for block {}", signed.statement.height)
         }
+        validator::Evidence::WrongSeal { signed, .. } => {
+            format!("signed a false seal for cut {}", signed.statement.seal.cut)
+        }
     };
     let culprit = proof.culprit();
     let name = &committee.configuration().validators[culprit.as_usize()].name;

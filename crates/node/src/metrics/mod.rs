@@ -54,7 +54,7 @@ impl Traffic {
             Message::Dissemination(_) => "dissemination",
             Message::Ordering(_) => "ordering",
             Message::CatchUp(_) => "catch-up",
-            Message::Results(_) => "results",
+            Message::Results(_) | Message::Seal(_) => "results",
             Message::History(_) => "history",
             Message::Handover(_) => "handover",
             Message::ReadIndex(_) => "read-index",

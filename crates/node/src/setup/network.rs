@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use serde_json::json;
 use tidewater_api::ApiConfig;
 use tidewater_protocol::{
-    CurrencyRules, Digest, FIRST_VERSION, Genesis, Member, OpeningBalances, Parameters, PublicKey,
+    CurrencyRules, Digest, Genesis, Member, NEWEST_VERSION, OpeningBalances, Parameters, PublicKey,
     ValidatorIndex, WalletKey,
 };
 
@@ -83,7 +83,7 @@ impl Network {
         });
         let genesis = Genesis {
             name: plan.name,
-            version: FIRST_VERSION,
+            version: NEWEST_VERSION,
             parameters: plan.parameters,
             currencies: plan.currencies,
             opening_balances: plan.opening_balances.digest(),

@@ -7,22 +7,28 @@ use tidewater_validator::{Action, Event, Input, Machine, Refusal, Status};
 
 /// Refuses transfers, and does nothing else.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
-#[error(
-    "epoch {epoch} uses protocol version {version}, and this build supports versions up to \
-     {supported}. Install a release that supports version {version}, and start it on the same \
-     data folder, which is unharmed"
-)]
-pub(crate) struct TooOld {
-    epoch: Epoch,
-    version: u32,
-    supported: u32,
+pub(crate) enum TooOld {
+    #[error(
+        "epoch {epoch} uses protocol version {version}, and this build supports versions up to \
+         {supported}. Install a release that supports version {version}, and start it on the same \
+         data folder, which is unharmed"
+    )]
+    Build { epoch: Epoch, version: u32, supported: u32 },
+    #[error(
+        "epoch {0} uses protocol version 1, in which this build only reads. Run the former release \
+         until the network has handed over to version 2: see docs/compatibility.md"
+    )]
+    Network(Epoch),
 }
 
 impl TooOld {
-    /// Unless the committee's version is among those up to `supported`.
+    /// Unless the committee's version is among those from 2 up to `supported`.
     pub(crate) fn for_epoch(committee: &Committee, supported: u32) -> Option<Self> {
         let (epoch, version) = (committee.epoch(), committee.configuration().version);
-        (version > supported).then_some(Self { epoch, version, supported })
+        if !committee.configuration().has_seals() {
+            return Some(Self::Network(epoch));
+        }
+        (version > supported).then_some(Self::Build { epoch, version, supported })
     }
 }
 

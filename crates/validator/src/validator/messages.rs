@@ -7,7 +7,7 @@ use tidewater_protocol::{Timestamp, ValidatorIndex};
 use super::Validator;
 use crate::{
     Action, CatchUpMessage, HandoverMessage, HistoryMessage, HistoryReply, Message,
-    ReadIndexMessage, ResultsMessage,
+    ReadIndexMessage, ResultsMessage, SealMessage,
 };
 
 impl Validator {
@@ -33,6 +33,7 @@ impl Validator {
             Message::History(HistoryMessage::Request(request)) => {
                 self.history_server.on_request(peer, request, actions);
             }
+            Message::Seal(SealMessage::Request(cuts)) => self.seals.on_request(peer, cuts, actions),
             message if self.committee.contains(peer) => {
                 self.on_members(now, peer, message, actions)
             }
@@ -110,6 +111,8 @@ impl Validator {
             Message::Results(ResultsMessage::Certificates(certificates)) => {
                 self.results.on_certificates(peer, certificates, actions);
             }
+            Message::Seal(SealMessage::Share(share)) => self.seals.on_share(peer, *share, actions),
+            Message::Seal(SealMessage::Sealed(seal)) => self.seals.on_sealed(peer, *seal, actions),
             Message::History(HistoryMessage::Whole(is_whole)) => {
                 self.wholeness.on_claim(now, peer, is_whole);
             }

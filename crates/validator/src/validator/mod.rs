@@ -21,7 +21,7 @@ use crate::read_index::ReadIndex;
 use crate::readiness::ReadinessTracker;
 use crate::{
     Action, ClientId, Event, Execution, HandoverMessage, Input, JobOutcome, Loaded, Machine,
-    Missing, Refusal, ResultsAnswer, Status, Written, catch_up, handover, history, results,
+    Missing, Refusal, ResultsAnswer, Status, Written, catch_up, handover, history, results, seals,
 };
 
 /// An honest validator, for the length of one epoch.
@@ -39,6 +39,7 @@ pub struct Validator {
     chain_server: catch_up::Server,
     results: results::Collector,
     results_server: results::Server,
+    seals: seals::Collector,
     joiner: history::Joiner,
     records: history::RecordFetcher,
     history_server: history::Server,
@@ -86,6 +87,7 @@ impl Machine for Validator {
             .min(self.chain_server.next_wake())
             .min(self.results.next_wake())
             .min(self.results_server.next_wake())
+            .min(self.seals.next_wake())
             .min(self.joiner.next_wake())
             .min(self.history_server.next_wake())
             .min(self.wholeness.next_wake())
@@ -142,6 +144,7 @@ impl Validator {
             Input::Written(written) => self.on_written(now, &written, actions),
             Input::Loaded(loaded) => self.on_loaded(now, loaded, actions),
             Input::Execution(execution) => self.on_execution(now, execution, actions),
+            Input::Cut(seal) => self.seals.on_cut(now, seal, actions),
             Input::Missing(missing) => self.on_missing(now, missing, actions),
             Input::Refill(blocks_left) => self.wholeness.on_refill(blocks_left),
             Input::Tick => self.tick(now, actions),
@@ -228,6 +231,7 @@ impl Validator {
                     self.results_server.answer(now, answer, actions);
                 }
             }
+            JobOutcome::Seal(checked) => self.seals.on_checked(*checked, actions),
             JobOutcome::Handover(checked) => {
                 if let Some(certified) = self.handover.on_checked(*checked) {
                     self.depart(now, &[Arc::new(certified.into_inner())]);

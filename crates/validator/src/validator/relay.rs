@@ -37,6 +37,9 @@ impl Validator {
         // Final blocks that the disk has refused are lost with this process, so they are no copy.
         self.wholeness.review(now, is_caught_up && !self.chain.is_refused(), actions);
         self.handover.advance(now, self.chain.synced(), actions);
+        // Z2: the epoch's last cut is left to the next committee.
+        let signable = self.chain.executed().height - u64::from(self.handover.is_epoch_over());
+        self.seals.advance(now, signable, actions);
         let heights = (self.answer_to_polls(), self.chain.executed().height);
         if self.handover.is_epoch_over() {
             self.read_index.close();

@@ -10,7 +10,7 @@ use super::Validator;
 use crate::chain::{Chain, EarlyCommits};
 use crate::mark::Renewal;
 use crate::read_index::ReadIndex;
-use crate::{Config, Restored, catch_up, handover, history, results};
+use crate::{Config, Restored, catch_up, handover, history, results, seals};
 
 impl Validator {
     /// A validator that carries on from `restored`, without trusting it to be recent. If the
@@ -54,6 +54,11 @@ impl Validator {
             history_server: history::Server::new(&committee),
             results: results::Collector::new(committee.clone(), signer.clone(), executed.height),
             results_server: results::Server::new(),
+            seals: seals::Collector::new(
+                committee.clone(),
+                signer.clone(),
+                restored.sealed.clone(),
+            ),
             wholeness: history::Wholeness::new(
                 restored.carryover.refill_blocks,
                 restored.carryover.turn.clone(),
@@ -88,6 +93,9 @@ impl Validator {
             self.read_index.request_as_guest();
         }
         self.results.take_over(now, &restored.just_executed, &mut self.from_start);
+        if let Some(seal) = restored.newest_cut {
+            self.seals.on_cut(now, seal, &mut self.from_start);
+        }
         let transfers = restored.carryover.transfers;
         // After a restart no client waits for them here. And an old disk may hide what we have just
         // sealed, so that sealing at once would look like a flood (D6).

@@ -120,7 +120,7 @@ fn an_amendment_that_could_not_work_is_rejected() {
         (parameters(|it| it.max_new_accounts = 1_000_000_001), Unworkable),
         (parameters(|it| it.key_change_interval_ms = 9_999), Unworkable),
         (parameters(|it| it.author_window_bytes = it.max_batch_bytes.into()), Unworkable),
-        (vec![Change::RaiseVersion(1)], Unworkable),
+        (vec![Change::RaiseVersion(2)], Unworkable),
         (vec![network.add_currency(dollar, EURO_ISSUER)], Unworkable),
         (vec![Change::AddCurrency { rules: it.euro(0), consent: None }], Unworkable),
         (vec![reset(wallet(0), wallet(8))], Unworkable),
