@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{Timestamp, Transfer, TransferId, Verified};
+use tidewater_protocol::{Transfer, TransferId, Uptime, Verified};
 use tidewater_rpc::Answer;
 use tidewater_validator::ClientId;
 
@@ -36,7 +36,7 @@ pub enum Action<C> {
         /// Who sent them.
         client: ClientId,
         /// When they came.
-        arrived_at: Timestamp,
+        arrived_at: Uptime,
         /// At least one.
         transfers: Vec<Verified<Transfer>>,
     },

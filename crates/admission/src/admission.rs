@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 use tidewater_protocol::{
-    Block, Epoch, Parameters, Receipt, Timestamp, Transfer, TransferError, TransferId,
+    Block, Epoch, Now, Parameters, Receipt, Transfer, TransferError, TransferId, Uptime,
     ValidatorIndex,
 };
 use tidewater_replica::Screening;
@@ -74,12 +74,12 @@ pub struct Admission<C> {
     waiters: Waiters<C>,
     held: Held<C>,
     /// When a sweep asked whether the validator is current, and the last ticket at that time.
-    question: Option<(Timestamp, u64)>,
+    question: Option<(Uptime, u64)>,
     /// The ledger holds all that was acked before this ticket was given (C9).
     confirmed_ticket: u64,
     /// By ticket, what the validator has yet to give its verdict on. Never iterated.
     submitted: HashMap<u64, (Origin<C>, Vec<TransferId>)>,
-    kept_apart_until: Timestamp,
+    kept_apart_until: Uptime,
     /// Output: take these after each call.
     pub actions: Vec<Action<C>>,
 }
@@ -100,7 +100,7 @@ impl<C: Clone> Admission<C> {
             question: None,
             confirmed_ticket: 0,
             submitted: HashMap::new(),
-            kept_apart_until: Timestamp(0),
+            kept_apart_until: Uptime(0),
             actions: Vec::new(),
         }
     }
@@ -122,7 +122,7 @@ impl<C: Clone> Admission<C> {
 
     /// How long the client's next request is to stay unread, because so many of its transfers have
     /// just been refused.
-    pub fn backpressure(&self, now: Timestamp, client: ClientId) -> Duration {
+    pub fn backpressure(&self, now: Uptime, client: ClientId) -> Duration {
         self.backpressure.wait_of(now, client)
     }
 
@@ -130,7 +130,7 @@ impl<C: Clone> Admission<C> {
     /// `sheddable`, those for which there is no room to spare are refused at once.
     pub fn submit(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         client: ClientId,
         connection: C,
         mut transfers: Vec<(TransferId, Transfer)>,
@@ -153,17 +153,20 @@ impl<C: Clone> Admission<C> {
 
     /// A worker that was called is free. It is to run this, and pass the result to
     /// [`Self::on_checked`].
-    pub fn next_check(&mut self, now: Timestamp) -> Check<C> {
+    pub fn next_check(&mut self, now: Now) -> Check<C> {
         let mut group = self.queue.start_group();
         while let Some(submission) = self.queue.pop_for(&mut group) {
             group.extend(self.shed(now, submission));
         }
-        self.call_worker(now);
-        Check { submissions: group.by_client(), may_mix_clients: self.kept_apart_until <= now }
+        self.call_worker(now.uptime);
+        Check {
+            submissions: group.by_client(),
+            may_mix_clients: self.kept_apart_until <= now.uptime,
+        }
     }
 
     /// Signatures have been checked.
-    pub fn on_checked(&mut self, now: Timestamp, checked: Checked<C>) {
+    pub fn on_checked(&mut self, now: Uptime, checked: Checked<C>) {
         let Checked { submissions, verdicts, epoch, deadline_limit } = checked;
         if verdicts.iter().any(|verdict| matches!(verdict, Err(TransferError::BadSignature))) {
             self.kept_apart_until = now + KEPT_APART_FOR;
@@ -193,11 +196,11 @@ impl<C: Clone> Admission<C> {
     }
 
     /// The ledger has been asked. Those that could still enter the log go to the validator.
-    pub fn on_screened(&mut self, now: Timestamp, Screened { screen, screenings }: Screened<C>) {
+    pub fn on_screened(&mut self, now: Now, Screened { screen, screenings }: Screened<C>) {
         let Screen { ticket, mut origin, transfers: sound, is_current } = screen;
         let (mut new, mut repeats, mut doubted) = (Vec::new(), Vec::new(), Vec::new());
         for ((id, transfer), screening) in sound.into_iter().zip(screenings) {
-            match (screening, objection(screening, id.deadline() < now)) {
+            match (screening, objection(screening, id.deadline() < now.ledger)) {
                 (Screening::Logged(position), _) => repeats.push((id, Clue::Logged(position))),
                 (Screening::Late, _) => repeats.push((id, Clue::None)),
                 (_, Some(reason)) if is_current => self.withdraw(id, ticket, reason.into()),
@@ -212,7 +215,7 @@ impl<C: Clone> Admission<C> {
         if !doubted.is_empty() {
             let origin = origin.split_off(doubted.iter().map(|(_, it)| it.bytes().len()).sum());
             let screen = Screen { ticket, origin, transfers: doubted, is_current };
-            self.hold(now, Doubt::Screened(screen));
+            self.hold(now.uptime, Doubt::Screened(screen));
         }
         if new.is_empty() {
             return self.queue.release(&origin);
@@ -224,7 +227,7 @@ impl<C: Clone> Admission<C> {
     }
 
     /// The validator, which is in `epoch`, has executed all that had been acked by `as_of`.
-    pub fn on_current(&mut self, as_of: Timestamp, epoch: Epoch) {
+    pub fn on_current(&mut self, as_of: Uptime, epoch: Epoch) {
         if let Some((_, ticket)) = self.question.take_if(|(asked_at, _)| *asked_at <= as_of) {
             self.confirmed_ticket = ticket;
         }
@@ -250,7 +253,7 @@ impl<C: Clone> Admission<C> {
 
     /// The validator cannot confirm that it is current.
     pub fn on_behind(&mut self) {
-        self.give_up_held_since(Timestamp::NEVER);
+        self.give_up_held_since(Uptime::NEVER);
     }
 
     /// Repeats have been looked up.
@@ -278,7 +281,7 @@ impl<C: Clone> Admission<C> {
     /// The validator has taken or refused each of the transfers of `ticket`.
     pub fn on_verdicts(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         ticket: u64,
         verdicts: &[Result<(), validator::Refusal>],
     ) {
@@ -314,7 +317,7 @@ impl<C: Clone> Admission<C> {
     }
 
     /// The validator has committed a block.
-    pub fn on_committed(&mut self, now: Timestamp, block: &Block) {
+    pub fn on_committed(&mut self, now: Uptime, block: &Block) {
         let headers = block.certificates().iter().map(|certificate| &certificate.statement);
         let own = headers.filter(|header| header.author == self.me);
         if let Some(sealed_at) = own.map(|header| header.not_before).max() {
@@ -338,17 +341,17 @@ impl<C: Clone> Admission<C> {
 
     /// Ends the waits that are well past their deadlines, and those of clients that have left.
     /// Looks for the receipts of some that remain: not every block's signatures come unasked.
-    pub fn sweep(&mut self, now: Timestamp, is_closed: impl Fn(&C) -> bool) {
-        self.give_up_held_since(now - LONGEST_HOLD);
-        self.backpressure.sweep(now);
-        for (id, waiter) in self.waiters.sweep(now - WAIT_PAST_DEADLINE, is_closed) {
+    pub fn sweep(&mut self, now: Now, is_closed: impl Fn(&C) -> bool) {
+        self.give_up_held_since(now.uptime - LONGEST_HOLD);
+        self.backpressure.sweep(now.uptime);
+        for (id, waiter) in self.waiters.sweep(now.ledger - WAIT_PAST_DEADLINE, is_closed) {
             let answer = if waiter.is_unacked { Answer::Pending(id) } else { Answer::Behind(id) };
             self.actions.push(Action::Answer(waiter.connection, answer));
         }
         let waiting = self.waiters.next_long_waiting(MAX_LOOKED_UP_AGAIN);
         // C9: their waits will soon end. One poll for each sweep serves them all.
-        if waiting.iter().any(|id| id.deadline() < now) {
-            self.question.get_or_insert((now, self.waiters.last_ticket()));
+        if waiting.iter().any(|id| id.deadline() < now.ledger) {
+            self.question.get_or_insert((now.uptime, self.waiters.last_ticket()));
             self.actions.push(Action::ConfirmCurrent);
         }
         if !waiting.is_empty() {
@@ -358,12 +361,12 @@ impl<C: Clone> Admission<C> {
         }
     }
 
-    fn hold(&mut self, now: Timestamp, doubt: Doubt<C>) {
+    fn hold(&mut self, now: Uptime, doubt: Doubt<C>) {
         self.held.push(now, doubt);
         self.actions.push(Action::ConfirmCurrent);
     }
 
-    fn give_up_held_since(&mut self, time: Timestamp) {
+    fn give_up_held_since(&mut self, time: Uptime) {
         while let Some(doubt) = self.held.pop_since(time) {
             self.give_up(doubt);
         }
@@ -378,9 +381,10 @@ impl<C: Clone> Admission<C> {
     }
 
     /// Refuses what is not worth its check, and returns the rest.
-    fn shed(&mut self, now: Timestamp, mut submission: Submission<C>) -> Option<Submission<C>> {
+    fn shed(&mut self, clocks: Now, mut submission: Submission<C>) -> Option<Submission<C>> {
+        let now = clocks.uptime;
         let Submission { origin, transfers } = &mut submission;
-        if let Some(earliest) = self.triage.earliest_deadline(now) {
+        if let Some(earliest) = self.triage.earliest_deadline(clocks) {
             // The validator has no need of rest: it is only this transfer that comes too late.
             for (late, _) in transfers.extract_if(.., |(id, _)| id.deadline() < earliest) {
                 self.refuse(late, &origin.connection, Refusal::busy(Duration::ZERO));
@@ -399,7 +403,7 @@ impl<C: Clone> Admission<C> {
     }
 
     /// Signatures cost several times more one by one than in bulk, so under load they may gather.
-    fn call_worker(&mut self, now: Timestamp) {
+    fn call_worker(&mut self, now: Uptime) {
         if self.queue.needs_worker() {
             let may_gather = self.triage.is_busy(now) && self.queue.is_short();
             let delay = if may_gather { GATHERING_WHEN_BUSY } else { Duration::ZERO };
@@ -434,7 +438,7 @@ impl<C: Clone> Admission<C> {
 
     fn turn_away(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         client: ClientId,
         transfers: &[(TransferId, Transfer)],
         connection: &C,
@@ -475,7 +479,8 @@ fn explain(refusal: validator::Refusal) -> Refusal {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_testkit::{START, TestNetwork};
+    use tidewater_protocol::Timestamp;
+    use tidewater_testkit::{START, START_UPTIME, TestNetwork};
 
     use super::*;
 
@@ -488,9 +493,15 @@ mod tests {
                 Admission::new(ValidatorIndex(0), network.committee.parameters(), usual);
             for amount in 1..4 {
                 let transfer = network.transfer(0, 1, amount);
-                admission.submit(START, ClientId(1), (), vec![(transfer.id(), transfer)], false);
-                let checked = admission.next_check(START).run(&network.committee, START);
-                admission.on_checked(START, checked);
+                admission.submit(
+                    START_UPTIME,
+                    ClientId(1),
+                    (),
+                    vec![(transfer.id(), transfer)],
+                    false,
+                );
+                let checked = admission.next_check(START.into()).run(&network.committee, START);
+                admission.on_checked(START_UPTIME, checked);
                 if amount == 2 {
                     admission.resize(lower);
                 }
@@ -505,9 +516,15 @@ mod tests {
         let mut admission =
             Admission::new(ValidatorIndex(0), network.committee.parameters(), limits);
         let transfer = network.transfer(0, 1, 5);
-        admission.submit(START, ClientId(1), (), vec![(transfer.id(), transfer.clone())], false);
-        let checked = admission.next_check(START).run(&network.committee, START);
-        admission.on_checked(START, checked);
+        admission.submit(
+            START_UPTIME,
+            ClientId(1),
+            (),
+            vec![(transfer.id(), transfer.clone())],
+            false,
+        );
+        let checked = admission.next_check(START.into()).run(&network.committee, START);
+        admission.on_checked(START_UPTIME, checked);
         admission.leave_committee();
         let behind = Answer::refused(transfer.id(), Refusal::behind(RETRY_WHEN_BEHIND));
         assert!(matches!(admission.actions.last(), Some(Action::Answer((), it)) if *it == behind));
@@ -519,15 +536,15 @@ mod tests {
         let network = TestNetwork::new(1);
         let id = network.transfer(0, 1, 5).id();
         // A poll that began at this time is complete, and from then on look-ups find this.
-        let ending = |polled_at: Timestamp, find: fn() -> Finding| {
+        let ending = |polled_at: Uptime, find: fn() -> Finding| {
             let parameters = network.committee.parameters();
             let mut admission = Admission::new(ValidatorIndex(0), parameters, Limits::default());
             admission.waiters.add([id].into_iter(), &());
             for now in (0..5).map(|count| id.deadline() + SWEEP_INTERVAL * count) {
-                admission.sweep(now, |_| false);
+                admission.sweep(now.into(), |_| false);
                 // Before the poll, the ledger of a validator that lags has never heard of it.
                 let find = if admission.confirmed_ticket > 0 { find } else { || Finding::Open };
-                admission.on_current(polled_at.min(now), Epoch(0));
+                admission.on_current(polled_at.min(Uptime(now.0)), Epoch(0));
                 for action in std::mem::take(&mut admission.actions) {
                     match action {
                         Action::LookUpAgain(LookUp { purpose, .. }) => {
@@ -541,10 +558,10 @@ mod tests {
             }
             panic!("the wait has no end");
         };
-        assert_eq!(ending(Timestamp::NEVER, || Finding::Open), Answer::Pending(id));
-        assert_eq!(ending(START, || Finding::Open), Answer::Behind(id));
-        assert_eq!(ending(Timestamp::NEVER, || Finding::Unsigned), Answer::Behind(id));
-        assert_eq!(ending(Timestamp::NEVER, || Finding::Unreadable), Answer::Behind(id));
+        assert_eq!(ending(Uptime::NEVER, || Finding::Open), Answer::Pending(id));
+        assert_eq!(ending(START_UPTIME, || Finding::Open), Answer::Behind(id));
+        assert_eq!(ending(Uptime::NEVER, || Finding::Unsigned), Answer::Behind(id));
+        assert_eq!(ending(Uptime::NEVER, || Finding::Unreadable), Answer::Behind(id));
     }
 
     #[test]
@@ -556,10 +573,10 @@ mod tests {
         let transfer = network.transfer(0, 1, 5);
         let check_at = |admission: &mut Admission<()>, now| {
             admission.submit(now, client, (), vec![(transfer.id(), transfer.clone())], false);
-            admission.next_check(now).submissions.pop()
+            admission.next_check(Timestamp(now.0).into()).submissions.pop()
         };
-        let at = |ms| START + Duration::from_millis(ms);
-        let origin = check_at(&mut admission, START).unwrap().origin;
+        let at = |ms| START_UPTIME + Duration::from_millis(ms);
+        let origin = check_at(&mut admission, START_UPTIME).unwrap().origin;
         admission.submitted.insert(0, (origin, vec![transfer.id()]));
         admission.on_verdicts(at(200), 0, &[Err(validator::Refusal::Behind)]);
         assert!(!admission.backpressure(at(200), client).is_zero());
@@ -580,10 +597,10 @@ mod tests {
         let taken_beside = |others| {
             let mut admission = Admission::new(ValidatorIndex(0), &parameters, Limits::default());
             let copies = |count| vec![(transfer.id(), transfer.clone()); count];
-            for now in (0..1000).map(|ms| START + Duration::from_millis(ms)) {
+            for now in (0..1000).map(|ms| START_UPTIME + Duration::from_millis(ms)) {
                 admission.submit(now, ClientId(1), "other", copies(others), false);
                 admission.submit(now, ClientId(2), "large", copies(30), true);
-                admission.next_check(now);
+                admission.next_check(Timestamp(now.0).into());
             }
             let refusals = |client| {
                 let is_refusal = |it: &&_| matches!(it, Action::Answer(to, _) if *to == client);
@@ -614,15 +631,15 @@ mod tests {
                     false,
                 );
             }
-            admission.next_check(now)
+            admission.next_check(Timestamp(now.0).into())
         };
 
-        let check = check_at(&mut admission, START);
+        let check = check_at(&mut admission, START_UPTIME);
         assert_eq!(check.group_sizes().count(), 1);
         let checked = check.run(&network.committee, START);
         assert!(matches!(checked.verdicts[..], [Ok(_), Err(TransferError::BadSignature)]));
-        admission.on_checked(START, checked);
-        let times = [START, START + KEPT_APART_FOR];
+        admission.on_checked(START_UPTIME, checked);
+        let times = [START_UPTIME, START_UPTIME + KEPT_APART_FOR];
         assert_eq!(times.map(|now| check_at(&mut admission, now).group_sizes().count()), [2, 1]);
     }
 }

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use tidewater_protocol::Timestamp;
+use tidewater_protocol::Uptime;
 use tidewater_validator::ClientId;
 
 /// So much of a client's share may be used at once.
@@ -19,7 +19,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(1);
 pub(crate) struct Backpressure {
     refusals_per_s: f64,
     /// When each client that was lately refused will have paid for that.
-    paid_at: HashMap<ClientId, Timestamp>,
+    paid_at: HashMap<ClientId, Uptime>,
 }
 
 impl Backpressure {
@@ -27,7 +27,7 @@ impl Backpressure {
         Self { refusals_per_s, paid_at: HashMap::new() }
     }
 
-    pub fn charge(&mut self, now: Timestamp, client: ClientId, refusals: usize) {
+    pub fn charge(&mut self, now: Uptime, client: ClientId, refusals: usize) {
         if refusals == 0 {
             return;
         }
@@ -38,19 +38,19 @@ impl Backpressure {
     }
 
     /// How long the client's next request is to stay unread.
-    pub fn wait_of(&self, now: Timestamp, client: ClientId) -> Duration {
+    pub fn wait_of(&self, now: Uptime, client: ClientId) -> Duration {
         self.paid_at.get(&client).map_or(Duration::ZERO, |it| it.since(now).min(LONGEST_WAIT))
     }
 
     /// Forgets the clients that owe nothing, and debts from before the clock was set back.
-    pub fn sweep(&mut self, now: Timestamp) {
+    pub fn sweep(&mut self, now: Uptime) {
         self.paid_at.retain(|_, paid_at| (now - BURST..=now + LONGEST_WAIT).contains(paid_at));
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tidewater_testkit::START;
+    use tidewater_testkit::START_UPTIME;
 
     use super::*;
 
@@ -58,14 +58,14 @@ mod tests {
     fn clients_share_the_refusals_and_only_one_that_is_over_its_share_waits() {
         let (mut backpressure, [modest, greedy]) =
             (Backpressure::new(1_000.0), [1, 2].map(ClientId));
-        backpressure.charge(START, modest, 100);
-        backpressure.charge(START, greedy, 250);
-        assert_eq!(backpressure.wait_of(START, modest), Duration::ZERO);
-        assert_eq!(backpressure.wait_of(START, greedy), Duration::from_millis(500) - BURST);
+        backpressure.charge(START_UPTIME, modest, 100);
+        backpressure.charge(START_UPTIME, greedy, 250);
+        assert_eq!(backpressure.wait_of(START_UPTIME, modest), Duration::ZERO);
+        assert_eq!(backpressure.wait_of(START_UPTIME, greedy), Duration::from_millis(500) - BURST);
 
-        backpressure.charge(START, greedy, 1_000_000);
-        assert_eq!(backpressure.wait_of(START, greedy), LONGEST_WAIT);
-        backpressure.sweep(START + 2 * LONGEST_WAIT);
+        backpressure.charge(START_UPTIME, greedy, 1_000_000);
+        assert_eq!(backpressure.wait_of(START_UPTIME, greedy), LONGEST_WAIT);
+        backpressure.sweep(START_UPTIME + 2 * LONGEST_WAIT);
         assert!(backpressure.paid_at.is_empty());
     }
 }

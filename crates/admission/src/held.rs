@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 
-use tidewater_protocol::{Epoch, Timestamp, TransferId};
+use tidewater_protocol::{Epoch, TransferId, Uptime};
 use tidewater_rpc::Reason;
 
 use crate::Screen;
@@ -33,7 +33,7 @@ impl<C> Doubt<C> {
 }
 
 /// Oldest first. The waiters' limit and the queue's room bound it.
-pub(crate) struct Held<C>(VecDeque<(Timestamp, Doubt<C>)>);
+pub(crate) struct Held<C>(VecDeque<(Uptime, Doubt<C>)>);
 
 impl<C> Held<C> {
     pub fn new() -> Self {
@@ -44,12 +44,12 @@ impl<C> Held<C> {
         self.0.is_empty()
     }
 
-    pub fn push(&mut self, now: Timestamp, doubt: Doubt<C>) {
+    pub fn push(&mut self, now: Uptime, doubt: Doubt<C>) {
         self.0.push_back((now, doubt));
     }
 
     /// The oldest, if it has been held since `time` or longer.
-    pub fn pop_since(&mut self, time: Timestamp) -> Option<Doubt<C>> {
+    pub fn pop_since(&mut self, time: Uptime) -> Option<Doubt<C>> {
         self.0.pop_front_if(|(since, _)| *since <= time).map(|(_, doubt)| doubt)
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use tidewater_protocol::{Timestamp, Transfer, TransferId};
+use tidewater_protocol::{Transfer, TransferId, Uptime};
 use tidewater_rpc::{Reason, Refusal};
 use tidewater_validator::ClientId;
 
@@ -33,7 +33,7 @@ pub(crate) struct Submission<C> {
 pub(crate) struct Origin<C> {
     pub client: ClientId,
     pub connection: C,
-    pub arrived_at: Timestamp,
+    pub arrived_at: Uptime,
     size_bytes: usize,
 }
 
@@ -89,7 +89,7 @@ pub(crate) struct Queue<C> {
     waiting: Turns<ClientId, Submission<C>>,
     /// Only clients that have something waiting are listed.
     waiting_bytes: HashMap<ClientId, usize>,
-    paused_until: HashMap<ClientId, (Timestamp, Refusal)>,
+    paused_until: HashMap<ClientId, (Uptime, Refusal)>,
     is_worker_called: bool,
 }
 
@@ -112,7 +112,7 @@ impl<C: Clone> Queue<C> {
     /// No client may hold more than is still free, so a newcomer always finds room.
     pub fn join(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         client: ClientId,
         connection: &C,
         transfers: Vec<(TransferId, Transfer)>,
@@ -184,14 +184,14 @@ impl<C: Clone> Queue<C> {
     ///
     /// Turning away newcomers is not enough, since half a second's arrivals may be several
     /// seconds' work. The last in line are checked however slow the machine is.
-    pub fn is_stale(&self, now: Timestamp, origin: &Origin<C>) -> bool {
+    pub fn is_stale(&self, now: Uptime, origin: &Origin<C>) -> bool {
         now.since(origin.arrived_at) > LONGEST_WAIT
             && self.waiting_bytes.get(&origin.client) > Some(&self.group_bytes())
     }
 
     /// The validator has refused this client. Until that may have changed, checking the client's
     /// signatures would only take CPU from the transfers that were admitted.
-    pub fn pause(&mut self, now: Timestamp, origin: &Origin<C>, refusal: Refusal) {
+    pub fn pause(&mut self, now: Uptime, origin: &Origin<C>, refusal: Refusal) {
         let took = now.since(origin.arrived_at);
         let mut pause = (TIMES_THE_VERDICTS_DELAY * took).min(LONGEST_PAUSE);
         if refusal.reason == Reason::Busy {
@@ -202,7 +202,7 @@ impl<C: Clone> Queue<C> {
     }
 
     /// What the client is told, if it is paused.
-    pub fn pause_of(&self, now: Timestamp, client: ClientId) -> Option<Refusal> {
+    pub fn pause_of(&self, now: Uptime, client: ClientId) -> Option<Refusal> {
         let &(until, refusal) = self.paused_until.get(&client).filter(|it| it.0 > now)?;
         Some(if refusal.reason == Reason::Busy { Refusal::busy(until.since(now)) } else { refusal })
     }
@@ -210,7 +210,7 @@ impl<C: Clone> Queue<C> {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_testkit::{START, TestNetwork};
+    use tidewater_testkit::{START, START_UPTIME, TestNetwork};
 
     use super::*;
 
@@ -240,18 +240,18 @@ mod tests {
 
     #[test]
     fn a_client_whose_transfers_stand_still_is_turned_away_and_no_other() {
-        let (mut queue, later) = (Queue::new(CAPACITY_BYTES), START + 2 * LONGEST_WAIT);
-        assert!(queue.join(START, ClientId(1), &(), transfers(0)).is_empty());
+        let (mut queue, later) = (Queue::new(CAPACITY_BYTES), START_UPTIME + 2 * LONGEST_WAIT);
+        assert!(queue.join(START_UPTIME, ClientId(1), &(), transfers(0)).is_empty());
         assert_eq!(queue.join(later, ClientId(1), &(), transfers(0)).len(), 1);
         assert!(queue.join(later, ClientId(2), &(), transfers(0)).is_empty());
     }
 
     #[test]
     fn of_a_queue_that_stood_too_long_only_the_end_is_checked() {
-        let (mut queue, later) = (Queue::new(CAPACITY_BYTES), START + 2 * LONGEST_WAIT);
+        let (mut queue, later) = (Queue::new(CAPACITY_BYTES), START_UPTIME + 2 * LONGEST_WAIT);
         let (one, end) = (transfers(0), transfers(GROUP_TRANSFERS * TRANSFER_BYTES).len());
         for client in std::iter::repeat_n(1, 3 * end).chain([2]) {
-            assert!(queue.join(START, ClientId(client), &(), one.clone()).is_empty());
+            assert!(queue.join(START_UPTIME, ClientId(client), &(), one.clone()).is_empty());
         }
 
         let mut checked = [0, 0];
@@ -265,9 +265,9 @@ mod tests {
     fn a_greedy_client_gets_half_of_the_room_and_every_other_turn() {
         let (mut queue, all) = (Queue::new(CAPACITY_BYTES), transfers(CAPACITY_BYTES));
         let (capacity, group) = (all.len(), all[..GROUP_TRANSFERS].to_vec());
-        let turned_away = queue.join(START, ClientId(1), &(), all);
+        let turned_away = queue.join(START_UPTIME, ClientId(1), &(), all);
         assert!(turned_away.len().abs_diff(capacity / 2) <= GROUP_TRANSFERS);
-        assert!(queue.join(START, ClientId(2), &(), group).is_empty());
+        assert!(queue.join(START_UPTIME, ClientId(2), &(), group).is_empty());
 
         let mut clients = Vec::new();
         while let Some(origin) = pop(&mut queue) {

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{Parameters, Timestamp};
+use tidewater_protocol::{Parameters, Uptime};
 
 /// The validator has room to spare while it takes less than its rate cap divided by this.
 const CAP_DIVISOR: u32 = 2;
@@ -16,23 +16,23 @@ const BURST: Duration = Duration::from_millis(100);
 /// A leaky bucket that every transfer fills.
 pub(crate) struct SpareRoom {
     parameters: Parameters,
-    empty_at: Timestamp,
+    empty_at: Uptime,
 }
 
 impl SpareRoom {
     pub fn new(parameters: &Parameters) -> Self {
-        Self { parameters: parameters.clone(), empty_at: Timestamp(0) }
+        Self { parameters: parameters.clone(), empty_at: Uptime(0) }
     }
 
     /// How many of the transfers that have these sizes fit.
-    pub fn count_fitting(&self, now: Timestamp, sizes_bytes: impl Iterator<Item = usize>) -> usize {
+    pub fn count_fitting(&self, now: Uptime, sizes_bytes: impl Iterator<Item = usize>) -> usize {
         let starts = sizes_bytes.scan(self.empty_at.max(now), |empty_at, size_bytes| {
             Some(std::mem::replace(empty_at, *empty_at + self.cost(size_bytes)))
         });
         starts.take_while(|start| *start < now + BURST).count()
     }
 
-    pub fn fill(&mut self, now: Timestamp, sizes_bytes: impl Iterator<Item = usize>) {
+    pub fn fill(&mut self, now: Uptime, sizes_bytes: impl Iterator<Item = usize>) {
         let cost: Duration = sizes_bytes.map(|size_bytes| self.cost(size_bytes)).sum();
         self.empty_at = (self.empty_at.max(now) + cost).min(now + 2 * BURST);
     }

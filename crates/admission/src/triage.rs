@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::Timestamp;
+use tidewater_protocol::{Now, Timestamp, Uptime};
 
 /// How long a validator counts as busy after it has had no room for someone.
 const BUSY_MEMORY: Duration = Duration::from_secs(1);
@@ -20,31 +20,31 @@ const WAIT_FOR_BATCH: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct Triage {
-    busy_until: Timestamp,
+    busy_until: Uptime,
     /// From the sealing of our latest committed batch to the timestamp of its block.
     delay: Duration,
-    delay_counts_until: Timestamp,
+    delay_counts_until: Uptime,
 }
 
 impl Triage {
     /// Someone was refused for lack of room. Our own verdicts are no such case, or they would
     /// keep an idle validator busy.
-    pub fn on_no_room(&mut self, now: Timestamp) {
+    pub fn on_no_room(&mut self, now: Uptime) {
         self.busy_until = now + BUSY_MEMORY;
     }
 
-    pub fn is_busy(&self, now: Timestamp) -> bool {
+    pub fn is_busy(&self, now: Uptime) -> bool {
         now < self.busy_until
     }
 
-    pub fn on_batch_committed(&mut self, now: Timestamp, delay: Duration) {
+    pub fn on_batch_committed(&mut self, now: Uptime, delay: Duration) {
         (self.delay, self.delay_counts_until) = (delay.min(LONGEST_DELAY), now + DELAY_MEMORY);
     }
 
     /// The earliest deadline that is worth trying to meet, unless all are.
-    pub fn earliest_deadline(&self, now: Timestamp) -> Option<Timestamp> {
-        let delay = if now < self.delay_counts_until { self.delay } else { Duration::ZERO };
-        (now < self.busy_until).then(|| now + WAIT_FOR_BATCH + delay)
+    pub fn earliest_deadline(&self, now: Now) -> Option<Timestamp> {
+        let delay = if now.uptime < self.delay_counts_until { self.delay } else { Duration::ZERO };
+        (now.uptime < self.busy_until).then(|| now.ledger + WAIT_FOR_BATCH + delay)
     }
 }
 
@@ -57,21 +57,24 @@ mod tests {
     #[test]
     fn only_a_busy_validator_asks_for_time_and_only_as_much_as_its_batches_take() {
         let (mut triage, delay) = (Triage::default(), Duration::from_secs(2));
-        triage.on_batch_committed(NOW, delay);
-        assert_eq!(triage.earliest_deadline(NOW), None);
-        triage.on_no_room(NOW);
-        assert_eq!(triage.earliest_deadline(NOW), Some(NOW + WAIT_FOR_BATCH + delay));
-        assert_eq!(triage.earliest_deadline(NOW + BUSY_MEMORY), None);
+        triage.on_batch_committed(Uptime(NOW.0), delay);
+        assert_eq!(triage.earliest_deadline(Now::from(NOW)), None);
+        triage.on_no_room(Uptime(NOW.0));
+        assert_eq!(triage.earliest_deadline(Now::from(NOW)), Some(NOW + WAIT_FOR_BATCH + delay));
+        assert_eq!(triage.earliest_deadline(Now::from(NOW + BUSY_MEMORY)), None);
     }
 
     #[test]
     fn an_outage_does_not_shut_everybody_out() {
         let mut triage = Triage::default();
-        triage.on_batch_committed(NOW, Duration::from_secs(29));
-        triage.on_no_room(NOW);
-        assert_eq!(triage.earliest_deadline(NOW), Some(NOW + WAIT_FOR_BATCH + LONGEST_DELAY));
+        triage.on_batch_committed(Uptime(NOW.0), Duration::from_secs(29));
+        triage.on_no_room(Uptime(NOW.0));
+        assert_eq!(
+            triage.earliest_deadline(Now::from(NOW)),
+            Some(NOW + WAIT_FOR_BATCH + LONGEST_DELAY)
+        );
         let later = NOW + DELAY_MEMORY;
-        triage.on_no_room(later);
-        assert_eq!(triage.earliest_deadline(later), Some(later + WAIT_FOR_BATCH));
+        triage.on_no_room(Uptime(later.0));
+        assert_eq!(triage.earliest_deadline(Now::from(later)), Some(later + WAIT_FOR_BATCH));
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use tidewater_protocol::{
     Batch, BatchDigest, EpochShare, Epochs, Genesis, Governance, Height, LatestGovernance,
-    Position, Timestamp, Transfer, TransferId,
+    Position, Transfer, TransferId, Uptime,
 };
 use tidewater_rpc::{
     BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus,
@@ -60,10 +60,10 @@ pub trait Backend: Send + Sync + 'static {
     ) -> Result<EpochShare, Unavailable>;
 
     /// The time on its own clock, which never goes back.
-    fn now(&self) -> Timestamp;
+    fn now(&self) -> Uptime;
 
     /// Resolves once it has executed all that had been acked, anywhere, by that time of its own.
-    async fn confirm_current(&self, as_of: Timestamp) -> Result<(), Unavailable>;
+    async fn confirm_current(&self, as_of: Uptime) -> Result<(), Unavailable>;
 
     /// Those of `ids` that it can tell from memory are not in its log.
     async fn unlogged(

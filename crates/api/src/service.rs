@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::{Stream, stream};
 use tidewater_protocol::{
     Batch, BatchDigest, CertifiedHandover, Currency, Digest, Epoch, EpochShare, Genesis,
-    Governance, Height, LatestGovernance, Position, Timestamp, TransferId, codec,
+    Governance, Height, LatestGovernance, Position, TransferId, Uptime, codec,
 };
 use tidewater_rpc::{
     BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, MAX_PAGE_RECORDS,
@@ -89,12 +89,12 @@ impl Service {
     }
 
     /// The time on the validator's own clock.
-    pub fn now(&self) -> Timestamp {
+    pub fn now(&self) -> Uptime {
         self.backend.now()
     }
 
     /// Those of `ids` for which nobody had a receipt at `as_of`, if it can tell (C9).
-    pub async fn unacked(&self, as_of: Timestamp, ids: Vec<TransferId>) -> Option<Vec<TransferId>> {
+    pub async fn unacked(&self, as_of: Uptime, ids: Vec<TransferId>) -> Option<Vec<TransferId>> {
         if ids.is_empty() || self.backend.confirm_current(as_of).await.is_err() {
             return None;
         }

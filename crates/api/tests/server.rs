@@ -20,7 +20,7 @@ use tidewater_api::{
 };
 use tidewater_protocol::{
     Action, Batch, BatchDigest, Currency, Digest, EpochShare, Epochs, Genesis, Governance, Height,
-    LatestGovernance, Outcome, Position, Timestamp, Transfer, TransferId,
+    LatestGovernance, Outcome, Position, Timestamp, Transfer, TransferId, Uptime,
 };
 use tidewater_rpc::proto::tidewater_client::TidewaterClient;
 use tidewater_rpc::proto::{FollowLogRequest, SubmitRequest};
@@ -120,8 +120,8 @@ impl Backend for Notes {
     fn governance(&self) -> Arc<Governance> {
         Arc::new(Governance::new(&TestNetwork::new(1).committee))
     }
-    fn now(&self) -> Timestamp {
-        Timestamp(0)
+    fn now(&self) -> Uptime {
+        Uptime(0)
     }
 
     async fn unlogged(
@@ -132,7 +132,7 @@ impl Backend for Notes {
         Ok(ids)
     }
 
-    async fn confirm_current(&self, _: Timestamp) -> Result<(), Unavailable> {
+    async fn confirm_current(&self, _: Uptime) -> Result<(), Unavailable> {
         Ok(())
     }
     fn epochs(&self) -> Epochs {

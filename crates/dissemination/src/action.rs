@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Batch, BatchDigest, Certificate, Recipients, Timestamp, ValidatorIndex, Verified,
+    Batch, BatchDigest, Certificate, Now, Recipients, Uptime, ValidatorIndex, Verified,
 };
 
 use crate::job::Work;
@@ -66,7 +66,9 @@ pub enum Admission {
 
 /// What every part needs while it handles one input.
 pub(crate) struct Step<'a> {
-    pub now: Timestamp,
+    pub now: Uptime,
+    /// The same moment on all clocks.
+    pub clocks: Now,
     pub limits: Limits,
     pub out: &'a mut Vec<Action>,
 }

@@ -1,33 +1,43 @@
 //! A token bucket that may go into debt, so that no item is too large for it.
 
+use std::ops::{Add, Sub};
 use std::time::Duration;
 
-use tidewater_protocol::Timestamp;
+use tidewater_protocol::{Timestamp, Uptime};
+
+/// A time on either clock.
+pub(crate) trait Time:
+    Copy + Default + Ord + Add<Duration, Output = Self> + Sub<Duration, Output = Self>
+{
+}
+
+impl Time for Uptime {}
+impl Time for Timestamp {}
 
 #[derive(Clone, Debug)]
-pub(crate) struct Bucket {
+pub(crate) struct Bucket<T = Uptime> {
     rate_per_s: u64,
     burst: Duration,
     /// When everything spent so far will have been earned.
-    paid_at: Timestamp,
+    paid_at: T,
 }
 
-impl Bucket {
+impl<T: Time> Bucket<T> {
     /// A full bucket that holds what it earns in `burst`.
     pub fn new(rate_per_s: u64, burst: Duration) -> Self {
-        Self { rate_per_s, burst, paid_at: Timestamp(0) }
+        Self { rate_per_s, burst, paid_at: T::default() }
     }
 
-    pub fn empty(&mut self, now: Timestamp) {
+    pub fn empty(&mut self, now: T) {
         self.paid_at = self.paid_at.max(now);
     }
 
     /// When it is next out of debt.
-    pub fn opens_at(&self) -> Timestamp {
+    pub fn opens_at(&self) -> T {
         self.paid_at
     }
 
-    pub fn spend(&mut self, now: Timestamp, tokens: u64) {
+    pub fn spend(&mut self, now: T, tokens: u64) {
         self.paid_at = self.paid_at.max(now - self.burst) + self.cost(tokens);
     }
 
@@ -37,7 +47,7 @@ impl Bucket {
     }
 
     /// Takes on the most debt that can be left of spending `tokens` while it was open at `time`.
-    pub fn recall(&mut self, time: Timestamp, tokens: u64) {
+    pub fn recall(&mut self, time: T, tokens: u64) {
         self.empty(time + self.cost(tokens));
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Bans, BatchDigest, BatchHeader, Certificate, Committee, Share, SignerSet, Tally, Timestamp,
+    Bans, BatchDigest, BatchHeader, Certificate, Committee, Share, SignerSet, Tally, Uptime,
     ValidatorIndex,
 };
 
@@ -78,7 +78,7 @@ impl Collector {
     }
 
     /// Drops a liar's shares, and says whether it is news that it lies.
-    pub fn ban(&mut self, now: Timestamp, liar: ValidatorIndex) -> bool {
+    pub fn ban(&mut self, now: Uptime, liar: ValidatorIndex) -> bool {
         let is_news = self.liars.ban(liar, now);
         if is_news {
             self.counts.values_mut().for_each(|count| count.tally.remove(self.liars.banned()));

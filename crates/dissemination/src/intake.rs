@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{BatchDigest, BatchHeader, Timestamp, ValidatorIndex};
+use tidewater_protocol::{BatchDigest, BatchHeader, Timestamp, Uptime, ValidatorIndex};
 
 use crate::action::Step;
 use crate::bucket::Bucket;
@@ -36,13 +36,13 @@ pub(crate) struct Intake {
 
 #[derive(Clone)]
 struct Account {
-    rate: RateCap,
+    rate: RateCap<Uptime>,
     /// The same cap, kept by the dates on the batches instead of by their arrival.
-    rate_by_date: RateCap,
+    rate_by_date: RateCap<Timestamp>,
     last_date: Timestamp,
     /// Batches dated before this do not count towards the cap by date.
     connected_at: Timestamp,
-    banned_until: Timestamp,
+    banned_until: Uptime,
     /// How many headers it may offer.
     offers: Bucket,
 }
@@ -56,7 +56,7 @@ impl Intake {
             rate_by_date,
             last_date: never,
             connected_at: never,
-            banned_until: never,
+            banned_until: Uptime(0),
             offers: Bucket::new(most_offered(limits), OFFERING_TIME),
         };
         let own_rooms_bytes = limits.config.intake_bytes / 4;
@@ -78,11 +78,11 @@ impl Intake {
         self.windows = (1 + lag.as_secs() / WINDOW_TIME.as_secs()).min(MAX_WINDOWS);
     }
 
-    pub fn ban(&mut self, now: Timestamp, liar: ValidatorIndex) {
+    pub fn ban(&mut self, now: Uptime, liar: ValidatorIndex) {
         self.authors[liar.as_usize()].banned_until = now + BAN_TIME;
     }
 
-    pub fn is_banned(&self, now: Timestamp, peer: ValidatorIndex) -> bool {
+    pub fn is_banned(&self, now: Uptime, peer: ValidatorIndex) -> bool {
         now < self.authors[peer.as_usize()].banned_until
     }
 
@@ -91,7 +91,7 @@ impl Intake {
     pub fn on_connected(&mut self, step: &Step, author: ValidatorIndex) {
         let account = &mut self.authors[author.as_usize()];
         account.rate_by_date = RateCap::by_date(&step.limits);
-        (account.last_date, account.connected_at) = (Timestamp(0), step.now);
+        (account.last_date, account.connected_at) = (Timestamp(0), step.clocks.ledger);
     }
 
     /// Whether a batch was sealed against the rate cap (D6). The network can bunch an honest

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_protocol::{BatchDigest, Share, Timestamp, ValidatorIndex};
+use tidewater_protocol::{BatchDigest, Share, Uptime, ValidatorIndex};
 
 use crate::action::Step;
 use crate::{BatchShare, Message};
@@ -22,7 +22,7 @@ const MAX_EARLY_FROM_EACH: u16 = 512;
 pub(crate) struct LeaderShares {
     pub leader: Option<ValidatorIndex>,
     unsent: Vec<BatchShare>,
-    send_at: Timestamp,
+    send_at: Uptime,
 }
 
 impl LeaderShares {
@@ -30,8 +30,8 @@ impl LeaderShares {
         self.unsent.extend(shares);
     }
 
-    pub fn next_wake(&self) -> Timestamp {
-        if self.unsent.is_empty() { Timestamp::NEVER } else { self.send_at }
+    pub fn next_wake(&self) -> Uptime {
+        if self.unsent.is_empty() { Uptime::NEVER } else { self.send_at }
     }
 
     pub fn advance(&mut self, step: &mut Step) {
@@ -55,16 +55,16 @@ pub(crate) struct EarlyShares {
     older: BTreeMap<BatchDigest, Vec<Share>>,
     /// How many each signer has put in `newer`.
     counts: Vec<u16>,
-    turn_over_at: Timestamp,
+    turn_over_at: Uptime,
 }
 
 impl EarlyShares {
     pub fn new(committee_size: usize) -> Self {
         let (newer, older) = Default::default();
-        Self { newer, older, counts: vec![0; committee_size], turn_over_at: Timestamp(0) }
+        Self { newer, older, counts: vec![0; committee_size], turn_over_at: Uptime(0) }
     }
 
-    pub fn keep(&mut self, now: Timestamp, digest: BatchDigest, share: Share) {
+    pub fn keep(&mut self, now: Uptime, digest: BatchDigest, share: Share) {
         if self.turn_over_at <= now {
             self.turn_over_at = now + EARLY_FOR;
             self.older = std::mem::take(&mut self.newer);

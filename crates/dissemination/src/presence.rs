@@ -2,44 +2,44 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{Timestamp, ValidatorIndex};
+use tidewater_protocol::{Uptime, ValidatorIndex};
 
 const LIVE_FOR: Duration = Duration::from_secs(3);
 const RECOUNT_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(crate) struct Presence {
     /// Our own entry stays zero, so we are never chosen as our own peer.
-    live_until: Vec<Timestamp>,
+    live_until: Vec<Uptime>,
     /// Until when each counts as catching up, because it has asked us for a backlog.
-    catching_up_until: Vec<Timestamp>,
+    catching_up_until: Vec<Uptime>,
     round_trips: Vec<Option<Duration>>,
     live_validators: usize,
-    recount_at: Timestamp,
+    recount_at: Uptime,
 }
 
 impl Presence {
     pub fn new(committee_size: usize) -> Self {
         Self {
-            live_until: vec![Timestamp(0); committee_size],
-            catching_up_until: vec![Timestamp(0); committee_size],
+            live_until: vec![Uptime(0); committee_size],
+            catching_up_until: vec![Uptime(0); committee_size],
             round_trips: vec![None; committee_size],
             live_validators: committee_size,
-            recount_at: Timestamp(0),
+            recount_at: Uptime(0),
         }
     }
 
-    pub fn heard(&mut self, now: Timestamp, peer: ValidatorIndex) {
+    pub fn heard(&mut self, now: Uptime, peer: ValidatorIndex) {
         self.live_until[peer.as_usize()] = now + LIVE_FOR;
     }
 
     /// The asker may be a follower that is not in the committee.
-    pub fn asked_for_backlog(&mut self, now: Timestamp, asker: ValidatorIndex) {
+    pub fn asked_for_backlog(&mut self, now: Uptime, asker: ValidatorIndex) {
         if let Some(until) = self.catching_up_until.get_mut(asker.as_usize()) {
             *until = now + LIVE_FOR;
         }
     }
 
-    pub fn is_catching_up(&self, now: Timestamp, peer: ValidatorIndex) -> bool {
+    pub fn is_catching_up(&self, now: Uptime, peer: ValidatorIndex) -> bool {
         now < self.catching_up_until[peer.as_usize()]
     }
 
@@ -61,16 +61,16 @@ impl Presence {
     }
 
     pub fn forget(&mut self, peer: ValidatorIndex) {
-        self.live_until[peer.as_usize()] = Timestamp(0);
+        self.live_until[peer.as_usize()] = Uptime(0);
     }
 
-    pub fn is_live(&self, now: Timestamp, peer: ValidatorIndex) -> bool {
+    pub fn is_live(&self, now: Uptime, peer: ValidatorIndex) -> bool {
         now < self.live_until[peer.as_usize()]
     }
 
     /// How many validators share the work. An idle network is quiet, not dead,
     /// and with fewer than a quorum there would be no work to share.
-    pub fn live_validators(&mut self, now: Timestamp) -> usize {
+    pub fn live_validators(&mut self, now: Uptime) -> usize {
         if self.recount_at <= now {
             self.recount_at = now + RECOUNT_INTERVAL;
             let live = 1 + self.live_until.iter().filter(|&&until| now < until).count();

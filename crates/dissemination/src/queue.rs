@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use tidewater_protocol::{Timestamp, Transfer, TransferId, Verified};
+use tidewater_protocol::{Transfer, TransferId, Uptime, Verified};
 
 use crate::ClientId;
 
@@ -19,7 +19,7 @@ pub(crate) struct Pending {
     pub id: TransferId,
     pub transfer: Verified<Transfer>,
     /// Whose it is and since when, so that it can take its place in the queue again.
-    pub accepted: Option<(ClientId, Timestamp)>,
+    pub accepted: Option<(ClientId, Uptime)>,
 }
 
 impl Pending {
@@ -57,7 +57,7 @@ struct Line<Item> {
 struct Entry<Item> {
     item: Item,
     bytes: u64,
-    queued_at: Timestamp,
+    queued_at: Uptime,
 }
 
 impl<Source: Copy + Ord, Item> FairQueue<Source, Item> {
@@ -87,14 +87,14 @@ impl<Source: Copy + Ord, Item> FairQueue<Source, Item> {
     }
 
     /// How long the source's oldest item has been waiting.
-    pub fn wait_of(&self, source: Source, now: Timestamp) -> Duration {
+    pub fn wait_of(&self, source: Source, now: Uptime) -> Duration {
         let oldest = self.lines.get(&source).and_then(|line| line.entries.front());
         oldest.map_or(Duration::ZERO, |entry| now.since(entry.queued_at))
     }
 
     /// Adds an item, in the order of age. The caller has asked [`Self::has_room_for`],
     /// or is putting back something that was counted elsewhere.
-    pub fn push(&mut self, queued_at: Timestamp, source: Source, item: Item, bytes: u64) {
+    pub fn push(&mut self, queued_at: Uptime, source: Source, item: Item, bytes: u64) {
         let line = self.lines.entry(source).or_insert_with(|| {
             self.turns.insert((self.progress, source));
             Line { entries: VecDeque::new(), bytes: 0 }

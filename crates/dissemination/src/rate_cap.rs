@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{BatchHeader, Timestamp};
+use tidewater_protocol::{BatchHeader, Timestamp, Uptime};
 
-use crate::bucket::Bucket;
+use crate::bucket::{Bucket, Time};
 use crate::limits::Limits;
 
 /// What an author has saved of its cap may be spent at once. It is little, because a flooder gets
@@ -18,14 +18,14 @@ const BUNCHING: Duration = Duration::from_secs(4);
 /// A transfer or a batch costs its checks however small it is, so each has a cap of its own.
 /// Transfers count by weight.
 #[derive(Clone)]
-pub(crate) struct RateCap {
-    bytes: Bucket,
-    transfers: Bucket,
+pub(crate) struct RateCap<T> {
+    bytes: Bucket<T>,
+    transfers: Bucket<T>,
     /// In microseconds.
-    batches: Bucket,
+    batches: Bucket<T>,
 }
 
-impl RateCap {
+impl RateCap<Timestamp> {
     /// Our own cap. It starts without savings, since we may have spent them before a restart.
     pub fn for_sealing(now: Timestamp, limits: &Limits) -> Self {
         let mut cap = Self::new(limits, SAVINGS);
@@ -40,11 +40,22 @@ impl RateCap {
         Self::new(limits, 2 * SAVINGS)
     }
 
+    /// Pays what may still be owed for a batch that we sealed before a restart.
+    pub fn recall(&mut self, limits: &Limits, header: &BatchHeader) {
+        self.bytes.recall(header.not_before, header.size_bytes.into());
+        self.transfers.recall(header.not_before, header.weight.into());
+        self.batches.recall(header.not_before, limits.time_for(header).as_micros() as u64);
+    }
+}
+
+impl RateCap<Uptime> {
     /// A peer's cap, kept by when its batches arrive (D6).
     pub fn by_arrival(limits: &Limits) -> Self {
         Self::new(limits, BUNCHING)
     }
+}
 
+impl<T: Time> RateCap<T> {
     fn new(limits: &Limits, burst: Duration) -> Self {
         let transfers_per_s = limits.transfers_in(Duration::from_secs(1)) as u64;
         Self {
@@ -55,20 +66,13 @@ impl RateCap {
     }
 
     /// When the next batch may go.
-    pub fn opens_at(&self) -> Timestamp {
+    pub fn opens_at(&self) -> T {
         self.bytes.opens_at().max(self.transfers.opens_at()).max(self.batches.opens_at())
     }
 
-    pub fn spend(&mut self, now: Timestamp, limits: &Limits, header: &BatchHeader) {
+    pub fn spend(&mut self, now: T, limits: &Limits, header: &BatchHeader) {
         self.bytes.spend(now, header.size_bytes.into());
         self.transfers.spend(now, header.weight.into());
         self.batches.spend(now, limits.time_for(header).as_micros() as u64);
-    }
-
-    /// Pays what may still be owed for a batch that we sealed before a restart.
-    pub fn recall(&mut self, limits: &Limits, header: &BatchHeader) {
-        self.bytes.recall(header.not_before, header.size_bytes.into());
-        self.transfers.recall(header.not_before, header.weight.into());
-        self.batches.recall(header.not_before, limits.time_for(header).as_micros() as u64);
     }
 }

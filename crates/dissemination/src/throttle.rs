@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{BatchHeader, Timestamp};
+use tidewater_protocol::{BatchHeader, Timestamp, Uptime};
 
 use crate::action::Step;
 use crate::limits::Limits;
@@ -37,7 +37,7 @@ pub(crate) struct Throttle {
     /// our peers' usual is still no less than this.
     least_usual_bytes: f64,
     max_faulty: usize,
-    counted_at: Timestamp,
+    counted_at: Uptime,
 }
 
 impl Throttle {
@@ -95,7 +95,7 @@ impl Throttle {
             && f64::from(header.size_bytes) > largest_bytes as f64 * intervals
     }
 
-    fn recount(&mut self, now: Timestamp) {
+    fn recount(&mut self, now: Uptime) {
         let time = now.since(self.counted_at);
         if time >= RECOUNT_INTERVAL {
             self.counted_at = now;

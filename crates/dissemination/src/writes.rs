@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{Batch, Timestamp};
+use tidewater_protocol::{Batch, Uptime};
 
 use crate::Action;
 use crate::action::Step;
@@ -16,7 +16,7 @@ pub(crate) struct Writes {
     /// Set from a failed write until one succeeds.
     is_full: bool,
     failed: Vec<Batch>,
-    retry_at: Timestamp,
+    retry_at: Uptime,
 }
 
 impl Writes {
@@ -42,14 +42,14 @@ impl Writes {
         self.is_full = !self.failed.is_empty();
     }
 
-    pub fn failed(&mut self, now: Timestamp, batch: Batch) {
+    pub fn failed(&mut self, now: Uptime, batch: Batch) {
         self.is_full = true;
         self.failed.push(batch);
         self.retry_at = now + RETRY_INTERVAL;
     }
 
-    pub fn next_wake(&self) -> Timestamp {
-        if self.failed.is_empty() { Timestamp::NEVER } else { self.retry_at }
+    pub fn next_wake(&self) -> Uptime {
+        if self.failed.is_empty() { Uptime::NEVER } else { self.retry_at }
     }
 
     pub fn retry(&mut self, step: &mut Step) {

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tidewater_admission::{Action, Admission, LookUp, SWEEP_INTERVAL};
 use tidewater_api::{Answer, Answers, Caller};
 use tidewater_protocol::{
-    Block, CertifiedResults, Committee, Epoch, Receipt, Timestamp, Transfer, Verified,
+    Block, CertifiedResults, Committee, Epoch, Now, Receipt, Transfer, Uptime, Verified,
 };
 use tidewater_validator::{ClientId, Input, Refusal};
 use tokio::sync::Semaphore;
@@ -60,7 +60,7 @@ impl AdmissionDriver {
 
     /// How long the client's next submission is to stay unread.
     pub(crate) fn backpressure(&self, client: ClientId) -> Duration {
-        self.machine.lock().backpressure(self.clock.now(), client)
+        self.machine.lock().backpressure(self.clock.now().uptime, client)
     }
 
     /// Queues transfers for their check.
@@ -73,21 +73,23 @@ impl AdmissionDriver {
         self.metrics.submitted.inc_by(transfers.len() as u64);
         let transfers = transfers.into_iter().map(|transfer| (transfer.id(), transfer)).collect();
         let is_sheddable = answers.is_sheddable();
-        self.step(|machine, now| machine.submit(now, client, answers, transfers, is_sheddable));
+        self.step(|machine, now| {
+            machine.submit(now.uptime, client, answers, transfers, is_sheddable)
+        });
     }
 
     /// Checks the next group in the queue. It takes milliseconds, and belongs on a worker.
     pub(crate) fn check(self: &Arc<Self>, committee: &Committee) {
-        let checked = self.step(Admission::next_check).run(committee, self.clock.now());
-        self.step(|machine, now| machine.on_checked(now, checked));
+        let checked = self.step(Admission::next_check).run(committee, self.clock.now().ledger);
+        self.step(|machine, now| machine.on_checked(now.uptime, checked));
     }
 
     pub(crate) fn on_verdicts(self: &Arc<Self>, ticket: u64, verdicts: &[Result<(), Refusal>]) {
-        self.step(|machine, now| machine.on_verdicts(now, ticket, verdicts));
+        self.step(|machine, now| machine.on_verdicts(now.uptime, ticket, verdicts));
     }
 
     /// Screening may wait for the ledger's lock, which the core must not.
-    pub(crate) fn on_current(self: &Arc<Self>, as_of: Timestamp, epoch: Epoch) {
+    pub(crate) fn on_current(self: &Arc<Self>, as_of: Uptime, epoch: Epoch) {
         if self.machine.lock().awaits_confirmation() {
             let this = self.clone();
             self.queries.run_blocking(move || this.step(|it, _| it.on_current(as_of, epoch)));
@@ -108,7 +110,7 @@ impl AdmissionDriver {
     }
 
     pub(crate) fn on_committed(self: &Arc<Self>, block: &Block) {
-        self.step(|machine, now| machine.on_committed(now, block));
+        self.step(|machine, now| machine.on_committed(now.uptime, block));
     }
 
     /// The main loop of the thread that turns certified results into receipts for those who wait.
@@ -161,7 +163,7 @@ impl AdmissionDriver {
         });
     }
 
-    fn step<T>(self: &Arc<Self>, event: impl FnOnce(&mut Admission<Answers>, Timestamp) -> T) -> T {
+    fn step<T>(self: &Arc<Self>, event: impl FnOnce(&mut Admission<Answers>, Now) -> T) -> T {
         let mut machine = self.machine.lock();
         let result = event(&mut machine, self.clock.now());
         let actions = std::mem::take(&mut machine.actions);

@@ -13,7 +13,7 @@ use tidewater_api::{
 };
 use tidewater_protocol::{
     Batch, BatchDigest, EpochShare, Epochs, Genesis, Governance, Height, LatestGovernance,
-    LatestHeight, Position, Statement, Timestamp, Transfer, TransferId,
+    LatestHeight, Position, Statement, Transfer, TransferId, Uptime,
 };
 use tidewater_replica::{self as replica, Entry, ReadError, Reader, UnprovenEntry};
 use tidewater_validator::Input;
@@ -48,11 +48,11 @@ impl Backend for NodeBackend {
         self.read(caller, move |_, seat| sign(seat, &latest)).await
     }
 
-    fn now(&self) -> Timestamp {
-        self.0.clock.now()
+    fn now(&self) -> Uptime {
+        self.0.clock.now().uptime
     }
 
-    async fn confirm_current(&self, as_of: Timestamp) -> Result<(), Unavailable> {
+    async fn confirm_current(&self, as_of: Uptime) -> Result<(), Unavailable> {
         if !self.0.queries.seems_current() {
             return Err(Unavailable::Behind);
         }

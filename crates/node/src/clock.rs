@@ -1,13 +1,12 @@
 //! The machine's clocks, as the validator's [`Timekeeper`] reads them.
 
-use std::hash::{BuildHasher, RandomState};
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use parking_lot::{Mutex, MutexGuard};
 use rustix::time::{ClockId, clock_gettime};
-use tidewater_protocol::Timestamp;
-use tidewater_validator::{ClockFault, ClockReading, Restored, Timekeeper};
+use tidewater_protocol::{Now, Timestamp, Uptime};
+use tidewater_validator::{Action, ClockFault, ClockReading, Input, Restored, Timekeeper};
 
 use crate::setup::{Date, Seat};
 
@@ -26,16 +25,6 @@ pub(crate) fn time_since_boot() -> Duration {
     time.try_into().expect("the machine has booted")
 }
 
-/// Tells this boot of this machine from all others (T7). If the kernel does not say, each process
-/// counts as a boot of its own.
-static BOOT: LazyLock<u64> =
-    LazyLock::new(|| kernels_boot_id().unwrap_or_else(|| RandomState::new().hash_one(())));
-
-fn kernels_boot_id() -> Option<u64> {
-    let id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
-    u64::from_str_radix(id.replace('-', "").get(..16)?, 16).ok()
-}
-
 pub(crate) struct Clock {
     sources: (SteadyClock, WallClock),
     timekeeper: Mutex<Timekeeper>,
@@ -48,16 +37,21 @@ impl Clock {
         seat: &Seat,
         confirmed: Option<Date>,
     ) -> Self {
-        // T4: a guest dates no block, and has only its own clock to tell it that it lags.
+        // T3: a guest dates no block, and has only its own clock to tell it that it lags.
         let confirmed =
             if seat.is_member() { confirmed.map(Date::end) } else { Some(Timestamp::NEVER) };
         let timekeeper = Timekeeper::new(read(&sources), restored, &seat.committee, confirmed);
         Self { sources, timekeeper: Mutex::new(timekeeper) }
     }
 
-    pub(crate) fn now(&self) -> Timestamp {
+    pub(crate) fn now(&self) -> Now {
         let mut timekeeper = self.timekeeper();
         timekeeper.read(read(&self.sources))
+    }
+
+    pub(crate) fn on_input(&self, input: &Input, seat: &Seat, actions: &mut Vec<Action>) -> Now {
+        let mut timekeeper = self.timekeeper();
+        timekeeper.on_input(read(&self.sources), input, &seat.committee, actions)
     }
 
     pub(crate) fn fault(&self) -> Option<ClockFault> {
@@ -72,16 +66,5 @@ impl Clock {
 }
 
 fn read((steady, wall): &(SteadyClock, WallClock)) -> ClockReading {
-    ClockReading { elapsed: steady(), wall: wall().into(), boot: *BOOT }
-}
-
-#[cfg(all(test, target_os = "linux"))]
-mod tests {
-    use super::*;
-
-    /// Restarts within one process would not notice the fallback.
-    #[test]
-    fn t7_the_boot_is_the_kernels_and_so_outlives_the_process() {
-        assert_eq!(kernels_boot_id(), Some(*BOOT));
-    }
+    ClockReading { uptime: Uptime::BOOT + steady(), wall: wall().into() }
 }

@@ -77,7 +77,8 @@ impl Node {
         let evidence = EvidenceLocker::open(disk, &committee).map_err(NodeError::System)?;
         let clocks = (hooks.steady_clock, hooks.wall_clock);
         let clock = Arc::new(Clock::new(clocks, &restored, &seat, config.confirmed_date));
-        restored.carryover.hold_turn_until(mark.on_start(clock.now())?);
+        let turn_ends_at = mark.on_start(clock.now().ledger)?;
+        restored.carryover.hold_turn_until(turn_ends_at.map(|it| clock.now().uptime_at(it)));
         let (settings, newest_version) = (validator_settings(config), hooks.newest_version);
         let mut machines =
             Machines { settings, wrap: hooks.machine, newest_version, mark: mark.clone() };
@@ -120,7 +121,6 @@ impl Node {
         group.spawn("core", |parts| Core::new((machine, machines), parts, publisher).run())?;
         spawn_disk_threads(&mut group, votes, writer, keeper, config)?;
         group.spawn("receipts", |parts| parts.admission.hand_out_receipts())?;
-        group.spawn("time", threads::note_time)?;
         group.spawn("membership", threads::tend_membership)?;
         spawn_workers(&mut group, config.resources.planned_cores(), ports.api.spare_cpu())?;
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use tidewater_links::Links;
-use tidewater_protocol::{Epoch, Member, Timestamp};
+use tidewater_protocol::{Epoch, Member, Uptime};
 use tidewater_replica::{Executor, Reader};
 use tidewater_storage::Store;
 use tidewater_validator::HistoryStatus;
@@ -36,7 +36,7 @@ pub(crate) struct Parts {
     pub(crate) memory: RwLock<MemoryPlan>,
     pub(crate) max_client_connections: watch::Sender<usize>,
     /// All that had been acked by this time has been executed here (C9).
-    pub(crate) current_as_of: watch::Sender<Timestamp>,
+    pub(crate) current_as_of: watch::Sender<Uptime>,
     pub(crate) clock: Arc<Clock>,
     pub(crate) mailboxes: Arc<Mailboxes>,
     pub(crate) metrics: Arc<Metrics>,

@@ -53,9 +53,7 @@ fn serve(
     if signals.stop_catching() {
         return Ok(());
     }
-    tracing::info!(
-        "starting again from a snapshot that peers vouch for, or with a corrected clock"
-    );
+    tracing::info!("starting again from a snapshot that peers vouch for");
     log.flush();
     Err(NodeError::System(start_again()))
 }

@@ -56,7 +56,7 @@ impl Queries {
 
     /// The status runs out by itself, so that a core that has paused or hangs vouches for nothing.
     pub(crate) fn is_caught_up(&self) -> bool {
-        let (now, fault) = (self.clock.now(), self.clock.fault());
+        let (now, fault) = (self.clock.now().uptime, self.clock.fault());
         let status = &self.progress.borrow().status;
         status.readiness.is_caught_up() && now < status.silent_from && fault.is_none()
     }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    BatchDigest, Block, Certificate, Commit, CommitCertificate, Height, Recipients, Round,
-    Timestamp, ValidatorIndex, Verified,
+    BatchDigest, Block, Certificate, Commit, CommitCertificate, Height, Recipients, Round, Uptime,
+    ValidatorIndex, Verified,
 };
 
 use crate::{DoubleVote, Job, Message, Past, VotingRecord};
@@ -62,7 +62,7 @@ pub struct Restored {
     pub past: Past,
     /// What [`crate::Ordering::deposed_at`] said as the epoch before ended. A liar can force a
     /// handover, and must not get the lead more often by that.
-    pub deposed_at: Vec<Timestamp>,
+    pub deposed_at: Vec<Uptime>,
     /// Who proposed the last block of that epoch, if the members are still the same (L5).
     pub incumbent: Option<ValidatorIndex>,
 }

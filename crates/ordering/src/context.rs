@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Bans, Block, Committee, Height, Recipients, Round, Timestamp, ValidatorIndex, Vote,
+    Bans, Block, Committee, Height, Now, Recipients, Round, Uptime, ValidatorIndex, Vote,
 };
 
 use crate::job::Task;
@@ -17,12 +17,14 @@ use crate::{Action, Job, Message, SyncInfo};
 pub(crate) struct View {
     pub committee: Arc<Committee>,
     pub me: ValidatorIndex,
-    pub now: Timestamp,
+    pub now: Uptime,
+    /// The same moment on all clocks.
+    pub clocks: Now,
     pub round: Round,
     /// Nobody leads an election until one of its candidates is certified.
     pub leader: Option<ValidatorIndex>,
     /// When the round became an election, if the one before it timed out.
-    pub election_began_at: Option<Timestamp>,
+    pub election_began_at: Option<Uptime>,
     pub safety: Safety,
     pub timing: Timing,
     pub peers: Peers,
@@ -68,7 +70,7 @@ impl View {
     }
 
     /// When the slowest honest voter will vote, give or take a message's way, if the round is an election.
-    pub fn window_closes_at(&self) -> Option<Timestamp> {
+    pub fn window_closes_at(&self) -> Option<Uptime> {
         Some(self.election_began_at? + self.timing.election_window())
     }
 
@@ -80,12 +82,12 @@ impl View {
     /// L6: from when this round may close. Only a commit ends a recovery, since a QC could be one
     /// that liars made in private. And an election's winner that could close its round at once
     /// could pass the lead back to a deposed leader, and could choose between two draws each time.
-    pub fn may_close_from(&self) -> Timestamp {
+    pub fn may_close_from(&self) -> Uptime {
         const SHORTEST_ELECTED_ROUND: Duration = Duration::from_secs(2);
         if self.is_recovering() {
-            return Timestamp::NEVER;
+            return Uptime::NEVER;
         }
-        self.election_began_at.map_or(Timestamp(0), |began_at| began_at + SHORTEST_ELECTED_ROUND)
+        self.election_began_at.map_or(Uptime(0), |began_at| began_at + SHORTEST_ELECTED_ROUND)
     }
 
     /// The most certificates in a block.
@@ -94,25 +96,25 @@ impl View {
     }
 
     /// V2: nobody votes for a block that is dated too far ahead of its own clock.
-    pub fn earliest_vote_for(&self, block: &Block) -> Timestamp {
-        block.timestamp() - self.committee.parameters().max_clock_skew()
+    pub fn earliest_vote_for(&self, block: &Block) -> Uptime {
+        self.clocks.uptime_at(block.timestamp() - self.committee.parameters().max_clock_skew())
     }
 }
 
 /// Collects the actions of one input, and the time at which there is next something to do.
 pub(crate) struct Outbox {
-    now: Timestamp,
-    wake: Timestamp,
+    now: Uptime,
+    wake: Uptime,
     actions: Vec<Action>,
     running_jobs: usize,
 }
 
 impl Outbox {
-    pub fn new(now: Timestamp) -> Self {
+    pub fn new(now: Uptime) -> Self {
         Self { now, wake: now, actions: Vec::new(), running_jobs: 0 }
     }
 
-    pub fn begin_input(&mut self, now: Timestamp) {
+    pub fn begin_input(&mut self, now: Uptime) {
         self.now = now;
     }
 
@@ -120,17 +122,17 @@ impl Outbox {
         actions.append(&mut self.actions);
     }
 
-    pub fn next_wake(&self) -> Timestamp {
+    pub fn next_wake(&self) -> Uptime {
         self.wake
     }
 
     /// Call it only before every part is asked to set its alarms again.
     pub fn clear_alarms(&mut self) {
-        self.wake = Timestamp::NEVER;
+        self.wake = Uptime::NEVER;
     }
 
     /// Whether `time` has come. If not, this validator will wake then.
-    pub fn is_due(&mut self, time: Timestamp) -> bool {
+    pub fn is_due(&mut self, time: Uptime) -> bool {
         if time > self.now {
             self.wake = self.wake.min(time);
         }
@@ -138,7 +140,7 @@ impl Outbox {
     }
 
     /// Sets an alarm, and returns its time.
-    pub fn wake_after(&mut self, wait: Duration) -> Timestamp {
+    pub fn wake_after(&mut self, wait: Duration) -> Uptime {
         self.wake = self.wake.min(self.now + wait);
         self.now + wait
     }

@@ -168,7 +168,7 @@ impl Election {
         let draw = parent.draw_in(view.round);
         let ticket = view.safety.ticket(draw);
         // A candidate is never dated ahead, or a validator with a slow clock would pass it over.
-        let (timestamp, mut certificates) = pool.fill_at(view.now, &parent, view);
+        let (timestamp, mut certificates) = pool.fill_at(view.clocks.ledger, &parent, view);
         let lot = Ticket(draw).lot_of(view.me, &ticket, &view.committee);
         if self.incumbent != Some(view.me) && !is_likely_to_win(lot, view.committee.size()) {
             certificates.clear();

@@ -2,7 +2,7 @@
 
 use tidewater_protocol::{
     Certificate, CommitCertificate, CommitVote, Committee, QuorumCertificate, Round, Share, Signed,
-    SignerSet, Tally, Timestamp, ValidatorIndex, Verified, Vote,
+    SignerSet, Tally, Uptime, ValidatorIndex, Verified, Vote,
 };
 
 use crate::blocks::BatchKey;
@@ -13,14 +13,14 @@ use crate::{
 /// Work for any thread, in any order. Its [`Outcome`] must come back.
 #[derive(Clone, Debug)]
 pub struct Job {
-    pub(crate) issued_at: Timestamp,
+    pub(crate) issued_at: Uptime,
     pub(crate) task: Box<Task>,
 }
 
 /// What a [`Job`] found.
 #[derive(Clone, Debug)]
 pub struct Outcome {
-    pub(crate) issued_at: Timestamp,
+    pub(crate) issued_at: Uptime,
     pub(crate) finding: Box<Finding>,
     /// A job without a signature to check is quick on a slow CPU too, so its time says nothing.
     pub(crate) has_checked: bool,

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::Timestamp;
+use tidewater_protocol::Uptime;
 
 /// A new sample counts for 1/`WEIGHT` of the average. See also [`Lag::cap_by`].
 const WEIGHT: u32 = 8;
@@ -19,9 +19,9 @@ const STALE_AFTER: Duration = Duration::from_secs(2);
 #[derive(Debug, Default)]
 pub(crate) struct Lag {
     average: Duration,
-    sampled_at: Timestamp,
+    sampled_at: Uptime,
     /// When the last long sample that counted ended.
-    paused_until: Timestamp,
+    paused_until: Uptime,
 }
 
 impl Lag {
@@ -30,11 +30,11 @@ impl Lag {
     }
 
     /// From when the average says nothing of the present, unless another sample comes.
-    pub fn stale_at(&self) -> Timestamp {
+    pub fn stale_at(&self) -> Uptime {
         self.sampled_at + STALE_AFTER
     }
 
-    pub fn note(&mut self, began_at: Timestamp, now: Timestamp) {
+    pub fn note(&mut self, began_at: Uptime, now: Uptime) {
         let (took, was_stale) = (now.since(began_at), began_at >= self.stale_at());
         self.sampled_at = now;
         if took >= PAUSE {
@@ -60,7 +60,7 @@ impl Lag {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_testkit::START;
+    use tidewater_testkit::START_UPTIME;
 
     use super::*;
 
@@ -70,7 +70,7 @@ mod tests {
     /// Forty slow samples, which end `spacing` apart.
     fn slowed(spacing: Duration) -> Lag {
         let mut lag = Lag::default();
-        (0..40).map(|count| START + spacing * count).for_each(|at| lag.note(at, at + SLOW));
+        (0..40).map(|count| START_UPTIME + spacing * count).for_each(|at| lag.note(at, at + SLOW));
         lag
     }
 

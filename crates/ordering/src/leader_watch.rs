@@ -9,7 +9,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Block, Certificate, Height, Recipients, Round, SignerSet, Timestamp, ValidatorIndex, Verified,
+    Block, Certificate, Height, Recipients, Round, SignerSet, Timestamp, Uptime, ValidatorIndex,
+    Verified,
 };
 
 use crate::context::{Outbox, View};
@@ -47,24 +48,24 @@ pub(crate) struct LeaderWatch {
     first_round: Round,
     draw: u64,
     /// When the leader last showed a sign of life.
-    progressed_at: Timestamp,
+    progressed_at: Uptime,
     /// When the leader became known.
-    led_since: Option<Timestamp>,
+    led_since: Option<Uptime>,
     /// The heights voted for and not yet proven final, and when.
-    awaiting_commit: VecDeque<(Height, Timestamp)>,
+    awaiting_commit: VecDeque<(Height, Uptime)>,
     /// Of which round each validator last complained, and when.
-    complaints: BTreeMap<ValidatorIndex, (Round, Timestamp)>,
+    complaints: BTreeMap<ValidatorIndex, (Round, Uptime)>,
     /// Since when the leader should have known that someone gave up the round.
-    closing_owed_since: Option<Timestamp>,
+    closing_owed_since: Option<Uptime>,
     /// Whose proofs against the leader have been or are being checked.
     accusers: SignerSet,
     has_equivocated: bool,
     /// When this validator gave up, or last said so again.
-    timed_out_at: Option<Timestamp>,
+    timed_out_at: Option<Uptime>,
 }
 
 impl LeaderWatch {
-    pub fn new(now: Timestamp) -> Self {
+    pub fn new(now: Uptime) -> Self {
         Self { progressed_at: now, ..Self::default() }
     }
 
@@ -94,7 +95,8 @@ impl LeaderWatch {
 
     /// A block that is dated far back earns its leader no credit: deadlines must keep passing.
     pub fn on_progress(&mut self, timestamp: Timestamp, view: &View) {
-        let credited = view.now.min(timestamp + view.committee.parameters().max_clock_skew() * 2);
+        let fresh_until = timestamp + view.committee.parameters().max_clock_skew() * 2;
+        let credited = view.now.min(view.clocks.uptime_at(fresh_until));
         self.progressed_at = self.progressed_at.max(credited);
     }
 
@@ -102,7 +104,7 @@ impl LeaderWatch {
         self.awaiting_commit.retain(|(voted, _)| *voted > height);
     }
 
-    pub fn on_complaint(&mut self, from: ValidatorIndex, round: Round, now: Timestamp) {
+    pub fn on_complaint(&mut self, from: ValidatorIndex, round: Round, now: Uptime) {
         if round >= self.first_round {
             self.complaints.insert(from, (round, now));
         }
@@ -217,19 +219,19 @@ impl LeaderWatch {
         if is_commit_late && !may_be_hopeless { long } else { usual }
     }
 
-    fn oldest_vote_at(&self) -> Option<Timestamp> {
+    fn oldest_vote_at(&self) -> Option<Uptime> {
         self.awaiting_commit.front().map(|&(_, voted_at)| voted_at)
     }
 
     /// When a block that we voted for should be final, or the next should have come.
-    fn progress_deadline(&self, timeout: Duration, view: &View) -> Timestamp {
+    fn progress_deadline(&self, timeout: Duration, view: &View) -> Uptime {
         let is_unopened = view.tip().block.round < view.round;
         let pause = if is_unopened { Duration::ZERO } else { view.timing.idle_interval() };
-        self.oldest_vote_at().unwrap_or(Timestamp::NEVER).min(self.progressed_at + pause) + timeout
+        self.oldest_vote_at().unwrap_or(Uptime::NEVER).min(self.progressed_at + pause) + timeout
     }
 
     /// When a candidate should have its QC, or with that, should be final.
-    fn election_deadline(&self, findings: Findings<'_>, view: &View) -> Timestamp {
+    fn election_deadline(&self, findings: Findings<'_>, view: &View) -> Uptime {
         if view.leader.is_none() && findings.votes.is_deadlocked(view) {
             return view.now;
         }

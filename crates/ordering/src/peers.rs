@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tidewater_protocol::{Committee, Recipients, Timestamp, ValidatorIndex};
+use tidewater_protocol::{Committee, Now, Recipients, Timestamp, Uptime, ValidatorIndex};
 
 use crate::context::Outbox;
 use crate::lag::Lag;
@@ -43,7 +43,7 @@ impl Lasting {
 struct Peer {
     /// The last three, newest first.
     round_trips: [Duration; 3],
-    pinged_at: Timestamp,
+    pinged_at: Uptime,
     /// The quorum round trip that it claims, if it is fit to lead.
     claim: Option<Duration>,
 }
@@ -73,11 +73,11 @@ pub(crate) struct Peers {
     quorum: usize,
     interval: Duration,
     /// When this process sent its last pings, oldest first.
-    pings: VecDeque<Timestamp>,
+    pings: VecDeque<Now>,
     /// When it pinged each peer on their newest link. Kept apart, or a peer that connects again and
     /// again could push out the others.
-    greetings: BTreeMap<ValidatorIndex, Timestamp>,
-    ping_at: Timestamp,
+    greetings: BTreeMap<ValidatorIndex, Now>,
+    ping_at: Uptime,
     /// As of the last ping.
     quorum_round_trip: Option<QuorumRoundTrip>,
     /// By how much execution trails the chain.
@@ -88,7 +88,7 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
-    pub fn new(committee: &Committee, now: Timestamp) -> Self {
+    pub fn new(committee: &Committee, now: Uptime) -> Self {
         let usual = Duration::from_millis(10 * committee.size().max(100) as u64);
         let slowdown = committee.parameters().slowdown(committee.size());
         Self {
@@ -112,7 +112,7 @@ impl Peers {
     }
 
     /// Pings everyone if it is time, and says whether it was.
-    pub fn ping(&mut self, now: Timestamp, interval: Duration, out: &mut Outbox) -> bool {
+    pub fn ping(&mut self, now: Now, interval: Duration, out: &mut Outbox) -> bool {
         let is_due = out.is_due(self.ping_at);
         if is_due {
             self.execution_lag.on_ping();
@@ -121,16 +121,16 @@ impl Peers {
                 self.pings.pop_front();
             }
             self.pings.push_back(now);
-            out.send(Recipients::All, Message::Ping(now));
+            out.send(Recipients::All, Message::Ping(now.ledger));
             self.ping_at = out.wake_after(interval);
         }
         is_due
     }
 
     /// Pings a peer whose link has just come up.
-    pub fn greet(&mut self, peer: ValidatorIndex, now: Timestamp, out: &mut Outbox) {
+    pub fn greet(&mut self, peer: ValidatorIndex, now: Now, out: &mut Outbox) {
         self.greetings.insert(peer, now);
-        out.send(Recipients::One(peer), Message::Ping(now));
+        out.send(Recipients::One(peer), Message::Ping(now.ledger));
     }
 
     pub fn on_ping(&mut self, peer: ValidatorIndex, sent_at: Timestamp, now: Timestamp) {
@@ -143,20 +143,19 @@ impl Peers {
     }
 
     /// Notes the answer to a ping, and says whether this process sent that ping. An answer to an
-    /// earlier one's may predate what that process went on to sign. Its time may be later than our
-    /// start, since a process can start in the past (T3, T4).
-    pub fn on_pong(&mut self, peer: ValidatorIndex, pong: &Pong, now: Timestamp) -> bool {
-        let (pinged_at, newest) = (pong.pinged_at, now.since(pong.pinged_at));
-        let is_ours = self.pings.binary_search(&pinged_at).is_ok()
-            || self.greetings.get(&peer) == Some(&pinged_at);
+    /// earlier one's may predate what that process went on to sign.
+    pub fn on_pong(&mut self, peer: ValidatorIndex, pong: &Pong, now: Uptime) -> bool {
+        let mut ours = self.greetings.get(&peer).into_iter().chain(self.pings.iter().rev());
+        let Some(ping) = ours.find(|it| it.ledger == pong.pinged_at) else { return false };
+        let (pinged_at, newest) = (ping.uptime, now.since(ping.uptime));
         // An answer that was held up by a partition says nothing of the network as it is now.
-        if is_ours && newest <= self.memory() {
+        if newest <= self.memory() {
             let known = &mut self.peers[peer.as_usize()];
             let [last, older, _] = known.map_or([newest; 3], |known| known.round_trips);
             let claim = pong.quorum_round_trip_us.map(|it| Duration::from_micros(it.into()));
             *known = Some(Peer { round_trips: [newest, last, older], pinged_at, claim });
         }
-        is_ours
+        true
     }
 
     pub fn note_execution_lag(&mut self, lag: Duration) {
@@ -164,7 +163,7 @@ impl Peers {
     }
 
     /// Every validator runs this same job for each block, so its time compares machines.
-    pub fn on_votes_checked(&mut self, issued_at: Timestamp, now: Timestamp) {
+    pub fn on_votes_checked(&mut self, issued_at: Uptime, now: Uptime) {
         self.recent_checks.note(issued_at, now);
         self.check_time.note(self.recent_checks.average());
     }
@@ -173,34 +172,34 @@ impl Peers {
         self.interval * 3
     }
 
-    fn live(&self, peer: ValidatorIndex, now: Timestamp) -> Option<&Peer> {
+    fn live(&self, peer: ValidatorIndex, now: Uptime) -> Option<&Peer> {
         let known = self.peers.get(peer.as_usize())?.as_ref();
         known.filter(|known| now.since(known.pinged_at) <= self.memory())
     }
 
-    fn all_live(&self, now: Timestamp) -> impl Iterator<Item = &Peer> {
+    fn all_live(&self, now: Uptime) -> impl Iterator<Item = &Peer> {
         let everyone = (0..).map(ValidatorIndex).take(self.peers.len());
         everyone.filter_map(move |peer| self.live(peer, now))
     }
 
     /// Whether a peer has not answered recently, although a quorum has.
-    pub fn is_gone(&self, peer: ValidatorIndex, now: Timestamp) -> bool {
+    pub fn is_gone(&self, peer: ValidatorIndex, now: Uptime) -> bool {
         self.live(peer, now).is_none() && 1 + self.all_live(now).count() >= self.quorum
     }
 
     /// Whether a peer has answered a ping that was sent after `time`.
-    pub fn has_answered_since(&self, peer: ValidatorIndex, time: Timestamp) -> bool {
+    pub fn has_answered_since(&self, peer: ValidatorIndex, time: Uptime) -> bool {
         self.peers[peer.as_usize()].is_some_and(|known| known.pinged_at > time)
     }
 
     /// The usual round trip to a peer that has answered recently.
-    pub fn round_trip(&self, peer: ValidatorIndex, now: Timestamp) -> Option<Duration> {
+    pub fn round_trip(&self, peer: ValidatorIndex, now: Uptime) -> Option<Duration> {
         self.live(peer, now).map(|known| known.sorted()[1])
     }
 
     /// What a peer that has answered recently claims as its quorum round trip, if it is fit to
     /// lead.
-    pub fn claim_of(&self, peer: ValidatorIndex, now: Timestamp) -> Option<Duration> {
+    pub fn claim_of(&self, peer: ValidatorIndex, now: Uptime) -> Option<Duration> {
         self.live(peer, now)?.claim
     }
 
@@ -218,7 +217,7 @@ impl Peers {
     }
 
     /// Works the quorum round trip out again. There is none unless a quorum answers.
-    pub fn measure(&mut self, now: Timestamp) -> Option<QuorumRoundTrip> {
+    pub fn measure(&mut self, now: Uptime) -> Option<QuorumRoundTrip> {
         let of_quorum = |sample: usize| {
             let peers = self.all_live(now).map(|known| known.sorted()[sample]);
             let mut round_trips: Vec<_> = peers.chain([Duration::ZERO]).collect();

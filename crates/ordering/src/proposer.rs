@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_protocol::{Block, BlockHeader, Recipients, Timestamp, ValidatorIndex};
+use tidewater_protocol::{Block, BlockHeader, Recipients, Uptime, ValidatorIndex};
 
 use crate::context::{Outbox, View};
 use crate::pool::Pool;
@@ -23,8 +23,8 @@ pub(crate) const LONGEST_NEAR_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
 pub(crate) struct Proposer {
-    round_began_at: Timestamp,
-    proposed_at: Option<Timestamp>,
+    round_began_at: Uptime,
+    proposed_at: Option<Uptime>,
     /// The last proposals, in case a link has lost them.
     recent: VecDeque<Proposal>,
     /// A validator that has given up this round, as every one does that has just started,
@@ -33,7 +33,7 @@ pub(crate) struct Proposer {
 }
 
 impl Proposer {
-    pub fn new(now: Timestamp) -> Self {
+    pub fn new(now: Uptime) -> Self {
         let recent = VecDeque::new();
         Self { round_began_at: now, proposed_at: None, recent, is_closing_asked: false }
     }
@@ -89,7 +89,8 @@ impl Proposer {
         let on_the_wire = 2 * view.timing.quorum_round_trip();
         let is_late = |it: &Proposal| {
             let header = it.block.header();
-            header.height > view.proven_height() && view.now.since(header.timestamp) > on_the_wire
+            header.height > view.proven_height()
+                && view.clocks.ledger.since(header.timestamp) > on_the_wire
         };
         if self.recent.iter().any(is_late) {
             LONGEST_NEAR_INTERVAL.saturating_sub(on_the_wire)

@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidewater_protocol::{Committee, Timestamp, ValidatorIndex};
+use tidewater_protocol::{Committee, Uptime, ValidatorIndex};
 
 use crate::context::View;
 
@@ -29,33 +29,28 @@ pub(crate) type Contender = (ValidatorIndex, Duration);
 
 #[derive(Debug)]
 pub(crate) struct Succession {
-    failed_at: Vec<Option<Timestamp>>,
+    failed_at: Vec<Option<Uptime>>,
     /// The last few leaders to be deposed, newest first, and when. Those of an earlier epoch have no index.
-    deposed: VecDeque<(Option<ValidatorIndex>, Timestamp)>,
+    deposed: VecDeque<(Option<ValidatorIndex>, Uptime)>,
     /// When the present leader took the lead, and whether by an election.
-    leading_since: Timestamp,
+    leading_since: Uptime,
     was_elected: bool,
 }
 
 impl Succession {
-    pub fn new(committee: &Committee, deposed_at: &[Timestamp], now: Timestamp) -> Self {
+    pub fn new(committee: &Committee, deposed_at: &[Uptime], now: Uptime) -> Self {
         let deposed = deposed_at.iter().map(|&then| (None, then)).collect();
         let failed_at = vec![None; committee.size()];
         Self { failed_at, deposed, leading_since: now, was_elected: true }
     }
 
-    pub fn on_lead_passed(&mut self, now: Timestamp) {
+    pub fn on_lead_passed(&mut self, now: Uptime) {
         (self.leading_since, self.was_elected) = (now, false);
     }
 
     /// A round timed out, and `blamed` led it. An election that fails belongs to a recovery that has
     /// been counted already.
-    pub fn on_election(
-        &mut self,
-        blamed: Option<ValidatorIndex>,
-        was_electing: bool,
-        now: Timestamp,
-    ) {
+    pub fn on_election(&mut self, blamed: Option<ValidatorIndex>, was_electing: bool, now: Uptime) {
         (self.leading_since, self.was_elected) = (now, true);
         if let Some(leader) = blamed {
             self.failed_at[leader.as_usize()] = Some(now);
@@ -97,7 +92,7 @@ impl Succession {
 
     /// When leaders were deposed in the last day, newest first. One leader that has simply died is
     /// no sign of liars, so it is not counted.
-    pub fn deposed_at(&self, view: &View) -> impl Iterator<Item = Timestamp> {
+    pub fn deposed_at(&self, view: &View) -> impl Iterator<Item = Uptime> {
         let has_died = |&(leader, then): &(Option<_>, _)| {
             leader.is_some_and(|it| !view.peers.has_answered_since(it, then))
         };
@@ -105,18 +100,13 @@ impl Succession {
         deposed.map(|&(_, then)| then).filter(move |&then| view.now.since(then) < DAY)
     }
 
-    fn has_failed(&self, validator: ValidatorIndex, now: Timestamp) -> bool {
+    fn has_failed(&self, validator: ValidatorIndex, now: Uptime) -> bool {
         self.failed_at[validator.as_usize()].is_some_and(|then| now.since(then) < MEMORY)
     }
 
     /// Orders `contenders` as `leader` would choose among them, and says how many are well
     /// placed. Those take turns by index, so `leader`, if it is one, comes last of them.
-    pub fn rank(
-        &self,
-        leader: ValidatorIndex,
-        contenders: &mut [Contender],
-        now: Timestamp,
-    ) -> usize {
+    pub fn rank(&self, leader: ValidatorIndex, contenders: &mut [Contender], now: Uptime) -> usize {
         let unblemished = contenders.iter().filter(|&&(it, _)| !self.has_failed(it, now));
         let best = unblemished.map(|&(_, claim)| claim).min().unwrap_or_default();
         let good_enough = best + TOLERANCE;

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{Committee, Timestamp};
+use tidewater_protocol::{Committee, Uptime};
 
 use crate::Config;
 use crate::election::takes_turns;
@@ -108,25 +108,25 @@ impl Timing {
         self.quorum_round_trip = quorum_round_trip.unwrap_or(self.quorum_round_trip);
     }
 
-    pub fn on_job_done(&mut self, issued_at: Timestamp, now: Timestamp) {
+    pub fn on_job_done(&mut self, issued_at: Uptime, now: Uptime) {
         self.job_lag.note(issued_at, now);
     }
 
     /// From when a job must be run only to be timed, if old jobs are stretching the waits.
-    pub fn probe_at(&self) -> Timestamp {
+    pub fn probe_at(&self) -> Uptime {
         let is_stretching = self.job_lag.average() * 4 > self.config.leader_timeout;
-        if is_stretching { self.job_lag.stale_at() } else { Timestamp::NEVER }
+        if is_stretching { self.job_lag.stale_at() } else { Uptime::NEVER }
     }
 
     /// The same for a sync.
-    pub fn sync_probe_at(&self) -> Timestamp {
+    pub fn sync_probe_at(&self) -> Uptime {
         let is_stretching = self.sync_lag.average() > self.config.leader_timeout;
-        if is_stretching { self.sync_lag.stale_at() } else { Timestamp::NEVER }
+        if is_stretching { self.sync_lag.stale_at() } else { Uptime::NEVER }
     }
 
     /// One quick sync shows that a stall is over. An election has only one sync to learn
     /// from, and a validator that waits longer than the others' rounds last never votes in any.
-    pub fn on_sync_done(&mut self, signed_at: Timestamp, now: Timestamp) {
+    pub fn on_sync_done(&mut self, signed_at: Uptime, now: Uptime) {
         self.sync_lag.note(signed_at, now);
         self.sync_lag.cap_by(now.since(signed_at));
     }
@@ -219,7 +219,7 @@ impl Timing {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_testkit::{START, TestNetwork};
+    use tidewater_testkit::{START_UPTIME, TestNetwork};
 
     use super::*;
 
@@ -227,7 +227,7 @@ mod tests {
     fn the_waits_are_back_to_normal_as_soon_as_the_disk_is() {
         let config = Config::default();
         let mut timing = Timing::new(config, &TestNetwork::new(4).committee);
-        let after = |seconds| START + Duration::from_secs(seconds);
+        let after = |seconds| START_UPTIME + Duration::from_secs(seconds);
         (0..20).for_each(|sync| timing.on_sync_done(after(3 * sync), after(3 * sync + 3)));
         assert!(timing.election_window() > config.election_window * 3);
         timing.on_sync_done(after(60), after(60) + Duration::from_millis(5));

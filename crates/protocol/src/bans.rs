@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::{SignerSet, Timestamp, ValidatorIndex};
+use crate::{SignerSet, Uptime, ValidatorIndex};
 
 /// A banned peer is treated as crashed, which is always safe. So a lie costs its victim a few
 /// signature checks for each ban, and not for each message. Bans end, since a validator that has
@@ -12,7 +12,7 @@ use crate::{SignerSet, Timestamp, ValidatorIndex};
 pub struct Bans {
     length: Duration,
     banned: SignerSet,
-    releases: VecDeque<(Timestamp, ValidatorIndex)>,
+    releases: VecDeque<(Uptime, ValidatorIndex)>,
 }
 
 impl Bans {
@@ -27,7 +27,7 @@ impl Bans {
     }
 
     /// Bans a peer, and says whether that is news. A running ban is not made longer.
-    pub fn ban(&mut self, peer: ValidatorIndex, now: Timestamp) -> bool {
+    pub fn ban(&mut self, peer: ValidatorIndex, now: Uptime) -> bool {
         let is_news = self.banned.insert(peer);
         if is_news {
             self.releases.push_back((now + self.length, peer));
@@ -36,7 +36,7 @@ impl Bans {
     }
 
     /// Ends the bans whose time is up.
-    pub fn end_bans(&mut self, now: Timestamp) {
+    pub fn end_bans(&mut self, now: Uptime) {
         while let Some((_, peer)) = self.releases.pop_front_if(|(until, _)| *until <= now) {
             self.banned.remove(peer);
         }

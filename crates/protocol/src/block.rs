@@ -108,6 +108,11 @@ impl Block {
         self.header.timestamp
     }
 
+    /// When it was made, by the validators' clocks.
+    pub fn date(&self) -> Timestamp {
+        self.header.timestamp
+    }
+
     /// Its name and rank.
     pub fn reference(&self) -> BlockRef {
         BlockRef { round: self.header.round, height: self.header.height, digest: self.digest }

@@ -83,6 +83,6 @@ pub use signing::{
     SignerSet, Statement, Tally, Threshold, ValidatorKey, ValidatorPublicKey, Verified, Verifier,
     verify_key_proofs,
 };
-pub use time::{TimeNote, Timestamp};
+pub use time::{Now, Timestamp, Uptime};
 pub use transfer::{Reference, Transfer, TransferError, TransferId, TransferOrder};
 pub use wallet::{Currency, CurrencyError, WalletKey};

@@ -239,6 +239,11 @@ impl Parameters {
         Duration::from_millis(self.max_clock_skew_ms.into())
     }
 
+    /// Clocks that are further apart than this disagree (T2). It leaves room for a message's way.
+    pub fn clock_tolerance(&self) -> Duration {
+        2 * self.max_clock_skew().max(Duration::from_secs(1))
+    }
+
     /// See [`Self::max_batch_lifetime_ms`].
     pub fn max_batch_lifetime(&self) -> Duration {
         Duration::from_millis(self.max_batch_lifetime_ms.into())

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{SignerSet, Timestamp, ValidatorIndex};
+use crate::{SignerSet, Uptime, ValidatorIndex};
 
 /// Long, because each further try of a silent peer costs a whole timeout.
 const FIRST_BACKOFF: Duration = Duration::from_secs(30);
@@ -24,7 +24,7 @@ pub struct PeerPicker {
 #[derive(Clone, Copy, Debug, Default)]
 struct Backoff {
     doublings: u32,
-    until: Timestamp,
+    until: Uptime,
 }
 
 impl PeerPicker {
@@ -41,7 +41,7 @@ impl PeerPicker {
     /// those with the lowest `rank`. A peer without a rank is left out.
     pub fn pick<Rank: Ord>(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         rank: impl Fn(ValidatorIndex) -> Option<Rank>,
     ) -> Option<ValidatorIndex> {
         self.draws += 1;
@@ -55,7 +55,7 @@ impl PeerPicker {
     /// peers can hold the asker up for long.
     pub fn next_attempt(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         is_likely: impl Fn(ValidatorIndex) -> bool,
     ) -> Vec<ValidatorIndex> {
         let silent = std::mem::take(&mut self.awaited);
@@ -76,7 +76,7 @@ impl PeerPicker {
 
     /// Notes that a peer supplied what we lacked. That does not end a backoff, or a liar could
     /// stay in favour by answering just too late.
-    pub fn answered(&mut self, now: Timestamp, peer: ValidatorIndex) {
+    pub fn answered(&mut self, now: Uptime, peer: ValidatorIndex) {
         self.narrow();
         if !self.is_backing_off(now, peer) {
             self.backoffs[peer.as_usize()] = Backoff::default();
@@ -84,7 +84,7 @@ impl PeerPicker {
     }
 
     /// Notes that a peer stayed silent, or said no. One outage fails many requests, and counts once.
-    pub fn failed(&mut self, now: Timestamp, peer: ValidatorIndex) {
+    pub fn failed(&mut self, now: Uptime, peer: ValidatorIndex) {
         let Backoff { doublings, until } = &mut self.backoffs[peer.as_usize()];
         if *until <= now {
             *until = now + FIRST_BACKOFF * (1 << *doublings);
@@ -96,7 +96,7 @@ impl PeerPicker {
         }
     }
 
-    fn is_backing_off(&self, now: Timestamp, peer: ValidatorIndex) -> bool {
+    fn is_backing_off(&self, now: Uptime, peer: ValidatorIndex) -> bool {
         now < self.backoffs[peer.as_usize()].until
     }
 
@@ -114,7 +114,7 @@ mod tests {
     use super::*;
 
     const ME: ValidatorIndex = ValidatorIndex(0);
-    const START: Timestamp = Timestamp(1);
+    const START: Uptime = Uptime(1);
 
     fn picked(picker: &mut PeerPicker, seconds: u64) -> Vec<u16> {
         let now = START + Duration::from_secs(seconds);

@@ -130,7 +130,6 @@ impl Replica {
                 unexecuted_batches,
                 is_partial,
                 has_just_joined,
-                time_note: shared.store.time_note()?,
                 ..restored
             },
             votes: VoteWriter::new(shared.clone(), voting_log),

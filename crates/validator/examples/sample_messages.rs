@@ -11,10 +11,11 @@ use tidewater_protocol::{
     Basis, Batch, Block, BlockResults, CommitVote, CutNumber, Digest, Governance, Height, Position,
     Ready, Round, Seal, Signed, Statement, ValidatorIndex, Vote, codec,
 };
-use tidewater_testkit::{START, TestNetwork};
+use tidewater_testkit::{START, START_UPTIME, TestNetwork};
 use tidewater_validator::{
-    CatchUpMessage, Description, HandoverMessage, HistoryMessage, HistoryReply, HistoryRequest,
-    Manifest, Message, ReadIndexMessage, RecordPiece, ResultsMessage, SealMessage,
+    CatchUpMessage, ClockMessage, ClockReport, Description, HandoverMessage, HistoryMessage,
+    HistoryReply, HistoryRequest, Manifest, Message, ReadIndexMessage, RecordPiece, ResultsMessage,
+    SealMessage,
 };
 
 struct Story {
@@ -137,7 +138,8 @@ impl Story {
         ];
         let requests = requests.into_iter().map(HistoryMessage::Request);
         let messages = requests.chain(replies.map(HistoryMessage::Reply));
-        let turn = [HistoryMessage::TurnWanted(START), HistoryMessage::Staying(START)];
+        let turn =
+            [HistoryMessage::TurnWanted(START_UPTIME), HistoryMessage::Staying(START_UPTIME)];
         messages.chain([HistoryMessage::Whole(true)]).chain(turn).map(Message::History).collect()
     }
 
@@ -171,8 +173,10 @@ impl Story {
             ResultsMessage::Certificates(vec![certified]).into(),
             HandoverMessage::Share(self.signed(handover).share.signature).into(),
             HandoverMessage::Declaration(declaration).into(),
-            ReadIndexMessage::Request(START).into(),
-            ReadIndexMessage::Reply(START, height).into(),
+            ReadIndexMessage::Request(START_UPTIME).into(),
+            ReadIndexMessage::Reply(START_UPTIME, height).into(),
+            Message::Clocks(ClockMessage::Question(ClockReport { ledger: START, wall: START })),
+            Message::Clocks(ClockMessage::Answer(ClockReport { ledger: START, wall: START })),
         ]
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    BatchHeader, Block, CertifiedResults, Height, Recipients, Timestamp, ValidatorIndex, Verified,
+    BatchHeader, Block, CertifiedResults, Height, Recipients, Uptime, ValidatorIndex, Verified,
 };
 
 use crate::{
@@ -77,7 +77,7 @@ pub enum Event {
     /// The validator's readiness changed.
     Readiness(Readiness),
     /// All that had been acked anywhere by this time, on its own clock, is executed here (C9).
-    Current(Timestamp),
+    Current(Uptime),
     /// A peer sends too much, and its batch lane is not to be read for this long.
     Flood(ValidatorIndex, Duration),
     /// A validator was caught in a lie that anyone can check.

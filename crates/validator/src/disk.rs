@@ -10,7 +10,7 @@ use tidewater_ordering::Reach;
 use tidewater_protocol::{
     Batch, BatchDigest, BatchHeader, Block, BlockDigest, BlockResults, Certificate,
     CertifiedHandover, CertifiedResults, CertifiedSeal, Commit, CommitCertificate, Epoch, Handover,
-    Height, Seal, TimeNote, Timestamp, ValidatorIndex, Verified,
+    Height, Seal, Timestamp, ValidatorIndex, Verified,
 };
 
 use crate::{Asker, Carryover, HistoryReply, HistoryRequest, Mark, RecordsWanted, SnapshotWrite};
@@ -286,8 +286,6 @@ pub struct Restored {
     pub carryover: Carryover,
     /// Whether this is its first start from a snapshot that it has fetched from peers.
     pub has_just_joined: bool,
-    /// What an earlier process noted while the ledger was ahead of the system clock (T7).
-    pub time_note: Option<TimeNote>,
 }
 
 impl Restored {

@@ -63,5 +63,5 @@ pub use results::{
 };
 pub use seals::{CheckedSeal, SealCheck, SealMessage};
 pub use tidewater_dissemination::{ClientId, Config as DisseminationConfig};
-pub use timekeeper::{ClockFault, ClockReading, Timekeeper};
+pub use timekeeper::{ClockFault, ClockMessage, ClockReading, ClockReport, Timekeeper};
 pub use validator::Validator;

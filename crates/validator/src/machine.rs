@@ -4,18 +4,18 @@ use std::time::Duration;
 
 use tidewater_dissemination as dissemination;
 use tidewater_ordering as ordering;
-use tidewater_protocol::{Timestamp, ValidatorIndex};
+use tidewater_protocol::{Now, Uptime, ValidatorIndex};
 
 use crate::{Action, HistoryStatus, Input, Readiness, Tip};
 
 /// Something that behaves, to its driver, like a validator.
 pub trait Machine: Send {
     /// Takes one input, and appends what should be done about it to `actions`.
-    /// The time never goes back from one call to the next.
-    fn handle(&mut self, now: Timestamp, input: Input, actions: &mut Vec<Action>);
+    /// The uptime never goes back from one call to the next.
+    fn handle(&mut self, now: Now, input: Input, actions: &mut Vec<Action>);
 
     /// When it next wants an [`Input::Tick`]. Any input may change this.
-    fn next_wake(&self) -> Timestamp;
+    fn next_wake(&self) -> Uptime;
 
     /// A view for operators. It is too costly to ask for after every input.
     fn status(&self) -> Status;
@@ -49,7 +49,7 @@ pub struct Status {
     /// Whether it takes transfers.
     pub readiness: Readiness,
     /// From this time on it is behind, unless it has seen another commit.
-    pub silent_from: Timestamp,
+    pub silent_from: Uptime,
     /// The newest final block.
     pub committed: Tip,
     /// The newest executed block.

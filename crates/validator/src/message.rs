@@ -6,7 +6,7 @@ use tidewater_ordering as ordering;
 use tidewater_protocol::{BatchHeader, Lane, codec};
 
 use crate::{
-    CatchUpMessage, HandoverMessage, HistoryMessage, HistoryReply, ReadIndexMessage,
+    CatchUpMessage, ClockMessage, HandoverMessage, HistoryMessage, HistoryReply, ReadIndexMessage,
     ResultsMessage, SealMessage,
 };
 
@@ -35,6 +35,8 @@ pub enum Message {
     ReadIndex(ReadIndexMessage),
     /// About cuts.
     Seal(SealMessage),
+    /// About the time.
+    Clocks(ClockMessage),
 }
 
 impl Message {
@@ -48,6 +50,7 @@ impl Message {
             Self::CatchUp(CatchUpMessage::Request(_) | CatchUpMessage::AncestorsRequest(_))
             | Self::Handover(_)
             | Self::ReadIndex(_)
+            | Self::Clocks(_)
             | Self::Results(_)
             | Self::Seal(_)
             | Self::History(HistoryMessage::Request(_) | HistoryMessage::Whole(_))
@@ -104,6 +107,8 @@ impl Message {
             Self::CatchUp(CatchUpMessage::Ancestors(_)) => "ancestors",
             Self::Handover(HandoverMessage::Share(_)) => "handover-share",
             Self::Handover(HandoverMessage::Declaration(_)) => "declaration",
+            Self::Clocks(ClockMessage::Question(_)) => "clocks-request",
+            Self::Clocks(ClockMessage::Answer(_)) => "clocks",
             Self::ReadIndex(ReadIndexMessage::Request(_)) => "read-index-request",
             Self::ReadIndex(ReadIndexMessage::Reply(..)) => "read-index",
             Self::Results(ResultsMessage::Shares(_)) => "result-shares",

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{Committee, Height, Recipients, Timestamp, ValidatorIndex};
+use tidewater_protocol::{Committee, Height, Recipients, Uptime, ValidatorIndex};
 
 use crate::{Action, Event};
 
@@ -22,13 +22,13 @@ const REPEAT_AFTER: Duration = Duration::from_millis(500);
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ReadIndexMessage {
     /// How far have you come?
-    Request(Timestamp),
+    Request(Uptime),
     /// I know of no certified block above this height.
-    Reply(Timestamp, Height),
+    Reply(Uptime, Height),
 }
 
 struct Poll {
-    began_at: Timestamp,
+    began_at: Uptime,
     /// By member.
     heights: Vec<Option<Height>>,
 }
@@ -41,13 +41,13 @@ pub(crate) struct ReadIndex {
     is_wanted: bool,
     poll: Option<Poll>,
     /// When the open poll is repeated, or else the next may begin.
-    next_attempt: Timestamp,
+    next_attempt: Uptime,
 }
 
 impl ReadIndex {
     pub fn new(committee: &Committee, me: ValidatorIndex) -> Self {
         let (size, quorum) = (committee.size(), committee.quorum());
-        Self { me, size, quorum, is_wanted: false, poll: None, next_attempt: Timestamp(0) }
+        Self { me, size, quorum, is_wanted: false, poll: None, next_attempt: Uptime(0) }
     }
 
     /// Asks for a poll that begins no sooner than now. A guest's readers get none (H6).
@@ -65,7 +65,7 @@ impl ReadIndex {
         (self.is_wanted, self.poll) = (false, None);
     }
 
-    pub fn on_reply(&mut self, member: ValidatorIndex, began_at: Timestamp, height: Height) {
+    pub fn on_reply(&mut self, member: ValidatorIndex, began_at: Uptime, height: Height) {
         if let Some(poll) = self.poll.as_mut().filter(|poll| poll.began_at == began_at) {
             poll.heights[member.as_usize()].get_or_insert(height);
         }
@@ -75,7 +75,7 @@ impl ReadIndex {
     /// whether that has completed a poll.
     pub fn advance(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         (own_answer, executed): (Option<Height>, Height),
         actions: &mut Vec<Action>,
     ) -> bool {
@@ -91,7 +91,7 @@ impl ReadIndex {
         true
     }
 
-    fn ask(&mut self, now: Timestamp, own_answer: Option<Height>, actions: &mut Vec<Action>) {
+    fn ask(&mut self, now: Uptime, own_answer: Option<Height>, actions: &mut Vec<Action>) {
         let poll = self.poll.get_or_insert_with(|| {
             self.is_wanted = false;
             Poll { began_at: now, heights: vec![None; self.size] }
@@ -107,26 +107,26 @@ impl ReadIndex {
         self.next_attempt = now + REPEAT_AFTER;
     }
 
-    pub fn next_wake(&self) -> Timestamp {
-        if self.is_wanted || self.poll.is_some() { self.next_attempt } else { Timestamp::NEVER }
+    pub fn next_wake(&self) -> Uptime {
+        if self.is_wanted || self.poll.is_some() { self.next_attempt } else { Uptime::NEVER }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tidewater_testkit::{START, TestNetwork};
+    use tidewater_testkit::{START_UPTIME, TestNetwork};
 
     use super::*;
 
-    /// Validator 0 of four, which has come to block 5 and began a poll at `START`.
+    /// Validator 0 of four, which has come to block 5 and began a poll at `START_UPTIME`.
     fn polling() -> ReadIndex {
         let mut index = ReadIndex::new(&TestNetwork::new(4).committee, ValidatorIndex(0));
         index.request();
-        assert_eq!(confirmed(&mut index, START, 5), None);
+        assert_eq!(confirmed(&mut index, START_UPTIME, 5), None);
         index
     }
 
-    fn confirmed(index: &mut ReadIndex, now: Timestamp, executed: u64) -> Option<Timestamp> {
+    fn confirmed(index: &mut ReadIndex, now: Uptime, executed: u64) -> Option<Uptime> {
         let mut actions = Vec::new();
         index.advance(now, (Some(Height(5)), Height(executed)), &mut actions);
         actions.into_iter().find_map(|action| match action {
@@ -139,24 +139,24 @@ mod tests {
     fn c9_it_is_current_once_it_has_executed_as_far_as_a_quorum_had_come() {
         let mut index = polling();
         for (member, height) in [(1, 0), (1, 0), (2, 7), (3, u64::MAX)] {
-            index.on_reply(ValidatorIndex(member), START, Height(height));
-            assert_eq!(confirmed(&mut index, START, 6), None);
+            index.on_reply(ValidatorIndex(member), START_UPTIME, Height(height));
+            assert_eq!(confirmed(&mut index, START_UPTIME, 6), None);
         }
-        assert_eq!(confirmed(&mut index, START, 7), Some(START));
-        assert_eq!(index.next_wake(), Timestamp::NEVER);
+        assert_eq!(confirmed(&mut index, START_UPTIME, 7), Some(START_UPTIME));
+        assert_eq!(index.next_wake(), Uptime::NEVER);
     }
 
     #[test]
     fn c9_answers_from_before_a_question_do_not_count_for_it() {
-        let (mut index, later) = (polling(), START + Duration::from_secs(1));
+        let (mut index, later) = (polling(), START_UPTIME + Duration::from_secs(1));
         let answer = |index: &mut ReadIndex, poll| {
             (1..4).for_each(|it| index.on_reply(ValidatorIndex(it), poll, Height(5)));
             confirmed(index, later, 5)
         };
         index.request();
-        assert_eq!(answer(&mut index, START), Some(START));
+        assert_eq!(answer(&mut index, START_UPTIME), Some(START_UPTIME));
         assert_eq!(confirmed(&mut index, later, 5), None);
-        assert_eq!(answer(&mut index, START), None);
+        assert_eq!(answer(&mut index, START_UPTIME), None);
         assert_eq!(answer(&mut index, later), Some(later));
     }
 }

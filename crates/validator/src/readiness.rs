@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{Height, Timestamp};
+use tidewater_protocol::{Height, Now, Timestamp, Uptime};
 
 use crate::Refusal;
 use crate::chain::{Chain, Tip};
@@ -52,10 +52,10 @@ impl Readiness {
 pub(crate) struct ReadinessTracker {
     /// The first committed block known to be newer than our start.
     rejoined_at: Option<Height>,
-    silent_from: Timestamp,
+    silent_from: Uptime,
     /// The last silence ends with the execution of a block that is dated no earlier.
     resumes_at: Timestamp,
-    disk_full_until: Timestamp,
+    disk_full_until: Uptime,
     readiness: Readiness,
 }
 
@@ -69,25 +69,26 @@ impl ReadinessTracker {
         self.rejoined_at.is_some()
     }
 
-    pub fn silent_from(&self) -> Timestamp {
+    pub fn silent_from(&self) -> Uptime {
         self.silent_from
     }
 
     /// A commit may have waited in a socket, or come by catch-up. So it counts from its block's
     /// date, give or take what two clocks can differ by, and only a fresh one ends a silence.
-    pub fn on_committed(&mut self, now: Timestamp, committed: Tip, skew: Duration) {
+    pub fn on_committed(&mut self, now: Now, committed: Tip, skew: Duration) {
         let fresh_until = committed.timestamp + skew * 2;
-        if now >= self.silent_from {
-            self.resumes_at = if now <= fresh_until { committed.timestamp } else { now };
+        if now.uptime >= self.silent_from {
+            self.resumes_at =
+                if now.ledger <= fresh_until { committed.timestamp } else { now.ledger };
         }
-        self.silent_from = now.min(fresh_until) + MAX_SILENCE;
+        self.silent_from = now.uptime - now.ledger.since(fresh_until) + MAX_SILENCE;
     }
 
     /// A follower hears no votes. All that shows it to be current is the date of a new commit.
-    pub fn on_followed(&mut self, now: Timestamp, committed: Tip) {
-        if now.since(committed.timestamp) < MAX_SILENCE {
+    pub fn on_followed(&mut self, now: Now, committed: Tip) {
+        if now.ledger.since(committed.timestamp) < MAX_SILENCE {
             self.on_rejoined(committed.height);
-            self.silent_from = now + MAX_SILENCE;
+            self.silent_from = now.uptime + MAX_SILENCE;
         }
     }
 
@@ -106,12 +107,12 @@ impl ReadinessTracker {
         self.rejoined_at.get_or_insert(committed);
     }
 
-    pub fn on_disk_full(&mut self, now: Timestamp) {
+    pub fn on_disk_full(&mut self, now: Uptime) {
         self.disk_full_until = now + FULL_DISK_MEMORY;
     }
 
     /// Judges anew, given the highest block proven final anywhere, and returns any change.
-    pub fn review(&mut self, now: Timestamp, chain: &Chain, proven: Height) -> Option<Readiness> {
+    pub fn review(&mut self, now: Uptime, chain: &Chain, proven: Height) -> Option<Readiness> {
         let (committed, executed) = (chain.committed(), chain.executed());
         // Measured from the oldest block that waits, so that a pause in ordering is no lag.
         let oldest_waiting = chain.unexecuted().next().map(|block| block.timestamp());
@@ -132,9 +133,9 @@ impl ReadinessTracker {
         (std::mem::replace(&mut self.readiness, readiness) != readiness).then_some(readiness)
     }
 
-    pub fn next_wake(&self) -> Timestamp {
+    pub fn next_wake(&self) -> Uptime {
         match self.readiness {
-            Readiness::Starting | Readiness::Behind => Timestamp::NEVER,
+            Readiness::Starting | Readiness::Behind => Uptime::NEVER,
             Readiness::DiskFull => self.disk_full_until,
             Readiness::Ready => self.silent_from,
         }
@@ -156,8 +157,8 @@ mod tests {
         commits.map(|(dated, arrived)| {
             let chain =
                 Chain::new(&Restored { executed_timestamp: at(dated), ..Restored::default() });
-            tracker.on_committed(at(arrived), chain.committed(), Duration::from_secs(1));
-            tracker.review(at(arrived), &chain, Height(0));
+            tracker.on_committed(at(arrived).into(), chain.committed(), Duration::from_secs(1));
+            tracker.review(Uptime(at(arrived).0), &chain, Height(0));
             tracker.readiness().is_caught_up()
         })
     }

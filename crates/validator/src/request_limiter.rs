@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewater_protocol::{Timestamp, ValidatorIndex};
+use tidewater_protocol::{Uptime, ValidatorIndex};
 
 /// What one peer may have us read and send, for one kind of request, at the least.
 const BYTES_PER_S: f64 = 4e6;
@@ -16,7 +16,7 @@ const MIN_PAUSE: Duration = Duration::from_millis(20);
 pub(crate) struct RequestLimiter<Request> {
     /// The peers that are being served or are pausing, and their next request.
     inside: BTreeMap<ValidatorIndex, Option<Request>>,
-    pauses: BTreeSet<(Timestamp, ValidatorIndex)>,
+    pauses: BTreeSet<(Uptime, ValidatorIndex)>,
     bytes_per_s: f64,
 }
 
@@ -42,13 +42,13 @@ impl<Request> RequestLimiter<Request> {
     }
 
     /// Notes that a peer's request was answered with so many bytes.
-    pub fn leave(&mut self, now: Timestamp, peer: ValidatorIndex, answer_bytes: usize) {
+    pub fn leave(&mut self, now: Uptime, peer: ValidatorIndex, answer_bytes: usize) {
         let pause = Duration::from_secs_f64(answer_bytes as f64 / self.bytes_per_s).max(MIN_PAUSE);
         self.pauses.insert((now + pause, peer));
     }
 
     /// A kept request that may now be served.
-    pub fn next_due(&mut self, now: Timestamp) -> Option<(ValidatorIndex, Request)> {
+    pub fn next_due(&mut self, now: Uptime) -> Option<(ValidatorIndex, Request)> {
         while self.next_wake() <= now {
             let (_, peer) = self.pauses.pop_first()?;
             if let Some(request) = self.inside.remove(&peer).flatten() {
@@ -59,8 +59,8 @@ impl<Request> RequestLimiter<Request> {
         None
     }
 
-    pub fn next_wake(&self) -> Timestamp {
-        self.pauses.first().map_or(Timestamp::NEVER, |&(end, _)| end)
+    pub fn next_wake(&self) -> Uptime {
+        self.pauses.first().map_or(Uptime::NEVER, |&(end, _)| end)
     }
 }
 
@@ -70,7 +70,7 @@ mod tests {
 
     #[test]
     fn a_greedy_peer_waits_and_others_do_not() {
-        let (greedy, other, start) = (ValidatorIndex(1), ValidatorIndex(2), Timestamp(0));
+        let (greedy, other, start) = (ValidatorIndex(1), ValidatorIndex(2), Uptime(0));
         let mut limiter = RequestLimiter::new();
         assert_eq!(limiter.enter(greedy, "first"), Some("first"));
         assert_eq!(limiter.enter(greedy, "second"), None);

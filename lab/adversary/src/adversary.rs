@@ -1,6 +1,6 @@
 //! The wrapper that puts tactics between an honest machine and the world.
 
-use tidewater_protocol::Timestamp;
+use tidewater_protocol::{Now, Timestamp, Uptime};
 use tidewater_scenario::FaultKind;
 use tidewater_validator::{Action, Event, Input, Machine, Status};
 
@@ -12,6 +12,7 @@ use crate::{Kit, Plot};
 pub struct Adversary {
     honest: Box<dyn Machine>,
     liar: Liar,
+    clocks: Now,
     edition: u64,
     engaged: Vec<Engaged>,
 }
@@ -25,7 +26,13 @@ struct Engaged {
 impl Adversary {
     /// Wraps `honest`, whose key is the one in `kit`.
     pub fn new(honest: Box<dyn Machine>, kit: Kit, plot: Plot) -> Self {
-        Self { honest, liar: Liar::new(kit, plot), edition: 0, engaged: Vec::new() }
+        Self {
+            honest,
+            liar: Liar::new(kit, plot),
+            clocks: Now::default(),
+            edition: 0,
+            engaged: Vec::new(),
+        }
     }
 
     fn follow_orders(&mut self) {
@@ -64,7 +71,7 @@ impl Adversary {
     /// Gives the honest machine an input, and doctors what it wants to send.
     fn pass_on(&mut self, input: Input, actions: &mut Vec<Action>) {
         let mut intended = Vec::new();
-        self.honest.handle(self.liar.now, input, &mut intended);
+        self.honest.handle(self.clocks, input, &mut intended);
         for action in intended {
             let Action::Send { to, message } = action else {
                 actions.push(action);
@@ -89,8 +96,8 @@ impl Adversary {
 }
 
 impl Machine for Adversary {
-    fn handle(&mut self, now: Timestamp, input: Input, actions: &mut Vec<Action>) {
-        self.liar.now = now;
+    fn handle(&mut self, now: Now, input: Input, actions: &mut Vec<Action>) {
+        (self.liar.now, self.clocks) = (now.ledger, now);
         if self.edition != self.liar.plot.edition() {
             self.follow_orders();
         }
@@ -108,9 +115,10 @@ impl Machine for Adversary {
         self.liar.release_due(actions);
     }
 
-    fn next_wake(&self) -> Timestamp {
+    fn next_wake(&self) -> Uptime {
         let strikes = self.engaged.iter().map(|engaged| engaged.next_strike);
-        strikes.fold(self.honest.next_wake().min(self.liar.next_due()), Timestamp::min)
+        let due = strikes.fold(self.liar.next_due(), Timestamp::min);
+        self.honest.next_wake().min(self.clocks.uptime_at(due))
     }
 
     fn status(&self) -> Status {

@@ -49,7 +49,7 @@ pub fn open_replica(
 pub fn start_validator(replica: &Replica, index: ValidatorIndex, now: Timestamp) -> Validator {
     let (committee, signer) = (NETWORK.committee.clone(), NETWORK.signer(index));
     let config = tidewater_validator::Config { join_lead: JOIN_LEAD, ..Default::default() };
-    Validator::new(committee, signer, config, replica.restored.clone(), now)
+    Validator::new(committee, signer, config, replica.restored.clone(), now.into())
 }
 
 pub struct Member {
@@ -118,12 +118,14 @@ impl Cluster {
                 cluster.step();
                 next_step = next_step + STEP;
             }
-            let wakes = cluster.members.iter().map(|member| member.validator.next_wake());
+            let wakes =
+                cluster.members.iter().map(|member| Timestamp(member.validator.next_wake().0));
             let due =
                 NETWORK.committee.members().zip(wakes).filter(|(_, wake)| *wake <= cluster.now);
             cluster.inputs.extend(due.map(|(index, _)| (index, Input::Tick)));
             cluster.drain(meddler);
-            let wakes = cluster.members.iter().map(|member| member.validator.next_wake());
+            let wakes =
+                cluster.members.iter().map(|member| Timestamp(member.validator.next_wake().0));
             cluster.now =
                 wakes.fold(next_step, Timestamp::min).max(cluster.now + Duration::from_millis(1));
         }
@@ -153,7 +155,7 @@ impl Cluster {
     fn drain(&mut self, meddler: &mut Meddler) {
         let mut actions = Vec::new();
         while let Some((index, input)) = self.inputs.pop_front() {
-            self.members[index.as_usize()].validator.handle(self.now, input, &mut actions);
+            self.members[index.as_usize()].validator.handle(self.now.into(), input, &mut actions);
             let restarts = actions
                 .iter()
                 .any(|action| matches!(action, Action::Restart | Action::EnterEpoch(_)));

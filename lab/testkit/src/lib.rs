@@ -18,6 +18,6 @@ pub mod stand_in;
 pub use creation_times::{lacks_creation_times, stand_in_for_creation_times};
 pub use expected_failure::{expect_failure, expect_failure_async};
 pub use false_lengths::largest_buffer_for_a_false_length;
-pub use network::{OPENING_BALANCE, START, TestNetwork};
+pub use network::{OPENING_BALANCE, START, START_UPTIME, TestNetwork};
 pub use ports::claim_ports;
 pub use s3::S3Server;

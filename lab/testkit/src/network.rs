@@ -7,8 +7,8 @@ use tidewater_protocol::{
     Action, Batch, Block, BlockHeader, BlockRef, Certified, Commit, CommitVote, Committee,
     Currency, CurrencyRules, Digest, Genesis, Handover, Leg, Member, NEWEST_VERSION,
     OpeningBalance, OpeningBalances, Order, Parameters, Reference, Signatory, Signature, Signer,
-    Statement, Tally, Timestamp, Transfer, TransferOrder, ValidatorIndex, ValidatorKey, Verified,
-    WalletId, WalletKey,
+    Statement, Tally, Timestamp, Transfer, TransferOrder, Uptime, ValidatorIndex, ValidatorKey,
+    Verified, WalletId, WalletKey,
 };
 
 use crate::chosen_key;
@@ -16,6 +16,8 @@ use crate::stand_in::{self, StandInVerifier};
 
 /// A convenient "now" for tests.
 pub const START: Timestamp = Timestamp(1_800_000_000_000_000);
+/// That moment on a monotonic clock.
+pub const START_UPTIME: Uptime = Uptime(START.0);
 
 /// What each funded wallet opens with, in US cents.
 pub const OPENING_BALANCE: u64 = 1_000_000_000;

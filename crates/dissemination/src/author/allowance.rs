@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{BatchHeader, Timestamp};
+use tidewater_protocol::{BatchHeader, Uptime};
 
 use crate::limits::Limits;
 
@@ -39,11 +39,11 @@ pub(crate) struct Allowance {
     /// The payload that we, and the mean live validator, have lately authored.
     own_bytes: f64,
     mean_bytes: f64,
-    updated_at: Timestamp,
+    updated_at: Uptime,
 }
 
 impl Allowance {
-    pub fn new(now: Timestamp, limits: &Limits) -> Self {
+    pub fn new(now: Uptime, limits: &Limits) -> Self {
         let balance_bytes = OPENING_BYTES * limits.peer_count() as f64;
         Self { balance_bytes, own_bytes: 0.0, mean_bytes: 0.0, updated_at: now }
     }
@@ -58,7 +58,7 @@ impl Allowance {
         self.own_bytes > CLEARLY_MORE * self.mean_bytes
     }
 
-    pub fn pass_time(&mut self, now: Timestamp, limits: &Limits) {
+    pub fn pass_time(&mut self, now: Uptime, limits: &Limits) {
         let time = now.since(self.updated_at);
         self.updated_at = now;
         self.add(limits, FREE_BYTES_PER_S * time.as_secs_f64());

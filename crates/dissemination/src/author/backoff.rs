@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::Timestamp;
+use tidewater_protocol::Uptime;
 
 const SHORTEST: Duration = Duration::from_millis(250);
 /// That makes about eight minutes.
@@ -15,11 +15,11 @@ const DOUBLINGS_FOR_A_TIMEOUT: u32 = 5;
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Backoff {
     doublings: u32,
-    until: Timestamp,
+    until: Uptime,
 }
 
 impl Backoff {
-    pub fn is_on(&self, now: Timestamp) -> bool {
+    pub fn is_on(&self, now: Uptime) -> bool {
         now < self.until
     }
 
@@ -27,11 +27,11 @@ impl Backoff {
         self.doublings == 0
     }
 
-    pub fn declined(&mut self, now: Timestamp) {
+    pub fn declined(&mut self, now: Uptime) {
         self.start(now, u32::from(self.doublings < MAX_DOUBLINGS_FOR_DECLINING));
     }
 
-    pub fn timed_out(&mut self, now: Timestamp) {
+    pub fn timed_out(&mut self, now: Uptime) {
         self.start(now, DOUBLINGS_FOR_A_TIMEOUT);
     }
 
@@ -40,7 +40,7 @@ impl Backoff {
     }
 
     /// One outage fails many parcels, and counts once.
-    fn start(&mut self, now: Timestamp, doublings: u32) {
+    fn start(&mut self, now: Uptime, doublings: u32) {
         if !self.is_on(now) {
             self.doublings = (self.doublings + doublings).min(MAX_DOUBLINGS);
             self.until = now + SHORTEST * (1 << self.doublings);

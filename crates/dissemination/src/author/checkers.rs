@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_protocol::{Committee, Excused, SignerSet, Timestamp, ValidatorIndex};
+use tidewater_protocol::{Committee, Excused, SignerSet, Uptime, ValidatorIndex};
 
 use crate::action::Step;
 use crate::presence::Presence;
@@ -22,25 +22,25 @@ pub(crate) struct Checkers {
     pub leader: Option<ValidatorIndex>,
     /// The first quorum to sign our last batch, which is likely to be up and near.
     prompt: Vec<ValidatorIndex>,
-    prompt_until: Timestamp,
+    prompt_until: Uptime,
     /// How much longer than a round trip each peer's last share took.
     lateness: BTreeMap<ValidatorIndex, Duration>,
     /// When each peer's last share came.
-    signed_at: BTreeMap<ValidatorIndex, Timestamp>,
-    cautious_until: Timestamp,
+    signed_at: BTreeMap<ValidatorIndex, Uptime>,
+    cautious_until: Uptime,
     /// Where the next choice begins, so that the work goes round.
     start: usize,
 }
 
 impl Checkers {
-    pub fn signed(&mut self, now: Timestamp, signer: ValidatorIndex, lateness: Duration) {
+    pub fn signed(&mut self, now: Uptime, signer: ValidatorIndex, lateness: Duration) {
         self.lateness.insert(signer, lateness);
         self.signed_at.insert(signer, now);
     }
 
     /// How many of a batch's checkers have signed it, or any other of ours since `since`.
-    pub fn count_working(&self, excused: Excused, signers: &SignerSet, since: Timestamp) -> usize {
-        let is_working = |&(&peer, &signed_at): &(&ValidatorIndex, &Timestamp)| {
+    pub fn count_working(&self, excused: Excused, signers: &SignerSet, since: Uptime) -> usize {
+        let is_working = |&(&peer, &signed_at): &(&ValidatorIndex, &Uptime)| {
             !excused.contains(peer) && (signers.contains(peer) || since <= signed_at)
         };
         self.signed_at.iter().filter(is_working).count()
@@ -57,7 +57,7 @@ impl Checkers {
         self.cautious_until = step.now + step.limits.batch_lifetime;
     }
 
-    pub fn is_cautious(&self, now: Timestamp) -> bool {
+    pub fn is_cautious(&self, now: Uptime) -> bool {
         now < self.cautious_until
     }
 

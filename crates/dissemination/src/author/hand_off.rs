@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
-use tidewater_protocol::{BatchDigest, Timestamp, TransferId, ValidatorIndex};
+use tidewater_protocol::{BatchDigest, Timestamp, TransferId, Uptime, ValidatorIndex};
 
 use super::backoff::Backoff;
 use super::window::Window;
@@ -40,15 +40,15 @@ pub(crate) struct HandOff {
     sightings: BTreeMap<BatchDigest, Vec<TransferId>>,
     helpers: Vec<Helper>,
     last_helper: usize,
-    watched_at: Timestamp,
+    watched_at: Uptime,
     executed_at: Timestamp,
     /// When a parcel was last overdue.
-    lost_at: Timestamp,
+    lost_at: Uptime,
 }
 
 struct Watched {
     helper: ValidatorIndex,
-    handed_at: Timestamp,
+    handed_at: Uptime,
     /// Each with whether it was seen in a batch. Executed ones are gone.
     transfers: Vec<Option<(Pending, bool)>>,
     unseen: usize,
@@ -76,9 +76,9 @@ impl HandOff {
             sightings: BTreeMap::new(),
             helpers: vec![Helper::default(); limits.size],
             last_helper: limits.me.as_usize(),
-            watched_at: Timestamp(0),
+            watched_at: Uptime(0),
             executed_at: Timestamp(0),
-            lost_at: Timestamp(0),
+            lost_at: Uptime(0),
         }
     }
 
@@ -107,13 +107,13 @@ impl HandOff {
     }
 
     pub fn has_lost_any(&self) -> bool {
-        self.lost_at > Timestamp(0)
+        self.lost_at > Uptime(0)
     }
 
     /// Says which peers may have another parcel on their word alone that their uplinks are idle (D21):
     /// one for each that they have delivered. Those that have delivered none share one trial, and
     /// one more for each peer that has passed its own.
-    pub fn trusted(&self, now: Timestamp) -> impl Fn(ValidatorIndex) -> bool {
+    pub fn trusted(&self, now: Uptime) -> impl Fn(ValidatorIndex) -> bool {
         let passed = self.helpers.iter().filter(|it| it.delivered > 0).count();
         let on_trial = self.helpers.iter().filter(|it| it.delivered == 0 && it.parcels > 0).count();
         let is_paused = passed == 0 && now < self.lost_at + PAUSE_AFTER_A_FAILED_TRIAL;
@@ -191,7 +191,7 @@ impl HandOff {
         }
     }
 
-    pub fn batch_executed(&mut self, now: Timestamp, digest: &BatchDigest) {
+    pub fn batch_executed(&mut self, now: Uptime, digest: &BatchDigest) {
         for id in self.sightings.remove(digest).unwrap_or_default() {
             let Some((number, place)) = self.places.remove(&id) else { continue };
             let parcel = self.parcels.get_mut(&number).expect("a placed transfer has a parcel");
@@ -221,7 +221,7 @@ impl HandOff {
     }
 
     /// Takes back a parcel that `peer` declines.
-    pub fn declined(&mut self, now: Timestamp, peer: ValidatorIndex, number: u64) -> Vec<Pending> {
+    pub fn declined(&mut self, now: Uptime, peer: ValidatorIndex, number: u64) -> Vec<Pending> {
         if self.parcels.get(&number).is_none_or(|parcel| parcel.helper != peer) {
             return Vec::new();
         }
@@ -229,8 +229,8 @@ impl HandOff {
         self.take_back(number)
     }
 
-    pub fn next_wake(&self) -> Timestamp {
-        if self.parcels.is_empty() { Timestamp::NEVER } else { self.watched_at + WATCH_INTERVAL }
+    pub fn next_wake(&self) -> Uptime {
+        if self.parcels.is_empty() { Uptime::NEVER } else { self.watched_at + WATCH_INTERVAL }
     }
 
     /// Takes back what has vanished, and remembers with whom.
@@ -242,7 +242,8 @@ impl HandOff {
         let seen_within = (SEEN_WITHIN + 2 * step.limits.quorum_round_trip)
             .max(SEEN_WITHIN_INTERVALS * step.limits.batch_interval);
         let unseen_since = step.now - seen_within;
-        let unexecuted_since = self.executed_at - EXECUTED_WITHIN.max(4 * seen_within);
+        let unexecuted_since =
+            step.clocks.uptime_at(self.executed_at) - EXECUTED_WITHIN.max(4 * seen_within);
         let mut overdue = Vec::new();
         for (&number, parcel) in &self.parcels {
             let since = if parcel.unseen > 0 { unseen_since } else { unexecuted_since };

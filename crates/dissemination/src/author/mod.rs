@@ -18,7 +18,8 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Batch, BatchDigest, BatchHeader, Timestamp, Transfer, TransferId, ValidatorIndex, Verified,
+    Batch, BatchDigest, BatchHeader, Now, Timestamp, Transfer, TransferId, Uptime, ValidatorIndex,
+    Verified,
 };
 
 use self::allowance::Allowance;
@@ -71,19 +72,20 @@ pub(crate) struct Author {
     /// What is in either queue or in an unexecuted batch of ours. Never iterated.
     in_flight: HashSet<TransferId>,
     window: Window,
-    rate: RateCap,
-    spare: Spare,
+    /// Peers judge our pace by the dates on our batches (D6), so these keep the ledger's time.
+    rate: RateCap<Timestamp>,
     started_at: Timestamp,
     sealed_at: Timestamp,
+    spare: Spare,
 }
 
 impl Author {
-    pub fn new(now: Timestamp, limits: &Limits) -> Self {
+    pub fn new(now: Now, limits: &Limits) -> Self {
         let queue_bytes = limits.config.queue_bytes_at(limits.rate_bytes_per_s);
         Self {
             batches: OwnBatches::default(),
             hand_off: HandOff::new(limits),
-            allowance: Allowance::new(now, limits),
+            allowance: Allowance::new(now.uptime, limits),
             checkers: Checkers::default(),
             stall: Stall::default(),
             held: Usage::default(),
@@ -94,9 +96,9 @@ impl Author {
             parcel_checks: ParcelChecks::new(limits.size),
             in_flight: HashSet::new(),
             window: Window::default(),
-            rate: RateCap::for_sealing(now, limits),
+            rate: RateCap::for_sealing(now.ledger, limits),
             spare: Spare::new(limits),
-            started_at: now,
+            started_at: now.ledger,
             sealed_at: Timestamp(0),
         }
     }
@@ -149,7 +151,7 @@ impl Author {
                 return Admission::Accepted;
             }
             let is_full = self.local.bytes() > most_bytes || !self.local.has_room_for(source);
-            let time_left = pending.id.deadline().since(step.now);
+            let time_left = pending.id.deadline().since(step.clocks.ledger);
             if self.may_expire(&step.limits, wait_for_quorum, time_left) {
                 Admission::Busy { retry_after: 2 * retry_after }
             } else if is_backed_up || is_full {
@@ -217,7 +219,7 @@ impl Author {
     /// Ends a reservation, and queues the transfers that came of it.
     pub fn take_parcel(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         from: ValidatorIndex,
         reserved_bytes: u64,
         transfers: Vec<Pending>,
@@ -230,20 +232,20 @@ impl Author {
     }
 
     /// Queues again transfers that we had accepted, if they are still in time.
-    pub fn retry(&mut self, now: Timestamp, transfers: impl IntoIterator<Item = Pending>) {
+    pub fn retry(&mut self, now: Now, transfers: impl IntoIterator<Item = Pending>) {
         for pending in transfers {
-            if now < pending.id.deadline() && !self.in_flight.contains(&pending.id) {
-                self.enqueue(now, pending);
+            if now.ledger < pending.id.deadline() && !self.in_flight.contains(&pending.id) {
+                self.enqueue(now.uptime, pending);
             }
         }
     }
 
     /// Takes charge of a batch of ours, be it new or from before a restart.
-    pub fn adopt(&mut self, batch: Batch, ids: Vec<TransferId>, has_only_parcels: bool) {
+    pub fn adopt(&mut self, now: Now, batch: Batch, ids: Vec<TransferId>, has_only_parcels: bool) {
         self.in_flight.extend(&ids);
         self.window.sent(batch.payload().len() as u64);
         self.sealed_at = self.sealed_at.max(batch.header().not_before);
-        self.batches.insert(batch, ids, has_only_parcels);
+        self.batches.insert(now.uptime_at(batch.header().not_before), batch, ids, has_only_parcels);
     }
 
     /// Notes a batch under our name. One from before a restart still counts with our peers (D6).
@@ -254,31 +256,46 @@ impl Author {
         }
     }
 
-    pub fn batch_executed(&mut self, now: Timestamp, digest: &BatchDigest) {
+    /// If our time has been set back from beyond `latest`, begins anew, and gives up the batches that
+    /// are dated there. Returns their headers.
+    pub fn give_up_after(&mut self, step: &Step, latest: Timestamp) -> Vec<BatchHeader> {
+        if self.sealed_at.max(self.started_at) <= latest {
+            return Vec::new();
+        }
+        let now = step.clocks.ledger;
+        (self.started_at, self.sealed_at) = (now, self.sealed_at.min(now));
+        self.rate = RateCap::for_sealing(now, &step.limits);
+        let headers = self.batches.iter().map(|batch| *batch.header());
+        let early: Vec<_> = headers.filter(|header| header.not_before > latest).collect();
+        early.iter().for_each(|header| self.batch_again(step.clocks, &header.digest()));
+        early
+    }
+
+    pub fn batch_executed(&mut self, now: Uptime, digest: &BatchDigest) {
         self.hand_off.batch_executed(now, digest);
         self.complete(now, digest);
     }
 
     /// Our execution is far behind, and says nothing about how much we can author for others (D21).
-    pub fn batch_committed_while_catching_up(&mut self, now: Timestamp, digest: &BatchDigest) {
+    pub fn batch_committed_while_catching_up(&mut self, now: Uptime, digest: &BatchDigest) {
         if self.batches.has_only_parcels(digest) {
             self.complete(now, digest);
         }
     }
 
-    fn complete(&mut self, now: Timestamp, digest: &BatchDigest) {
+    fn complete(&mut self, now: Uptime, digest: &BatchDigest) {
         if let Some(batch) = self.disown(digest) {
             self.window.completed(now, batch.payload().len() as u64);
         }
     }
 
-    pub fn batch_expired(&mut self, now: Timestamp, digest: &BatchDigest) {
+    pub fn batch_expired(&mut self, now: Now, digest: &BatchDigest) {
         self.hand_off.batch_dropped(digest);
         self.batch_again(now, digest);
     }
 
     /// Gives up on a batch of ours, and queues its transfers again.
-    pub fn batch_again(&mut self, now: Timestamp, digest: &BatchDigest) {
+    pub fn batch_again(&mut self, now: Now, digest: &BatchDigest) {
         if let Some(batch) = self.disown(digest) {
             self.window.lost(batch.payload().len() as u64);
             self.retry(now, batch.transfers().map(Verified::assume).map(Pending::new));
@@ -312,7 +329,7 @@ impl Author {
         ((completed_bytes as f64 * part) as u64).max(limits.initial_window_bytes() / 3)
     }
 
-    fn enqueue(&mut self, now: Timestamp, pending: Pending) {
+    fn enqueue(&mut self, now: Uptime, pending: Pending) {
         self.in_flight.insert(pending.id);
         let size_bytes = pending.counted_bytes();
         let (client, accepted_at) = pending.accepted.unzip();

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_protocol::{Batch, BatchDigest, SignerSet, Timestamp, TransferId, ValidatorIndex};
+use tidewater_protocol::{Batch, BatchDigest, SignerSet, TransferId, Uptime, ValidatorIndex};
 
 use super::quorum_delay::QuorumDelay;
 use crate::Message;
@@ -31,21 +31,22 @@ pub(crate) struct OwnBatches {
     pub queueing_delay: Duration,
     batches: BTreeMap<BatchDigest, OwnBatch>,
     /// Those without a certificate, oldest first.
-    uncertified: BTreeMap<Timestamp, BatchDigest>,
+    uncertified: BTreeMap<Uptime, BatchDigest>,
     certified_bytes: u64,
-    offered_at: Timestamp,
+    offered_at: Uptime,
     /// Those sealed by this time have been found overdue.
-    overdue_until: Timestamp,
+    overdue_until: Uptime,
     /// When the oldest one that waits for slow checkers will have waited long enough.
-    patient_until: Option<Timestamp>,
+    patient_until: Option<Uptime>,
     /// The sealing date of the newest one that any peer has signed.
-    signed_until: Timestamp,
+    signed_until: Uptime,
     quorum_delay: QuorumDelay,
 }
 
 pub(crate) struct OwnBatch {
     pub batch: Batch,
     pub ids: Vec<TransferId>,
+    sealed_at: Uptime,
     /// Whether all of it was handed to us, so that others watch it until it is executed (D17).
     has_only_parcels: bool,
     /// Each of these peers may claim one more copy.
@@ -62,10 +63,20 @@ impl OwnBatches {
         self.batches.values().map(|own| &own.batch)
     }
 
-    pub fn insert(&mut self, batch: Batch, ids: Vec<TransferId>, has_only_parcels: bool) {
-        self.uncertified.insert(batch.header().not_before, batch.digest());
+    pub fn insert(
+        &mut self,
+        mut sealed_at: Uptime,
+        batch: Batch,
+        ids: Vec<TransferId>,
+        has_only_parcels: bool,
+    ) {
+        while self.uncertified.contains_key(&sealed_at) {
+            sealed_at = sealed_at + Duration::from_micros(1);
+        }
+        self.uncertified.insert(sealed_at, batch.digest());
         let offered_to = SignerSet::default();
-        let own = OwnBatch { batch, ids, has_only_parcels, offered_to, is_certified: false };
+        let own =
+            OwnBatch { batch, ids, sealed_at, has_only_parcels, offered_to, is_certified: false };
         self.batches.insert(own.batch.digest(), own);
     }
 
@@ -77,14 +88,16 @@ impl OwnBatches {
         self.batches.get(digest).is_some_and(|own| own.has_only_parcels)
     }
 
-    pub fn signed_by_peer(&mut self, sealed_at: Timestamp) {
-        self.signed_until = self.signed_until.max(sealed_at);
+    pub fn signed_by_peer(&mut self, digest: &BatchDigest) {
+        if let Some(own) = self.batches.get(digest) {
+            self.signed_until = self.signed_until.max(own.sealed_at);
+        }
     }
 
     /// Notes that a batch has a quorum of shares, or a certificate.
-    pub fn signed_by_quorum(&mut self, now: Timestamp, digest: &BatchDigest) {
+    pub fn signed_by_quorum(&mut self, now: Uptime, digest: &BatchDigest) {
         if let Some(own) = self.batches.get(digest) {
-            self.quorum_delay.note(now, own.batch.header().not_before);
+            self.quorum_delay.note(now, own.sealed_at);
         }
     }
 
@@ -108,7 +121,7 @@ impl OwnBatches {
         if let Some(own) = self.batches.get_mut(digest)
             && !std::mem::replace(&mut own.is_certified, true)
         {
-            self.uncertified.remove(&own.batch.header().not_before);
+            self.uncertified.remove(&own.sealed_at);
             self.certified_bytes += u64::from(own.batch.header().size_bytes);
         }
     }
@@ -132,13 +145,14 @@ impl OwnBatches {
     }
 
     /// A checker that has signed anything of ours since this time is slow, and not gone (D8).
-    pub fn working_since(&self, step: &Step) -> Timestamp {
+    pub fn working_since(&self, step: &Step) -> Uptime {
         step.now - self.offer_interval(&step.limits) / 2
     }
 
     /// Waits longer for a batch whose checkers are slow, and says whether it may. Liars can sign all
     /// but one batch, so there is a limit.
-    pub fn wait_longer(&mut self, step: &Step, sealed_at: Timestamp) -> bool {
+    pub fn wait_longer(&mut self, step: &Step, digest: &BatchDigest) -> bool {
+        let sealed_at = self.batches[digest].sealed_at;
         let longest = (3 * self.offer_interval(&step.limits)).min(LONGEST_SCALED_OFFER_INTERVAL);
         let may_wait = step.now < sealed_at + longest;
         if may_wait {
@@ -147,11 +161,11 @@ impl OwnBatches {
         may_wait
     }
 
-    pub fn next_wake(&self, limits: &Limits) -> Timestamp {
+    pub fn next_wake(&self, limits: &Limits) -> Uptime {
         let interval = self.offer_interval(limits);
         let oldest = self.uncertified.first_key_value();
         let due_at = oldest.map(|(&sealed_at, _)| sealed_at.max(self.offered_at) + interval);
-        due_at.into_iter().chain(self.patient_until).min().unwrap_or(Timestamp::NEVER)
+        due_at.into_iter().chain(self.patient_until).min().unwrap_or(Uptime::NEVER)
     }
 
     /// The batches that should have been certified by now, if it is time to look.
@@ -172,7 +186,7 @@ impl OwnBatches {
     }
 
     /// The size of those that were sealed before `time` and still have no certificate.
-    pub fn uncertified_bytes_before(&self, time: Timestamp) -> u64 {
+    pub fn uncertified_bytes_before(&self, time: Uptime) -> u64 {
         let late = self.uncertified.range(..time);
         late.map(|(_, it)| u64::from(self.batches[it].batch.header().size_bytes)).sum()
     }
@@ -192,7 +206,7 @@ impl OwnBatches {
         let mut offers: Vec<_> = peers.map(|peer| (peer, Vec::new())).collect();
         for digest in digests {
             let own = self.batches.get_mut(digest).expect("an uncertified batch is one of ours");
-            if own.batch.header().expiry < step.now {
+            if own.batch.header().expiry < step.clocks.ledger {
                 continue;
             }
             let heard = collector.heard_from(digest);

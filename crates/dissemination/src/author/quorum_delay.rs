@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::Timestamp;
+use tidewater_protocol::Uptime;
 
 /// A long delay counts for this long, or each quick batch would let the next flood in.
 const MEMORY: Duration = Duration::from_secs(5);
@@ -13,15 +13,15 @@ const MEMORY: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub(super) struct QuorumDelay {
     /// The sealing date of the newest batch that has had a quorum.
-    pub answered_until: Timestamp,
+    pub answered_until: Uptime,
     /// The longest delay of late.
     longest: Duration,
-    longest_at: Timestamp,
-    answered_at: Timestamp,
+    longest_at: Uptime,
+    answered_at: Uptime,
 }
 
 impl QuorumDelay {
-    pub fn note(&mut self, now: Timestamp, sealed_at: Timestamp) {
+    pub fn note(&mut self, now: Uptime, sealed_at: Uptime) {
         if sealed_at <= self.answered_until {
             return;
         }
@@ -34,7 +34,7 @@ impl QuorumDelay {
 
     /// The longest delay of late, for a batch sealed at this time. Only a batch renews it, so after
     /// a rest without any it says nothing of the present.
-    pub fn longest_for(&self, sealed_at: Timestamp) -> Duration {
+    pub fn longest_for(&self, sealed_at: Uptime) -> Duration {
         if sealed_at.since(self.answered_at) > MEMORY { Duration::ZERO } else { self.longest }
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_protocol::Timestamp;
+use tidewater_protocol::Uptime;
 
 use crate::ClientId;
 
@@ -22,7 +22,7 @@ const MAX_REFUSED_CLIENTS: usize = 16_384;
 pub(super) struct RecentUse {
     bytes: BTreeMap<ClientId, u64>,
     total_bytes: u64,
-    halved_at: Timestamp,
+    halved_at: Uptime,
 }
 
 impl RecentUse {
@@ -39,13 +39,7 @@ impl RecentUse {
 
     /// Counts one submission. Refusals raise a client to the mean and no higher: it loses the
     /// favour shown to newcomers, and still cannot be starved by one that gets more than it does.
-    pub fn note(
-        &mut self,
-        now: Timestamp,
-        client: ClientId,
-        accepted_bytes: u64,
-        was_refused: bool,
-    ) {
+    pub fn note(&mut self, now: Uptime, client: ClientId, accepted_bytes: u64, was_refused: bool) {
         self.forget(now);
         if accepted_bytes == 0 && (!was_refused || self.bytes.len() >= MAX_REFUSED_CLIENTS) {
             return;
@@ -57,7 +51,7 @@ impl RecentUse {
         self.total_bytes += raised_bytes - std::mem::replace(own_bytes, raised_bytes);
     }
 
-    fn forget(&mut self, now: Timestamp) {
+    fn forget(&mut self, now: Uptime) {
         let halvings = (now.since(self.halved_at).div_duration_f64(HALF_LIFE) as u32).min(63);
         if halvings > 0 {
             self.halved_at = now;

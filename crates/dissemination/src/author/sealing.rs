@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{Batch, Committee, Timestamp, ValidatorIndex, Verified};
+use tidewater_protocol::{Batch, Committee, Now, Timestamp, Uptime, ValidatorIndex, Verified};
 
 use super::Author;
 use crate::action::Step;
@@ -23,8 +23,8 @@ const TIME_FOR_A_TRIAL: Duration = Duration::from_secs(3);
 const MOST_LOOKED_AT: usize = 128;
 
 impl Author {
-    pub fn next_wake(&self, limits: &Limits) -> Timestamp {
-        self.seal_at(limits).min(self.hand_off.next_wake())
+    pub fn next_wake(&self, now: Now, limits: &Limits) -> Uptime {
+        now.uptime_at(self.seal_at(limits)).min(self.hand_off.next_wake())
     }
 
     /// When the next batch is due.
@@ -57,17 +57,17 @@ impl Author {
         self.hand_off.window.forget_before(step.now - limits.target_delay());
         self.stall.review(step.now, &limits);
         let overdue = self.hand_off.take_overdue(step);
-        self.retry(step.now, overdue);
+        self.retry(step.clocks, overdue);
         self.allowance.pass_time(step.now, &limits);
-        let is_due = self.seal_at(&limits) <= step.now;
+        let is_due = self.seal_at(&limits) <= step.clocks.ledger;
         self.hand_off_excess(step, presence, is_due);
         // What a hand-off leaves may be due sooner, and what was taken may all have been too late.
         let mut batch = if is_due { self.seal(step, committee, presence) } else { None };
-        while batch.is_none() && self.seal_at(&limits) <= step.now {
+        while batch.is_none() && self.seal_at(&limits) <= step.clocks.ledger {
             batch = self.seal(step, committee, presence);
         }
         let batch = batch?;
-        self.rate.spend(step.now, &limits, batch.header());
+        self.rate.spend(step.clocks.ledger, &limits, batch.header());
         self.spare.spend(step.now, batch.header());
         self.allowance.saw_batch(&limits, batch.header(), presence.live_validators(step.now));
         Some(batch)
@@ -135,19 +135,24 @@ impl Author {
             taken.extend(self.handed_in.pop().or_else(|| self.local.pop()));
         }
         self.were_clients_passed_over = local_bytes > 0 && self.local.bytes() == local_bytes;
-        for late in taken.extract_if(.., |pending| pending.id.deadline() < step.now) {
+        for late in taken.extract_if(.., |pending| pending.id.deadline() < step.clocks.ledger) {
             self.in_flight.remove(&late.id);
         }
         if taken.is_empty() {
             return None;
         }
-        let expiry = step.now + step.limits.batch_lifetime;
+        let expiry = step.clocks.ledger + step.limits.batch_lifetime;
         let transfers = taken.iter().map(|pending| &*pending.transfer);
-        let batch = Batch::seal(step.limits.me, step.now, expiry, transfers)
+        let batch = Batch::seal(step.limits.me, step.clocks.ledger, expiry, transfers)
             .in_epoch(step.limits.epoch)
             .excusing(self.checkers.choose(step, committee, presence));
         let has_only_parcels = self.local.bytes() == local_bytes;
-        self.adopt(batch.clone(), taken.iter().map(|it| it.id).collect(), has_only_parcels);
+        self.adopt(
+            step.clocks,
+            batch.clone(),
+            taken.iter().map(|it| it.id).collect(),
+            has_only_parcels,
+        );
         Some(batch)
     }
 
@@ -212,7 +217,7 @@ impl Author {
         let is_fit = |it: &Pending| {
             !self.hand_off.contains(&it.id)
                 && it.counted_bytes() <= step.limits.largest_handed_off_bytes()
-                && step.now + TIME_FOR_A_TRIAL < it.id.deadline()
+                && step.clocks.ledger + TIME_FOR_A_TRIAL < it.id.deadline()
         };
         let sealed = self.batches.iter().flat_map(Batch::transfers).take(MOST_LOOKED_AT);
         let copy = sealed.map(Verified::assume).map(Pending::new).find(is_fit);
@@ -233,7 +238,7 @@ impl Author {
         let limits = &step.limits;
         let mut kept_bytes = self.allowance.payload_bytes(limits);
         if self.allowance.is_busier_than_others() {
-            let soon = step.now + 2 * limits.batch_interval;
+            let soon = step.clocks.ledger + 2 * limits.batch_interval;
             let by_rate = limits.bytes_in(soon.since(self.rate.opens_at()));
             kept_bytes =
                 kept_bytes.min(by_rate).min(self.room_bytes(limits)).min(limits.spare_bytes());

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{BatchHeader, CAP_BYTES_PER_TRANSFER, Timestamp};
+use tidewater_protocol::{BatchHeader, CAP_BYTES_PER_TRANSFER, Uptime};
 
 use crate::bucket::Bucket;
 use crate::limits::Limits;
@@ -21,11 +21,11 @@ impl Spare {
         Self(Bucket::new(limits.helping_bytes_per_s(), MEMORY))
     }
 
-    pub fn is_left(&self, now: Timestamp) -> bool {
+    pub fn is_left(&self, now: Uptime) -> bool {
         self.0.opens_at() <= now
     }
 
-    pub fn spend(&mut self, now: Timestamp, header: &BatchHeader) {
+    pub fn spend(&mut self, now: Uptime, header: &BatchHeader) {
         if self.0.opens_at() <= now + MEMORY {
             let by_count = u64::from(header.weight) * CAP_BYTES_PER_TRANSFER;
             self.0.spend(now, by_count.max(header.size_bytes.into()));

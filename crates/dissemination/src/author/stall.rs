@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{Block, Timestamp};
+use tidewater_protocol::{Block, Timestamp, Uptime};
 
 use crate::limits::Limits;
 
@@ -18,7 +18,7 @@ pub(crate) struct Stall {
     /// The timestamps of the last block that was committed, and of the last that was executed.
     committed: Timestamp,
     executed: Timestamp,
-    heard_at: Timestamp,
+    heard_at: Uptime,
     is_on: bool,
 }
 
@@ -27,7 +27,7 @@ impl Stall {
         self.is_on
     }
 
-    pub fn block_committed(&mut self, now: Timestamp, block: &Block) {
+    pub fn block_committed(&mut self, now: Uptime, block: &Block) {
         if !block.certificates().is_empty() {
             (self.committed, self.heard_at) = (block.timestamp(), now);
         }
@@ -38,7 +38,7 @@ impl Stall {
     }
 
     /// While execution has work left, it is what our batches wait for.
-    pub fn review(&mut self, now: Timestamp, limits: &Limits) {
+    pub fn review(&mut self, now: Uptime, limits: &Limits) {
         let silence = MIN_SILENCE.max(3 * limits.batch_interval);
         self.is_on = self.committed <= self.executed && now.since(self.heard_at) > silence;
     }

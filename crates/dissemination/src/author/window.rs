@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidewater_protocol::Timestamp;
+use tidewater_protocol::Uptime;
 
 /// Completions this close together are remembered as one.
 const GRAIN: Duration = Duration::from_millis(20);
@@ -14,7 +14,7 @@ const GRAIN: Duration = Duration::from_millis(20);
 #[derive(Default)]
 pub(crate) struct Window {
     in_flight_bytes: u64,
-    completed: VecDeque<(Timestamp, u64)>,
+    completed: VecDeque<(Uptime, u64)>,
     completed_bytes: u64,
 }
 
@@ -40,7 +40,7 @@ impl Window {
         self.in_flight_bytes -= bytes;
     }
 
-    pub fn completed(&mut self, now: Timestamp, bytes: u64) {
+    pub fn completed(&mut self, now: Uptime, bytes: u64) {
         self.in_flight_bytes -= bytes;
         self.completed_bytes += bytes;
         match self.completed.back_mut() {
@@ -49,7 +49,7 @@ impl Window {
         }
     }
 
-    pub fn forget_before(&mut self, time: Timestamp) {
+    pub fn forget_before(&mut self, time: Uptime) {
         while let Some((_, bytes)) = self.completed.pop_front_if(|(at, _)| *at < time) {
             self.completed_bytes -= bytes;
         }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewater_protocol::{
-    BatchDigest, BatchHeader, Certificate, SignerSet, Timestamp, ValidatorIndex,
+    BatchDigest, BatchHeader, Certificate, SignerSet, Timestamp, Uptime, ValidatorIndex,
 };
 
 use super::MAX_ASKED;
@@ -49,8 +49,8 @@ type Rank = (Urgency, u64);
 struct Want {
     certificate: Certificate,
     rank: Rank,
-    wanted_at: Timestamp,
-    due_at: Timestamp,
+    wanted_at: Uptime,
+    due_at: Uptime,
     tried: SignerSet,
     /// Whether its block was old when we learnt of it. Its date proves nothing, since a liar can
     /// have its own batch ordered late.
@@ -60,22 +60,22 @@ struct Want {
 #[derive(Clone, Copy)]
 struct Asked {
     peer: ValidatorIndex,
-    asked_at: Timestamp,
+    asked_at: Uptime,
     /// The peer's time to answer runs from here.
-    turn_at: Timestamp,
+    turn_at: Uptime,
 }
 
 /// Each want is in exactly one of `waiting`, `ready` and `asked`.
 pub(crate) struct Fetcher {
     wants: BTreeMap<BatchDigest, Want>,
-    waiting: BTreeSet<(Timestamp, BatchDigest)>,
+    waiting: BTreeSet<(Uptime, BatchDigest)>,
     ready: BTreeMap<Rank, BatchDigest>,
     asked: BTreeMap<BatchDigest, Vec<Asked>>,
     sources: Sources,
     pushes: Pushes,
     wants_made: u64,
-    ask_at: Timestamp,
-    watch_at: Timestamp,
+    ask_at: Uptime,
+    watch_at: Uptime,
 }
 
 impl Fetcher {
@@ -88,8 +88,8 @@ impl Fetcher {
             sources: Sources::new(limits),
             pushes: Pushes::new(limits.size),
             wants_made: 0,
-            ask_at: Timestamp(0),
-            watch_at: Timestamp(0),
+            ask_at: Uptime(0),
+            watch_at: Uptime(0),
         }
     }
 
@@ -150,13 +150,13 @@ impl Fetcher {
     }
 
     /// Notes that an author is pushing, and has come as far as its batch of `date`.
-    pub fn pushed(&mut self, now: Timestamp, author: ValidatorIndex, date: Timestamp) {
+    pub fn pushed(&mut self, now: Uptime, author: ValidatorIndex, date: Timestamp) {
         self.pushes.pushed(now, author, date);
     }
 
     pub fn delivered(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         presence: &Presence,
         peer: ValidatorIndex,
         digest: &BatchDigest,
@@ -164,7 +164,7 @@ impl Fetcher {
         self.sources.delivered(now, presence, peer, self.when_asked_of(peer, digest));
     }
 
-    pub fn lacking(&mut self, now: Timestamp, peer: ValidatorIndex, digest: &BatchDigest) {
+    pub fn lacking(&mut self, now: Uptime, peer: ValidatorIndex, digest: &BatchDigest) {
         if self.when_asked_of(peer, digest).is_some() {
             self.sources.picker.failed(now, peer);
             self.ask_another(digest, |asked| asked == peer);
@@ -178,9 +178,9 @@ impl Fetcher {
         }
     }
 
-    pub fn next_wake(&self) -> Timestamp {
-        let when = |is_needed: bool, time| if is_needed { time } else { Timestamp::NEVER };
-        let due_at = self.waiting.first().map_or(Timestamp::NEVER, |&(due_at, _)| due_at);
+    pub fn next_wake(&self) -> Uptime {
+        let when = |is_needed: bool, time| if is_needed { time } else { Uptime::NEVER };
+        let due_at = self.waiting.first().map_or(Uptime::NEVER, |&(due_at, _)| due_at);
         due_at
             .min(when(!self.ready.is_empty(), self.ask_at))
             .min(when(!self.asked.is_empty(), self.watch_at))
@@ -273,7 +273,7 @@ impl Fetcher {
         }
     }
 
-    fn when_asked_of(&self, peer: ValidatorIndex, digest: &BatchDigest) -> Option<Timestamp> {
+    fn when_asked_of(&self, peer: ValidatorIndex, digest: &BatchDigest) -> Option<Uptime> {
         self.asked.get(digest)?.iter().find(|asked| asked.peer == peer).map(|asked| asked.asked_at)
     }
 

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{BatchHeader, Timestamp, ValidatorIndex};
+use tidewater_protocol::{BatchHeader, Timestamp, Uptime, ValidatorIndex};
 
 use crate::action::Step;
 
@@ -19,13 +19,13 @@ const LONGEST_WAIT_FOR_BACKLOG: Duration = Duration::from_millis(1_500);
 
 #[derive(Clone, Copy, Default)]
 struct Author {
-    pushed_at: Timestamp,
+    pushed_at: Uptime,
     /// The date of the batch that it last pushed.
     reached: Timestamp,
     /// Whether we have waited in vain for a batch of its, and it has pushed nothing since.
     is_withholding: bool,
     /// When we last had waited a whole [`BACKLOG_GAP`] for it, while its older batches came.
-    late_at: Timestamp,
+    late_at: Uptime,
 }
 
 pub(super) struct Pushes {
@@ -37,7 +37,7 @@ impl Pushes {
         Self { authors: vec![Author::default(); committee_size] }
     }
 
-    pub fn pushed(&mut self, now: Timestamp, author: ValidatorIndex, reached: Timestamp) {
+    pub fn pushed(&mut self, now: Uptime, author: ValidatorIndex, reached: Timestamp) {
         let author = &mut self.authors[author.as_usize()];
         *author = Author { pushed_at: now, reached, is_withholding: false, ..*author };
     }
@@ -58,8 +58,8 @@ impl Pushes {
         &mut self,
         step: &Step,
         header: &BatchHeader,
-        wanted_at: Timestamp,
-    ) -> Timestamp {
+        wanted_at: Uptime,
+    ) -> Uptime {
         let Some(author) = step.limits.author_of(header) else { return wanted_at };
         let (author, limits) = (self.authors[author.as_usize()], &step.limits);
         if author.is_withholding || author.reached >= header.not_before {

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Timestamp, ValidatorIndex};
+use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Uptime, ValidatorIndex};
 
 use crate::Action;
 use crate::action::Step;
@@ -37,7 +37,7 @@ struct Request {
     peer: ValidatorIndex,
     digests: Vec<BatchDigest>,
     cost_bytes: u64,
-    asked_at: Timestamp,
+    asked_at: Uptime,
 }
 
 /// A read that is under way, and what has been charged for it.
@@ -64,9 +64,9 @@ pub(crate) struct Server {
     floor: Bucket,
     /// The most of it that those who get no pushes (D9) may have, all together.
     liars_budget: Bucket,
-    yields_until: Timestamp,
+    yields_until: Uptime,
     /// When each guest last asked.
-    guests: BTreeMap<ValidatorIndex, Timestamp>,
+    guests: BTreeMap<ValidatorIndex, Uptime>,
     reads: BTreeMap<ValidatorIndex, Vec<Read>>,
 }
 
@@ -78,7 +78,7 @@ impl Server {
             budget: Bucket::new(limits.serve_bytes_per_s(), BURST),
             floor: Bucket::new(limits.backlog_floor_bytes_per_s(), BURST),
             liars_budget: Bucket::new(limits.rate_bytes_per_s, BURST),
-            yields_until: Timestamp(0),
+            yields_until: Uptime(0),
             guests: BTreeMap::new(),
             reads: BTreeMap::new(),
         }
@@ -100,7 +100,7 @@ impl Server {
         }
         let named = headers.iter().map(|header| (header.digest(), header));
         // A liar can have its batch ordered late, so the date alone does not make a backlog.
-        let fresh_from = step.now - super::BACKLOG_AFTER;
+        let fresh_from = step.clocks.ledger - super::BACKLOG_AFTER;
         let (fresh, backlog): (Vec<_>, Vec<_>) = named.partition(|(digest, header)| {
             fresh_from < header.not_before || holdings.was_uncommitted_at(digest, fresh_from)
         });
@@ -155,11 +155,11 @@ impl Server {
         [&self.fresh, &self.backlog].map(|it| it.queue.has_any_of(has_room(&self.reads)))
     }
 
-    pub fn next_wake(&self) -> Timestamp {
+    pub fn next_wake(&self) -> Uptime {
         match self.waiting() {
             [true, _] => self.budget.opens_at(),
             [_, true] => self.budget.opens_at().max(self.floor.opens_at().min(self.yields_until)),
-            _ => Timestamp::NEVER,
+            _ => Uptime::NEVER,
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{Certificate, PeerPicker, SignerSet, Timestamp, ValidatorIndex};
+use tidewater_protocol::{Certificate, PeerPicker, SignerSet, Uptime, ValidatorIndex};
 
 use super::BACKLOG_AFTER;
 use super::pushes::Pushes;
@@ -29,11 +29,11 @@ const LATENESS_MEMORY: Duration = Duration::from_secs(5);
 #[derive(Clone, Default)]
 struct Source {
     asked_bytes: u64,
-    delivered_at: Timestamp,
+    delivered_at: Uptime,
     /// How much longer than a round trip its answers have lately taken.
     lateness: Duration,
     /// When it was given the request that it let time out, if it has served nothing since.
-    silent_since: Option<Timestamp>,
+    silent_since: Option<Uptime>,
 }
 
 pub(super) enum Choice {
@@ -47,7 +47,7 @@ pub(super) struct Sources {
     pub picker: PeerPicker,
     peers: Vec<Source>,
     asked_bytes: u64,
-    delivered_at: Timestamp,
+    delivered_at: Uptime,
     /// The median among those that have lately served.
     usual_lateness: Duration,
 }
@@ -58,7 +58,7 @@ impl Sources {
             picker: PeerPicker::new(limits.size, limits.me),
             peers: vec![Source::default(); limits.size],
             asked_bytes: 0,
-            delivered_at: Timestamp(0),
+            delivered_at: Uptime(0),
             usual_lateness: Duration::ZERO,
         }
     }
@@ -81,10 +81,10 @@ impl Sources {
     /// answer counts too, since it tells the most about how long answers take.
     pub fn delivered(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         presence: &Presence,
         peer: ValidatorIndex,
-        asked_at: Option<Timestamp>,
+        asked_at: Option<Uptime>,
     ) {
         let source = &mut self.peers[peer.as_usize()];
         let Some(asked_at) = source.silent_since.take().or(asked_at) else { return };
@@ -94,13 +94,13 @@ impl Sources {
         self.picker.answered(now, peer);
     }
 
-    pub fn timed_out(&mut self, now: Timestamp, peer: ValidatorIndex, asked_at: Timestamp) {
+    pub fn timed_out(&mut self, now: Uptime, peer: ValidatorIndex, asked_at: Uptime) {
         self.peers[peer.as_usize()].silent_since = Some(asked_at);
         self.picker.failed(now, peer);
     }
 
     /// Works out afresh how late answers usually are.
-    pub fn review(&mut self, now: Timestamp) {
+    pub fn review(&mut self, now: Uptime) {
         let serving = self.peers.iter().filter(|it| now < it.delivered_at + LATENESS_MEMORY);
         let mut latenesses: Vec<_> = serving.map(|source| source.lateness).collect();
         latenesses.sort_unstable();
@@ -110,7 +110,7 @@ impl Sources {
 
     /// When a request that has just been made has its turn at the latest. A server may hold a
     /// backlog to its floor, and divide that among a third of the committee, or among guests (D14).
-    pub fn turn_at(&self, step: &Step, peer: ValidatorIndex, is_backlog: bool) -> Timestamp {
+    pub fn turn_at(&self, step: &Step, peer: ValidatorIndex, is_backlog: bool) -> Uptime {
         let source = &self.peers[peer.as_usize()];
         // A guest may learn of a block at once, and still come to its batches seconds later.
         let may_be_held = is_backlog || step.limits.is_guest();
@@ -131,7 +131,7 @@ impl Sources {
         step: &Step,
         presence: &Presence,
         peer: ValidatorIndex,
-        asked_at: Timestamp,
+        asked_at: Uptime,
     ) -> bool {
         let source = &self.peers[peer.as_usize()];
         let timeout = self.timeout(step, source, presence.round_trip(peer), asked_at);
@@ -143,7 +143,7 @@ impl Sources {
         step: &Step,
         source: &Source,
         round_trip: Option<Duration>,
-        asked_at: Timestamp,
+        asked_at: Uptime,
     ) -> Duration {
         let queueing = Duration::from_secs_f64(self.asked_bytes as f64 / POOR_RATE_BYTES_PER_S);
         let longest = step.limits.scaled(LONGEST_TIMEOUT) + queueing;
@@ -168,7 +168,7 @@ impl Sources {
     ) -> Option<ValidatorIndex> {
         let is_left = |peer| certificate.signers.contains(peer) && !tried.contains(peer);
         // Nobody is backing off at the end of time.
-        self.picker.pick(Timestamp::NEVER, |peer| is_left(peer).then_some(()))
+        self.picker.pick(Uptime::NEVER, |peer| is_left(peer).then_some(()))
     }
 
     /// Draws one of the peers that are most likely to serve a batch soon.
@@ -179,7 +179,7 @@ impl Sources {
         certificate: &Certificate,
         tried: &SignerSet,
     ) -> Choice {
-        let age = step.now.since(certificate.statement.not_before);
+        let age = step.clocks.ledger.since(certificate.statement.not_before);
         let is_fresh = age < BACKLOG_AFTER;
         let is_guest = step.limits.is_guest();
         let most_bytes = step.limits.config.most_asked_bytes(step.limits.peer_count());
@@ -197,7 +197,7 @@ impl Sources {
             [
                 age <= WIDESPREAD_AFTER && !certificate.signers.contains(peer),
                 // Half of the signers may be faulty, and one timeout is enough for one batch.
-                !tried.is_empty() && source.delivered_at == Timestamp(0),
+                !tried.is_empty() && source.delivered_at == Uptime(0),
                 // A guest hears only from those whom it asks, so silence tells it nothing (H6).
                 !is_guest && !presence.is_live(step.now, peer),
                 is_busy(peer),

@@ -1,6 +1,6 @@
 //! From shares to a certificate, and what an author does when they do not come (D8 to D10).
 
-use tidewater_protocol::{BatchDigest, Share, Timestamp, ValidatorIndex};
+use tidewater_protocol::{BatchDigest, Now, Share, ValidatorIndex};
 
 use super::Dissemination;
 use crate::action::Step;
@@ -11,12 +11,12 @@ use crate::{Action, BatchShare};
 impl Dissemination {
     /// Notes a peer that has sent a false signature elsewhere. Votes come far more often than
     /// shares for our own batches, so ordering finds a forger first (D9).
-    pub fn on_liar(&mut self, now: Timestamp, liar: ValidatorIndex, out: &mut Vec<Action>) {
+    pub fn on_liar(&mut self, now: Now, liar: ValidatorIndex, out: &mut Vec<Action>) {
         self.step(now, out, |this, step| this.ban_signer(step, liar));
     }
 
     /// Takes word that the sum in an [`Action::Summed`] did not verify.
-    pub fn on_false_sum(&mut self, now: Timestamp, digest: BatchDigest, out: &mut Vec<Action>) {
+    pub fn on_false_sum(&mut self, now: Now, digest: BatchDigest, out: &mut Vec<Action>) {
         self.step(now, out, |this, _| this.collector.submit_again(&this.committee, digest));
     }
 
@@ -40,11 +40,12 @@ impl Dissemination {
             };
             let is_ours = self.limits.is_ours(&held.header);
             if is_ours {
-                let lateness =
-                    self.presence.lateness(signer, step.now.since(held.header.not_before));
+                let lateness = self
+                    .presence
+                    .lateness(signer, step.clocks.ledger.since(held.header.not_before));
                 self.author.checkers.signed(step.now, signer, lateness);
                 if signer != self.limits.me {
-                    self.author.batches.signed_by_peer(held.header.not_before);
+                    self.author.batches.signed_by_peer(&digest);
                 }
             }
             if held.stage() == Stage::Uncertified && (is_ours || is_leading) {
@@ -94,13 +95,12 @@ impl Dissemination {
         };
         let since = self.author.batches.working_since(step);
         let working = self.author.checkers.count_working(held.header.excused, signers, since);
-        working >= self.committee.one_honest()
-            && self.author.batches.wait_longer(step, held.header.not_before)
+        working >= self.committee.one_honest() && self.author.batches.wait_longer(step, digest)
     }
 
     fn replace_if_stuck(&mut self, step: &Step, digest: &BatchDigest) {
         if self.collector.lacks_checkers(&self.committee, digest) {
-            self.author.batch_again(step.now, digest);
+            self.author.batch_again(step.clocks, digest);
         }
     }
 

@@ -1,7 +1,7 @@
 //! What follows from blocks being proposed, committed and executed (D11, D12).
 
 use tidewater_protocol::{
-    Batch, BatchDigest, BatchHeader, Block, Certificate, Timestamp, TransferId,
+    Batch, BatchDigest, BatchHeader, Block, Certificate, Now, Timestamp, TransferId, Uptime,
 };
 
 use super::Dissemination;
@@ -12,7 +12,7 @@ use crate::holdings::{Payload, Stage};
 
 impl Dissemination {
     /// Makes sure of batches that have been proposed, and whose certificates are sound.
-    pub fn on_seen(&mut self, now: Timestamp, certificates: &[Certificate], out: &mut Vec<Action>) {
+    pub fn on_seen(&mut self, now: Now, certificates: &[Certificate], out: &mut Vec<Action>) {
         self.step(now, out, |this, step| {
             for certificate in certificates {
                 let header = &certificate.statement;
@@ -30,7 +30,7 @@ impl Dissemination {
 
     /// Keeps a block's batches permanently, fetches those that we lack, and drops those that have
     /// expired. Every block must come through here, in order.
-    pub fn on_committed(&mut self, now: Timestamp, block: &Block, out: &mut Vec<Action>) {
+    pub fn on_committed(&mut self, now: Now, block: &Block, out: &mut Vec<Action>) {
         self.step(now, out, |this, step| {
             for certificate in block.certificates() {
                 let digest = certificate.statement.digest();
@@ -38,28 +38,28 @@ impl Dissemination {
                 let holding = this.holdings.get_mut(&digest).expect("it has just been noted");
                 holding.committed_at = block.timestamp();
                 this.want(step, digest, certificate, Urgency::Committed);
-                this.fetcher.committed(now, &digest, block.timestamp());
+                this.fetcher.committed(now.ledger, &digest, block.timestamp());
                 if this.limits.is_ours(&certificate.statement) {
                     this.author.recall(&step.limits, &certificate.statement);
                     if this.fetcher.has_been_away() {
-                        this.author.batch_committed_while_catching_up(now, &digest);
+                        this.author.batch_committed_while_catching_up(now.uptime, &digest);
                     }
                 }
             }
-            this.author.stall.block_committed(now, block);
-            this.intake.set_lag(now.since(block.timestamp()));
+            this.author.stall.block_committed(now.uptime, block);
+            this.intake.set_lag(now.ledger.since(block.timestamp()));
             this.expire(step, block.timestamp());
         });
     }
 
     /// Frees the room that a block's transfers took. Every block must come through here.
-    pub fn on_executed(&mut self, now: Timestamp, block: &Block, out: &mut Vec<Action>) {
+    pub fn on_executed(&mut self, now: Now, block: &Block, out: &mut Vec<Action>) {
         self.step(now, out, |this, _| {
             for certificate in block.certificates() {
                 let digest = certificate.statement.digest();
                 this.holdings.raise(digest, &certificate.statement, Stage::Executed);
                 this.holdings.retire(&digest);
-                this.author.batch_executed(now, &digest);
+                this.author.batch_executed(now.uptime, &digest);
             }
             this.author.stall.block_executed(block);
             this.author.hand_off.block_executed(block.timestamp());
@@ -76,7 +76,7 @@ impl Dissemination {
     ) {
         self.collector.forget(&digest);
         if self.author.batches.is_uncertified(&digest) {
-            let delay = step.now.since(header.not_before + step.limits.quorum_round_trip);
+            let delay = step.clocks.ledger.since(header.not_before + step.limits.quorum_round_trip);
             self.author.batches.queueing_delay = delay;
             self.author.batches.signed_by_quorum(step.now, &digest);
             self.server.own_batch_certified(step, delay);
@@ -88,7 +88,7 @@ impl Dissemination {
         }
     }
 
-    pub(super) fn on_listed(&mut self, now: Timestamp, digest: BatchDigest, ids: Vec<TransferId>) {
+    pub(super) fn on_listed(&mut self, now: Uptime, digest: BatchDigest, ids: Vec<TransferId>) {
         let Some(holding) = self.holdings.get(&digest) else { return };
         self.author.hand_off.saw(digest, ids);
         if holding.stage() == Stage::Executed {
@@ -101,7 +101,7 @@ impl Dissemination {
         for (digest, holding) in self.holdings.expire(committed_at) {
             self.collector.forget(&digest);
             self.fetcher.forget(&digest);
-            self.author.batch_expired(step.now, &digest);
+            self.author.batch_expired(step.clocks, &digest);
             if holding.is_stored() {
                 released.push(digest);
             }

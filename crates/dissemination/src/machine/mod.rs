@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Batch, BatchDigest, BatchHeader, Committee, Recipients, Signer, Timestamp, Transfer,
-    ValidatorIndex, Verified,
+    Batch, BatchDigest, BatchHeader, Committee, Now, Recipients, Signer, Timestamp, Transfer,
+    Uptime, ValidatorIndex, Verified,
 };
 
 use crate::action::Step;
@@ -81,7 +81,7 @@ pub struct Dissemination {
     fetcher: Fetcher,
     server: Server,
     presence: Presence,
-    next_wake: Timestamp,
+    next_wake: Uptime,
 }
 
 impl Dissemination {
@@ -91,7 +91,7 @@ impl Dissemination {
         signer: Arc<dyn Signer>,
         config: Config,
         restored: Restored,
-        now: Timestamp,
+        now: Now,
         out: &mut Vec<Action>,
     ) -> Self {
         let limits = Limits::new(&committee, signer.index(), config);
@@ -105,11 +105,7 @@ impl Dissemination {
         let mut author = Author::new(now, &limits);
         let is_ours = |header: &&BatchHeader| limits.is_ours(header);
         restored.executed.iter().filter(is_ours).for_each(|own| author.recall(&limits, own));
-        // No peer has taken what we sealed by a clock that was far ahead, or noted its date (D6).
-        // What is less far ahead may be real, and our clock behind. But our time is at most one skew
-        // behind our last block (T3), which counts as fresh for two more (C5).
-        let skew = committee.parameters().max_clock_skew();
-        let latest = now + (3 * skew + LONGEST_SEALING_WITHOUT_COMMITS).min(limits.batch_lifetime);
+        let latest = latest_real_date(now, &committee);
         for own in restored.unexecuted.iter().filter(is_ours) {
             if own.not_before <= latest {
                 author.recall(&limits, own);
@@ -130,7 +126,7 @@ impl Dissemination {
             fetcher: Fetcher::new(&limits),
             server: Server::new(&limits),
             presence: Presence::new(limits.size),
-            next_wake: Timestamp::NEVER,
+            next_wake: Uptime::NEVER,
             committee,
             signer,
             limits,
@@ -141,7 +137,7 @@ impl Dissemination {
     /// checked that no deadline lies further ahead of `now` than genesis allows.
     pub fn submit(
         &mut self,
-        now: Timestamp,
+        now: Now,
         client: ClientId,
         transfers: Vec<Verified<Transfer>>,
         out: &mut Vec<Action>,
@@ -155,12 +151,12 @@ impl Dissemination {
     /// Handles a message from another member of the committee.
     pub fn on_message(
         &mut self,
-        now: Timestamp,
+        now: Now,
         from: ValidatorIndex,
         message: Message,
         out: &mut Vec<Action>,
     ) {
-        self.on_heard(now, from);
+        self.on_heard(now.uptime, from);
         self.step(now, out, |this, step| match message {
             Message::Push(batch) => this.on_push(step, from, batch),
             Message::Shares(shares) => this.on_shares(step, from, &shares),
@@ -170,7 +166,7 @@ impl Dissemination {
             Message::Served { batches, lacking } => this.on_reply(step, from, batches, &lacking),
             Message::HandOff(parcel) => this.on_parcel(step, from, parcel),
             Message::Decline(number) => {
-                let transfers = this.author.hand_off.declined(now, from, number);
+                let transfers = this.author.hand_off.declined(now.uptime, from, number);
                 this.author.retry(now, transfers);
             }
         });
@@ -179,7 +175,7 @@ impl Dissemination {
     /// Answers a [`Message::Fetch`] from a validator that follows the committee without being in it.
     pub fn on_guest_fetch(
         &mut self,
-        now: Timestamp,
+        now: Now,
         guest: ValidatorIndex,
         headers: &[BatchHeader],
         out: &mut Vec<Action>,
@@ -202,16 +198,16 @@ impl Dissemination {
     /// limits are left out, since peers would take us for a liar.
     pub fn enqueue(
         &mut self,
-        now: Timestamp,
+        now: Now,
         mut transfers: Vec<Verified<Transfer>>,
         out: &mut Vec<Action>,
     ) {
-        let latest = self.committee.latest_deadline(now);
+        let latest = self.committee.latest_deadline(now.ledger);
         transfers.retain(|it| it.deadline() <= latest && it.check_fields(&self.committee).is_ok());
         let pending = transfers.into_iter().map(|transfer| {
             let is_governance = transfer.governs();
             Pending {
-                accepted: is_governance.then_some((GOVERNANCE, now)),
+                accepted: is_governance.then_some((GOVERNANCE, now.uptime)),
                 ..Pending::new(transfer)
             }
         });
@@ -219,7 +215,7 @@ impl Dissemination {
     }
 
     /// Notes a sign of life from a peer, which may have no batch to send or sign for a while.
-    pub fn on_heard(&mut self, now: Timestamp, peer: ValidatorIndex) {
+    pub fn on_heard(&mut self, now: Uptime, peer: ValidatorIndex) {
         // A known liar is no use as a helper, and little as a source.
         if !self.intake.is_banned(now, peer) && !self.collector.liars().contains(peer) {
             self.presence.heard(now, peer);
@@ -227,12 +223,12 @@ impl Dissemination {
     }
 
     /// Handles what a job found.
-    pub fn on_outcome(&mut self, now: Timestamp, outcome: Outcome, out: &mut Vec<Action>) {
+    pub fn on_outcome(&mut self, now: Now, outcome: Outcome, out: &mut Vec<Action>) {
         self.step(now, out, |this, step| match outcome.0 {
             Finding::Checked { header, verdict } => this.on_checked(step, &header, verdict),
             Finding::Signed { digest, signature } => this.on_signed(step, digest, signature),
             Finding::Assembled(assembled) => this.on_assembled(step, assembled),
-            Finding::Listed { digest, ids } => this.on_listed(now, digest, ids),
+            Finding::Listed { digest, ids } => this.on_listed(step.now, digest, ids),
             Finding::ParcelChecked { from, reserved_bytes, verdict } => {
                 this.on_parcel_checked(step, from, reserved_bytes, verdict);
             }
@@ -240,8 +236,8 @@ impl Dissemination {
     }
 
     /// Notes that a link has come up, and so that earlier messages may have been lost.
-    pub fn on_connected(&mut self, now: Timestamp, peer: ValidatorIndex, out: &mut Vec<Action>) {
-        self.on_heard(now, peer);
+    pub fn on_connected(&mut self, now: Now, peer: ValidatorIndex, out: &mut Vec<Action>) {
+        self.on_heard(now.uptime, peer);
         self.step(now, out, |this, step| {
             this.intake.on_connected(step, peer);
             // A member's timeout follows the round trip, but a guest's takes seconds (D13).
@@ -254,12 +250,12 @@ impl Dissemination {
     }
 
     /// Lets time pass. Call it at [`Self::next_wake`].
-    pub fn tick(&mut self, now: Timestamp, out: &mut Vec<Action>) {
+    pub fn tick(&mut self, now: Now, out: &mut Vec<Action>) {
         self.step(now, out, |_, _| ());
     }
 
     /// When there is next something to do, unless another input comes first.
-    pub fn next_wake(&self) -> Timestamp {
+    pub fn next_wake(&self) -> Uptime {
         self.next_wake
     }
 
@@ -301,7 +297,7 @@ impl Dissemination {
     }
 
     /// Stops listening to a proven liar, and so counting on it.
-    fn ban(&mut self, now: Timestamp, peer: ValidatorIndex) {
+    fn ban(&mut self, now: Uptime, peer: ValidatorIndex) {
         self.intake.ban(now, peer);
         self.presence.forget(peer);
     }
@@ -336,7 +332,7 @@ impl Dissemination {
             Ok(_) => {}
         }
         // The forwarder's clock may be ahead of ours. It will try elsewhere.
-        let latest = self.committee.latest_deadline(step.now);
+        let latest = self.committee.latest_deadline(step.clocks.ledger);
         let mut transfers = verdict.unwrap_or_default();
         transfers.retain(|pending| pending.id.deadline() <= latest);
         self.author.take_parcel(step.now, from, reserved_bytes, transfers);
@@ -361,11 +357,15 @@ impl Dissemination {
     /// Handles one input, and then does everything that is due.
     fn step<T>(
         &mut self,
-        now: Timestamp,
+        now: Now,
         out: &mut Vec<Action>,
         handle: impl FnOnce(&mut Self, &mut Step) -> T,
     ) -> T {
-        let step = &mut Step { now, limits: self.limits, out };
+        let step = &mut Step { now: now.uptime, clocks: now, limits: self.limits, out };
+        let latest = latest_real_date(now, &self.committee);
+        for header in self.author.give_up_after(step, latest) {
+            self.holdings.stop_counting(&header);
+        }
         let answer = handle(self, step);
         self.writes.retry(step);
         self.chase_overdue(step);
@@ -380,20 +380,29 @@ impl Dissemination {
         self.collector.start_jobs(step);
         self.fetcher.advance(step, &self.presence, self.writes.has_room());
         self.server.advance(step);
-        self.next_wake = self.earliest_timer();
+        self.next_wake = self.earliest_timer(now);
         answer
     }
 
-    fn earliest_timer(&self) -> Timestamp {
+    fn earliest_timer(&self, now: Now) -> Uptime {
         let always = (self.author.batches.next_wake(&self.limits))
             .min(self.leader_shares.next_wake())
             .min(self.writes.next_wake())
             .min(self.fetcher.next_wake())
             .min(self.server.next_wake());
         if self.writes.has_room() {
-            always.min(self.author.next_wake(&self.limits))
+            always.min(self.author.next_wake(now, &self.limits))
         } else {
             always
         }
     }
+}
+
+/// No peer has taken what we sealed by a clock that was further ahead than this, or noted its date
+/// (D6). What is less far ahead may be real, and our clock behind. But our time is at most one skew
+/// behind our last block (T3), which counts as fresh for two more (C5).
+fn latest_real_date(now: Now, committee: &Committee) -> Timestamp {
+    let parameters = committee.parameters();
+    let ahead = 3 * parameters.max_clock_skew() + LONGEST_SEALING_WITHOUT_COMMITS;
+    now.ledger + ahead.min(parameters.max_batch_lifetime())
 }

@@ -1,6 +1,6 @@
 //! Fetching and serving, as the rest of the machine sees them (D12 to D14).
 
-use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Certificate, Timestamp, ValidatorIndex};
+use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Certificate, Now, ValidatorIndex};
 
 use super::Dissemination;
 use crate::action::Step;
@@ -10,7 +10,7 @@ use crate::{Action, Message};
 
 impl Dissemination {
     /// Fetches a committed batch that the disk turns out not to have intact.
-    pub fn on_lost(&mut self, now: Timestamp, certificate: &Certificate, out: &mut Vec<Action>) {
+    pub fn on_lost(&mut self, now: Now, certificate: &Certificate, out: &mut Vec<Action>) {
         self.step(now, out, |this, step| {
             let (header, digest) = (&certificate.statement, certificate.statement.digest());
             let holds_up_execution =
@@ -30,7 +30,7 @@ impl Dissemination {
     }
 
     /// Ends the search for committed batches that the disk turns out to have.
-    pub fn on_found(&mut self, now: Timestamp, digests: &[BatchDigest], out: &mut Vec<Action>) {
+    pub fn on_found(&mut self, now: Now, digests: &[BatchDigest], out: &mut Vec<Action>) {
         self.step(now, out, |this, _| {
             for digest in digests {
                 if this.is_wanted(digest)
@@ -46,7 +46,7 @@ impl Dissemination {
     /// Answers a peer with what came of an [`Action::Serve`] for `digests`.
     pub fn on_served(
         &mut self,
-        now: Timestamp,
+        now: Now,
         peer: ValidatorIndex,
         mut digests: Vec<BatchDigest>,
         batches: Vec<Batch>,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Batch, BatchDigest, BatchError, BatchHeader, Signature, Timestamp, ValidatorIndex,
+    Batch, BatchDigest, BatchError, BatchHeader, Now, Signature, Timestamp, Uptime, ValidatorIndex,
 };
 
 use super::Dissemination;
@@ -18,7 +18,7 @@ use crate::{Action, BatchShare, Message};
 
 impl Dissemination {
     /// Notes that these batches are synced to the disk. Only now may our shares leave (D7).
-    pub fn on_stored(&mut self, now: Timestamp, digests: &[BatchDigest], out: &mut Vec<Action>) {
+    pub fn on_stored(&mut self, now: Now, digests: &[BatchDigest], out: &mut Vec<Action>) {
         self.step(now, out, |this, step| {
             for digest in digests {
                 if let Some(holding) = this.holdings.get_mut(digest)
@@ -34,28 +34,23 @@ impl Dissemination {
     }
 
     /// Notes that the disk had no room for these batches. They will be stored again.
-    pub fn on_store_failed(
-        &mut self,
-        now: Timestamp,
-        digests: &[BatchDigest],
-        out: &mut Vec<Action>,
-    ) {
+    pub fn on_store_failed(&mut self, now: Now, digests: &[BatchDigest], out: &mut Vec<Action>) {
         self.step(now, out, |this, _| {
             for holding in digests.iter().filter_map(|digest| this.holdings.get(digest)) {
                 if let Payload::Storing(batch) = &holding.payload {
-                    this.writes.failed(now, batch.clone());
+                    this.writes.failed(now.uptime, batch.clone());
                 }
             }
         });
     }
 
     /// Takes back a batch of ours from before a restart, to have it certified anew (D10).
-    pub fn on_loaded(&mut self, now: Timestamp, batch: Batch, out: &mut Vec<Action>) {
+    pub fn on_loaded(&mut self, now: Now, batch: Batch, out: &mut Vec<Action>) {
         self.step(now, out, |this, step| {
             let digest = batch.digest();
             if this.holdings.get(&digest).is_some_and(|held| held.stage() == Stage::Uncertified) {
                 let ids = batch.transfers().map(|transfer| transfer.id()).collect();
-                this.author.adopt(batch, ids, false);
+                this.author.adopt(now, batch, ids, false);
                 this.start_signing(step, &digest);
             }
         });
@@ -65,7 +60,7 @@ impl Dissemination {
     /// before it has crossed the network (D6). Nothing else depends on this being called.
     pub fn on_arriving(
         &mut self,
-        now: Timestamp,
+        now: Now,
         from: ValidatorIndex,
         header: &BatchHeader,
         out: &mut Vec<Action>,
@@ -84,7 +79,7 @@ impl Dissemination {
         self.restrain(step, &header);
         if self.holdings.get(&digest).is_some() {
             self.take_if_wanted(step, batch);
-        } else if self.is_acceptable(step.now, &header)
+        } else if self.is_acceptable(step.clocks.ledger, &header)
             && self.intake.has_room(step, &header, self.holdings.usage(from))
         {
             let live_validators = self.presence.live_validators(step.now);
@@ -103,7 +98,7 @@ impl Dissemination {
     fn restrain(&mut self, step: &mut Step, header: &BatchHeader) {
         self.stop_flood(step, header);
         // One date far ahead would make all the author's next batches look out of order.
-        if self.is_dated_in_time(step.now, header) {
+        if self.is_dated_in_time(step.clocks.ledger, header) {
             self.intake.note_date(&step.limits, header);
         }
         match self.throttle.judge(step, header) {
@@ -129,7 +124,7 @@ impl Dissemination {
     fn mute(&mut self, step: &mut Step, peer: ValidatorIndex, time: Duration) {
         step.out.push(Action::Mute { peer, time });
         // Its backlog will not be arriving, so what is certified of it is fetched at once.
-        self.fetcher.pushed(Timestamp(0), peer, Timestamp(0));
+        self.fetcher.pushed(Uptime(0), peer, Timestamp(0));
     }
 
     /// Signs again what we hold, and gives credit for what we lack and have room for.
@@ -148,7 +143,7 @@ impl Dissemination {
             if self.holdings.get(&digest).is_some() {
                 self.start_signing(step, &digest);
                 held.push(digest);
-            } else if self.is_acceptable(step.now, header)
+            } else if self.is_acceptable(step.clocks.ledger, header)
                 && self.intake.has_room(step, header, used)
             {
                 used.add(header);

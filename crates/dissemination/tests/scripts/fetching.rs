@@ -426,11 +426,12 @@ fn d13_a_guest_spreads_its_requests_over_members_that_it_has_not_heard_from() {
     let (block, network, now) = (cluster.propose(), &cluster.network, cluster.now);
     let (signer, out) = (network.signer_for(4, 0, ValidatorIndex(4)), &mut Vec::new());
     let (committee, restored) = (network.committee.clone(), Restored::default());
-    let mut guest = Dissemination::new(committee, signer, Config::default(), restored, now, out);
+    let mut guest =
+        Dissemination::new(committee, signer, Config::default(), restored, now.into(), out);
     let answer = Message::Served { batches: Vec::new(), lacking: Vec::new() };
-    guest.on_message(now, ValidatorIndex(1), answer, out);
-    guest.on_committed(now, &block, out);
-    guest.tick(now + ms(400), out);
+    guest.on_message(now.into(), ValidatorIndex(1), answer, out);
+    guest.on_committed(now.into(), &block, out);
+    guest.tick((now + ms(400)).into(), out);
     let asked = out.iter().flat_map(|action| match action {
         Action::Send { to, message: Message::Fetch(_) } => to.resolve(ValidatorIndex(4), 4),
         _ => Vec::new(),
@@ -454,10 +455,11 @@ fn d13_a_silent_peer_whose_round_trip_is_unknown_costs_seconds_at_the_longest_in
     let network = Cluster::with(4, |limits| limits.batch_interval_ms = 2_000).network;
     let (signer, out) = (network.signer_for(4, 0, ValidatorIndex(4)), &mut Vec::new());
     let (committee, restored) = (network.committee.clone(), Restored::default());
-    let mut guest = Dissemination::new(committee, signer, Config::default(), restored, now, out);
-    guest.on_committed(now, &block, out);
+    let mut guest =
+        Dissemination::new(committee, signer, Config::default(), restored, now.into(), out);
+    guest.on_committed(now.into(), &block, out);
     let ask_at = |step: u64| {
-        guest.tick(now + ms(100 * step), out);
+        guest.tick((now + ms(100 * step)).into(), out);
         asked(out).map(|_| 100 * step)
     };
     let times_ms: Vec<_> = (0..300).filter_map(ask_at).take(2).collect();
@@ -471,11 +473,12 @@ fn d13_a_guest_does_not_wait_for_an_answer_that_a_members_restart_has_lost() {
     let (block, network, now) = (cluster.propose(), &cluster.network, cluster.now);
     let (signer, out) = (network.signer_for(4, 0, ValidatorIndex(4)), &mut Vec::new());
     let (committee, restored) = (network.committee.clone(), Restored::default());
-    let mut guest = Dissemination::new(committee, signer, Config::default(), restored, now, out);
-    guest.on_committed(now, &block, out);
-    guest.tick(now + ms(400), out);
+    let mut guest =
+        Dissemination::new(committee, signer, Config::default(), restored, now.into(), out);
+    guest.on_committed(now.into(), &block, out);
+    guest.tick((now + ms(400)).into(), out);
     let first = asked(out).expect("it asks a member");
-    guest.on_connected(now + ms(450), first, out);
+    guest.on_connected((now + ms(450)).into(), first, out);
     assert!(asked(out).is_some_and(|second| second != first), "it asks another");
 }
 
@@ -487,12 +490,13 @@ fn batches_asked_by_a_guest(config: Config, count: usize, served_per_step: usize
     let (block, network, mut now) = (cluster.propose(), &cluster.network, cluster.now);
     let (signer, out) = (network.signer_for(4, 0, ValidatorIndex(4)), &mut Vec::new());
     let committee = network.committee.clone();
-    let mut guest = Dissemination::new(committee, signer, config, Restored::default(), now, out);
-    guest.on_committed(now, &block, out);
+    let mut guest =
+        Dissemination::new(committee, signer, config, Restored::default(), now.into(), out);
+    guest.on_committed(now.into(), &block, out);
     let (mut queues, mut asked) = (vec![VecDeque::new(); 4], 0);
     for _ in 0..150 {
         now = now + ms(20);
-        guest.tick(now, out);
+        guest.tick(now.into(), out);
         for action in std::mem::take(out) {
             if let Action::Send { to, message: Message::Fetch(headers) } = action {
                 asked += headers.len();
@@ -503,7 +507,7 @@ fn batches_asked_by_a_guest(config: Config, count: usize, served_per_step: usize
             for header in queue.drain(..served_per_step.min(queue.len())) {
                 let batches = batches.iter().filter(|it| *it.header() == header).cloned().collect();
                 guest.on_message(
-                    now,
+                    now.into(),
                     member,
                     Message::Served { batches, lacking: Vec::new() },
                     out,

@@ -138,7 +138,7 @@ async fn take_turn(parts: &Parts) -> bool {
 }
 
 async fn record_turn(parts: Arc<Parts>) -> Result<(), FileError> {
-    run_blocking(move || parts.mark.on_turn(parts.clock.now())).await
+    run_blocking(move || parts.mark.on_turn(parts.clock.now().ledger)).await
 }
 
 /// Does something that waits for the disk. If a stop cancels it, the caller gets no answer.

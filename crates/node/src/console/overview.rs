@@ -45,7 +45,7 @@ impl<'a> Overview<'a> {
         Self {
             network: &parts.identity.genesis.name,
             me: seat.me(),
-            now: parts.clock.now(),
+            now: parts.clock.now().ledger,
             readiness: status.readiness,
             is_stuck,
             refill_blocks: status.history.refill_blocks,

@@ -58,6 +58,7 @@ impl Traffic {
             Message::History(_) => "history",
             Message::Handover(_) => "handover",
             Message::ReadIndex(_) => "read-index",
+            Message::Clocks(_) => "clocks",
         };
         let labels = [("part", part), ("kind", message.kind())];
         self.messages.get_or_create(&labels).inc_by(copies as u64);

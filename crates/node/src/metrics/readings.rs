@@ -45,7 +45,7 @@ impl Collector for Readings {
 impl Readings {
     fn write_chain(&self, page: &mut Page, status: &Status) -> fmt::Result {
         let Status { readiness, committed, executed, ordering, .. } = status;
-        let age = |timestamp: Timestamp| self.0.clock.now().since(timestamp).as_secs_f64();
+        let age = |timestamp: Timestamp| self.0.clock.now().ledger.since(timestamp).as_secs_f64();
         let log_length = self.0.queries.reader.head().next_position().0;
         let is_ready = *readiness == Readiness::Ready && self.0.queries.is_caught_up();
         page.gauge("ready", "1 while transfers are taken.", is_ready)?;

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Batch, BatchHeader, Block, Height, Reference, Timestamp, Transfer, ValidatorIndex, WalletId,
+    Batch, BatchHeader, Block, Height, Reference, Transfer, Uptime, ValidatorIndex, WalletId,
 };
 use tidewater_validator::{Action, Assignment, Event, Write};
 
@@ -53,26 +53,26 @@ impl Stage {
 struct Trace {
     batch: BatchHeader,
     height: Option<Height>,
-    arrived: Timestamp,
+    arrived: Uptime,
     /// The last stage that it has finished, and when.
     finished: Stage,
-    finished_at: Timestamp,
+    finished_at: Uptime,
 }
 
 pub(crate) struct Tracer {
     me: ValidatorIndex,
-    next_sample: Timestamp,
+    next_sample: Uptime,
     /// When each was submitted, and when the core had it.
-    queued: HashMap<(WalletId, Reference), (Timestamp, Timestamp)>,
+    queued: HashMap<(WalletId, Reference), (Uptime, Uptime)>,
     batched: Vec<Trace>,
 }
 
 impl Tracer {
     pub(crate) fn new(me: ValidatorIndex) -> Self {
-        Self { me, next_sample: Timestamp(0), queued: HashMap::new(), batched: Vec::new() }
+        Self { me, next_sample: Uptime(0), queued: HashMap::new(), batched: Vec::new() }
     }
 
-    pub(crate) fn on_submitted(&mut self, now: Timestamp, at_door: Duration, transfer: &Transfer) {
+    pub(crate) fn on_submitted(&mut self, now: Uptime, at_door: Duration, transfer: &Transfer) {
         if now >= self.next_sample {
             self.next_sample = now + SAMPLE_GAP;
             self.queued.retain(|_, (_, since)| now.since(*since) < GIVE_UP_AFTER);
@@ -81,7 +81,7 @@ impl Tracer {
         }
     }
 
-    pub(crate) fn on_action(&mut self, now: Timestamp, action: &Action, metrics: &Metrics) {
+    pub(crate) fn on_action(&mut self, now: Uptime, action: &Action, metrics: &Metrics) {
         match action {
             Action::Write(Write::Batch(batch)) if batch.header().author == self.me => {
                 self.on_sealed(now, batch, metrics);
@@ -111,12 +111,12 @@ impl Tracer {
     }
 
     /// The block at `height` has finished `stage`.
-    pub(crate) fn on_block(&mut self, stage: Stage, height: Height, now: Timestamp, to: &Metrics) {
+    pub(crate) fn on_block(&mut self, stage: Stage, height: Height, now: Uptime, to: &Metrics) {
         let traces = self.batched.iter_mut().filter(|trace| trace.height == Some(height));
         traces.for_each(|trace| trace.finish(stage, now, to));
     }
 
-    fn on_sealed(&mut self, now: Timestamp, batch: &Batch, metrics: &Metrics) {
+    fn on_sealed(&mut self, now: Uptime, batch: &Batch, metrics: &Metrics) {
         for transfer in batch.transfers() {
             if self.queued.is_empty() {
                 return;
@@ -145,7 +145,7 @@ impl Tracer {
 
 impl Trace {
     /// An end that went unseen, as when the leader made the certificate itself, counts as now.
-    fn finish(&mut self, last: Stage, now: Timestamp, metrics: &Metrics) {
+    fn finish(&mut self, last: Stage, now: Uptime, metrics: &Metrics) {
         for (stage, _) in Stage::ALL {
             if self.finished < stage && stage <= last {
                 metrics.observe_stage(stage, now.since(self.finished_at));

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_protocol::{Block, Epoch, Lane, Timestamp};
+use tidewater_protocol::{Block, Epoch, Lane, Now, Uptime};
 use tidewater_replica::Error;
 use tidewater_validator::{
     Action, Carryover, Config, Event, Execution, Input, Machine, Mark, Restored, Validator, Write,
@@ -38,7 +38,7 @@ impl Machines {
         seat: &Seat,
         memory: &MemoryPlan,
         restored: Restored,
-        now: Timestamp,
+        now: Now,
     ) -> Box<dyn Machine> {
         let Seat { committee, signer, .. } = seat;
         if let Some(too_old) = TooOld::for_epoch(committee, self.newest_version) {
@@ -77,11 +77,12 @@ pub(crate) struct Core<'a> {
     progress: watch::Sender<Progress>,
     tracer: Tracer,
     actions: Vec<Action>,
-    published_at: Timestamp,
-    publish_at: Timestamp,
+    published_at: Uptime,
+    publish_at: Uptime,
     /// Set once the machine has asked to be stopped.
     ending: Option<NodeError>,
     is_clock_wrong: bool,
+    is_ledger_off_date: bool,
     /// Set once the machine has ended its epoch.
     carryover: Option<Box<Carryover>>,
 }
@@ -101,10 +102,11 @@ impl<'a> Core<'a> {
             parts,
             progress,
             actions: Vec::new(),
-            published_at: Timestamp(0),
-            publish_at: Timestamp(0),
+            published_at: Uptime(0),
+            publish_at: Uptime(0),
             ending: None,
             is_clock_wrong: false,
+            is_ledger_off_date: false,
             carryover: None,
         }
     }
@@ -117,7 +119,7 @@ impl<'a> Core<'a> {
                 return Err(Stop::Failed(ending));
             }
             let wake_at = self.machine.next_wake().min(self.publish_at);
-            let deadline = Instant::now() + wake_at.since(self.parts.clock.now());
+            let deadline = Instant::now() + wake_at.since(self.parts.clock.now().uptime);
             self.parts.mailboxes.core.take_before(deadline, |inbox| {
                 inbox.take_turns(&mut arrivals);
                 (!arrivals.is_empty()).then_some(())
@@ -129,7 +131,7 @@ impl<'a> Core<'a> {
                     self.enter_epoch(*carryover)?;
                 }
             }
-            let now = self.parts.clock.now();
+            let now = self.parts.clock.now().uptime;
             if self.machine.next_wake() <= now {
                 self.step(Input::Tick, None);
             }
@@ -147,7 +149,7 @@ impl<'a> Core<'a> {
         self.seat = parts.enter_epoch().map_err(Stop::Failed)?;
         self.machine =
             self.machines.make(&self.seat, &parts.memory.read(), restored, parts.clock.now());
-        (self.tracer, self.publish_at) = (Tracer::new(self.seat.me()), Timestamp(0));
+        (self.tracer, self.publish_at) = (Tracer::new(self.seat.me()), Uptime(0));
         let committee = &self.seat.committee;
         tracing::info!(
             epoch = %committee.epoch(),
@@ -168,7 +170,7 @@ impl<'a> Core<'a> {
             Arrival::Local(input) => self.step(input, None),
             Arrival::Answer(_, input, hold) => {
                 if let Input::Execution(Execution::Done(executed)) = &input {
-                    let (height, now) = (executed.results.height, self.parts.clock.now());
+                    let (height, now) = (executed.results.height, self.parts.clock.now().uptime);
                     self.tracer.on_block(Stage::Execute, height, now, &self.parts.metrics);
                 }
                 self.step(input, hold);
@@ -181,7 +183,7 @@ impl<'a> Core<'a> {
                 self.step(Input::Message { from, message }, Some(Arc::new(credit)));
             }
             Arrival::Transfers { ticket, client, arrived_at, transfers } => {
-                let now = self.parts.clock.now();
+                let now = self.parts.clock.now().uptime;
                 self.parts.metrics.observe_stage(Stage::Door, now.since(arrived_at));
                 self.tracer.on_submitted(now, now.since(arrived_at), &transfers[0]);
                 self.step(Input::Submit { ticket, client, transfers }, None);
@@ -190,12 +192,11 @@ impl<'a> Core<'a> {
     }
 
     fn step(&mut self, input: Input, hold: Hold) {
-        self.parts.clock.timekeeper().hear(&input, &self.seat.committee);
-        let now = self.parts.clock.now();
         let mut actions = std::mem::take(&mut self.actions);
+        let now = self.parts.clock.on_input(&input, &self.seat, &mut actions);
         self.machine.handle(now, input, &mut actions);
         for action in actions.drain(..) {
-            self.tracer.on_action(now, &action, &self.parts.metrics);
+            self.tracer.on_action(now.uptime, &action, &self.parts.metrics);
             self.carry_out(action, &hold);
         }
         self.actions = actions;
@@ -233,7 +234,7 @@ impl<'a> Core<'a> {
             Event::Committed(block) => self.on_committed(&block),
             Event::Readiness(readiness) => {
                 tracing::info!(?readiness, "readiness changed");
-                self.publish_at = Timestamp(0);
+                self.publish_at = Uptime(0);
             }
             Event::Current(as_of) => {
                 self.parts.current_as_of.send_replace(as_of);
@@ -249,32 +250,25 @@ impl<'a> Core<'a> {
     }
 
     fn on_committed(&self, block: &Block) {
-        self.parts.metrics.count_committed(block, self.parts.clock.now());
+        self.parts.metrics.count_committed(block, self.parts.clock.now().ledger);
         self.parts.admission.on_committed(block);
-        self.parts.clock.timekeeper().on_committed(block.timestamp(), &self.seat.committee);
+        self.parts.clock.timekeeper().on_committed(block);
     }
 
     fn watch_clock(&mut self) {
         let fault = self.parts.clock.fault();
         match (std::mem::replace(&mut self.is_clock_wrong, fault.is_some()), fault) {
             (false, Some(fault)) => tracing::error!("not serving clients: {fault}"),
-            (true, None) if self.parts.clock.timekeeper().is_far_ahead() => {
-                tracing::warn!("serving by the ledger's time, which is ahead of the system clock");
-            }
-            (true, None) => tracing::info!("the system clock agrees with the ledger's time again"),
+            (true, None) => tracing::info!("the system clock agrees with the network again"),
             _ => {}
         }
-        if !self.seat.is_member() {
-            let question = self.parts.clock.timekeeper().guests_question();
-            question.into_iter().for_each(|action| self.carry_out(action, &None));
-        }
-        if self.parts.clock.timekeeper().must_restart() {
-            tracing::warn!("the system clock has been set back, which takes a restart");
-            self.ending.get_or_insert(NodeError::Restart);
+        let Now { ledger, date, .. } = self.parts.clock.now();
+        if !std::mem::replace(&mut self.is_ledger_off_date, ledger != date) && ledger != date {
+            tracing::warn!(%ledger, %date, "deadlines go by the ledger's time, which differs from the date");
         }
     }
 
-    fn publish(&mut self, now: Timestamp) {
+    fn publish(&mut self, now: Uptime) {
         let status = self.machine.status();
         let (round, leader) = (status.ordering.round, status.ordering.leader);
         if let Some(new) =

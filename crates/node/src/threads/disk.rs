@@ -13,8 +13,6 @@ use crate::parts::Parts;
 const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
 const FULL_MARK_RETRY: Duration = Duration::from_secs(1);
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
-/// Well within the 3 s that T5 waits before a restart.
-const TIME_NOTE_INTERVAL: Duration = Duration::from_millis(250);
 /// The slow scrub's least pace, which is 8 MiB a second, and its rest after a start and after a round.
 const PATROL_STEP_INTERVAL: Duration = Duration::from_secs(1);
 const PATROL_REST: Duration = Duration::from_secs(60);
@@ -84,7 +82,7 @@ pub(crate) fn execute(parts: &Parts, ready: Receiver<Ready>) -> Result<(), Stop>
         {
             executor.count_time(started.elapsed());
             if let Execution::Done(executed) = &execution {
-                metrics.count_executed(&executed.results, parts.clock.now());
+                metrics.count_executed(&executed.results, parts.clock.now().ledger);
             }
             mailboxes.answer_core(epoch, Input::Execution(execution), None);
         }
@@ -111,19 +109,6 @@ pub(crate) fn tally(parts: &Parts, mut tally: Tally) -> Result<(), Stop> {
             parts.mailboxes.tell_core(Input::Refill(blocks_left));
         }
         parts.mailboxes.rest(UPKEEP_INTERVAL)?;
-    }
-}
-
-/// Saves what the next start needs to find the ledger's time (T7). The keeper's steps can take too long.
-pub(crate) fn note_time(parts: &Parts) -> Result<(), Stop> {
-    loop {
-        parts.mailboxes.rest(TIME_NOTE_INTERVAL)?;
-        let note = parts.clock.timekeeper().take_note();
-        if let Some(Err(error)) = note.map(|note| parts.store.set_time_note(note))
-            && error.is_fatal()
-        {
-            return Err(error.into());
-        }
     }
 }
 

@@ -16,11 +16,11 @@ const DECLARATION_GAP: Duration = Duration::from_secs(2);
 const DECLARATION_LIFETIME: Duration = Duration::from_secs(30);
 
 pub(crate) fn tend_membership(parts: &Parts) -> Result<(), Stop> {
-    let (mut declare_at, mut was_member) = (parts.clock.now(), parts.seat().is_member());
+    let (mut declare_at, mut was_member) = (parts.clock.now().uptime, parts.seat().is_member());
     loop {
         parts.mailboxes.rest(INTERVAL)?;
         parts.update_roster().map_err(Stop::Failed)?;
-        let (seat, reader, now) = (parts.seat(), &parts.queries.reader, parts.clock.now());
+        let (seat, reader, now) = (parts.seat(), &parts.queries.reader, parts.clock.now().uptime);
         if declare_at <= now && parts.queries.is_caught_up() && declare(parts, &reader.governance())
         {
             declare_at = now + DECLARATION_GAP;
@@ -48,7 +48,7 @@ fn declare(parts: &Parts, governance: &Governance) -> bool {
         let own = governance.declarations_due(link_key, is_whole, parts.newest_version);
         due.extend(own.into_iter().map(|ready| (link_key, ready)));
     }
-    let (was_any_due, seat, now) = (!due.is_empty(), parts.seat(), parts.clock.now());
+    let (was_any_due, seat, now) = (!due.is_empty(), parts.seat(), parts.clock.now().ledger);
     if let Some(pending) = governance.pending_amendment()
         && let Some(least_mib) = parts.memory.read().mib_lacking_for(
             [governance.configuration(), &pending.next],
@@ -63,7 +63,7 @@ fn declare(parts: &Parts, governance: &Governance) -> bool {
         );
     }
     let longest = governance.configuration().parameters.max_deadline_ahead() / 2;
-    let deadline = parts.clock.now() + DECLARATION_LIFETIME.min(longest);
+    let deadline = parts.clock.now().ledger + DECLARATION_LIFETIME.min(longest);
     for &(link_key, ready) in &due {
         tracing::info!(change = %ready.subject, is_whole, "declaring this validator ready");
         let keys = keyring.iter().find(|it| it.link_key() == link_key).expect("it is one of ours");

@@ -2,7 +2,7 @@
 //!
 //! The process stays up for its links: it may be the only one that holds the handover (H9).
 
-use tidewater_protocol::{Committee, Epoch, Timestamp};
+use tidewater_protocol::{Committee, Epoch, Now, Uptime};
 use tidewater_validator::{Action, Event, Input, Machine, Refusal, Status};
 
 /// Refuses transfers, and does nothing else.
@@ -33,15 +33,15 @@ impl TooOld {
 }
 
 impl Machine for TooOld {
-    fn handle(&mut self, _: Timestamp, input: Input, actions: &mut Vec<Action>) {
+    fn handle(&mut self, _: Now, input: Input, actions: &mut Vec<Action>) {
         if let Input::Submit { ticket, transfers, .. } = input {
             let verdicts = vec![Err(Refusal::Behind); transfers.len()];
             actions.push(Action::Report(Event::Admission { ticket, verdicts }));
         }
     }
 
-    fn next_wake(&self) -> Timestamp {
-        Timestamp::NEVER
+    fn next_wake(&self) -> Uptime {
+        Uptime::NEVER
     }
 
     fn status(&self) -> Status {

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant, SystemTime};
 
 use tidewater_client::Reason;
-use tidewater_node::{Date, Hooks, NodeError};
+use tidewater_node::{Date, Hooks};
 use tidewater_protocol::{Receipt, Transfer, TransferOrder};
 use tidewater_testkit::expect_failure;
 
@@ -144,7 +144,7 @@ fn t4_a_validator_that_boots_before_its_clock_is_set_serves_as_soon_as_it_is() {
 }
 
 #[test]
-fn t5_a_validator_that_started_in_the_future_restarts_once_its_clock_is_right() {
+fn t1_a_validator_that_started_in_the_future_serves_without_a_restart_once_its_clock_is_right() {
     let (mut testnet, server) = (Testnet::running(4), TimeServer::default());
     testnet.stop(0);
     server.set_ahead(HOUR);
@@ -153,10 +153,6 @@ fn t5_a_validator_that_started_in_the_future_restarts_once_its_clock_is_right() 
     assert_eq!(testnet.admin(0, "/ready").0, 503);
 
     server.set_ahead(Duration::ZERO);
-    let patience = async { tokio::time::sleep(Duration::from_secs(60)).await };
-    let ending = testnet.nodes[0].take().unwrap().run_until(patience);
-    assert!(matches!(ending, Err(NodeError::Restart)));
-    testnet.start(0, server.hooks());
     wait_for_service(&testnet, 0, Duration::ZERO);
 }
 
@@ -215,39 +211,6 @@ fn t6_all_serve_and_pay_nothing_twice_while_the_ledger_is_a_year_ahead() {
     wait_until("that is too late", || testnet.pay(0, &by_the_clock) == Err(Reason::DeadlinePassed));
 }
 
-/// Both clocks go on by twenty hours while it is down, and the ledger stays far ahead.
-#[test]
-fn t7_the_ledgers_time_runs_on_at_half_speed_while_a_validator_is_down() {
-    let (mut testnet, server) = (Testnet::write(1), TimeServer::default());
-    server.set_ahead(YEAR);
-    testnet.start(0, server.hooks());
-    wait_for_service(&testnet, 0, YEAR);
-    testnet.stop(0);
-    server.set_ahead(Duration::ZERO);
-    let booted = Instant::now();
-    let start = |testnet: &mut Testnet| {
-        let skipped = server.error();
-        let steady_clock = Arc::new(move || booted.elapsed() + skipped);
-        testnet.start(0, Hooks { steady_clock, ..server.hooks() });
-        testnet.wait_for_readiness(0, "ready");
-        let mut paid = None;
-        wait_until("a receipt", || {
-            paid = pay_with_sdk(testnet);
-            paid.is_some()
-        });
-        paid.unwrap().1.results.statement.timestamp
-    };
-    let before = start(&mut testnet);
-    wait_until("a note", || {
-        let mut files = std::fs::read_dir(&testnet.configs[0].data).unwrap().flatten();
-        files.any(|it| it.file_name().to_string_lossy().starts_with("time-"))
-    });
-    testnet.stop(0);
-    server.set_ahead(20 * HOUR);
-    let passed = start(&mut testnet).since(before);
-    assert!((9 * HOUR..11 * HOUR).contains(&passed), "{passed:?}");
-}
-
 /// The ledger's time cannot go back, so only the SDKs' own deadlines are met until the clocks reach it.
 #[test]
 fn p6_a_deadline_by_the_true_time_is_met_after_blocks_were_dated_an_hour_ahead() {
@@ -271,7 +234,7 @@ fn p6_receipts_resume_unattended_after_an_outage_of_two_days() {
     testnet.stop(0);
     server.set_ahead(48 * HOUR);
     testnet.start(0, server.hooks());
-    expect_failure("outages-11", "ahead of the ledger's time", || {
+    expect_failure("outages-11", "a receipt", || {
         assert_ready_within_ten_seconds(&testnet);
         wait_for_service(&testnet, 0, 48 * HOUR);
     });

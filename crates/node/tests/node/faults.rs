@@ -10,7 +10,7 @@ use tidewater_dissemination::Message::Push;
 use tidewater_lab_disk::{Controls, FaultyDisk};
 use tidewater_node::{Hooks, NodeError};
 use tidewater_protocol::{
-    Batch, Committee, Currency, Recipients, Signer, Timestamp, ValidatorIndex,
+    Batch, Committee, Currency, Now, Recipients, Signer, Uptime, ValidatorIndex,
 };
 use tidewater_validator::{Action, Evidence, Input, Machine, Message, ResultsMessage, Status};
 
@@ -28,13 +28,13 @@ struct Edited {
 }
 
 impl Machine for Edited {
-    fn handle(&mut self, now: Timestamp, input: Input, actions: &mut Vec<Action>) {
+    fn handle(&mut self, now: Now, input: Input, actions: &mut Vec<Action>) {
         (self.hear)(&input);
         self.honest.handle(now, input, actions);
         actions.iter_mut().for_each(|action| (self.edit)(action, &self.committee, &*self.signer));
     }
 
-    fn next_wake(&self) -> Timestamp {
+    fn next_wake(&self) -> Uptime {
         self.honest.next_wake()
     }
 

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use tidewater_client::Lookup;
 use tidewater_node::{Hooks, NodeError, WrapMachine};
-use tidewater_protocol::{Committee, Height, Recipients, Signer, Timestamp, Transfer};
+use tidewater_protocol::{Committee, Height, Now, Recipients, Signer, Transfer, Uptime};
 use tidewater_validator::{
     Action, HistoryMessage, HistoryRequest, Input, Machine, Message, Status, TIME_TO_STOP,
 };
@@ -66,13 +66,13 @@ fn wiped_and_given_a_snapshot() -> (Testnet, Transfer) {
 struct Uncounted(Box<dyn Machine>);
 
 impl Machine for Uncounted {
-    fn handle(&mut self, now: Timestamp, input: Input, actions: &mut Vec<Action>) {
+    fn handle(&mut self, now: Now, input: Input, actions: &mut Vec<Action>) {
         if !matches!(input, Input::Refill(_)) {
             self.0.handle(now, input, actions);
         }
     }
 
-    fn next_wake(&self) -> Timestamp {
+    fn next_wake(&self) -> Uptime {
         self.0.next_wake()
     }
 

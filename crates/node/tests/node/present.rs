@@ -8,7 +8,7 @@ use std::{slice, thread};
 
 use tidewater_client::{Answer, Lookup, Reason};
 use tidewater_node::Hooks;
-use tidewater_protocol::{Height, Timestamp, Transfer, TransferOrder, WalletKey};
+use tidewater_protocol::{Height, Now, Timestamp, Transfer, TransferOrder, Uptime, WalletKey};
 use tidewater_validator::{Action, Event, Input, Machine, Message, Status};
 
 use crate::harness::{Testnet, get, payer, request, response_on, wait_until};
@@ -28,7 +28,7 @@ struct Defective {
 }
 
 impl Machine for Defective {
-    fn handle(&mut self, now: Timestamp, input: Input, actions: &mut Vec<Action>) {
+    fn handle(&mut self, now: Now, input: Input, actions: &mut Vec<Action>) {
         match self.is_on.load(SeqCst).then_some(self.defect) {
             Some(Defect::Ignores(is_lost)) if is_lost(&input) => {}
             Some(Defect::Omits(is_lost)) => {
@@ -45,7 +45,7 @@ impl Machine for Defective {
         }
     }
 
-    fn next_wake(&self) -> Timestamp {
+    fn next_wake(&self) -> Uptime {
         self.honest.next_wake()
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidewater_api::{Credential, Limits};
 use tidewater_node::Hooks;
-use tidewater_protocol::{Height, Timestamp, ValidatorIndex};
+use tidewater_protocol::{Height, Now, Uptime, ValidatorIndex};
 use tidewater_storage::disk::{Disk, File, WriteMode};
 use tidewater_validator::{Action, Input, Loaded, Machine, Read, Status};
 
@@ -162,7 +162,7 @@ struct Asking {
 }
 
 impl Machine for Asking {
-    fn handle(&mut self, now: Timestamp, input: Input, actions: &mut Vec<Action>) {
+    fn handle(&mut self, now: Now, input: Input, actions: &mut Vec<Action>) {
         match input {
             Input::Loaded(Loaded::Batches { digests, .. }) if digests.is_empty() => {
                 self.is_fetch_served.store(true, Relaxed);
@@ -180,7 +180,7 @@ impl Machine for Asking {
         }
     }
 
-    fn next_wake(&self) -> Timestamp {
+    fn next_wake(&self) -> Uptime {
         self.honest.next_wake()
     }
 

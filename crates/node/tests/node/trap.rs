@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use parking_lot::RwLock;
 use tidewater_dissemination::{self as dissemination, Dissemination};
 use tidewater_node::Hooks;
-use tidewater_protocol::{Committee, Signature, Signer, Timestamp, ValidatorIndex};
+use tidewater_protocol::{Committee, Now, Signature, Signer, Uptime, ValidatorIndex};
 use tidewater_validator::{Action, Input, Job, Machine, Message, Status};
 
 use crate::harness::{Testnet, now, request, response_on, wait_until};
@@ -40,7 +40,7 @@ struct Trapping {
 }
 
 impl Machine for Trapping {
-    fn handle(&mut self, now: Timestamp, input: Input, actions: &mut Vec<Action>) {
+    fn handle(&mut self, now: Now, input: Input, actions: &mut Vec<Action>) {
         match input {
             Input::Message {
                 from,
@@ -57,7 +57,7 @@ impl Machine for Trapping {
         }
     }
 
-    fn next_wake(&self) -> Timestamp {
+    fn next_wake(&self) -> Uptime {
         self.honest.next_wake()
     }
 
@@ -71,8 +71,14 @@ pub fn trapping(trap: &Arc<Trap>) -> Hooks {
     let machine = Box::new(move |honest, committee: &Arc<Committee>, signer: &Arc<dyn Signer>| {
         let signer = Arc::new(Trapped(signer.clone(), trap.clone()));
         let (config, restored) = Default::default();
-        let second =
-            Dissemination::new(committee.clone(), signer, config, restored, now(), &mut Vec::new());
+        let second = Dissemination::new(
+            committee.clone(),
+            signer,
+            config,
+            restored,
+            now().into(),
+            &mut Vec::new(),
+        );
         Box::new(Trapping { honest, second, trap: trap.clone() }) as _
     });
     Hooks { machine, ..Hooks::default() }

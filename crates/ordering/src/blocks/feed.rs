@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_protocol::{Block, Recipients, Timestamp, ValidatorIndex};
+use tidewater_protocol::{Block, Recipients, Uptime, ValidatorIndex};
 
 use super::chain::{BlockKey, key_of};
 use crate::context::{Outbox, View};
@@ -23,8 +23,8 @@ const MAX_KEPT: usize = 16;
 #[derive(Debug)]
 struct Feeder {
     peer: ValidatorIndex,
-    chosen_at: Timestamp,
-    asked_at: Timestamp,
+    chosen_at: Uptime,
+    asked_at: Uptime,
 }
 
 #[derive(Debug, Default)]
@@ -32,7 +32,7 @@ pub(super) struct Feeds {
     feeder: Option<Feeder>,
     /// What the feeder has sent. Nothing vouches for these until their digests are wanted.
     kept: VecDeque<Arc<Block>>,
-    fed_until: BTreeMap<ValidatorIndex, Timestamp>,
+    fed_until: BTreeMap<ValidatorIndex, Uptime>,
 }
 
 impl Feeds {
@@ -41,7 +41,7 @@ impl Feeds {
         &mut self,
         block: BlockKey,
         peer: ValidatorIndex,
-        now: Timestamp,
+        now: Uptime,
         out: &mut Outbox,
     ) {
         if self.feeder.as_ref().is_none_or(|it| now.since(it.chosen_at) >= TRIAL_TIME) {
@@ -66,12 +66,7 @@ impl Feeds {
     }
 
     /// A wanted block, if the feeder has sent it. The feed then goes on.
-    pub fn take(
-        &mut self,
-        block: BlockKey,
-        now: Timestamp,
-        out: &mut Outbox,
-    ) -> Option<Arc<Block>> {
+    pub fn take(&mut self, block: BlockKey, now: Uptime, out: &mut Outbox) -> Option<Arc<Block>> {
         let index = self.kept.iter().position(|it| key_of(it) == block)?;
         if let Some(feeder) = self.feeder.as_mut().filter(|it| now.since(it.asked_at) >= TRIAL_TIME)
         {
@@ -81,7 +76,7 @@ impl Feeds {
         self.kept.remove(index)
     }
 
-    pub fn on_fetch(&mut self, from: ValidatorIndex, fetch: Fetch, now: Timestamp) {
+    pub fn on_fetch(&mut self, from: ValidatorIndex, fetch: Fetch, now: Uptime) {
         if fetch.above == fetch.height {
             self.fed_until.insert(from, now + FEED_TIME);
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Block, Committee, PeerPicker, Recipients, SignerSet, Timestamp, ValidatorIndex, codec,
+    Block, Committee, PeerPicker, Recipients, SignerSet, Uptime, ValidatorIndex, codec,
 };
 
 use super::chain::{BlockKey, Chain, key_of, parent_of};
@@ -22,7 +22,7 @@ const ANSWER_INTERVAL: Duration = Duration::from_millis(40);
 
 #[derive(Debug)]
 struct Want {
-    ask_at: Timestamp,
+    ask_at: Uptime,
     /// Who has voted for it or for a descendant, and so should have it.
     voters: SignerSet,
 }
@@ -31,9 +31,9 @@ struct Want {
 pub(super) struct BlockFetcher {
     wanted: BTreeMap<BlockKey, Want>,
     /// The block last asked for, and when to ask others. One answer also brings its ancestors.
-    asked: Option<(BlockKey, Timestamp)>,
+    asked: Option<(BlockKey, Uptime)>,
     picker: PeerPicker,
-    answered_at: BTreeMap<ValidatorIndex, Timestamp>,
+    answered_at: BTreeMap<ValidatorIndex, Uptime>,
     pub feeds: Feeds,
 }
 
@@ -101,7 +101,7 @@ impl BlockFetcher {
         from: ValidatorIndex,
         blocks: &[Arc<Block>],
         chain: &mut Chain,
-        now: Timestamp,
+        now: Uptime,
     ) {
         let Some(newest) = blocks.first().filter(|block| self.is_wanted(block)) else { return };
         self.picker.answered(now, from);
@@ -120,7 +120,7 @@ impl BlockFetcher {
         from: ValidatorIndex,
         fetch: Fetch,
         chain: &Chain,
-        now: Timestamp,
+        now: Uptime,
     ) -> Option<Message> {
         if self.answered_at.get(&from).is_some_and(|&then| now.since(then) < ANSWER_INTERVAL) {
             return None;

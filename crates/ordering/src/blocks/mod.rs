@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Block, BlockRef, Commit, CommitCertificate, Height, Recipients, SignerSet, Timestamp,
+    Block, BlockRef, Commit, CommitCertificate, Height, Recipients, SignerSet, Uptime,
     ValidatorIndex, Verified,
 };
 
@@ -33,7 +33,7 @@ pub(crate) struct BlockStore {
     /// Proofs whose blocks are not all here. The newest alone would not do: to a
     /// validator that gets blocks later than votes, it would never be within reach.
     proofs: BTreeMap<Height, CommitCertificate>,
-    ask_for_help_at: Option<Timestamp>,
+    ask_for_help_at: Option<Uptime>,
     rejoined_at: Option<Height>,
     /// The highest block in the voting log at the start. A disk that is nearly full refuses commits
     /// and still takes votes. So the blocks up to here may be in nobody's log, where catch-up looks,

@@ -1,12 +1,12 @@
 use std::sync::Arc;
 
 use tidewater_protocol::Signature;
-use tidewater_testkit::{START, TestNetwork};
+use tidewater_testkit::{START, START_UPTIME, TestNetwork};
 
 use super::*;
 
 fn run(task: Task, keys: &TestNetwork) -> (Finding, Vec<ValidatorIndex>) {
-    let outcome = Job { issued_at: START, task: Box::new(task) }.run(&keys.committee);
+    let outcome = Job { issued_at: START_UPTIME, task: Box::new(task) }.run(&keys.committee);
     (*outcome.finding, outcome.liars.into())
 }
 

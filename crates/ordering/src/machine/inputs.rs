@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Certificate, Commit, CommitCertificate, QuorumCertificate, Recipients, Round, Signed,
+    Certificate, Commit, CommitCertificate, Now, QuorumCertificate, Recipients, Round, Signed,
     Timestamp, ValidatorIndex, Verified, Vote,
 };
 
@@ -16,7 +16,7 @@ impl Ordering {
     /// Takes a message that is known to come from `from`.
     pub fn on_message(
         &mut self,
-        now: Timestamp,
+        now: Now,
         from: ValidatorIndex,
         message: Message,
         actions: &mut Vec<Action>,
@@ -39,7 +39,7 @@ impl Ordering {
     /// Takes a certificate, and ensures that it is committed unless it expires first.
     pub fn offer(
         &mut self,
-        now: Timestamp,
+        now: Now,
         certificate: Verified<Certificate>,
         actions: &mut Vec<Action>,
     ) {
@@ -52,21 +52,21 @@ impl Ordering {
     }
 
     /// Takes a certificate that this validator has summed as leader, and not verified (D9).
-    pub fn offer_sum(&mut self, now: Timestamp, sum: Certificate, actions: &mut Vec<Action>) {
+    pub fn offer_sum(&mut self, now: Now, sum: Certificate, actions: &mut Vec<Action>) {
         self.begin(now);
         self.pool.on_passed(self.view.me, vec![sum]);
         self.finish(actions);
     }
 
     /// Takes the outcome of an [`Action::Run`].
-    pub fn on_outcome(&mut self, now: Timestamp, outcome: Outcome, actions: &mut Vec<Action>) {
+    pub fn on_outcome(&mut self, now: Now, outcome: Outcome, actions: &mut Vec<Action>) {
         self.begin(now);
         self.out.on_job_done();
         if outcome.has_checked {
-            self.view.timing.on_job_done(outcome.issued_at, now);
+            self.view.timing.on_job_done(outcome.issued_at, now.uptime);
         }
         if matches!(*outcome.finding, Finding::Votes(..) | Finding::CommitVotes(..)) {
-            self.view.peers.on_votes_checked(outcome.issued_at, now);
+            self.view.peers.on_votes_checked(outcome.issued_at, now.uptime);
         }
         // A false sum of our own is the fault of whoever sent one of its shares.
         let me = self.view.me;
@@ -79,22 +79,17 @@ impl Ordering {
     }
 
     /// Notes that every record up to `sequence` is synced.
-    pub fn on_persisted(&mut self, now: Timestamp, sequence: u64, actions: &mut Vec<Action>) {
+    pub fn on_persisted(&mut self, now: Now, sequence: u64, actions: &mut Vec<Action>) {
         self.begin(now);
         while let Some(held) = self.view.safety.release(sequence) {
-            self.view.timing.on_sync_done(held.signed_at, now);
+            self.view.timing.on_sync_done(held.signed_at, now.uptime);
             self.publish(held.pledge);
         }
         self.finish(actions);
     }
 
     /// Notes that the link to `peer` is up again, and sends again what it may have lost.
-    pub fn on_connected(
-        &mut self,
-        now: Timestamp,
-        peer: ValidatorIndex,
-        actions: &mut Vec<Action>,
-    ) {
+    pub fn on_connected(&mut self, now: Now, peer: ValidatorIndex, actions: &mut Vec<Action>) {
         self.begin(now);
         self.view.peers.greet(peer, now, &mut self.out);
         let view = &self.view;
@@ -110,7 +105,7 @@ impl Ordering {
 
     /// Takes blocks that catch-up has proven final. Those that are new and follow on from
     /// the last commit come back as an [`Action::Commit`].
-    pub fn adopt(&mut self, now: Timestamp, commit: Verified<Commit>, actions: &mut Vec<Action>) {
+    pub fn adopt(&mut self, now: Now, commit: Verified<Commit>, actions: &mut Vec<Action>) {
         self.begin(now);
         self.blocks.adopt(&commit, &mut self.pool, &self.view, &mut self.out);
         self.note_final(Verified::assume(commit.into_inner().proof));
@@ -118,15 +113,15 @@ impl Ordering {
     }
 
     /// Lets time pass. Call it when [`Self::next_wake`] has come.
-    pub fn tick(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
+    pub fn tick(&mut self, now: Now, actions: &mut Vec<Action>) {
         self.begin(now);
         self.finish(actions);
     }
 
-    fn begin(&mut self, now: Timestamp) {
-        self.view.now = now;
-        self.view.suspects.end_bans(now);
-        self.out.begin_input(now);
+    fn begin(&mut self, now: Now) {
+        (self.view.now, self.view.clocks) = (now.uptime, now);
+        self.view.suspects.end_bans(now.uptime);
+        self.out.begin_input(now.uptime);
     }
 
     fn finish(&mut self, actions: &mut Vec<Action>) {
@@ -189,7 +184,7 @@ impl Ordering {
     }
 
     fn on_ping(&mut self, from: ValidatorIndex, pinged_at: Timestamp) {
-        self.view.peers.on_ping(from, pinged_at, self.view.now);
+        self.view.peers.on_ping(from, pinged_at, self.view.clocks.ledger);
         // S7, S8: too low an answer could set another validator's fence too low.
         if self.view.safety.has_forgotten() {
             return;

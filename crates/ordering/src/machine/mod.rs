@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Bans, Committee, Height, Signer, SignerSet, Timestamp, ValidatorIndex, Verified,
+    Bans, Committee, Height, Now, Signer, SignerSet, Uptime, ValidatorIndex, Verified,
 };
 
 use crate::blocks::BlockStore;
@@ -67,7 +67,7 @@ impl Ordering {
         signer: Arc<dyn Signer>,
         config: Config,
         restored: Restored,
-        now: Timestamp,
+        clocks: Now,
     ) -> Self {
         let me = signer.index();
         let newest = restored.records.iter().max_by_key(|record| record.sequence);
@@ -75,9 +75,11 @@ impl Ordering {
         if let Some(proof) = restored.proof.clone() {
             safety.observe_committed(Verified::assume(proof));
         }
+        let now = clocks.uptime;
         let view = View {
             me,
             now,
+            clocks,
             round: safety.sync_info().round(),
             leader: None,
             election_began_at: None,
@@ -110,7 +112,7 @@ impl Ordering {
     }
 
     /// When there is next something to do, if no input comes first.
-    pub fn next_wake(&self) -> Timestamp {
+    pub fn next_wake(&self) -> Uptime {
         self.out.next_wake()
     }
 
@@ -147,7 +149,7 @@ impl Ordering {
     }
 
     /// When leaders were lately deposed, for the next epoch's [`Restored`] (L3).
-    pub fn deposed_at(&self) -> Vec<Timestamp> {
+    pub fn deposed_at(&self) -> Vec<Uptime> {
         self.succession.deposed_at(&self.view).collect()
     }
 

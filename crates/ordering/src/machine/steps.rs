@@ -38,7 +38,7 @@ impl Ordering {
         let view = &mut self.view;
         let is_waiting = self.handshake.is_some() || view.safety.has_forgotten();
         let interval = if is_waiting { HANDSHAKE_RETRY } else { view.peers.interval() };
-        let has_pinged = view.peers.ping(view.now, interval, &mut self.out);
+        let has_pinged = view.peers.ping(view.clocks, interval, &mut self.out);
         let has_woken = self.handshake.take_if(|handshake| handshake.is_complete(view)).is_some();
         if has_pinged || has_woken || !view.timing.is_quorum_in_reach() {
             view.timing.on_measured(view.peers.measure(view.now).map(|it| it.usual));

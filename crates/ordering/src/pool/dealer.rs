@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{Recipients, Timestamp};
+use tidewater_protocol::{Recipients, Uptime};
 
 use super::queues::Queues;
 use crate::Message;
@@ -21,18 +21,18 @@ const DEAL_FOR: Duration = Duration::from_secs(5);
 pub(super) struct Dealer {
     /// The last batch of our own that we called overdue.
     complained_of: Option<BatchKey>,
-    deals_until: Timestamp,
-    next_at: Timestamp,
+    deals_until: Uptime,
+    next_at: Uptime,
     turn: usize,
 }
 
 impl Dealer {
-    pub fn is_dealing(&self, now: Timestamp) -> bool {
+    pub fn is_dealing(&self, now: Uptime) -> bool {
         now < self.deals_until
     }
 
     /// Dealing starts once a leader has outlasted our complaint of one batch, and is late with another.
-    pub fn on_complaint(&mut self, batch: BatchKey, now: Timestamp) {
+    pub fn on_complaint(&mut self, batch: BatchKey, now: Uptime) {
         if self.complained_of.replace(batch).is_some_and(|last| last != batch) {
             self.deals_until = now + DEAL_FOR;
         }

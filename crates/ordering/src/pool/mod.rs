@@ -12,7 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Block, Certificate, Committee, Recipients, Round, Timestamp, ValidatorIndex, Verified, Vote,
+    Block, Certificate, Committee, Recipients, Round, Timestamp, Uptime, ValidatorIndex, Verified,
+    Vote,
 };
 
 use self::dealer::{Dealer, dealing_period};
@@ -48,23 +49,23 @@ pub(crate) struct Pool {
     intake: Intake,
     dealer: Dealer,
     /// When a check of certificates was last started.
-    checked_at: Timestamp,
+    checked_at: Uptime,
     /// Who the waiting certificates were last passed to.
     next_proposer: Option<ValidatorIndex>,
     /// The round in which it will propose.
     next_round: Round,
     /// When anyone last said that a certificate was overdue.
-    overdue_at: Option<Timestamp>,
+    overdue_at: Option<Uptime>,
     /// The draw of the last decoy, and when it left the branch.
-    decoy: Option<(u64, Timestamp)>,
+    decoy: Option<(u64, Uptime)>,
     /// When this validator last had a new certificate of its own, and last announced one at once.
-    offered_at: Timestamp,
-    announced_at: Timestamp,
+    offered_at: Uptime,
+    announced_at: Uptime,
     /// Its last announcement to all, and from when peers are sure to take that batch.
-    last_announced: Option<(BatchKey, Timestamp)>,
-    heeded_from: Timestamp,
+    last_announced: Option<(BatchKey, Uptime)>,
+    heeded_from: Uptime,
     /// When a new certificate was last taken from each peer's announcements.
-    taken_at: BTreeMap<ValidatorIndex, Timestamp>,
+    taken_at: BTreeMap<ValidatorIndex, Uptime>,
 }
 
 impl Pool {
@@ -75,15 +76,15 @@ impl Pool {
             queues: Queues::new(max_backlog),
             intake: Intake::new(max_backlog),
             dealer: Dealer::default(),
-            checked_at: Timestamp(0),
+            checked_at: Uptime(0),
             next_proposer: None,
             next_round: Round::default(),
             overdue_at: None,
             decoy: None,
-            offered_at: Timestamp(0),
-            announced_at: Timestamp(0),
+            offered_at: Uptime(0),
+            announced_at: Uptime(0),
             last_announced: None,
-            heeded_from: Timestamp(0),
+            heeded_from: Uptime(0),
             taken_at: BTreeMap::new(),
         }
     }
@@ -108,8 +109,9 @@ impl Pool {
     /// The timestamp and the certificates for a child of `parent`, which must end the branch.
     pub fn fill_block(&self, parent: &Vote, view: &View) -> (Timestamp, Vec<Certificate>) {
         // Batches need not wait for a leader whose clock is a little behind their authors'.
-        let horizon = view.now + view.committee.parameters().max_clock_skew() / 2;
-        let timestamp = self.queues.latest_start(horizon).unwrap_or_default().max(view.now);
+        let horizon = view.clocks.ledger + view.committee.parameters().max_clock_skew() / 2;
+        let timestamp =
+            self.queues.latest_start(horizon).unwrap_or_default().max(view.clocks.ledger);
         self.fill_at(timestamp, parent, view)
     }
 
@@ -246,7 +248,7 @@ impl Pool {
         // Any liar can have a round closed, and that stalls even a leader that stays.
         if (self.next_proposer, self.next_round) != (proposer, tip.next_round()) {
             (self.next_proposer, self.next_round) = (proposer, tip.next_round());
-            self.queues.hand_over(view.now);
+            self.queues.hand_over(view.clocks.ledger);
         }
         let Some(proposer) = proposer.filter(|&proposer| proposer != view.me) else { return };
         let head_start = view.timing.leader_timeout() / HEAD_START_DIVISOR;
@@ -265,7 +267,7 @@ impl Pool {
         let clock_lag = view.peers.clock_lag(proposer).min(skew).saturating_sub(skew / 2);
         let spacing = view.timing.time_for_a_certificate();
         let terms = Terms { spacing, head_start, unannounced_head_start, clock_lag };
-        let mut unpassed = self.queues.pass(owed_from, terms);
+        let mut unpassed = self.queues.pass(view.clocks, owed_from, terms);
         // The leader takes only so many from one peer, and others' are mostly repeats.
         unpassed.sort_by_key(|certificate| certificate.statement.author != view.me);
         for certificates in unpassed.chunks(MAX_MESSAGE_CERTIFICATES) {
@@ -280,9 +282,9 @@ impl Pool {
     }
 
     /// The certificate that another validator, as next proposer, has had for longest, and since when.
-    pub fn longest_waiting(&self, view: &View) -> Option<(Timestamp, &Certificate)> {
+    pub fn longest_waiting(&self, view: &View) -> Option<(Uptime, &Certificate)> {
         self.next_proposer.filter(|&proposer| proposer != view.me)?;
-        self.queues.longest_waiting(expiry_margin(view))
+        self.queues.longest_waiting(view.clocks, expiry_margin(view))
     }
 
     /// L5: a certificate that every honest candidate of this round has had from us, and so would
@@ -290,8 +292,11 @@ impl Pool {
     /// It must have been in force by then on the slowest clock too.
     pub fn owed_by_winner(&self, view: &View) -> Option<&Certificate> {
         let announced_by = view.election_began_at? - view.timing.election_window();
-        let in_force_from = announced_by - view.committee.parameters().max_clock_skew();
-        self.queues.announced_by(announced_by, in_force_from..view.now + expiry_margin(view))
+        let in_force_from = view.clocks.ledger
+            - view.now.since(announced_by)
+            - view.committee.parameters().max_clock_skew();
+        self.queues
+            .announced_by(announced_by, in_force_from..view.clocks.ledger + expiry_margin(view))
     }
 
     /// L4: a certificate that is not final, if a leader has lately been caught with a decoy.
@@ -312,7 +317,8 @@ impl Pool {
     /// The block has joined the branch.
     pub fn on_joined(&mut self, block: &Block, view: &View) {
         let skew = view.committee.parameters().max_clock_skew();
-        self.queues.on_joined(block, view.now.min(block.timestamp() + skew / 2));
+        self.queues
+            .on_joined(block, view.now.min(view.clocks.uptime_at(block.timestamp() + skew / 2)));
         if block.certificates().len() >= view.block_capacity() {
             self.queues.excuse(block, view.timing.time_for_a_full_block(), view.now);
         }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use tidewater_protocol::{Block, Certificate, Timestamp, ValidatorIndex, Verified};
+use tidewater_protocol::{Block, Certificate, Now, Timestamp, Uptime, ValidatorIndex, Verified};
 
 use crate::blocks::BatchKey;
 
@@ -17,17 +17,17 @@ struct Entry {
     certificate: Certificate,
     is_passed: bool,
     /// When the leader was given it, or it came into force if that is later.
-    given_at: Timestamp,
+    given_at: Uptime,
     /// When the leader's time for it began. That is later for the back of a queue.
-    since: Option<Timestamp>,
+    since: Option<Uptime>,
     /// Closing a round (L3, L8) restarts that time only once, or liars could censor by taking turns.
     is_extended: bool,
     /// How many certificates arrived before it.
     arrival: u64,
     /// When this validator first sent it to everyone.
-    announced_at: Option<Timestamp>,
+    announced_at: Option<Uptime>,
     /// When this validator last dealt it to a single peer.
-    dealt_at: Option<Timestamp>,
+    dealt_at: Option<Uptime>,
 }
 
 /// What moves the start of the leader's time for a certificate.
@@ -80,7 +80,7 @@ impl Queues {
         let (key, certificate) = (BatchKey::of(&certificate.statement), certificate.into_inner());
         let entry = Entry {
             certificate,
-            given_at: Timestamp(0),
+            given_at: Uptime(0),
             is_passed: false,
             since: None,
             is_extended: false,
@@ -106,7 +106,7 @@ impl Queues {
 
     /// The block has joined the branch. The leader's time for each author's next certificate
     /// begins by `proposed_at`, or a leader could save up time while an author is busy.
-    pub fn on_joined(&mut self, block: &Block, proposed_at: Timestamp) {
+    pub fn on_joined(&mut self, block: &Block, proposed_at: Uptime) {
         for header in block.certificates().iter().map(|certificate| &certificate.statement) {
             if let Some(queue) = self.waiting.get_mut(&header.author) {
                 self.proposed.extend(queue.remove_entry(&BatchKey::of(header)));
@@ -168,17 +168,18 @@ impl Queues {
     }
 
     /// Takes what the leader has not been given yet, and starts the leader's time for it.
-    pub fn pass(&mut self, now: Timestamp, terms: Terms) -> Vec<Certificate> {
+    pub fn pass(&mut self, now: Now, owed_from: Uptime, terms: Terms) -> Vec<Certificate> {
         let Terms { spacing, head_start, unannounced_head_start, clock_lag } = terms;
         let mut unpassed = Vec::new();
         if !std::mem::take(&mut self.has_unpassed) {
             return unpassed;
         }
         for queue in self.waiting.values_mut() {
-            let mut earliest = now;
+            let mut earliest = owed_from;
             for entry in queue.values_mut() {
                 if entry.since.is_none() {
-                    entry.given_at = now.max(entry.certificate.statement.not_before + clock_lag);
+                    let in_force_at = now.uptime_at(entry.certificate.statement.not_before);
+                    entry.given_at = owed_from.max(in_force_at + clock_lag);
                 }
                 let gain = entry.announced_at.map_or(unannounced_head_start, |_| head_start);
                 let since = *entry.since.get_or_insert(earliest.max(entry.given_at) - gain);
@@ -225,7 +226,7 @@ impl Queues {
     /// The block is full, which earns the leader `credit` with each author that had its turn in it.
     /// It may be too small to give each a turn. The oldest certificates go first, so it is no excuse
     /// for one that was passed over.
-    pub fn excuse(&mut self, block: &Block, credit: Duration, now: Timestamp) {
+    pub fn excuse(&mut self, block: &Block, credit: Duration, now: Uptime) {
         let mut dates = BTreeMap::<_, Vec<_>>::new();
         for header in block.certificates().iter().map(|certificate| &certificate.statement) {
             dates.entry(header.author).or_default().push(header.not_before);
@@ -245,10 +246,12 @@ impl Queues {
 
     /// The certificate that the leader has had for longest, and since when. Those that
     /// it got less than `margin` before their expiry are not held against it.
-    pub fn longest_waiting(&self, margin: Duration) -> Option<(Timestamp, &Certificate)> {
+    pub fn longest_waiting(&self, now: Now, margin: Duration) -> Option<(Uptime, &Certificate)> {
         self.entries()
             .filter_map(|entry| Some((entry.since?, &entry.certificate)))
-            .filter(|(since, certificate)| *since + margin < certificate.statement.expiry)
+            .filter(|(since, certificate)| {
+                *since + margin < now.uptime_at(certificate.statement.expiry)
+            })
             .min_by_key(|(since, _)| *since)
     }
 
@@ -263,13 +266,13 @@ impl Queues {
     }
 
     /// Takes `author`'s waiting certificates in turn, and a new one first.
-    pub fn deal(&mut self, author: ValidatorIndex, now: Timestamp) -> Option<&Certificate> {
+    pub fn deal(&mut self, author: ValidatorIndex, now: Uptime) -> Option<&Certificate> {
         let entry = self.waiting.get_mut(&author)?.values_mut().min_by_key(|it| it.dealt_at)?;
         entry.dealt_at = Some(now);
         Some(&entry.certificate)
     }
 
-    pub fn note_announced(&mut self, certificate: &Certificate, now: Timestamp) {
+    pub fn note_announced(&mut self, certificate: &Certificate, now: Uptime) {
         let header = &certificate.statement;
         let key = BatchKey::of(header);
         let waiting = self.waiting.get_mut(&header.author).and_then(|queue| queue.get_mut(&key));
@@ -279,7 +282,7 @@ impl Queues {
     }
 
     /// A certificate that we had announced by `time`, and that is in force for all of `period`.
-    pub fn announced_by(&self, time: Timestamp, period: Range<Timestamp>) -> Option<&Certificate> {
+    pub fn announced_by(&self, time: Uptime, period: Range<Timestamp>) -> Option<&Certificate> {
         let announced = self.entries().filter(|it| it.announced_at.is_some_and(|at| at <= time));
         let mut certificates = announced.map(|entry| &entry.certificate);
         certificates

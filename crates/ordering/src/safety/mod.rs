@@ -13,7 +13,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{
     Block, CommitCertificate, CommitVote, Committee, Height, QuorumCertificate, Round, Signature,
-    Signed, Signer, Timestamp, Verified, Vote,
+    Signed, Signer, Uptime, Verified, Vote,
 };
 
 pub use memory::{Past, Reach};
@@ -58,7 +58,7 @@ pub(crate) enum Pledge {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Held {
     sequence: u64,
-    pub signed_at: Timestamp,
+    pub signed_at: Uptime,
     pub pledge: Pledge,
 }
 
@@ -161,7 +161,7 @@ impl Safety {
     }
 
     /// Votes for a child of the highest certified block, or of the block last voted for.
-    pub fn vote(&mut self, block: &Arc<Block>, now: Timestamp) -> Option<VotingRecord> {
+    pub fn vote(&mut self, block: &Arc<Block>, now: Uptime) -> Option<VotingRecord> {
         let certified = self.certified();
         let is_on_certified = block.is_child_of(&certified.block);
         let ground = if is_on_certified { Ground::Certified(certified) } else { Ground::LastVote };
@@ -172,7 +172,7 @@ impl Safety {
     pub fn vote_for_candidate(
         &mut self,
         candidate: &Verified<Proposal>,
-        now: Timestamp,
+        now: Uptime,
     ) -> Option<VotingRecord> {
         let tc = candidate.sync_info.timed_out.as_ref()?;
         let ground = Ground::Recovery {
@@ -182,12 +182,7 @@ impl Safety {
         self.vote_on(ground, &candidate.block, now)
     }
 
-    fn vote_on(
-        &mut self,
-        ground: Ground,
-        block: &Arc<Block>,
-        now: Timestamp,
-    ) -> Option<VotingRecord> {
+    fn vote_on(&mut self, ground: Ground, block: &Arc<Block>, now: Uptime) -> Option<VotingRecord> {
         // S6 counts on a voter's record to prove the round that it voted in.
         if !self.may_pledge() || block.header().round != self.sync_info.round() {
             return None;
@@ -201,7 +196,7 @@ impl Safety {
     pub fn commit_vote(
         &mut self,
         qc: Verified<QuorumCertificate>,
-        now: Timestamp,
+        now: Uptime,
     ) -> Option<VotingRecord> {
         let block = qc.statement.block;
         self.observe_certified(qc);
@@ -211,14 +206,14 @@ impl Safety {
     }
 
     /// Gives up on the round in progress.
-    pub fn time_out(&mut self, now: Timestamp) -> Option<VotingRecord> {
+    pub fn time_out(&mut self, now: Uptime) -> Option<VotingRecord> {
         self.may_pledge().then_some(())?;
         let timeout = self.rules.time_out(self.sync_info.round());
         Some(self.hold(Pledge::Timeout(self.signer.sign(&self.committee, timeout)), None, now))
     }
 
     /// Writes the same state down again.
-    pub fn probe(&mut self, now: Timestamp) -> Option<VotingRecord> {
+    pub fn probe(&mut self, now: Uptime) -> Option<VotingRecord> {
         self.may_pledge().then(|| self.hold(Pledge::Nothing, None, now))
     }
 
@@ -238,7 +233,7 @@ impl Safety {
         self.signer.share(&self.committee, &Ticket(draw)).signature
     }
 
-    fn hold(&mut self, pledge: Pledge, block: Option<Arc<Block>>, now: Timestamp) -> VotingRecord {
+    fn hold(&mut self, pledge: Pledge, block: Option<Arc<Block>>, now: Uptime) -> VotingRecord {
         self.sequence += 1;
         let sequence = self.sequence;
         self.held.push_back(Held { sequence, signed_at: now, pledge });

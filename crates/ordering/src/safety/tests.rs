@@ -1,5 +1,5 @@
 use tidewater_protocol::{BlockHeader, BlockRef, Rank, ValidatorIndex};
-use tidewater_testkit::{START, TestNetwork};
+use tidewater_testkit::{START, START_UPTIME, TestNetwork};
 
 use super::*;
 
@@ -49,7 +49,7 @@ impl Script {
     }
 
     fn vote(&mut self, round: u64) -> Option<VotingRecord> {
-        self.safety.vote(&self.block(round), START)
+        self.safety.vote(&self.block(round), START_UPTIME)
     }
 
     /// The round in progress, and whether it is an election.
@@ -63,8 +63,8 @@ fn s6_nothing_is_signed_before_the_fence_is_known_and_no_vote_up_to_it() {
     let mut script = Script::new();
     script.sees_certified(2);
     assert_eq!(script.vote(3), None);
-    assert_eq!(script.safety.commit_vote(script.certified(2), START), None);
-    assert_eq!(script.safety.time_out(START), None);
+    assert_eq!(script.safety.commit_vote(script.certified(2), START_UPTIME), None);
+    assert_eq!(script.safety.time_out(START_UPTIME), None);
     assert!(!script.safety.takes_part_in(Round(9)));
 
     script.safety.wake();
@@ -88,7 +88,7 @@ fn s6_a_vote_is_cast_only_in_the_round_that_its_record_proves() {
 fn s5_signatures_wait_for_their_records_and_only_so_many() {
     let mut script = Script::new();
     script.safety.wake();
-    let records = std::iter::from_fn(|| script.safety.time_out(START));
+    let records = std::iter::from_fn(|| script.safety.time_out(START_UPTIME));
     assert_eq!(records.take(2 * MAX_HELD).count(), MAX_HELD);
     assert_eq!(std::iter::from_fn(|| script.safety.release(2)).count(), 2);
 }
@@ -115,7 +115,7 @@ fn s0_a_certificate_that_got_no_commit_vote_is_reported_too_and_a_restart_forget
     let mut script = Script::new();
     script.sees_certified(2);
     script.safety.wake();
-    let record = script.safety.time_out(START).unwrap();
+    let record = script.safety.time_out(START_UPTIME).unwrap();
     assert_eq!(record.rules.highest_certified(), script.block(2).reference().rank());
 
     let (committee, signer) = (script.keys.committee, script.safety.signer);
@@ -136,6 +136,9 @@ fn s1_a_candidate_extends_a_block_as_high_as_any_that_its_tc_reports() {
             SyncInfo { certified, timed_out: Some(script.timed_out(3, 2)), committed: None };
         let proposal = script.safety.propose(Block::new(header, Vec::new()).into());
         let candidate = Verified::assume(Proposal { sync_info: sync_info.into(), ..proposal });
-        assert_eq!(script.safety.vote_for_candidate(&candidate, START).is_some(), gets_a_vote);
+        assert_eq!(
+            script.safety.vote_for_candidate(&candidate, START_UPTIME).is_some(),
+            gets_a_vote
+        );
     }
 }

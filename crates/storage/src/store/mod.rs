@@ -8,7 +8,6 @@ mod ids;
 mod marks;
 mod scrubbing;
 mod seal;
-mod time_note;
 mod trimming;
 
 use std::sync::Arc;

@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Block, BlockDigest, Committee, Height, PeerPicker, Recipients, SignerSet, Timestamp,
+    Block, BlockDigest, Committee, Height, PeerPicker, Recipients, SignerSet, Uptime,
     ValidatorIndex,
 };
 
@@ -26,7 +26,7 @@ pub(crate) struct AncestorFetcher {
     damaged: BTreeMap<Height, BlockDigest>,
     /// Peers that may each reply once.
     asked: SignerSet,
-    next_attempt: Timestamp,
+    next_attempt: Uptime,
 }
 
 impl AncestorFetcher {
@@ -40,30 +40,30 @@ impl AncestorFetcher {
             last_blocks.iter().copied().filter(|&(height, _)| height > committed).collect();
         Self {
             picker: PeerPicker::new(committee.size(), me),
-            next_attempt: if anchors.is_empty() { Timestamp::NEVER } else { Timestamp(0) },
+            next_attempt: if anchors.is_empty() { Uptime::NEVER } else { Uptime(0) },
             anchors,
             damaged: BTreeMap::new(),
             asked: SignerSet::default(),
         }
     }
 
-    pub fn on_damaged(&mut self, now: Timestamp, height: Height, digest: BlockDigest) {
+    pub fn on_damaged(&mut self, now: Uptime, height: Height, digest: BlockDigest) {
         if self.damaged.len() < MAX_DAMAGED {
             self.damaged.insert(height, digest);
         }
-        if self.next_attempt == Timestamp::NEVER {
+        if self.next_attempt == Uptime::NEVER {
             self.next_attempt = now;
         }
     }
 
-    pub fn tick(&mut self, now: Timestamp, committed: Height, actions: &mut Vec<Action>) {
+    pub fn tick(&mut self, now: Uptime, committed: Height, actions: &mut Vec<Action>) {
         if now < self.next_attempt {
             return;
         }
         // Our own disk may have brought the chain past an anchor.
         self.anchors = self.anchors.split_off(&committed.next());
         let Some(heights) = self.wanted(committed) else {
-            self.next_attempt = Timestamp::NEVER;
+            self.next_attempt = Uptime::NEVER;
             return self.picker.narrow();
         };
         self.next_attempt = now + REPLY_TIMEOUT;
@@ -87,7 +87,7 @@ impl AncestorFetcher {
     /// Repairs what was damaged, and returns the blocks that follow `committed`, oldest first.
     pub fn on_reply(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         peer: ValidatorIndex,
         blocks: Vec<Arc<Block>>,
         committed: Height,
@@ -122,7 +122,7 @@ impl AncestorFetcher {
         blocks
     }
 
-    pub fn next_wake(&self) -> Timestamp {
+    pub fn next_wake(&self) -> Uptime {
         self.next_attempt
     }
 }

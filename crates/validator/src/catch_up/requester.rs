@@ -4,8 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use tidewater_protocol::{
-    Commit, Committee, Height, PeerPicker, Recipients, SignerSet, Timestamp, ValidatorIndex,
-    Verified,
+    Commit, Committee, Height, PeerPicker, Recipients, SignerSet, Uptime, ValidatorIndex, Verified,
 };
 
 use super::{
@@ -30,7 +29,7 @@ pub(crate) struct Requester {
     checking: SignerSet,
     liars: SignerSet,
     /// When to ask again. Nothing is being asked if it is `NEVER`.
-    next_attempt: Timestamp,
+    next_attempt: Uptime,
 }
 
 fn heights(commit: &Commit) -> RangeInclusive<Height> {
@@ -50,7 +49,7 @@ impl Requester {
             asked: SignerSet::default(),
             checking: SignerSet::default(),
             liars: SignerSet::default(),
-            next_attempt: if is_following { Timestamp(0) } else { Timestamp::NEVER },
+            next_attempt: if is_following { Uptime(0) } else { Uptime::NEVER },
         }
     }
 
@@ -58,26 +57,26 @@ impl Requester {
         self.target
     }
 
-    pub fn on_behind(&mut self, now: Timestamp, proven: Height) {
+    pub fn on_behind(&mut self, now: Uptime, proven: Height) {
         self.target = self.target.max(proven);
         self.wake(now);
     }
 
-    pub fn on_damaged(&mut self, now: Timestamp, height: Height) {
+    pub fn on_damaged(&mut self, now: Uptime, height: Height) {
         if self.damaged.len() < MAX_DAMAGED {
             self.damaged.insert(height);
         }
         self.wake(now);
     }
 
-    fn wake(&mut self, now: Timestamp) {
-        if self.next_attempt == Timestamp::NEVER {
+    fn wake(&mut self, now: Uptime) {
+        if self.next_attempt == Uptime::NEVER {
             self.next_attempt = now;
         }
     }
 
     /// Asks for what follows `committed`, or else for something damaged.
-    pub fn tick(&mut self, now: Timestamp, committed: Height, actions: &mut Vec<Action>) {
+    pub fn tick(&mut self, now: Uptime, committed: Height, actions: &mut Vec<Action>) {
         if now < self.next_attempt {
             return;
         }
@@ -85,7 +84,7 @@ impl Requester {
         let is_behind = committed < self.target || (self.is_following && !self.is_turn_of_repair);
         let next = is_behind.then_some(committed.next());
         let Some(from) = next.or(self.damaged.first().copied()) else {
-            self.next_attempt = Timestamp::NEVER;
+            self.next_attempt = Uptime::NEVER;
             return self.picker.narrow();
         };
         self.next_attempt = now + REPLY_TIMEOUT;
@@ -120,7 +119,7 @@ impl Requester {
     /// Repairs what was damaged, and returns the commits that are news.
     pub fn on_checked(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         CheckedChain { peer, commits }: CheckedChain,
         committed: Height,
         actions: &mut Vec<Action>,
@@ -145,7 +144,7 @@ impl Requester {
         news
     }
 
-    pub fn next_wake(&self) -> Timestamp {
+    pub fn next_wake(&self) -> Uptime {
         self.next_attempt
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tidewater_protocol::{Block, Commit, Height, Timestamp, ValidatorIndex, codec};
+use tidewater_protocol::{Block, Commit, Height, Uptime, ValidatorIndex, codec};
 
 use super::{CatchUpMessage, MAX_REPLY_COMMITS};
 use crate::request_limiter::RequestLimiter;
@@ -40,7 +40,7 @@ impl Server {
 
     pub fn on_loaded(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         peer: ValidatorIndex,
         mut commits: Vec<Commit>,
         actions: &mut Vec<Action>,
@@ -52,7 +52,7 @@ impl Server {
 
     pub fn on_ancestors_loaded(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         peer: ValidatorIndex,
         blocks: Vec<Arc<Block>>,
         actions: &mut Vec<Action>,
@@ -61,7 +61,7 @@ impl Server {
         actions.push(Action::send_to(peer, CatchUpMessage::Ancestors(blocks)));
     }
 
-    pub fn tick(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
+    pub fn tick(&mut self, now: Uptime, actions: &mut Vec<Action>) {
         while let Some((_, read)) =
             self.commits.next_due(now).or_else(|| self.ancestors.next_due(now))
         {
@@ -69,7 +69,7 @@ impl Server {
         }
     }
 
-    pub fn next_wake(&self) -> Timestamp {
+    pub fn next_wake(&self) -> Uptime {
         self.commits.next_wake().min(self.ancestors.next_wake())
     }
 }

@@ -1,5 +1,5 @@
-use tidewater_protocol::{BlockHeader, CommitVote, Recipients, Timestamp};
-use tidewater_testkit::{START, TestNetwork};
+use tidewater_protocol::{BlockHeader, CommitVote, Recipients, Uptime};
+use tidewater_testkit::{START, START_UPTIME, TestNetwork};
 
 use super::*;
 use crate::{Action, Job, Message, Write};
@@ -9,7 +9,7 @@ struct Script {
     commits: Vec<Commit>,
     requester: Requester,
     committed: Height,
-    now: Timestamp,
+    now: Uptime,
     actions: Vec<Action>,
 }
 
@@ -26,7 +26,7 @@ impl Script {
         let commits = (0..5).map(commit).collect();
         let requester = Requester::new(&network.committee, ValidatorIndex(0));
         let committed = Height(committed);
-        Self { network, commits, requester, committed, now: START, actions: Vec::new() }
+        Self { network, commits, requester, committed, now: START_UPTIME, actions: Vec::new() }
     }
 
     /// Waits for the next attempt, and gives whom it asks for what.
@@ -58,7 +58,7 @@ impl Script {
 #[test]
 fn it_asks_until_it_reaches_the_proven_height() {
     let mut script = Script::new(1);
-    script.requester.on_behind(START, Height(5));
+    script.requester.on_behind(START_UPTIME, Height(5));
     let (first, from) = script.asks().unwrap();
     assert_eq!((first.len(), from), (1, Height(2)));
     assert_eq!(script.hears(first[0], script.commits[..3].to_vec()), 3);
@@ -74,7 +74,7 @@ fn it_asks_until_it_reaches_the_proven_height() {
 #[test]
 fn a_peer_is_believed_only_with_a_quorums_proof() {
     let mut script = Script::new(0);
-    script.requester.on_behind(START, Height(5));
+    script.requester.on_behind(START_UPTIME, Height(5));
     script.asks();
     let (peers, _) = script.asks().unwrap();
 
@@ -90,7 +90,7 @@ fn a_peer_is_believed_only_with_a_quorums_proof() {
 #[test]
 fn a_damaged_commit_is_written_again() {
     let mut script = Script::new(5);
-    script.requester.on_damaged(START, Height(2));
+    script.requester.on_damaged(START_UPTIME, Height(2));
     let (peers, from) = script.asks().unwrap();
     assert_eq!(from, Height(2));
     script.hears(peers[0], script.commits[1..].to_vec());
@@ -98,7 +98,10 @@ fn a_damaged_commit_is_written_again() {
     assert!(matches!(&script.actions[..], [Action::Write(Write::Commit(it))] if rewritten(it)));
     script.actions.clear();
     assert_eq!(script.asks(), None);
-    assert_eq!(script.now, START, "a useful answer is followed by the next question at once");
+    assert_eq!(
+        script.now, START_UPTIME,
+        "a useful answer is followed by the next question at once"
+    );
 }
 
 /// A validator at `committed` that knows only the name of block 5, the last of an ended epoch.
@@ -124,7 +127,7 @@ impl Ancestors {
     /// Answers the next request. Gives the heights asked for, and those executed or written again.
     fn answer(&mut self, reply: Vec<Arc<Block>>) -> (RangeInclusive<u64>, Vec<u64>) {
         let mut actions = Vec::new();
-        self.fetcher.tick(self.fetcher.next_wake().max(START), self.committed, &mut actions);
+        self.fetcher.tick(self.fetcher.next_wake().max(START_UPTIME), self.committed, &mut actions);
         let Some(Action::Send {
             to: Recipients::Some(peers),
             message: Message::CatchUp(CatchUpMessage::AncestorsRequest(asked)),
@@ -132,7 +135,8 @@ impl Ancestors {
         else {
             panic!("it asks for nothing");
         };
-        let mut taken = self.fetcher.on_reply(START, peers[0], reply, self.committed, &mut actions);
+        let mut taken =
+            self.fetcher.on_reply(START_UPTIME, peers[0], reply, self.committed, &mut actions);
         self.committed = taken.last().map_or(self.committed, |block| block.height());
         if let Some(Action::Write(Write::Blocks(repaired))) = actions.pop() {
             taken = repaired;
@@ -161,7 +165,7 @@ fn h5_blocks_of_an_ended_epoch_are_taken_only_if_they_lead_to_the_last_and_follo
 fn h5_damaged_blocks_of_an_ended_epoch_are_written_again() {
     let mut script = Ancestors::new(5);
     for block in script.at(&[1, 3, 4]) {
-        script.fetcher.on_damaged(START, block.height(), block.digest());
+        script.fetcher.on_damaged(START_UPTIME, block.height(), block.digest());
     }
     assert_eq!(script.answer(script.at(&[4, 3, 2])), (3..=4, vec![3, 4]));
     assert_eq!(script.answer(script.at(&[1])), (1..=1, vec![1]));

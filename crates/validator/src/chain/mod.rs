@@ -11,7 +11,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_protocol::{BatchDigest, Block, Commit, Height, Timestamp, ValidatorIndex, Verified};
+use tidewater_protocol::{
+    BatchDigest, Block, Commit, Height, Timestamp, Uptime, ValidatorIndex, Verified,
+};
 
 pub(crate) use self::early::EarlyCommits;
 use self::tentative::TentativeBlocks;
@@ -88,7 +90,7 @@ pub(crate) struct Chain {
     /// Whether the last write of a commit failed.
     is_refused: bool,
     /// After a failure, nothing is started until this time.
-    paused_until: Option<Timestamp>,
+    paused_until: Option<Uptime>,
     /// The weight of `unexecuted` and `unwritten` together.
     backlog: usize,
 }
@@ -197,7 +199,7 @@ impl Chain {
     /// Starts whatever writes and executions can start.
     pub fn advance(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         holds: impl Fn(&BatchDigest) -> bool,
         actions: &mut Vec<Action>,
     ) {
@@ -219,7 +221,7 @@ impl Chain {
     }
 
     /// Starts the writes alone.
-    pub fn write(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
+    pub fn write(&mut self, now: Uptime, actions: &mut Vec<Action>) {
         self.paused_until.take_if(|end| *end <= now);
         if self.paused_until.is_none() && self.writing == 0 {
             self.writing = self.unwritten.len();
@@ -227,7 +229,7 @@ impl Chain {
         }
     }
 
-    pub fn on_written(&mut self, now: Timestamp, written: &Written) {
+    pub fn on_written(&mut self, now: Uptime, written: &Written) {
         for &height in &written.commits {
             let oldest = self.unwritten.front().filter(|_| self.writing > 0);
             if oldest.is_none_or(|oldest| oldest.height != height) {
@@ -257,7 +259,7 @@ impl Chain {
     }
 
     /// The executor could not execute the oldest block, and dropped the rest.
-    pub fn on_blocked(&mut self, now: Timestamp) {
+    pub fn on_blocked(&mut self, now: Uptime) {
         self.executing = 0;
         self.paused_until = Some(now + RETRY_PAUSE);
         if let Some(oldest) = self.unexecuted.front_mut() {
@@ -265,8 +267,8 @@ impl Chain {
         }
     }
 
-    pub fn next_wake(&self) -> Timestamp {
-        self.paused_until.unwrap_or(Timestamp::NEVER)
+    pub fn next_wake(&self) -> Uptime {
+        self.paused_until.unwrap_or(Uptime::NEVER)
     }
 }
 

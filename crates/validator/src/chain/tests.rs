@@ -1,5 +1,5 @@
 use tidewater_protocol::Batch;
-use tidewater_testkit::{START, TestNetwork};
+use tidewater_testkit::{START, START_UPTIME, TestNetwork};
 
 use super::*;
 
@@ -17,7 +17,7 @@ fn three_commits() -> (Chain, Vec<Batch>) {
     (chain, batches)
 }
 
-fn advance(chain: &mut Chain, now: Timestamp, held: &[Batch]) -> Vec<String> {
+fn advance(chain: &mut Chain, now: Uptime, held: &[Batch]) -> Vec<String> {
     let mut actions = Vec::new();
     chain.advance(now, |digest| held.iter().any(|batch| batch.digest() == *digest), &mut actions);
     let describe = |action| match action {
@@ -40,21 +40,21 @@ fn p4_nothing_executes_past_a_missing_batch() {
     let (mut chain, batches) = three_commits();
     let all_but_second = [batches[0].clone(), batches[2].clone()];
     assert_eq!(
-        advance(&mut chain, START, &all_but_second),
+        advance(&mut chain, START_UPTIME, &all_but_second),
         ["write 1", "write 2", "write 3", "execute 1"]
     );
     chain.on_executed(Height(1));
-    assert!(advance(&mut chain, START, &all_but_second).is_empty());
-    assert_eq!(advance(&mut chain, START, &batches), ["execute 2", "execute 3"]);
+    assert!(advance(&mut chain, START_UPTIME, &all_but_second).is_empty());
+    assert_eq!(advance(&mut chain, START_UPTIME, &batches), ["execute 2", "execute 3"]);
     assert_eq!(chain.executed().height, Height(1));
 }
 
 #[test]
 fn a_block_whose_batch_was_lost_waits_for_it_again() {
     let (mut chain, batches) = three_commits();
-    advance(&mut chain, START, &batches);
-    chain.on_blocked(START);
-    assert!(advance(&mut chain, START, &batches).is_empty());
+    advance(&mut chain, START_UPTIME, &batches);
+    chain.on_blocked(START_UPTIME);
+    assert!(advance(&mut chain, START_UPTIME, &batches).is_empty());
     let later = chain.next_wake();
     assert!(advance(&mut chain, later, &batches[1..]).is_empty());
     assert_eq!(advance(&mut chain, later, &batches), ["execute 1", "execute 2", "execute 3"]);
@@ -63,11 +63,11 @@ fn a_block_whose_batch_was_lost_waits_for_it_again() {
 #[test]
 fn commits_are_written_again_from_the_first_that_failed() {
     let (mut chain, _) = three_commits();
-    advance(&mut chain, START, &[]);
-    chain.on_written(START, &written(true, &[1]));
-    chain.on_written(START, &written(false, &[2]));
-    chain.on_written(START, &written(true, &[3]));
-    assert!(advance(&mut chain, START, &[]).is_empty());
+    advance(&mut chain, START_UPTIME, &[]);
+    chain.on_written(START_UPTIME, &written(true, &[1]));
+    chain.on_written(START_UPTIME, &written(false, &[2]));
+    chain.on_written(START_UPTIME, &written(true, &[3]));
+    assert!(advance(&mut chain, START_UPTIME, &[]).is_empty());
     let later = chain.next_wake();
     assert_eq!(advance(&mut chain, later, &[]), ["write 2", "write 3"]);
 }
@@ -76,29 +76,29 @@ fn commits_are_written_again_from_the_first_that_failed() {
 fn a_height_counts_as_synced_only_when_its_own_write_and_all_before_it_have_succeeded() {
     let (mut chain, _) = three_commits();
     let on_written = |chain: &mut Chain, synced, heights: &[u64]| {
-        chain.on_written(START, &written(synced, heights));
+        chain.on_written(START_UPTIME, &written(synced, heights));
         (chain.synced().0, chain.is_synced())
     };
     assert_eq!(on_written(&mut chain, true, &[1]), (0, false), "it has not been sent yet");
-    advance(&mut chain, START, &[]);
+    advance(&mut chain, START_UPTIME, &[]);
     assert_eq!(on_written(&mut chain, true, &[2]), (0, false));
     assert_eq!(on_written(&mut chain, true, &[1, 2]), (2, false));
     assert_eq!(on_written(&mut chain, true, &[3]), (3, true));
 
     let (network, newest) = (TestNetwork::new(4), chain.unexecuted().last().unwrap().reference());
     chain.extend(network.commit(&[network.block(newest, START, &[])]));
-    assert_eq!(advance(&mut chain, START, &[]), ["write 4"]);
+    assert_eq!(advance(&mut chain, START_UPTIME, &[]), ["write 4"]);
 }
 
 #[test]
 fn c2_a_block_takes_up_room_until_it_is_both_executed_and_written() {
     let (mut chain, batches) = three_commits();
-    advance(&mut chain, START, &batches);
+    advance(&mut chain, START_UPTIME, &batches);
     assert_eq!(chain.backlog, 12);
     chain.backlog = MAX_BACKLOG + 2;
     chain.on_executed(Height(1));
     assert!(!chain.has_room());
-    chain.on_written(START, &written(true, &[1]));
+    chain.on_written(START_UPTIME, &written(true, &[1]));
     assert_eq!((chain.backlog, chain.has_room()), (MAX_BACKLOG - 2, true));
 }
 
@@ -109,7 +109,7 @@ fn p3_after_a_restart_only_the_blocks_above_the_snapshot_execute() {
     let (executed_height, commits) = (Height(1), vec![network.commit(&blocks)]);
     let mut chain = Chain::new(&Restored { executed_height, commits, ..Restored::default() });
     assert_eq!([chain.executed().height, chain.committed().height], [1, 3].map(Height));
-    assert_eq!(advance(&mut chain, START, &batches), ["execute 2", "execute 3"]);
+    assert_eq!(advance(&mut chain, START_UPTIME, &batches), ["execute 2", "execute 3"]);
 }
 
 /// `count` blocks in a row from genesis, each with a batch of its own that `salt` tells apart.
@@ -130,11 +130,14 @@ fn c6_voted_blocks_execute_ahead_of_their_commit_but_never_past_a_missing_batch(
     let (network, mut chain) = (TestNetwork::new(4), Chain::new(&Restored::default()));
     let (blocks, batches) = branch(&network, 3, 0);
     blocks.iter().for_each(|block| chain.on_voted(block.clone()));
-    assert_eq!(advance(&mut chain, START, &[batches[0].clone(), batches[2].clone()]), ["try 1"]);
+    assert_eq!(
+        advance(&mut chain, START_UPTIME, &[batches[0].clone(), batches[2].clone()]),
+        ["try 1"]
+    );
 
     chain.extend(network.commit(&blocks[..2]));
     assert_eq!(
-        advance(&mut chain, START, &batches),
+        advance(&mut chain, START_UPTIME, &batches),
         ["write 2", "confirm 1", "execute 2", "try 3"]
     );
 }
@@ -144,13 +147,13 @@ fn c6_an_abandoned_block_is_not_confirmed_and_nothing_more_is_built_on_it() {
     let (network, mut chain) = (TestNetwork::new(4), Chain::new(&Restored::default()));
     let ((lost, lost_batches), (won, batches)) = (branch(&network, 2, 0), branch(&network, 2, 1));
     lost.iter().for_each(|block| chain.on_voted(block.clone()));
-    assert_eq!(advance(&mut chain, START, &lost_batches[..1]), ["try 1"]);
+    assert_eq!(advance(&mut chain, START_UPTIME, &lost_batches[..1]), ["try 1"]);
 
     chain.extend(network.commit(&won[..1]));
     let all = [lost_batches, batches].concat();
-    assert_eq!(advance(&mut chain, START, &all), ["write 1", "execute 1"]);
+    assert_eq!(advance(&mut chain, START_UPTIME, &all), ["write 1", "execute 1"]);
     chain.on_voted(won[1].clone());
-    assert_eq!(advance(&mut chain, START, &all), ["try 2"]);
+    assert_eq!(advance(&mut chain, START_UPTIME, &all), ["try 2"]);
 }
 
 #[test]
@@ -158,9 +161,9 @@ fn c6_after_a_block_that_we_did_not_vote_for_speculation_waits_for_its_commit() 
     let (network, mut chain) = (TestNetwork::new(4), Chain::new(&Restored::default()));
     let (blocks, batches) = branch(&network, 2, 0);
     chain.on_voted(blocks[1].clone());
-    assert!(advance(&mut chain, START, &batches).is_empty());
+    assert!(advance(&mut chain, START_UPTIME, &batches).is_empty());
     chain.extend(network.commit(&blocks[..1]));
-    assert_eq!(advance(&mut chain, START, &batches), ["write 1", "execute 1", "try 2"]);
+    assert_eq!(advance(&mut chain, START_UPTIME, &batches), ["write 1", "execute 1", "try 2"]);
 }
 
 #[test]
@@ -169,7 +172,7 @@ fn c6_a_vote_for_a_rival_starts_speculation_again() {
     for salt in 0..2 {
         let (blocks, batches) = branch(&network, 2, salt);
         blocks.into_iter().for_each(|block| chain.on_voted(block));
-        assert_eq!(advance(&mut chain, START, &batches), ["try 1", "try 2"]);
+        assert_eq!(advance(&mut chain, START_UPTIME, &batches), ["try 1", "try 2"]);
     }
 }
 
@@ -191,5 +194,8 @@ fn h5_blocks_of_an_ended_epoch_are_written_and_executed_like_others() {
     let (network, mut chain) = (TestNetwork::new(4), Chain::new(&Restored::default()));
     let (blocks, batches) = branch(&network, 2, 0);
     chain.extend_ended(&blocks);
-    assert_eq!(advance(&mut chain, START, &batches), ["write 2 ended", "execute 1", "execute 2"]);
+    assert_eq!(
+        advance(&mut chain, START_UPTIME, &batches),
+        ["write 2 ended", "execute 1", "execute 2"]
+    );
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidewater_protocol::{
     CertifiedHandover, Committee, Handover, Height, Recipients, Share, Signature, Signer,
-    SignerSet, Tally, Timestamp, ValidatorIndex, Verified,
+    SignerSet, Tally, Uptime, ValidatorIndex, Verified,
 };
 
 use super::HandoverMessage;
@@ -43,7 +43,7 @@ pub(crate) struct Collector {
     signatures: BTreeMap<ValidatorIndex, Signature>,
     liars: SignerSet,
     is_being_checked: bool,
-    repeat_at: Timestamp,
+    repeat_at: Uptime,
 }
 
 impl Collector {
@@ -56,7 +56,7 @@ impl Collector {
             signatures: BTreeMap::new(),
             liars: SignerSet::default(),
             is_being_checked: false,
-            repeat_at: Timestamp::NEVER,
+            repeat_at: Uptime::NEVER,
         }
     }
 
@@ -80,11 +80,11 @@ impl Collector {
     }
 
     /// Signs once the last block is `synced`, so that the next committee can always fetch it.
-    pub fn advance(&mut self, now: Timestamp, synced: Height, actions: &mut Vec<Action>) {
+    pub fn advance(&mut self, now: Uptime, synced: Height, actions: &mut Vec<Action>) {
         let Some(handover) = self.handover.as_deref().filter(|it| it.last.height <= synced) else {
             return;
         };
-        if self.repeat_at == Timestamp::NEVER || self.repeat_at <= now {
+        if self.repeat_at == Uptime::NEVER || self.repeat_at <= now {
             self.repeat_at = now + REPEAT_INTERVAL;
             let sign = || self.signer.share(&self.committee, handover).signature;
             let own = *self.signatures.entry(self.signer.index()).or_insert_with(sign);
@@ -101,7 +101,7 @@ impl Collector {
     }
 
     /// Sends again the share that we have sent before, if it is time.
-    pub fn repeat(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
+    pub fn repeat(&mut self, now: Uptime, actions: &mut Vec<Action>) {
         if self.repeat_at <= now {
             self.repeat_at = now + REPEAT_INTERVAL;
             let own =
@@ -117,7 +117,7 @@ impl Collector {
         checked.certified
     }
 
-    pub fn next_wake(&self) -> Timestamp {
+    pub fn next_wake(&self) -> Uptime {
         self.repeat_at
     }
 }

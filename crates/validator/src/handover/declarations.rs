@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_protocol::{Committee, Timestamp, Transfer, ValidatorIndex, Verified};
+use tidewater_protocol::{Committee, Transfer, Uptime, ValidatorIndex, Verified};
 
 /// A guest's declaration costs a member one signature check, and room in a batch.
 const MIN_GAP: Duration = Duration::from_millis(500);
@@ -12,7 +12,7 @@ const MIN_GAP: Duration = Duration::from_millis(500);
 pub(crate) struct Declarations {
     committee: Arc<Committee>,
     /// When each guest may next be heard.
-    open_at: BTreeMap<ValidatorIndex, Timestamp>,
+    open_at: BTreeMap<ValidatorIndex, Uptime>,
 }
 
 impl Declarations {
@@ -23,7 +23,7 @@ impl Declarations {
     /// Checks a guest's. Anyone may submit any transfer, so only its cost matters here.
     pub fn accept(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         guest: ValidatorIndex,
         declaration: Transfer,
     ) -> Option<Verified<Transfer>> {

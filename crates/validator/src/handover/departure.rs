@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_protocol::{CertifiedHandover, Timestamp};
+use tidewater_protocol::{CertifiedHandover, Uptime};
 
 use crate::chain::RETRY_PAUSE;
 use crate::{Action, Write, Written};
@@ -11,11 +11,11 @@ use crate::{Action, Write, Written};
 pub(crate) struct Departure {
     handovers: Vec<Arc<CertifiedHandover>>,
     /// `NEVER` while the disk has them.
-    write_at: Timestamp,
+    write_at: Uptime,
 }
 
 impl Departure {
-    pub fn new(now: Timestamp, handovers: Vec<Arc<CertifiedHandover>>) -> Self {
+    pub fn new(now: Uptime, handovers: Vec<Arc<CertifiedHandover>>) -> Self {
         Self { handovers, write_at: now }
     }
 
@@ -23,22 +23,22 @@ impl Departure {
         &self.handovers
     }
 
-    pub fn advance(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
+    pub fn advance(&mut self, now: Uptime, actions: &mut Vec<Action>) {
         if self.write_at <= now {
-            self.write_at = Timestamp::NEVER;
+            self.write_at = Uptime::NEVER;
             actions.push(Action::Write(Write::Handovers(self.handovers.clone())));
         }
     }
 
     /// Says whether the handovers are synced now. A full disk is tried again.
-    pub fn on_written(&mut self, now: Timestamp, written: &Written) -> bool {
+    pub fn on_written(&mut self, now: Uptime, written: &Written) -> bool {
         if written.has_handovers && !written.synced {
             self.write_at = now + RETRY_PAUSE;
         }
         written.has_handovers && written.synced
     }
 
-    pub fn next_wake(&self) -> Timestamp {
+    pub fn next_wake(&self) -> Uptime {
         self.write_at
     }
 }

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{
-    BatchHeader, Block, Height, Signature, Timestamp, Transfer, ValidatorIndex, Verified,
+    BatchHeader, Block, Height, Signature, Transfer, Uptime, ValidatorIndex, Verified,
 };
 
 pub(crate) use self::collector::Collector;
@@ -50,9 +50,9 @@ pub struct Carryover {
     pub(crate) refill_blocks: Option<u64>,
     pub(crate) turn: Turn,
     /// The least lag since a join, and when it was reached.
-    pub(crate) least_lag: Option<(Duration, Timestamp)>,
+    pub(crate) least_lag: Option<(Duration, Uptime)>,
     /// When leaders were lately deposed (L3).
-    pub(crate) deposed_at: Vec<Timestamp>,
+    pub(crate) deposed_at: Vec<Uptime>,
     /// Who proposed the epoch's last block, if the members stay the same (L5).
     pub(crate) incumbent: Option<ValidatorIndex>,
 }
@@ -62,7 +62,7 @@ mod tests;
 
 impl Carryover {
     /// After a crash: until when the operator may still stop this validator, if at all (C10).
-    pub fn hold_turn_until(&mut self, end: Option<Timestamp>) {
+    pub fn hold_turn_until(&mut self, end: Option<Uptime>) {
         self.turn = Turn::held_until(end);
     }
 

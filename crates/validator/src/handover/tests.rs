@@ -3,9 +3,9 @@ use std::time::Duration;
 
 use tidewater_protocol::{
     BlockDigest, BlockResults, CertifiedHandover, Digest, Epoch, Epochs, Handover, Height,
-    Position, Timestamp, ValidatorIndex,
+    Position, ValidatorIndex,
 };
-use tidewater_testkit::{START, TestNetwork};
+use tidewater_testkit::{START, START_UPTIME, TestNetwork};
 
 use super::*;
 use crate::{
@@ -51,7 +51,7 @@ impl Script {
         Self { network, collector, shares_sent: 0, checks: 0, certified: None }
     }
 
-    fn advance(&mut self, now: Timestamp, synced: Height) {
+    fn advance(&mut self, now: Uptime, synced: Height) {
         let mut actions = Vec::new();
         self.collector.advance(now, synced, &mut actions);
         for action in actions {
@@ -71,7 +71,7 @@ impl Script {
         let (peer, handover) = (ValidatorIndex(peer), handover(&self.network, epoch));
         let share = self.network.signer(peer).share(&self.network.committee, &handover);
         self.collector.on_share(peer, share.signature);
-        self.advance(START, LAST);
+        self.advance(START_UPTIME, LAST);
     }
 }
 
@@ -81,7 +81,7 @@ fn h1_only_a_member_signs_only_its_own_epochs_end_and_only_once_that_is_synced()
         [(0, 1, LAST, 1), (0, 1, LAST - 1, 0), (7, 1, LAST, 0), (0, 0, LAST, 0), (0, 2, LAST, 0)]
     {
         let mut script = Script::new(index, epoch);
-        script.advance(START, synced);
+        script.advance(START_UPTIME, synced);
         assert_eq!(script.shares_sent, shares, "{index} {epoch} {synced}");
     }
 }
@@ -105,22 +105,22 @@ fn h1_the_share_is_repeated_until_a_quorum_has_signed_the_same_handover() {
 fn h2_an_epoch_is_left_only_once_its_handover_is_synced() {
     let network = TestNetwork::new(4);
     let certified = Arc::new(network.certify(handover(&network, 1)).into_inner());
-    let mut departure = Departure::new(START, vec![certified]);
+    let mut departure = Departure::new(START_UPTIME, vec![certified]);
     let writes = |departure: &mut Departure, now| {
         let mut actions = Vec::new();
         departure.advance(now, &mut actions);
         matches!(actions[..], [Action::Write(Write::Handovers(_))])
     };
     let written = |has_handovers, synced| Written { has_handovers, synced, ..Written::default() };
-    assert!(writes(&mut departure, START));
-    assert!(!departure.on_written(START, &written(false, true)));
-    assert!(!departure.on_written(START, &written(false, false)));
-    assert_eq!(departure.next_wake(), Timestamp::NEVER);
+    assert!(writes(&mut departure, START_UPTIME));
+    assert!(!departure.on_written(START_UPTIME, &written(false, true)));
+    assert!(!departure.on_written(START_UPTIME, &written(false, false)));
+    assert_eq!(departure.next_wake(), Uptime::NEVER);
 
-    assert!(!departure.on_written(START, &written(true, false)));
+    assert!(!departure.on_written(START_UPTIME, &written(true, false)));
     let later = departure.next_wake();
-    assert!(later < Timestamp::NEVER);
-    assert!(!writes(&mut departure, START) && writes(&mut departure, later));
+    assert!(later < Uptime::NEVER);
+    assert!(!writes(&mut departure, START_UPTIME) && writes(&mut departure, later));
     assert!(departure.on_written(later, &written(true, true)));
 }
 
@@ -133,14 +133,15 @@ fn h2_the_share_is_still_repeated_while_the_disk_does_not_take_the_handover() {
     let restored =
         Restored { executed_height: LAST, handover: Some(handover.into()), ..Restored::default() };
     let (committee, signer) = (network.committee.clone(), network.signer(ValidatorIndex(0)));
-    let mut validator = Validator::new(committee, signer, Config::default(), restored, START);
-    validator.handle(START, Input::Tick, &mut actions);
-    validator.handle(START, Input::Epochs(epochs), &mut actions);
+    let mut validator =
+        Validator::new(committee, signer, Config::default(), restored, START.into());
+    validator.handle(START.into(), Input::Tick, &mut actions);
+    validator.handle(START.into(), Input::Epochs(epochs), &mut actions);
 
     let again_at = START + Duration::from_millis(500);
-    assert!(validator.next_wake() <= again_at);
+    assert!(validator.next_wake().0 <= again_at.0);
     actions.clear();
-    validator.handle(again_at, Input::Tick, &mut actions);
+    validator.handle(again_at.into(), Input::Tick, &mut actions);
     assert!(
         actions.iter().any(|it| matches!(it, Action::Send { message: Message::Handover(_), .. }))
     );
@@ -151,8 +152,8 @@ fn h7_one_declaration_reaches_more_members_than_can_be_lying() {
     let (network, me, mut actions) = (TestNetwork::new(7), ValidatorIndex(7), Vec::new());
     let (committee, signer) = (network.committee.clone(), network.signer_for(7, 0, me));
     let mut guest =
-        Validator::new(committee, signer, Config::default(), Restored::default(), START);
-    guest.handle(START, Input::Declare(network.sign(0, &network.order(1, 1))), &mut actions);
+        Validator::new(committee, signer, Config::default(), Restored::default(), START.into());
+    guest.handle(START.into(), Input::Declare(network.sign(0, &network.order(1, 1))), &mut actions);
     let told = actions.iter().flat_map(|action| match action {
         Action::Send { to, message: Message::Handover(_) } => to.resolve(me, 7),
         _ => Vec::new(),
@@ -168,13 +169,13 @@ fn a_handover_does_not_end_the_wait_between_two_joins() {
         epochs.extend(network.certify(handover(&network, 1)).into_inner()).unwrap();
         let start = |committee, restored| {
             let signer = network.signer(ValidatorIndex(0));
-            Validator::new(committee, signer, Config::default(), restored, START)
+            Validator::new(committee, signer, Config::default(), restored, START.into())
         };
         let restored = Restored { has_just_joined, ..Restored::default() };
         let mut validator = start(network.committee.clone(), restored);
-        validator.handle(START, Input::Epochs(epochs.clone()), &mut actions);
+        validator.handle(START.into(), Input::Epochs(epochs.clone()), &mut actions);
         let written = Written { has_handovers: true, synced: true, ..Written::default() };
-        validator.handle(START, Input::Written(written), &mut actions);
+        validator.handle(START.into(), Input::Written(written), &mut actions);
         let carryover = actions.drain(..).find_map(|action| match action {
             Action::EnterEpoch(carryover) => Some(*carryover),
             _ => None,
@@ -182,7 +183,7 @@ fn a_handover_does_not_end_the_wait_between_two_joins() {
 
         let restored = Restored { carryover: carryover.unwrap(), ..Restored::default() };
         let mut validator = start(epochs.newest().clone(), restored);
-        validator.handle(START, Input::Connected(ValidatorIndex(1)), &mut actions);
+        validator.handle(START.into(), Input::Connected(ValidatorIndex(1)), &mut actions);
         let poll = Message::History(HistoryMessage::Request(HistoryRequest::Offers));
         let asks = |it: &Action| matches!(it, Action::Send { message, .. } if *message == poll);
         assert_eq!(actions.iter().any(asks), !has_just_joined);

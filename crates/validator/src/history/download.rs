@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tidewater_protocol::{Digest, Height, PeerPicker, SignerSet, Timestamp, ValidatorIndex};
+use tidewater_protocol::{Digest, Height, PeerPicker, SignerSet, Uptime, ValidatorIndex};
 
 use super::{Description, HistoryMessage, HistoryRequest, Offer, SnapshotWrite};
 use crate::{Action, Write};
@@ -29,7 +29,7 @@ pub(super) struct Download {
     /// Sources with nothing asked of them, those that have delivered first.
     idle: VecDeque<ValidatorIndex>,
     /// What each of the others owes, and when it is overdue: `NEVER` once it is.
-    asked: BTreeMap<ValidatorIndex, (u32, Timestamp)>,
+    asked: BTreeMap<ValidatorIndex, (u32, Uptime)>,
     /// Pieces that came ahead of their turn.
     held: BTreeMap<u32, Vec<u8>>,
     /// How many steps the disk has been given, and how many it has finished.
@@ -37,12 +37,12 @@ pub(super) struct Download {
     written: u32,
     /// How many peers are asked at once for the piece that the disk needs next.
     width: usize,
-    renew_at: Timestamp,
-    give_up_at: Timestamp,
+    renew_at: Uptime,
+    give_up_at: Uptime,
 }
 
 impl Download {
-    pub fn new(now: Timestamp, description: Box<Description>) -> Self {
+    pub fn new(now: Uptime, description: Box<Description>) -> Self {
         Self {
             offer: description.manifest.offer(),
             description,
@@ -72,7 +72,7 @@ impl Download {
 
     pub fn add_sources(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         peers: impl Iterator<Item = ValidatorIndex>,
         actions: &mut Vec<Action>,
     ) {
@@ -80,10 +80,9 @@ impl Download {
         self.ask(now, actions);
     }
 
-    fn ask(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
+    fn ask(&mut self, now: Uptime, actions: &mut Vec<Action>) {
         for index in self.given..self.piece_count().min(self.written + WINDOW) {
-            let is_coming =
-                |&(owed, due): &(u32, Timestamp)| owed == index && due < Timestamp::NEVER;
+            let is_coming = |&(owed, due): &(u32, Uptime)| owed == index && due < Uptime::NEVER;
             if self.held.contains_key(&index) {
                 continue;
             }
@@ -100,7 +99,7 @@ impl Download {
 
     pub fn on_piece(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         peer: ValidatorIndex,
         (index, bytes): (u32, Vec<u8>),
         actions: &mut Vec<Action>,
@@ -109,7 +108,7 @@ impl Download {
         let Some(&(_, due)) = self.asked.get(&peer).filter(|owed| owed.0 == index) else { return };
         self.asked.remove(&peer);
         if Digest::blake3(&bytes) == self.description.manifest.pieces[index as usize] {
-            if due == Timestamp::NEVER {
+            if due == Uptime::NEVER {
                 self.idle.push_back(peer);
             } else {
                 self.idle.push_front(peer);
@@ -133,11 +132,11 @@ impl Download {
             write(SnapshotWrite::End(self.description.clone()));
             self.given += 1;
             // From here only the disk's answer can end the attempt.
-            self.give_up_at = Timestamp::NEVER;
+            self.give_up_at = Uptime::NEVER;
         }
     }
 
-    pub fn on_written(&mut self, now: Timestamp, step: u32, actions: &mut Vec<Action>) {
+    pub fn on_written(&mut self, now: Uptime, step: u32, actions: &mut Vec<Action>) {
         // Anything else answers an earlier attempt at the same snapshot.
         if step == self.written && step < self.given {
             self.written += 1;
@@ -147,10 +146,10 @@ impl Download {
     }
 
     /// Asks again for what is overdue, and says whether the download can still succeed.
-    pub fn tick(&mut self, now: Timestamp, actions: &mut Vec<Action>) -> bool {
+    pub fn tick(&mut self, now: Uptime, actions: &mut Vec<Action>) -> bool {
         let mut is_first_overdue = false;
         for (owed, due) in self.asked.values_mut().filter(|(_, due)| *due <= now) {
-            *due = Timestamp::NEVER;
+            *due = Uptime::NEVER;
             is_first_overdue |= *owed == self.given;
         }
         if is_first_overdue {
@@ -169,17 +168,17 @@ impl Download {
     fn renew(&self, actions: &mut Vec<Action>) {
         let height = self.height();
         let idle = self.idle.iter().map(|&peer| (peer, HistoryRequest::Hold(height)));
-        let overdue = self.asked.iter().filter(|(_, (_, due))| *due == Timestamp::NEVER);
+        let overdue = self.asked.iter().filter(|(_, (_, due))| *due == Uptime::NEVER);
         let again = overdue.map(|(&peer, &(owed, _))| (peer, HistoryRequest::Piece(height, owed)));
         for (peer, request) in idle.chain(again) {
             actions.push(Action::send_to(peer, HistoryMessage::Request(request)));
         }
     }
 
-    pub fn next_wake(&self) -> Timestamp {
+    pub fn next_wake(&self) -> Uptime {
         self.asked
             .values()
             .map(|&(_, due)| due)
-            .fold(self.give_up_at.min(self.renew_at), Timestamp::min)
+            .fold(self.give_up_at.min(self.renew_at), Uptime::min)
     }
 }

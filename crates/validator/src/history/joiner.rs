@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_protocol::{Committee, PeerPicker, Recipients, SignerSet, Timestamp, ValidatorIndex};
+use tidewater_protocol::{
+    Committee, Now, PeerPicker, Recipients, SignerSet, Uptime, ValidatorIndex,
+};
 
 use super::download::Download;
 use super::{Description, HistoryMessage, HistoryReply, HistoryRequest, Offer};
@@ -32,10 +34,10 @@ pub(crate) struct Joiner {
     /// Peers that may each describe a snapshot once, since that costs us a signature check.
     asked: SignerSet,
     picker: PeerPicker,
-    next_poll: Timestamp,
+    next_poll: Uptime,
     download: Option<Download>,
     /// The least lag since a join, and when it was reached. It outlasts a handover.
-    pub least_lag: Option<(Duration, Timestamp)>,
+    pub least_lag: Option<(Duration, Uptime)>,
 }
 
 impl Joiner {
@@ -44,7 +46,7 @@ impl Joiner {
         me: ValidatorIndex,
         lead: Duration,
         executed: Tip,
-        now: Timestamp,
+        now: Uptime,
     ) -> Self {
         Self {
             picker: PeerPicker::new(committee.size(), me),
@@ -63,8 +65,8 @@ impl Joiner {
     }
 
     /// Notes that this start is from a snapshot that peers have supplied.
-    pub fn on_joined(&mut self, now: Timestamp) {
-        self.least_lag = Some((now.since(self.executed.timestamp), now));
+    pub fn on_joined(&mut self, now: Now) {
+        self.least_lag = Some((now.ledger.since(self.executed.timestamp), now.uptime));
     }
 
     /// Follows the validator's progress. Catching up the ordinary way ends any attempt to join.
@@ -73,7 +75,8 @@ impl Joiner {
         self.download.take_if(|download| is_caught_up || executed.height >= download.height());
     }
 
-    pub fn tick(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
+    pub fn tick(&mut self, clocks: Now, actions: &mut Vec<Action>) {
+        let now = clocks.uptime;
         if let Some(download) = &mut self.download
             && !download.tick(now, actions)
         {
@@ -83,14 +86,14 @@ impl Joiner {
         if self.download.is_none() && !self.is_caught_up && self.next_poll <= now {
             self.next_poll = now + POLL_INTERVAL;
             self.ask_for_description(now, actions);
-            self.poll(now, Recipients::All, actions);
+            self.poll(clocks, Recipients::All, actions);
         }
     }
 
     /// Asks peers what they offer. A validator that has just started asks each as it connects.
-    pub fn poll(&mut self, now: Timestamp, peers: Recipients, actions: &mut Vec<Action>) {
+    pub fn poll(&mut self, now: Now, peers: Recipients, actions: &mut Vec<Action>) {
         // Our own clock decides only whether asking is worth the messages.
-        let lag = now.since(self.executed.timestamp);
+        let (lag, now) = (now.ledger.since(self.executed.timestamp), now.uptime);
         self.least_lag.take_if(|(_, reached_at)| *reached_at + PATIENCE <= now);
         if let Some(least) = &mut self.least_lag {
             if lag + NOTABLE_GAIN <= least.0 {
@@ -104,7 +107,7 @@ impl Joiner {
 
     pub fn on_reply(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         peer: ValidatorIndex,
         reply: HistoryReply,
         actions: &mut Vec<Action>,
@@ -145,7 +148,7 @@ impl Joiner {
         })
     }
 
-    fn ask_for_description(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
+    fn ask_for_description(&mut self, now: Uptime, actions: &mut Vec<Action>) {
         let Some(newest) = self.vouched().last() else { return };
         let peers = self.picker.next_attempt(now, |_| true);
         self.asked.extend(peers.iter().copied());
@@ -155,7 +158,7 @@ impl Joiner {
 
     fn on_description(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         peer: ValidatorIndex,
         description: Box<Description>,
         actions: &mut Vec<Action>,
@@ -177,14 +180,14 @@ impl Joiner {
     }
 
     /// Lets the download draw on every peer that offers its snapshot.
-    fn recruit(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
+    fn recruit(&mut self, now: Uptime, actions: &mut Vec<Action>) {
         let Some(download) = &mut self.download else { return };
         let offer = download.offer();
         let holders = self.offers.iter().filter(|(_, offers)| offers.contains(&offer));
         download.add_sources(now, holders.map(|(&peer, _)| peer), actions);
     }
 
-    pub fn on_written(&mut self, now: Timestamp, written: &Written, actions: &mut Vec<Action>) {
+    pub fn on_written(&mut self, now: Uptime, written: &Written, actions: &mut Vec<Action>) {
         let Some(download) = &mut self.download else { return };
         let height = download.height();
         for &(_, index) in written.snapshot_steps.iter().filter(|step| step.0 == height) {
@@ -196,10 +199,10 @@ impl Joiner {
         }
     }
 
-    pub fn next_wake(&self) -> Timestamp {
+    pub fn next_wake(&self) -> Uptime {
         match &self.download {
             Some(download) => download.next_wake(),
-            None if self.is_caught_up => Timestamp::NEVER,
+            None if self.is_caught_up => Uptime::NEVER,
             None => self.next_poll,
         }
     }

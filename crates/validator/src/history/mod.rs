@@ -23,7 +23,7 @@ use std::io;
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{BlockResults, Commit, Digest, Height, Timestamp, codec};
+use tidewater_protocol::{BlockResults, Commit, Digest, Height, Timestamp, Uptime, codec};
 
 pub(crate) use joiner::Joiner;
 pub use record_piece::RecordPiece;
@@ -44,9 +44,9 @@ pub enum HistoryMessage {
     /// Whether I hold the whole history, and am not about to be stopped.
     Whole(bool),
     /// My operator has wanted to stop me since this time. Will you stay?
-    TurnWanted(Timestamp),
+    TurnWanted(Uptime),
     /// Answers that, and repeats the time: I am whole, and neither have a turn nor ask for one.
-    Staying(Timestamp),
+    Staying(Uptime),
 }
 
 /// A question about a validator's past.

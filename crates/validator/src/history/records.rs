@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Committee, Digest, Height, PeerPicker, Recipients, SignerSet, Timestamp, ValidatorIndex,
+    Committee, Digest, Height, PeerPicker, Recipients, SignerSet, Uptime, ValidatorIndex,
 };
 
 use super::{HistoryMessage, HistoryRequest, RecordPiece, RecordsWanted};
@@ -21,7 +21,7 @@ const MAX_ATTEMPTS: usize = 16;
 #[derive(Debug)]
 struct Attempt {
     wanted: RecordsWanted,
-    asked_at: Timestamp,
+    asked_at: Uptime,
     /// The verified beginning of the newest record, if that comes in pieces.
     begun: Vec<u8>,
 }
@@ -41,7 +41,7 @@ impl RecordFetcher {
         Self { picker, attempts: BTreeMap::new(), asked: SignerSet::default() }
     }
 
-    pub fn on_missing(&mut self, now: Timestamp, wanted: RecordsWanted, actions: &mut Vec<Action>) {
+    pub fn on_missing(&mut self, now: Uptime, wanted: RecordsWanted, actions: &mut Vec<Action>) {
         self.attempts.retain(|_, attempt| now < attempt.asked_at + MEMORY);
         match self.attempts.get(&wanted.newest) {
             Some(attempt) if now < attempt.asked_at + REPLY_TIMEOUT => return,
@@ -55,7 +55,7 @@ impl RecordFetcher {
 
     pub fn on_piece(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         peer: ValidatorIndex,
         piece: RecordPiece,
         actions: &mut Vec<Action>,
@@ -77,7 +77,7 @@ impl RecordFetcher {
 
     pub fn on_reply(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         peer: ValidatorIndex,
         records: Vec<Vec<u8>>,
         actions: &mut Vec<Action>,
@@ -98,7 +98,7 @@ impl RecordFetcher {
 
     fn ask(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         wanted: RecordsWanted,
         begun: Vec<u8>,
         actions: &mut Vec<Action>,

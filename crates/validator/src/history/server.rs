@@ -1,6 +1,6 @@
 //! Answering peers that are joining or repairing their history.
 
-use tidewater_protocol::{Committee, Timestamp, ValidatorIndex, codec};
+use tidewater_protocol::{Committee, Uptime, ValidatorIndex, codec};
 
 use super::{HistoryMessage, HistoryReply, HistoryRequest};
 use crate::request_limiter::RequestLimiter;
@@ -32,7 +32,7 @@ impl Server {
 
     pub fn on_loaded(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         peer: ValidatorIndex,
         reply: Option<HistoryReply>,
         actions: &mut Vec<Action>,
@@ -41,13 +41,13 @@ impl Server {
         actions.extend(reply.map(|reply| Action::send_to(peer, HistoryMessage::Reply(reply))));
     }
 
-    pub fn tick(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
+    pub fn tick(&mut self, now: Uptime, actions: &mut Vec<Action>) {
         while let Some((peer, request)) = self.limiter.next_due(now) {
             actions.push(Action::Read(Read::History { peer, request }));
         }
     }
 
-    pub fn next_wake(&self) -> Timestamp {
+    pub fn next_wake(&self) -> Uptime {
         self.limiter.next_wake()
     }
 }

@@ -2,10 +2,8 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{
-    BlockResults, Digest, Height, Position, Recipients, Timestamp, ValidatorIndex,
-};
-use tidewater_testkit::{START, TestNetwork};
+use tidewater_protocol::{BlockResults, Digest, Height, Position, Recipients, ValidatorIndex};
+use tidewater_testkit::{START, START_UPTIME, TestNetwork};
 
 use super::download::Download;
 use super::*;
@@ -64,7 +62,7 @@ fn silent() -> Peer {
 struct Script {
     joiner: Joiner,
     peers: [Peer; 3],
-    now: Timestamp,
+    now: Uptime,
     disk_is_full: bool,
     written: Vec<SnapshotWrite>,
     has_restarted: bool,
@@ -72,12 +70,17 @@ struct Script {
 
 impl Script {
     fn new(network: &TestNetwork, peers: [Peer; 3]) -> Self {
-        let joiner =
-            Joiner::new(network.committee.clone(), ValidatorIndex(0), LEAD, Tip::default(), START);
+        let joiner = Joiner::new(
+            network.committee.clone(),
+            ValidatorIndex(0),
+            LEAD,
+            Tip::default(),
+            START_UPTIME,
+        );
         Self {
             joiner,
             peers,
-            now: START,
+            now: START_UPTIME,
             disk_is_full: false,
             written: vec![],
             has_restarted: false,
@@ -89,7 +92,7 @@ impl Script {
         while self.joiner.next_wake() <= end && !self.has_restarted {
             self.now = self.now.max(self.joiner.next_wake());
             let mut actions = Vec::new();
-            self.joiner.tick(self.now, &mut actions);
+            self.joiner.tick(Timestamp(self.now.0).into(), &mut actions);
             while !actions.is_empty() {
                 self.carry_out(actions.remove(0), &mut actions);
             }
@@ -170,7 +173,7 @@ fn after_a_join_the_next_waits_for_as_long_as_the_lag_shrinks() {
     let mut script = Script::new(&network, [(); 3].map(|()| honest(&network)));
     let at =
         |seconds| Tip { timestamp: Timestamp(0) + Duration::from_secs(seconds), ..Tip::default() };
-    script.joiner.on_joined(START);
+    script.joiner.on_joined(START.into());
     for executed_s in (1..=10).map(|step| 15 * step) {
         script.joiner.observe(at(executed_s), false);
         script = script.run_for(10);
@@ -183,8 +186,8 @@ fn after_a_join_the_next_waits_for_as_long_as_the_lag_shrinks() {
 fn f_silent_sources_in_a_row_do_not_end_a_download() {
     let mut description = description(&TestNetwork::new(4));
     description.manifest.pieces.truncate(1);
-    let (mut download, mut actions) = (Download::new(START, description.into()), Vec::new());
-    download.add_sources(START, (1..100).map(ValidatorIndex), &mut actions);
+    let (mut download, mut actions) = (Download::new(START_UPTIME, description.into()), Vec::new());
+    download.add_sources(START_UPTIME, (1..100).map(ValidatorIndex), &mut actions);
     let asks_an_honest_one = |action: &Action| matches!(action, Action::Send { to: Recipients::One(peer), .. } if peer.0 > 33);
     while !actions.iter().any(asks_an_honest_one) {
         assert!(download.tick(download.next_wake(), &mut actions), "it gave up");
@@ -195,12 +198,12 @@ fn f_silent_sources_in_a_row_do_not_end_a_download() {
 fn a_long_download_keeps_every_source_and_repeats_lost_requests() {
     let mut description = description(&TestNetwork::new(4));
     description.manifest.pieces = (0..200).map(|it| Digest::blake3(&piece(it))).collect();
-    let (mut download, mut actions) = (Download::new(START, description.into()), Vec::new());
-    download.add_sources(START, (1..41).map(ValidatorIndex), &mut actions);
+    let (mut download, mut actions) = (Download::new(START_UPTIME, description.into()), Vec::new());
+    download.add_sources(START_UPTIME, (1..41).map(ValidatorIndex), &mut actions);
     // Every third request is lost. No peer may go unasked for 30 s, or it would drop the snapshot.
-    let (mut asked_at, mut answers) = ([START; 41], std::collections::VecDeque::new());
+    let (mut asked_at, mut answers) = ([START_UPTIME; 41], std::collections::VecDeque::new());
     let mut requests = 0;
-    for now in (1..2_000).map(|second| START + Duration::from_secs(second)) {
+    for now in (1..2_000).map(|second| START_UPTIME + Duration::from_secs(second)) {
         for action in std::mem::take(&mut actions) {
             match action {
                 Action::Restart => return,
@@ -273,10 +276,10 @@ fn heights_taken(reply: Vec<Vec<u8>>) -> Vec<u64> {
     let mut actions = Vec::new();
     for _ in 0..2 {
         let wanted = RecordsWanted { heights: Height(3)..=Height(9), newest };
-        fetcher.on_missing(START, wanted, &mut actions);
+        fetcher.on_missing(START_UPTIME, wanted, &mut actions);
     }
     let [Action::Send { to, .. }] = &actions[..] else { panic!("one request: {actions:?}") };
-    fetcher.on_reply(START, to.resolve(ValidatorIndex(0), 4)[0], reply, &mut actions);
+    fetcher.on_reply(START_UPTIME, to.resolve(ValidatorIndex(0), 4)[0], reply, &mut actions);
     match actions.pop() {
         Some(Action::Write(Write::Records(taken))) => taken.iter().map(|it| it.0.0).collect(),
         _ => Vec::new(),
@@ -297,7 +300,7 @@ fn records_are_taken_only_as_far_as_they_were_asked_for_and_their_chain_holds() 
 fn fetched_in_pieces(record: &[u8], lie: fn(&mut RecordPiece)) -> Vec<u8> {
     let mut fetcher = RecordFetcher::new(&TestNetwork::new(4).committee, ValidatorIndex(0));
     let wanted = RecordsWanted { heights: Height(3)..=Height(9), newest: Digest::blake3(record) };
-    let (mut actions, mut now) = (Vec::new(), START);
+    let (mut actions, mut now) = (Vec::new(), START_UPTIME);
     for is_lie in [true, false].into_iter().cycle().take(20) {
         fetcher.on_missing(now, wanted.clone(), &mut actions);
         let Some(Action::Send { to, message }) = actions.pop() else { panic!("it asks again") };

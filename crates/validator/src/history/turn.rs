@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{Recipients, SignerSet, Timestamp, ValidatorIndex};
+use tidewater_protocol::{Recipients, SignerSet, Uptime, ValidatorIndex};
 
 use super::HistoryMessage;
 use crate::Action;
@@ -23,9 +23,9 @@ const ASKING_INTERVAL: Duration = Duration::from_millis(200);
 #[derive(Clone, Debug)]
 struct Attempt {
     /// Answers repeat it, so that none from before the attempt counts.
-    began_at: Timestamp,
-    ends_at: Timestamp,
-    ask_at: Timestamp,
+    began_at: Uptime,
+    ends_at: Uptime,
+    ask_at: Uptime,
     staying: SignerSet,
 }
 
@@ -33,8 +33,8 @@ struct Attempt {
 pub(crate) struct Turn {
     attempt: Option<Attempt>,
     /// Until when the operator is told that it may stop this validator.
-    offered_until: Option<Timestamp>,
-    held_until: Option<Timestamp>,
+    offered_until: Option<Uptime>,
+    held_until: Option<Uptime>,
     /// Whether a peer has asked during this turn. It is then not renewed, so that a monitor which
     /// polls one validator cannot keep the others' operators waiting for ever.
     is_contested: bool,
@@ -42,7 +42,7 @@ pub(crate) struct Turn {
 
 impl Turn {
     /// What is left after a crash: no offer, but an operator who may have been told.
-    pub fn held_until(end: Option<Timestamp>) -> Self {
+    pub fn held_until(end: Option<Uptime>) -> Self {
         Self { held_until: end, ..Self::default() }
     }
 
@@ -65,7 +65,7 @@ impl Turn {
         self.attempt.is_none() && !self.is_held()
     }
 
-    pub fn on_wanted(&mut self, now: Timestamp) {
+    pub fn on_wanted(&mut self, now: Uptime) {
         if self.attempt.is_none() && !self.is_offered() && !self.is_contested {
             let least = LONGEST_ATTEMPT / 2;
             let ends_at = now + least + least * (now.0 % 1_000) as u32 / 1_000;
@@ -78,13 +78,13 @@ impl Turn {
         self.is_contested = self.is_held();
     }
 
-    pub fn on_staying(&mut self, peer: ValidatorIndex, asked_at: Timestamp) {
+    pub fn on_staying(&mut self, peer: ValidatorIndex, asked_at: Uptime) {
         if let Some(attempt) = self.attempt.as_mut().filter(|it| it.began_at == asked_at) {
             attempt.staying.insert(peer);
         }
     }
 
-    pub fn advance(&mut self, now: Timestamp, quorum: usize, actions: &mut Vec<Action>) {
+    pub fn advance(&mut self, now: Uptime, quorum: usize, actions: &mut Vec<Action>) {
         self.offered_until.take_if(|end| *end <= now);
         self.held_until.take_if(|end| *end <= now);
         self.is_contested &= self.is_held();
@@ -100,20 +100,20 @@ impl Turn {
         }
     }
 
-    pub fn next_wake(&self) -> Timestamp {
+    pub fn next_wake(&self) -> Uptime {
         let attempt = self.attempt.as_ref().map(|it| it.ask_at.min(it.ends_at));
         let times = [attempt, self.offered_until, self.held_until];
-        times.into_iter().flatten().min().unwrap_or(Timestamp::NEVER)
+        times.into_iter().flatten().min().unwrap_or(Uptime::NEVER)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tidewater_testkit::START;
+    use tidewater_testkit::START_UPTIME;
 
     use super::*;
 
-    fn hear(turn: &mut Turn, peers: [u16; 3], asked_at: Timestamp, now: Timestamp) {
+    fn hear(turn: &mut Turn, peers: [u16; 3], asked_at: Uptime, now: Uptime) {
         peers.into_iter().for_each(|peer| turn.on_staying(ValidatorIndex(peer), asked_at));
         turn.advance(now, 3, &mut Vec::new());
     }
@@ -121,13 +121,13 @@ mod tests {
     #[test]
     fn c10_a_turn_takes_a_quorums_answers_to_this_very_attempt() {
         let mut turn = Turn::default();
-        turn.on_wanted(START);
+        turn.on_wanted(START_UPTIME);
         assert!(!turn.is_staying(), "it must not vouch for itself while it asks");
-        hear(&mut turn, [1, 2, 2], START, START);
-        hear(&mut turn, [3, 3, 3], START - ASKING_INTERVAL, START);
+        hear(&mut turn, [1, 2, 2], START_UPTIME, START_UPTIME);
+        hear(&mut turn, [3, 3, 3], START_UPTIME - ASKING_INTERVAL, START_UPTIME);
         assert!(!turn.is_offered());
-        let later = START + LONGEST_ATTEMPT;
-        hear(&mut turn, [1, 2, 3], START, later);
+        let later = START_UPTIME + LONGEST_ATTEMPT;
+        hear(&mut turn, [1, 2, 3], START_UPTIME, later);
         assert!(turn.is_staying() && !turn.is_offered());
 
         turn.on_wanted(later);
@@ -138,14 +138,14 @@ mod tests {
     #[test]
     fn c10_a_turn_outlasts_its_offer_and_a_handover_and_then_ends() {
         let mut turn = Turn::default();
-        turn.on_wanted(START);
-        hear(&mut turn, [1, 2, 3], START, START);
+        turn.on_wanted(START_UPTIME);
+        hear(&mut turn, [1, 2, 3], START_UPTIME, START_UPTIME);
         let mut carried_over = turn.clone();
         carried_over.end_epoch();
         for mut turn in [carried_over, turn] {
-            turn.advance(START + OFFER_TIME, 3, &mut Vec::new());
+            turn.advance(START_UPTIME + OFFER_TIME, 3, &mut Vec::new());
             assert!(!turn.is_offered() && !turn.is_staying());
-            assert_eq!(turn.next_wake(), START + OFFER_TIME + TIME_TO_STOP);
+            assert_eq!(turn.next_wake(), START_UPTIME + OFFER_TIME + TIME_TO_STOP);
             turn.advance(turn.next_wake(), 3, &mut Vec::new());
             assert!(turn.is_staying());
         }
@@ -153,7 +153,7 @@ mod tests {
 
     #[test]
     fn c10_a_turn_is_renewed_for_as_long_as_no_peer_asks_for_one() {
-        let (mut turn, mut now) = (Turn::default(), START);
+        let (mut turn, mut now) = (Turn::default(), START_UPTIME);
         let mut ask_after = |turn: &mut Turn, pause| {
             now = now + pause;
             turn.advance(now, 3, &mut Vec::new());

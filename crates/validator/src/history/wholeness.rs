@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_protocol::{Recipients, SignerSet, Timestamp, ValidatorIndex};
+use tidewater_protocol::{Recipients, SignerSet, Uptime, ValidatorIndex};
 
 use super::{HistoryMessage, Turn};
 use crate::Action;
@@ -44,9 +44,9 @@ pub(crate) struct Wholeness {
     pub turn: Turn,
     /// What the peers were last told.
     announced: bool,
-    next_announcement: Timestamp,
+    next_announcement: Uptime,
     /// When each peer's claim lapses.
-    claims: BTreeMap<ValidatorIndex, Timestamp>,
+    claims: BTreeMap<ValidatorIndex, Uptime>,
 }
 
 impl Wholeness {
@@ -66,7 +66,7 @@ impl Wholeness {
         self.refill_blocks = Some(blocks_left);
     }
 
-    pub fn on_claim(&mut self, now: Timestamp, peer: ValidatorIndex, is_whole: bool) {
+    pub fn on_claim(&mut self, now: Uptime, peer: ValidatorIndex, is_whole: bool) {
         if is_whole {
             self.claims.insert(peer, now + CLAIM_LIFETIME);
         } else {
@@ -83,7 +83,7 @@ impl Wholeness {
     pub fn on_turn_wanted(
         &mut self,
         peer: ValidatorIndex,
-        since: Timestamp,
+        since: Uptime,
         actions: &mut Vec<Action>,
     ) {
         self.turn.on_wanted_by_peer();
@@ -93,7 +93,7 @@ impl Wholeness {
     }
 
     /// Judges anew, and tells the peers of a change or when it is time to repeat.
-    pub fn review(&mut self, now: Timestamp, is_caught_up: bool, actions: &mut Vec<Action>) {
+    pub fn review(&mut self, now: Uptime, is_caught_up: bool, actions: &mut Vec<Action>) {
         self.is_whole = is_caught_up && self.refill_blocks == Some(0);
         if self.is_whole != self.announced || self.next_announcement <= now {
             (self.announced, self.next_announcement) = (self.is_whole, now + ANNOUNCEMENT_INTERVAL);
@@ -102,7 +102,7 @@ impl Wholeness {
         }
     }
 
-    pub fn next_wake(&self) -> Timestamp {
+    pub fn next_wake(&self) -> Uptime {
         self.next_announcement.min(self.turn.next_wake())
     }
 
@@ -126,14 +126,14 @@ mod tests {
         for (refill_blocks, is_caught_up, expected) in [(Some(0), true, true)].iter().chain(&cases)
         {
             let mut wholeness = Wholeness { refill_blocks: *refill_blocks, ..Default::default() };
-            wholeness.review(Timestamp(0), *is_caught_up, &mut Vec::new());
+            wholeness.review(Uptime(0), *is_caught_up, &mut Vec::new());
             assert_eq!(wholeness.is_whole(), *expected, "{refill_blocks:?} {is_caught_up}");
         }
     }
 
     #[test]
     fn a_peer_counts_until_it_withdraws_its_claim_or_stops_repeating_it() {
-        let (mut wholeness, start) = (Wholeness::default(), Timestamp(0));
+        let (mut wholeness, start) = (Wholeness::default(), Uptime(0));
         let [steady, silent, wiped] = [1, 2, 3].map(ValidatorIndex);
         [steady, silent, wiped].into_iter().for_each(|peer| wholeness.on_claim(start, peer, true));
         wholeness.on_claim(start, wiped, false);

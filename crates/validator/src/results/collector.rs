@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidewater_protocol::{
     Basis, BlockDigest, BlockRef, BlockResults, CertifiedResults, Committee, Height, PeerPicker,
-    Recipients, ResultsVote, Signed, Signer, SignerSet, Timestamp, ValidatorIndex, Verified,
+    Recipients, ResultsVote, Signed, Signer, SignerSet, Uptime, ValidatorIndex, Verified,
 };
 
 use super::old_blocks::SigningQueue;
@@ -53,7 +53,7 @@ struct Uncertified {
     results: BlockResults,
     shares: Shares,
     is_being_checked: bool,
-    overdue_at: Timestamp,
+    overdue_at: Uptime,
 }
 
 pub(crate) struct Collector {
@@ -68,7 +68,7 @@ pub(crate) struct Collector {
     places: Places,
     pub race: Race,
     picker: PeerPicker,
-    next_request: Timestamp,
+    next_request: Uptime,
 }
 
 impl Collector {
@@ -85,7 +85,7 @@ impl Collector {
             uncertified: BTreeMap::new(),
             recent: BTreeMap::new(),
             liars: SignerSet::default(),
-            next_request: Timestamp::NEVER,
+            next_request: Uptime::NEVER,
         }
     }
 
@@ -130,7 +130,7 @@ impl Collector {
         kept.contains(&height).then(|| self.upcoming.entry(height).or_default())
     }
 
-    pub fn on_executed(&mut self, now: Timestamp, executed: &Executed, actions: &mut Vec<Action>) {
+    pub fn on_executed(&mut self, now: Uptime, executed: &Executed, actions: &mut Vec<Action>) {
         let results = executed.results;
         self.executed = results.height;
         self.race.on_executed(results.height);
@@ -142,12 +142,7 @@ impl Collector {
     }
 
     /// Has the last blocks of the epoch before signed by this committee (H8).
-    pub fn take_over(
-        &mut self,
-        now: Timestamp,
-        blocks: &[BlockResults],
-        actions: &mut Vec<Action>,
-    ) {
+    pub fn take_over(&mut self, now: Uptime, blocks: &[BlockResults], actions: &mut Vec<Action>) {
         let gather = |&results| self.gather(now, results, Shares::default(), actions);
         let unsent = blocks.iter().flat_map(gather).collect();
         broadcast(unsent, actions);
@@ -156,7 +151,7 @@ impl Collector {
     /// Seeks a block's certificate, if clients may be waiting for it, and returns our new shares.
     fn gather(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         results: BlockResults,
         mut shares: Shares,
         actions: &mut Vec<Action>,
@@ -195,7 +190,7 @@ impl Collector {
     /// of an ended epoch, a job makes the share later.
     pub fn sign(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         results: BlockResults,
         actions: &mut Vec<Action>,
     ) -> Option<Signed<ResultsVote>> {
@@ -217,7 +212,7 @@ impl Collector {
     /// Only so many blocks are sought at once. A reader who finds no room asks again.
     pub fn seek_again(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         asker: Asker,
         results: BlockResults,
         actions: &mut Vec<Action>,
@@ -242,7 +237,7 @@ impl Collector {
     /// Adds our shares for `uncertified` to an answer. If that takes a job, the job returns it.
     pub fn complete(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         mut answer: ResultsAnswer,
         mut uncertified: Vec<BlockResults>,
         actions: &mut Vec<Action>,
@@ -272,7 +267,7 @@ impl Collector {
         None
     }
 
-    fn seek(&mut self, overdue_at: Timestamp, results: BlockResults, shares: Shares) {
+    fn seek(&mut self, overdue_at: Uptime, results: BlockResults, shares: Shares) {
         if self.uncertified.len() == MAX_UNCERTIFIED
             && let Some((oldest, _)) = self.uncertified.pop_first()
         {
@@ -285,7 +280,7 @@ impl Collector {
 
     pub fn on_shares(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         peer: ValidatorIndex,
         shares: Vec<Signed<ResultsVote>>,
         actions: &mut Vec<Action>,
@@ -362,12 +357,7 @@ impl Collector {
         }
     }
 
-    pub fn on_checked(
-        &mut self,
-        now: Timestamp,
-        checked: CheckedResults,
-        actions: &mut Vec<Action>,
-    ) {
+    pub fn on_checked(&mut self, now: Uptime, checked: CheckedResults, actions: &mut Vec<Action>) {
         self.liars.extend(checked.liars.iter());
         if let Some(peer) = checked.source.filter(|_| !checked.certified.is_empty()) {
             self.picker.answered(now, peer);
@@ -404,7 +394,7 @@ impl Collector {
 
     /// Asks peers about the blocks that have waited too long, newest first,
     /// since those are the ones that clients are waiting for.
-    pub fn tick(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
+    pub fn tick(&mut self, now: Uptime, actions: &mut Vec<Action>) {
         if now < self.next_request {
             return;
         }
@@ -414,7 +404,7 @@ impl Collector {
             .take(MAX_HEIGHTS)
             .collect();
         self.next_request =
-            if self.uncertified.is_empty() { Timestamp::NEVER } else { now + SHARES_TIMEOUT };
+            if self.uncertified.is_empty() { Uptime::NEVER } else { now + SHARES_TIMEOUT };
         if overdue.is_empty() {
             return self.picker.narrow();
         }
@@ -427,7 +417,7 @@ impl Collector {
         actions.push(Action::send(peers, ResultsMessage::Request(overdue)));
     }
 
-    pub fn next_wake(&self) -> Timestamp {
+    pub fn next_wake(&self) -> Uptime {
         self.next_request
     }
 }

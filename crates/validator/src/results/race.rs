@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_protocol::{Committee, Height, Timestamp};
+use tidewater_protocol::{Committee, Height, Uptime};
 
 /// How long after most validators we may execute a block before we count as behind (C5). It is more
 /// than a client loses by being refused and going to a neighbour.
@@ -16,7 +16,7 @@ const MAX_LEAD: Duration = Duration::from_millis(200);
 #[derive(Debug)]
 pub(crate) struct Race {
     /// Blocks that we have not executed, and when most validators had said that they have.
-    lost_at: BTreeMap<Height, Timestamp>,
+    lost_at: BTreeMap<Height, Uptime>,
     max_lead: Duration,
 }
 
@@ -26,7 +26,7 @@ impl Race {
         Self { lost_at: BTreeMap::new(), max_lead: MAX_LEAD.mul_f64((slowdown / 2.0).max(1.0)) }
     }
 
-    pub(super) fn on_most_executed(&mut self, now: Timestamp, height: Height) {
+    pub(super) fn on_most_executed(&mut self, now: Uptime, height: Height) {
         self.lost_at.entry(height).or_insert(now);
     }
 
@@ -34,7 +34,7 @@ impl Race {
         self.lost_at.remove(&height);
     }
 
-    pub fn is_outrun(&self, now: Timestamp) -> bool {
+    pub fn is_outrun(&self, now: Uptime) -> bool {
         self.lost_at.values().next().is_some_and(|&since| now.since(since) > self.max_lead)
     }
 }

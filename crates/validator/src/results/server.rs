@@ -1,7 +1,7 @@
 //! Answering peers that lack signatures on results.
 
 use tidewater_protocol::{
-    CertifiedResults, Height, ResultsVote, Signed, Timestamp, ValidatorIndex, codec,
+    CertifiedResults, Height, ResultsVote, Signed, Uptime, ValidatorIndex, codec,
 };
 
 use super::{MAX_HEIGHTS, ResultsMessage};
@@ -36,7 +36,7 @@ impl Server {
         actions.extend(self.limiter.enter(peer, heights).map(|heights| read(peer, heights)));
     }
 
-    pub fn answer(&mut self, now: Timestamp, answer: ResultsAnswer, actions: &mut Vec<Action>) {
+    pub fn answer(&mut self, now: Uptime, answer: ResultsAnswer, actions: &mut Vec<Action>) {
         let ResultsAnswer { peer, certificates, shares } = answer;
         self.limiter.leave(now, peer, codec::encoded_size(&(&certificates, &shares)));
         if !certificates.is_empty() {
@@ -47,13 +47,13 @@ impl Server {
         }
     }
 
-    pub fn tick(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
+    pub fn tick(&mut self, now: Uptime, actions: &mut Vec<Action>) {
         while let Some((peer, heights)) = self.limiter.next_due(now) {
             actions.push(read(peer, heights));
         }
     }
 
-    pub fn next_wake(&self) -> Timestamp {
+    pub fn next_wake(&self) -> Uptime {
         self.limiter.next_wake()
     }
 }

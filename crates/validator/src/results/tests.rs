@@ -4,7 +4,7 @@ use std::time::Duration;
 use tidewater_protocol::{
     Basis, BlockDigest, BlockRef, BlockResults, Digest, Epoch, Position, Round,
 };
-use tidewater_testkit::{START, TestNetwork};
+use tidewater_testkit::{START, START_UPTIME, TestNetwork};
 
 use super::*;
 use crate::{Action, Event, Evidence, Executed, Job, JobOutcome, Message};
@@ -45,7 +45,7 @@ impl Script {
             match action {
                 Action::Run(Job::Results(check)) => {
                     let checked = check.run(&self.network.committee);
-                    self.collector.on_checked(START, checked, &mut actions);
+                    self.collector.on_checked(START_UPTIME, checked, &mut actions);
                 }
                 Action::Report(Event::ResultsCertified(it)) => self.certified.push(it.into_inner()),
                 Action::Report(Event::Evidence(evidence)) => self.evidence.push(*evidence),
@@ -57,7 +57,7 @@ impl Script {
 
     fn executes(&mut self) {
         let executed = Executed { results: TRUE, is_certified: false, handover: None };
-        self.step(|collector, actions| collector.on_executed(START, &executed, actions));
+        self.step(|collector, actions| collector.on_executed(START_UPTIME, &executed, actions));
     }
 
     fn signed(&self, signer: u16, results: BlockResults) -> Signed<ResultsVote> {
@@ -91,7 +91,9 @@ impl Script {
     }
 
     fn hears(&mut self, peer: u16, share: Signed<ResultsVote>) {
-        self.step(|it, actions| it.on_shares(START, ValidatorIndex(peer), vec![share], actions));
+        self.step(|it, actions| {
+            it.on_shares(START_UPTIME, ValidatorIndex(peer), vec![share], actions)
+        });
     }
 
     fn is_sent(&mut self, peer: u16, certificate: CertifiedResults) {
@@ -113,11 +115,11 @@ fn nothing_is_certified_before_it_is_executed_here() {
 
 #[test]
 fn a_validator_is_outrun_only_by_a_majority_and_only_until_it_executes() {
-    let (mut script, later) = (Script::new(), START + std::time::Duration::from_secs(1));
+    let (mut script, later) = (Script::new(), START_UPTIME + std::time::Duration::from_secs(1));
     (1..4).for_each(|peer| script.hears(peer, script.signed(peer, TRUE)));
     assert!(!script.collector.race.is_outrun(later));
     script.hears(4, script.signed(4, TRUE));
-    assert!(!script.collector.race.is_outrun(START));
+    assert!(!script.collector.race.is_outrun(START_UPTIME));
     assert!(script.collector.race.is_outrun(later));
     script.executes();
     assert!(!script.collector.race.is_outrun(later));
@@ -176,7 +178,7 @@ fn a_block_without_entries_or_with_a_stored_certificate_is_not_signed() {
         [(empty, false), (BlockResults { height: Height(2), ..TRUE }, true)]
     {
         let executed = Executed { results, is_certified, handover: None };
-        script.step(|collector, actions| collector.on_executed(START, &executed, actions));
+        script.step(|collector, actions| collector.on_executed(START_UPTIME, &executed, actions));
     }
     assert_eq!(script.take_signed(), []);
 }
@@ -187,7 +189,7 @@ fn h6_a_guest_signs_no_results() {
     let guest = script.network.signer_for(7, 0, ValidatorIndex(7));
     script.collector = Collector::new(script.network.committee.clone(), guest, Height(0));
     script.executes();
-    script.step(|collector, actions| assert_eq!(collector.sign(START, TRUE, actions), None));
+    script.step(|collector, actions| assert_eq!(collector.sign(START_UPTIME, TRUE, actions), None));
     assert_eq!(script.take_signed(), []);
 }
 
@@ -197,7 +199,7 @@ fn r3_one_forged_certificate_among_several_is_found_wherever_it_stands() {
     for place in 0..2 {
         let mut script = Script::new();
         script.step(|it, actions| {
-            both.iter().for_each(|&results| _ = it.sign(START, results, actions))
+            both.iter().for_each(|&results| _ = it.sign(START_UPTIME, results, actions))
         });
         let certify =
             |it: BlockResults| script.network.certify(it.vote(Basis::Committed, Epoch(0)));
@@ -212,7 +214,9 @@ fn r3_one_forged_certificate_among_several_is_found_wherever_it_stands() {
 fn signing_on_request_keeps_the_shares_that_have_come() {
     let mut script = Script::new();
     for peer in 1..3 {
-        script.step(|collector, actions| assert!(collector.sign(START, TRUE, actions).is_some()));
+        script.step(|collector, actions| {
+            assert!(collector.sign(START_UPTIME, TRUE, actions).is_some())
+        });
         script.hears(peer, script.signed(peer, TRUE));
     }
     assert_eq!(script.certified.len(), 1);
@@ -252,7 +256,7 @@ fn h10_signatures_on_another_block_than_was_executed_show_a_fork() {
     let mut actions = Vec::new();
     script.collector.on_certificates(ValidatorIndex(1), vec![other], &mut actions);
     let Some(Action::Run(Job::Results(check))) = actions.pop() else { panic!("it is checked") };
-    script.collector.on_checked(START, check.run(&script.network.committee), &mut actions);
+    script.collector.on_checked(START_UPTIME, check.run(&script.network.committee), &mut actions);
     assert!(matches!(actions[..], [Action::Forked(Height(1))]), "{actions:?}");
 }
 
@@ -322,7 +326,7 @@ fn old(height: u64) -> BlockResults {
 #[test]
 fn h8_the_greediest_reader_of_old_blocks_gives_way_and_strangers_give_way_to_credentials() {
     let (_, mut collector) = after_handover(&TestNetwork::new(4), 9_000);
-    let mut now = START;
+    let mut now = START_UPTIME;
     // Each client asks for blocks of its own thousand. Gives how many are then sought for each.
     let mut ask = |id: u64, has_credential, count: u64| {
         let (asker, mut actions) = (Asker { has_credential, id }, Vec::new());
@@ -348,7 +352,7 @@ fn h8_readers_of_old_blocks_cause_bounded_work_and_none_of_it_goes_before_votes(
     let network = TestNetwork::new(4);
     let ((committee, mut collector), mut actions) = (after_handover(&network, 2_000), Vec::new());
     for height in 1..=2_000 {
-        let own = collector.sign(START, old(height), &mut actions);
+        let own = collector.sign(START_UPTIME, old(height), &mut actions);
         assert_eq!(own, None, "it was signed by the thread that also votes");
     }
     assert_eq!(collector.uncertified_blocks(), MAX_HEIGHTS);
@@ -358,13 +362,13 @@ fn h8_readers_of_old_blocks_cause_bounded_work_and_none_of_it_goes_before_votes(
         Signed { statement, share: network.share_in(&committee, 1, &statement) }
     };
     let shares = (1..=MAX_HEIGHTS as u64).map(share).collect();
-    collector.on_shares(START, ValidatorIndex(1), shares, &mut actions);
+    collector.on_shares(START_UPTIME, ValidatorIndex(1), shares, &mut actions);
     while let Some(action) = actions.pop() {
         let Action::Run(job) = action else { continue };
         assert!(job.origin().is_some(), "{job:?} is urgent");
         match job.run(&committee) {
             JobOutcome::Signing(it) => assert!(collector.on_signed(it, &mut actions).is_none()),
-            JobOutcome::Results(it) => collector.on_checked(START, it, &mut actions),
+            JobOutcome::Results(it) => collector.on_checked(START_UPTIME, it, &mut actions),
             other => panic!("unexpected {other:?}"),
         }
     }
@@ -378,7 +382,9 @@ fn h8_peers_that_ask_for_old_blocks_take_turns_on_one_worker() {
     let peers = [1, 2, 3].map(ValidatorIndex);
     for peer in peers {
         let answer = ResultsAnswer { peer, certificates: Vec::new(), shares: Vec::new() };
-        assert!(collector.complete(START, answer, vec![old(1), old(2)], &mut actions).is_none());
+        assert!(
+            collector.complete(START_UPTIME, answer, vec![old(1), old(2)], &mut actions).is_none()
+        );
     }
     for peer in peers {
         assert_eq!(actions.len(), 1);

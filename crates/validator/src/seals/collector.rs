@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidewater_protocol::{
     CertifiedSeal, Committee, CutNumber, Height, Recipients, Seal, SealVote, Signed, Signer,
-    SignerSet, Tally, Timestamp, ValidatorIndex, Verified,
+    SignerSet, Tally, Uptime, ValidatorIndex, Verified,
 };
 
 use super::{CheckedSeal, SealCheck, SealMessage};
@@ -35,7 +35,7 @@ pub(crate) struct Collector {
     shares: BTreeMap<ValidatorIndex, BTreeMap<CutNumber, Signed<SealVote>>>,
     liars: SignerSet,
     is_checking: bool,
-    request_at: Timestamp,
+    request_at: Uptime,
 }
 
 impl Collector {
@@ -55,7 +55,7 @@ impl Collector {
             shares: BTreeMap::new(),
             liars: SignerSet::default(),
             is_checking: false,
-            request_at: Timestamp::NEVER,
+            request_at: Uptime::NEVER,
         }
     }
 
@@ -64,7 +64,7 @@ impl Collector {
     }
 
     /// The cut with this seal is synced.
-    pub fn on_cut(&mut self, now: Timestamp, seal: Seal, actions: &mut Vec<Action>) {
+    pub fn on_cut(&mut self, now: Uptime, seal: Seal, actions: &mut Vec<Action>) {
         if seal.cut < self.first_unsealed() {
             return;
         }
@@ -77,7 +77,7 @@ impl Collector {
     }
 
     /// Z2: signs the cuts that end at or below `signable`. Z3: asks for what is overdue.
-    pub fn advance(&mut self, now: Timestamp, signable: Height, actions: &mut Vec<Action>) {
+    pub fn advance(&mut self, now: Uptime, signable: Height, actions: &mut Vec<Action>) {
         let Some(&newest) = self.unsealed.keys().next_back() else { return };
         let is_overdue = self.request_at <= now;
         if is_overdue || self.offered < Some(newest) {
@@ -214,7 +214,7 @@ impl Collector {
         self.sealed = Some(certified.clone());
         self.unsealed.retain(|&it, _| it > cut);
         if self.unsealed.is_empty() {
-            self.request_at = Timestamp::NEVER;
+            self.request_at = Uptime::NEVER;
         }
         let covered = self.shares.values_mut().flat_map(|it| it.extract_if(..=cut, |_, _| true));
         for (_, signed) in Vec::from_iter(covered) {
@@ -223,7 +223,7 @@ impl Collector {
         actions.push(Action::Write(Write::Seal(certified)));
     }
 
-    pub fn next_wake(&self) -> Timestamp {
+    pub fn next_wake(&self) -> Uptime {
         self.request_at
     }
 }

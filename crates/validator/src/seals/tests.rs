@@ -2,7 +2,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_protocol::{Digest, Epoch, Height, Recipients, Seal, Timestamp};
+use tidewater_protocol::{Digest, Epoch, Height, Recipients, Seal, Uptime};
 use tidewater_testkit::TestNetwork;
 
 use super::*;
@@ -28,7 +28,7 @@ struct Script {
     committee: Arc<Committee>,
     collectors: Vec<Collector>,
     stored: [Option<Verified<CertifiedSeal>>; 5],
-    now: Timestamp,
+    now: Uptime,
     signable: Height,
     loses_messages: bool,
     stopped: Vec<usize>,
@@ -44,7 +44,7 @@ impl Script {
             network,
             collectors: Vec::new(),
             stored: Default::default(),
-            now: Timestamp(0),
+            now: Uptime(0),
             signable: Height(u64::MAX),
             loses_messages: false,
             stopped: Vec::new(),
@@ -138,7 +138,7 @@ fn z2_a_cut_is_sealed_once_a_quorum_of_members_has_synced_it() {
     script.cut(&[3], seal(0));
     script.wait();
     assert_eq!(script.sealed(), [Some(0); 5]);
-    assert!(script.collectors.iter().all(|it| it.next_wake() == Timestamp::NEVER));
+    assert!(script.collectors.iter().all(|it| it.next_wake() == Uptime::NEVER));
 }
 
 #[test]

@@ -1,390 +1,294 @@
 use std::ops::Range;
-use std::sync::Arc;
 
 use tidewater_protocol::ValidatorIndex;
-use tidewater_testkit::{START, TestNetwork, expect_failure};
+use tidewater_testkit::{START, TestNetwork};
 
 use super::*;
 
 const HOUR: i64 = 3600;
 const YEAR: i64 = 365 * 24 * HOUR;
 
-/// All times are in seconds, and the true time is `START` at first.
-struct Rig {
-    timekeeper: Timekeeper,
-    committee: Arc<Committee>,
-    elapsed: i64,
-}
-
 fn at(seconds: i64) -> Timestamp {
     Timestamp(START.0.saturating_add_signed(seconds * 1_000_000))
 }
 
+/// Timekeepers that hear each other at once. All times are in seconds, and the true time is `START`
+/// at first, as is the newest block's.
+struct Rig {
+    network: TestNetwork,
+    /// Each that runs, with the error of its system clock.
+    members: Vec<Option<(Timekeeper, i64)>>,
+    elapsed: i64,
+    newest: Timestamp,
+    confirmed: Option<Timestamp>,
+    sent_reports: usize,
+}
+
 impl Rig {
-    /// The newest block is dated `START`.
-    fn started(error: i64, confirmed: Option<Timestamp>) -> Self {
-        let committee = TestNetwork::new(4).committee;
-        let first = ClockReading { elapsed: Duration::ZERO, wall: at(error), boot: 0 };
-        let restored = Restored { executed_timestamp: START, ..Restored::default() };
-        let timekeeper = Timekeeper::new(first, &restored, &committee, confirmed);
-        Self { timekeeper, committee, elapsed: 0 }
+    fn new(size: usize) -> Self {
+        let (network, members) = (TestNetwork::new(size), vec![None; size]);
+        Self { network, members, elapsed: 0, newest: START, confirmed: None, sent_reports: 0 }
     }
 
-    /// A start at this second since the boot, with this error in the system clock.
-    fn restarted((elapsed, error): (i64, i64), newest: Timestamp, note: Option<TimeNote>) -> Self {
-        let committee = TestNetwork::new(4).committee;
-        let first = ClockReading {
-            elapsed: Duration::from_secs(elapsed as u64),
-            wall: at(elapsed + error),
-            boot: 0,
-        };
-        let restored =
-            Restored { executed_timestamp: newest, time_note: note, ..Restored::default() };
-        let timekeeper = Timekeeper::new(first, &restored, &committee, None);
-        Self { timekeeper, committee, elapsed }
+    fn started(size: usize, error: i64) -> Self {
+        let mut rig = Self::new(size);
+        rig.start(0..size, error);
+        rig
     }
 
-    /// Lets time pass with this error in the system clock, and returns the validator's own error.
-    fn run(&mut self, seconds: i64, error: i64) -> i64 {
-        self.elapsed += seconds;
-        let elapsed = Duration::from_secs(self.elapsed as u64);
-        let now =
-            self.timekeeper.read(ClockReading { elapsed, wall: at(self.elapsed + error), boot: 0 });
-        (now.0 as i64 - at(self.elapsed).0 as i64) / 1_000_000
+    fn reading(&self, error: i64) -> ClockReading {
+        let uptime = Uptime::BOOT + Duration::from_secs(self.elapsed as u64);
+        ClockReading { uptime, wall: at(self.elapsed + error) }
     }
 
-    fn ping(&mut self, from: u16, error: i64) {
-        let message = Message::Ordering(ordering::Message::Ping(at(self.elapsed + error)));
-        let input = Input::Message { from: ValidatorIndex(from), message };
-        self.timekeeper.hear(&input, &self.committee);
+    fn start(&mut self, members: Range<usize>, error: i64) {
+        let restored = Restored { executed_timestamp: self.newest, ..Restored::default() };
+        let committee = &self.network.committee;
+        let timekeeper = Timekeeper::new(self.reading(error), &restored, committee, self.confirmed);
+        self.members[members].fill(Some((timekeeper, error)));
     }
 
-    fn commit(&mut self, error: i64) {
-        self.timekeeper.on_committed(at(self.elapsed + error), &self.committee);
+    fn set_clocks(&mut self, members: Range<usize>, error: i64) -> &mut Self {
+        self.members[members].iter_mut().flatten().for_each(|it| it.1 = error);
+        self.tick();
+        self
+    }
+
+    fn tell(&mut self, member: usize, input: &Input) {
+        let Some(&Some((_, error))) = self.members.get(member) else { return };
+        let (reading, mut actions) = (self.reading(error), Vec::new());
+        let (timekeeper, _) = self.members[member].as_mut().unwrap();
+        timekeeper.on_input(reading, input, &self.network.committee, &mut actions);
+        let from = ValidatorIndex(member as u16);
+        for action in actions {
+            let Action::Send { to, message } = action else { unreachable!() };
+            self.sent_reports += 1;
+            let input = Input::Message { from, message };
+            for peer in to.resolve(from, self.members.len()) {
+                self.tell(peer.as_usize(), &input);
+            }
+        }
+    }
+
+    fn tick(&mut self) {
+        (0..self.members.len()).for_each(|member| self.tell(member, &Input::Tick));
+    }
+
+    fn run(&mut self, seconds: i64) -> &mut Self {
+        for _ in 0..seconds {
+            self.elapsed += 1;
+            self.tick();
+        }
+        self
+    }
+
+    fn lie(&mut self, liars: Range<u16>, victims: Range<usize>, (ledger, wall): (i64, i64)) {
+        let [ledger, wall] = [ledger, wall].map(|error| at(self.elapsed + error));
+        for (from, victim) in liars.flat_map(|it| victims.clone().map(move |to| (it, to))) {
+            let message = Message::Clocks(ClockMessage::Answer(ClockReport { ledger, wall }));
+            self.tell(victim, &Input::Message { from: ValidatorIndex(from), message });
+        }
+    }
+
+    fn commit(&mut self, timestamp: Timestamp, _date: Timestamp) {
+        let block = self.network.block(self.network.committee.root(), timestamp, &[]);
+        self.newest = timestamp;
+        self.members.iter_mut().flatten().for_each(|it| it.0.on_committed(&block));
+    }
+
+    fn member(&self, member: usize) -> &Timekeeper {
+        &self.members[member].as_ref().unwrap().0
+    }
+
+    /// Of a member's ledger time and of its date.
+    fn errors(&self, member: usize) -> (i64, i64) {
+        let error = |time: Timestamp| (time.0 as i64 - at(self.elapsed).0 as i64) / 1_000_000;
+        (error(self.member(member).now.ledger), error(self.member(member).now.date))
+    }
+
+    /// How far apart the ledger times are.
+    fn spread(&self) -> Duration {
+        let times = self.members.iter().flatten().map(|it| it.0.now.ledger);
+        times.clone().max().unwrap().since(times.min().unwrap())
     }
 }
 
 #[test]
-fn t1_it_runs_at_half_speed_while_the_clock_is_set_back_and_returns_with_it() {
-    let mut rig = Rig::started(0, None);
-    assert_eq!([rig.run(600, -HOUR), rig.run(1, 0)], [-300, 0]);
+fn t2_clocks_within_the_skew_give_one_time_and_no_messages() {
+    let mut rig = Rig::started(4, 0);
+    rig.set_clocks(0..1, 1);
+    for second in 0..10 {
+        rig.commit(at(second + 2), at(second + 2));
+        assert_eq!(rig.errors(1), (1, 1));
+        rig.run(1);
+    }
+    assert_eq!(rig.sent_reports, 0);
 }
 
 #[test]
-fn t2_a_step_forward_is_ignored_until_it_has_lasted_a_quarter_of_its_size() {
-    let mut rig = Rig::started(0, None);
-    assert_eq!([rig.run(1, YEAR), rig.run(24 * HOUR, YEAR)], [0, 0]);
-    assert!(matches!(rig.timekeeper.fault(), Some(ClockFault::Ahead(_))));
-    assert_eq!((rig.run(1, 0), rig.timekeeper.fault()), (0, None));
-    assert_eq!([rig.run(1, 60), rig.run(14, 60), rig.run(1, 60)], [0, 0, 60]);
+fn t2_a_wrong_clock_that_no_quorum_shares_moves_nothing() {
+    for (wrong, error) in [(1, 60), (2, 60), (2, YEAR), (1, -HOUR), (2, -YEAR)] {
+        let mut rig = Rig::started(4, 0);
+        assert_eq!(rig.set_clocks(0..wrong, error).run(600).errors(0), (0, 0));
+        assert_eq!(rig.member(0).fault().is_some(), error > 0);
+        assert_eq!(rig.set_clocks(0..wrong, 0).errors(0), (0, 0));
+        assert_eq!(rig.member(0).fault(), None);
+    }
 }
 
 #[test]
-fn t2_a_suspension_that_the_machine_has_counted_is_no_step() {
-    assert_eq!(Rig::started(0, None).run(YEAR, 0), 0);
+fn t2_liars_alone_move_neither_the_date_nor_the_ledgers_time() {
+    for (lead, lie) in [0, HOUR].into_iter().flat_map(|it| [(it, YEAR), (it, -YEAR)]) {
+        let [told_lies, left_alone] = [7..10, 0..0].map(|liars| {
+            let mut rig = Rig { newest: at(lead), ..Rig::new(10) };
+            rig.start(0..7, 0);
+            for _ in 0..60 {
+                rig.run(1).lie(liars.clone(), 0..7, (lie, lie));
+            }
+            rig.errors(0)
+        });
+        assert_eq!((told_lies, told_lies.1), (left_alone, 0));
+    }
 }
 
 #[test]
-fn t2_a_step_is_followed_once_more_than_f_members_have_made_it() {
-    let mut rig = Rig::started(0, None);
-    for (member, error, own_error) in [(1, HOUR, 0), (9, HOUR, 0), (2, 0, 0), (3, HOUR, HOUR)] {
-        rig.run(0, HOUR);
-        rig.ping(member, error);
-        assert_eq!(rig.run(0, HOUR), own_error);
+fn t2_a_validator_whose_clock_is_behind_the_ledger_serves_only_while_a_quorum_answers() {
+    let mut rig = Rig::new(4);
+    rig.start(0..1, -HOUR);
+    // A guest does not count.
+    for (member, is_fault) in [(1, true), (9, true), (3, false)] {
+        rig.lie(member..member + 1, 0..1, (0, 0));
+        assert_eq!(rig.member(0).fault().is_some(), is_fault, "after {member}");
+    }
+    assert!(matches!(rig.run(40).member(0).fault(), Some(ClockFault::Behind(_))));
+}
+
+#[test]
+fn t3_the_ledger_runs_at_half_speed_while_the_clocks_are_set_back_and_returns_with_them() {
+    let mut rig = Rig::started(4, 0);
+    assert_eq!(rig.set_clocks(0..4, -HOUR).run(600).errors(0), (-300, -HOUR));
+    assert_eq!(rig.set_clocks(0..4, 0).errors(0), (0, 0));
+}
+
+#[test]
+fn t3_slow_clocks_that_are_set_right_together_are_followed_within_seconds() {
+    for slow in [20, 95, 240, HOUR] {
+        let mut rig = Rig { newest: at(-slow), ..Rig::new(4) };
+        rig.start(0..3, -slow);
+        assert_eq!(rig.run(3).set_clocks(0..3, 0).run(3).errors(0), (-slow, -slow));
+        assert!(matches!(rig.member(0).fault(), Some(ClockFault::Ahead(_))));
+        assert_eq!((rig.run(1).errors(0), rig.member(0).fault()), ((0, 0), None));
+    }
+}
+
+#[test]
+fn t3_the_ledger_ignores_a_large_jump_until_it_has_lasted_a_quarter_of_its_size() {
+    let mut rig = Rig::started(1, 0);
+    assert_eq!(rig.set_clocks(0..1, YEAR).run(24 * HOUR).errors(0), (0, YEAR));
+    assert_eq!(rig.set_clocks(0..1, 4 * HOUR).run(HOUR - 1).errors(0), (0, 4 * HOUR));
+    assert_eq!(rig.run(1).errors(0), (4 * HOUR, 4 * HOUR));
+}
+
+#[test]
+fn t3_a_suspension_that_the_machine_has_counted_is_no_jump() {
+    let mut rig = Rig::started(4, 0);
+    rig.elapsed += YEAR;
+    assert_eq!(rig.run(1).errors(0), (0, 0));
+}
+
+#[test]
+fn t3_a_jump_is_followed_once_more_than_f_members_have_made_it() {
+    let mut rig = Rig::new(4);
+    rig.start(0..1, 0);
+    rig.set_clocks(0..1, YEAR);
+    for (member, error, own_error) in [(1, YEAR, 0), (9, YEAR, 0), (2, 0, 0), (3, YEAR, YEAR)] {
+        rig.lie(member..member + 1, 0..1, (error, error));
+        assert_eq!(rig.errors(0).0, own_error);
     }
 }
 
 #[test]
 fn t3_the_time_is_never_further_behind_a_committed_block_than_the_skew() {
-    let mut rig = Rig::started(-20, None);
-    assert_eq!(rig.run(0, -20), -1);
-    rig.commit(HOUR);
-    assert_eq!(rig.run(0, 0), HOUR - 1);
-    assert!(matches!(rig.timekeeper.fault(), Some(ClockFault::Behind(_))));
+    let mut rig = Rig::started(4, -20);
+    assert_eq!(rig.errors(0).0, -1);
+    rig.commit(at(HOUR), at(HOUR));
+    assert_eq!(rig.errors(0).0, HOUR - 1);
+    assert!(matches!(rig.member(0).fault(), Some(ClockFault::Behind(_))));
 }
 
 #[test]
-fn t4_a_start_long_after_the_newest_block_needs_the_operators_word() {
-    assert_eq!(Rig::started(23 * HOUR, None).run(1, 23 * HOUR), 23 * HOUR);
-    assert_eq!(Rig::started(YEAR, Some(at(YEAR))).run(1, YEAR), YEAR);
-    let mut rig = Rig::started(YEAR, Some(at(YEAR / 2)));
-    assert_eq!([rig.run(1, YEAR), rig.run(1, HOUR)], [0, HOUR]);
+fn t3_a_start_long_after_the_newest_block_moves_the_ledger_only_on_the_operators_word() {
+    assert_eq!(Rig::started(4, 23 * HOUR).errors(0).0, 23 * HOUR);
+    for (confirmed, error) in [(YEAR, YEAR), (YEAR / 2, -1)] {
+        let mut rig = Rig { confirmed: Some(at(confirmed)), ..Rig::new(4) };
+        rig.start(0..4, YEAR);
+        assert_eq!(rig.run(60).errors(0), (error, YEAR));
+    }
+    assert_eq!(Rig::started(4, YEAR).run(1).set_clocks(0..4, HOUR).errors(0), (HOUR, HOUR));
 }
 
 #[test]
-fn t4_a_clock_that_is_set_only_after_the_start_is_believed_as_at_a_start() {
-    let mut rig = Rig::started(-YEAR, None);
-    assert_eq!([rig.run(2, -YEAR), rig.run(1, 2 * HOUR)], [-2, 2 * HOUR]);
-    assert_eq!(rig.run(1, 3 * HOUR), 2 * HOUR, "that holds only once");
-    assert!(Rig::started(-YEAR, None).run(1, YEAR) <= 0);
+fn t3_a_clock_that_is_set_only_after_the_start_is_believed_as_at_a_start() {
+    let mut rig = Rig::started(4, -YEAR);
+    assert_eq!(rig.run(2).set_clocks(0..4, 2 * HOUR).errors(0).0, 2 * HOUR);
+    assert_eq!(rig.set_clocks(0..4, 3 * HOUR).run(1).errors(0).0, 2 * HOUR, "that holds only once");
+    assert!(Rig::started(4, -YEAR).set_clocks(0..4, YEAR).run(1).errors(0).0 <= 0);
 }
 
 #[test]
-fn t2_the_time_keeps_its_pace_during_a_step_however_often_it_is_read() {
-    let mut timekeeper = Rig::started(0, None).timekeeper;
-    let read = |count| {
-        timekeeper.read(ClockReading {
-            elapsed: Duration::from_nanos(1_600) * count,
-            wall: at(YEAR),
-            boot: 0,
-        })
-    };
-    assert_eq!((1..=1_000).map(read).last(), Some(START + Duration::from_micros(1_600)));
-}
-
-#[test]
-fn t5_only_a_validator_that_is_alone_in_the_future_restarts() {
-    // The system clock's error at the start and afterwards, and that of the blocks, if any come.
-    for (first, later, blocks, restarts) in [
-        (HOUR, 0, Some(0), true),
-        (HOUR, 0, None, true),
-        (HOUR, 0, Some(HOUR), false),
-        (0, -HOUR, Some(0), false),
-        (-HOUR, -HOUR, None, false),
-    ] {
-        let mut rig = Rig::started(first, None);
-        let mut step = |_| {
-            rig.run(1, later);
-            blocks.into_iter().for_each(|error| rig.commit(error));
-            rig.timekeeper.must_restart()
+fn t3_the_time_keeps_its_pace_however_often_it_is_read() {
+    for (error, passed_us) in [(YEAR, 1_600), (-YEAR, 800)] {
+        let mut timekeeper = Rig::started(1, 0).member(0).clone();
+        let read = |count| {
+            let uptime = Uptime::BOOT + Duration::from_nanos(1_600) * count;
+            timekeeper.read(ClockReading { uptime, wall: at(error) }).ledger
         };
-        assert_eq!(
-            (0..30).position(&mut step),
-            restarts.then_some(3),
-            "{first} {later} {blocks:?}"
-        );
+        assert_eq!((0..=1_000).map(read).max(), Some(START + Duration::from_micros(passed_us)));
     }
-}
-
-#[test]
-fn t1_it_is_faster_until_it_has_reached_the_newest_block() {
-    let mut rig = Rig::started(-HOUR, None);
-    for (seconds, gained_ms) in [(0, 0), (1, 750), (1, 1250), (2, 2250)] {
-        rig.run(seconds, -HOUR);
-        assert_eq!(rig.timekeeper.now, at(-1) + Duration::from_millis(gained_ms));
-    }
-}
-
-#[test]
-fn t5_so_does_one_whose_peers_have_gone_on_from_an_earlier_time() {
-    let mut rig = Rig::started(-HOUR, None);
-    rig.run(600, -HOUR);
-    let mut step = |_| {
-        rig.run(1, -HOUR);
-        rig.commit(-600);
-        rig.timekeeper.must_restart()
-    };
-    assert_eq!((0..30).position(&mut step), Some(3));
-}
-
-#[test]
-fn t6_a_lead_over_the_system_clock_is_no_fault_while_a_quorum_shares_it() {
-    let mut rig = Rig::started(-HOUR, None);
-    // A guest does not count, nor does a member whose time shows that we have yet to catch up.
-    for (member, error, is_fault) in [(1, 0, true), (9, 0, true), (2, 60, true), (3, 0, false)] {
-        rig.ping(member, error);
-        assert_eq!(rig.timekeeper.fault().is_some(), is_fault, "after {member}");
-    }
-    rig.run(40, -HOUR);
-    assert!(matches!(rig.timekeeper.fault(), Some(ClockFault::Behind(_))), "they are silent");
 }
 
 /// A leader dates its block a little ahead to take in any author's batch, so one liar is enough.
 #[test]
-fn t1_blocks_that_are_dated_a_little_ahead_cannot_keep_up_a_lead() {
-    let mut rig = Rig::started(-HOUR, None);
-    for _ in 0..4 * HOUR {
-        let timestamp = rig.timekeeper.now + Duration::from_secs(1);
-        rig.timekeeper.on_committed(timestamp, &rig.committee);
-        rig.run(1, -HOUR);
+fn t3_blocks_that_are_dated_a_little_ahead_cannot_keep_up_a_lead() {
+    let mut rig = Rig::started(4, -HOUR);
+    for _ in 0..2 * HOUR + 10 {
+        let Now { ledger, date, .. } = rig.member(0).now;
+        rig.commit(ledger + Duration::from_secs(1), date);
+        rig.run(1);
     }
-    assert_eq!(rig.run(0, -HOUR), -HOUR, "it has not met the system clock");
+    assert_eq!(rig.errors(0), (-HOUR, -HOUR), "it has not met the system clock");
 }
 
-/// Blocks are rare while the validators' times are apart. A stall alone is no reason to restart.
+/// It knows nothing of how long it was away, as after a reboot or a move, or has an empty disk.
 #[test]
-fn t5_one_block_from_an_earlier_time_is_enough() {
-    for (error, restart) in [(-600, Some(3)), (-301, None)] {
-        let mut rig = Rig::started(-HOUR, None);
-        rig.run(600, -HOUR);
-        rig.commit(error);
-        let mut step = |_| {
-            rig.run(1, -HOUR);
-            rig.timekeeper.must_restart()
-        };
-        assert_eq!((0..30).position(&mut step), restart, "{error}");
-    }
-}
-
-/// How often three validators of four restart in ten minutes, with the ledger an hour ahead. They make a
-/// block each second while all run, dated by the earliest time. The last is down for the seconds of
-/// its `outage`, and has no note if that begins at once.
-fn restarts_of_a_bare_quorum(restart_s: i64, outage: Range<i64>) -> usize {
-    let (mut starts_at, mut newest, mut restarts) = ([0; 3], START, 0);
-    let (mut rigs, mut notes): ([Option<Rig>; 3], _) = ([None, None, None], [None; 3]);
-    for second in 0..600 {
-        if second == outage.start {
-            (rigs[2], starts_at[2]) = (None, outage.end);
-        }
-        let mut pings = Vec::new();
-        for (index, rig) in rigs.iter_mut().enumerate() {
-            if second == starts_at[index] {
-                *rig = Some(Rig::restarted((second, -HOUR), newest, notes[index]));
-            }
-            if let Some(rig) = rig {
-                rig.run(1, -HOUR);
-                pings.push((ValidatorIndex(index as u16), rig.timekeeper.now));
-            }
-        }
-        let block = pings.iter().map(|ping| ping.1).min().filter(|_| pings.len() == rigs.len());
-        newest = newest.max(block.unwrap_or_default());
-        for (index, slot) in rigs.iter_mut().enumerate() {
-            let Some(Rig { timekeeper, committee, .. }) = slot else { continue };
-            for &(from, time) in pings.iter().filter(|ping| ping.0.as_usize() != index) {
-                let message = Message::Ordering(ordering::Message::Ping(time));
-                timekeeper.hear(&Input::Message { from, message }, committee);
-            }
-            if block.is_some() {
-                timekeeper.on_committed(newest, committee);
-            }
-            notes[index] = timekeeper.take_note().or(notes[index]);
-            if timekeeper.must_restart() {
-                (*slot, starts_at[index], restarts) = (None, second + restart_s, restarts + 1);
-            }
-        }
-    }
-    let times = rigs.map(|rig| rig.expect("all run in the end").timekeeper.now);
-    assert!(times.iter().all(|time| time.since(newest) <= Duration::from_secs(1)), "{times:?}");
-    restarts
-}
-
-#[test]
-fn t5_a_bare_quorum_comes_to_one_time_however_long_a_restart_takes() {
-    for restart_s in [2, 12, 60, 400] {
-        assert_eq!(restarts_of_a_bare_quorum(restart_s, 0..25), 2, "of {restart_s} s");
+fn t3_a_bare_quorum_shares_one_time_as_soon_as_its_last_members_are_back() {
+    for (away, outage_s, newest) in
+        [(1, 13, START), (1, 25, Timestamp(0)), (1, 400, START), (2, 60, START)]
+    {
+        let mut rig = Rig::new(4);
+        rig.start(away..3, -HOUR);
+        rig.run(outage_s).newest = newest;
+        rig.start(0..away, -HOUR);
+        rig.commit(START, START);
+        assert!(rig.run(1).spread() <= Duration::from_secs(1), "{away} for {outage_s} s");
+        assert!((0..3).all(|member| rig.errors(member).1 == -HOUR));
     }
 }
 
 #[test]
-fn t7_nobody_restarts_for_a_validator_that_was_down() {
-    for outage_s in [13, 60, 400] {
-        assert_eq!(restarts_of_a_bare_quorum(12, 100..100 + outage_s), 0, "for {outage_s} s");
+fn t3_a_validator_that_was_alone_in_the_future_returns_with_its_clock() {
+    let mut rig = Rig::started(4, 0);
+    rig.start(0..1, HOUR);
+    assert_eq!([rig.run(60).errors(0), rig.errors(1)], [(HOUR, HOUR), (0, 0)]);
+    assert_eq!(rig.set_clocks(0..1, 0).errors(0), (0, 0));
+}
+
+#[test]
+fn t3_old_blocks_do_not_set_back_a_validator_that_is_catching_up() {
+    let mut rig = Rig::started(4, -HOUR);
+    let before = rig.run(1200).errors(0);
+    for second in 1..30 {
+        rig.commit(at(second), at(2 * second - HOUR));
     }
-}
-
-/// It starts ten minutes beyond its newest block, and the others have made blocks meanwhile.
-#[test]
-fn t5_a_validator_that_is_catching_up_does_not_restart_again_and_again() {
-    let note = TimeNote { time: START, wall: at(-HOUR), elapsed: Duration::ZERO, boot: 0 };
-    for (speed, leaders, restart) in [(2, 0, None), (1, 1, Some(3)), (1, 2, None)] {
-        let mut rig = Rig::restarted((1200, -HOUR), START, Some(note));
-        (1..=leaders).for_each(|member| rig.ping(member, 0));
-        let mut step = |second: i64| {
-            rig.run(1, -HOUR);
-            rig.timekeeper.on_committed(at(second * speed), &rig.committee);
-            rig.timekeeper.must_restart()
-        };
-        assert_eq!((1..30).position(&mut step), restart, "{speed} {leaders}");
-    }
-}
-
-/// Six honest members of ten are each at a time of their own, and a seventh has dated a late block.
-/// Three liars claim to be later than all. No block is made while anybody restarts.
-#[test]
-fn t5_liars_cannot_make_the_early_validators_restart_one_by_one() {
-    let restarts = |honest_leaders: u16| {
-        let mut rig = Rig::started(-HOUR, None);
-        rig.committee = TestNetwork::new(10).committee;
-        rig.run(600, -HOUR);
-        rig.commit(-600);
-        (0..3 + honest_leaders).for_each(|member| rig.ping(member, 0));
-        (0..30).any(|_| {
-            rig.run(1, -HOUR);
-            rig.timekeeper.must_restart()
-        })
-    };
-    assert_eq!([0, 1, 2, 3].map(restarts), [true, true, true, false], "two waves are enough");
-}
-
-/// A wipe loses the note, and after a reboot it no longer tells how much time has passed.
-#[test]
-fn t7_nor_for_one_that_comes_back_without_its_note() {
-    expect_failure("outages-15", "the others restart", || {
-        assert!(restarts_of_a_bare_quorum(12, 0..25) == 0, "the others restart");
-    });
-}
-
-/// Block time cannot go back, so a start must not run ahead on the word of one clock.
-#[test]
-fn t7_a_start_counts_only_the_time_that_both_clocks_have_seen_pass() {
-    let note =
-        TimeNote { time: START, wall: at(100 - YEAR), elapsed: Duration::from_secs(100), boot: 0 };
-    for (elapsed, wall, time) in [
-        (160, 160 - YEAR, 30),
-        (160, 162 - YEAR, 30),
-        (162, 160 - YEAR, 30),
-        // The system clock has been set, forward or back.
-        (160, 163 - YEAR, 0),
-        (163, 160 - YEAR, 0),
-        (160, -HOUR, 0),
-        (160, -2 * YEAR, 0),
-        // The machine has booted again, or is another.
-        (10, -HOUR, 0),
-        (YEAR, 160 - YEAR, 0),
-        (YEAR / 2, -HOUR, 0),
-        // The system clock has reached the ledger.
-        (160, 31, 31),
-    ] {
-        let rig = Rig::restarted((elapsed, wall - elapsed), START, Some(note));
-        assert_eq!(rig.timekeeper.now, at(time), "{elapsed} {wall}");
-    }
-}
-
-/// The ledger was never ahead. The note is from a moment in which the clock was a year behind.
-#[test]
-fn t7_a_folder_that_moves_to_a_machine_with_a_right_clock_starts_at_the_true_time() {
-    let mut first = Rig::restarted((100, -YEAR), at(100), None);
-    first.run(1, -YEAR);
-    first.commit(0);
-    let note = first.timekeeper.take_note();
-    first.run(1, 0);
-    first.commit(0);
-    let note = first.timekeeper.take_note().or(note);
-    for uptime in [10, HOUR, YEAR / 2, 3 * YEAR] {
-        let rig = Rig::restarted((uptime, 600 - uptime), at(500), note);
-        assert_eq!(rig.timekeeper.now, at(600), "on a machine that has run for {uptime} s");
-    }
-}
-
-/// Neither clock was ever set, so each shows its machine's uptime, and the two counts agree.
-#[test]
-fn t7_nor_does_it_start_ahead_on_a_machine_whose_clock_is_wrong_in_the_same_way() {
-    let mut first = Rig::restarted((100, -9 * YEAR), at(100), None);
-    first.run(2, -9 * YEAR);
-    first.commit(-1);
-    let note = first.timekeeper.take_note().unwrap();
-    let time_after = |note| Rig::restarted((YEAR, -9 * YEAR), at(101), Some(note)).timekeeper.now;
-    assert!(time_after(TimeNote { boot: note.boot + 1, ..note }) <= at(101));
-    assert!(time_after(note) > at(YEAR / 2), "on the same machine that year has truly passed");
-}
-
-/// Otherwise a restart by T5 would lead back to the time that it was to leave.
-#[test]
-fn t7_a_note_is_saved_only_for_a_lead_and_replaced_when_that_ends() {
-    let mut rig = Rig::started(0, None);
-    let notes = [0, 0, HOUR, 0].map(|blocks| {
-        rig.run(2, 0);
-        rig.commit(blocks);
-        rig.timekeeper.take_note().is_some()
-    });
-    assert_eq!(notes, [false, false, true, false]);
-
-    let note = TimeNote { time: at(60), wall: START, elapsed: Duration::ZERO, boot: 0 };
-    let mut rig = Rig::restarted((0, 0), START, Some(note));
-    assert_eq!((rig.run(2, 0), rig.timekeeper.take_note()), (59, None));
-    rig.commit(0);
-    assert_eq!(
-        Rig::restarted((9, 0), at(2), rig.timekeeper.take_note().or(Some(note))).run(0, 0),
-        0
-    );
+    assert_eq!(rig.run(2).errors(0).1, before.1);
 }

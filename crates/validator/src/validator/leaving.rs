@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_protocol::{CertifiedHandover, Configuration, Timestamp, ValidatorIndex};
+use tidewater_protocol::{CertifiedHandover, Configuration, Uptime, ValidatorIndex};
 
 use super::Validator;
 use crate::handover::Departure;
@@ -19,7 +19,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 impl Validator {
     /// Takes the verified handovers that follow our epoch, if there are any.
-    pub(super) fn depart(&mut self, now: Timestamp, handovers: &[Arc<CertifiedHandover>]) {
+    pub(super) fn depart(&mut self, now: Uptime, handovers: &[Arc<CertifiedHandover>]) {
         if !handovers.is_empty() {
             self.departure = Some(Departure::new(now, handovers.to_vec()));
             self.wholeness.turn.end_epoch();
@@ -28,7 +28,7 @@ impl Validator {
 
     pub(super) fn on_input_while_leaving(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         input: Input,
         actions: &mut Vec<Action>,
     ) {
@@ -43,7 +43,7 @@ impl Validator {
                 self.chain.on_written(now, &written);
                 if written.synced {
                     // Only so that the next validator knows of them. The shares stay unsent.
-                    self.dissemination.on_stored(now, &written.batches, &mut Vec::new());
+                    self.dissemination.on_stored(self.now, &written.batches, &mut Vec::new());
                 }
                 if self.departure.as_mut().is_some_and(|it| it.on_written(now, &written)) {
                     actions.push(Action::EnterEpoch(Box::new(self.carryover())));
@@ -55,7 +55,7 @@ impl Validator {
         self.review_readiness(now, actions);
     }
 
-    pub(super) fn leave(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
+    pub(super) fn leave(&mut self, now: Uptime, actions: &mut Vec<Action>) {
         let Some(departure) = &mut self.departure else { return };
         self.handover.repeat(now, actions);
         self.chain.write(now, actions);
@@ -64,7 +64,7 @@ impl Validator {
         }
     }
 
-    pub(super) fn next_wake_while_leaving(&self, departure: &Departure) -> Timestamp {
+    pub(super) fn next_wake_while_leaving(&self, departure: &Departure) -> Uptime {
         let disk =
             if self.chain.is_synced() { departure.next_wake() } else { self.chain.next_wake() };
         disk.min(self.vitals.next_wake()).min(self.handover.next_wake())

@@ -1,8 +1,7 @@
 //! Which part hears of each message, and who may send which.
 
 use tidewater_dissemination as dissemination;
-use tidewater_ordering as ordering;
-use tidewater_protocol::{Timestamp, ValidatorIndex};
+use tidewater_protocol::{Uptime, ValidatorIndex};
 
 use super::Validator;
 use crate::{
@@ -15,7 +14,7 @@ impl Validator {
     /// member hears what members say to agree (H6).
     pub(super) fn on_message(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         peer: ValidatorIndex,
         message: Message,
         actions: &mut Vec<Action>,
@@ -34,6 +33,8 @@ impl Validator {
                 self.history_server.on_request(peer, request, actions);
             }
             Message::Seal(SealMessage::Request(cuts)) => self.seals.on_request(peer, cuts, actions),
+            // The timekeeper has had it.
+            Message::Clocks(_) => {}
             message if self.committee.contains(peer) => {
                 self.on_members(now, peer, message, actions)
             }
@@ -43,7 +44,7 @@ impl Validator {
 
     fn on_guests(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         guest: ValidatorIndex,
         message: Message,
         actions: &mut Vec<Action>,
@@ -56,23 +57,18 @@ impl Validator {
             {
                 self.on_poll(guest, poll, actions);
             }
-            // T6: it asks for our time.
-            Message::Ordering(ordering::Message::Ping(_)) if self.ordering.is_some() => {
-                let ping = Message::Ordering(ordering::Message::Ping(now));
-                actions.push(Action::send_to(guest, ping));
-            }
             Message::Dissemination(dissemination::Message::Fetch(headers)) => {
-                self.dissemination.on_guest_fetch(now, guest, &headers, out);
+                self.dissemination.on_guest_fetch(self.now, guest, &headers, out);
             }
             Message::Handover(HandoverMessage::Declaration(it)) if self.ordering.is_some() => {
                 let accepted = self.declarations.accept(now, guest, it);
-                self.dissemination.enqueue(now, Vec::from_iter(accepted), out);
+                self.dissemination.enqueue(self.now, Vec::from_iter(accepted), out);
             }
             _ => {}
         }
     }
 
-    fn on_poll(&self, peer: ValidatorIndex, poll: Timestamp, actions: &mut Vec<Action>) {
+    fn on_poll(&self, peer: ValidatorIndex, poll: Uptime, actions: &mut Vec<Action>) {
         if let Some(height) = self.answer_to_polls() {
             actions.push(Action::send_to(peer, ReadIndexMessage::Reply(poll, height)));
         }
@@ -80,7 +76,7 @@ impl Validator {
 
     fn on_members(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         peer: ValidatorIndex,
         message: Message,
         actions: &mut Vec<Action>,
@@ -90,12 +86,12 @@ impl Validator {
             Message::Dissemination(it)
                 if self.ordering.is_some() || matches!(it, Served { .. }) =>
             {
-                self.dissemination.on_message(now, peer, it, &mut self.from_dissemination);
+                self.dissemination.on_message(self.now, peer, it, &mut self.from_dissemination);
             }
             // With no room for more commits we act as if cut off, and catch up later.
             Message::Ordering(message) if self.has_room() => {
                 self.dissemination.on_heard(now, peer);
-                self.order(|ordering, out| ordering.on_message(now, peer, message, out));
+                self.order(|ordering, now, out| ordering.on_message(now, peer, message, out));
             }
             Message::CatchUp(CatchUpMessage::Reply(commits)) => {
                 self.catch_up.on_reply(peer, commits, self.committed_height(), actions);
@@ -103,7 +99,7 @@ impl Validator {
             Message::CatchUp(CatchUpMessage::Ancestors(blocks)) => {
                 let committed = self.chain.committed().height;
                 let blocks = self.ancestors.on_reply(now, peer, blocks, committed, actions);
-                self.on_ended_blocks(now, &blocks, actions);
+                self.on_ended_blocks(&blocks, actions);
             }
             Message::Results(ResultsMessage::Shares(shares)) => {
                 self.results.on_shares(now, peer, shares, actions);

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use tidewater_dissemination::{self as dissemination, Admission, Dissemination};
 use tidewater_ordering::{self as ordering, Ordering};
 use tidewater_protocol::{
-    Committee, Height, Recipients, Timestamp, Transfer, ValidatorIndex, Verified,
+    Committee, Height, Now, Recipients, Transfer, Uptime, ValidatorIndex, Verified,
 };
 
 use crate::chain::{Chain, EarlyCommits};
@@ -28,6 +28,8 @@ use crate::{
 pub struct Validator {
     committee: Arc<Committee>,
     me: ValidatorIndex,
+    /// When the last input came.
+    now: Now,
     dissemination: Dissemination,
     /// Only a member of the committee has one. Anyone else follows by catch-up (H6).
     ordering: Option<Ordering>,
@@ -59,7 +61,9 @@ pub struct Validator {
 }
 
 impl Machine for Validator {
-    fn handle(&mut self, now: Timestamp, input: Input, actions: &mut Vec<Action>) {
+    fn handle(&mut self, now: Now, input: Input, actions: &mut Vec<Action>) {
+        self.now = now;
+        let now = now.uptime;
         actions.append(&mut self.from_start);
         if self.departure.is_some() {
             self.on_input_while_leaving(now, input, actions);
@@ -70,15 +74,15 @@ impl Machine for Validator {
         self.leave(now, actions);
     }
 
-    fn next_wake(&self) -> Timestamp {
+    fn next_wake(&self) -> Uptime {
         if let Some(departure) = &self.departure {
             return self.next_wake_while_leaving(departure);
         }
         if !self.from_dissemination.is_empty() || !self.from_start.is_empty() {
-            return Timestamp(0);
+            return Uptime(0);
         }
-        let if_room = |has_room, wake| if has_room { wake } else { Timestamp::NEVER };
-        let ordering = self.ordering.as_ref().map_or(Timestamp::NEVER, Ordering::next_wake);
+        let if_room = |has_room, wake| if has_room { wake } else { Uptime::NEVER };
+        let ordering = self.ordering.as_ref().map_or(Uptime::NEVER, Ordering::next_wake);
         if_room(self.has_room(), ordering.min(self.catch_up.next_wake()))
             .min(if_room(self.chain.has_room(), self.ancestors.next_wake()))
             .min(if_room(self.chain.has_room(), self.own_log.next_wake()))
@@ -113,7 +117,7 @@ impl Machine for Validator {
 }
 
 impl Validator {
-    fn on_input(&mut self, now: Timestamp, input: Input, actions: &mut Vec<Action>) {
+    fn on_input(&mut self, now: Uptime, input: Input, actions: &mut Vec<Action>) {
         match input {
             Input::Submit { ticket, client, transfers } => {
                 let verdicts = self.admit(now, client, transfers);
@@ -121,25 +125,30 @@ impl Validator {
             }
             Input::Message { from, message } => self.on_message(now, from, message, actions),
             Input::Arriving { from, header } if self.are_both_members(from) => {
-                self.dissemination.on_arriving(now, from, &header, &mut self.from_dissemination);
+                self.dissemination.on_arriving(
+                    self.now,
+                    from,
+                    &header,
+                    &mut self.from_dissemination,
+                );
             }
             Input::Connected(peer) if self.committee.contains(peer) && peer != self.me => {
-                self.dissemination.on_connected(now, peer, &mut self.from_dissemination);
-                self.order(|ordering, out| ordering.on_connected(now, peer, out));
-                self.joiner.poll(now, Recipients::One(peer), actions);
+                self.dissemination.on_connected(self.now, peer, &mut self.from_dissemination);
+                self.order(|ordering, now, out| ordering.on_connected(now, peer, out));
+                self.joiner.poll(self.now, Recipients::One(peer), actions);
                 self.wholeness.on_connected(peer, actions);
             }
             Input::Arriving { .. } | Input::Connected(_) => {}
             Input::Epochs(epochs) => {
                 self.depart(now, epochs.handovers_after(self.committee.epoch()))
             }
-            Input::Declare(declaration) => self.declare(now, declaration, actions),
+            Input::Declare(declaration) => self.declare(declaration, actions),
             Input::ConfirmCurrent => self.read_index.request(),
             Input::TurnWanted => self.wholeness.turn.on_wanted(now),
             Input::Done(outcome) => self.on_done(now, outcome, actions),
             Input::Persisted(sequence) => {
                 self.renewal.on_persisted(sequence);
-                self.order(|ordering, out| ordering.on_persisted(now, sequence, out));
+                self.order(|ordering, now, out| ordering.on_persisted(now, sequence, out));
             }
             Input::Written(written) => self.on_written(now, &written, actions),
             Input::Loaded(loaded) => self.on_loaded(now, loaded, actions),
@@ -152,9 +161,9 @@ impl Validator {
     }
 
     /// Gives ordering an input, if this validator is a member.
-    fn order(&mut self, input: impl FnOnce(&mut Ordering, &mut Vec<ordering::Action>)) {
+    fn order(&mut self, input: impl FnOnce(&mut Ordering, Now, &mut Vec<ordering::Action>)) {
         if let Some(ordering) = &mut self.ordering {
-            input(ordering, &mut self.from_ordering);
+            input(ordering, self.now, &mut self.from_ordering);
         }
     }
 
@@ -180,10 +189,10 @@ impl Validator {
         self.vitals.has_rejoined().then(|| certified.max(self.committed_height()))
     }
 
-    fn declare(&mut self, now: Timestamp, declaration: Transfer, actions: &mut Vec<Action>) {
+    fn declare(&mut self, declaration: Transfer, actions: &mut Vec<Action>) {
         if self.ordering.is_some() {
             let own = vec![Verified::assume(declaration)];
-            self.dissemination.enqueue(now, own, &mut self.from_dissemination);
+            self.dissemination.enqueue(self.now, own, &mut self.from_dissemination);
         } else if !self.is_guest_without_mark() {
             // To every member, so that no liar can hold it back. Its copies take effect once (H7).
             actions.push(Action::send(Recipients::All, HandoverMessage::Declaration(declaration)));
@@ -192,7 +201,7 @@ impl Validator {
 
     fn admit(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         client: ClientId,
         transfers: Vec<Verified<Transfer>>,
     ) -> Vec<Result<(), Refusal>> {
@@ -207,22 +216,22 @@ impl Validator {
             Admission::DiskFull => Err(Refusal::DiskFull),
         };
         let admissions =
-            self.dissemination.submit(now, client, transfers, &mut self.from_dissemination);
+            self.dissemination.submit(self.now, client, transfers, &mut self.from_dissemination);
         admissions.into_iter().map(verdict).collect()
     }
 
-    fn on_done(&mut self, now: Timestamp, outcome: JobOutcome, actions: &mut Vec<Action>) {
+    fn on_done(&mut self, now: Uptime, outcome: JobOutcome, actions: &mut Vec<Action>) {
         match outcome {
             JobOutcome::Dissemination(outcome) => {
-                self.dissemination.on_outcome(now, outcome, &mut self.from_dissemination);
+                self.dissemination.on_outcome(self.now, outcome, &mut self.from_dissemination);
             }
             JobOutcome::Ordering(outcome) => {
-                self.order(|ordering, out| ordering.on_outcome(now, outcome, out));
+                self.order(|ordering, now, out| ordering.on_outcome(now, outcome, out));
             }
             JobOutcome::Chain(checked) => {
                 let committed = self.committed_height();
                 for commit in self.catch_up.on_checked(now, checked, committed, actions) {
-                    self.adopt(now, commit, actions);
+                    self.adopt(commit, actions);
                 }
             }
             JobOutcome::Results(checked) => self.results.on_checked(now, checked, actions),
@@ -240,22 +249,26 @@ impl Validator {
         }
     }
 
-    fn on_written(&mut self, now: Timestamp, written: &Written, actions: &mut Vec<Action>) {
+    fn on_written(&mut self, now: Uptime, written: &Written, actions: &mut Vec<Action>) {
         self.joiner.on_written(now, written, actions);
         self.chain.on_written(now, written);
         if written.synced {
-            self.dissemination.on_stored(now, &written.batches, &mut self.from_dissemination);
+            self.dissemination.on_stored(self.now, &written.batches, &mut self.from_dissemination);
         } else {
             self.vitals.on_disk_full(now);
-            self.dissemination.on_store_failed(now, &written.batches, &mut self.from_dissemination);
+            self.dissemination.on_store_failed(
+                self.now,
+                &written.batches,
+                &mut self.from_dissemination,
+            );
         }
     }
 
-    fn on_loaded(&mut self, now: Timestamp, loaded: Loaded, actions: &mut Vec<Action>) {
+    fn on_loaded(&mut self, now: Uptime, loaded: Loaded, actions: &mut Vec<Action>) {
         match loaded {
             Loaded::OwnBatch(_, None) => {}
             Loaded::OwnBatch(_, Some(batch)) => {
-                self.dissemination.on_loaded(now, batch, &mut self.from_dissemination);
+                self.dissemination.on_loaded(self.now, batch, &mut self.from_dissemination);
             }
             Loaded::OwnLog(log) => {
                 self.own_log.on_loaded(now, log.as_deref());
@@ -263,7 +276,7 @@ impl Validator {
             }
             Loaded::Batches { peer, digests, batches } => {
                 self.dissemination.on_served(
-                    now,
+                    self.now,
                     peer,
                     digests,
                     batches,
@@ -288,11 +301,11 @@ impl Validator {
         }
     }
 
-    fn on_execution(&mut self, now: Timestamp, execution: Execution, actions: &mut Vec<Action>) {
+    fn on_execution(&mut self, now: Uptime, execution: Execution, actions: &mut Vec<Action>) {
         match execution {
             Execution::Done(executed) => {
                 let block = self.chain.on_executed(executed.results.height);
-                self.dissemination.on_executed(now, &block, &mut self.from_dissemination);
+                self.dissemination.on_executed(self.now, &block, &mut self.from_dissemination);
                 self.results.on_executed(now, &executed, actions);
                 executed.handover.into_iter().for_each(|it| self.handover.on_last_block(it));
             }
@@ -307,12 +320,12 @@ impl Validator {
         }
     }
 
-    fn on_missing(&mut self, now: Timestamp, missing: Missing, actions: &mut Vec<Action>) {
+    fn on_missing(&mut self, now: Uptime, missing: Missing, actions: &mut Vec<Action>) {
         match missing {
             // There is nobody to ask. The executor tries again, in case the error passes.
             Missing::Batch(_) if self.ordering.is_some() && self.committee.size() == 1 => {}
             Missing::Batch(certificate) => {
-                self.dissemination.on_lost(now, &certificate, &mut self.from_dissemination);
+                self.dissemination.on_lost(self.now, &certificate, &mut self.from_dissemination);
             }
             // It was reported before its epoch ended, and will be reported again as a block.
             Missing::Commit(height) if height <= self.committee.root().height => {}
@@ -328,13 +341,13 @@ impl Validator {
         }
     }
 
-    fn tick(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
+    fn tick(&mut self, now: Uptime, actions: &mut Vec<Action>) {
         if self.dissemination.next_wake() <= now {
-            self.dissemination.tick(now, &mut self.from_dissemination);
+            self.dissemination.tick(self.now, &mut self.from_dissemination);
         }
         if self.has_room() {
             if self.ordering.as_ref().is_some_and(|ordering| ordering.next_wake() <= now) {
-                self.order(|ordering, out| ordering.tick(now, out));
+                self.order(|ordering, now, out| ordering.tick(now, out));
             }
             self.catch_up.tick(now, self.committed_height(), actions);
         }
@@ -345,7 +358,7 @@ impl Validator {
         self.chain_server.tick(now, actions);
         self.results.tick(now, actions);
         self.results_server.tick(now, actions);
-        self.joiner.tick(now, actions);
+        self.joiner.tick(self.now, actions);
         self.history_server.tick(now, actions);
     }
 }

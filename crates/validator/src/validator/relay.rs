@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_dissemination as dissemination;
 use tidewater_ordering as ordering;
-use tidewater_protocol::{Block, Commit, Lane, Timestamp, Verified, codec};
+use tidewater_protocol::{Block, Commit, Lane, Uptime, Verified, codec};
 
 use super::Validator;
 use crate::mark::Renewal;
@@ -12,10 +12,10 @@ use crate::{Action, Event, Evidence, Job, Mark, Message, OwnLog, Read, VotingRec
 
 impl Validator {
     /// Passes work from part to part until only the outside world has any left.
-    pub(super) fn settle(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
+    pub(super) fn settle(&mut self, now: Uptime, actions: &mut Vec<Action>) {
         while !self.from_dissemination.is_empty() || !self.from_ordering.is_empty() {
             for action in std::mem::take(&mut self.from_dissemination) {
-                self.relay_from_dissemination(now, action, actions);
+                self.relay_from_dissemination(action, actions);
             }
             for action in std::mem::take(&mut self.from_ordering) {
                 self.relay_from_ordering(now, action, actions);
@@ -51,14 +51,13 @@ impl Validator {
         }
     }
 
-    pub(super) fn review_readiness(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
+    pub(super) fn review_readiness(&mut self, now: Uptime, actions: &mut Vec<Action>) {
         let change = self.vitals.review(now, &self.chain, self.catch_up.target());
         actions.extend(change.map(Event::Readiness).map(Action::Report));
     }
 
     fn relay_from_dissemination(
         &mut self,
-        now: Timestamp,
         action: dissemination::Action,
         actions: &mut Vec<Action>,
     ) {
@@ -80,15 +79,17 @@ impl Validator {
                 if certificate.statement.author == self.me {
                     actions.push(Action::Report(Event::BatchCertified(certificate.statement)));
                 }
-                self.order(|ordering, out| ordering.offer(now, certificate, out));
+                self.order(|ordering, now, out| ordering.offer(now, certificate, out));
             }
-            Asked::Summed(sum) => self.order(|ordering, out| ordering.offer_sum(now, sum, out)),
+            Asked::Summed(sum) => {
+                self.order(|ordering, now, out| ordering.offer_sum(now, sum, out))
+            }
         }
     }
 
     fn relay_from_ordering(
         &mut self,
-        now: Timestamp,
+        now: Uptime,
         action: ordering::Action,
         actions: &mut Vec<Action>,
     ) {
@@ -120,16 +121,16 @@ impl Validator {
             Asked::Seen(block) => actions.push(Action::Report(Event::Proposed(block))),
             Asked::Voted(block) => self.chain.on_voted(block),
             Asked::Named(certificates) => {
-                self.dissemination.on_seen(now, &certificates, &mut self.from_dissemination);
+                self.dissemination.on_seen(self.now, &certificates, &mut self.from_dissemination);
             }
             Asked::FalseSum(digest) => {
-                self.dissemination.on_false_sum(now, digest, &mut self.from_dissemination);
+                self.dissemination.on_false_sum(self.now, digest, &mut self.from_dissemination);
             }
-            Asked::Commit(commit) => self.on_commit(now, commit, actions),
+            Asked::Commit(commit) => self.on_commit(commit, actions),
             Asked::Behind { proven } => self.catch_up.on_behind(now, proven),
             Asked::Forked(height) => actions.push(Action::Forked(height)),
             Asked::Liar(liar) => {
-                self.dissemination.on_liar(now, liar, &mut self.from_dissemination)
+                self.dissemination.on_liar(self.now, liar, &mut self.from_dissemination)
             }
             Asked::Evidence(votes) => {
                 let evidence = Evidence::DoubleVote(votes.into_inner());
@@ -149,46 +150,41 @@ impl Validator {
     }
 
     /// Takes a commit that catch-up has verified.
-    pub(super) fn adopt(
-        &mut self,
-        now: Timestamp,
-        commit: Verified<Commit>,
-        actions: &mut Vec<Action>,
-    ) {
+    pub(super) fn adopt(&mut self, commit: Verified<Commit>, actions: &mut Vec<Action>) {
         if let Some(ordering) = &mut self.ordering {
-            return ordering.adopt(now, commit, &mut self.from_ordering);
+            return ordering.adopt(self.now, commit, &mut self.from_ordering);
         }
         let (mut commit, next) = (commit.into_inner(), self.committed_height().next());
         commit.blocks.retain(|block| block.height() >= next);
         if commit.blocks.first().is_some_and(|first| first.height() == next) {
-            self.on_commit(now, Verified::assume(commit), actions);
+            self.on_commit(Verified::assume(commit), actions);
         }
     }
 
     /// Takes what is new in a stretch of our own log, and spares its batches a fetch.
-    pub(super) fn on_own_log(&mut self, now: Timestamp, log: OwnLog, actions: &mut Vec<Action>) {
+    pub(super) fn on_own_log(&mut self, now: Uptime, log: OwnLog, actions: &mut Vec<Action>) {
         let OwnLog { mut blocks, proof, batches } = log;
         if let Some(proof) = proof {
-            self.adopt(now, Verified::assume(Commit { blocks, proof }), actions);
+            self.adopt(Verified::assume(Commit { blocks, proof }), actions);
         } else {
             blocks.retain(|block| block.height() > self.chain.committed().height);
-            self.on_ended_blocks(now, &blocks, actions);
+            self.on_ended_blocks(&blocks, actions);
         }
         self.settle(now, actions);
-        self.dissemination.on_found(now, &batches, &mut self.from_dissemination);
+        self.dissemination.on_found(self.now, &batches, &mut self.from_dissemination);
     }
 
-    fn on_commit(&mut self, now: Timestamp, commit: Verified<Commit>, actions: &mut Vec<Action>) {
+    fn on_commit(&mut self, commit: Verified<Commit>, actions: &mut Vec<Action>) {
         if self.chain.committed().height < self.committee.root().height {
             return self.early_commits.push(commit);
         }
-        self.announce(now, &commit.blocks, actions);
+        self.announce(&commit.blocks, actions);
         self.chain.extend(commit);
         let Some(ordering) = &self.ordering else {
-            return self.vitals.on_followed(now, self.chain.committed());
+            return self.vitals.on_followed(self.now, self.chain.committed());
         };
         let skew = self.committee.parameters().max_clock_skew();
-        self.vitals.on_committed(now, self.chain.committed(), skew);
+        self.vitals.on_committed(self.now, self.chain.committed(), skew);
         if let Some(own) = ordering.quorum_round_trip() {
             self.dissemination.set_quorum_round_trip(own);
         }
@@ -196,25 +192,20 @@ impl Validator {
     }
 
     /// Takes the next blocks of ended epochs, if there are any.
-    pub(super) fn on_ended_blocks(
-        &mut self,
-        now: Timestamp,
-        blocks: &[Arc<Block>],
-        actions: &mut Vec<Action>,
-    ) {
+    pub(super) fn on_ended_blocks(&mut self, blocks: &[Arc<Block>], actions: &mut Vec<Action>) {
         if blocks.is_empty() {
             return;
         }
-        self.announce(now, blocks, actions);
+        self.announce(blocks, actions);
         self.chain.extend_ended(blocks);
         if self.chain.committed().height == self.committee.root().height {
-            self.early_commits.take().into_iter().for_each(|it| self.on_commit(now, it, actions));
+            self.early_commits.take().into_iter().for_each(|it| self.on_commit(it, actions));
         }
     }
 
-    fn announce(&mut self, now: Timestamp, blocks: &[Arc<Block>], actions: &mut Vec<Action>) {
+    fn announce(&mut self, blocks: &[Arc<Block>], actions: &mut Vec<Action>) {
         for block in blocks {
-            self.dissemination.on_committed(now, block, &mut self.from_dissemination);
+            self.dissemination.on_committed(self.now, block, &mut self.from_dissemination);
             actions.push(Action::Report(Event::Committed(block.clone())));
         }
     }

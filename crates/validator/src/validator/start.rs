@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_dissemination::{self as dissemination, Dissemination};
 use tidewater_ordering::{self as ordering, Ordering};
-use tidewater_protocol::{Committee, Epoch, Signer, Timestamp, codec};
+use tidewater_protocol::{Committee, Epoch, Now, Signer, Uptime, codec};
 
 use super::Validator;
 use crate::chain::{Chain, EarlyCommits};
@@ -20,7 +20,7 @@ impl Validator {
         signer: Arc<dyn Signer>,
         config: Config,
         restored: Restored,
-        now: Timestamp,
+        now: Now,
     ) -> Self {
         let me = signer.index();
         let chain = Chain::new(&restored);
@@ -41,6 +41,7 @@ impl Validator {
         let last_blocks = &restored.last_blocks;
         let mut validator = Self {
             me,
+            now,
             dissemination,
             ordering,
             chain,
@@ -49,7 +50,13 @@ impl Validator {
             ancestors: catch_up::AncestorFetcher::new(&committee, me, last_blocks, committed),
             own_log: catch_up::OwnLogReader::new(restored.is_partial),
             chain_server: catch_up::Server::new(),
-            joiner: history::Joiner::new(committee.clone(), me, config.join_lead, executed, now),
+            joiner: history::Joiner::new(
+                committee.clone(),
+                me,
+                config.join_lead,
+                executed,
+                now.uptime,
+            ),
             records: history::RecordFetcher::new(&committee, me),
             history_server: history::Server::new(&committee),
             results: results::Collector::new(committee.clone(), signer.clone(), executed.height),
@@ -74,19 +81,19 @@ impl Validator {
             from_ordering: Vec::new(),
             committee,
         };
-        validator.resume(now, restored);
+        validator.resume(now.uptime, restored);
         validator
     }
 
     /// Takes up the work that was left unfinished.
-    fn resume(&mut self, now: Timestamp, restored: Restored) {
+    fn resume(&mut self, now: Uptime, restored: Restored) {
         for block in self.chain.unexecuted() {
-            self.dissemination.on_committed(now, block, &mut self.from_dissemination);
+            self.dissemination.on_committed(self.now, block, &mut self.from_dissemination);
         }
         restored.handover.into_iter().for_each(|handover| self.handover.on_last_block(handover));
         self.joiner.least_lag = restored.carryover.least_lag;
         if restored.has_just_joined {
-            self.joiner.on_joined(now);
+            self.joiner.on_joined(self.now);
         }
         self.vitals.enter_epoch(self.committee.root().height);
         if self.is_guest_without_mark() {
@@ -100,7 +107,7 @@ impl Validator {
         // After a restart no client waits for them here. And an old disk may hide what we have just
         // sealed, so that sealing at once would look like a flood (D6).
         if self.ordering.is_some() && self.vitals.has_rejoined() && !transfers.is_empty() {
-            self.dissemination.enqueue(now, transfers, &mut self.from_dissemination);
+            self.dissemination.enqueue(self.now, transfers, &mut self.from_dissemination);
         }
         if self.ordering.as_ref().is_some_and(|ordering| ordering.status().has_forgotten) {
             self.vitals.on_forgotten();

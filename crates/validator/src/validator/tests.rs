@@ -2,7 +2,7 @@
 
 use tidewater_ordering::{self as ordering, Pong};
 use tidewater_protocol::{BlockDigest, BlockResults, Epoch, Handover};
-use tidewater_testkit::{START, TestNetwork, expect_failure};
+use tidewater_testkit::{START, START_UPTIME, TestNetwork, expect_failure};
 
 use super::*;
 use crate::{Config, Mark, Message, ReadIndexMessage, Restored};
@@ -13,12 +13,12 @@ const GUEST: u16 = 4;
 fn start(index: u16, restored: Restored) -> Validator {
     let network = TestNetwork::new(4);
     let signer = network.signer_for(index, 0, ValidatorIndex(index));
-    Validator::new(network.committee.clone(), signer, Config::default(), restored, START)
+    Validator::new(network.committee.clone(), signer, Config::default(), restored, START.into())
 }
 
 fn handle(validator: &mut Validator, input: Input) -> Vec<Action> {
     let mut actions = Vec::new();
-    validator.handle(START, input, &mut actions);
+    validator.handle(START.into(), input, &mut actions);
     actions
 }
 
@@ -34,8 +34,11 @@ fn running(mark: Mark) -> Restored {
 }
 
 fn answers_a_poll_of(asker: u16, restored: Restored) -> bool {
-    let actions =
-        hear(&mut start(0, restored), asker, Message::ReadIndex(ReadIndexMessage::Request(START)));
+    let actions = hear(
+        &mut start(0, restored),
+        asker,
+        Message::ReadIndex(ReadIndexMessage::Request(START_UPTIME)),
+    );
     actions.iter().any(|action| {
         matches!(
             action,
@@ -57,7 +60,7 @@ fn s8_nor_does_it_count_its_own_answer_until_then() {
         let mut validator = start(0, running(mark));
         handle(&mut validator, Input::ConfirmCurrent);
         let completes = |&member: &u16| {
-            let reply = Message::ReadIndex(ReadIndexMessage::Reply(START, Height(0)));
+            let reply = Message::ReadIndex(ReadIndexMessage::Reply(START_UPTIME, Height(0)));
             let actions = hear(&mut validator, member, reply);
             actions.iter().any(|it| matches!(it, Action::Report(Event::Current(_))))
         };
@@ -94,7 +97,7 @@ fn s9_a_guest_that_has_executed_the_last_block_renews_no_mark_whoever_answers() 
         let mut guest = start(GUEST, restored);
         let mut actions = handle(&mut guest, Input::Tick);
         for member in 0..4 {
-            let reply = ReadIndexMessage::Reply(START, Height(0));
+            let reply = ReadIndexMessage::Reply(START_UPTIME, Height(0));
             actions.extend(hear(&mut guest, member, Message::ReadIndex(reply)));
         }
         assert_eq!(actions.iter().any(|it| matches!(it, Action::RenewMark(_))), renews);
@@ -111,7 +114,7 @@ fn s9_a_guest_without_a_mark_declares_nothing_until_a_quorum_has_answered_it() {
     let mut guest = start(GUEST, Restored { mark: Mark::Lost, ..Restored::default() });
     let marks = [(0, 0), (1, 0), (1, 0), (2, 7), (3, 0)].map(|(member, height)| {
         assert!(!declares(&mut guest));
-        let reply = ReadIndexMessage::Reply(START, Height(height));
+        let reply = ReadIndexMessage::Reply(START_UPTIME, Height(height));
         let actions = hear(&mut guest, member, Message::ReadIndex(reply));
         actions.into_iter().find_map(|action| match action {
             Action::RenewMark(mark) => Some(mark),

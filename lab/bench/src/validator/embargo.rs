@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use tidewater_dissemination::Message::Fetch;
-use tidewater_protocol::Timestamp;
+use tidewater_protocol::{Now, Uptime};
 use tidewater_validator::{Action, Input, Machine, Message, Status};
 
 use crate::{Layout, clock, files};
@@ -34,7 +34,7 @@ pub(super) struct Obedient {
 }
 
 impl Machine for Obedient {
-    fn handle(&mut self, now: Timestamp, input: Input, actions: &mut Vec<Action>) {
+    fn handle(&mut self, now: Now, input: Input, actions: &mut Vec<Action>) {
         if let Input::Message { from, message: Message::Dissemination(Fetch(_)) } = &input
             && let Ok(Embargo { on, from_us }) = files::read_json(&self.embargo_file)
             && on == from.0
@@ -45,7 +45,7 @@ impl Machine for Obedient {
         self.machine.handle(now, input, actions);
     }
 
-    fn next_wake(&self) -> Timestamp {
+    fn next_wake(&self) -> Uptime {
         self.machine.next_wake()
     }
 

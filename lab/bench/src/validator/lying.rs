@@ -12,7 +12,7 @@ use tidewater_api::{
 };
 use tidewater_protocol::{
     Batch, BatchDigest, EpochShare, Epochs, Genesis, Governance, Height, LatestGovernance,
-    Position, Timestamp, Transfer, TransferId,
+    Position, Transfer, TransferId, Uptime,
 };
 
 /// Stands between an honest backend and its clients.
@@ -62,11 +62,11 @@ impl Backend for LyingBackend {
         self.honest.sign_governance(caller, latest).await
     }
 
-    fn now(&self) -> Timestamp {
+    fn now(&self) -> Uptime {
         self.honest.now()
     }
 
-    async fn confirm_current(&self, as_of: Timestamp) -> Result<(), Unavailable> {
+    async fn confirm_current(&self, as_of: Uptime) -> Result<(), Unavailable> {
         self.honest.confirm_current(as_of).await
     }
 

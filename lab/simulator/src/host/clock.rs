@@ -2,8 +2,8 @@
 
 use std::cell::RefCell;
 
-use tidewater_protocol::{Committee, Timestamp};
-use tidewater_validator::{ClockReading, Restored, Timekeeper};
+use tidewater_protocol::{Committee, Now, Timestamp, Uptime};
+use tidewater_validator::{Action, ClockReading, Input, Restored, Timekeeper};
 
 /// The node's own [`Timekeeper`], with a system clock that may be wrong.
 pub struct Clock {
@@ -13,7 +13,7 @@ pub struct Clock {
 
 fn reading(now: Timestamp, skew_us: i64) -> ClockReading {
     let wall = Timestamp(now.0.saturating_add_signed(skew_us));
-    ClockReading { elapsed: now.since(Timestamp(0)), wall, boot: 0 }
+    ClockReading { uptime: Uptime::BOOT + now.since(Timestamp(0)), wall }
 }
 
 impl Clock {
@@ -25,17 +25,29 @@ impl Clock {
     pub fn set_skew(&mut self, now: Timestamp, skew_us: i64) {
         self.read(now);
         self.skew_us = skew_us;
+        self.read(now);
     }
 
-    pub fn read(&self, now: Timestamp) -> Timestamp {
+    pub fn read(&self, now: Timestamp) -> Now {
         self.timekeeper.borrow_mut().read(reading(now, self.skew_us))
     }
 
-    /// The true time at which the clock shows `time`, unless it steps meanwhile.
-    pub fn when(&self, now: Timestamp, time: Timestamp) -> Timestamp {
-        let wait = time.since(self.read(now));
-        let by_wall = time.since(reading(now, self.skew_us).wall);
-        now + by_wall.clamp(wait, wait * 2)
+    pub fn on_input(
+        &mut self,
+        now: Timestamp,
+        input: &Input,
+        committee: &Committee,
+        actions: &mut Vec<Action>,
+    ) -> Now {
+        self.timekeeper.get_mut().on_input(reading(now, self.skew_us), input, committee, actions)
+    }
+
+    /// The true time at which a timer for `time` is due.
+    pub fn when(&self, now: Timestamp, time: Uptime) -> Timestamp {
+        if time == Uptime::NEVER {
+            return Timestamp::NEVER;
+        }
+        now + time.since(reading(now, self.skew_us).uptime)
     }
 }
 
@@ -46,15 +58,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_clock_that_is_set_back_runs_at_half_speed_until_it_is_right() {
+    fn a_clock_that_is_set_back_slows_the_ledgers_time_and_no_timer() {
         let committee = TestNetwork::new(1).committee;
         let mut clock = Clock::new(Timestamp(1000), 100, &Restored::default(), &committee);
         clock.set_skew(Timestamp(2000), 0);
-        let mut before = Timestamp(2000);
         for (now, time) in [(2000, 2100), (2100, 2150), (2200, 2200), (2300, 2300)] {
-            assert_eq!(clock.when(before, Timestamp(time)), Timestamp(now));
-            assert_eq!(clock.read(Timestamp(now)), Timestamp(time));
-            before = Timestamp(now);
+            let shown = clock.read(Timestamp(now));
+            assert_eq!(shown.ledger, Timestamp(time));
+            assert_eq!(clock.when(Timestamp(2000), shown.uptime), Timestamp(now));
         }
     }
 }

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use tidewater_admission::{Action, Admission, Checked, SWEEP_INTERVAL};
 use tidewater_adversary::{ClientLies, Kit, Plot};
-use tidewater_protocol::{Block, CertifiedResults, Committee, Epoch, Receipt, Timestamp};
+use tidewater_protocol::{
+    Block, CertifiedResults, Committee, Epoch, Now, Receipt, Timestamp, Uptime,
+};
 use tidewater_replica::Reader;
 use tidewater_rpc::Reason;
 use tidewater_validator::{Input, Refusal};
@@ -16,7 +18,7 @@ pub struct Door {
     host: HostId,
     pub lies: ClientLies,
     admission: Admission<Caller>,
-    swept_at: Timestamp,
+    swept_at: Uptime,
 }
 
 impl Door {
@@ -30,7 +32,7 @@ impl Door {
                 limits.group_transfers.div_ceil(world.scenario.weight as usize);
         }
         let admission = Admission::new(me, parameters, limits);
-        Self { host, lies: ClientLies::new(kit.clone(), plot), admission, swept_at: Timestamp(0) }
+        Self { host, lies: ClientLies::new(kit.clone(), plot), admission, swept_at: Uptime(0) }
     }
 
     pub(super) fn enter_epoch(&mut self, kit: &Kit) {
@@ -42,16 +44,11 @@ impl Door {
     }
 
     /// How long this request stays unread.
-    pub(super) fn backpressure(&self, now: Timestamp, request: &Request) -> Duration {
-        self.admission.backpressure(now, request.client)
+    pub(super) fn backpressure(&self, now: Now, request: &Request) -> Duration {
+        self.admission.backpressure(now.uptime, request.client)
     }
 
-    pub(super) fn submit(
-        &mut self,
-        now: Timestamp,
-        request: Request,
-        world: &mut Surroundings<'_>,
-    ) {
+    pub(super) fn submit(&mut self, now: Now, request: Request, world: &mut Surroundings<'_>) {
         let Request { caller, client, transfer, is_sheddable } = request;
         let id = transfer.id();
         if self.lies.is_engaged()
@@ -59,28 +56,28 @@ impl Door {
         {
             self.answer(caller, Answer::Receipt(lie.into()), world);
         }
-        self.admission.submit(now, client, caller, vec![(id, transfer)], is_sheddable);
+        self.admission.submit(now.uptime, client, caller, vec![(id, transfer)], is_sheddable);
     }
 
     /// Checks the signatures of the next group in the queue.
-    pub(super) fn check(&mut self, now: Timestamp, committee: &Committee) -> Checked<Caller> {
-        self.admission.next_check(now).run(committee, now)
+    pub(super) fn check(&mut self, now: Now, committee: &Committee) -> Checked<Caller> {
+        self.admission.next_check(now).run(committee, now.ledger)
     }
 
-    pub(super) fn on_checked(&mut self, now: Timestamp, checked: Checked<Caller>) {
-        self.admission.on_checked(now, checked);
+    pub(super) fn on_checked(&mut self, now: Now, checked: Checked<Caller>) {
+        self.admission.on_checked(now.uptime, checked);
     }
 
-    pub(super) fn on_verdicts(&mut self, now: Timestamp, ticket: u64, all: &[Result<(), Refusal>]) {
-        self.admission.on_verdicts(now, ticket, all);
+    pub(super) fn on_verdicts(&mut self, now: Now, ticket: u64, all: &[Result<(), Refusal>]) {
+        self.admission.on_verdicts(now.uptime, ticket, all);
     }
 
-    pub(super) fn on_current(&mut self, as_of: Timestamp, epoch: Epoch) {
+    pub(super) fn on_current(&mut self, as_of: Uptime, epoch: Epoch) {
         self.admission.on_current(as_of, epoch);
     }
 
-    pub(super) fn on_committed(&mut self, now: Timestamp, block: &Block) {
-        self.admission.on_committed(now, block);
+    pub(super) fn on_committed(&mut self, now: Now, block: &Block) {
+        self.admission.on_committed(now.uptime, block);
     }
 
     pub(super) fn on_certified(&mut self, results: &CertifiedResults, reader: &Reader) {
@@ -94,9 +91,9 @@ impl Door {
         }
     }
 
-    pub(super) fn sweep(&mut self, now: Timestamp) {
-        if now.since(self.swept_at) >= SWEEP_INTERVAL {
-            self.swept_at = now;
+    pub(super) fn sweep(&mut self, now: Now) {
+        if now.uptime.since(self.swept_at) >= SWEEP_INTERVAL {
+            self.swept_at = now.uptime;
             self.admission.sweep(now, |_| false);
         }
     }
@@ -104,7 +101,7 @@ impl Door {
     /// Does what admission has asked for. To be called after each of the above.
     pub(super) fn carry_out(
         &mut self,
-        now: Timestamp,
+        now: Now,
         (epoch, is_caught_up): (Epoch, bool),
         reader: &Reader,
         world: &mut Surroundings<'_>,
@@ -129,7 +126,7 @@ impl Door {
                     }
                     Action::ConfirmCurrent => self.admission.on_behind(),
                     Action::Submit { ticket, client, arrived_at, transfers } => {
-                        world.profile.on_admitted(now.since(arrived_at));
+                        world.profile.on_admitted(now.uptime.since(arrived_at));
                         let submit = Input::Submit { ticket, client, transfers };
                         world.assign(world.now(), self.host, Task::Tell(epoch, submit.into()));
                     }

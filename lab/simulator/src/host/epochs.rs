@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_adversary::{Adversary, Half, Kit, Plot};
-use tidewater_protocol::{Epochs, Timestamp, TransferOrder, ValidatorIndex};
+use tidewater_protocol::{Epochs, Now, TransferOrder, Uptime, ValidatorIndex};
 use tidewater_replica::Reader;
 use tidewater_testkit::stand_in;
 use tidewater_validator::{
@@ -25,7 +25,7 @@ pub struct Seat {
     pub roster: Roster,
     pub kit: Kit,
     epochs: Epochs,
-    declared_at: Timestamp,
+    declared_at: Uptime,
 }
 
 impl Seat {
@@ -42,21 +42,21 @@ impl Seat {
             seed: world.scenario.seed,
             half,
         };
-        Self { id, roster, kit, epochs: epochs.clone(), declared_at: Timestamp(0) }
+        Self { id, roster, kit, epochs: epochs.clone(), declared_at: Uptime(0) }
     }
 
     pub fn validator(
         &self,
         restored: Restored,
         plot: Plot,
-        now: Timestamp,
+        now: Now,
         world: &mut Surroundings<'_>,
     ) -> Adversary {
         let newest = restored.blocks().last().map(|block| block.timestamp());
         if let Some(timestamp) =
             newest.or((self.roster.epoch().0 > 0).then(|| self.roster.committee.root_timestamp()))
         {
-            world.watch.on_lag(self.id.validator, self.roster.epoch(), now.since(timestamp));
+            world.watch.on_lag(self.id.validator, self.roster.epoch(), now.ledger.since(timestamp));
         }
         let (committee, config) = (self.roster.committee.clone(), world.scenario.validator.clone());
         let honest = Validator::new(committee, self.kit.signer.clone(), config, restored, now);
@@ -103,19 +103,20 @@ impl Seat {
     /// What a validator that has caught up declares by itself (H7).
     pub fn declarations(
         &mut self,
-        now: Timestamp,
+        now: Now,
         reader: &Reader,
         is_history_whole: impl Fn() -> bool,
         world: &Surroundings<'_>,
     ) -> Vec<Input> {
         let governance = reader.governance();
-        if !governance.awaits_declarations() || now < self.declared_at + DECLARATION_INTERVAL {
+        if !governance.awaits_declarations() || now.uptime < self.declared_at + DECLARATION_INTERVAL
+        {
             return Vec::new();
         }
-        self.declared_at = now;
+        self.declared_at = now.uptime;
         let entries = governance.configuration().validators.iter().chain(governance.invited());
         let own: Vec<_> = entries.filter(|it| number_of(it) == self.id.validator).collect();
-        let deadline = now + DECLARATION_LIFETIME;
+        let deadline = now.ledger + DECLARATION_LIFETIME;
         let due = world.keys.declarations_of(&own, &governance, is_history_whole(), deadline);
         due.into_iter().map(Input::Declare).collect()
     }

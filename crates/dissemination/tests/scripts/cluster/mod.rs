@@ -11,7 +11,7 @@ use tidewater_dissemination::{
     Action, Admission, ClientId, Config, Dissemination, Job, Message, Restored, Status,
 };
 use tidewater_protocol::{
-    Batch, BatchDigest, Block, BlockHeader, Certificate, Parameters, Timestamp, Transfer,
+    Batch, BatchDigest, Block, BlockHeader, Certificate, Now, Parameters, Timestamp, Transfer,
     TransferId, TransferOrder, ValidatorIndex, Verified, codec,
 };
 use tidewater_testkit::{START, TestNetwork};
@@ -149,7 +149,7 @@ impl Cluster {
     pub fn input<T>(
         &mut self,
         at: u16,
-        input: impl FnOnce(&mut Dissemination, Timestamp, &mut Vec<Action>) -> T,
+        input: impl FnOnce(&mut Dissemination, Now, &mut Vec<Action>) -> T,
     ) -> T {
         let answer = self.call(at, input);
         self.settle();
@@ -208,7 +208,7 @@ impl Cluster {
         let mut out = Vec::new();
         node.unsynced.clear();
         node.machine = start(&self.network, at, restored, self.now, &mut out);
-        undone.iter().for_each(|block| node.machine.on_committed(self.now, block, &mut out));
+        undone.iter().for_each(|block| node.machine.on_committed(self.now.into(), block, &mut out));
         self.actions.extend(out.into_iter().map(|action| (at, action)));
         self.settle();
     }
@@ -328,5 +328,12 @@ fn start(
     out: &mut Vec<Action>,
 ) -> Dissemination {
     let signer = network.signer(ValidatorIndex(at));
-    Dissemination::new(network.committee.clone(), signer, Config::default(), restored, now, out)
+    Dissemination::new(
+        network.committee.clone(),
+        signer,
+        Config::default(),
+        restored,
+        now.into(),
+        out,
+    )
 }

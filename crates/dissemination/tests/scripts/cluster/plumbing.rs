@@ -1,24 +1,24 @@
 //! Carries out the machines' actions.
 
 use tidewater_dissemination::{Action, Dissemination};
-use tidewater_protocol::{Batch, Timestamp, ValidatorIndex, codec};
+use tidewater_protocol::{Batch, Now, Timestamp, ValidatorIndex, codec};
 
 use super::{Cluster, Disk, Sent};
 
 impl Cluster {
     pub(super) fn first_wake(&self) -> Option<(Timestamp, u16)> {
-        self.nodes.iter().map(|node| node.machine.next_wake()).zip(0..).min()
+        self.nodes.iter().map(|node| Timestamp(node.machine.next_wake().0)).zip(0..).min()
     }
 
     pub(super) fn call<T>(
         &mut self,
         at: u16,
-        input: impl FnOnce(&mut Dissemination, Timestamp, &mut Vec<Action>) -> T,
+        input: impl FnOnce(&mut Dissemination, Now, &mut Vec<Action>) -> T,
     ) -> T {
         let mut out = Vec::new();
         let machine = &mut self.nodes[usize::from(at)].machine;
-        let answer = input(machine, self.now, &mut out);
-        assert!(machine.next_wake() > self.now, "a machine left something due undone");
+        let answer = input(machine, self.now.into(), &mut out);
+        assert!(machine.next_wake().0 > self.now.0, "a machine left something due undone");
         self.actions.extend(out.into_iter().map(|action| (at, action)));
         answer
     }

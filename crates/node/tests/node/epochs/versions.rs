@@ -1,7 +1,7 @@
 //! Validators whose build lacks the next epoch's version.
 
 use tidewater_node::Hooks;
-use tidewater_protocol::{Change, Height, Timestamp};
+use tidewater_protocol::{Change, Height, Now, Uptime};
 use tidewater_validator::{Action, HandoverMessage, Input, Machine, Message, Status};
 
 use super::assert_votes;
@@ -54,7 +54,7 @@ fn is_share(message: &Message) -> bool {
 }
 
 impl Machine for LosesShares {
-    fn handle(&mut self, now: Timestamp, input: Input, actions: &mut Vec<Action>) {
+    fn handle(&mut self, now: Now, input: Input, actions: &mut Vec<Action>) {
         if !(self.is_deaf && matches!(&input, Input::Message { message, .. } if is_share(message)))
         {
             self.honest.handle(now, input, actions);
@@ -62,7 +62,7 @@ impl Machine for LosesShares {
         }
     }
 
-    fn next_wake(&self) -> Timestamp {
+    fn next_wake(&self) -> Uptime {
         self.honest.next_wake()
     }
 

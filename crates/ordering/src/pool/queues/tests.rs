@@ -1,7 +1,7 @@
 //! L4: when a certificate counts against the leader.
 
 use tidewater_protocol::{BatchHeader, BlockHeader, Digest};
-use tidewater_testkit::{START, TestNetwork};
+use tidewater_testkit::{START, START_UPTIME, TestNetwork};
 
 use super::*;
 
@@ -16,8 +16,8 @@ const TERMS: Terms = Terms {
     clock_lag: Duration::ZERO,
 };
 
-fn at(milliseconds: u64) -> Timestamp {
-    START + Duration::from_millis(milliseconds)
+fn at(milliseconds: u64) -> Uptime {
+    START_UPTIME + Duration::from_millis(milliseconds)
 }
 
 fn certificate(author: u16, number: u64) -> Verified<Certificate> {
@@ -25,7 +25,7 @@ fn certificate(author: u16, number: u64) -> Verified<Certificate> {
         epoch: Default::default(),
         author: ValidatorIndex(author),
         not_before: START,
-        expiry: at(30_000 + number),
+        expiry: START + Duration::from_millis(30_000 + number),
         transfer_count: 1,
         weight: 1,
         size_bytes: 200,
@@ -45,12 +45,12 @@ fn block(batches: &[(u16, u64)]) -> Block {
 fn passed(batches: &[(u16, u64)]) -> Queues {
     let mut pool = Queues::new(8);
     batches.iter().for_each(|&(author, number)| pool.insert(certificate(author, number), false));
-    pool.pass(START, TERMS);
+    pool.pass(START.into(), at(0), TERMS);
     pool
 }
 
-fn waiting_since(pool: &Queues) -> Option<Timestamp> {
-    pool.longest_waiting(Duration::from_secs(2)).map(|(since, _)| since)
+fn waiting_since(pool: &Queues) -> Option<Uptime> {
+    pool.longest_waiting(START.into(), Duration::from_secs(2)).map(|(since, _)| since)
 }
 
 #[test]
@@ -58,7 +58,7 @@ fn time_counts_only_from_when_the_leader_was_given_it() {
     let mut pool = Queues::new(8);
     pool.insert(certificate(0, 0), false);
     assert_eq!(waiting_since(&pool), None);
-    pool.pass(at(700), TERMS);
+    pool.pass(START.into(), at(700), TERMS);
     assert_eq!(waiting_since(&pool), Some(at(700)));
 }
 
@@ -66,7 +66,7 @@ fn time_counts_only_from_when_the_leader_was_given_it() {
 fn a_certificate_passed_just_before_its_expiry_does_not_count() {
     let mut pool = Queues::new(8);
     pool.insert(certificate(0, 0), false);
-    pool.pass(at(29_000), TERMS);
+    pool.pass(START.into(), at(29_000), TERMS);
     assert_eq!(waiting_since(&pool), None);
 }
 
@@ -87,9 +87,9 @@ fn a_leader_that_is_ahead_of_a_backlog_saves_up_no_time() {
 #[test]
 fn rounds_that_close_before_a_certificate_is_in_force_do_not_use_up_its_extension() {
     let mut pool = passed(&[(0, 0)]);
-    for now in [START - SPACING, at(700)] {
-        pool.hand_over(now);
-        pool.pass(now, TERMS);
+    for now in [at(0) - SPACING, at(700)] {
+        pool.hand_over(Timestamp(now.0));
+        pool.pass(START.into(), now, TERMS);
     }
     assert_eq!(waiting_since(&pool), Some(at(700)));
 }
@@ -98,12 +98,12 @@ fn rounds_that_close_before_a_certificate_is_in_force_do_not_use_up_its_extensio
 fn liars_that_take_turns_gain_time_only_once() {
     let mut pool = passed(&[(0, 0)]);
     for now in [at(700), at(1_400)] {
-        pool.hand_over(now);
-        assert_eq!(pool.pass(now, TERMS).len(), 1);
+        pool.hand_over(Timestamp(now.0));
+        assert_eq!(pool.pass(START.into(), now, TERMS).len(), 1);
         assert_eq!(waiting_since(&pool), Some(at(700)));
     }
     pool.start_over();
-    pool.pass(at(3_000), TERMS);
+    pool.pass(START.into(), at(3_000), TERMS);
     assert_eq!(waiting_since(&pool), Some(at(3_000)));
 }
 
@@ -111,9 +111,9 @@ fn liars_that_take_turns_gain_time_only_once() {
 fn a_new_leader_has_less_time_for_what_was_announced() {
     let mut pool = passed(&[(0, 0)]);
     pool.note_announced(&certificate(0, 0), at(750));
-    assert_eq!(waiting_since(&pool), Some(START));
+    assert_eq!(waiting_since(&pool), Some(at(0)));
     pool.start_over();
-    pool.pass(at(3_000), TERMS);
+    pool.pass(START.into(), at(3_000), TERMS);
     assert_eq!(waiting_since(&pool), Some(at(3_000) - HEAD_START));
 }
 
@@ -121,7 +121,7 @@ fn a_new_leader_has_less_time_for_what_was_announced() {
 fn a_full_block_is_an_excuse_only_if_the_author_had_its_turn() {
     let mut pool = passed(&[(0, 9)]);
     pool.excuse(&block(&[(0, 0), (1, 0), (1, 1), (1, 2)]), CREDIT, at(500));
-    assert_eq!(waiting_since(&pool), Some(START));
+    assert_eq!(waiting_since(&pool), Some(at(0)));
     pool.excuse(&block(&[(0, 0), (1, 0), (1, 1)]), CREDIT, at(600));
     assert_eq!(waiting_since(&pool), Some(at(600)));
 }
@@ -129,10 +129,10 @@ fn a_full_block_is_an_excuse_only_if_the_author_had_its_turn() {
 #[test]
 fn the_certificates_of_an_abandoned_block_wait_again() {
     let (mut pool, abandoned) = (passed(&[(0, 0)]), block(&[(0, 0)]));
-    pool.on_joined(&abandoned, START);
+    pool.on_joined(&abandoned, at(0));
     assert!(!pool.has_waiting());
     pool.on_left(&abandoned);
-    assert_eq!(pool.pass(START, TERMS), abandoned.certificates());
+    assert_eq!(pool.pass(START.into(), at(0), TERMS), abandoned.certificates());
 }
 
 #[test]

@@ -55,15 +55,17 @@ impl Network {
         }
         self.drive(index, |machine, now, actions| match event {
             Event::Message(from, message) => {
-                machine.on_message(now, ValidatorIndex(from), message, actions);
+                machine.on_message(now.into(), ValidatorIndex(from), message, actions);
             }
-            Event::Outcome(outcome) => machine.on_outcome(now, outcome, actions),
-            Event::Synced(record) => machine.on_persisted(now, record.sequence, actions),
-            Event::CaughtUp(commit) => machine.adopt(now, commit, actions),
-            Event::Connected(peer) => machine.on_connected(now, ValidatorIndex(peer), actions),
-            Event::Tick if machine.next_wake() <= now => {
-                machine.tick(now, actions);
-                assert!(machine.next_wake() > now, "a tick must not ask for another at once");
+            Event::Outcome(outcome) => machine.on_outcome(now.into(), outcome, actions),
+            Event::Synced(record) => machine.on_persisted(now.into(), record.sequence, actions),
+            Event::CaughtUp(commit) => machine.adopt(now.into(), commit, actions),
+            Event::Connected(peer) => {
+                machine.on_connected(now.into(), ValidatorIndex(peer), actions)
+            }
+            Event::Tick if machine.next_wake().0 <= now.0 => {
+                machine.tick(now.into(), actions);
+                assert!(machine.next_wake().0 > now.0, "a tick must not ask for another at once");
             }
             Event::Tick => {}
         });
@@ -78,7 +80,7 @@ impl Network {
         let node = self.node_mut(index);
         let Some(machine) = &mut node.machine else { return };
         input(machine, now - node.clock_lag, &mut actions);
-        let wake = (machine.next_wake() + node.clock_lag).max(now);
+        let wake = (Timestamp(machine.next_wake().0) + node.clock_lag).max(now);
         if node.tick_at.is_none_or(|at| wake < at) {
             node.tick_at = Some(wake);
             self.schedule(wake.since(now), index, Event::Tick);

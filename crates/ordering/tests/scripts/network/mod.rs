@@ -186,7 +186,7 @@ impl Network {
         let (committee, signer) =
             (self.keys.committee.clone(), self.keys.signer(ValidatorIndex(index)));
         let now = self.now - self.node(index).clock_lag;
-        let machine = Ordering::new(committee, signer, self.config, restored, now);
+        let machine = Ordering::new(committee, signer, self.config, restored, now.into());
         self.node_mut(index).machine = Some(machine);
         self.schedule(Duration::ZERO, index, Event::Tick);
         for peer in self.running().into_iter().filter(|&peer| peer != index) {
@@ -254,11 +254,11 @@ impl Network {
     }
 
     pub fn offer_to(&mut self, index: u16, certificate: Verified<Certificate>) {
-        self.drive(index, |machine, now, actions| machine.offer(now, certificate, actions));
+        self.drive(index, |machine, now, actions| machine.offer(now.into(), certificate, actions));
     }
 
     pub fn offer_sum_to(&mut self, index: u16, sum: Certificate) {
-        self.drive(index, |machine, now, actions| machine.offer_sum(now, sum, actions));
+        self.drive(index, |machine, now, actions| machine.offer_sum(now.into(), sum, actions));
     }
 
     pub fn is_ordered(&self, batch: &BatchDigest) -> bool {
