@@ -29,6 +29,10 @@ impl GenesisFile {
         self.genesis.as_deref().unwrap_or(Path::new("localnet/genesis.json"))
     }
 
+    pub fn default_to(&mut self, path: &Path) {
+        self.genesis.get_or_insert_with(|| path.into());
+    }
+
     pub fn is_named(&self) -> bool {
         self.genesis.is_some()
     }

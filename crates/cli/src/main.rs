@@ -19,7 +19,7 @@ use clap::{Parser, Subcommand};
 
 use crate::commands::{
     account, audit, credential, evidence, node, pay, payment, read, receipt, replace_archive,
-    wallet,
+    upgrade, wallet,
 };
 use crate::output::{Ending, Output};
 
@@ -82,6 +82,11 @@ enum Command {
     AcceptLoss(node::AcceptLoss),
     /// Tell a stopped validator that its archive is lost for good, so that it starts a new one.
     ReplaceArchive(replace_archive::ReplaceArchive),
+    /// Convert a data folder of protocol version 1, beside its old files.
+    ///
+    /// Run it as often as you like, while the old validator runs. Once the members have passed the
+    /// amendment to version 2, run it with --declare-ready. `tidewater node` converts the rest.
+    Upgrade(upgrade::Upgrade),
     /// Found a network together with other firms.
     #[command(subcommand)]
     Genesis(ceremony::Ceremony),
@@ -116,6 +121,7 @@ fn run(command: Command, output: Output) -> anyhow::Result<Ending> {
         Command::Node(command) => command.run(),
         Command::AcceptLoss(command) => command.run(output),
         Command::ReplaceArchive(command) => command.run(output),
+        Command::Upgrade(command) => command.run(output),
         Command::Genesis(command) => command.run(output),
         Command::Governance(command) => block_on(command.run(output)),
         Command::Credential(command) => command.run(output),

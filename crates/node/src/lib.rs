@@ -33,6 +33,7 @@ mod queries;
 mod queues;
 mod roster;
 mod setup;
+mod stopped;
 mod threads;
 
 pub use clock::{SteadyClock, WallClock};
@@ -46,3 +47,4 @@ pub use setup::{
     AdminConfig, CreatedAt, Date, FileError, LogConfig, LogFormat, Network, NetworkPlan,
     NodeConfig, PeersConfig, Resources, ScrubConfig, Site, SnapshotsConfig, ValidatorKeys,
 };
+pub use stopped::Stopped;

@@ -187,7 +187,7 @@ fn plan_memory(
     Ok(memory)
 }
 
-fn folder_identity(identity: &Identity) -> tidewater_storage::Identity {
+pub(crate) fn folder_identity(identity: &Identity) -> tidewater_storage::Identity {
     let (network, owner) = (identity.founders.network(), identity.keyring.first().owner());
     tidewater_storage::Identity { network, owner }
 }

@@ -11,5 +11,6 @@ pub mod read;
 pub mod receipt;
 pub mod replace_archive;
 pub mod terms;
+pub mod upgrade;
 pub mod verdict;
 pub mod wallet;

@@ -37,6 +37,7 @@ impl Node {
                 process::exit(0);
             });
         }
+        let _old_files = super::upgrade::before_start(&mut config)?;
         tidewater_node::run(&config, Hooks::default())?;
         Ok(Ending::Success)
     }

@@ -2,6 +2,7 @@
 
 mod folder;
 mod processes;
+mod upgrade;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -46,6 +47,7 @@ impl Localnet {
         let mut terminate = signal(SignalKind::terminate())?;
         let genesis = folder::open_or_create(&self.dir, self.validators, self.first_port)?;
         let _lock = folder::lock(&self.dir)?;
+        upgrade::run(&self.dir, output)?;
         let size = genesis.validators.len();
         output.say(format!("Starting {size} validators in {} ...\n", self.dir.display()))?;
         let mut processes = Processes::start(&self.dir, size)?;

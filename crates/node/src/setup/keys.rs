@@ -97,7 +97,7 @@ impl ValidatorKeys {
     }
 
     /// The same key, for signing the declaration that this validator is ready.
-    pub(crate) fn declaring_key(&self) -> WalletKey {
+    pub fn declaring_key(&self) -> WalletKey {
         WalletKey::from_seed(&self.link_seed)
     }
 

@@ -136,6 +136,11 @@ impl Governance {
         self.key_change_counts.get(&member).copied().unwrap_or(0)
     }
 
+    /// The earliest time at which an amendment is accepted (G14).
+    pub fn lasts_until(&self) -> Timestamp {
+        self.lasts_until
+    }
+
     /// The earliest time at which key changes alone can end an epoch (G11).
     pub fn key_changes_due_at(&self) -> Timestamp {
         let interval_ms = self.configuration.parameters.key_change_interval_ms;

@@ -1,0 +1,171 @@
+//! `tidewater upgrade`, and the same work at the start of `tidewater node`.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use clap::Args;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde_json::json;
+use tidewater_client::Client;
+use tidewater_node::{NodeConfig, Stopped};
+use tidewater_protocol::{Governance, GovernanceEntry, NEWEST_VERSION, Ready, WalletKey};
+use tidewater_upgrade::{Conversion, Progress, Stage, Unfinished};
+
+use super::terms;
+use crate::connection::Connection;
+use crate::output::{self, Ending, Output};
+
+const BAR: &str = "{wide_bar} {msg} {human_pos} of {human_len}, {eta} left";
+/// Between two lines of progress, where no bar can be drawn.
+const LINE_INTERVAL: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+const AFTER_A_GAP: &str = "The old program repairs that from its peers, so let it run until its \
+    /whole answers. Otherwise the new one fetches the history from its peers after the handover";
+
+#[derive(Args)]
+pub struct Upgrade {
+    /// The validator's settings.
+    #[arg(long, env = "TIDEWATER_CONFIG", default_value = "node.toml", value_name = "FILE")]
+    config: PathBuf,
+    /// Then declare this member ready for the pending amendment. This cannot be undone: once all
+    /// have, the old validators halt.
+    #[arg(long)]
+    declare_ready: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Upgrade {
+    pub fn run(mut self, output: Output) -> anyhow::Result<Ending> {
+        let config = read_config(&self.config)?;
+        let Some(conversion) = tidewater_upgrade::convert(&config, &mut progress(output))? else {
+            let text = format!("{} holds nothing of an earlier format.", config.data.display());
+            return output.show(&json!({ "old": false }), text).map(|()| Ending::Success);
+        };
+        let declares = self.declare_ready && !conversion.has_handover();
+        if declares {
+            self.connection.chain.genesis.default_to(&config.genesis);
+            let keys = Stopped::read(&config)?.keys();
+            let keys: Vec<_> = keys.iter().map(|keys| keys.declaring_key()).collect();
+            crate::block_on(self.declare(&conversion, &keys))?;
+        }
+
+        let Conversion { height, gap, .. } = conversion;
+        let next = if conversion.has_handover() {
+            "The old validators have handed over. Stop the old program, and start this one."
+        } else if declares {
+            "This member is ready. Once all are, the old validators halt: start this program then."
+        } else {
+            "Once the amendment to version 2 is pending, run this again with --declare-ready."
+        };
+        let warning = gap.map(|gap| format!("But {gap}. {AFTER_A_GAP}.\n")).unwrap_or_default();
+        let value = json!({
+            "old": true,
+            "height": height,
+            "gap": gap.map(|gap| gap.0),
+            "handed_over": conversion.has_handover(),
+        });
+        output.show(&value, format!("Converted and checked up to block {height}.\n{warning}{next}"))?;
+        Ok(if gap.is_none() || declares { Ending::Success } else { Ending::Error })
+    }
+
+    /// The old program never declares itself ready for a version that it lacks (G9).
+    async fn declare(&self, conversion: &Conversion, keys: &[WalletKey]) -> anyhow::Result<Ending> {
+        let (client, is_whole) = (self.connection.client().await?, conversion.gap.is_none());
+        let network = conversion.governance.network();
+        ensure!(client.network().committee().network() == network, "--genesis is of another network");
+        let governance =
+            if is_whole { conversion.governance.clone() } else { client.governance().await?.into() };
+        let raises = governance.pending_amendment().filter(|it| it.next.version == NEWEST_VERSION);
+        let pending = raises.context(
+            "this validator has not seen an amendment to version 2; pass one, and let it catch up",
+        )?;
+        let named = |key: &&WalletKey| {
+            pending.next.validators.iter().any(|member| member.link_key == key.id().into())
+        };
+        let key = keys.iter().find(named).context("the next committee does not name these keys")?;
+        let ready = Ready { subject: pending.hash, is_history_whole: is_whole };
+        if governance.declarations_due(key.id().into(), is_whole, NEWEST_VERSION).contains(&ready) {
+            self.submit(&client, &governance, ready, key).await?;
+        }
+        Ok(Ending::Success)
+    }
+
+    async fn submit(
+        &self,
+        client: &Client,
+        governance: &Governance,
+        ready: Ready,
+        key: &WalletKey,
+    ) -> anyhow::Result<()> {
+        let lifetime = governance.configuration().parameters.max_deadline_ahead() / 2;
+        let deadline = client.now().await + lifetime;
+        let order = GovernanceEntry::Ready(ready).order(governance.network(), key.id(), deadline);
+        let transfer = key.cosign(&order.unsigned()?)?;
+        // The last declaration halts the validators, perhaps before they have signed its receipt.
+        let handover = async {
+            while client.network().committee().configuration().version < NEWEST_VERSION {
+                tokio::time::sleep(POLL_INTERVAL).await;
+                let _ = client.refresh().await;
+            }
+        };
+        let verdict = tokio::select! {
+            () = handover => return Ok(()),
+            verdict = terms::submit(client, self.connection.genesis(), transfer) => verdict,
+        };
+        if verdict.ending() != Ending::Success {
+            bail!("the declaration has failed:\n{}", verdict.text(&client.network().committee()));
+        }
+        Ok(())
+    }
+}
+
+/// Reads a validator's settings. If its data is too old to upgrade, they may be too, and the data
+/// tells which build to use.
+pub fn read_config(path: &std::path::Path) -> anyhow::Result<NodeConfig> {
+    NodeConfig::read(path).or_else(|error| {
+        tidewater_upgrade::OldFolder::open(&path.with_file_name(NodeConfig::default().data))?;
+        Err(error.into())
+    })
+}
+
+/// Converts the rest of an old data folder. Keep what it returns for as long as the validator runs.
+pub fn before_start(config: &mut NodeConfig) -> anyhow::Result<Option<Unfinished>> {
+    let unfinished = tidewater_upgrade::prepare_start(config, &mut progress(Output { json: false }))?;
+    if let Some(Unfinished { conversion, .. }) = &unfinished {
+        if let Some(gap) = conversion.gap {
+            output::note(format_args!("warning: {gap}. It will be fetched from the peers.\n"));
+        }
+        if !conversion.has_handover() {
+            output::note(
+                "warning: the data folder is of protocol version 1, in which this program never \
+                 votes. It waits for its peers to send the handover to version 2. If there has been \
+                 none, start the old program again, and see `tidewater upgrade --help`.\n",
+            );
+        }
+    }
+    Ok(unfinished)
+}
+
+/// Draws a bar on a terminal, and writes a line now and then to a log.
+pub fn progress(output: Output) -> impl FnMut(Progress) {
+    let style = ProgressStyle::with_template(BAR).expect("the template is well formed");
+    let bar = if output.json { ProgressBar::hidden() } else { ProgressBar::no_length() };
+    let bar = bar.with_style(style).with_finish(ProgressFinish::AndClear);
+    let (mut shown, mut noted_at) = (None, Instant::now());
+    move |Progress { stage, done, total }| {
+        let doing = if stage == Stage::Scanning { "reading segment" } else { "converting block" };
+        if shown.replace(stage) != Some(stage) {
+            bar.reset();
+            bar.set_length(total);
+            bar.set_message(doing);
+        }
+        bar.set_position(done);
+        if bar.is_hidden() && !output.json && noted_at.elapsed() >= LINE_INTERVAL {
+            output::note(format_args!("upgrade: {doing} {done} of {total}\n"));
+            noted_at = Instant::now();
+        }
+    }
+}

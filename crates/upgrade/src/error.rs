@@ -1,0 +1,90 @@
+//! Why a conversion stops. The old files are unharmed in every case.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use tidewater_node::{FileError, NodeError};
+use tidewater_protocol::{HandoverError, Height};
+use tidewater_storage as storage;
+
+/// Why a conversion has stopped.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each message says what its variant and its fields are")]
+pub enum Error {
+    #[error("cannot use {}", path.display())]
+    File { path: PathBuf, source: io::Error },
+
+    #[error("cannot read {object} in the archive; run this again once it answers")]
+    Archive { object: String, source: io::Error },
+
+    #[error("cannot use {}; unless the disk is full, delete that file", path.display())]
+    Index { path: PathBuf, source: Box<redb::Error> },
+
+    #[error("the disk is full; add room and run this again, and it will carry on")]
+    Full,
+
+    #[error(
+        "{} is in format {format}, which cannot be upgraded. Nothing has been changed. It was \
+         written by a build such as commit {build}, which still reads it",
+        path.display()
+    )]
+    TooOld { path: PathBuf, format: u32, build: &'static str },
+
+    #[error("{} belongs to another user, who could not use the new files; run this as that user", .0.display())]
+    OtherUser(PathBuf),
+
+    #[error(
+        "{} holds old files on top of an upgraded folder; restore a backup into an empty folder",
+        .0.display()
+    )]
+    Mixed(PathBuf),
+
+    #[error(
+        "replay gives other results for block {0} than the old program stored. Do not upgrade, and \
+         tell the other members"
+    )]
+    Diverged(Height),
+
+    #[error("no member's folder or archive holds all of block {0}")]
+    Lost(Height),
+
+    #[error("it takes the {0} of {1} members to end the old protocol, and fewer are here")]
+    TooFew(&'static str, usize),
+
+    #[error("the ledger has rejected the amendment that raises the version")]
+    NotAmended,
+
+    #[error("a stored handover is false")]
+    Handover(#[from] HandoverError),
+
+    #[error(transparent)]
+    Storage(storage::Error),
+
+    #[error(transparent)]
+    Node(#[from] NodeError),
+
+    #[error(transparent)]
+    Setting(#[from] FileError),
+}
+
+impl Error {
+    pub(crate) fn in_index(path: &Path, source: redb::Error) -> Self {
+        Self::Index { path: path.into(), source: source.into() }
+    }
+}
+
+impl From<storage::Error> for Error {
+    fn from(error: storage::Error) -> Self {
+        if matches!(error, storage::Error::Full) { Self::Full } else { Self::Storage(error) }
+    }
+}
+
+pub(crate) trait In<T> {
+    fn in_file(self, path: &Path) -> Result<T, Error>;
+}
+
+impl<T> In<T> for io::Result<T> {
+    fn in_file(self, path: &Path) -> Result<T, Error> {
+        self.map_err(|source| Error::File { path: path.into(), source })
+    }
+}

@@ -1,0 +1,155 @@
+//! The upgrade of one member's data folder.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use tidewater_node::{NodeConfig, Stopped};
+use tidewater_protocol::{Epochs, Governance, Height};
+use tidewater_storage::disk::Objects;
+use tidewater_storage::{self as storage, Folder};
+
+use crate::error::In;
+use crate::layout::Layout;
+use crate::old::OldMark;
+use crate::replay::{Gap, Replay};
+use crate::{Error, OldFolder, OldLog, Progress};
+
+/// The version in which only the old program votes.
+pub(crate) const OLD_VERSION: u32 = 1;
+
+/// What a new folder holds.
+pub struct Conversion {
+    /// Its last block.
+    pub height: Height,
+    /// Its handovers.
+    pub epochs: Epochs,
+    /// What is in force and pending after that block.
+    pub governance: Arc<Governance>,
+    /// Why it is shorter than the old history, if it is.
+    pub gap: Option<Gap>,
+}
+
+impl Conversion {
+    /// Whether the old validators have handed over to the new protocol.
+    pub fn has_handover(&self) -> bool {
+        has_ended(&self.epochs)
+    }
+
+    /// Whether the old files have nothing more to give.
+    pub fn is_finished(&self) -> bool {
+        self.has_handover() && self.governance.configuration().version > OLD_VERSION
+    }
+}
+
+pub(crate) fn has_ended(epochs: &Epochs) -> bool {
+    epochs.newest().configuration().version > OLD_VERSION
+}
+
+/// A validator whose data folder is old.
+pub(crate) struct Member<'a> {
+    pub config: &'a NodeConfig,
+    pub node: Stopped<'a>,
+    pub folder: OldFolder,
+}
+
+impl<'a> Member<'a> {
+    pub fn open(config: &'a NodeConfig) -> Result<Option<Self>, Error> {
+        let Some(folder) = OldFolder::open(&config.data)? else { return Ok(None) };
+        let node = Stopped::read(config)?;
+        folder.check_network(node.founders().network())?;
+        if folder.owner != node.keys()[0].owner() {
+            return Err(storage::Error::WrongValidator.into());
+        }
+        Ok(Some(Self { config, node, folder }))
+    }
+
+    pub fn old_files(&self) -> Result<(OldFolder, Option<Arc<dyn Objects>>), Error> {
+        Ok((self.folder.clone(), self.node.objects()?))
+    }
+
+    pub fn replay_into<'b>(
+        &self,
+        folder: &Path,
+        log: &'b mut OldLog,
+        progress: &'b mut dyn FnMut(Progress),
+    ) -> Result<Replay<'b>, Error> {
+        Replay::new(self.node.open_replica(Arc::new(Folder::open(folder)?))?, log, progress)
+    }
+
+    /// An intact old mark shows that these keys have signed nothing in the new protocol. All members
+    /// start it together, so they could not learn that from one another (S8).
+    fn carry_mark_over(&self, converted: &NodeConfig, epochs: &Epochs) -> Result<(), Error> {
+        let (path, secret) = (self.config.mark_path(), self.node.keys()[0].storage_secret());
+        let read = || OldMark::read(&path, &secret);
+        if read()?.is_some_and(|mark| mark.is_intact_in(self.folder.network)) {
+            tidewater_node::accept_loss(converted, epochs.hashes().last().expect("it has ended"))?;
+        }
+        // It must be gone before anything is signed, unless the new mark has taken its place.
+        if read()?.is_some() {
+            std::fs::File::create(&path).and_then(|file| file.sync_all()).in_file(&path)?;
+        }
+        Ok(())
+    }
+
+    fn convert(
+        &self,
+        layout: &Layout<'_>,
+        progress: &mut dyn FnMut(Progress),
+    ) -> Result<Conversion, Error> {
+        // Its lock tells a second process more than that of the index would.
+        drop(Folder::open(layout.new_folder())?);
+        let founders = self.node.founders().clone();
+        let mut log = OldLog::open(&[self.old_files()?], founders, &layout.index(), progress)?;
+        let mut replay = self.replay_into(&layout.new_folder(), &mut log, progress)?;
+        replay.run()?;
+        let (height, epochs) = (replay.head().height, replay.epochs());
+        Ok(Conversion { height, epochs, governance: replay.governance(), gap: replay.gap() })
+    }
+}
+
+/// Converts what the old program has stored so far, unless the folder is not old. That program may
+/// be running.
+pub fn convert(
+    config: &NodeConfig,
+    progress: &mut dyn FnMut(Progress),
+) -> Result<Option<Conversion>, Error> {
+    let convert = |member: Member<'_>| member.convert(&Layout::of(&config.data)?, progress);
+    Member::open(config)?.map(convert).transpose()
+}
+
+/// A validator that runs on a conversion which is not finished.
+pub struct Unfinished {
+    /// How far it had come at the start.
+    pub conversion: Conversion,
+    /// Keeps the old program off the old files.
+    _lock: Folder,
+}
+
+/// Converts the rest of an old folder, and puts the new files in its place.
+///
+/// If the old files do not reach the end of the old protocol, they stay where they are, and `config`
+/// is changed to run beside them. Peers can then supply the rest, or the old program can run again.
+pub fn prepare_start(
+    config: &mut NodeConfig,
+    progress: &mut dyn FnMut(Progress),
+) -> Result<Option<Unfinished>, Error> {
+    let given = config.clone();
+    let Some(member) = Member::open(&given)? else { return Ok(None) };
+    let (lock, layout) = (Folder::open(&given.data)?, Layout::of_own(&given.data));
+    if !layout.is_switching() {
+        let conversion = member.convert(&layout, progress)?;
+        let mut beside = NodeConfig { data: layout.new_folder(), ..given.clone() };
+        let founders = member.node.founders().clone();
+        if has_ended(&OldLog::epochs_of([&member.folder], founders)?) {
+            member.carry_mark_over(&beside, &conversion.epochs)?;
+        } else {
+            // The old program may need its mark again.
+            beside.mark = Some(given.mark_path().with_added_extension("upgrade"));
+        }
+        if !conversion.is_finished() {
+            *config = beside;
+            return Ok(Some(Unfinished { conversion, _lock: lock }));
+        }
+    }
+    layout.switch().map(|()| None)
+}

@@ -1,0 +1,51 @@
+//! The upgrade of a network whose folders and keys are all in one place.
+
+use tidewater_node::{NodeConfig, Stopped};
+use tidewater_protocol::WalletKey;
+use tidewater_storage::Folder;
+
+use crate::ending::Keys;
+use crate::layout::Layout;
+use crate::member::{Member, OLD_VERSION, has_ended};
+use crate::{Error, OldLog, Progress};
+
+/// Ends the old protocol of a stopped network, unless it has ended. Every old folder then has a
+/// finished conversion, which [`prepare_start`](crate::prepare_start) puts in its place.
+pub fn end_old_protocol(
+    configs: &[NodeConfig],
+    governance_keys: &[WalletKey],
+    progress: &mut dyn FnMut(Progress),
+) -> Result<(), Error> {
+    let (mut members, mut locks, mut validators) = (Vec::new(), Vec::new(), Vec::new());
+    for config in configs {
+        let (node, lock) = (Stopped::read(config)?, Folder::open(&config.data)?);
+        validators.extend(node.keys());
+        match Member::open(config)? {
+            Some(_) if Layout::of_own(&config.data).is_switching() => return Ok(()),
+            Some(member) => {
+                members.push(member);
+                locks.push(lock);
+            }
+            None if node.version_in(std::sync::Arc::new(lock))? > OLD_VERSION => return Ok(()),
+            None => {}
+        }
+    }
+    let Some(first) = members.first() else { return Ok(()) };
+    let folders: Vec<_> = members.iter().map(|member| member.folder.clone()).collect();
+    let founders = first.node.founders();
+    if has_ended(&OldLog::epochs_of(&folders, founders.clone())?) {
+        return Ok(());
+    }
+
+    let files = members.iter().map(Member::old_files).collect::<Result<Vec<_>, _>>()?;
+    let index = Layout::of_own(&first.config.data).index();
+    let mut log = OldLog::open(&files, founders.clone(), &index, progress)?;
+    let keys = Keys { validators, governance: governance_keys };
+    for member in &members {
+        let trial = Layout::of_own(&member.config.data).fresh_trial()?;
+        let mut replay = member.replay_into(&trial, &mut log, progress)?;
+        replay.run()?;
+        keys.end_log(&mut replay, &folders)?;
+    }
+    members.iter().try_for_each(|member| Layout::of_own(&member.config.data).accept_trial())
+}

@@ -1,0 +1,15 @@
+//! Readers of format 4. None of them changes a byte of what it reads.
+
+mod catalog;
+mod folder;
+mod index;
+mod log;
+mod mark;
+mod record;
+mod segments;
+mod votes;
+
+pub use folder::OldFolder;
+pub use log::OldLog;
+pub(crate) use mark::OldMark;
+pub(crate) use votes::certified_blocks;
