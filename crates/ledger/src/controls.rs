@@ -100,6 +100,12 @@ impl Control {
         self.recovery_sequence = self.sequence;
     }
 
+    /// Early builds left both numbers as they were `before`, but for that of the role that had signed.
+    pub fn count_as_early(&mut self, before: (u64, u64), signer: Option<Role>) {
+        self.sequence = before.0 + u64::from(signer == Some(Role::Signing));
+        self.recovery_sequence = before.1 + u64::from(signer == Some(Role::Recovery));
+    }
+
     /// Whether its owner, or genesis, has ever given it a setting. A freeze is not one.
     pub fn has_settings(&self) -> bool {
         self.sequence > 0 || self.recovery_key.is_some()

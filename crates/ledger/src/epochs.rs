@@ -49,6 +49,7 @@ impl Ledger {
     /// Ends the epoch with the tip, and makes the changes that touch wallets (G7, G12).
     pub(crate) fn hand_over(&mut self) {
         let mut issuers: Vec<_> = self.accounts.currencies.iter().map(|it| it.issuer).collect();
+        let is_early = self.governance.configuration().is_early();
         let changes = Arc::make_mut(&mut self.governance).hand_over(self.tip);
         self.set_governance(self.governance.clone());
         for change in changes {
@@ -61,7 +62,13 @@ impl Ledger {
                     }
                 }
                 Change::ResetIssuer { issuer, signing_key, recovery_key } => {
-                    self.amend(issuer, |it| it.reset(signing_key, recovery_key));
+                    self.amend(issuer, |it| {
+                        let numbers = (it.sequence, it.recovery_sequence);
+                        it.reset(signing_key, recovery_key);
+                        if is_early {
+                            it.count_as_early(numbers, None);
+                        }
+                    });
                 }
                 _ => {}
             }
@@ -107,9 +114,10 @@ pub(crate) fn check_new_issuers(
 /// change (G7). To reject the change instead would keep the owner from defending the wallet.
 pub(crate) fn withdraw_consent_to_issue(wallet: WalletId, governance: &mut Arc<Governance>) {
     let names_wallet = |change: &Change| matches!(change, Change::AddCurrency { rules, .. } if rules.issuer == wallet);
-    if governance
-        .pending_amendment()
-        .is_some_and(|it| it.amendment.changes.iter().any(names_wallet))
+    if !governance.configuration().is_early()
+        && governance
+            .pending_amendment()
+            .is_some_and(|it| it.amendment.changes.iter().any(names_wallet))
     {
         Arc::make_mut(governance).drop_amendment();
     }

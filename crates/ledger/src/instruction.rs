@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use tidewater_protocol::{
-    Action, Batch, Leg, Reference, Signatory, Transfer, TransferId, WalletId, codec,
+    Action, Batch, Leg, Reference, Signatory, Transfer, TransferId, WalletId,
 };
 
 /// A transfer without its memo and signatures, and with its id worked out.
@@ -68,7 +68,7 @@ impl Body {
     pub fn decoded(&self) -> Cow<'_, Self> {
         let Self::Govern { signers, action } = self else { return Cow::Borrowed(self) };
         let order = |action| Self::Order { signers: signers.clone(), action, claim: None };
-        Cow::Owned(codec::decode(action).map_or(Self::Unreadable, order))
+        Cow::Owned(Action::decode(action).map(Box::new).map_or(Self::Unreadable, order))
     }
 }
 

@@ -94,8 +94,10 @@ impl Entry<'_> {
         if self.accounts.reserve(credit.currency).is_none_or(|reserve| credit.amount < reserve) {
             return Err(Rejection::BelowReserve);
         }
-        let max_new_accounts = self.governance.configuration().parameters.max_new_accounts;
-        if self.accounts.new_count(credit.currency) >= max_new_accounts {
+        let rules = self.governance.configuration();
+        if self.accounts.new_count(credit.currency) >= rules.parameters.account_limit()
+            && !rules.is_early()
+        {
             return Err(Rejection::TooManyAccounts);
         }
         Ok(self.accounts.open(credit.to, credit.currency))
@@ -122,7 +124,11 @@ impl Entry<'_> {
             control.reserve_currency = Some(currency);
             withdraw_consent_to_issue(wallet, self.governance);
         }
+        let numbers = (control.sequence, control.recovery_sequence);
         control.change(role, setting);
+        if self.governance.configuration().is_early() {
+            control.count_as_early(numbers, Some(role));
+        }
         self.undo_log.put_control(self.controls, control);
         Ok(())
     }

@@ -121,7 +121,15 @@ impl Setting {
     }
 }
 
+pub(crate) const MALFORMED: TransferError = TransferError::Malformed("unknown or malformed action");
+
 impl Action {
+    /// Reads the action that fills `bytes`.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let early = || Some(Self::Govern { entry: crate::early::decode_entry(bytes)?.into() });
+        crate::codec::decode(bytes).ok().or_else(early)
+    }
+
     /// The most legs in a payment.
     pub const MAX_LEGS: usize = 8;
 
@@ -143,6 +151,11 @@ impl Action {
             Self::Freeze { wallet, currency, .. } => {
                 check_strength([wallet])?;
                 check_signers(signers, rules_of(currency, committee)?.issuer, &[])
+            }
+            Self::Govern { ref entry }
+                if entry.is_early() && !committee.configuration().is_early() =>
+            {
+                Err(MALFORMED)
             }
             Self::Govern { ref entry } => entry.check(signers),
         }

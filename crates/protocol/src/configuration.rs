@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 
 use crate::{Committee, CurrencyRules, GenesisError, Member, Parameters, PublicKey, WalletId};
@@ -16,7 +16,7 @@ pub const NEWEST_VERSION: u32 = 2;
 const MAX_NEW_ACCOUNTS: u64 = 2_000_000_000;
 
 /// One epoch's members and rules. Genesis holds the first, and each handover the next.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Configuration {
     /// The version of the protocol.
@@ -59,7 +59,7 @@ impl Configuration {
 
     /// The most accounts that credits may ever open, in all currencies together (E20).
     pub fn most_new_accounts(&self) -> u64 {
-        u64::from(self.parameters.max_new_accounts) * self.currencies.len() as u64
+        u64::from(self.parameters.account_limit()) * self.currencies.len() as u64
     }
 
     /// Checks that a network could run with it, and could amend it again (G5). The ceremony and
@@ -92,6 +92,10 @@ impl Configuration {
             format!("anyone could sign with the governance key of {}", member.name)
         } else if !distinct(currencies.clone().map(|rules| rules.currency)) {
             "a currency is listed twice".into()
+        } else if crate::early::is_unstated(&self.parameters.max_new_accounts)
+            && self.currencies.is_empty()
+        {
+            "max_new_accounts is missing".into()
         } else if self.most_new_accounts() > MAX_NEW_ACCOUNTS {
             format!("max_new_accounts times the currencies must be at most {MAX_NEW_ACCOUNTS}")
         } else if let Some(rule) =

@@ -24,6 +24,7 @@ mod committee;
 mod configuration;
 mod cut;
 mod digest;
+mod early;
 mod genesis;
 mod governance;
 mod handover;

@@ -125,7 +125,10 @@ impl Layout {
 
     /// The governance entry, if the action is one and is well formed.
     pub fn governance_entry(&self, bytes: &[u8]) -> Option<GovernanceEntry> {
-        self.governs(bytes).then(|| codec::decode(&bytes[self.action.clone()][1..]).ok())?
+        match self.governs(bytes).then(|| Action::decode(&bytes[self.action.clone()]))?? {
+            Action::Govern { entry } => Some(*entry),
+            _ => None,
+        }
     }
 
     pub fn weight(&self, bytes: &[u8]) -> usize {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{AddedParameter, GenesisError, Lane, Transfer, added_parameters, codec};
+use crate::{AddedParameter, GenesisError, Lane, Transfer, added_parameters, codec, early};
 
 /// An author's rate cap also allows only one unit of [weight](Transfer::weight) for each so many
 /// bytes of it.
@@ -70,6 +70,9 @@ pub struct Parameters {
     /// The least time between two handovers that only change members' own keys or addresses.
     pub key_change_interval_ms: u32,
     /// The most accounts that credits may ever open in each currency. Bounds the ledger's memory.
+    /// Early networks state none, so read it with [`Self::account_limit`].
+    #[serde(default = "early::unstated", deserialize_with = "early::read_stated")]
+    #[serde(skip_serializing_if = "early::is_unstated")]
     pub max_new_accounts: u32,
     /// The added parameters that are set. Whatever holds the parameters encodes these in front.
     #[borsh(skip)]
@@ -128,10 +131,11 @@ impl Parameters {
             writer.write_all(&ADDED_MARKER)?;
             added_parameters::write_list(&self.added, writer)?;
         }
-        BorshSerialize::serialize(self, writer)
+        let bytes = codec::encode(self);
+        writer.write_all(bytes.strip_suffix(&early::UNSTATED.to_le_bytes()).unwrap_or(&bytes))
     }
 
-    /// The reverse of [`Self::write_all`].
+    /// The reverse of [`Self::write_all`], if `max_new_accounts` is stated.
     pub(crate) fn read_all(reader: &mut impl Read) -> io::Result<Self> {
         let (added, first) =
             codec::read_with_addition(reader, ADDED_MARKER, added_parameters::read_list)?;

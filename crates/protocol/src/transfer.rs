@@ -245,8 +245,7 @@ impl Transfer {
         let Some(order) = self.order() else {
             return Ok(Action::Pay { legs: self.legs().collect() });
         };
-        codec::decode(&self.0[order.action])
-            .map_err(|_| TransferError::Malformed("unknown or malformed action"))
+        Action::decode(&self.0[order.action]).ok_or(crate::action::MALFORMED)
     }
 
     /// The bytes of its action. A plain transfer has none.

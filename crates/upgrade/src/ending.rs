@@ -68,7 +68,8 @@ impl Keys<'_> {
         for key in self.governance.iter().filter(|key| configuration.member(key.id()).is_some()) {
             approved.add(approved.document.approve(network, key));
         }
-        let link_keys: Vec<_> = self.members(&committee).map(|(_, it)| it.declaring_key()).collect();
+        let link_keys: Vec<_> =
+            self.members(&committee).map(|(_, it)| it.declaring_key()).collect();
         if approved.approvals.len() < committee.quorum() {
             return Err(Error::TooFew("governance keys", committee.quorum()));
         } else if link_keys.len() < committee.size() {
@@ -118,7 +119,10 @@ impl Keys<'_> {
         certified.ok_or(Error::TooFew("validator keys", committee.quorum()))
     }
 
-    fn members(&self, committee: &Committee) -> impl Iterator<Item = (ValidatorIndex, &ValidatorKeys)> {
+    fn members(
+        &self,
+        committee: &Committee,
+    ) -> impl Iterator<Item = (ValidatorIndex, &ValidatorKeys)> {
         let seated = |keys| Some((ValidatorKeys::place_in(keys, committee.configuration())?, keys));
         std::collections::BTreeMap::from_iter(self.validators.iter().filter_map(seated)).into_iter()
     }

@@ -129,7 +129,8 @@ mod tests {
         fs::write(data.join(INDEX), "").unwrap();
         fs::create_dir(data.join("lost+found")).unwrap();
 
-        let read = |place: &str, name: &str| fs::read_to_string(data.join(place).join(name)).unwrap();
+        let read =
+            |place: &str, name: &str| fs::read_to_string(data.join(place).join(name)).unwrap();
         while Layout::of_own(data).switch_one_step().unwrap() {
             assert_eq!(read("", IDENTITY), "old");
         }

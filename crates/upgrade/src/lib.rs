@@ -12,6 +12,7 @@
 
 mod ending;
 mod error;
+pub mod format_2;
 mod layout;
 mod member;
 mod network;

@@ -98,7 +98,9 @@ impl<'a> Replay<'a> {
             next = next + blocks.len() as u64;
             let write = match proof {
                 // The old program verified it, and only this validator can have written its record.
-                Some(proof) => Write::Commit(Verified::assume(Commit { blocks: blocks.clone(), proof })),
+                Some(proof) => {
+                    Write::Commit(Verified::assume(Commit { blocks: blocks.clone(), proof }))
+                }
                 None => Write::Blocks(blocks.clone()),
             };
             if !self.add(write, blocks, None)? {

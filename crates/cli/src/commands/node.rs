@@ -26,7 +26,7 @@ pub struct Node {
 
 impl Node {
     pub fn run(self) -> anyhow::Result<Ending> {
-        let mut config = NodeConfig::read(&self.config)?;
+        let mut config = super::upgrade::read_config(&self.config)?;
         if self.confirm_date {
             config.confirmed_date = Some(Date::of(SystemTime::now()));
         }

@@ -1,6 +1,6 @@
 //! `tidewater upgrade`, and the same work at the start of `tidewater node`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
@@ -9,8 +9,11 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 use tidewater_client::Client;
 use tidewater_node::{NodeConfig, Stopped};
-use tidewater_protocol::{Governance, GovernanceEntry, NEWEST_VERSION, Ready, WalletKey};
-use tidewater_upgrade::{Conversion, Progress, Stage, Unfinished};
+use tidewater_protocol::{
+    Governance, GovernanceEntry, NEWEST_VERSION, Outcome, Ready, ReceiptError, TransferId,
+    WalletKey,
+};
+use tidewater_upgrade::{Conversion, Progress, Stage, Unfinished, format_2};
 
 use super::terms;
 use crate::connection::Connection;
@@ -67,7 +70,10 @@ impl Upgrade {
             "gap": gap.map(|gap| gap.0),
             "handed_over": conversion.has_handover(),
         });
-        output.show(&value, format!("Converted and checked up to block {height}.\n{warning}{next}"))?;
+        output.show(
+            &value,
+            format!("Converted and checked up to block {height}.\n{warning}{next}"),
+        )?;
         Ok(if gap.is_none() || declares { Ending::Success } else { Ending::Error })
     }
 
@@ -75,9 +81,15 @@ impl Upgrade {
     async fn declare(&self, conversion: &Conversion, keys: &[WalletKey]) -> anyhow::Result<Ending> {
         let (client, is_whole) = (self.connection.client().await?, conversion.gap.is_none());
         let network = conversion.governance.network();
-        ensure!(client.network().committee().network() == network, "--genesis is of another network");
-        let governance =
-            if is_whole { conversion.governance.clone() } else { client.governance().await?.into() };
+        ensure!(
+            client.network().committee().network() == network,
+            "--genesis is of another network"
+        );
+        let governance = if is_whole {
+            conversion.governance.clone()
+        } else {
+            client.governance().await?.into()
+        };
         let raises = governance.pending_amendment().filter(|it| it.next.version == NEWEST_VERSION);
         let pending = raises.context(
             "this validator has not seen an amendment to version 2; pass one, and let it catch up",
@@ -124,7 +136,7 @@ impl Upgrade {
 
 /// Reads a validator's settings. If its data is too old to upgrade, they may be too, and the data
 /// tells which build to use.
-pub fn read_config(path: &std::path::Path) -> anyhow::Result<NodeConfig> {
+pub fn read_config(path: &Path) -> anyhow::Result<NodeConfig> {
     NodeConfig::read(path).or_else(|error| {
         tidewater_upgrade::OldFolder::open(&path.with_file_name(NodeConfig::default().data))?;
         Err(error.into())
@@ -133,7 +145,8 @@ pub fn read_config(path: &std::path::Path) -> anyhow::Result<NodeConfig> {
 
 /// Converts the rest of an old data folder. Keep what it returns for as long as the validator runs.
 pub fn before_start(config: &mut NodeConfig) -> anyhow::Result<Option<Unfinished>> {
-    let unfinished = tidewater_upgrade::prepare_start(config, &mut progress(Output { json: false }))?;
+    let unfinished =
+        tidewater_upgrade::prepare_start(config, &mut progress(Output { json: false }))?;
     if let Some(Unfinished { conversion, .. }) = &unfinished {
         if let Some(gap) = conversion.gap {
             output::note(format_args!("warning: {gap}. It will be fetched from the peers.\n"));
@@ -147,6 +160,35 @@ pub fn before_start(config: &mut NodeConfig) -> anyhow::Result<Option<Unfinished
         }
     }
     Ok(unfinished)
+}
+
+/// `receipt verify` for a network that cannot be upgraded.
+pub fn verify_format_2(
+    genesis: &format_2::Genesis,
+    file: &Path,
+    id: Option<TransferId>,
+    output: Output,
+) -> anyhow::Result<Ending> {
+    let why = match genesis.verify(crate::files::read_json(file, "a receipt")?) {
+        Ok(entry) if id.is_none_or(|id| id == entry.id) => {
+            let text = format!(
+                "{} at position {}: {}",
+                entry.id,
+                entry.position,
+                output::outcome(entry.outcome)
+            );
+            output.show(&entry, text)?;
+            return Ok(if entry.outcome == Outcome::Applied {
+                Ending::Success
+            } else {
+                Ending::Rejected
+            });
+        }
+        Ok(_) => ReceiptError::OtherTransfer,
+        Err(why) => why,
+    };
+    let value = json!({ "status": "forged", "message": why.to_string() });
+    output.show(&value, format!("NOT A VALID RECEIPT: {why}")).map(|()| Ending::Forged)
 }
 
 /// Draws a bar on a terminal, and writes a line now and then to a log.

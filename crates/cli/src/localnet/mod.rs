@@ -45,6 +45,7 @@ impl Localnet {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;
+        upgrade::refuse_too_old(&self.dir)?;
         let genesis = folder::open_or_create(&self.dir, self.validators, self.first_port)?;
         let _lock = folder::lock(&self.dir)?;
         upgrade::run(&self.dir, output)?;

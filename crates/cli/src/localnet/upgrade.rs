@@ -12,9 +12,11 @@ use crate::wallet_file;
 
 /// Members that were admitted later count too, if their folders are beside the founders'.
 pub fn run(folder: &Path, output: Output) -> anyhow::Result<()> {
-    let mut homes = folder.read_dir()?.map(|it| Ok(it?.path())).collect::<std::io::Result<Vec<_>>>()?;
+    let mut homes =
+        folder.read_dir()?.map(|it| Ok(it?.path())).collect::<std::io::Result<Vec<_>>>()?;
     homes.sort();
-    let configs: Vec<_> = homes.iter().flat_map(|it| NodeConfig::read(&it.join("node.toml"))).collect();
+    let configs: Vec<_> =
+        homes.iter().flat_map(|it| NodeConfig::read(&it.join("node.toml"))).collect();
     let mut old = Vec::new();
     for config in &configs {
         old.extend(OldFolder::open(&config.data)?.map(|_| config));
@@ -29,4 +31,10 @@ pub fn run(folder: &Path, output: Output) -> anyhow::Result<()> {
     tidewater_upgrade::end_old_protocol(&configs, &keys, &mut progress(output))
         .context("cannot upgrade the network, whose old files are unchanged")?;
     Ok(())
+}
+
+/// Its genesis would not be understood either, but its data tells which build to use.
+pub fn refuse_too_old(folder: &Path) -> anyhow::Result<()> {
+    let first = Network::config_path(folder, tidewater_protocol::ValidatorIndex(0));
+    Ok(OldFolder::open(&first.with_file_name(NodeConfig::default().data)).map(drop)?)
 }

@@ -185,7 +185,12 @@ impl Change {
                          paused by changing its keys again and again"
                     )));
                 }
-                if parameters.max_new_accounts < next.parameters.max_new_accounts {
+                let states_limit =
+                    |it: &Parameters| !crate::early::is_unstated(&it.max_new_accounts);
+                if states_limit(&next.parameters) && !states_limit(parameters) {
+                    return Err(unworkable("max_new_accounts is missing"));
+                }
+                if parameters.account_limit() < next.parameters.account_limit() {
                     return Err(unworkable(
                         "max_new_accounts cannot be lowered: accounts are never closed, so \
                          validators must keep the memory for them",

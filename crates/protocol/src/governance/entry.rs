@@ -163,6 +163,14 @@ impl GovernanceEntry {
         }
     }
 
+    pub(crate) fn is_early(&self) -> bool {
+        match self {
+            Self::Amend(it) => it.early_bytes.is_some(),
+            Self::ChangeKeys(it) => it.early_bytes.is_some(),
+            Self::GoWithout(_) | Self::Ready(_) => false,
+        }
+    }
+
     fn changes(&self) -> &[Change] {
         if let Self::Amend(amendment) = self { &amendment.document.changes } else { &[] }
     }

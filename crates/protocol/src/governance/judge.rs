@@ -37,17 +37,17 @@ impl Governance {
         now: Timestamp,
     ) -> Result<(), GovernanceError> {
         match entry {
-            GovernanceEntry::Amend(Approved { document, approvals }) => {
+            GovernanceEntry::Amend(Approved { document, approvals, .. }) => {
                 // A replay is told so, even if those who signed it have left since.
                 self.check_place(document, now)?;
                 self.check_quorum(approvals)?;
                 self.check_changes(document)
             }
-            GovernanceEntry::GoWithout(Approved { document, approvals }) => {
+            GovernanceEntry::GoWithout(Approved { document, approvals, .. }) => {
                 self.check_quorum(approvals)?;
                 self.check_go_without(document)
             }
-            GovernanceEntry::ChangeKeys(Approved { document, approvals }) => {
+            GovernanceEntry::ChangeKeys(Approved { document, approvals, .. }) => {
                 let member = document.applicant.member.governance_key;
                 if approvals.iter().all(|it| it.key != member) {
                     return Err(GovernanceError::ShortOfSignatures { signed: 0, needed: 1 });

@@ -75,7 +75,9 @@ impl Governance {
         let are_all_ready = self.key_changes.values().all(PendingKeyChange::is_ready);
         let wait =
             GATHERING_TIME + GATHERING_INTERVALS * self.configuration.parameters.batch_interval();
-        oldest.is_some_and(|since| are_all_ready || since + wait <= now)
+        oldest.is_some_and(|since| {
+            are_all_ready || self.configuration.is_early() || since + wait <= now
+        })
     }
 
     /// The changes that are ready, oldest first, without the moves that would leave less than a

@@ -59,19 +59,33 @@ pub struct Approval {
 
 /// A document, with the signatures of governance keys.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Approved<D> {
     /// What they sign.
     pub document: D,
     /// Ascending by key, and each key once.
     pub approvals: Vec<Approval>,
+    /// The document as it was signed, if that was in its [early](crate::early) layout.
+    #[borsh(skip)]
+    #[serde(skip)]
+    pub(crate) early_bytes: Option<Box<[u8]>>,
+}
+
+impl<D: BorshSerialize> BorshSerialize for Approved<D> {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        match &self.early_bytes {
+            Some(bytes) => writer.write_all(bytes)?,
+            None => self.document.serialize(writer)?,
+        }
+        BorshSerialize::serialize(&self.approvals, writer)
+    }
 }
 
 impl<D: Document> Approved<D> {
     /// With no signature yet.
     pub fn new(document: D) -> Self {
-        Self { document, approvals: Vec::new() }
+        Self { document, approvals: Vec::new(), early_bytes: None }
     }
 
     /// Adds a signature in its place, unchecked. It replaces an earlier one by the same key.
@@ -82,8 +96,19 @@ impl<D: Document> Approved<D> {
         }
     }
 
+    fn message(&self, network: NetworkId) -> Vec<u8> {
+        match &self.early_bytes {
+            Some(bytes) => [&codec::encode(&(TAG, network, D::KIND))[..], bytes].concat(),
+            None => self.document.message(network),
+        }
+    }
+
+    pub(super) fn hash(&self, network: NetworkId) -> Digest {
+        Digest::sha256(&self.message(network))
+    }
+
     pub(super) fn proofs(&self, network: NetworkId) -> Vec<KeyProof> {
-        let message: bytes::Bytes = self.document.message(network).into();
+        let message: bytes::Bytes = self.message(network).into();
         let proof = |it: &Approval| KeyProof::Ed25519(it.key, message.clone(), it.signature);
         self.approvals.iter().map(proof).collect()
     }

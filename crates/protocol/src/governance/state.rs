@@ -232,7 +232,7 @@ impl Governance {
                 let next = amendment.applied_to(&self.configuration)?;
                 self.amendment_count += 1;
                 self.amendment = (!amendment.changes.is_empty()).then(|| PendingAmendment {
-                    hash: amendment.hash(self.network),
+                    hash: approved.hash(self.network),
                     amendment,
                     next,
                     signers: approved.approvals.iter().map(|it| it.key).collect(),
@@ -245,12 +245,15 @@ impl Governance {
                 pending.excused.extend(&approved.document.members);
             }
             GovernanceEntry::ChangeKeys(approved) => {
-                let hash = approved.document.hash(self.network);
+                let hash = approved.hash(self.network);
                 let member = approved.document.applicant.member.clone();
                 let key = member.governance_key;
                 *self.key_change_counts.entry(key).or_default() += 1;
-                let is_in_place =
-                    self.configuration.member(key).is_some_and(|it| it.link_key == member.link_key);
+                let is_in_place = self.configuration.is_early()
+                    || self
+                        .configuration
+                        .member(key)
+                        .is_some_and(|it| it.link_key == member.link_key);
                 let change = PendingKeyChange {
                     hash,
                     member,

@@ -78,7 +78,8 @@ fn fetch(folder: FolderKey, archive: &Archive) -> Result<Option<Catalog>, Error>
     let name = format!("catalog-{}", key.id());
     let object = archive.read_all(&name)?.unwrap_or_default();
     let catalog = key.of_file(&name).either_copy(&object).and_then(decode);
-    let is_ours = |(all, _): &(Vec<Archived>, _)| all.first().is_some_and(|it| it.salt == folder.salt);
+    let is_ours =
+        |(all, _): &(Vec<Archived>, _)| all.first().is_some_and(|it| it.salt == folder.salt);
     Ok(catalog.filter(is_ours).map(|(mut all, checkpoint)| (all.remove(0), all, checkpoint)))
 }
 

@@ -51,9 +51,12 @@ impl OldFolder {
     pub fn open(path: &Path) -> Result<Option<Self>, Error> {
         let file = read_file(&path.join("identity"))?.unwrap_or_default();
         match file.chunks(IDENTITY_BYTES).find_map(Identity::decode) {
-            Some(Identity { format: FORMAT, network, owner, salt, secret, .. }) => {
-                Ok(Some(Self { path: path.into(), network, owner, key: FolderKey { secret, salt } }))
-            }
+            Some(Identity { format: FORMAT, network, owner, salt, secret, .. }) => Ok(Some(Self {
+                path: path.into(),
+                network,
+                owner,
+                key: FolderKey { secret, salt },
+            })),
             Some(Identity { format: format @ 1..FORMAT, .. }) => {
                 Err(Error::TooOld { path: path.into(), format, build: BUILDS[format as usize - 1] })
             }

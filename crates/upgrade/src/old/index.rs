@@ -57,7 +57,8 @@ impl Index {
         let (mut done, total) = (0, all.iter().map(|segments| segments.count).sum());
         for segments in all {
             for first in (0..segments.count).step_by(SEGMENTS_AT_ONCE) {
-                let (group, salt) = ((first..segments.count).take(SEGMENTS_AT_ONCE), segments.key.salt);
+                let (group, salt) =
+                    ((first..segments.count).take(SEGMENTS_AT_ONCE), segments.key.salt);
                 let due = unscanned(&database, salt, group).map_err(failed)?;
                 let scans = due.into_par_iter().map(|segment| scan(segments, segment));
                 let scans = scans.collect::<Result<Vec<_>, _>>()?;
@@ -114,7 +115,8 @@ fn scan(segments: &Segments, segment: u64) -> Result<Scanned, Error> {
     let file = segments.read_all(segment)?;
     let (records, is_complete) = segments.file_key(segment).scan(file.as_deref().unwrap_or(&[]));
     let needed = records.iter().filter(|record| record.key.is_needed());
-    let places = needed.map(|it| ((it.key.0, segments.key.salt, segment, it.offset), it.size_bytes));
+    let places =
+        needed.map(|it| ((it.key.0, segments.key.salt, segment, it.offset), it.size_bytes));
     let is_final = file.is_some() && is_complete && !segments.is_open(segment);
     Ok(Scanned { segment, places: places.collect(), is_final })
 }

@@ -119,15 +119,22 @@ impl OldLog {
         Ok(self.get(Key::at(Kind::Execution, height), decode)?.map(|(_, results)| results))
     }
 
-    fn get<T>(&mut self, key: Key, decode: impl Fn(&[u8]) -> Option<T>) -> Result<Option<T>, Error> {
+    fn get<T>(
+        &mut self,
+        key: Key,
+        decode: impl Fn(&[u8]) -> Option<T>,
+    ) -> Result<Option<T>, Error> {
         let copies = self.index.copies(key).map_err(|it| Error::in_index(&self.index_path, it))?;
         let is_believed = |it: &&Segments| key.is(Kind::Batch) || key.height() <= it.last_height;
         for segments in self.segments.iter().filter(is_believed) {
             for copy in copies.iter().filter(|copy| copy.salt == segments.key.salt) {
                 let Location { segment, offset, size_bytes, .. } = *copy;
-                let bytes = segments.read(segment, offset..offset + size_bytes, &mut self.windows)?;
+                let bytes =
+                    segments.read(segment, offset..offset + size_bytes, &mut self.windows)?;
                 let record = segments.file_key(segment).record(&bytes, offset);
-                if let Some(value) = record.filter(|it| it.key == key).and_then(|it| decode(it.body?)) {
+                if let Some(value) =
+                    record.filter(|it| it.key == key).and_then(|it| decode(it.body?))
+                {
                     return Ok(Some(value));
                 }
             }

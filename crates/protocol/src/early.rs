@@ -1,0 +1,109 @@
+//! The signed bytes of *early* networks: those founded before `max_new_accounts` existed.
+//!
+//! Their genesis, handovers and amendments lack that parameter, and their key changes lack
+//! `is_stolen_or_lost`. The network id and every signature rest on those bytes, so they stay.
+
+use std::io::{self, Read};
+
+use borsh::BorshDeserialize;
+use serde::{Deserialize, Deserializer, de};
+
+use crate::{
+    Amendment, Approved, Change, Configuration, GovernanceEntry, KeyChange, Parameters, codec,
+};
+
+/// Stands for a `max_new_accounts` that is not stated. No configuration could have this limit.
+pub(crate) const UNSTATED: u32 = u32::MAX;
+/// What that means from version 2 on.
+const LIMIT_UNLESS_STATED: u32 = 500_000;
+
+/// The tags of an action that governs, and of its entry.
+const AMEND: [u8; 2] = [3, 0];
+const CHANGE_KEYS: [u8; 2] = [3, 2];
+const SET_PARAMETERS: u8 = 5;
+const PARAMETERS_BYTES: usize = 52;
+
+impl Parameters {
+    /// The most accounts that credits may open in each currency (E20).
+    pub fn account_limit(&self) -> u32 {
+        if is_unstated(&self.max_new_accounts) {
+            LIMIT_UNLESS_STATED
+        } else {
+            self.max_new_accounts
+        }
+    }
+}
+
+impl Configuration {
+    /// Whether an early build ran this epoch. A few of its rules of execution differed.
+    pub fn is_early(&self) -> bool {
+        self.version == 1 && is_unstated(&self.parameters.max_new_accounts)
+    }
+}
+
+pub(crate) fn unstated() -> u32 {
+    UNSTATED
+}
+
+pub(crate) fn is_unstated(limit: &u32) -> bool {
+    *limit == UNSTATED
+}
+
+pub(crate) fn read_stated<'de, D: Deserializer<'de>>(json: D) -> Result<u32, D::Error> {
+    let limit = Some(<u32 as Deserialize>::deserialize(json)?).filter(|it| !is_unstated(it));
+    limit.ok_or_else(|| de::Error::custom("max_new_accounts is too large"))
+}
+
+impl BorshDeserialize for Configuration {
+    /// The limit is followed by the number of currencies. Without it, that number is in its place,
+    /// and is followed by a code of three letters. There are not so many codes as that would count.
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let version = u32::deserialize_reader(reader)?;
+        let mut parameters = Parameters::read_all(reader)?;
+        let mut read_ahead = Vec::from(<[u8; 4]>::deserialize_reader(reader)?);
+        if read_ahead[2].is_ascii_uppercase() {
+            let count = std::mem::replace(&mut parameters.max_new_accounts, UNSTATED);
+            read_ahead.splice(..0, count.to_le_bytes());
+        } else if is_unstated(&parameters.max_new_accounts) {
+            return Err(codec::second_encoding());
+        }
+        let (currencies, validators) =
+            BorshDeserialize::deserialize_reader(&mut read_ahead.as_slice().chain(reader))?;
+        Ok(Self { version, parameters, currencies, validators })
+    }
+}
+
+/// Reads an action that holds an amendment or a key change in its early layout.
+pub(crate) fn decode_entry(action: &[u8]) -> Option<GovernanceEntry> {
+    match action.split_first_chunk()? {
+        (&AMEND, bytes) => approved(bytes, read_amendment).map(GovernanceEntry::Amend),
+        (&CHANGE_KEYS, bytes) => approved(bytes, read_key_change).map(GovernanceEntry::ChangeKeys),
+        _ => None,
+    }
+}
+
+fn approved<D>(bytes: &[u8], read: fn(&mut &[u8]) -> io::Result<D>) -> Option<Approved<D>> {
+    let mut rest = bytes;
+    let document = read(&mut rest).ok()?;
+    let early_bytes = Some(bytes[..bytes.len() - rest.len()].into());
+    Some(Approved { document, approvals: codec::decode(rest).ok()?, early_bytes })
+}
+
+fn read_amendment(bytes: &mut &[u8]) -> io::Result<Amendment> {
+    let (number, previous, expiry, count) = <(_, _, _, u32)>::deserialize_reader(bytes)?;
+    let changes = (0..count).map(|_| read_change(bytes)).collect::<Result<_, _>>()?;
+    Ok(Amendment { number, previous, expiry, changes })
+}
+
+fn read_change(bytes: &mut &[u8]) -> io::Result<Change> {
+    if bytes.first() != Some(&SET_PARAMETERS) {
+        return Change::deserialize_reader(bytes);
+    }
+    let early = <[u8; 1 + PARAMETERS_BYTES]>::deserialize_reader(bytes)?;
+    Change::try_from_slice(&codec::encode(&(early, UNSTATED)))
+}
+
+fn read_key_change(bytes: &mut &[u8]) -> io::Result<KeyChange> {
+    let (sequence, applicant) = BorshDeserialize::deserialize_reader(bytes)?;
+    Ok(KeyChange { sequence, applicant, is_stolen_or_lost: false })
+}
