@@ -11,7 +11,6 @@ use super::entry::{GovernanceEntry, Ready};
 use super::error::GovernanceError;
 use super::judge::Declaration;
 use super::key_changes::PendingKeyChange;
-use super::proof::Document;
 use crate::{
     BlockResults, Committee, Configuration, Digest, Epoch, Handover, LinkKey, Member, NetworkId,
     PublicKey, Timestamp,
