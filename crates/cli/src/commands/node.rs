@@ -56,7 +56,8 @@ pub struct AcceptLoss {
 
 impl AcceptLoss {
     pub fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let config = NodeConfig::read(&self.config)?;
+        let mut config = NodeConfig::read(&self.config)?;
+        let _old_files = super::upgrade::before_start(&mut config)?;
         let epoch = tidewater_node::accept_loss(&config, self.newest_handover)?;
         let text = format!(
             "From its next start, this validator signs in epoch {epoch} as if it had forgotten nothing."

@@ -68,7 +68,7 @@ impl Upgrade {
             "old": true,
             "height": height,
             "gap": gap.map(|gap| gap.0),
-            "handed_over": conversion.has_handover(),
+            "handover": conversion.epochs.hashes().last().filter(|_| conversion.has_handover()),
         });
         output.show(
             &value,

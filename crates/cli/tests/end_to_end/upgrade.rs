@@ -1,0 +1,234 @@
+//! Networks that real earlier builds wrote (`samples/old`) carry on under this one.
+
+use std::fs;
+use std::net::{Ipv4Addr, UdpSocket};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use serde_json::Value;
+
+use crate::harness::{ALICE, Folder, Process, curl, eventually};
+
+const MARIA: &str = "localnet/wallets/maria.key";
+const HALTED: &str = "0ee91255-halted";
+
+/// Waits until no other test uses the ports that a sample's genesis names.
+pub fn take_turn(first_port: u16) -> UdpSocket {
+    loop {
+        match UdpSocket::bind((Ipv4Addr::LOCALHOST, first_port)) {
+            Ok(turn) => return turn,
+            Err(error) => assert_eq!(error.kind(), std::io::ErrorKind::AddrInUse),
+        }
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+fn unpack(sample: &str) -> Folder {
+    let (folder, mut tar) = (Folder::new(), Command::new("tar"));
+    let path = format!("{}/../../samples/old/{sample}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+    tar.args(["--no-same-owner", "-xf", &path]).current_dir(folder.path(""));
+    assert!(tar.status().unwrap().success());
+    folder
+}
+
+fn config(member: usize) -> String {
+    format!("--config localnet/validator-{member}/node.toml")
+}
+
+fn home(folder: &Folder, member: usize, name: &str) -> PathBuf {
+    folder.path(format!("localnet/validator-{member}/{name}"))
+}
+
+fn upgrade(folder: &Folder, member: usize, code: i32) -> Value {
+    folder.run(&format!("--json upgrade {}", config(member))).json(code)
+}
+
+fn start(folder: &Folder, member: usize) -> Process {
+    let mut node =
+        folder.command(&format!("node --exit-with-stdin --confirm-date {}", config(member)));
+    Process(node.env("RUST_LOG", "warn").stdin(Stdio::piped()).spawn().unwrap())
+}
+
+fn wait_for(page: &str, member: usize) {
+    let url = format!("http://127.0.0.1:{}/{page}", 6802 + 3 * member);
+    eventually(&format!("{url} answers"), || curl(&url, &[], None).0 == 200);
+}
+
+/// The names and bytes of the files right inside a folder.
+fn files(folder: &Path) -> Vec<(String, Vec<u8>)> {
+    let entries = fs::read_dir(folder).unwrap().map(Result::unwrap);
+    let read =
+        |it: fs::DirEntry| Some((it.file_name().into_string().ok()?, fs::read(it.path()).ok()?));
+    let mut files: Vec<_> = entries.filter_map(read).collect();
+    files.sort();
+    files
+}
+
+/// Spoils the header of each record in the folder's segments that has such a kind and number.
+fn spoil(folder: &Path, is_chosen: impl Fn(u8, u64) -> bool) -> usize {
+    let mut count = 0;
+    for (name, mut bytes) in files(folder).into_iter().filter(|it| it.0.starts_with("segment-")) {
+        let mut at = 0;
+        while let Some(&header) = bytes.get(at..).and_then(<[u8]>::first_chunk::<64>) {
+            if is_chosen(header[0], u64::from_be_bytes(header[1..9].try_into().unwrap())) {
+                (bytes[at + 63], count) = (!header[63], count + 1);
+            }
+            let padding_bytes = u16::from_le_bytes([header[42], header[43]]);
+            let body_bytes = u32::from_le_bytes(header[44..48].try_into().unwrap());
+            at += 64 + usize::from(padding_bytes) + body_bytes as usize;
+        }
+        fs::write(folder.join(name), bytes).unwrap();
+    }
+    count
+}
+
+/// All that the old build answered still holds, its outbox pays nothing again, and payments go on.
+fn assert_carries_on(folder: &Folder) {
+    let old: Value = serde_json::from_str(&folder.read("answers.json")).unwrap();
+    let pay = |terms: &str| {
+        folder
+            .run(&format!("--json send --from {ALICE} --to {MARIA} --amount 10.50 {terms}"))
+            .json(0)
+    };
+    let entry_of = |verdict: &Value| verdict["receipt"]["inclusion"]["entry"].clone();
+    for name in ["first", "last"] {
+        let again = pay(&format!("--reference {}", name.to_uppercase()));
+        let saved = folder.run(&format!("--json receipt verify {name}.json")).json(0);
+        assert_eq!(entry_of(&again), entry_of(&saved));
+    }
+    for (name, amount) in old["balances"].as_object().unwrap() {
+        let amount = amount.as_str().unwrap().parse().unwrap();
+        folder.assert_balance(&format!("localnet/wallets/{name}.key"), amount);
+    }
+    assert_eq!(folder.run(&format!("statement --csv {MARIA}")).output, old["statement"]);
+    pay("");
+    for member in 0..4 {
+        let log = folder.run(&format!("--json log --limit 10000 --validator {member}")).output;
+        let log: Vec<_> =
+            log.lines().map(|it| entry_of(&serde_json::from_str(it).unwrap())).collect();
+        assert!(log.starts_with(old["entries"].as_array().unwrap()));
+        folder.run(&format!("--json audit --validator {member}")).json(0);
+    }
+}
+
+/// Validator 0 has archived segments, 1 has inherited an archive, 2 has been restored from a backup,
+/// and 3 was stopped before the handover.
+#[test]
+fn every_kind_of_folder_converts_and_passes_an_audit_and_no_old_file_changes() {
+    let folder = unpack(HALTED);
+    let finished = upgrade(&unpack(HALTED), 0, 0);
+    for member in 0..4 {
+        let before = files(&home(&folder, member, "data"));
+        let converted = upgrade(&folder, member, 0);
+        assert_eq!(converted["handover"].is_null(), member == 3);
+        assert_eq!(converted == finished, member < 3);
+        assert_eq!(upgrade(&folder, member, 0), converted);
+        folder.run(&format!("--json audit {}", config(member))).json(0);
+        let after = files(&home(&folder, member, "data"));
+        assert!(before.iter().all(|file| after.contains(file)));
+    }
+}
+
+#[test]
+fn the_archives_catalog_stands_in_for_lost_small_files() {
+    let folder = unpack(HALTED);
+    for (member, name) in [(1, "data/inherited"), (2, "data/versions")] {
+        fs::remove_file(home(&folder, member, name)).unwrap();
+        assert_eq!(upgrade(&folder, member, 0), upgrade(&folder, 0, 0));
+    }
+}
+
+#[test]
+fn a_conversion_reports_a_gap_while_the_archive_is_away_and_carries_on_once_it_is_back() {
+    let folder = unpack(HALTED);
+    let [archive, away] = ["archive", "away"].map(|name| home(&folder, 0, name));
+    fs::rename(&archive, &away).unwrap();
+    fs::create_dir(&archive).unwrap();
+    assert_eq!(upgrade(&folder, 0, 1)["gap"], 1);
+    fs::remove_dir_all(&archive).unwrap();
+    fs::rename(&away, &archive).unwrap();
+    assert_eq!(upgrade(&folder, 0, 0), upgrade(&folder, 1, 0));
+}
+
+#[test]
+fn another_validators_folder_is_refused_untouched() {
+    let folder = unpack(HALTED);
+    fs::copy(home(&folder, 1, "validator.key"), home(&folder, 0, "validator.key")).unwrap();
+    folder.run(&format!("upgrade {}", config(0))).assert_fails_with("another validator");
+    assert!(!home(&folder, 0, "data/upgrade").exists());
+}
+
+/// To unpack the marks is to restore them from a backup, so the operators must vouch for them.
+fn accept_loss(folder: &Folder, members: std::ops::Range<usize>) {
+    let handover = upgrade(folder, 0, 0)["handover"].as_str().unwrap().to_owned();
+    for config in members.map(config) {
+        folder.run(&format!("--json accept-loss {config} --newest-handover {handover}")).json(0);
+    }
+}
+
+#[test]
+fn a_halted_network_carries_on_with_a_member_that_has_a_gap_and_one_that_missed_the_end() {
+    let (_turn, folder) = (take_turn(6800), unpack(HALTED));
+    let before = files(&home(&folder, 0, "data"));
+    assert!(spoil(&home(&folder, 2, "data"), |kind, _| kind == 1) > 0);
+    assert!(upgrade(&folder, 2, 1)["gap"].is_u64());
+    accept_loss(&folder, 0..3);
+    let mut nodes: Vec<_> = (0..4).map(|member| start(&folder, member)).collect();
+    (0..4).for_each(|member| wait_for("whole", member));
+    assert_carries_on(&folder);
+    assert!(files(&home(&folder, 0, "data/before-upgrade")) == before);
+
+    nodes.truncate(3);
+    let _restarted = start(&folder, 3);
+    wait_for("whole", 3);
+    assert!(home(&folder, 3, "data/before-upgrade").exists());
+}
+
+#[test]
+fn localnet_keeps_a_payment_whose_block_only_the_voting_logs_hold() {
+    let (_turn, folder) = (take_turn(6820), unpack("0ee91255-localnet"));
+    let saved: Value = serde_json::from_str(&folder.read("last.json")).unwrap();
+    let last = saved["receipt"]["results"]["statement"]["height"].as_u64().unwrap();
+    let is_of_the_commit = |kind, height| (3..=6).contains(&kind) && height >= last;
+    assert!(
+        (0..4).map(|it| spoil(&home(&folder, it, "data"), is_of_the_commit)).sum::<usize>() > 0
+    );
+    drop(folder.localnet(4));
+    let _network = folder.localnet(4);
+    assert_carries_on(&folder);
+}
+
+#[test]
+fn localnet_refuses_to_drop_a_block_that_every_member_has_lost() {
+    let folder = unpack("0ee91255-localnet");
+    (0..4).for_each(|member| _ = spoil(&home(&folder, member, "data"), |kind, _| kind == 1));
+    folder.run("localnet").assert_fails_with("no member's folder or archive holds all of block");
+    assert!(!home(&folder, 0, "data/before-upgrade").exists());
+}
+
+#[test]
+fn localnet_upgrades_a_network_whose_genesis_has_no_limit_on_accounts() {
+    let (_turn, folder) = (take_turn(6840), unpack("eaedd3b-localnet"));
+    folder.run("--json receipt verify last.json").json(0);
+    let _network = folder.localnet(4);
+    assert_carries_on(&folder);
+}
+
+#[test]
+fn a_network_of_format_2_names_its_build_and_its_receipts_verify() {
+    let folder = unpack("77cd891-format-2");
+    let before = files(&home(&folder, 0, "data"));
+    for command in
+        ["localnet", "status", &format!("upgrade {}", config(0)), &format!("node {}", config(0))]
+    {
+        folder.run(command).assert_fails_with("commit 77cd891");
+    }
+    assert!(files(&home(&folder, 0, "data")) == before);
+
+    assert_eq!(folder.run("--json receipt verify last.json").json(0)["outcome"], "applied");
+    let mut forged: Value = serde_json::from_str(&folder.read("last.json")).unwrap();
+    forged["receipt"]["results"]["statement"]["timestamp"] = 1.into();
+    folder.write("last.json", forged.to_string());
+    assert_eq!(folder.run("--json receipt verify last.json").json(7)["status"], "forged");
+}
