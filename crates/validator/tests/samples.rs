@@ -13,8 +13,8 @@ const NESTED: [[u8; 2]; 2] = [[4, 0], [4, 1]];
 /// The kind and the bytes of every stored message.
 fn samples() -> Vec<(String, Vec<u8>)> {
     let mut samples = Vec::new();
-    for release in fs::read_dir(SAMPLES).unwrap() {
-        let text = fs::read_to_string(release.unwrap().path().join("messages.txt")).unwrap();
+    for release in fs::read_dir(SAMPLES).unwrap().flatten().filter(|it| it.file_name() != "old") {
+        let text = fs::read_to_string(release.path().join("messages.txt")).unwrap();
         let lines = text.lines().map(|line| line.split_once(' ').unwrap());
         samples.extend(lines.map(|(kind, hex)| (kind.into(), hex::decode(hex).unwrap())));
     }

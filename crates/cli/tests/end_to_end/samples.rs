@@ -15,7 +15,8 @@ const CONFIG: &str = "localnet/validator-0/node.toml";
 
 fn releases() -> Vec<PathBuf> {
     let samples = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../samples")).unwrap();
-    let releases: Vec<_> = samples.map(|release| release.unwrap().path()).collect();
+    let folders = samples.map(|release| release.unwrap().path());
+    let releases: Vec<_> = folders.filter(|it| !it.ends_with("old")).collect();
     assert!(!releases.is_empty());
     releases
 }
