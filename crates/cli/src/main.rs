@@ -19,7 +19,7 @@ use clap::{Parser, Subcommand};
 
 use crate::commands::{
     account, audit, credential, evidence, node, pay, payment, read, receipt, replace_archive,
-    upgrade, wallet,
+    signer, upgrade, wallet,
 };
 use crate::output::{Ending, Output};
 
@@ -75,6 +75,8 @@ enum Command {
     Evidence(evidence::Evidence),
     /// Run one validator.
     Node(node::Node),
+    /// Run a validator's signer, which holds its voting key on another machine.
+    Signer(signer::Signer),
     /// Let a stopped validator sign again although its data folder is old or its mark is lost.
     ///
     /// This is the last resort when more than f validators have forgotten and the network stands
@@ -119,6 +121,7 @@ fn run(command: Command, output: Output) -> anyhow::Result<Ending> {
         Command::Audit(command) => command.run(output),
         Command::Evidence(command) => command.run(output),
         Command::Node(command) => command.run(),
+        Command::Signer(command) => command.run(output),
         Command::AcceptLoss(command) => command.run(output),
         Command::ReplaceArchive(command) => command.run(output),
         Command::Upgrade(command) => command.run(output),

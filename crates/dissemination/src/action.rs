@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Batch, BatchDigest, Certificate, Now, Recipients, Uptime, ValidatorIndex, Verified,
+    Batch, BatchDigest, BatchHeader, Certificate, Now, Recipients, Uptime, ValidatorIndex, Verified,
 };
 
 use crate::job::Work;
@@ -22,6 +22,8 @@ pub enum Action {
     },
     /// Run a job on any thread, and pass what it returns to `on_outcome`.
     Run(Job),
+    /// Have the signer sign a header, and pass its answer to `on_signed`.
+    Sign(BatchHeader),
     /// Write a batch and sync it, then call `on_stored` or `on_store_failed`.
     Store(Batch),
     /// Read one of our own batches back, and pass it to `on_loaded` if it is there.

@@ -112,6 +112,15 @@ impl Holdings {
         self.usage.get(&(self.epoch, author)).copied().unwrap_or_default()
     }
 
+    pub fn uncertified_of(&self, author: ValidatorIndex) -> Vec<BatchDigest> {
+        let is_wanted = |it: &Holding| {
+            (it.header.epoch, it.header.author, it.stage())
+                == (self.epoch, author, Stage::Uncertified)
+        };
+        let digests = self.by_expiry.iter().map(|&(_, digest)| digest);
+        digests.filter(|digest| self.get(digest).is_some_and(is_wanted)).collect()
+    }
+
     pub fn stored_and_unexecuted(&self) -> Vec<BatchHeader> {
         let held = self.batches.values().filter(|it| it.is_stored() && it.stage < Stage::Executed);
         let mut headers: Vec<_> = held.map(|holding| holding.header).collect();

@@ -4,8 +4,8 @@ use std::fmt;
 use std::sync::{Arc, Weak};
 
 use tidewater_protocol::{
-    Batch, BatchDigest, BatchError, BatchHeader, Certificate, Certified, Committee, Signature,
-    Signer, SignerSet, Tally, Transfer, TransferId, ValidatorIndex, Verified,
+    Batch, BatchDigest, BatchError, BatchHeader, Certificate, Certified, Committee, SignerSet,
+    Tally, Transfer, TransferId, ValidatorIndex, Verified,
 };
 
 use crate::Parcel;
@@ -19,16 +19,14 @@ pub struct Job(pub(crate) Work);
 pub struct Outcome(pub(crate) Finding);
 
 pub(crate) enum Work {
-    /// Check a pushed batch, if that is still wanted, and sign it if it is sound.
+    /// Check a pushed batch, if that is still wanted.
     Check {
         header: BatchHeader,
         batch: Weak<Batch>,
-        signer: Arc<dyn Signer>,
+        me: ValidatorIndex,
         /// Whether a joint check has already found its client signatures good.
         is_well_signed: bool,
     },
-    /// Sign a batch that needs no check.
-    Sign { header: BatchHeader, signer: Arc<dyn Signer> },
     /// Turn full tallies into certificates.
     Assemble(Vec<Tally<BatchHeader>>),
     /// Check transfers that a peer handed to us. Together they may count as `reserved_bytes`, and
@@ -40,8 +38,7 @@ pub(crate) enum Work {
 
 #[derive(Debug)]
 pub(crate) enum Finding {
-    Checked { header: BatchHeader, verdict: Option<Result<Signature, BatchError>> },
-    Signed { digest: BatchDigest, signature: Signature },
+    Checked { header: BatchHeader, verdict: Option<Result<(), BatchError>> },
     Assembled(Assembled),
     ParcelChecked { from: ValidatorIndex, reserved_bytes: u64, verdict: ParcelVerdict },
     Listed { digest: BatchDigest, ids: Vec<TransferId> },
@@ -71,16 +68,10 @@ impl Job {
     pub fn run(self, committee: &Committee) -> Outcome {
         let has_unchecked_signatures = self.unchecked_signatures() > 0;
         Outcome(match self.0 {
-            Work::Check { header, batch, signer, .. } => {
-                let sign = |()| signer.share(committee, &header).signature;
-                let judge =
-                    |it: Arc<Batch>| check(&it, committee, has_unchecked_signatures).map(sign);
+            Work::Check { header, batch, .. } => {
+                let judge = |it: Arc<Batch>| check(&it, committee, has_unchecked_signatures);
                 Finding::Checked { header, verdict: batch.upgrade().map(judge) }
             }
-            Work::Sign { header, signer } => Finding::Signed {
-                digest: header.digest(),
-                signature: signer.share(committee, &header).signature,
-            },
             Work::Assemble(tallies) => Finding::Assembled(assemble(tallies, committee)),
             Work::CheckParcel { from, parcel, reserved_bytes, largest_bytes } => {
                 let verdict = if fits(&parcel, reserved_bytes, largest_bytes) {
@@ -103,7 +94,7 @@ impl Job {
         match &self.0 {
             Work::Check { header, .. } => Some(header.author),
             Work::CheckParcel { from, .. } => Some(*from),
-            Work::Sign { .. } | Work::Assemble(_) | Work::List(_) => None,
+            Work::Assemble(_) | Work::List(_) => None,
         }
     }
 
@@ -111,7 +102,6 @@ impl Job {
     pub fn kind(&self) -> &'static str {
         match self.0 {
             Work::Check { .. } => "check-batch",
-            Work::Sign { .. } => "sign-batch",
             Work::Assemble(_) => "assemble-certificates",
             Work::CheckParcel { .. } => "check-parcel",
             Work::List(_) => "list-batch",

@@ -15,8 +15,8 @@ impl Job {
     /// At most how many client signatures [`Self::check_jointly`] could take off this job.
     pub fn unchecked_signatures(&self) -> usize {
         match &self.0 {
-            Work::Check { header, signer, is_well_signed: false, .. }
-                if !header.excused.contains(signer.index()) =>
+            Work::Check { header, me, is_well_signed: false, .. }
+                if !header.excused.contains(*me) =>
             {
                 header.weight as usize
             }
@@ -63,7 +63,7 @@ mod tests {
         let batches = batches.map(Arc::new);
         let mut jobs = batches.each_ref().map(|batch| {
             let (header, batch) = (*batch.header(), Arc::downgrade(batch));
-            Job(Work::Check { header, batch, signer: network.signer(ME), is_well_signed: false })
+            Job(Work::Check { header, batch, me: ME, is_well_signed: false })
         });
         Job::check_jointly(jobs.iter_mut(), &network.committee);
         jobs.map(|job| match (job.unchecked_signatures(), job.run(&network.committee).0) {

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
-use tidewater_protocol::{Epoch, Epochs, codec};
+use tidewater_protocol::{Digest, Epoch, Epochs, codec};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -45,6 +45,9 @@ pub(crate) struct Greeter {
     receiver: Arc<dyn Receiver>,
     /// At least those of the roster.
     epochs: Mutex<Epochs>,
+    rosters_epochs: Mutex<Epochs>,
+    /// The hash of a handover that is known to be true.
+    pin: Mutex<Option<Digest>>,
     /// The addresses whose greetings are being answered. Each gets one at a time.
     callers: Mutex<HashSet<IpAddr>>,
     lookups: Lookups,
@@ -57,11 +60,30 @@ impl Greeter {
         receiver: Arc<dyn Receiver>,
         epochs: Epochs,
     ) -> Self {
-        let (callers, lookups) = Default::default();
-        Self { network, table, receiver, epochs: Mutex::new(epochs), callers, lookups }
+        let (callers, lookups, pin) = Default::default();
+        let (rosters_epochs, epochs) = (Mutex::new(epochs.clone()), Mutex::new(epochs));
+        Self { network, table, receiver, epochs, rosters_epochs, pin, callers, lookups }
+    }
+
+    /// What greetings have brought so far may be forged, unless it leads to `handover`.
+    pub(crate) fn pin(&self, handover: Digest) {
+        let mut epochs = self.epochs.lock();
+        *self.pin.lock() = Some(handover);
+        if !epochs.includes(handover) {
+            *epochs = self.rosters_epochs.lock().clone();
+        }
+    }
+
+    fn leads_to_pin(&self, epochs: &Epochs) -> bool {
+        self.pin.lock().is_none_or(|pin| epochs.includes(pin))
     }
 
     pub(crate) fn learn(&self, epochs: Epochs) {
+        *self.rosters_epochs.lock() = epochs.clone();
+        self.adopt(epochs);
+    }
+
+    fn adopt(&self, epochs: Epochs) {
         let mut known = self.epochs.lock();
         if epochs.newest().epoch() > known.newest().epoch() {
             *known = epochs;
@@ -152,18 +174,32 @@ impl Greeter {
             socket.write_all(&bytes).await?;
             sleep(SENDING_RATE.time_for(bytes.len() as u64)).await;
         }
+        // Short of the pin, each greeting has a chain of its own, so a forged one keeps no other out.
+        let known = self.epochs.lock().clone();
+        let mut apart = (!self.leads_to_pin(&known)).then(|| Mutex::new(known));
         for epoch in (ours.0..theirs.0).map(|before| Epoch(before).next()) {
-            self.receive(&mut socket, epoch).await?;
+            self.receive(&mut socket, epoch, apart.as_ref()).await?;
+            if let Some(pinned) = apart.take_if(|it| self.leads_to_pin(it.get_mut())) {
+                self.adopt(pinned.into_inner());
+            }
         }
         self.report();
         Ok(())
     }
 
-    async fn receive(&self, socket: &mut TcpStream, epoch: Epoch) -> io::Result<()> {
+    async fn receive(
+        &self,
+        socket: &mut TcpStream,
+        epoch: Epoch,
+        apart: Option<&Mutex<Epochs>>,
+    ) -> io::Result<()> {
         let size_bytes = socket.read_u32_le().await?.min(MAX_HANDOVER_BYTES);
         let mut bytes = Vec::new();
         socket.take(size_bytes.into()).read_to_end(&mut bytes).await?;
-        let mut epochs = self.epochs.lock();
+        let mut epochs = apart.unwrap_or(&self.epochs).lock();
+        if apart.is_none() && !self.leads_to_pin(&epochs) {
+            return Err(io::Error::other("a handover was pinned meanwhile"));
+        }
         // Another greeting may have brought it meanwhile.
         if epoch > epochs.newest().epoch() {
             let handover = codec::decode(&bytes).map_err(io::Error::other)?;

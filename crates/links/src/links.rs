@@ -85,6 +85,11 @@ impl Links {
         Ok(())
     }
 
+    /// From now on, takes only a chain of handovers that leads through the one with this hash.
+    pub fn pin(&self, handover: tidewater_protocol::Digest) {
+        self.greeter.pin(handover);
+    }
+
     /// Queues `frame` for `peer` without blocking. Returns false if it was dropped instead.
     pub fn send(&self, peer: ValidatorIndex, lane: Lane, frame: &Frame) -> bool {
         self.table.read().get(peer).is_some_and(|peer| peer.links.lane(lane).send(frame))

@@ -25,11 +25,11 @@ use crate::table::SharedTable;
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Places for handshakes beyond one for each lane of each peer.
-const SPARE_HANDSHAKES: usize = 128;
+pub(crate) const SPARE_HANDSHAKES: usize = 128;
 /// Every new connection makes the validator resend, so a peer may not have them at will.
 const MIN_CONNECTION_GAP: Duration = Duration::from_millis(250);
 /// The pause after a failed accept, which most likely means that no file descriptor is free.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+pub(crate) const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 pub(crate) struct Listener {
     pub(crate) table: SharedTable,
@@ -113,17 +113,17 @@ pub(crate) async fn serve(peer: Arc<PeerLinks>, lane: Lane, mut streams: mpsc::R
 }
 
 /// The handshakes under way, oldest first.
-struct Handshakes {
+pub(crate) struct Handshakes {
     tasks: VecDeque<(IpAddr, AbortHandle)>,
     limit: usize,
 }
 
 impl Handshakes {
-    fn new(limit: usize) -> Self {
+    pub(crate) fn new(limit: usize) -> Self {
         Self { tasks: VecDeque::new(), limit }
     }
 
-    fn insert(&mut self, address: IpAddr, task: AbortHandle) {
+    pub(crate) fn insert(&mut self, address: IpAddr, task: AbortHandle) {
         self.tasks.retain(|(_, task)| !task.is_finished());
         self.tasks.push_back((source(address), task));
         if self.tasks.len() > self.limit {

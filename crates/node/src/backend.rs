@@ -250,7 +250,7 @@ impl NodeBackend {
                 Ok(replica::Lookup::Settled(entry)) => {
                     Lookup::Settled(entry.transfer, entry.receipt)
                 }
-                Ok(replica::Lookup::Expired(it)) if seat.is_member() => {
+                Ok(replica::Lookup::Expired(it)) if seat.0.is_member() => {
                     Lookup::Expired(sign(seat, &it)?)
                 }
                 Ok(replica::Lookup::Pending) => Lookup::Pending,
@@ -265,18 +265,19 @@ impl NodeBackend {
     pub(crate) async fn read<T: Send + 'static>(
         &self,
         caller: &Caller,
-        read: impl FnOnce(&Reader, &Seat) -> Result<T, ReadError> + Send + 'static,
+        read: impl FnOnce(&Reader, &Pen) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, Unavailable> {
         let (parts, reader) = (self.0.clone(), self.0.queries.reader_for(caller));
-        caller.read(move || read(&reader, &parts.seat())).await?.map_err(explain)
+        caller.read(move || read(&reader, &Pen(parts.seat(), parts))).await?.map_err(explain)
     }
 }
 
+/// The seat that a read began in, and the way to its signer.
+pub(crate) struct Pen(pub(crate) Arc<Seat>, Arc<Parts>);
+
 /// A validator outside the committee has no signature that a client could use.
-fn sign<S: Statement>(seat: &Seat, statement: &S) -> Result<EpochShare, ReadError> {
-    seat.is_member()
-        .then(|| EpochShare::sign(&*seat.signer, &seat.committee, statement))
-        .ok_or(ReadError::Behind)
+fn sign<S: Statement>(Pen(seat, parts): &Pen, statement: &S) -> Result<EpochShare, ReadError> {
+    seat.is_member().then(|| parts.signer.sign(seat, statement)).flatten().ok_or(ReadError::Behind)
 }
 
 /// Repeats a read for a while, as long as what it wants lacks its signatures. That is so for the

@@ -44,6 +44,9 @@ pub enum NodeError {
     /// The peer links cannot start.
     #[error(transparent)]
     Links(#[from] tidewater_links::StartError),
+    /// The signer cannot be run or reached, or refuses.
+    #[error("signer: {0}")]
+    Signer(io::Error),
     /// The data folder is not this validator's, or the disk has failed.
     #[error(transparent)]
     Storage(#[from] tidewater_storage::Error),

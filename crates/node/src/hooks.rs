@@ -4,21 +4,20 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use tidewater_api::Backend;
-use tidewater_protocol::{Committee, NEWEST_VERSION, Signer};
+use tidewater_protocol::{Committee, NEWEST_VERSION, ValidatorIndex};
 use tidewater_storage::Disk;
 use tidewater_validator::Machine;
 
 use crate::clock::time_since_boot;
-use crate::setup::created_at;
-use crate::{CreatedAt, SteadyClock, WallClock};
+use crate::{SteadyClock, WallClock};
 
-/// Gets a part as the node made it, with the validator's committee and key, and returns the part
+/// Gets a part as the node made it, with the validator's committee and index, and returns the part
 /// to use instead.
-pub type Wrap<Part> = Box<dyn FnOnce(Part, &Arc<Committee>, &Arc<dyn Signer>) -> Part + Send>;
+pub type Wrap<Part> = Box<dyn FnOnce(Part, &Arc<Committee>, ValidatorIndex) -> Part + Send>;
 
 /// The same for the state machine, of which there is a new one in each epoch.
 pub type WrapMachine =
-    Box<dyn FnMut(Box<dyn Machine>, &Arc<Committee>, &Arc<dyn Signer>) -> Box<dyn Machine> + Send>;
+    Box<dyn FnMut(Box<dyn Machine>, &Arc<Committee>, ValidatorIndex) -> Box<dyn Machine> + Send>;
 
 /// The default changes nothing. The lab uses these to run liars and failing disks in real
 /// processes, so that the shipped binary needs no switch for them.
@@ -33,8 +32,6 @@ pub struct Hooks {
     pub wall_clock: WallClock,
     /// Tells how much time has truly passed.
     pub steady_clock: SteadyClock,
-    /// Tells when the mark's file was created.
-    pub created_at: CreatedAt,
     /// The newest protocol version to declare support for, and to run.
     pub newest_version: u32,
 }
@@ -47,7 +44,6 @@ impl Default for Hooks {
             backend: Box::new(|backend, _, _| backend),
             wall_clock: Arc::new(SystemTime::now),
             steady_clock: Arc::new(time_since_boot),
-            created_at,
             newest_version: NEWEST_VERSION,
         }
     }

@@ -33,8 +33,10 @@ mod queries;
 mod queues;
 mod roster;
 mod setup;
+mod signer;
 mod stopped;
 mod threads;
+mod turn_file;
 
 pub use clock::{SteadyClock, WallClock};
 pub use error::NodeError;
@@ -42,9 +44,10 @@ pub use hooks::{Hooks, Wrap, WrapMachine};
 pub use loss::accept_loss;
 pub use memory::MemoryPlan;
 pub use node::Node;
-pub use process::{allow_huge_pages, run};
+pub use process::{allow_huge_pages, run, run_signer};
 pub use setup::{
-    AdminConfig, CreatedAt, Date, FileError, LogConfig, LogFormat, Network, NetworkPlan,
-    NodeConfig, PeersConfig, Resources, ScrubConfig, Site, SnapshotsConfig, ValidatorKeys,
+    AdminConfig, Custody, Date, FileError, LogConfig, LogFormat, Network, NetworkPlan, NodeConfig,
+    PeersConfig, Resources, ScrubConfig, SignerConfig, Site, SnapshotsConfig, ValidatorKeys,
+    set_up_signer,
 };
 pub use stopped::Stopped;

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use tidewater_protocol::{Digest, Epoch, Epochs};
+use tidewater_signer::{Reply, Request};
 use tidewater_storage::Folder;
-use tidewater_validator::Mark;
+use tidewater_validator::{Anchor, Mark};
 
 use crate::node::open_store;
-use crate::setup::{Identity, created_at};
+use crate::setup::{Custody, Identity};
 use crate::{NodeConfig, NodeError};
 
 /// Lets a stopped validator sign again from whatever its data folder holds, although it may have
@@ -19,16 +20,26 @@ use crate::{NodeConfig, NodeError};
 pub fn accept_loss(config: &NodeConfig, newest: Digest) -> Result<Epoch, NodeError> {
     let (identity, _) = Identity::read(config)?;
     let store = open_store(Arc::new(Folder::open(&config.data)?), &identity, config, 0)?;
-    let mark = identity.open_mark(config, true, created_at)?;
-    let (epoch, founders) = (store.epoch(), &identity.founders);
-    let held = Epochs::assume(founders.clone(), store.handovers()).hashes().last();
-    let held = held.unwrap_or(founders.genesis_hash());
-    if mark.at_least() >= Mark::entering(epoch.next()) {
+    let (keys, founders) = (identity.keyring.first(), &identity.founders);
+    let (custody, epoch) = (Custody::open(config, keys)?, store.epoch());
+    let seat = identity.seat_in(Epochs::assume(founders.clone(), store.handovers()));
+    let mark_after = |request| match custody.call(founders.network(), &seat.keys, &request)? {
+        Reply::Status(status, _) => Ok(status.mark),
+        _ => Err(NodeError::Signer(std::io::Error::other("it has shown no mark"))),
+    };
+    let held = seat.epochs.hashes().last().unwrap_or(founders.genesis_hash());
+    let mark = mark_after(Request::Status)?;
+    if mark.epoch > epoch {
         return Err(NodeError::EndedEpoch(epoch));
     }
     if held != newest {
         return Err(NodeError::OtherHandover(epoch, held));
     }
-    mark.set(Mark::entering(epoch))?;
+    let anchor = Anchor::of(&seat.epochs);
+    if !mark.anchor.is_in(&seat.epochs)
+        || mark_after(Request::AcceptLoss(anchor))? != Mark::entering(anchor)
+    {
+        return Err(tidewater_storage::Error::Forked(seat.committee.root().height).into());
+    }
     Ok(epoch)
 }

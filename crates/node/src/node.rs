@@ -10,7 +10,7 @@ use tidewater_api::{Backend, SpareCpu};
 use tidewater_protocol::Epochs;
 use tidewater_replica::{Keeper, LogWriter, Replica, VoteWriter};
 use tidewater_storage::{Disk, Folder, Options, Store};
-use tidewater_validator::Status;
+use tidewater_validator::{Contact, Status};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
@@ -24,8 +24,10 @@ use crate::parts::{Parts, guests_of};
 use crate::ports::Ports;
 use crate::queries::{Progress, Queries};
 use crate::roster::Rosters;
-use crate::setup::{Identity, store_trusted_handovers};
+use crate::setup::{Custody, Identity, store_trusted_handovers};
+use crate::signer::Signer;
 use crate::threads::{self, Core, Decoder, Machines, Priority, ThreadGroup};
+use crate::turn_file::TurnFile;
 use crate::{Hooks, MemoryPlan, NodeConfig, NodeError, admin};
 
 /// The most threads in each pool. More would check signatures faster than the one executor can use
@@ -59,7 +61,8 @@ impl Node {
         let founding = identity.seat_in(Epochs::new(identity.founders.clone()));
         // The folder's lock comes before the ports, because it tells a second process more.
         let folder = Arc::new(Folder::open(&config.data)?);
-        let disk = (hooks.disk)(folder, &founding.committee, &founding.signer);
+        let disk = (hooks.disk)(folder, &founding.committee, founding.me());
+        let custody = Custody::open(config, identity.keyring.first())?;
         let memory = plan_memory(&disk, &identity, config, opening_balances.iter().len())?;
         let cores = config.resources.planned_cores().ceil() as usize;
         let runtime = client_runtime(cores).map_err(NodeError::System)?;
@@ -70,23 +73,23 @@ impl Node {
         let settings = tidewater_replica::Config { snapshot_interval_bytes };
         let Replica { mut restored, votes, writer, executor, reader, keeper } =
             Replica::open(store.clone(), founding.committee, &opening_balances, settings)?;
-        let mark = identity.open_mark(config, restored.has_history(), hooks.created_at)?;
-        let (mark, seat) = (Arc::new(mark), Arc::new(identity.seat_in(reader.epochs())));
-        let (committee, signer) = (seat.committee.clone(), seat.signer.clone());
+        let seat = Arc::new(identity.seat_in(reader.epochs()));
+        let (committee, me) = (seat.committee.clone(), seat.me());
         let guests = guests_of(&seat, &reader).len();
         let evidence = EvidenceLocker::open(disk, &committee).map_err(NodeError::System)?;
         let clocks = (hooks.steady_clock, hooks.wall_clock);
         let clock = Arc::new(Clock::new(clocks, &restored, &seat, config.confirmed_date));
-        let turn_ends_at = mark.on_start(clock.now().ledger)?;
-        restored.carryover.hold_turn_until(turn_ends_at.map(|it| clock.now().uptime_at(it)));
+        let turn = TurnFile::open(&config.data, clock.now().ledger)?;
+        restored.carryover.hold_turn_until(turn.ends_at().map(|it| clock.now().uptime_at(it)));
         let (settings, newest_version) = (validator_settings(config), hooks.newest_version);
         let mut machines =
-            Machines { settings, wrap: hooks.machine, newest_version, mark: mark.clone() };
+            Machines { settings, wrap: hooks.machine, newest_version, signer: Contact::Unheard };
         let memory = memory.for_epoch(&seat.epochs, guests, restored.executed_timestamp);
         let machine = machines.make(&seat, &memory, restored, clock.now());
 
         let made = runtime.block_on(async { before_joining() }).map_err(NodeError::System)?;
         let (mailboxes, metrics) = <(Arc<Mailboxes>, Arc<Metrics>)>::default();
+        let signer = Signer::connect(custody, &seat, &mailboxes, &metrics)?;
         let (publisher, progress) = watch::channel(Progress::new(Status::default(), false));
         let queries = Queries::new(reader, progress, &clock, runtime.handle().clone());
         let admission = Admission::new(seat.me(), committee.parameters(), memory.sizes.admission);
@@ -111,7 +114,8 @@ impl Node {
             links,
             admission,
             evidence,
-            mark,
+            signer,
+            turn,
             queries,
             store,
         });
@@ -120,12 +124,10 @@ impl Node {
         let mut group = ThreadGroup::new(parts.clone());
         group.spawn("core", |parts| Core::new((machine, machines), parts, publisher).run())?;
         spawn_disk_threads(&mut group, votes, writer, keeper, config)?;
-        group.spawn("receipts", |parts| parts.admission.hand_out_receipts())?;
-        group.spawn("membership", threads::tend_membership)?;
         spawn_workers(&mut group, config.resources.planned_cores(), ports.api.spare_cpu())?;
 
         let backend: Arc<dyn Backend> = Arc::new(NodeBackend(parts.clone()));
-        let backend = (hooks.backend)(backend, &committee, &signer);
+        let backend = (hooks.backend)(backend, &committee, me);
         runtime.spawn(ports.api.serve(backend, std::future::pending()));
         let admin_runtime = admin::start(ports.admin, parts.clone()).map_err(NodeError::System)?;
         log_start(config, &parts);
@@ -143,7 +145,8 @@ impl Node {
         drop(self.group);
         // It would record a turn anew.
         drop(self.admin_runtime);
-        self.parts.mark.on_stop()?;
+        self.parts.turn.on_stop()?;
+        self.parts.erase_retired_keys(&self.parts.seat());
         // Nothing depends on this, but it spares the next start some signing and fetching.
         match self.parts.store.sync() {
             Err(error) if error.is_fatal() => Err(error.into()),
@@ -227,17 +230,16 @@ fn spawn_workers(
     cores: f64,
     spare_cpu: SpareCpu,
 ) -> Result<(), NodeError> {
+    group.spawn("receipts", |parts| parts.admission.hand_out_receipts())?;
+    group.spawn("membership", threads::tend_membership)?;
     let checkers = (cores.ceil() as usize).clamp(1, MAX_WORKERS);
     group.spawn("lookout", move |parts| threads::look_out(parts, &spare_cpu, checkers))?;
     for _ in 0..checkers {
         group.spawn_at(Priority::Checks, "verifier", threads::work_urgently)?;
         group.spawn_at(Priority::Background, "checker", threads::work_in_bulk)?;
     }
-    for step in [Renewal::Signing, Renewal::Certifying] {
-        let work = move |parts: &Parts| threads::work_for_readers(parts, step, cores);
-        group.spawn_at(Priority::Checks, "renewal", work)?;
-    }
-    Ok(())
+    let work = move |parts: &Parts| threads::work_for_readers(parts, Renewal::Certifying, cores);
+    group.spawn_at(Priority::Checks, "renewal", work)
 }
 
 fn client_runtime(cores: usize) -> std::io::Result<Runtime> {

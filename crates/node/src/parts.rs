@@ -18,7 +18,9 @@ use crate::metrics::Metrics;
 use crate::ports::max_client_connections;
 use crate::queries::Queries;
 use crate::roster::Rosters;
-use crate::setup::{Identity, MarkFile, Seat};
+use crate::setup::{Identity, Seat};
+use crate::signer::Signer;
+use crate::turn_file::TurnFile;
 use crate::{MemoryPlan, NodeError};
 
 /// None of the protocol's state is here: the core thread alone owns that.
@@ -43,7 +45,8 @@ pub(crate) struct Parts {
     pub(crate) links: Links,
     pub(crate) admission: Arc<AdmissionDriver>,
     pub(crate) evidence: EvidenceLocker,
-    pub(crate) mark: Arc<MarkFile>,
+    pub(crate) signer: Signer,
+    pub(crate) turn: TurnFile,
     pub(crate) queries: Queries,
     pub(crate) store: Store,
 }
@@ -57,6 +60,7 @@ impl Parts {
     /// Moves every part but the machine and the executor on to the newest synced handover.
     pub(crate) fn enter_epoch(&self) -> Result<Arc<Seat>, NodeError> {
         let seat = Arc::new(self.identity.seat_in(self.queries.reader.epochs()));
+        self.signer.enter_epoch(&seat);
         let told = self.roster.lock();
         *self.seat.write() = seat.clone();
         let guests = guests_of(&seat, &self.queries.reader).len();
@@ -85,6 +89,14 @@ impl Parts {
         *self.memory.write() = memory;
         *told = Some((epoch, guests));
         Ok(())
+    }
+
+    /// Erases the voting keys that handovers have retired, and says whether the signer has none left.
+    pub(crate) fn erase_retired_keys(&self, seat: &Seat) -> bool {
+        if let Err(error) = self.identity.keyring.erase(|key| seat.has_retired(key)) {
+            tracing::error!(%error, "cannot erase a retired voting key; destroy that file");
+        }
+        self.signer.erase_retired(seat)
     }
 
     /// Who holds the whole history. A peer that is out of reach does not count, whatever it said.

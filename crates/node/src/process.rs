@@ -1,6 +1,8 @@
 //! What a validator needs when it is a process of its own: logs, limits and signals.
 
+use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::{self, Command};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -10,10 +12,11 @@ use std::{env, io, panic, thread};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::flag;
+use tidewater_signer::Server;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::logging::Log;
-use crate::{Hooks, Node, NodeConfig, NodeError};
+use crate::{Hooks, LogConfig, Node, NodeConfig, NodeError};
 
 /// How long a validator that has failed may take to say why. Nobody may be reading.
 const LAST_WORDS_TIMEOUT: Duration = Duration::from_secs(5);
@@ -29,6 +32,18 @@ pub fn run(config: &NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
     let ending = serve(config, hooks, &log, &is_starting);
     log.flush();
     ending.inspect_err(|_| end_soon(|| process::exit(1)))
+}
+
+/// Runs the signer of a folder in the same way. It is safe to end at any moment.
+pub fn run_signer(folder: &Path, address: SocketAddr) -> Result<(), NodeError> {
+    exit_on_signals().map_err(NodeError::System)?;
+    flush_before_abort(Log::start(&LogConfig::default())?);
+    let server = Server::open(folder, address).map_err(NodeError::Signer)?;
+    tracing::info!(address = %server.address(), "the signer has started");
+    tell_supervisor();
+    loop {
+        thread::park();
+    }
 }
 
 fn serve(

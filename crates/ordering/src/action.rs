@@ -8,7 +8,7 @@ use tidewater_protocol::{
     ValidatorIndex, Verified,
 };
 
-use crate::{DoubleVote, Job, Message, Past, VotingRecord};
+use crate::{DoubleVote, Job, Message, Past, Unsigned, VotingRecord};
 
 /// Something for the caller to do.
 #[derive(Clone, Debug)]
@@ -24,6 +24,8 @@ pub enum Action {
     Run(Job),
     /// Append the record to the voting log, sync, and report its sequence number.
     Persist(VotingRecord),
+    /// Have the signer sign this, and hand it back, with or without a signature.
+    Sign(Unsigned),
     /// The leader proposed this block, and this validator has found no fault in its certificates.
     Seen(Arc<Block>),
     /// This validator has found the block valid, and votes for it.

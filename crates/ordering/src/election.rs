@@ -27,7 +27,7 @@ use crate::context::{Outbox, View};
 use crate::job::Task;
 use crate::pool::{Pool, earliest_child_of};
 use crate::votes::VoteCollector;
-use crate::{Message, Proposal};
+use crate::{Action, Message, Proposal, Unsigned};
 
 /// About this many candidates, those with the lowest lots, carry certificates. With f validators
 /// down, about one election in 40,000 has no such candidate, which costs one more election.
@@ -91,10 +91,20 @@ struct Standing {
     proposer: ValidatorIndex,
 }
 
+/// How far this validator has come with its own candidate.
+#[derive(Clone, Copy, Debug)]
+enum Candidacy {
+    Open,
+    WithSigner,
+    Drawn(Ticket, Signature),
+    Over,
+}
+
 /// One round's candidates, at most one from each validator.
 #[derive(Debug)]
 pub(crate) struct Election {
     entered: SignerSet,
+    candidacy: Candidacy,
     /// The leader of the epoch before, if it alone is in turn.
     incumbent: Option<ValidatorIndex>,
     /// Best first, and unchecked.
@@ -115,6 +125,7 @@ impl Election {
     ) -> Self {
         Self {
             entered: barred.into_iter().collect(),
+            candidacy: Candidacy::Open,
             incumbent: incumbent
                 .filter(|_| view.round == FIRST_ELECTION && !takes_turns(&view.committee)),
             candidates: BTreeMap::new(),
@@ -162,11 +173,18 @@ impl Election {
         out: &mut Outbox,
     ) {
         let parent = view.safety.certified();
-        if self.entered.contains(view.me) || blocks.follow(parent.block, pool, view).is_err() {
+        let is_free = matches!(self.candidacy, Candidacy::Open | Candidacy::Drawn(..));
+        if !is_free
+            || self.entered.contains(view.me)
+            || blocks.follow(parent.block, pool, view).is_err()
+        {
             return;
         }
         let draw = parent.draw_in(view.round);
-        let ticket = view.safety.ticket(draw);
+        let ticket = match std::mem::replace(&mut self.candidacy, Candidacy::WithSigner) {
+            Candidacy::Drawn(drawn, signature) if drawn == Ticket(draw) => signature,
+            _ => return out.push(Action::Sign(Unsigned::Ticket(view.round, Ticket(draw)))),
+        };
         // A candidate is never dated ahead, or a validator with a slow clock would pass it over.
         let (timestamp, mut certificates) = pool.fill_at(view.clocks.ledger, &parent, view);
         let lot = Ticket(draw).lot_of(view.me, &ticket, &view.committee);
@@ -182,17 +200,30 @@ impl Election {
             successor: None,
             draw,
         };
-        let proposal = view.safety.propose(Arc::new(Block::new(header, certificates)));
-        let candidate = Proposal { ticket: Some(ticket), ..proposal };
-        out.send(Recipients::All, Message::Proposal(candidate.clone()));
-        self.is_announced = true;
-        self.enter(&ticket, candidate, view);
+        let block = Arc::new(Block::new(header, certificates));
+        out.push(Action::Sign(Unsigned::Proposal(block, view.sync_info().clone(), Some(ticket))));
+    }
+
+    pub fn on_ticket(&mut self, ticket: Ticket, signature: Signature) {
+        self.candidacy = Candidacy::Drawn(ticket, signature);
+    }
+
+    /// The signer is away, so this validator does not stand.
+    pub fn on_unsigned(&mut self) {
+        self.candidacy = Candidacy::Over;
+    }
+
+    /// Takes our own candidate, which has been sent to all.
+    pub fn enter_own(&mut self, ticket: &Signature, candidate: Proposal, view: &View) {
+        (self.candidacy, self.is_announced) = (Candidacy::Over, true);
+        self.enter(ticket, candidate, view);
     }
 
     /// Shows the TC, unless our candidate has. Liars may have completed it for us alone, and if
     /// the others began much later, we would complain before their votes came.
     pub fn announce(&mut self, view: &View, out: &mut Outbox) {
-        if !std::mem::replace(&mut self.is_announced, true) {
+        let will_stand = matches!(self.candidacy, Candidacy::WithSigner);
+        if !will_stand && !std::mem::replace(&mut self.is_announced, true) {
             out.send(Recipients::All, Message::SyncInfo(view.sync_info().clone()));
         }
     }

@@ -43,6 +43,7 @@ mod succession;
 mod sync_info;
 mod timeout;
 mod timing;
+mod unsigned;
 mod votes;
 
 pub use action::{Action, Restored, Status};
@@ -52,6 +53,9 @@ pub use evidence::{DoubleProposal, DoubleVote, DoubleVoteError};
 pub use job::{Job, Outcome};
 pub use machine::Ordering;
 pub use message::{Fetch, Message, Pong, Proposal, Proposed};
-pub use safety::{Ground, Past, Reach, Rules, Unsafe, VotingRecord};
+pub use safety::{
+    Anchor, Entry, Ground, Held, Mark, Past, Pledge, Reach, Rules, Unsafe, VotingRecord,
+};
 pub use sync_info::SyncInfo;
 pub use timeout::{Timeout, TimeoutCertificate};
+pub use unsigned::Unsigned;

@@ -127,6 +127,13 @@ impl Peers {
         is_due
     }
 
+    /// Only answers to later pings will count, and the first of those is due.
+    pub fn forget_pings(&mut self, now: Uptime) {
+        self.pings.clear();
+        self.greetings.clear();
+        self.ping_at = now;
+    }
+
     /// Pings a peer whose link has just come up.
     pub fn greet(&mut self, peer: ValidatorIndex, now: Now, out: &mut Outbox) {
         self.greetings.insert(peer, now);

@@ -4,12 +4,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_protocol::{Block, BlockHeader, Recipients, Uptime, ValidatorIndex};
+use tidewater_protocol::{Block, BlockHeader, Uptime, ValidatorIndex};
 
 use crate::context::{Outbox, View};
 use crate::pool::Pool;
 use crate::succession::MIN_TENURE;
-use crate::{Message, Proposal};
+use crate::{Action, Proposal, Unsigned};
 
 /// How many blocks a leader may propose beyond its highest QC.
 pub(crate) const MAX_UNCERTIFIED: u64 = 16;
@@ -100,10 +100,12 @@ impl Proposer {
     }
 
     pub fn propose(&mut self, block: Arc<Block>, view: &View, out: &mut Outbox) {
-        let proposal = view.safety.propose(block);
-        out.send(Recipients::All, Message::Proposal(proposal.clone()));
+        out.push(Action::Sign(Unsigned::Proposal(block, view.sync_info().clone(), None)));
         out.wake_after(view.timing.block_interval());
         self.proposed_at = Some(view.now);
+    }
+
+    pub fn on_proposed(&mut self, proposal: Proposal) {
         self.recent.truncate(MAX_UNCERTIFIED as usize - 1);
         self.recent.push_front(proposal);
     }

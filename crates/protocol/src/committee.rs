@@ -7,7 +7,7 @@ use std::time::Duration;
 use crate::{
     BlockDigest, BlockRef, Configuration, Currency, CurrencyRules, Digest, Epoch, Genesis,
     GenesisError, Handover, Height, NetworkId, Parameters, Round, Statement, Threshold, Timestamp,
-    Transfer, TransferError, ValidatorIndex, ValidatorPublicKey, Verified, Verifier, codec,
+    Transfer, TransferError, ValidatorIndex, ValidatorPublicKey, Verified, Verifier,
 };
 
 /// One epoch's checked configuration, in the form that the protocol uses.
@@ -178,8 +178,7 @@ impl Committee {
     /// The bytes that a validator signs to make `statement`. They name the
     /// network, the epoch and the kind, so a signature means only one thing.
     pub fn message<S: Statement>(&self, statement: &S) -> Vec<u8> {
-        let epoch = if S::IS_BOUND_TO_EPOCH { self.epoch } else { Epoch(0) };
-        codec::encode(&(self.network, epoch, S::KIND, statement))
+        statement.message(self.network, self.epoch)
     }
 
     /// What judges signatures.

@@ -113,7 +113,8 @@ impl Keys<'_> {
     ) -> Result<Certified<S>, Error> {
         let mut tally = Tally::new(statement);
         for (index, keys) in self.members(committee) {
-            tally.add(keys.signing_key().into_signer(index).share(committee, tally.statement()));
+            let Some(key) = keys.voting_key() else { continue };
+            tally.add(key.into_signer(index).share(committee, tally.statement()));
         }
         let certified = tally.sum(committee).filter(|_| tally.is_full(committee));
         certified.ok_or(Error::TooFew("validator keys", committee.quorum()))

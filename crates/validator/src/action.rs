@@ -8,7 +8,7 @@ use tidewater_protocol::{
 };
 
 use crate::{
-    Assignment, Carryover, Evidence, Job, Mark, Message, Read, Readiness, VotingRecord, Write,
+    Assignment, Carryover, Evidence, Job, Message, Read, Readiness, Unsigned, VotingRecord, Write,
 };
 
 /// One thing to do. Only a `Send` may be dropped; the validator itself bounds
@@ -24,8 +24,10 @@ pub enum Action {
     },
     /// Run a job on any thread.
     Run(Job),
-    /// Append to the voting log, and sync. Then raise the [`Mark`](crate::Mark), and sync that.
+    /// Append to the voting log, and sync.
     Persist(VotingRecord),
+    /// Ask the signer. Each is answered, and those of one kind in their order.
+    Sign(Unsigned),
     /// Append to the main log, and sync.
     Write(Write),
     /// Read from the main log.
@@ -39,8 +41,6 @@ pub enum Action {
     Restart,
     /// Stop for good: a quorum has signed another log than ours, at this height or below.
     Forked(Height),
-    /// Sync this in place of a guest's lost mark, before anything that follows (S9).
-    RenewMark(Mark),
     /// A handover is synced, and this validator does nothing more. Drop the work that it has asked
     /// for and the answers to it, and start a new one in the newest epoch, with this carryover.
     EnterEpoch(Box<Carryover>),

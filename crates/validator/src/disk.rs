@@ -6,14 +6,15 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tidewater_ordering::Reach;
 use tidewater_protocol::{
     Batch, BatchDigest, BatchHeader, Block, BlockDigest, BlockResults, Certificate,
-    CertifiedHandover, CertifiedResults, CertifiedSeal, Commit, CommitCertificate, Epoch, Handover,
-    Height, Seal, Timestamp, ValidatorIndex, Verified,
+    CertifiedHandover, CertifiedResults, CertifiedSeal, Commit, CommitCertificate, Digest, Epoch,
+    Handover, Height, Seal, Timestamp, ValidatorIndex, Verified,
 };
 
-use crate::{Asker, Carryover, HistoryReply, HistoryRequest, Mark, RecordsWanted, SnapshotWrite};
+use crate::{
+    Asker, Carryover, Contact, HistoryReply, HistoryRequest, RecordsWanted, SnapshotWrite,
+};
 
 /// Something to sync to the voting log before a signature may leave.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -24,11 +25,6 @@ pub struct VotingRecord {
     pub sequence: u64,
     /// Unless it is the newest, the record may go once a commit at this height is synced.
     pub keep_until: Height,
-    /// How far the validator has come, for its [`Mark`].
-    pub reach: Reach,
-    /// Whether it has executed a block above its fence. Then its epoch had not ended when it
-    /// started, and it cannot have signed in a later one. Only then may a lost mark be replaced.
-    pub is_current: bool,
     /// Meaningful only to ordering.
     pub body: Vec<u8>,
 }
@@ -255,8 +251,10 @@ pub enum Missing {
 pub struct Restored {
     /// The bodies of this epoch's voting records that are still kept, oldest first.
     pub voting_records: Vec<Vec<u8>>,
-    /// What its mark says. The driver fills this in, as the mark is not in the data folder.
-    pub mark: Mark,
+    /// What is known of its signer. The driver fills this in.
+    pub signer: Contact,
+    /// Each handover's hash, oldest first. The driver fills this in too.
+    pub handover_hashes: Vec<Digest>,
     /// The height up to which the ledger has executed.
     pub executed_height: Height,
     /// The timestamp of the block at that height.

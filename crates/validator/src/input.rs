@@ -1,8 +1,12 @@
 //! Everything that can happen to a validator.
 
-use tidewater_protocol::{BatchHeader, Epochs, Seal, Transfer, ValidatorIndex, Verified};
+use tidewater_protocol::{
+    BatchHeader, Epochs, Seal, Signature, Transfer, ValidatorIndex, Verified,
+};
 
-use crate::{ClientId, Execution, JobOutcome, Loaded, Message, Missing, Written};
+use crate::{
+    ClientId, Contact, Execution, JobOutcome, Loaded, Message, Missing, Unsigned, Written,
+};
 
 /// One thing that happened.
 #[derive(Debug)]
@@ -45,6 +49,10 @@ pub enum Input {
     Done(JobOutcome),
     /// The voting records up to this sequence number are synced.
     Persisted(u64),
+    /// The signer's answer: a signature for each statement, or none if it refuses or is away.
+    Signed(Unsigned, Vec<Signature>),
+    /// The signer has come or gone, or its mark has changed. Said before the answers that follow.
+    Signer(Box<Contact>),
     /// Some writes finished.
     Written(Written),
     /// A read finished.

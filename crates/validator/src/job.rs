@@ -6,7 +6,7 @@ use tidewater_protocol::{Committee, ValidatorIndex};
 
 use crate::{
     ChainCheck, CheckedChain, CheckedHandover, CheckedResults, CheckedSeal, HandoverCheck,
-    ResultsAnswer, ResultsCheck, SealCheck, Signing,
+    ResultsCheck, SealCheck,
 };
 
 /// Work for any thread. Jobs may finish in any order, but each must finish.
@@ -20,8 +20,6 @@ pub enum Job {
     Chain(ChainCheck),
     /// Checks signatures on results.
     Results(ResultsCheck),
-    /// Signs the results of blocks of ended epochs again.
-    Signing(Signing),
     /// Checks signatures on the handover.
     Handover(Box<HandoverCheck>),
     /// Checks signatures on a seal.
@@ -39,8 +37,6 @@ pub enum JobOutcome {
     Chain(CheckedChain),
     /// From [`Job::Results`].
     Results(CheckedResults),
-    /// From [`Job::Signing`].
-    Signing(ResultsAnswer),
     /// From [`Job::Handover`].
     Handover(Box<CheckedHandover>),
     /// From [`Job::Seal`].
@@ -55,7 +51,6 @@ impl Job {
             Self::Ordering(job) => JobOutcome::Ordering(job.run(committee)),
             Self::Chain(job) => JobOutcome::Chain(job.run(committee)),
             Self::Results(job) => JobOutcome::Results(job.run(committee)),
-            Self::Signing(job) => JobOutcome::Signing(job.run(committee)),
             Self::Seal(job) => JobOutcome::Seal(Box::new(job.run(committee))),
             Self::Handover(job) => JobOutcome::Handover(Box::new(job.run(committee))),
         }
@@ -82,7 +77,6 @@ impl Job {
             Self::Results(
                 ResultsCheck::Certificates(peer, _) | ResultsCheck::OldShares(peer, _),
             ) => Some(*peer),
-            Self::Signing(job) => Some(job.answer.peer),
             Self::Ordering(_)
             | Self::Handover(_)
             | Self::Seal(_)
@@ -97,7 +91,6 @@ impl Job {
             Self::Ordering(_) => "ordering",
             Self::Chain(_) => "check-chain",
             Self::Results(_) => "check-results",
-            Self::Signing(_) => "sign-results",
             Self::Handover(_) => "check-handover",
             Self::Seal(_) => "check-seal",
         }

@@ -28,13 +28,13 @@ mod history;
 mod input;
 mod job;
 mod machine;
-mod mark;
 mod message;
 mod read_index;
 mod readiness;
 mod request_limiter;
 mod results;
 mod seals;
+mod signing;
 mod timekeeper;
 mod validator;
 
@@ -54,14 +54,13 @@ pub use history::{
 pub use input::Input;
 pub use job::{Job, JobOutcome};
 pub use machine::{Config, Machine, Status};
-pub use mark::Mark;
 pub use message::Message;
 pub use read_index::ReadIndexMessage;
 pub use readiness::Readiness;
-pub use results::{
-    Asker, CheckedResults, Places, ResultsAnswer, ResultsCheck, ResultsMessage, Signing,
-};
+pub use results::{Asker, CheckedResults, Places, ResultsAnswer, ResultsCheck, ResultsMessage};
 pub use seals::{CheckedSeal, SealCheck, SealMessage};
+pub use signing::{Contact, Unsigned};
 pub use tidewater_dissemination::{ClientId, Config as DisseminationConfig};
+pub use tidewater_ordering::{Anchor, Mark};
 pub use timekeeper::{ClockFault, ClockMessage, ClockReading, ClockReport, Timekeeper};
 pub use validator::Validator;

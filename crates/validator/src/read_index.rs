@@ -57,7 +57,7 @@ impl ReadIndex {
 
     /// Asks for the one poll that a guest needs, if it has lost its mark (S9).
     pub fn request_as_guest(&mut self) {
-        self.is_wanted = true;
+        (self.is_wanted, self.poll) = (true, None);
     }
 
     /// Drops all questions. The epoch is over, and its members cannot speak for the next one.

@@ -18,8 +18,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
 use rustix::process::Signal;
-use tidewater_node::NodeConfig;
-use tidewater_scenario::{Fault, FaultKind, FaultPlan, MarkFate, Who};
+use tidewater_scenario::{Fault, FaultKind, FaultPlan, Who};
+use tidewater_signer::Marks;
 
 use crate::leaders::{AGREEMENT_TIME, LeaderAgreement};
 use crate::process::{self, Launcher};
@@ -260,13 +260,8 @@ impl<'a> Injector<'a> {
         if strike.kind() == FaultKind::Rollback {
             fs::rename(self.old_disk(strike.index, validator), &disk)?;
         }
-        match strike.fault.mark {
-            None => {}
-            Some(MarkFate::Lost) => fs::write(self.mark(validator)?, [])?,
-            Some(MarkFate::RolledBack) => {
-                let old = self.old_disk(strike.index, validator).with_extension("mark");
-                fs::rename(old, self.mark(validator)?)?;
-            }
+        if strike.fault.mark.is_some() {
+            fs::write(self.layout.signer_folder(validator.into()).join(Marks::FILE), [])?;
         }
         // An empty disk is still a disk, for an overlapping fault to copy or damage.
         fs::create_dir_all(&disk)?;
@@ -340,13 +335,19 @@ impl<'a> Injector<'a> {
         Ok(self.victims(strike).len() as u64)
     }
 
-    /// Copies the victims' disks and marks as they are at one instant, which means holding them still.
+    /// Copies the victims' disks as they are at one instant, which means holding them still.
     async fn copy_disks(&self, strike: &Strike, to: impl Fn(u16) -> PathBuf + Sync) -> Result<()> {
         process::freeze(&self.homes(strike, false)).await?;
         let copy = |&validator: &u16| {
             let _ = fs::remove_dir_all(to(validator));
             files::copy_folder(&self.layout.data_folder(validator.into()), &to(validator))?;
-            fs::copy(self.mark(validator)?, to(validator).with_extension("mark"))?;
+            // One signer would keep the twins from contradicting each other, so a liar runs two.
+            if strike.kind() == FaultKind::Equivocate {
+                let [first, second] = [false, true]
+                    .map(|twin| self.layout.signer_folder(Instance { validator, twin }));
+                let _ = fs::remove_dir_all(&second);
+                files::copy_folder(&first, &second)?;
+            }
             if !self.suffers(validator, clock::now_us(), |kind| kind == FaultKind::Pause) {
                 process::signal(&self.layout.home(validator.into()), Signal::CONT);
             }
@@ -371,10 +372,6 @@ impl<'a> Injector<'a> {
     fn homes(&self, strike: &Strike, twin: bool) -> Vec<PathBuf> {
         let home = |validator| self.layout.home(Instance { validator, twin });
         self.victims(strike).into_iter().map(home).collect()
-    }
-
-    fn mark(&self, validator: u16) -> Result<PathBuf> {
-        Ok(NodeConfig::read(&self.layout.config_file(validator.into()))?.mark_path())
     }
 
     fn old_disk(&self, strike: usize, validator: u16) -> PathBuf {

@@ -140,6 +140,17 @@ impl FromStr for Shard {
 }
 
 impl Layout {
+    /// The folder of the signer that an instance runs.
+    pub(crate) fn signer_folder(&self, instance: Instance) -> PathBuf {
+        match instance.twin {
+            true => self.home(instance).join("signer"),
+            false => tidewater_node::Network::signer_folder(
+                &self.folder,
+                tidewater_protocol::ValidatorIndex(instance.validator),
+            ),
+        }
+    }
+
     /// Reads the layout that `prepare` left in a folder.
     pub fn open(folder: &Path) -> Result<Self> {
         let layout = files::read_json(&folder.join("lab.json"));

@@ -5,8 +5,10 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use tidewater_node::{Network, NodeConfig, ValidatorKeys};
-use tidewater_protocol::{Applicant, Configuration, Epoch, Epochs, Member, Timestamp, WalletKey};
+use tidewater_node::{Custody, Network, NodeConfig, ValidatorKeys};
+use tidewater_protocol::{
+    Applicant, Configuration, Epoch, Epochs, Member, Timestamp, ValidatorIndex, WalletKey,
+};
 
 use crate::{Layout, files, network};
 
@@ -41,16 +43,21 @@ pub(crate) fn governance_key(layout: &Layout, number: u16) -> WalletKey {
     WalletKey::from_seed(&Network::governance_seed(&layout.secret("validators"), number.into()))
 }
 
-/// Keeps the entries with which newcomers will apply.
+/// Makes the applications of the newcomers, whose keys any host can derive.
 pub(crate) fn save_newcomers(layout: &Layout, entries: &[Member]) -> Result<()> {
-    files::write_json(&layout.folder.join("newcomers.json"), &entries)
+    let network = network::genesis(layout)?.network();
+    let apply = |entry: &Member| {
+        let keys =
+            ValidatorKeys::derive(&layout.secret("validators"), ValidatorIndex(number_of(entry)));
+        Custody::applicant(&NodeConfig::default(), network, &keys, entry.clone())
+    };
+    let applicants = entries.iter().map(apply).collect::<Result<Vec<_>, _>>()?;
+    files::write_json(&layout.folder.join("newcomers.json"), &applicants)
 }
 
 pub(crate) fn applicant(layout: &Layout, newcomer: u16) -> Result<Applicant> {
-    let mut entries: Vec<Member> = files::read_json(&layout.folder.join("newcomers.json"))?;
-    let entry = entries.swap_remove(usize::from(newcomer) - layout.validators());
-    let keys = ValidatorKeys::read(&layout.home(newcomer.into()).join(NodeConfig::default().keys))?;
-    Ok(keys.applicant(network::genesis(layout)?.network(), entry))
+    let mut all: Vec<Applicant> = files::read_json(&layout.folder.join("newcomers.json"))?;
+    Ok(all.swap_remove(usize::from(newcomer) - layout.validators()))
 }
 
 pub(crate) fn note_heirs(layout: &Layout, leavers: &[u16], newcomers: &[u16]) -> Result<()> {

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use rayon::prelude::*;
 use tidewater_client::{Client, ClientConfig, NodeStatus, Validator};
-use tidewater_node::{MemoryPlan, Network, NetworkPlan, NodeConfig};
+use tidewater_node::{MemoryPlan, Network, NetworkPlan, NodeConfig, SignerConfig};
 use tidewater_protocol::{
     Currency, CurrencyRules, Genesis, OpeningBalance, OpeningBalances, Parameters, ValidatorIndex,
     WalletId, WalletKey,
@@ -98,7 +98,7 @@ fn opening_balances(layout: &Layout) -> Result<OpeningBalances> {
 }
 
 /// Writes the settings of a process that dials its peers through the relays. They are the
-/// validator's own, but for a twin's ports, disk and mark.
+/// validator's own, but for a twin's ports, disk and signer.
 pub(crate) fn configure(layout: &Layout, instance: Instance) -> Result<()> {
     let mut config = NodeConfig::read(&layout.config_file(instance.validator.into()))?;
     let through_relay = |peer| relay_address(layout, Caller::Peer(instance), peer, Service::Peers);
@@ -111,7 +111,7 @@ pub(crate) fn configure(layout: &Layout, instance: Instance) -> Result<()> {
     config.api.listen.set_port(layout.port(instance, Service::Clients));
     config.admin.listen.set_port(layout.port(instance, Service::Admin));
     config.data = layout.data_folder(instance);
-    config.mark = instance.twin.then(|| config.data.with_extension("mark"));
+    config.signer = Some(SignerConfig::Folder(layout.signer_folder(instance)));
     Ok(config.write(&layout.config_file(instance))?)
 }
 

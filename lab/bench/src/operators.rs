@@ -11,10 +11,10 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use tidewater_client::Client;
-use tidewater_node::{NodeConfig, ValidatorKeys};
+use tidewater_node::{Custody, NodeConfig, ValidatorKeys};
 use tidewater_protocol::{
-    Approved, Change, Document, GoWithout, Governance, GovernanceEntry, KeyChange, Member,
-    Timestamp, WalletKey,
+    Applicant, Approved, Change, Document, GoWithout, Governance, GovernanceEntry, KeyChange,
+    Member, NetworkId, Timestamp, WalletKey,
 };
 use tidewater_scenario::{FaultKind, FaultPlan, next_leavers};
 use tokio::time::{sleep, timeout};
@@ -84,18 +84,26 @@ impl<'a> Operators<'a> {
 
     /// Puts a new key file beside the old one. The validator finds it, and switches by itself.
     async fn rotate_one(&self, strike: &Strike, number: u16) -> Result<()> {
-        let first = self.layout.home(number.into()).join(NodeConfig::default().keys);
-        let (keys, key) =
-            (ValidatorKeys::read(&first)?.successor(), governance_key(self.layout, number));
-        keys.write(&first.with_added_extension(clock::now_us().to_string()))?;
+        let config = NodeConfig::read(&self.layout.config_file(number.into()))?;
+        let (key, made) =
+            (governance_key(self.layout, number), std::sync::OnceLock::<Applicant>::new());
         let step = async || {
             let Some(governance) = self.governance().await? else { return Ok(None) };
             let Some(old) = governance.configuration().member(key.id()) else { return Ok(Some(0)) };
-            let is_new = |entry: &Member| entry.link_key == keys.link_key();
+            // A fault may keep the signer from answering.
+            if made.get().is_none()
+                && let Ok(applicant) =
+                    tokio::task::block_in_place(|| next_keys(&config, governance.network(), old))
+            {
+                made.get_or_init(|| applicant);
+            }
+            let is_new =
+                |entry: &Member| made.get().is_some_and(|it| it.member.link_key == entry.link_key);
             if is_new(old) {
                 return Ok(Some(1));
-            } else if !governance.invited().any(is_new) {
-                let applicant = keys.applicant(governance.network(), old.clone());
+            } else if let Some(applicant) =
+                made.get().cloned().filter(|_| !governance.invited().any(is_new))
+            {
                 let sequence = governance.next_sequence(key.id());
                 let change = KeyChange { sequence, applicant, is_stolen_or_lost: false };
                 let entry = GovernanceEntry::ChangeKeys(approved(change, &governance, [&key]));
@@ -289,4 +297,15 @@ async fn poll<T>(what: &str, step: impl AsyncFn() -> Result<Option<T>>) -> Resul
         ensure!(began_at.elapsed() < CHANGE_LIMIT, "{what} is stuck");
         sleep(POLL_INTERVAL).await;
     }
+}
+
+/// Has the signer make new keys, and puts their file beside that of the keys in force.
+fn next_keys(config: &NodeConfig, network: NetworkId, entry: &Member) -> Result<Applicant> {
+    let file_of =
+        |key: tidewater_protocol::LinkKey| config.keys.with_added_extension(key.to_string());
+    let in_force = Some(file_of(entry.link_key)).filter(|it| it.exists());
+    let old = ValidatorKeys::read(in_force.as_ref().unwrap_or(&config.keys))?;
+    let keys = Custody::successor(config, network, &old)?;
+    keys.write(&file_of(keys.link_key()))?;
+    Ok(Custody::applicant(config, network, &keys, entry.clone())?)
 }

@@ -13,7 +13,7 @@ use tidewater_protocol::{Position, Recipients, Timestamp, ValidatorIndex, Verifi
 use tidewater_replica::{Config, Error, Replica};
 use tidewater_storage::{Identity, Options, Store};
 use tidewater_testkit::{START, TestNetwork};
-use tidewater_validator::{Action, ClientId, Input, Machine, Message, Validator};
+use tidewater_validator::{Action, ClientId, Input, Machine, Mark, Message, Validator};
 
 pub static NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| TestNetwork::new(4));
 
@@ -47,9 +47,8 @@ pub fn open_replica(
 }
 
 pub fn start_validator(replica: &Replica, index: ValidatorIndex, now: Timestamp) -> Validator {
-    let (committee, signer) = (NETWORK.committee.clone(), NETWORK.signer(index));
     let config = tidewater_validator::Config { join_lead: JOIN_LEAD, ..Default::default() };
-    Validator::new(committee, signer, config, replica.restored.clone(), now.into())
+    Validator::new(NETWORK.committee.clone(), index, config, replica.restored.clone(), now.into())
 }
 
 pub struct Member {
@@ -57,12 +56,15 @@ pub struct Member {
     pub store: Store,
     pub replica: Replica,
     validator: Validator,
+    index: ValidatorIndex,
+    mark: Mark,
 }
 
 impl Member {
     fn start(index: ValidatorIndex, disk: MemoryDisk, now: Timestamp) -> Self {
         let (store, replica) = open_replica(&disk, index).expect("the disk is sound");
-        Self { validator: start_validator(&replica, index, now), disk, store, replica }
+        let validator = start_validator(&replica, index, now);
+        Self { validator, index, mark: Mark::default(), disk, store, replica }
     }
 
     fn log_length(&self) -> Position {
@@ -84,7 +86,11 @@ impl Member {
             Action::Execute(assignment) => {
                 Vec::from_iter(executor.execute(reader.prepare(assignment))?.map(Input::Execution))
             }
-            Action::RenewMark(_) => unreachable!("no validator here loses its mark"),
+            Action::Sign(unsigned) => {
+                let key = NETWORK.signer(self.index);
+                let signatures = unsigned.sign(&mut self.mark, &*key, &NETWORK.committee);
+                vec![Input::Signed(unsigned, signatures)]
+            }
             Action::Forked(height) => panic!("the log has forked at or below {height}"),
             Action::Send { .. } | Action::Report(_) | Action::Restart | Action::EnterEpoch(_) => {
                 Vec::new()

@@ -8,7 +8,7 @@ use tidewater_protocol::{
     CertifiedResults, Epoch, Epochs, Receipt, Transfer, ValidatorIndex, Verified,
 };
 use tidewater_rpc::Refusal;
-use tidewater_validator::{ClientId, Input, Job, Read};
+use tidewater_validator::{ClientId, Input, Job, Read, Unsigned};
 
 use crate::surroundings::Frame;
 
@@ -70,6 +70,8 @@ pub enum Task {
     /// A thread has written, and waits for the disk before this.
     AwaitDisk(Box<Task>),
     SyncVotes,
+    /// The signer's answer is due.
+    Sign(Epoch, Box<Unsigned>),
     SyncLog,
     /// The log's thread may begin its next sync.
     LogRested,

@@ -32,8 +32,7 @@ fn assert_holds(plan: FaultPlan) {
 }
 
 #[test]
-fn s7_a_quorum_of_founders_with_old_or_empty_disks_does_not_revive_its_epoch() {
-    assert_holds(old_quorum(restore(None)));
+fn s7_a_quorum_of_founders_with_empty_disks_does_not_revive_its_epoch() {
     assert_holds(old_quorum(wipe(None)));
 }
 
@@ -63,12 +62,11 @@ fn s9_a_newcomer_that_has_voted_and_is_a_guest_again_makes_no_mark_that_hides_it
     assert_eq!((run.violations, run.epochs), (Vec::new(), 2));
 }
 
-/// No rule can tell these three from a quorum that has lost power: see `docs/ordering.md`.
+/// With signers, no image of theirs holds a mark. Without, the marks are rolled back too.
 #[test]
 fn a_quorum_of_founders_whose_whole_machines_are_rolled_back_does_not_revive_its_epoch() {
-    tidewater_testkit::expect_failure("epochs-1", "promise: OneLog", || {
-        assert_holds(old_quorum(restore(Some(MarkFate::RolledBack))));
-    });
+    assert_holds(old_quorum(restore(None)));
+    assert_holds(old_quorum(restore(Some(MarkFate::RolledBack))));
 }
 
 #[test]

@@ -4,7 +4,6 @@
 //! cost next to nothing. The shipped binary does not depend on this crate.
 
 mod chosen_key;
-mod creation_times;
 mod expected_failure;
 mod false_lengths;
 mod governance;
@@ -15,7 +14,6 @@ mod ports;
 mod s3;
 pub mod stand_in;
 
-pub use creation_times::{lacks_creation_times, stand_in_for_creation_times};
 pub use expected_failure::{expect_failure, expect_failure_async};
 pub use false_lengths::largest_buffer_for_a_false_length;
 pub use network::{OPENING_BALANCE, START, START_UPTIME, TestNetwork};

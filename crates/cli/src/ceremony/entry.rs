@@ -27,7 +27,8 @@ fn message(network: &str, member: &Member) -> Vec<u8> {
 impl Entry {
     pub fn sign(network: String, member: Member, keys: &ValidatorKeys) -> Self {
         let message = message(&network, &member);
-        let signature = keys.signing_key().into_signer(ValidatorIndex(0)).sign_message(&message);
+        let key = keys.voting_key().expect("the keys have just been made");
+        let signature = key.into_signer(ValidatorIndex(0)).sign_message(&message);
         let link_signature = keys.link_secret().sign(&message).to_bytes();
         Self { network, member, signature, link_signature }
     }

@@ -14,11 +14,12 @@ use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use serde::Serialize;
 use serde_json::json;
-use tidewater_node::{Network, NodeConfig, ValidatorKeys};
+use tidewater_node::{Network, NodeConfig, SignerConfig, ValidatorKeys};
 use tidewater_protocol::{Digest, Genesis, Member, PublicKey};
 
 use self::charter::Charter;
 use self::entry::Entry;
+use crate::commands::signer;
 use crate::output::{self, Ending, Output};
 use crate::{files, wallet_file};
 
@@ -75,6 +76,9 @@ pub struct Firm {
     /// Where clients reach it.
     #[arg(long, value_name = "URL")]
     client_url: String,
+    /// Where its validator reaches its signer, which runs on another machine.
+    #[arg(long, value_name = "HOST:PORT", value_parser = signer::host_and_port)]
+    signer_address: Option<String>,
     /// The firm's governance key, from `tidewater wallet new` on an offline machine or from an HSM.
     /// Without this, one is made beside the validator's keys.
     #[arg(long, value_name = "ADDRESS")]
@@ -99,10 +103,14 @@ impl Firm {
         ensure!(is_url, "--client-url must begin with https:// or http://");
         let mut config = NodeConfig::default();
         config.peers.listen = SocketAddr::from((Ipv4Addr::UNSPECIFIED, port));
+        // A newcomer without a signer is told by the members how things stand. Founders have nobody.
+        let has_signer = seeds.is_empty() || self.signer_address.is_some();
+        let signer = has_signer.then(|| self.dir.join(signer::FOLDER));
+        config.signer = self.signer_address.map(SignerConfig::Address);
         config.peers.seeds = seeds;
         let paths = [&config.keys, &"node.toml".into(), &file_name.into()];
         let paths = paths.map(|name| self.dir.join(name));
-        for path in &paths {
+        for path in paths.iter().chain(&signer) {
             ensure!(!path.exists(), "{} exists already; choose another --dir", path.display());
         }
 
@@ -116,11 +124,12 @@ impl Firm {
             }
         };
         let keys = ValidatorKeys::generate();
+        let voting_key = keys.voting_key().expect("the keys have just been made");
         let member = Member {
             name: self.name,
             region: self.region,
-            public_key: keys.signing_key().public_key(),
-            proof_of_possession: keys.signing_key().proof_of_possession(),
+            public_key: voting_key.public_key(),
+            proof_of_possession: voting_key.proof_of_possession(),
             link_key: keys.link_key(),
             peer_address: self.peer_address,
             client_url: self.client_url,
@@ -128,15 +137,21 @@ impl Firm {
         };
         let [keys_path, config_path, entry_path] = &paths;
         config.write(config_path)?;
-        keys.write(keys_path)?;
+        signer.as_ref().map_or(Ok(keys.clone()), |it| keys.entrust_new(it))?.write(keys_path)?;
         files::create_json(entry_path, &sign(member, &keys), files::PUBLIC)?;
         let notes = ["keep secret, and back up", "review", "send to the other members"];
         rows.extend(
             paths.iter().zip(notes).map(|(at, note)| [at.display().to_string(), note.into()]),
         );
-        let mark = self.dir.join(config.mark_path()).display().to_string();
-        rows.push([mark, "keep with the keys, and never back up".into()]);
-        let value = json!({ "keys": keys_path, "config": config_path, "entry": entry_path });
+        rows.extend(signer.iter().map(|it| [it.display().to_string(), signer::ADVICE.into()]));
+        match (&signer, &config.signer) {
+            (None, _) => output::note(format_args!("{}\n", signer::WITHOUT_SIGNER)),
+            (_, None) => output::note(format_args!(
+                "Add to node.toml where the signer runs:\n\n[signer]\naddress = \"HOST:7403\"\n"
+            )),
+            _ => {}
+        }
+        let value = json!({ "keys": keys_path, "config": config_path, "entry": entry_path, "signer": signer });
         output.show(&value, output::table(&rows))
     }
 }

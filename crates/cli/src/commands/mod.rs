@@ -10,6 +10,7 @@ pub mod payment;
 pub mod read;
 pub mod receipt;
 pub mod replace_archive;
+pub mod signer;
 pub mod terms;
 pub mod upgrade;
 pub mod verdict;

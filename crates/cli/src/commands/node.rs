@@ -31,16 +31,20 @@ impl Node {
             config.confirmed_date = Some(Date::of(SystemTime::now()));
         }
         if self.exit_with_stdin {
-            thread::spawn(|| {
-                let _ = io::copy(&mut io::stdin(), &mut io::sink());
-                // Nothing is promised before it is on disk, so any moment will do.
-                process::exit(0);
-            });
+            exit_with_stdin();
         }
         let _old_files = super::upgrade::before_start(&mut config)?;
         tidewater_node::run(&config, Hooks::default())?;
         Ok(Ending::Success)
     }
+}
+
+pub fn exit_with_stdin() {
+    thread::spawn(|| {
+        let _ = io::copy(&mut io::stdin(), &mut io::sink());
+        // Nothing is promised before it is on disk, so any moment will do.
+        process::exit(0);
+    });
 }
 
 #[derive(Args)]

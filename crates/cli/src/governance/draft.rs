@@ -7,17 +7,18 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use clap::Args;
 use serde_json::json;
-use tidewater_node::ValidatorKeys;
+use tidewater_node::{Custody, NodeConfig, SignerConfig, ValidatorKeys};
 use tidewater_protocol::{
     self as protocol, Approved, Change, Configuration, Currency, Governance, GovernanceEntry,
-    KeyChange, Member, Parameters, PublicKey, Timestamp,
+    KeyChange, Member, NetworkId, Parameters, PublicKey, Timestamp,
 };
 
 use super::prepare::Listing;
 use super::proposal::Proposal;
+use crate::commands::signer;
 use crate::connection::Connection;
 use crate::files;
-use crate::output::{Ending, Output};
+use crate::output::{self, Ending, Output};
 
 #[derive(Args)]
 pub struct Draft {
@@ -134,6 +135,9 @@ pub struct ChangeKeys {
     /// Without this option, the keys stay.
     #[arg(long, value_name = "FILE")]
     new_keys: Option<PathBuf>,
+    /// The validator's settings, which name its signer [default: node.toml beside the key file].
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
     /// A thief has the validator, or its data is gone. The change then waits for no other member's
     /// refill. Never say so of a sound validator: it may hold the last true copy of a block.
     #[arg(long, requires = "new_keys")]
@@ -158,7 +162,8 @@ impl ChangeKeys {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
         let governance = self.connection.client().await?.governance().await?;
         let old = find(governance.configuration(), &self.member)?.clone();
-        let keys = self.keys(&old)?;
+        let (settings, network) = (self.settings()?, governance.network());
+        let keys = self.keys(&settings, network, &old)?;
         let member = Member {
             peer_address: self.peer_address.unwrap_or(old.peer_address),
             client_url: self.client_url.unwrap_or(old.client_url),
@@ -166,20 +171,44 @@ impl ChangeKeys {
             ..old
         };
         let sequence = governance.next_sequence(member.governance_key);
-        let applicant = keys.applicant(governance.network(), member);
+        let applicant = Custody::applicant(&settings, network, &keys, member)?;
         let change = KeyChange { sequence, applicant, is_stolen_or_lost: self.stolen_or_lost };
         governance.check_key_change(&change)?;
         write(&governance, GovernanceEntry::ChangeKeys(Approved::new(change)), &self.out, output)
     }
 
-    fn keys(&self, member: &Member) -> anyhow::Result<ValidatorKeys> {
+    fn settings(&self) -> anyhow::Result<NodeConfig> {
+        let key_files = self.new_keys.iter().chain(&self.keys);
+        let beside = key_files.map(|it| it.with_file_name("node.toml")).find(|it| it.exists());
+        let path = self.config.clone().or(beside);
+        Ok(path.map(|path| NodeConfig::read(&path)).transpose()?.unwrap_or_default())
+    }
+
+    fn keys(
+        &self,
+        settings: &NodeConfig,
+        network: NetworkId,
+        member: &Member,
+    ) -> anyhow::Result<ValidatorKeys> {
         let old = self.keys.as_deref().map(ValidatorKeys::read).transpose()?;
         match &self.new_keys {
             Some(path) if path.exists() => Ok(ValidatorKeys::read(path)?),
             Some(path) => {
-                let keys =
-                    old.as_ref().map_or_else(ValidatorKeys::generate, ValidatorKeys::successor);
-                keys.write(path)?;
+                if let Some(old) = old {
+                    let keys = Custody::successor(settings, network, &old)?;
+                    return Ok(keys.write(path).map(|()| keys)?);
+                }
+                let keys = ValidatorKeys::generate();
+                let folder = match &settings.signer {
+                    Some(SignerConfig::Address(_)) => path.with_file_name(signer::FOLDER),
+                    Some(SignerConfig::Folder(folder)) => folder.clone(),
+                    None => {
+                        output::note(format_args!("{}\n", signer::WITHOUT_SIGNER));
+                        return Ok(keys.write(path).map(|()| keys)?);
+                    }
+                };
+                keys.entrust_new(&folder)?.write(path)?;
+                output::note(format_args!("{}  {}\n", folder.display(), signer::ADVICE));
                 Ok(keys)
             }
             None => old.filter(|keys| keys.link_key() == member.link_key).with_context(|| {

@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use anyhow::Context;
 use clap::Args;
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{Currency, CurrencyRules, Document, Ed25519Signature, PublicKey};
+use tidewater_protocol::{
+    Applicant, Currency, CurrencyRules, Document, Ed25519Signature, PublicKey,
+};
 
 use crate::ceremony::Firm;
 use crate::connection::GenesisFile;
@@ -36,7 +38,8 @@ impl Apply {
         }
         let network = genesis.network();
         self.firm.set_up("application.json", seeds, output, |member, keys| {
-            keys.applicant(network, member)
+            let key = keys.voting_key().expect("the keys have just been made");
+            Applicant::new(network, member, &key, &keys.declaring_key())
         })?;
         Ok(Ending::Success)
     }

@@ -2,17 +2,21 @@
 
 use std::os::unix::fs::PermissionsExt;
 
+use tidewater_node::{NodeConfig, SignerConfig};
+
 use crate::harness::{Folder, eventually, free_ports};
 
 const FIRMS: [&str; 4] = ["north", "east", "south", "west"];
 
 /// Each firm joins, and the charter of docs/ceremony.md is agreed on.
 fn prepare(folder: &Folder) {
-    let ports = (free_ports()..).step_by(3);
+    let ports = (free_ports()..).step_by(4);
     for (firm, port) in FIRMS.into_iter().zip(ports) {
-        let [peers, api, admin] = [0, 1, 2].map(|step| format!("127.0.0.1:{}", port + step));
+        let [peers, api, admin, signer] =
+            [0, 1, 2, 3].map(|step| format!("127.0.0.1:{}", port + step));
         let names = format!("--network kelpline --name {firm} --region here --dir {firm}");
-        let addresses = format!("--peer-address {peers} --client-url http://{api}");
+        let addresses =
+            format!("--peer-address {peers} --client-url http://{api} --signer-address {signer}");
         folder.run(&format!("--json genesis join {names} {addresses}")).json(0);
         let config = format!("{firm}/node.toml");
         let settings = folder.read(&config).replace("127.0.0.1:7400", &api);
@@ -48,6 +52,18 @@ fn every_firm_assembles_the_same_genesis_and_the_network_runs() {
     }
 
     let _validators = FIRMS.map(|firm| folder.node(&format!("{firm}/node.toml")));
+    let _signers = FIRMS.map(|firm| {
+        let config = NodeConfig::read(&folder.path(format!("{firm}/node.toml"))).unwrap();
+        let Some(SignerConfig::Address(address)) = config.signer else {
+            panic!("no signer is set")
+        };
+        std::fs::rename(
+            folder.path(format!("{firm}/signer")),
+            folder.path(format!("{firm}-signer")),
+        )
+        .unwrap();
+        folder.signer(&format!("{firm}-signer"), &address)
+    });
     let network = "--genesis north/genesis.json";
     eventually("a quorum is ready", || folder.run(&format!("status {network}")).code == 0);
     let mint = format!("--json send --from issuer.key --to holder.key --amount 0.05 {network}");

@@ -10,7 +10,6 @@ use serde_json::{Value, json};
 use tidewater_client::{
     Client, ClientConfig, Endpoint, Lookup, Network, NodeStatus, Resolution, Route, Submission,
 };
-use tidewater_node::ValidatorKeys;
 use tidewater_protocol::{
     Basis, BlockResults, Certified, Confirmed, Currency, Digest, Epoch, Expired, Inclusion,
     LogEntry, MerkleTree, Outcome, Receipt, Statement, Tally, Transfer, ValidatorIndex,
@@ -176,24 +175,28 @@ fn saved_receipts_verify_offline(folder: &Folder) {
     assert_eq!(folder.run("receipt verify bare.json").code, 0);
 }
 
+/// Voting keys that were copied while they were in use.
+type Copies = [Arc<dyn tidewater_protocol::Signer>; 2];
+
 /// "Applied", for a transfer that was never sent, signed with the real keys of validators 0 and 1.
-fn forge(folder: &Folder, transfer: &Transfer, block: BlockResults) -> Receipt {
+fn forge(folder: &Folder, keys: &Copies, transfer: &Transfer, block: BlockResults) -> Receipt {
     let founders = folder.genesis().committee().unwrap();
     let entry =
         LogEntry { id: transfer.id(), position: block.first_position, outcome: Outcome::Applied };
     let tree = MerkleTree::new(vec![entry.leaf()]);
     let vote = BlockResults { root: tree.root(), ..block }.vote(Basis::Committed, Epoch(0));
     let inclusion = Inclusion { entry, path: tree.path(0) };
-    let receipt = Receipt { inclusion, results: by_two_founders(folder, vote) };
+    let receipt = Receipt { inclusion, results: by_two_founders(folder, keys, vote) };
     receipt.verify(transfer.id(), &founders).expect("it convinces genesis").into_inner()
 }
 
-fn by_two_founders<S: Statement + Copy>(folder: &Folder, statement: S) -> Certified<S> {
+fn by_two_founders<S: Statement + Copy>(
+    folder: &Folder,
+    keys: &Copies,
+    statement: S,
+) -> Certified<S> {
     let (founders, mut tally) = (folder.genesis().committee().unwrap(), Tally::new(statement));
-    for index in [0, 1] {
-        let keys =
-            ValidatorKeys::read(&folder.path(format!("localnet/validator-{index}/validator.key")));
-        let signer = keys.unwrap().signing_key().into_signer(ValidatorIndex(index));
+    for signer in keys {
         tally.add(signer.share(&founders, &statement));
     }
     tally.sum(&founders).unwrap()
@@ -229,7 +232,8 @@ fn a_retired_key_and_one_liar_cannot_forge_a_receipt() {
     let pay = || folder.wallet(ALICE).sign(&order());
     let block = runtime.block_on(honest.submit(pay().unwrap())).unwrap().results.statement.results;
     let (status, unsent) = (runtime.block_on(honest.validators()[0].status()), pay().unwrap());
-    let forged = Lookup::Settled(unsent.clone(), forge(&folder, &unsent, block));
+    let keys = [0, 1].map(|index| folder.voting_key(index).unwrap());
+    let forged = Lookup::Settled(unsent.clone(), forge(&folder, &keys, &unsent, block));
     let url = runtime.block_on(forger(status.unwrap(), forged));
 
     let is_deceived = |saved_in: &str| {
@@ -261,7 +265,8 @@ fn a_retired_key_and_one_liar_cannot_forge_a_receipt() {
     let mut later = order();
     later.deadline = later.deadline + Duration::from_secs(3_600);
     let id = folder.wallet(ALICE).sign(&later).unwrap().id();
-    let proof = Confirmed { epoch: Epoch(0), certified: by_two_founders(&folder, Expired { id }) };
+    let proof =
+        Confirmed { epoch: Epoch(0), certified: by_two_founders(&folder, &keys, Expired { id }) };
     let saved = json!({ "id": id, "status": "expired", "expired": proof });
     folder.write("expired.json", saved.to_string());
     let verify = |known| folder.run(&format!("receipt verify expired.json --handovers {known}"));

@@ -67,6 +67,14 @@ impl Finished {
 pub struct Folder(TempDir);
 
 impl Folder {
+    /// A founder's first voting key, if its signer's files still hold that.
+    pub fn voting_key(&self, index: u16) -> Option<std::sync::Arc<dyn tidewater_protocol::Signer>> {
+        let keys = tidewater_signer::Keys::read(&self.path(format!("localnet/signer-{index}")));
+        let key =
+            keys.unwrap().voting_key(self.genesis().validators[usize::from(index)].link_key)?;
+        Some(key.into_signer(tidewater_protocol::ValidatorIndex(index)))
+    }
+
     pub fn new() -> Self {
         Self(tempfile::tempdir().unwrap())
     }
@@ -112,6 +120,12 @@ impl Folder {
         let mut command = self.command(&format!("node --exit-with-stdin --config {config}"));
         command.env("RUST_LOG", "warn").stdin(Stdio::piped());
         Process(command.spawn().unwrap())
+    }
+
+    pub fn signer(&self, dir: &str, address: &str) -> Process {
+        let mut command =
+            self.command(&format!("signer --exit-with-stdin --dir {dir} --listen {address}"));
+        Process(command.env("RUST_LOG", "warn").stdin(Stdio::piped()).spawn().unwrap())
     }
 
     pub fn wallet(&self, name: &str) -> WalletKey {

@@ -109,9 +109,7 @@ fn an_audit_of_a_folder_ignores_no_option() {
 }
 
 pub fn vote(folder: &Folder, genesis: &Genesis, digest: u8) -> Signed<Vote> {
-    let keys =
-        tidewater_node::ValidatorKeys::read(&folder.path("localnet/validator-0/validator.key"));
-    let signer = keys.unwrap().signing_key().into_signer(ValidatorIndex(0));
+    let signer = folder.voting_key(0).unwrap();
     let block = BlockRef { round: Round(5), height: Height(9), digest: BlockDigest([digest; 32]) };
     let next_proposer = ValidatorIndex(0);
     let vote = Vote { block, timestamp: Timestamp(1), next_proposer, closes_round: false, draw: 0 };

@@ -7,7 +7,6 @@ use std::process::{Command, Stdio};
 use serde_json::{Value, json};
 use tidewater_node::{NodeConfig, NodeError, accept_loss};
 use tidewater_protocol::Digest;
-use tidewater_testkit::lacks_creation_times;
 
 use crate::harness::{ALICE, BOB, Folder, Process, curl, eventually, free_ports};
 
@@ -40,22 +39,11 @@ fn start(folder: &Folder) -> (Process, String) {
         });
         node
     };
-    // To unpack the only validator is to restore a whole network from a backup (S10).
-    if !lacks_creation_times() {
-        let mut first = run_until(503);
-        drop(first.0.stdin.take());
-        first.0.wait().unwrap();
-        // It can know that only of a mark that it can read.
-        assert!(
-            folder.read("node.log").contains("the mark is a copy"),
-            "{}",
-            folder.read("node.log")
-        );
-        let Err(NodeError::OtherHandover(_, newest)) = accept_loss(&old, Digest::default()) else {
-            panic!("the folder names no handover");
-        };
-        accept_loss(&old, newest).unwrap();
-    }
+    // To unpack the only validator is to restore a whole network from a backup (S8).
+    let Err(NodeError::OtherHandover(_, newest)) = accept_loss(&old, Digest::default()) else {
+        panic!("the folder names no handover");
+    };
+    accept_loss(&old, newest).unwrap();
     let node = run_until(200);
     (node, format!("http://127.0.0.1:{port}"))
 }

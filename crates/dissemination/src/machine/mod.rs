@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Batch, BatchDigest, BatchHeader, Committee, Now, Recipients, Signer, Timestamp, Transfer,
-    Uptime, ValidatorIndex, Verified,
+    Batch, BatchDigest, BatchHeader, Committee, Now, Recipients, Timestamp, Transfer, Uptime,
+    ValidatorIndex, Verified,
 };
 
 use crate::action::Step;
@@ -68,7 +68,6 @@ pub struct Status {
 /// One validator's part in spreading batches. See the [crate's documentation](crate).
 pub struct Dissemination {
     committee: Arc<Committee>,
-    signer: Arc<dyn Signer>,
     limits: Limits,
     author: Author,
     holdings: Holdings,
@@ -88,13 +87,13 @@ impl Dissemination {
     /// Starts from what the disk holds, and asks for our own unexecuted batches back.
     pub fn new(
         committee: Arc<Committee>,
-        signer: Arc<dyn Signer>,
+        me: ValidatorIndex,
         config: Config,
         restored: Restored,
         now: Now,
         out: &mut Vec<Action>,
     ) -> Self {
-        let limits = Limits::new(&committee, signer.index(), config);
+        let limits = Limits::new(&committee, me, config);
         let mut holdings = Holdings::new(limits.epoch, restored.executed_at);
         for header in &restored.executed {
             holdings.raise(header.digest(), header, Stage::Executed).payload = Payload::Stored;
@@ -128,7 +127,6 @@ impl Dissemination {
             presence: Presence::new(limits.size),
             next_wake: Uptime::NEVER,
             committee,
-            signer,
             limits,
         }
     }
@@ -226,7 +224,6 @@ impl Dissemination {
     pub fn on_outcome(&mut self, now: Now, outcome: Outcome, out: &mut Vec<Action>) {
         self.step(now, out, |this, step| match outcome.0 {
             Finding::Checked { header, verdict } => this.on_checked(step, &header, verdict),
-            Finding::Signed { digest, signature } => this.on_signed(step, digest, signature),
             Finding::Assembled(assembled) => this.on_assembled(step, assembled),
             Finding::Listed { digest, ids } => this.on_listed(step.now, digest, ids),
             Finding::ParcelChecked { from, reserved_bytes, verdict } => {

@@ -185,8 +185,8 @@ impl Dissemination {
             } else {
                 let (header, batch) = (holding.header, Arc::downgrade(batch));
                 self.intake.check_started(&header);
-                let signer = self.signer.clone();
-                step.run(Work::Check { header, batch, signer, is_well_signed: false });
+                let me = self.limits.me;
+                step.run(Work::Check { header, batch, me, is_well_signed: false });
             }
         }
     }
@@ -195,17 +195,17 @@ impl Dissemination {
         &mut self,
         step: &mut Step,
         header: &BatchHeader,
-        verdict: Option<Result<Signature, BatchError>>,
+        verdict: Option<Result<(), BatchError>>,
     ) {
         let digest = header.digest();
         self.intake.check_finished(header);
         let Some(holding) = self.holdings.get_mut(&digest) else { return };
         let Payload::Unchecked(batch) = &holding.payload else { return };
         let Some(verdict) = verdict else { return };
-        if let Ok(signature) = verdict {
+        if verdict.is_ok() {
             let batch = Batch::clone(batch);
-            holding.share = OwnShare::Signed(signature);
             self.store(step, batch);
+            self.start_signing(step, &digest);
         } else {
             self.reject(&digest);
             self.ban(step.now, header.author);
@@ -242,15 +242,33 @@ impl Dissemination {
             && matches!(holding.share, OwnShare::Unsigned)
         {
             holding.share = OwnShare::Signing;
-            step.run(Work::Sign { header: holding.header, signer: self.signer.clone() });
+            step.out.push(Action::Sign(holding.header));
         }
     }
 
-    pub(super) fn on_signed(&mut self, step: &mut Step, digest: BatchDigest, signature: Signature) {
-        if let Some(holding) = self.holdings.get_mut(&digest) {
-            holding.share = OwnShare::Signed(signature);
-            self.send_shares(step, &[digest]);
-        }
+    /// Takes the answer to an [`Action::Sign`], which has no signature if the signer is away.
+    pub fn on_signed(
+        &mut self,
+        now: Now,
+        digest: BatchDigest,
+        signature: Option<Signature>,
+        out: &mut Vec<Action>,
+    ) {
+        self.step(now, out, |this, step| {
+            if let Some(holding) = this.holdings.get_mut(&digest) {
+                holding.share = signature.map_or(OwnShare::Unsigned, OwnShare::Signed);
+                this.send_shares(step, &[digest]);
+            }
+        });
+    }
+
+    /// Has our own batches signed that the signer missed. Other authors offer theirs again (D10).
+    pub fn on_signer_back(&mut self, now: Now, out: &mut Vec<Action>) {
+        self.step(now, out, |this, step| {
+            for digest in this.holdings.uncertified_of(step.limits.me) {
+                this.start_signing(step, &digest);
+            }
+        });
     }
 
     /// A batch's author and our share, if that may leave: it must be both signed and synced.

@@ -424,10 +424,9 @@ fn d13_a_guest_spreads_its_requests_over_members_that_it_has_not_heard_from() {
     let mut cluster = Cluster::new(4);
     certify_among(&mut cluster, 0..4, 50);
     let (block, network, now) = (cluster.propose(), &cluster.network, cluster.now);
-    let (signer, out) = (network.signer_for(4, 0, ValidatorIndex(4)), &mut Vec::new());
+    let (me, out) = (ValidatorIndex(4), &mut Vec::new());
     let (committee, restored) = (network.committee.clone(), Restored::default());
-    let mut guest =
-        Dissemination::new(committee, signer, Config::default(), restored, now.into(), out);
+    let mut guest = Dissemination::new(committee, me, Config::default(), restored, now.into(), out);
     let answer = Message::Served { batches: Vec::new(), lacking: Vec::new() };
     guest.on_message(now.into(), ValidatorIndex(1), answer, out);
     guest.on_committed(now.into(), &block, out);
@@ -453,10 +452,9 @@ fn d13_a_silent_peer_whose_round_trip_is_unknown_costs_seconds_at_the_longest_in
     certify_among(&mut cluster, 0..4, 1);
     let (block, now) = (cluster.propose(), cluster.now);
     let network = Cluster::with(4, |limits| limits.batch_interval_ms = 2_000).network;
-    let (signer, out) = (network.signer_for(4, 0, ValidatorIndex(4)), &mut Vec::new());
+    let (me, out) = (ValidatorIndex(4), &mut Vec::new());
     let (committee, restored) = (network.committee.clone(), Restored::default());
-    let mut guest =
-        Dissemination::new(committee, signer, Config::default(), restored, now.into(), out);
+    let mut guest = Dissemination::new(committee, me, Config::default(), restored, now.into(), out);
     guest.on_committed(now.into(), &block, out);
     let ask_at = |step: u64| {
         guest.tick((now + ms(100 * step)).into(), out);
@@ -471,10 +469,9 @@ fn d13_a_guest_does_not_wait_for_an_answer_that_a_members_restart_has_lost() {
     let mut cluster = Cluster::new(4);
     certify_among(&mut cluster, 0..4, 1);
     let (block, network, now) = (cluster.propose(), &cluster.network, cluster.now);
-    let (signer, out) = (network.signer_for(4, 0, ValidatorIndex(4)), &mut Vec::new());
+    let (me, out) = (ValidatorIndex(4), &mut Vec::new());
     let (committee, restored) = (network.committee.clone(), Restored::default());
-    let mut guest =
-        Dissemination::new(committee, signer, Config::default(), restored, now.into(), out);
+    let mut guest = Dissemination::new(committee, me, Config::default(), restored, now.into(), out);
     guest.on_committed(now.into(), &block, out);
     guest.tick((now + ms(400)).into(), out);
     let first = asked(out).expect("it asks a member");
@@ -488,10 +485,9 @@ fn batches_asked_by_a_guest(config: Config, count: usize, served_per_step: usize
     let mut cluster = Cluster::with(4, |limits| limits.author_rate_bytes_per_s = 100_000);
     let batches = certify_among(&mut cluster, 0..4, count);
     let (block, network, mut now) = (cluster.propose(), &cluster.network, cluster.now);
-    let (signer, out) = (network.signer_for(4, 0, ValidatorIndex(4)), &mut Vec::new());
+    let (me, out) = (ValidatorIndex(4), &mut Vec::new());
     let committee = network.committee.clone();
-    let mut guest =
-        Dissemination::new(committee, signer, config, Restored::default(), now.into(), out);
+    let mut guest = Dissemination::new(committee, me, config, Restored::default(), now.into(), out);
     guest.on_committed(now.into(), &block, out);
     let (mut queues, mut asked) = (vec![VecDeque::new(); 4], 0);
     for _ in 0..150 {

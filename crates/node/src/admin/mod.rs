@@ -12,7 +12,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use prometheus_client::registry::Registry;
 use tidewater_api::{Backend, NodeStatus};
-use tidewater_validator::{Evidence, Input, LONGEST_ATTEMPT, Mark, Readiness, TIME_TO_STOP};
+use tidewater_validator::{Evidence, Input, LONGEST_ATTEMPT, Readiness, TIME_TO_STOP};
 
 pub(crate) use self::server::start;
 use crate::backend::NodeBackend;
@@ -75,14 +75,21 @@ async fn ready(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
     if let Some(fault) = parts.clock.fault() {
         return (StatusCode::SERVICE_UNAVAILABLE, format!("clock: {fault}\n"));
     }
+    let signer = parts.signer.standing();
+    let is_needed = || !parts.seat().has_retired(parts.seat().keys.link_key());
+    if let Some(problem) = signer.problem.filter(|_| is_needed()) {
+        return (StatusCode::SERVICE_UNAVAILABLE, format!("signer: {problem}\n"));
+    }
     let readiness = admin.parts.queries.progress.borrow().status.readiness;
     let has_forgotten = admin.parts.queries.progress.borrow().status.ordering.has_forgotten;
     let obstacle = match readiness {
         _ if admin.is_stuck() => "stuck\n",
-        _ if has_forgotten && admin.parts.mark.get() == Mark::Lost => {
+        _ if has_forgotten && signer.contact.loss().is_some() => {
             "forgot: its mark is lost, so it waits for a quorum of the other members\n"
         }
-        _ if has_forgotten => "forgot: its data folder is behind its mark, so it waits for peers\n",
+        _ if has_forgotten && signer.contact.is_present() => {
+            "forgot: its data folder is behind its mark, so it waits for peers\n"
+        }
         Readiness::Starting => "starting\n",
         Readiness::Behind => "behind\n",
         Readiness::DiskFull => "disk full\n",
@@ -138,7 +145,7 @@ async fn take_turn(parts: &Parts) -> bool {
 }
 
 async fn record_turn(parts: Arc<Parts>) -> Result<(), FileError> {
-    run_blocking(move || parts.mark.on_turn(parts.clock.now().ledger)).await
+    run_blocking(move || parts.turn.on_turn(parts.clock.now().ledger)).await
 }
 
 /// Does something that waits for the disk. If a stop cancels it, the caller gets no answer.

@@ -33,14 +33,12 @@ pub(crate) type Tasks = Turns<Option<ValidatorIndex>, (Task, Instant)>;
 /// take as long as a hundred of the second.
 #[derive(Clone, Copy)]
 pub(crate) enum Renewal {
-    Signing,
     Certifying,
 }
 
 impl Renewal {
     fn of(job: &Job) -> Option<Self> {
         match job {
-            Job::Signing(_) => Some(Self::Signing),
             Job::Results(ResultsCheck::OldShares(..) | ResultsCheck::Certificates(..)) => {
                 Some(Self::Certifying)
             }
@@ -53,7 +51,7 @@ impl Renewal {
 pub(crate) struct Workers {
     pub(crate) urgent: Mailbox<Tasks>,
     pub(crate) bulk: Mailbox<Tasks>,
-    pub(crate) renewals: [Mailbox<Tasks>; 2],
+    pub(crate) renewals: [Mailbox<Tasks>; 1],
     /// The urgent and bulk tasks that wait or run.
     unfinished: AtomicUsize,
     /// The fewest that there have been since the last look.

@@ -152,6 +152,11 @@ impl Metrics {
         outcome
     }
 
+    /// For work that another process has done.
+    pub(crate) fn observe_work(&self, kind: &'static str, took: Duration) {
+        self.work.get_or_create(&[("kind", kind)]).observe(took.as_secs_f64());
+    }
+
     pub(crate) fn count_refusal(&self, reason: Reason) {
         let reason = match reason {
             Reason::Busy | Reason::OverLimit => "busy",

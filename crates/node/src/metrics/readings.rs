@@ -49,6 +49,8 @@ impl Readings {
         let log_length = self.0.queries.reader.head().next_position().0;
         let is_ready = *readiness == Readiness::Ready && self.0.queries.is_caught_up();
         page.gauge("ready", "1 while transfers are taken.", is_ready)?;
+        let signer = self.0.signer.standing().contact;
+        page.gauge("signer_up", "1 while the signer signs.", signer.is_present())?;
         page.gauge("round", "The round in progress.", ordering.round.0 as f64)?;
         let leader = ordering.leader.map_or(-1, |leader| i32::from(leader.0));
         page.gauge("leader", "Who leads it, or -1.", leader)?;

@@ -24,7 +24,7 @@ pub struct NodeConfig {
     pub keys: PathBuf,
     /// The folder for all that this validator stores.
     pub data: PathBuf,
-    /// The file that shows whether the data folder is old, if it is not beside the key file.
+    /// The mark of a validator without a signer, if it is not beside the key file.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub mark: Option<PathBuf>,
     /// A file of handovers that the operator has checked, to start from instead of from genesis.
@@ -33,6 +33,9 @@ pub struct NodeConfig {
     /// Today, after the whole network was down for more than a day (T4).
     #[serde(skip_serializing_if = "Option::is_none")]
     pub confirmed_date: Option<Date>,
+    /// The signer that has the voting key, unless that is in the key file.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub signer: Option<SignerConfig>,
     /// The links to other validators.
     pub peers: PeersConfig,
     /// The client API.
@@ -49,6 +52,16 @@ pub struct NodeConfig {
     pub snapshots: SnapshotsConfig,
     /// Logging.
     pub log: LogConfig,
+}
+
+/// The `[signer]` table, which has one of these settings.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SignerConfig {
+    /// Where `tidewater signer` listens, on another machine.
+    Address(String),
+    /// In a test network: the signer's folder. The validator runs that signer, unless it runs already.
+    Folder(PathBuf),
 }
 
 /// The `[peers]` table.
@@ -135,6 +148,7 @@ impl Default for NodeConfig {
             mark: None,
             trusted_handovers: None,
             confirmed_date: None,
+            signer: None,
             peers: PeersConfig::default(),
             api: ApiConfig::default(),
             admin: AdminConfig::default(),
@@ -214,13 +228,18 @@ impl NodeConfig {
         for path in [genesis, opening_balances, keys, data].into_iter().chain(optional) {
             *path = folder.join(&path);
         }
+        if let Some(SignerConfig::Folder(path)) = &mut config.signer {
+            *path = folder.join(&path);
+        }
         config.archive.resolve_paths(folder);
         Ok(config)
     }
 
-    /// Where the validator's mark is.
+    /// Where a validator without a signer has its mark: by default `validator.mark` for `validator.key`.
     pub fn mark_path(&self) -> PathBuf {
-        self.mark.clone().unwrap_or_else(|| super::mark::beside(&self.keys))
+        let name = self.keys.file_name().unwrap_or_default().to_string_lossy();
+        let beside = || self.keys.with_file_name(name.replacen(".key", "", 1) + ".mark");
+        self.mark.clone().unwrap_or_else(beside)
     }
 
     /// Writes a configuration file in which every setting is explained.

@@ -3,11 +3,14 @@
 use std::fs;
 use std::sync::Arc;
 
-use tidewater_protocol::{Committee, Epochs, Genesis, OpeningBalances, Signer, ValidatorIndex};
+use tidewater_protocol::{
+    Committee, Configuration, Epoch, Epochs, Genesis, LinkKey, OpeningBalances, ValidatorIndex,
+};
+use tidewater_signer::Caller;
 
 use super::files::{FileError, InFile, parse_file};
 use super::keyring::Keyring;
-use super::{CreatedAt, MarkFile, NodeConfig, ValidatorKeys};
+use super::{Custody, NodeConfig, ValidatorKeys};
 
 /// Genesis and this validator's keys, which last through every epoch.
 pub(crate) struct Identity {
@@ -22,8 +25,9 @@ pub(crate) struct Seat {
     pub(crate) epochs: Epochs,
     pub(crate) committee: Arc<Committee>,
     pub(crate) keys: ValidatorKeys,
-    /// Its index is the first beyond the committee, if this validator is not a member.
-    pub(crate) signer: Arc<dyn Signer>,
+    /// The first index beyond the committee, if this validator is not a member.
+    me: ValidatorIndex,
+    pub(crate) caller: Caller,
 }
 
 impl Identity {
@@ -44,25 +48,9 @@ impl Identity {
             return Err(FileError::new(&config.keys, problem));
         }
 
-        if config.mark_path().starts_with(&config.data) {
-            let problem = "it would be wiped and restored with the data folder; set `mark` to a \
-                           file outside that folder";
-            return Err(FileError::new(&config.mark_path(), problem));
-        }
-
         let path = &config.opening_balances;
         let opening = OpeningBalances::load(fs::read(path).in_file(path)?.into(), &genesis);
         Ok((Self { genesis, founders, keyring }, opening.in_file(path)?))
-    }
-
-    pub(crate) fn open_mark(
-        &self,
-        config: &NodeConfig,
-        has_history: bool,
-        created_at: CreatedAt,
-    ) -> Result<MarkFile, FileError> {
-        let (keys, network) = (self.keyring.first(), self.founders.network());
-        MarkFile::open(&config.mark_path(), keys, network, has_history, created_at)
     }
 
     /// Under the keys that the newest committee names, or else as a follower with the latest keys.
@@ -74,13 +62,23 @@ impl Identity {
             let latest = all.pop().expect("there is always one key file");
             (ValidatorIndex(committee.size() as u16), latest)
         });
-        Seat { signer: keys.signing_key().into_signer(me), epochs, committee, keys }
+        let caller = Custody::caller(committee.network(), &keys);
+        Seat { me, caller, epochs, committee, keys }
     }
 }
 
 impl Seat {
     pub(crate) fn me(&self) -> ValidatorIndex {
-        self.signer.index()
+        self.me
+    }
+
+    /// Whether an earlier committee named this key, and the present one does not. None will again (G6).
+    pub(crate) fn has_retired(&self, key: LinkKey) -> bool {
+        let names = |it: &Configuration| it.validators.iter().any(|member| member.link_key == key);
+        let mut handovers = self.epochs.handovers_after(Epoch(0)).iter();
+        !names(self.committee.configuration())
+            && (names(self.epochs.first().configuration())
+                || handovers.any(|it| names(&it.statement.configuration)))
     }
 
     pub(crate) fn is_member(&self) -> bool {

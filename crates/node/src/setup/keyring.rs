@@ -8,9 +8,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
+use tidewater_protocol::LinkKey;
 
 use super::ValidatorKeys;
-use super::files::FileError;
+use super::files::{FileError, InFile};
 
 pub(crate) struct Keyring {
     path: PathBuf,
@@ -44,7 +45,7 @@ impl Keyring {
         let mut seen = self.seen.lock();
         for path in list(&self.path) {
             match self.read_successor(&path) {
-                Ok(keys) if seen.keys.contains(&keys) => {}
+                Ok(keys) if seen.keys.iter().any(|it| it.link_key() == keys.link_key()) => {}
                 Ok(keys) => seen.keys.push(keys),
                 Err(problem) => {
                     if seen.problems.insert((path.clone(), problem.clone())) {
@@ -56,8 +57,21 @@ impl Keyring {
         seen.keys.clone()
     }
 
+    /// Erases retired voting keys from the files that still hold one.
+    pub(crate) fn erase(&self, is_retired: impl Fn(LinkKey) -> bool) -> Result<(), FileError> {
+        list(&self.path).iter().try_for_each(|path| match self.read_successor(path) {
+            Ok(keys) if keys.signing_seed.is_some() && is_retired(keys.link_key()) => {
+                keys.erase_voting_key(path).in_file(path)
+            }
+            _ => Ok(()),
+        })
+    }
+
     fn read_successor(&self, path: &Path) -> Result<ValidatorKeys, String> {
         let keys = ValidatorKeys::read(path).map_err(|error| error.problem)?;
+        if keys.has_signer() != self.first.has_signer() {
+            return Err("either all of a validator's key files name a signer, or none".into());
+        }
         let problem =
             "it was not made from this validator's keys, so it cannot open the data folder";
         (keys.owner() == self.first.owner()).then_some(keys).ok_or(problem.into())
@@ -65,7 +79,7 @@ impl Keyring {
 }
 
 /// The key files that exist, sorted by name.
-fn list(path: &Path) -> Vec<PathBuf> {
+pub(super) fn list(path: &Path) -> Vec<PathBuf> {
     let folder = path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let name = path.file_name().unwrap_or_default().to_string_lossy();
     let is_key_file = |entry: &fs::DirEntry| {

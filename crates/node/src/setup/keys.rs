@@ -1,32 +1,38 @@
 //! A validator's two secret keys, and the file that holds them.
 
-use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{
-    Applicant, Configuration, Digest, LinkKey, Member, NetworkId, ValidatorIndex, ValidatorKey,
-    WalletKey,
-};
+use tidewater_protocol::{Configuration, Digest, LinkKey, ValidatorIndex, ValidatorKey, WalletKey};
+use tidewater_signer::{Keys, Marks};
 
 use super::files::{FileError, InFile, parse_file, write_secret};
-use super::mark::{self, MarkFile};
 
-const FORMAT: &str = "tidewater-validator-keys-1";
+/// Of a file with the voting key, and of one without.
+const FORMATS: [&str; 2] = ["tidewater-validator-keys-1", "tidewater-validator-keys-2"];
 
-/// The BLS key with which a validator signs, and the Ed25519 key of its peer links.
+/// The Ed25519 key of a validator's links, and its BLS voting key unless a signer has that.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ValidatorKeys {
     format: String,
+    /// None if a signer has it, or it is retired.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) signing_seed: Option<Digest>,
     #[serde(with = "hex")]
-    signing_seed: [u8; 32],
-    #[serde(with = "hex")]
-    link_seed: [u8; 32],
-    /// That of the validator's first keys, if these are later ones.
+    pub(super) link_seed: [u8; 32],
+    /// That of the validator's first voting key, unless that key is here.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     storage_secret: Option<Digest>,
+    /// The public key of the signer that has the voting key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) signer: Option<LinkKey>,
+    /// Set if these are the validator's first keys, although they name the storage secret.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_first: bool,
 }
 
 impl ValidatorKeys {
@@ -38,10 +44,12 @@ impl ValidatorKeys {
     /// The keys of one validator of a test network. Whoever knows `seed` has them all.
     pub fn derive(seed: &[u8; 32], validator: ValidatorIndex) -> Self {
         Self {
-            format: FORMAT.into(),
-            signing_seed: Digest::of("signing key", &(seed, validator)).0,
+            format: FORMATS[0].into(),
+            signing_seed: Some(Digest::of("signing key", &(seed, validator))),
             link_seed: Digest::of("link key", &(seed, validator)).0,
             storage_secret: None,
+            signer: None,
+            is_first: false,
         }
     }
 
@@ -51,7 +59,7 @@ impl ValidatorKeys {
     }
 
     pub(crate) fn is_successor(&self) -> bool {
-        self.storage_secret.is_some()
+        self.storage_secret.is_some() && !self.is_first
     }
 
     /// Makes `next` a [successor](Self::successor) of these keys.
@@ -67,33 +75,95 @@ impl ValidatorKeys {
         // The parser's own message might quote a secret.
         parse_file(path, |text| {
             let keys = serde_json::from_str::<Self>(text).ok();
-            keys.filter(|keys| keys.format == FORMAT).ok_or(format!("not a `{FORMAT}` file"))
+            keys.filter(Self::is_well_formed)
+                .ok_or(format!("not a `{}` file, nor a `{}` one", FORMATS[0], FORMATS[1]))
         })
     }
 
-    /// Writes the file of keys that have just been made, for its owner alone. It never replaces
-    /// one. Beside a validator's first keys goes a mark which says that they have never signed (S7).
-    pub fn write(&self, path: &Path) -> Result<(), FileError> {
-        write_secret(path, self)?;
-        if self.is_successor() {
-            return Ok(());
+    fn is_well_formed(&self) -> bool {
+        match self.signing_seed {
+            Some(_) => self.format == FORMATS[0] && self.signer.is_none(),
+            None => self.format == FORMATS[1] && self.storage_secret.is_some(),
         }
-        MarkFile::create(&mark::beside(path), self)
     }
 
-    /// The key that signs votes, batches and results.
-    pub fn signing_key(&self) -> ValidatorKey {
-        ValidatorKey::from_seed(&self.signing_seed)
+    /// Writes a key file, for its owner alone. It never replaces one.
+    pub fn write(&self, path: &Path) -> Result<(), FileError> {
+        write_secret(path, self)
+    }
+
+    /// Makes a signer's folder for keys that have never signed, and returns what the validator keeps.
+    pub fn entrust_new(&self, folder: &Path) -> Result<Self, FileError> {
+        let signers = Self::entrust(std::slice::from_ref(self), folder)?;
+        Marks::create(folder, &signers).in_file(folder)?;
+        Ok(self.without_voting_key(Some(signers.link_key())))
+    }
+
+    /// Makes a signer's folder with these voting keys, and with no mark.
+    pub(super) fn entrust(all: &[Self], folder: &Path) -> Result<Keys, FileError> {
+        let seeds = Vec::from_iter(all.iter().filter_map(|it| it.signing_seed));
+        if seeds.is_empty() {
+            return Err(FileError::new(folder, "the validator's key files hold no voting key"));
+        }
+        let mut keys = Keys::new(Digest::of("signer's link key", &seeds).0);
+        all.iter()
+            .try_for_each(|it| keys.add(it.link_key(), it.signing_seed.map(|seed| seed.0)))
+            .in_file(folder)?;
+        keys.create(folder).in_file(folder).map(|()| keys)
+    }
+
+    pub(super) fn without_voting_key(&self, signer: Option<LinkKey>) -> Self {
+        Self {
+            format: FORMATS[1].into(),
+            signing_seed: None,
+            link_seed: self.link_seed,
+            storage_secret: Some(Digest(self.storage_secret())),
+            signer,
+            is_first: signer.is_some() && !self.is_successor(),
+        }
+    }
+
+    /// Puts these keys in the place of a key file, and keeps its owner.
+    pub(super) fn replace(&self, path: &Path) -> Result<(), FileError> {
+        let path = &path.canonicalize().in_file(path)?;
+        let (new, old) = (path.with_file_name(".new-keys"), fs::metadata(path).in_file(path)?);
+        let _ = fs::remove_file(&new);
+        self.write(&new)?;
+        let replace = || {
+            let blank = File::options().write(true).open(path)?;
+            std::os::unix::fs::chown(&new, Some(old.uid()), None)?;
+            fs::rename(&new, path)?;
+            File::open(path.with_file_name("."))?.sync_all()?;
+            blank.write_all_at(&vec![0; old.len() as usize], 0).and_then(|()| blank.sync_data())
+        };
+        replace().in_file(path)
+    }
+
+    /// Erases the voting key from the file of these keys. It overwrites that file's one sector. A
+    /// rename could undo an operator's, who moves the next keys to this name just now.
+    pub(super) fn erase_voting_key(&self, path: &Path) -> io::Result<()> {
+        let file = File::options().read(true).write(true).open(path)?;
+        let old = io::read_to_string(&file)?;
+        if serde_json::from_str::<Self>(&old).is_ok_and(|found| found == *self) {
+            let new = serde_json::to_string(&self.without_voting_key(None))?;
+            file.write_all_at(format!("{new:width$}\n", width = old.len() - 1).as_bytes(), 0)?;
+        }
+        file.sync_all()
+    }
+
+    /// The key that signs votes, batches and results, unless a signer has it or it is erased.
+    pub fn voting_key(&self) -> Option<ValidatorKey> {
+        self.signing_seed.map(|seed| ValidatorKey::from_seed(&seed.0))
+    }
+
+    /// Whether the voting key was given to a signer.
+    pub fn has_signer(&self) -> bool {
+        self.signer.is_some()
     }
 
     /// The key that authenticates peer links.
     pub fn link_secret(&self) -> ed25519_consensus::SigningKey {
         self.link_seed.into()
-    }
-
-    /// `member` with these keys, and with the proofs that a running network asks for.
-    pub fn applicant(&self, network: NetworkId, member: Member) -> Applicant {
-        Applicant::new(network, member, &self.signing_key(), &self.declaring_key())
     }
 
     /// The same key, for signing the declaration that this validator is ready.
@@ -103,7 +173,8 @@ impl ValidatorKeys {
 
     /// What keys the checksums of its data folder and its archive.
     pub fn storage_secret(&self) -> [u8; 32] {
-        self.storage_secret.unwrap_or_else(|| Digest::of("storage secret", &self.signing_seed)).0
+        let derived = || self.signing_seed.map(|seed| Digest::of("storage secret", &seed));
+        self.storage_secret.or_else(derived).expect("keys have one of the two").0
     }
 
     /// What tells this validator's data folder from another's.
@@ -117,10 +188,11 @@ impl ValidatorKeys {
         LinkKey(self.link_secret().verification_key().to_bytes())
     }
 
-    /// Which member has both of these keys, if any.
+    /// Which member has these keys, if any.
     pub fn place_in(&self, configuration: &Configuration) -> Option<ValidatorIndex> {
-        let keys = (self.signing_key().public_key(), self.link_key());
+        let (voting_key, link_key) = (self.voting_key().map(|it| it.public_key()), self.link_key());
         let mut members = (0..).map(ValidatorIndex).zip(&configuration.validators);
-        members.find(|(_, it)| (it.public_key, it.link_key) == keys).map(|(index, _)| index)
+        let (index, member) = members.find(|(_, it)| it.link_key == link_key)?;
+        voting_key.is_none_or(|key| key == member.public_key).then_some(index)
     }
 }

@@ -3,7 +3,8 @@
 //!
 //! ```text
 //! genesis.json  opening-balances.bin
-//! validator-0/  node.toml  validator.key  validator.mark  governance.key  data/
+//! validator-0/  node.toml  validator.key  governance.key  data/
+//! signer-0/     signer.key  signer.mark
 //! validator-1/  ...
 //! ```
 
@@ -18,7 +19,7 @@ use tidewater_protocol::{
 };
 
 use super::files::{FileError, write_file, write_secret};
-use super::{NodeConfig, ValidatorKeys};
+use super::{NodeConfig, SignerConfig, ValidatorKeys};
 
 /// What a network is made from. The same plan always gives the same files.
 #[derive(Clone, Debug)]
@@ -89,7 +90,12 @@ impl Network {
             opening_balances: plan.opening_balances.digest(),
             validators: members.collect(),
         };
-        let configs = plan.sites.iter().map(|site| site.config(&plan.sites)).collect();
+        let configs = plan
+            .sites
+            .iter()
+            .enumerate()
+            .map(|(index, site)| site.config(index, &plan.sites))
+            .collect();
         Self { genesis, configs, keys, seed: plan.seed, opening_balances: plan.opening_balances }
     }
 
@@ -101,6 +107,11 @@ impl Network {
     /// Where a validator of a network in `folder` has its settings.
     pub fn config_path(folder: &Path, validator: ValidatorIndex) -> PathBuf {
         folder.join(format!("validator-{validator}/node.toml"))
+    }
+
+    /// Where that validator's signer has its files.
+    pub fn signer_folder(folder: &Path, validator: ValidatorIndex) -> PathBuf {
+        folder.join(format!("signer-{validator}"))
     }
 
     /// Writes the whole network. It fails rather than replace a key.
@@ -122,7 +133,8 @@ impl Network {
                 return Err(FileError::new(folder, "it already holds a network"));
             }
             self.configs[validator.as_usize()].write(&path)?;
-            self.keys[validator.as_usize()].write(&keys_path)?;
+            let signer = Self::signer_folder(folder, validator);
+            self.keys[validator.as_usize()].entrust_new(&signer)?.write(&keys_path)?;
             let seed = Self::governance_seed(&self.seed, validator.as_usize());
             let key =
                 json!({ "wallet": WalletKey::from_seed(&seed).id(), "seed": hex::encode(seed) });
@@ -141,7 +153,7 @@ impl Site {
     }
 
     fn member(&self, index: usize, keys: &ValidatorKeys, governance_key: PublicKey) -> Member {
-        let signing_key = keys.signing_key();
+        let signing_key = keys.voting_key().expect("they have just been made");
         Member {
             name: format!("validator-{index}"),
             region: self.region.clone(),
@@ -154,10 +166,12 @@ impl Site {
         }
     }
 
-    fn config(&self, all: &[Self]) -> NodeConfig {
+    fn config(&self, index: usize, all: &[Self]) -> NodeConfig {
         let mut config = NodeConfig::default();
         config.genesis = Path::new("..").join(config.genesis);
         config.opening_balances = Path::new("..").join(config.opening_balances);
+        let signer = Network::signer_folder(Path::new(".."), ValidatorIndex(index as u16));
+        config.signer = Some(SignerConfig::Folder(signer));
         config.peers.listen = self.listen(self.peer_port);
         config.api = ApiConfig::trusting(self.listen(self.api_port));
         config.admin.listen = self.listen(self.admin_port);

@@ -1,5 +1,5 @@
 //! The one thread that owns the state machine. It never waits for a disk, a socket or a client,
-//! except between two epochs, when it has no machine, and once for a guest's new mark.
+//! except between two epochs, when it has no machine.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 use tidewater_protocol::{Block, Epoch, Lane, Now, Uptime};
 use tidewater_replica::Error;
 use tidewater_validator::{
-    Action, Carryover, Config, Event, Execution, Input, Machine, Mark, Restored, Validator, Write,
+    Action, Carryover, Config, Contact, Event, Execution, Input, Machine, Restored, Validator,
+    Write,
 };
 use tokio::sync::watch;
 
@@ -16,7 +17,7 @@ use crate::mailboxes::{Arrival, Hold};
 use crate::metrics::{Stage, Tracer};
 use crate::parts::Parts;
 use crate::queries::Progress;
-use crate::setup::{MarkFile, Seat};
+use crate::setup::Seat;
 use crate::{MemoryPlan, NodeError, WrapMachine};
 
 /// How stale the published status may be.
@@ -28,7 +29,8 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 pub(crate) struct Machines {
     pub(crate) settings: Config,
     pub(crate) wrap: WrapMachine,
-    pub(crate) mark: Arc<MarkFile>,
+    /// What the last machine was told of the signer.
+    pub(crate) signer: Contact,
     pub(crate) newest_version: u32,
 }
 
@@ -40,32 +42,21 @@ impl Machines {
         restored: Restored,
         now: Now,
     ) -> Box<dyn Machine> {
-        let Seat { committee, signer, .. } = seat;
+        let committee = &seat.committee;
         if let Some(too_old) = TooOld::for_epoch(committee, self.newest_version) {
             tracing::error!("{too_old}");
             return Box::new(too_old);
         }
         let settings =
             Config { dissemination: memory.sizes.dissemination, ..self.settings.clone() };
-        let mark = self.mark.get();
-        let restored = Restored { mark, ..restored };
-        let validator = Validator::new(committee.clone(), signer.clone(), settings, restored, now);
-        if validator.status().ordering.has_forgotten {
-            tracing::warn!(
-                ?mark,
-                "the data folder is older than the mark, or the mark is lost; this validator signs no vote until its peers have shown it all that it may have forgotten"
-            );
-            if mark == Mark::Lost && committee.epoch() == Epoch(0) {
-                tracing::warn!(
-                    "if the network is only now being founded, stop this validator, and move the ceremony's validator.mark to where `mark` in node.toml says"
-                );
-            }
-        }
+        let handover_hashes = seat.epochs.hashes().collect();
+        let restored = Restored { signer: self.signer, handover_hashes, ..restored };
+        let validator = Validator::new(committee.clone(), seat.me(), settings, restored, now);
         if !seat.is_member() {
             let epoch = committee.epoch();
             tracing::warn!(%epoch, "the committee does not name this validator's keys; it follows without a vote, if it is invited");
         }
-        (self.wrap)(Box::new(validator), committee, signer)
+        (self.wrap)(Box::new(validator), committee, seat.me())
     }
 }
 
@@ -167,6 +158,7 @@ impl<'a> Core<'a> {
         match arrival {
             Arrival::Answer(epoch, ..) | Arrival::Message { epoch, .. }
                 if epoch != self.seat.committee.epoch() => {}
+            Arrival::Local(Input::Signer(contact)) => self.on_contact(contact),
             Arrival::Local(input) => self.step(input, None),
             Arrival::Answer(_, input, hold) => {
                 if let Input::Execution(Execution::Done(executed)) = &input {
@@ -189,6 +181,15 @@ impl<'a> Core<'a> {
                 self.step(Input::Submit { ticket, client, transfers }, None);
             }
         }
+    }
+
+    fn on_contact(&mut self, contact: Box<Contact>) {
+        let before = std::mem::replace(&mut self.machines.signer, *contact).anchor();
+        if let Some(new) = contact.anchor().filter(|&it| it.epoch > Epoch(0) && Some(it) != before)
+        {
+            self.parts.links.pin(new.hash);
+        }
+        self.step(Input::Signer(contact), None);
     }
 
     fn step(&mut self, input: Input, hold: Hold) {
@@ -215,11 +216,7 @@ impl<'a> Core<'a> {
             Action::Execute(assignment) => mailboxes.executions.push((epoch, assignment)),
             Action::Report(event) => self.report(event),
             Action::Restart => _ = self.ending.get_or_insert(NodeError::Restart),
-            Action::RenewMark(mark) => {
-                if let Err(error) = self.parts.mark.set(mark) {
-                    self.ending = Some(error.into());
-                }
-            }
+            Action::Sign(unsigned) => self.parts.signer.sign_for_core(&self.seat, unsigned),
             Action::Forked(height) => self.ending = Some(Error::Forked(height).into()),
             Action::EnterEpoch(carryover) => self.carryover = Some(carryover),
         }

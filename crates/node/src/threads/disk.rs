@@ -5,13 +5,12 @@ use std::time::{Duration, Instant};
 
 use tidewater_protocol::Epoch;
 use tidewater_replica::{Keeper, LogWriter, Patrol, Prepared, Tally, VoteWriter};
-use tidewater_validator::{Execution, Input, VotingRecord};
+use tidewater_validator::{Execution, Input};
 
 use super::{Stop, gathering};
 use crate::parts::Parts;
 
 const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
-const FULL_MARK_RETRY: Duration = Duration::from_secs(1);
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
 /// The slow scrub's least pace, which is 8 MiB a second, and its rest after a start and after a round.
 const PATROL_STEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -20,8 +19,8 @@ const PATROL_REST: Duration = Duration::from_secs(60);
 const RESAMPLING_INTERVAL: Duration = Duration::from_secs(4);
 
 pub(crate) fn persist_votes(parts: &Parts, mut writer: VoteWriter) -> Result<(), Stop> {
-    let Parts { mailboxes, metrics, mark, .. } = parts;
-    let mut newest = VotingRecord::default();
+    let Parts { mailboxes, metrics, .. } = parts;
+    let mut epoch = Epoch(0);
     loop {
         let (records, queued) = if writer.is_waiting() {
             let record = mailboxes.votes.pop_before(Instant::now() + FULL_DISK_RETRY)?;
@@ -29,18 +28,10 @@ pub(crate) fn persist_votes(parts: &Parts, mut writer: VoteWriter) -> Result<(),
         } else {
             mailboxes.votes.pop_all()?
         };
-        newest = records.last().cloned().unwrap_or(newest);
-        let sync = || -> Result<_, Stop> {
-            let Some(sequence) = writer.persist(records)? else { return Ok(None) };
-            let raised = mark.get().after(&newest);
-            while !mark.set_unless_full(raised).map_err(|error| Stop::Failed(error.into()))? {
-                tracing::warn!("the disk of the mark is full, so no vote can leave");
-                mailboxes.rest(FULL_MARK_RETRY)?;
-            }
-            Ok(Some(sequence))
-        };
+        epoch = records.last().map_or(epoch, |newest| newest.epoch);
+        let sync = || writer.persist(records);
         if let Some(sequence) = metrics.time_work("sync-votes", queued, sync)? {
-            mailboxes.answer_core(newest.epoch, Input::Persisted(sequence), None);
+            mailboxes.answer_core(epoch, Input::Persisted(sequence), None);
         }
     }
 }

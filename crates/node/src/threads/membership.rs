@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{Governance, GovernanceEntry};
+use tidewater_protocol::{Epoch, Governance, GovernanceEntry};
 use tidewater_validator::Input;
 
 use super::Stop;
@@ -17,6 +17,7 @@ const DECLARATION_LIFETIME: Duration = Duration::from_secs(30);
 
 pub(crate) fn tend_membership(parts: &Parts) -> Result<(), Stop> {
     let (mut declare_at, mut was_member) = (parts.clock.now().uptime, parts.seat().is_member());
+    let mut erased_before = Epoch(0);
     loop {
         parts.mailboxes.rest(INTERVAL)?;
         parts.update_roster().map_err(Stop::Failed)?;
@@ -24,6 +25,9 @@ pub(crate) fn tend_membership(parts: &Parts) -> Result<(), Stop> {
         if declare_at <= now && parts.queries.is_caught_up() && declare(parts, &reader.governance())
         {
             declare_at = now + DECLARATION_GAP;
+        }
+        if erased_before < seat.committee.epoch() && parts.erase_retired_keys(&seat) {
+            erased_before = seat.committee.epoch();
         }
         let has_new_block = reader.head().height > seat.committee.root().height;
         if was_member && !seat.is_member() && has_new_block {
@@ -48,6 +52,9 @@ fn declare(parts: &Parts, governance: &Governance) -> bool {
         let own = governance.declarations_due(link_key, is_whole, parts.newest_version);
         due.extend(own.into_iter().map(|ready| (link_key, ready)));
     }
+    // A seat is of no use without its voting key.
+    let voters = parts.signer.standing().voters;
+    due.retain(|(link_key, _)| !keyring[0].has_signer() || voters.contains(link_key));
     let (was_any_due, seat, now) = (!due.is_empty(), parts.seat(), parts.clock.now().ledger);
     if let Some(pending) = governance.pending_amendment()
         && let Some(least_mib) = parts.memory.read().mib_lacking_for(

@@ -14,7 +14,7 @@ use crate::harness::{Testnet, wait_until};
 
 fn hooks(controls: &Controls) -> Hooks {
     let switches = controls.clone();
-    let disk = Box::new(move |disk, _: &_, _: &_| Arc::new(FaultyDisk::new(disk, &switches)) as _);
+    let disk = Box::new(move |disk, _: &_, _| Arc::new(FaultyDisk::new(disk, &switches)) as _);
     Hooks { disk, ..Hooks::default() }
 }
 

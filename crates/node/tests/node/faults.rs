@@ -48,8 +48,12 @@ pub fn editing(edit: Edit) -> Hooks {
 }
 
 pub fn hearing_and_editing(hear: fn(&Input), edit: Edit) -> Hooks {
+    lying(tidewater_testkit::stand_in::signer(ValidatorIndex(0)), hear, edit)
+}
+
+fn lying(signer: Arc<dyn Signer>, hear: fn(&Input), edit: Edit) -> Hooks {
     Hooks {
-        machine: Box::new(move |honest, committee, signer| {
+        machine: Box::new(move |honest, committee, _| {
             let (committee, signer) = (committee.clone(), signer.clone());
             Box::new(Edited { honest, committee, signer, hear, edit })
         }),
@@ -69,7 +73,7 @@ fn sign_false_results(action: &mut Action, committee: &Committee, signer: &dyn S
 #[test]
 fn proof_of_a_lie_is_kept_shown_and_stands_on_genesis_alone() {
     let mut testnet = Testnet::write(4);
-    testnet.start(3, editing(sign_false_results));
+    testnet.start(3, lying(testnet.key(3), |_| (), sign_false_results));
     testnet.start_the_rest();
     let path = testnet.configs[0].data.join("evidence-epoch-0-validator-3-wrong-results.json");
     wait_until("the proof is saved", || {
@@ -120,7 +124,7 @@ fn a_full_disk_stops_admitting_but_not_reading() {
     let controls = Controls::default();
     let mut testnet = Testnet::write(4);
     let switches = controls.clone();
-    let disk = Box::new(move |disk, _: &_, _: &_| Arc::new(FaultyDisk::new(disk, &switches)) as _);
+    let disk = Box::new(move |disk, _: &_, _| Arc::new(FaultyDisk::new(disk, &switches)) as _);
     testnet.start(0, Hooks { disk, ..Hooks::default() });
     testnet.start_the_rest();
     let earlier = testnet.transfer();
@@ -145,8 +149,7 @@ fn a_network_whose_disks_were_all_full_goes_on_by_itself_once_there_is_room() {
     let controls = [(); 4].map(|()| Controls::default());
     let hooks = |index: usize| {
         let switches = controls[index].clone();
-        let disk =
-            Box::new(move |disk, _: &_, _: &_| Arc::new(FaultyDisk::new(disk, &switches)) as _);
+        let disk = Box::new(move |disk, _: &_, _| Arc::new(FaultyDisk::new(disk, &switches)) as _);
         Hooks { disk, ..Hooks::default() }
     };
     let mut testnet = Testnet::write(4);

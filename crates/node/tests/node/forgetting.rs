@@ -5,7 +5,6 @@ use std::path::Path;
 
 use tidewater_node::{Hooks, Node, NodeError, accept_loss};
 use tidewater_protocol::{Digest, Epoch};
-use tidewater_testkit::stand_in_for_creation_times;
 
 use crate::harness::{Testnet, wait_until};
 
@@ -50,7 +49,7 @@ fn s8_a_validator_on_a_new_machine_waits_for_a_quorum_of_the_others_and_then_has
     let config = testnet.configs[3].clone();
     [2, 3].into_iter().for_each(|index| testnet.stop(index));
     fs::remove_dir_all(&config.data).unwrap();
-    fs::remove_file(config.mark_path()).unwrap();
+    fs::remove_file(testnet.mark_path(3)).unwrap();
     for _ in 0..2 {
         testnet.start(3, Hooks::default());
         testnet.wait_for_readiness(3, WITHOUT_MARK);
@@ -62,45 +61,57 @@ fn s8_a_validator_on_a_new_machine_waits_for_a_quorum_of_the_others_and_then_has
     testnet.wait_for_readiness(3, "ready");
 }
 
-/// Backs up the folder of a network of one, pays, and restores that folder with the mark that
-/// `choose` takes: that of the ceremony, or that of the backup.
-fn assert_a_restored_mark_is_lost(choose: fn([Vec<u8>; 2]) -> Vec<u8>) {
-    let mut testnet = Testnet { created_at: stand_in_for_creation_times(), ..Testnet::write(1) };
+/// Founders without signers need their operators' word that nothing has been signed yet.
+pub fn found_without_signers(testnet: &mut Testnet) {
+    for index in 0..testnet.configs.len() {
+        testnet.do_without_signer(index);
+        accept_loss(&testnet.configs[index], testnet.genesis.hash()).unwrap();
+    }
+}
+
+/// Each mark is written over the very file, so nothing about that file can give it away.
+#[test]
+fn s8_no_local_mark_hides_a_restore() {
+    let mut testnet = Testnet::write(1);
+    testnet.do_without_signer(0);
     let (config, backup) = (testnet.configs[0].clone(), testnet.folder.path().join("backup"));
-    let first_mark = fs::read(config.mark_path()).unwrap();
-    testnet.start_the_rest();
+    let read_mark = || fs::read(config.mark_path()).unwrap();
+    testnet.start(0, Hooks::default());
+    testnet.wait_for_readiness(0, WITHOUT_MARK);
+    let of_the_founding = read_mark();
     testnet.stop(0);
+    accept_loss(&config, testnet.genesis.hash()).unwrap();
+    testnet.start_the_rest();
+    let before_a_crash = read_mark();
+    testnet.nodes[0] = None;
     copy_folder(&config.data, &backup);
-    let old_mark = choose([first_mark, fs::read(config.mark_path()).unwrap()]);
+    let of_the_backup = read_mark();
+    accept_loss(&config, testnet.genesis.hash()).unwrap();
     testnet.start_the_rest();
     testnet.pay(0, &testnet.transfer()).unwrap();
-    testnet.stop(0);
-    fs::remove_dir_all(&config.data).unwrap();
-    fs::rename(&backup, &config.data).unwrap();
-    fs::write(config.mark_path(), old_mark).unwrap();
 
-    testnet.start(0, Hooks::default());
-    let readiness = || testnet.admin(0, "/ready").1;
-    wait_until("it has started", || readiness().trim() != "starting");
-    assert_eq!(readiness().trim(), WITHOUT_MARK, "it goes on without the payment");
+    for (mark, has_folder) in
+        [(before_a_crash, true), (of_the_backup, true), (of_the_founding, false)]
+    {
+        testnet.nodes[0] = None;
+        fs::remove_dir_all(&config.data).unwrap();
+        if has_folder {
+            copy_folder(&backup, &config.data);
+        }
+        fs::write(config.mark_path(), mark).unwrap();
+        testnet.start(0, Hooks::default());
+        let readiness = || testnet.admin(0, "/ready").1;
+        wait_until("it has started", || readiness().trim() != "starting");
+        assert_eq!(readiness().trim(), WITHOUT_MARK, "it goes on without the payment");
+    }
 }
 
+/// The operators' guide says to stop the signer, move the mark, and start it.
 #[test]
-fn s10_a_backup_that_holds_the_mark_too_does_not_hide_the_loss() {
-    assert_a_restored_mark_is_lost(|[_, of_the_backup]| of_the_backup);
-}
-
-#[test]
-fn s10_nor_does_the_mark_of_the_ceremony() {
-    assert_a_restored_mark_is_lost(|[of_the_ceremony, _]| of_the_ceremony);
-}
-
-/// The operators' guide says to stop the validator, move the mark, and start it.
-#[test]
-fn s10_founders_who_have_started_without_their_marks_can_still_bring_them() {
+fn s8_founders_who_have_started_without_their_marks_can_still_bring_them() {
     for (size, late) in [(1, 1), (4, 2)] {
         let mut testnet = Testnet::write(size);
-        let paths = Vec::from_iter(testnet.configs[..late].iter().map(|it| it.mark_path()));
+        let paths = Vec::from_iter((0..late).map(|index| testnet.mark_path(index)));
         let marks = Vec::from_iter(paths.iter().map(|it| fs::read(it).unwrap()));
         paths.iter().for_each(|it| fs::remove_file(it).unwrap());
         (0..size).for_each(|index| testnet.start(index, Hooks::default()));
@@ -112,17 +123,18 @@ fn s10_founders_who_have_started_without_their_marks_can_still_bring_them() {
 }
 
 #[test]
-fn s10_a_loss_that_is_not_accepted_leaves_the_mark_of_the_ceremony_as_it_was() {
+fn s7_a_loss_that_is_not_accepted_leaves_the_mark_of_the_ceremony_as_it_was() {
     let mut testnet = Testnet::write(1);
-    let (config, first) = (&testnet.configs[0], fs::read(testnet.configs[0].mark_path()).unwrap());
+    let (config, first) = (&testnet.configs[0], fs::read(testnet.mark_path(0)).unwrap());
     assert!(matches!(accept_loss(config, Digest::default()), Err(NodeError::OtherHandover(..))));
-    assert!(fs::read(config.mark_path()).unwrap() == first, "the mark has changed");
+    assert!(fs::read(testnet.mark_path(0)).unwrap() == first, "the mark has changed");
     testnet.start_the_rest();
 }
 
 #[test]
 fn s7_a_mark_that_would_go_with_the_data_folder_or_cannot_be_written_stops_the_start() {
     let mut testnet = Testnet::write(1);
+    testnet.do_without_signer(0);
     let config = &mut testnet.configs[0];
     let places = [config.data.join("mark"), config.keys.join("mark")];
     for (place, expected) in places.into_iter().zip(["outside that folder", "can be written"]) {

@@ -2,14 +2,18 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use tempfile::TempDir;
 use tidewater_client::{Answer, Client, ClientConfig, Reason, Validator};
-use tidewater_node::{CreatedAt, Hooks, Network, NetworkPlan, Node, NodeConfig, Site};
+use tidewater_node::{
+    Hooks, Network, NetworkPlan, Node, NodeConfig, SignerConfig, Site, ValidatorKeys,
+};
 use tidewater_protocol::{
     Currency, CurrencyRules, Genesis, OpeningBalance, OpeningBalances, Parameters, Receipt,
-    Reference, Timestamp, Transfer, TransferOrder, ValidatorIndex, WalletKey,
+    Reference, Signer, Timestamp, Transfer, TransferOrder, ValidatorIndex, WalletKey,
 };
 use tidewater_testkit::claim_ports;
 use tokio::runtime::Runtime;
@@ -29,8 +33,6 @@ pub struct Testnet {
     pub runtime: Runtime,
     pub seed: [u8; 32],
     pub folder: TempDir,
-    /// Replaces the times of creation that the file system tells.
-    pub created_at: Option<CreatedAt>,
 }
 
 impl Testnet {
@@ -69,7 +71,6 @@ impl Testnet {
             runtime: tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap(),
             seed,
             folder,
-            created_at: None,
         }
     }
 
@@ -80,7 +81,6 @@ impl Testnet {
     }
 
     pub fn start(&mut self, index: usize, hooks: Hooks) {
-        let hooks = Hooks { created_at: self.created_at.unwrap_or(hooks.created_at), ..hooks };
         self.nodes[index] = Some(Node::start(&self.configs[index], hooks).unwrap());
     }
 
@@ -92,6 +92,30 @@ impl Testnet {
             }
         }
         (0..self.nodes.len()).for_each(|index| self.wait_for_readiness(index, "ready"));
+    }
+
+    /// A copy of a founder's first voting key.
+    pub fn key(&self, index: u16) -> Arc<dyn Signer> {
+        let keys = ValidatorKeys::derive(&self.seed, ValidatorIndex(index));
+        keys.voting_key().unwrap().into_signer(ValidatorIndex(index))
+    }
+
+    pub fn mark_path(&self, index: usize) -> PathBuf {
+        match &self.configs[index].signer {
+            Some(SignerConfig::Folder(folder)) => folder.join(tidewater_signer::Marks::FILE),
+            _ => self.configs[index].mark_path(),
+        }
+    }
+
+    /// Lets a founder that has not started yet keep its voting key and its mark itself.
+    pub fn do_without_signer(&mut self, index: usize) {
+        let config = &mut self.configs[index];
+        let Some(SignerConfig::Folder(folder)) = config.signer.take() else { return };
+        std::fs::remove_dir_all(folder).unwrap();
+        std::fs::remove_file(&config.keys).unwrap();
+        ValidatorKeys::derive(&self.seed, ValidatorIndex(index as u16))
+            .write(&config.keys)
+            .unwrap();
     }
 
     pub fn stop(&mut self, index: usize) {

@@ -58,7 +58,7 @@ impl Machine for Defective {
 fn with_defect(size: usize, defect: Defect) -> (Testnet, Arc<AtomicBool>) {
     let (mut testnet, switch) = (Testnet::write(size), Arc::new(AtomicBool::new(false)));
     let is_on = switch.clone();
-    let machine = Box::new(move |honest, _: &_, _: &_| {
+    let machine = Box::new(move |honest, _: &_, _| {
         Box::new(Defective { honest, defect, is_on: is_on.clone() }) as _
     });
     testnet.start(size - 1, Hooks { machine, ..Hooks::default() });

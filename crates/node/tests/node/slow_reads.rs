@@ -32,7 +32,7 @@ impl Gate {
 
     fn hooks(self: &Arc<Self>) -> Hooks {
         let gate = self.clone();
-        let disk = Box::new(move |disk, _: &_, _: &_| Arc::new(Gated(disk, gate.clone())) as _);
+        let disk = Box::new(move |disk, _: &_, _| Arc::new(Gated(disk, gate.clone())) as _);
         Hooks { disk, ..Hooks::default() }
     }
 
@@ -193,7 +193,7 @@ impl Machine for Asking {
 fn peers_whose_reads_hang_do_not_delay_the_fetch_of_another() {
     let (gate, is_fetch_served) = <(Arc<Gate>, Arc<AtomicBool>)>::default();
     let shared = (gate.clone(), is_fetch_served.clone());
-    let machine = Box::new(move |honest, _: &_, _: &_| {
+    let machine = Box::new(move |honest, _: &_, _| {
         let (gate, is_fetch_served) = shared.clone();
         Box::new(Asking { honest, gate, has_asked: [false; 2], is_fetch_served }) as _
     });

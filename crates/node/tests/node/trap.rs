@@ -3,36 +3,41 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use axum::body::Bytes;
 use parking_lot::RwLock;
 use tidewater_dissemination::{self as dissemination, Dissemination};
 use tidewater_node::Hooks;
-use tidewater_protocol::{Committee, Now, Signature, Signer, Uptime, ValidatorIndex};
+use tidewater_protocol::{Committee, Now, Transfer, Uptime, ValidatorIndex};
 use tidewater_validator::{Action, Input, Job, Machine, Message, Status};
 
 use crate::harness::{Testnet, now, request, response_on, wait_until};
 
-/// Holds up whichever thread signs with it, for as long as the test keeps the lock.
+/// Holds up whichever thread drops its bait, for as long as the test keeps the lock.
 #[derive(Default)]
 pub struct Trap {
     pub lock: RwLock<()>,
     caught: AtomicUsize,
 }
 
-struct Trapped(Arc<dyn Signer>, Arc<Trap>);
+/// The bytes of a badly signed transfer, which the thread that checks it drops.
+struct Bait(Vec<u8>, Arc<Trap>);
 
-impl Signer for Trapped {
-    fn index(&self) -> ValidatorIndex {
-        self.0.index()
-    }
-
-    fn sign_message(&self, message: &[u8]) -> Signature {
-        self.1.caught.fetch_add(1, Relaxed);
-        drop(self.1.lock.read());
-        self.0.sign_message(message)
+impl AsRef<[u8]> for Bait {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
     }
 }
 
-/// While the trap is locked, it has a second machine check each pushed batch with that signer.
+impl Drop for Bait {
+    fn drop(&mut self) {
+        if std::thread::current().name() == Some("checker") {
+            self.1.caught.fetch_add(1, Relaxed);
+            drop(self.1.lock.read());
+        }
+    }
+}
+
+/// While the trap is locked, it has a second machine check a bait in place of each pushed batch.
 struct Trapping {
     honest: Box<dyn Machine>,
     second: Dissemination,
@@ -44,10 +49,20 @@ impl Machine for Trapping {
         match input {
             Input::Message {
                 from,
-                message: Message::Dissemination(push @ dissemination::Message::Push(_)),
+                message: Message::Dissemination(dissemination::Message::Push(batch)),
             } if self.trap.lock.is_locked_exclusive() => {
                 let mut wishes = Vec::new();
-                self.second.on_message(now, from, push, &mut wishes);
+                let mut bytes = batch.transfers().next().unwrap().bytes().to_vec();
+                *bytes.last_mut().unwrap() ^= 1;
+                let bait =
+                    Transfer::parse(Bytes::from_owner(Bait(bytes, self.trap.clone()))).unwrap();
+                let parcel = dissemination::Parcel { number: 0, transfers: vec![bait] };
+                self.second.on_message(
+                    now,
+                    from,
+                    dissemination::Message::HandOff(parcel),
+                    &mut wishes,
+                );
                 actions.extend(wishes.into_iter().filter_map(|wish| match wish {
                     dissemination::Action::Run(job) => Some(Action::Run(Job::Dissemination(job))),
                     _ => None,
@@ -68,12 +83,11 @@ impl Machine for Trapping {
 
 pub fn trapping(trap: &Arc<Trap>) -> Hooks {
     let trap = trap.clone();
-    let machine = Box::new(move |honest, committee: &Arc<Committee>, signer: &Arc<dyn Signer>| {
-        let signer = Arc::new(Trapped(signer.clone(), trap.clone()));
+    let machine = Box::new(move |honest, committee: &Arc<Committee>, me: ValidatorIndex| {
         let (config, restored) = Default::default();
         let second = Dissemination::new(
             committee.clone(),
-            signer,
+            me,
             config,
             restored,
             now().into(),

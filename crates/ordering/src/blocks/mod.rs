@@ -68,6 +68,11 @@ impl BlockStore {
         self.rejoined_at
     }
 
+    /// There will be a new fence.
+    pub fn await_rejoining(&mut self) {
+        self.rejoined_at = None;
+    }
+
     /// Whether this validator is too far behind to judge a leader, or to be one.
     pub fn is_lagging(&self, view: &View) -> bool {
         self.lag(view) > MAX_UNCERTIFIED

@@ -9,8 +9,7 @@ use tidewater_protocol::{
 
 use super::{Ordering, own_claim};
 use crate::job::Finding;
-use crate::safety::Pledge;
-use crate::{Action, DoubleProposal, Message, Outcome, Pong, Proposal, SyncInfo};
+use crate::{Action, DoubleProposal, Message, Outcome, Pong, Proposal, SyncInfo, Unsigned};
 
 impl Ordering {
     /// Takes a message that is known to come from `from`.
@@ -82,10 +81,9 @@ impl Ordering {
     pub fn on_persisted(&mut self, now: Now, sequence: u64, actions: &mut Vec<Action>) {
         self.begin(now);
         while let Some(held) = self.view.safety.release(sequence) {
-            self.view.timing.on_sync_done(held.signed_at, now.uptime);
-            self.publish(held.pledge);
+            self.out.push(Action::Sign(Unsigned::Pledge(held.into())));
         }
-        self.finish(actions);
+        self.out.end_input(actions);
     }
 
     /// Notes that the link to `peer` is up again, and sends again what it may have lost.
@@ -118,13 +116,13 @@ impl Ordering {
         self.finish(actions);
     }
 
-    fn begin(&mut self, now: Now) {
+    pub(super) fn begin(&mut self, now: Now) {
         (self.view.now, self.view.clocks) = (now.uptime, now);
         self.view.suspects.end_bans(now.uptime);
         self.out.begin_input(now.uptime);
     }
 
-    fn finish(&mut self, actions: &mut Vec<Action>) {
+    pub(super) fn finish(&mut self, actions: &mut Vec<Action>) {
         self.advance();
         self.out.end_input(actions);
     }
@@ -210,26 +208,6 @@ impl Ordering {
             handshake.on_answer(from, &pong.sync_info);
         }
         self.on_sync_info(from, pong.sync_info);
-    }
-
-    /// Sends a pledge whose record is synced, and counts it like anyone else's.
-    fn publish(&mut self, pledge: Pledge) {
-        let (view, out) = (&self.view, &mut self.out);
-        match pledge {
-            Pledge::Vote(vote) => {
-                out.send(Recipients::All, Message::Vote(vote));
-                self.votes.on_vote(vote, view, out);
-            }
-            Pledge::CommitVote(vote) => {
-                out.send(Recipients::All, Message::CommitVote(vote));
-                self.votes.on_commit_vote(vote, view, out);
-            }
-            Pledge::Nothing => {}
-            Pledge::Timeout(timeout) => {
-                self.timeouts.add(timeout, view.round);
-                self.send_timeout();
-            }
-        }
     }
 
     fn on_finding(&mut self, finding: Finding) {

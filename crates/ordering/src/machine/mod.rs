@@ -5,13 +5,14 @@
 //! possible, so the order of arrival never matters.
 
 mod inputs;
+mod signing;
 mod steps;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Bans, Committee, Height, Now, Signer, SignerSet, Uptime, ValidatorIndex, Verified,
+    Bans, Committee, Height, Now, SignerSet, Uptime, ValidatorIndex, Verified,
 };
 
 use crate::blocks::BlockStore;
@@ -64,14 +65,13 @@ impl Ordering {
     /// A validator that has just started. It signs nothing until a quorum has answered it (S6).
     pub fn new(
         committee: Arc<Committee>,
-        signer: Arc<dyn Signer>,
+        me: ValidatorIndex,
         config: Config,
         restored: Restored,
         clocks: Now,
     ) -> Self {
-        let me = signer.index();
         let newest = restored.records.iter().max_by_key(|record| record.sequence);
-        let mut safety = Safety::new(committee.clone(), signer, newest, restored.past);
+        let mut safety = Safety::new(committee.clone(), newest, restored.past);
         if let Some(proof) = restored.proof.clone() {
             safety.observe_committed(Verified::assume(proof));
         }

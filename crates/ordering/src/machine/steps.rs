@@ -217,11 +217,17 @@ impl Ordering {
     }
 
     fn watch_leader(&mut self) {
-        let Some(fence) = self.view.safety.fence() else { return };
+        if self.view.safety.fence().is_none() {
+            return;
+        }
         if self.watch.has_timed_out() {
             if self.watch.is_resend_due(&self.view, &mut self.out) {
                 self.watch.on_timed_out(&self.view, &mut self.out);
                 self.send_timeout();
+                let is_signed = self.timeouts.has_given_up(self.view.me, self.view.round);
+                if !is_signed && !self.view.safety.is_syncing() {
+                    self.time_out();
+                }
             }
             return;
         }
@@ -234,9 +240,13 @@ impl Ordering {
             is_clock_behind: self.slots.is_clock_behind(&self.votes, &self.view),
         };
         let is_over = self.watch.review(findings, &mut self.pool, &self.view, &mut self.out);
-        if (is_over || self.view.round <= fence)
-            && let Some(record) = self.view.safety.time_out(self.view.now)
-        {
+        if is_over || self.view.safety.sits_out(self.view.round) {
+            self.time_out();
+        }
+    }
+
+    fn time_out(&mut self) {
+        if let Some(record) = self.view.safety.time_out(self.view.now) {
             self.out.push(Action::Persist(record));
             self.watch.on_timed_out(&self.view, &mut self.out);
         }

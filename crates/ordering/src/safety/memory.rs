@@ -33,6 +33,8 @@ pub enum Past {
     Ended,
     /// It may have signed anything.
     Unknown,
+    /// Its signer is away, and nobody else can tell.
+    Untold,
 }
 
 impl Default for Past {
@@ -49,6 +51,7 @@ impl Past {
             // S7
             Self::Within(signed) => reach.covers(signed),
             Self::Ended => false,
+            Self::Untold => false,
             // S8: it signed nothing above the fence, so this QC outranks all that it has forgotten.
             Self::Unknown => fence.is_some_and(|fence| reach.certified.round > fence),
         }

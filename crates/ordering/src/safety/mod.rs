@@ -1,9 +1,10 @@
-//! The one owner of the key for everything that ordering signs.
+//! The one place that decides what ordering pledges.
 //!
-//! It asks the [`Rules`], signs, writes down what it must never forget, and
-//! holds the signature until that record is synced (S5). Nothing else in the
-//! crate can sign, so no bug elsewhere can make a validator contradict itself.
+//! It asks the [`Rules`], writes down what it must never forget, and holds the
+//! pledge until that record is synced (S5). Only then does the pledge go to the
+//! signer, which has the key and checks it once more, against the [`Mark`].
 
+mod mark;
 mod memory;
 mod rules;
 
@@ -12,14 +13,14 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{
-    Block, CommitCertificate, CommitVote, Committee, Height, QuorumCertificate, Round, Signature,
-    Signed, Signer, Uptime, Verified, Vote,
+    Block, CommitCertificate, Committee, Height, QuorumCertificate, Round, Uptime, Verified, Vote,
 };
 
+pub use mark::{Anchor, Entry, Mark, Pledge};
 pub use memory::{Past, Reach};
 pub use rules::{Ground, Rules, Unsafe};
 
-use crate::{Proposal, SyncInfo, Ticket, Timeout, TimeoutCertificate};
+use crate::{Proposal, SyncInfo, Timeout, TimeoutCertificate};
 
 /// A validator whose disk has stalled stops signing once this many signatures wait for it.
 const MAX_HELD: usize = 256;
@@ -44,27 +45,21 @@ impl VotingRecord {
     }
 }
 
-/// A signed vote, commit vote or timeout. Each limits what its signer may sign later.
+/// A pledge on its way to the disk, and then to the signer.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Pledge {
-    Vote(Signed<Vote>),
-    CommitVote(Signed<CommitVote>),
-    Timeout(Signed<Timeout>),
-    /// The record is written only to time the disk.
-    Nothing,
-}
-
-/// A pledge that waits for its record to be synced.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Held {
+pub struct Held {
     sequence: u64,
-    pub signed_at: Uptime,
-    pub pledge: Pledge,
+    pub(crate) signed_at: Uptime,
+    /// None if the record is written only to time the disks.
+    pub pledge: Option<Pledge>,
+    /// How far its record proves that the validator has come.
+    pub reach: Reach,
+    /// The last round that the validator sat out after its handshake.
+    pub fence: Round,
 }
 
 pub(crate) struct Safety {
     committee: Arc<Committee>,
-    signer: Arc<dyn Signer>,
     rules: Rules,
     sync_info: Arc<SyncInfo>,
     /// The last round sat out after the start. Nothing is pledged until it is known.
@@ -72,24 +67,24 @@ pub(crate) struct Safety {
     past: Past,
     sequence: u64,
     held: VecDeque<Held>,
+    /// How many more are synced, and with the signer.
+    with_signer: usize,
+    /// The last round in which a vote was cast here, and may not have reached the signer.
+    broken_round: Round,
 }
 
 impl Safety {
-    pub fn new(
-        committee: Arc<Committee>,
-        signer: Arc<dyn Signer>,
-        newest: Option<&VotingRecord>,
-        past: Past,
-    ) -> Self {
+    pub fn new(committee: Arc<Committee>, newest: Option<&VotingRecord>, past: Past) -> Self {
         Self {
             committee,
-            signer,
             rules: newest.map(|record| record.rules).unwrap_or_default(),
             sync_info: newest.map(|record| record.sync_info.clone()).unwrap_or_default(),
             fence: None,
             past,
             sequence: newest.map_or(0, |record| record.sequence),
             held: VecDeque::new(),
+            with_signer: 0,
+            broken_round: Round(0),
         }
     }
 
@@ -117,7 +112,9 @@ impl Safety {
     }
 
     fn may_pledge(&self) -> bool {
-        self.fence.is_some() && !self.has_forgotten() && self.held.len() < MAX_HELD
+        self.fence.is_some()
+            && !self.has_forgotten()
+            && self.held.len() + self.with_signer < MAX_HELD
     }
 
     /// S7, S8: whether it may know less than when it last signed.
@@ -129,6 +126,22 @@ impl Safety {
     pub fn may_wake(&self, answers: usize) -> bool {
         let own = self.past.counts_itself(self.sync_info.reach());
         (own || self.past == Past::Unknown) && usize::from(own) + answers >= self.committee.quorum()
+    }
+
+    pub fn set_past(&mut self, past: Past) {
+        self.past = past;
+    }
+
+    /// S8: a fence from before the loss of the mark may be as old as this process's memory.
+    pub fn drop_fence(&mut self) {
+        self.fence = None;
+        self.held.clear();
+    }
+
+    /// Whether it cannot vote in `round`, and so asks for a later one (L8). The signer signs no vote
+    /// that builds on one which it has missed.
+    pub fn sits_out(&self, round: Round) -> bool {
+        self.fence.is_some_and(|fence| round <= fence.max(self.broken_round))
     }
 
     /// S6. Call it once a quorum's sync info has been observed.
@@ -189,7 +202,7 @@ impl Safety {
         }
         let vote = block.vote();
         self.rules.vote(vote, block.header().parent, ground).ok()?;
-        let pledge = Pledge::Vote(self.signer.sign(&self.committee, vote));
+        let pledge = Some(Pledge::Vote(vote, block.header().parent, ground));
         Some(self.hold(pledge, Some(block.clone()), now))
     }
 
@@ -202,47 +215,51 @@ impl Safety {
         self.observe_certified(qc);
         self.may_pledge().then_some(())?;
         let vote = self.rules.commit_vote(block).ok()?;
-        Some(self.hold(Pledge::CommitVote(self.signer.sign(&self.committee, vote)), None, now))
+        Some(self.hold(Some(Pledge::CommitVote(vote)), None, now))
     }
 
     /// Gives up on the round in progress.
     pub fn time_out(&mut self, now: Uptime) -> Option<VotingRecord> {
         self.may_pledge().then_some(())?;
         let timeout = self.rules.time_out(self.sync_info.round());
-        Some(self.hold(Pledge::Timeout(self.signer.sign(&self.committee, timeout)), None, now))
+        Some(self.hold(Some(Pledge::Timeout(timeout)), None, now))
     }
 
     /// Writes the same state down again.
     pub fn probe(&mut self, now: Uptime) -> Option<VotingRecord> {
-        self.may_pledge().then(|| self.hold(Pledge::Nothing, None, now))
+        self.may_pledge().then(|| self.hold(None, None, now))
     }
 
     /// Whether a record waits to be synced.
     pub fn is_syncing(&self) -> bool {
-        !self.held.is_empty()
+        self.held.len() + self.with_signer > 0
     }
 
-    /// Signs a block of our own. That needs no record: nothing in S1 to S4 rests on it, and a
-    /// proposer that restarts sits out the rest of its round (S6), so it never signs a rival.
-    pub fn propose(&self, block: Arc<Block>) -> Proposal {
-        Proposal::new(block, self.sync_info.clone(), &*self.signer, &self.committee)
-    }
-
-    /// A ticket promises nothing, so it needs no record.
-    pub fn ticket(&self, draw: u64) -> Signature {
-        self.signer.share(&self.committee, &Ticket(draw)).signature
-    }
-
-    fn hold(&mut self, pledge: Pledge, block: Option<Arc<Block>>, now: Uptime) -> VotingRecord {
+    fn hold(
+        &mut self,
+        pledge: Option<Pledge>,
+        block: Option<Arc<Block>>,
+        now: Uptime,
+    ) -> VotingRecord {
         self.sequence += 1;
         let sequence = self.sequence;
-        self.held.push_back(Held { sequence, signed_at: now, pledge });
+        let (reach, fence) = (self.sync_info.reach(), self.fence.unwrap_or_default());
+        self.held.push_back(Held { sequence, signed_at: now, pledge, reach, fence });
         VotingRecord { sequence, rules: self.rules, sync_info: self.sync_info.clone(), block }
     }
 
     /// S5: lets go of the oldest pledge, if its record is among those up to `synced`.
     pub fn release(&mut self, synced: u64) -> Option<Held> {
-        self.held.pop_front_if(|held| held.sequence <= synced)
+        self.held.pop_front_if(|held| held.sequence <= synced).inspect(|_| self.with_signer += 1)
+    }
+
+    /// Notes that the signer is done with a released pledge, and says whether it answered.
+    pub fn on_answered(&mut self, held: &Held) -> bool {
+        self.with_signer -= 1;
+        if let (Past::Untold, Some(Pledge::Vote(vote, ..))) = (self.past, held.pledge) {
+            self.broken_round = vote.block.round;
+        }
+        self.past != Past::Untold
     }
 }
 

@@ -18,7 +18,7 @@ pub struct Rules {
 }
 
 /// Why a block may extend its parent. The caller has verified the certificates meant.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Ground {
     /// This validator's last vote was for the parent.
     LastVote,
@@ -45,6 +45,12 @@ pub enum Unsafe {
     /// The ground does not support this block.
     #[error("nothing entitles the block to extend its parent")]
     Groundless,
+    /// The validator knows less than its mark says that it once did.
+    #[error("the validator is behind its mark")]
+    Forgotten,
+    /// Its handovers are not those in its mark.
+    #[error("the validator follows another chain of handovers")]
+    OtherChain,
 }
 
 impl Rules {

@@ -12,12 +12,7 @@ struct Script {
 impl Script {
     fn new() -> Self {
         let keys = TestNetwork::new(4);
-        let safety = Safety::new(
-            keys.committee.clone(),
-            keys.signer(ValidatorIndex(0)),
-            None,
-            Past::default(),
-        );
+        let safety = Safety::new(keys.committee.clone(), None, Past::default());
         Self { keys, safety }
     }
 
@@ -118,8 +113,7 @@ fn s0_a_certificate_that_got_no_commit_vote_is_reported_too_and_a_restart_forget
     let record = script.safety.time_out(START_UPTIME).unwrap();
     assert_eq!(record.rules.highest_certified(), script.block(2).reference().rank());
 
-    let (committee, signer) = (script.keys.committee, script.safety.signer);
-    let restarted = Safety::new(committee, signer, Some(&record), Past::default());
+    let restarted = Safety::new(script.keys.committee, Some(&record), Past::default());
     assert_eq!((restarted.rules, restarted.sync_info), (record.rules, record.sync_info));
 }
 
@@ -134,8 +128,9 @@ fn s1_a_candidate_extends_a_block_as_high_as_any_that_its_tc_reports() {
         let certified = Some(script.certified(parent).into_inner());
         let sync_info =
             SyncInfo { certified, timed_out: Some(script.timed_out(3, 2)), committed: None };
-        let proposal = script.safety.propose(Block::new(header, Vec::new()).into());
-        let candidate = Verified::assume(Proposal { sync_info: sync_info.into(), ..proposal });
+        let (block, key) = (Block::new(header, Vec::new()), script.keys.signer(ValidatorIndex(0)));
+        let proposal = Proposal::new(block.into(), sync_info.into(), &*key, &script.keys.committee);
+        let candidate = Verified::assume(proposal);
         assert_eq!(
             script.safety.vote_for_candidate(&candidate, START_UPTIME).is_some(),
             gets_a_vote

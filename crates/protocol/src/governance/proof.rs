@@ -145,10 +145,22 @@ impl Applicant {
         link_key: &WalletKey,
     ) -> Self {
         member.public_key = signing_key.public_key();
+        let prove = |it: &[u8]| Ok::<_, std::convert::Infallible>(signing_key.prove_possession(it));
+        let Ok(applicant) = Self::proven_by(network, member, prove, link_key);
+        applicant
+    }
+
+    /// The same, for a signing key that is elsewhere, and that `member` names already.
+    pub fn proven_by<E>(
+        network: NetworkId,
+        mut member: Member,
+        prove_possession: impl FnOnce(&[u8]) -> Result<crate::Signature, E>,
+        link_key: &WalletKey,
+    ) -> Result<Self, E> {
         member.link_key = link_key.id().into();
         let message = Self::possession_message(network, &member);
-        member.proof_of_possession = signing_key.prove_possession(&message);
-        Self { member, link_proof: Ed25519Signature(link_key.signature(&message)) }
+        member.proof_of_possession = prove_possession(&message)?;
+        Ok(Self { member, link_proof: Ed25519Signature(link_key.signature(&message)) })
     }
 
     pub(super) fn proofs(&self, network: NetworkId) -> [KeyProof; 2] {

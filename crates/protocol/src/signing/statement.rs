@@ -2,7 +2,7 @@
 
 use borsh::BorshSerialize;
 
-use crate::{Committee, SignerSet};
+use crate::{Committee, Epoch, NetworkId, SignerSet, codec};
 
 /// Every kind of thing that a validator signs. The kind is part of the signed
 /// bytes, and this one list keeps two kinds from sharing a number.
@@ -58,6 +58,12 @@ pub trait Statement: BorshSerialize {
     const THRESHOLD: Threshold = Threshold::Quorum;
     /// Whether a signature names the signer's epoch (H3). If not, it always names epoch 0.
     const IS_BOUND_TO_EPOCH: bool = true;
+
+    /// The bytes that are signed to make it in `epoch`.
+    fn message(&self, network: NetworkId, epoch: Epoch) -> Vec<u8> {
+        let epoch = if Self::IS_BOUND_TO_EPOCH { epoch } else { Epoch(0) };
+        codec::encode(&(network, epoch, Self::KIND, self))
+    }
 
     /// How many signers certify this one.
     fn threshold(&self) -> Threshold {

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    CertifiedHandover, Committee, Handover, Height, Recipients, Share, Signature, Signer,
-    SignerSet, Tally, Uptime, ValidatorIndex, Verified,
+    CertifiedHandover, Committee, Handover, Height, Recipients, Share, Signature, SignerSet, Tally,
+    Uptime, ValidatorIndex, Verified,
 };
 
 use super::HandoverMessage;
-use crate::{Action, Job};
+use crate::{Action, Job, Unsigned};
 
 /// A share may be lost, or reach a peer that then restarts. So it is repeated until the epoch ends.
 const REPEAT_INTERVAL: Duration = Duration::from_millis(500);
@@ -35,7 +35,7 @@ impl HandoverCheck {
 
 pub(crate) struct Collector {
     committee: Arc<Committee>,
-    signer: Arc<dyn Signer>,
+    me: ValidatorIndex,
     is_epoch_over: bool,
     /// Known to a member once it has executed the epoch's last block.
     handover: Option<Box<Handover>>,
@@ -47,10 +47,10 @@ pub(crate) struct Collector {
 }
 
 impl Collector {
-    pub fn new(committee: Arc<Committee>, signer: Arc<dyn Signer>) -> Self {
+    pub fn new(committee: Arc<Committee>, me: ValidatorIndex) -> Self {
         Self {
             committee,
-            signer,
+            me,
             is_epoch_over: false,
             handover: None,
             signatures: BTreeMap::new(),
@@ -64,7 +64,7 @@ impl Collector {
     pub fn on_last_block(&mut self, handover: Box<Handover>) {
         if handover.epoch == self.committee.epoch().next() {
             self.is_epoch_over = true;
-            self.handover = self.committee.contains(self.signer.index()).then_some(handover);
+            self.handover = self.committee.contains(self.me).then_some(handover);
         }
     }
 
@@ -79,6 +79,11 @@ impl Collector {
         }
     }
 
+    pub fn on_signed(&mut self, own: Signature, actions: &mut Vec<Action>) {
+        self.signatures.insert(self.me, own);
+        actions.push(Action::send(Recipients::All, HandoverMessage::Share(own)));
+    }
+
     /// Signs once the last block is `synced`, so that the next committee can always fetch it.
     pub fn advance(&mut self, now: Uptime, synced: Height, actions: &mut Vec<Action>) {
         let Some(handover) = self.handover.as_deref().filter(|it| it.last.height <= synced) else {
@@ -86,9 +91,10 @@ impl Collector {
         };
         if self.repeat_at == Uptime::NEVER || self.repeat_at <= now {
             self.repeat_at = now + REPEAT_INTERVAL;
-            let sign = || self.signer.share(&self.committee, handover).signature;
-            let own = *self.signatures.entry(self.signer.index()).or_insert_with(sign);
-            actions.push(Action::send(Recipients::All, HandoverMessage::Share(own)));
+            actions.push(match self.signatures.get(&self.me) {
+                Some(&own) => Action::send(Recipients::All, HandoverMessage::Share(own)),
+                None => Action::Sign(Unsigned::Handover(handover.clone().into())),
+            });
         }
         if !self.is_being_checked && self.signatures.len() >= self.committee.quorum() {
             self.is_being_checked = true;
@@ -104,8 +110,7 @@ impl Collector {
     pub fn repeat(&mut self, now: Uptime, actions: &mut Vec<Action>) {
         if self.repeat_at <= now {
             self.repeat_at = now + REPEAT_INTERVAL;
-            let own =
-                self.signatures.get(&self.signer.index()).copied().map(HandoverMessage::Share);
+            let own = self.signatures.get(&self.me).copied().map(HandoverMessage::Share);
             actions.extend(own.map(|share| Action::send(Recipients::All, share)));
         }
     }

@@ -45,8 +45,7 @@ impl Script {
     /// The validator with this index has executed the block that leads to `epoch`.
     fn new(index: u16, epoch: u32) -> Self {
         let network = TestNetwork::new(7);
-        let signer = network.signer_for(index, 0, ValidatorIndex(index));
-        let mut collector = Collector::new(network.committee.clone(), signer);
+        let mut collector = Collector::new(network.committee.clone(), ValidatorIndex(index));
         collector.on_last_block(handover(&network, epoch).into());
         Self { network, collector, shares_sent: 0, checks: 0, certified: None }
     }
@@ -54,8 +53,15 @@ impl Script {
     fn advance(&mut self, now: Uptime, synced: Height) {
         let mut actions = Vec::new();
         self.collector.advance(now, synced, &mut actions);
-        for action in actions {
+        while let Some(action) = actions.pop() {
             match action {
+                Action::Sign(unsigned) => {
+                    let (key, committee) =
+                        (self.network.signer(ValidatorIndex(0)), &self.network.committee);
+                    let own = unsigned.sign(&mut Default::default(), &*key, committee)[0];
+                    self.collector.on_signed(own, &mut actions);
+                    self.collector.advance(now, synced, &mut actions);
+                }
                 Action::Send { message: Message::Handover(_), .. } => self.shares_sent += 1,
                 Action::Run(Job::Handover(check)) => {
                     let checked = self.collector.on_checked(check.run(&self.network.committee));
@@ -132,11 +138,15 @@ fn h2_the_share_is_still_repeated_while_the_disk_does_not_take_the_handover() {
     epochs.extend(network.certify(handover.clone()).into_inner()).unwrap();
     let restored =
         Restored { executed_height: LAST, handover: Some(handover.into()), ..Restored::default() };
-    let (committee, signer) = (network.committee.clone(), network.signer(ValidatorIndex(0)));
-    let mut validator =
-        Validator::new(committee, signer, Config::default(), restored, START.into());
+    let (committee, me) = (network.committee.clone(), ValidatorIndex(0));
+    let mut validator = Validator::new(committee, me, Config::default(), restored, START.into());
     validator.handle(START.into(), Input::Tick, &mut actions);
     validator.handle(START.into(), Input::Epochs(epochs), &mut actions);
+    for action in std::mem::take(&mut actions) {
+        let Action::Sign(unsigned) = action else { continue };
+        let own = unsigned.sign(&mut Default::default(), &*network.signer(me), &network.committee);
+        validator.handle(START.into(), Input::Signed(unsigned, own), &mut actions);
+    }
 
     let again_at = START + Duration::from_millis(500);
     assert!(validator.next_wake().0 <= again_at.0);
@@ -150,9 +160,9 @@ fn h2_the_share_is_still_repeated_while_the_disk_does_not_take_the_handover() {
 #[test]
 fn h7_one_declaration_reaches_more_members_than_can_be_lying() {
     let (network, me, mut actions) = (TestNetwork::new(7), ValidatorIndex(7), Vec::new());
-    let (committee, signer) = (network.committee.clone(), network.signer_for(7, 0, me));
+    let committee = network.committee.clone();
     let mut guest =
-        Validator::new(committee, signer, Config::default(), Restored::default(), START.into());
+        Validator::new(committee, me, Config::default(), Restored::default(), START.into());
     guest.handle(START.into(), Input::Declare(network.sign(0, &network.order(1, 1))), &mut actions);
     let told = actions.iter().flat_map(|action| match action {
         Action::Send { to, message: Message::Handover(_) } => to.resolve(me, 7),
@@ -168,8 +178,8 @@ fn a_handover_does_not_end_the_wait_between_two_joins() {
         let mut epochs = Epochs::new(network.committee.clone());
         epochs.extend(network.certify(handover(&network, 1)).into_inner()).unwrap();
         let start = |committee, restored| {
-            let signer = network.signer(ValidatorIndex(0));
-            Validator::new(committee, signer, Config::default(), restored, START.into())
+            let me = ValidatorIndex(0);
+            Validator::new(committee, me, Config::default(), restored, START.into())
         };
         let restored = Restored { has_just_joined, ..Restored::default() };
         let mut validator = start(network.committee.clone(), restored);

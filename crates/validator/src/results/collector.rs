@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidewater_protocol::{
     Basis, BlockDigest, BlockRef, BlockResults, CertifiedResults, Committee, Height, PeerPicker,
-    Recipients, ResultsVote, Signed, Signer, SignerSet, Uptime, ValidatorIndex, Verified,
+    Recipients, ResultsVote, Share, Signature, Signed, SignerSet, Uptime, ValidatorIndex, Verified,
 };
 
 use super::old_blocks::SigningQueue;
@@ -16,7 +16,7 @@ use super::{
     Asker, CheckedResults, MAX_HEIGHTS, Places, ResultsAnswer, ResultsCheck, ResultsMessage,
 };
 use crate::evidence::contradicts;
-use crate::{Action, Event, Evidence, Executed, Job, Write};
+use crate::{Action, Event, Evidence, Executed, Job, Unsigned, Write};
 
 /// In the order in which a validator can sign on them.
 const BASES: [Basis; 2] = [Basis::CommitVoted, Basis::Committed];
@@ -45,6 +45,8 @@ struct Upcoming {
     tentative: Option<BlockResults>,
     /// The block that we voted to commit there.
     commit_voted: Option<BlockDigest>,
+    /// Our share for a tentative block. It is signed ahead, to leave with that vote, and never before.
+    held: Option<Signed<ResultsVote>>,
     shares: Shares,
 }
 
@@ -58,7 +60,7 @@ struct Uncertified {
 
 pub(crate) struct Collector {
     committee: Arc<Committee>,
-    signer: Arc<dyn Signer>,
+    me: ValidatorIndex,
     executed: Height,
     upcoming: BTreeMap<Height, Upcoming>,
     uncertified: BTreeMap<Height, Uncertified>,
@@ -72,14 +74,14 @@ pub(crate) struct Collector {
 }
 
 impl Collector {
-    pub fn new(committee: Arc<Committee>, signer: Arc<dyn Signer>, executed: Height) -> Self {
+    pub fn new(committee: Arc<Committee>, me: ValidatorIndex, executed: Height) -> Self {
         Self {
-            picker: PeerPicker::new(committee.size(), signer.index()),
+            picker: PeerPicker::new(committee.size(), me),
             race: Race::new(&committee),
-            signing: SigningQueue::new(signer.clone()),
+            signing: SigningQueue::new(me, committee.epoch()),
             places: Places::default(),
             committee,
-            signer,
+            me,
             executed,
             upcoming: BTreeMap::new(),
             uncertified: BTreeMap::new(),
@@ -96,6 +98,9 @@ impl Collector {
     pub fn on_executed_tentatively(&mut self, results: BlockResults, actions: &mut Vec<Action>) {
         self.race.on_executed(results.height);
         self.prepare(results.height, actions, |it| it.tentative = Some(results));
+        if results.entry_count > 0 {
+            ask_signer(vec![results.vote(Basis::CommitVoted, self.committee.epoch())], actions);
+        }
     }
 
     /// Our commit vote for `block` is synced, and is leaving now.
@@ -103,23 +108,18 @@ impl Collector {
         self.prepare(block.height, actions, |it| it.commit_voted = Some(block.digest));
     }
 
-    /// R1: signs once the block that we have executed is the one that we have voted to commit.
+    /// R1: our share leaves once the block that we have executed is the one that we have voted to commit.
     fn prepare(
         &mut self,
         height: Height,
         actions: &mut Vec<Action>,
         note: impl FnOnce(&mut Upcoming),
     ) {
-        let (me, epoch) = (self.signer.index(), self.committee.epoch());
         let Some(upcoming) = self.upcoming(height) else { return };
         note(upcoming);
         let is_due =
-            |it: &BlockResults| it.entry_count > 0 && upcoming.commit_voted == Some(it.block);
-        if let Some(results) = upcoming.tentative.filter(is_due)
-            && let vote = results.vote(Basis::CommitVoted, epoch)
-            && upcoming.shares.get(me, vote).is_none()
-        {
-            let own = self.signer.sign(&self.committee, vote);
+            |it: &mut Signed<ResultsVote>| upcoming.commit_voted == Some(it.statement.block);
+        if let Some(own) = upcoming.held.take_if(is_due) {
             self.on_share(own, actions);
             broadcast(vec![own], actions);
         }
@@ -134,40 +134,43 @@ impl Collector {
         let results = executed.results;
         self.executed = results.height;
         self.race.on_executed(results.height);
-        let shares = self.upcoming.remove(&results.height).unwrap_or_default().shares;
+        let Upcoming { mut shares, held, .. } =
+            self.upcoming.remove(&results.height).unwrap_or_default();
         if !executed.is_certified {
-            let unsent = self.gather(now, results, shares, actions);
-            broadcast(unsent, actions);
+            if let Some(own) = held.filter(|it| it.statement.results == results) {
+                shares.add(own);
+                broadcast(vec![own], actions);
+            }
+            let unsigned = self.gather(now, results, shares, actions);
+            ask_signer(unsigned, actions);
         }
     }
 
     /// Has the last blocks of the epoch before signed by this committee (H8).
     pub fn take_over(&mut self, now: Uptime, blocks: &[BlockResults], actions: &mut Vec<Action>) {
         let gather = |&results| self.gather(now, results, Shares::default(), actions);
-        let unsent = blocks.iter().flat_map(gather).collect();
-        broadcast(unsent, actions);
+        let unsigned = blocks.iter().flat_map(gather).collect();
+        ask_signer(unsigned, actions);
     }
 
-    /// Seeks a block's certificate, if clients may be waiting for it, and returns our new shares.
+    /// Seeks a block's certificate, if clients may be waiting for it, and returns what we must sign.
     fn gather(
         &mut self,
         now: Uptime,
         results: BlockResults,
-        mut shares: Shares,
+        shares: Shares,
         actions: &mut Vec<Action>,
-    ) -> Vec<Signed<ResultsVote>> {
-        let mut unsent = Vec::new();
+    ) -> Vec<ResultsVote> {
+        let mut unsigned = Vec::new();
         if results.entry_count == 0 || !is_awaited(&results, &self.committee) {
-            return unsent;
+            return unsigned;
         }
         // Our share on the weaker basis is owed even now: a peer may be one short of a quorum. For
         // an ended epoch's block, nobody has sent a share of that kind with a commit vote.
         let bases = &BASES[usize::from(self.is_of_ended_epoch(results.height))..];
         for vote in bases.iter().map(|&basis| results.vote(basis, self.committee.epoch())) {
-            if self.is_member() && shares.get(self.signer.index(), vote).is_none() {
-                let own = self.signer.sign(&self.committee, vote);
-                shares.add(own);
-                unsent.push(own);
+            if self.is_member() && shares.get(self.me, vote).is_none() {
+                unsigned.push(vote);
             }
             if shares.full_tally(vote, &self.liars, &self.committee).is_some() {
                 break;
@@ -175,19 +178,19 @@ impl Collector {
         }
         self.seek(now + SHARES_TIMEOUT, results, shares);
         self.check_if_full(results.height, actions);
-        unsent
+        unsigned
     }
 
     fn is_member(&self) -> bool {
-        self.committee.contains(self.signer.index())
+        self.committee.contains(self.me)
     }
 
     fn is_of_ended_epoch(&self, height: Height) -> bool {
         height <= self.committee.root().height
     }
 
-    /// Our share for a final block that we executed, whose certificate we then seek too. For a block
-    /// of an ended epoch, a job makes the share later.
+    /// Our share for a final block that we executed, whose certificate we then seek too. If it is not
+    /// signed yet, it is sent later.
     pub fn sign(
         &mut self,
         now: Uptime,
@@ -203,10 +206,51 @@ impl Collector {
         }
         self.is_member().then_some(())?;
         let vote = results.vote(Basis::Committed, self.committee.epoch());
-        let known = self.uncertified[&results.height].shares.get(self.signer.index(), vote);
-        let own = known.unwrap_or_else(|| self.signer.sign(&self.committee, vote));
-        self.on_share(own, actions);
-        Some(own)
+        let known = self.uncertified[&results.height].shares.get(self.me, vote);
+        ask_signer(Vec::from_iter(known.is_none().then_some(vote)), actions);
+        known
+    }
+
+    /// Sends those of our new shares that are for final blocks, and holds the others (R1).
+    pub fn on_signed(
+        &mut self,
+        votes: Vec<ResultsVote>,
+        signatures: Vec<Signature>,
+        actions: &mut Vec<Action>,
+    ) {
+        let mut due = Vec::new();
+        for own in self.own_shares(votes, signatures) {
+            let (results, height) = (own.statement.results, own.statement.height);
+            let executed = (self.uncertified.get(&height).map(|it| it.results))
+                .or_else(|| self.recent.get(&height).map(|it| it.statement.results));
+            if executed == Some(results) {
+                self.on_share(own, actions);
+                due.push(own);
+            } else {
+                self.prepare(height, actions, |it| it.held = Some(own));
+            }
+        }
+        broadcast(due, actions);
+    }
+
+    fn own_shares(
+        &self,
+        votes: Vec<ResultsVote>,
+        signatures: Vec<Signature>,
+    ) -> Vec<Signed<ResultsVote>> {
+        let shares = signatures.into_iter().map(|signature| Share { signer: self.me, signature });
+        votes
+            .into_iter()
+            .zip(shares)
+            .map(|(statement, share)| Signed { statement, share })
+            .collect()
+    }
+
+    /// Has the newest blocks signed that the signer may have missed.
+    pub fn on_signer_back(&self, actions: &mut Vec<Action>) {
+        let newest = self.uncertified.values().rev().take(MAX_HEIGHTS);
+        let votes = newest.map(|it| it.results.vote(Basis::Committed, self.committee.epoch()));
+        ask_signer(votes.collect(), actions);
     }
 
     /// Only so many blocks are sought at once. A reader who finds no room asks again.
@@ -254,13 +298,16 @@ impl Collector {
     }
 
     /// Takes what a signing job has made, and returns it if it is for a peer.
-    pub fn on_signed(
+    pub fn on_old_signed(
         &mut self,
-        answer: ResultsAnswer,
+        mut answer: ResultsAnswer,
+        votes: Vec<ResultsVote>,
+        signatures: Vec<Signature>,
         actions: &mut Vec<Action>,
     ) -> Option<ResultsAnswer> {
         self.signing.on_done(actions);
-        if answer.peer != self.signer.index() {
+        answer.shares.extend(self.own_shares(votes, signatures));
+        if answer.peer != self.me {
             return Some(answer);
         }
         answer.shares.into_iter().for_each(|own| self.on_share(own, actions));
@@ -332,7 +379,7 @@ impl Collector {
                 if is_awaited(&block.results, &self.committee) {
                     ResultsCheck::Shares(tally)
                 } else {
-                    ResultsCheck::OldShares(self.signer.index(), tally)
+                    ResultsCheck::OldShares(self.me, tally)
                 },
             )));
         }
@@ -425,6 +472,12 @@ impl Collector {
 /// Whether clients that submitted its transfers may still be waiting for a block's receipts.
 fn is_awaited(results: &BlockResults, committee: &Committee) -> bool {
     results.timestamp + STILL_AWAITED >= committee.root_timestamp()
+}
+
+fn ask_signer(votes: Vec<ResultsVote>, actions: &mut Vec<Action>) {
+    if !votes.is_empty() {
+        actions.push(Action::Sign(Unsigned::Results(votes)));
+    }
 }
 
 fn broadcast(shares: Vec<Signed<ResultsVote>>, actions: &mut Vec<Action>) {

@@ -26,7 +26,6 @@ use tidewater_protocol::{
 };
 
 pub(crate) use collector::Collector;
-pub use old_blocks::Signing;
 pub use places::{Asker, Places};
 pub use server::ResultsAnswer;
 pub(crate) use server::Server;

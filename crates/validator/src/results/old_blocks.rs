@@ -4,45 +4,29 @@
 //! them, and the askers take turns. They can keep one worker busy, and no more.
 
 use std::collections::VecDeque;
-use std::fmt;
-use std::sync::Arc;
 
-use tidewater_protocol::{Basis, BlockResults, Committee, Signer};
+use tidewater_protocol::{Basis, BlockResults, Epoch, ValidatorIndex};
 
 use super::ResultsAnswer;
-use crate::{Action, Job};
+use crate::{Action, Unsigned};
 
-/// Adds our shares for blocks of ended epochs to an answer.
-pub struct Signing {
-    pub(crate) answer: ResultsAnswer,
+/// An answer that lacks our shares for blocks of ended epochs.
+struct Signing {
+    answer: ResultsAnswer,
     results: Vec<BlockResults>,
-    signer: Arc<dyn Signer>,
-}
-
-impl Signing {
-    pub(crate) fn run(mut self, committee: &Committee) -> ResultsAnswer {
-        let votes = self.results.into_iter().map(|it| it.vote(Basis::Committed, committee.epoch()));
-        self.answer.shares.extend(votes.map(|vote| self.signer.sign(committee, vote)));
-        self.answer
-    }
-}
-
-impl fmt::Debug for Signing {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Signing({} results for {})", self.results.len(), self.answer.peer)
-    }
 }
 
 /// At most one job waits for each peer, since the server takes one request from each at a time.
 pub(super) struct SigningQueue {
-    signer: Arc<dyn Signer>,
+    me: ValidatorIndex,
+    epoch: Epoch,
     waiting: VecDeque<Signing>,
     is_running: bool,
 }
 
 impl SigningQueue {
-    pub fn new(signer: Arc<dyn Signer>) -> Self {
-        Self { signer, waiting: VecDeque::new(), is_running: false }
+    pub fn new(me: ValidatorIndex, epoch: Epoch) -> Self {
+        Self { me, epoch, waiting: VecDeque::new(), is_running: false }
     }
 
     pub fn push(
@@ -51,7 +35,7 @@ impl SigningQueue {
         results: Vec<BlockResults>,
         actions: &mut Vec<Action>,
     ) {
-        self.waiting.push_back(Signing { answer, results, signer: self.signer.clone() });
+        self.waiting.push_back(Signing { answer, results });
         self.start(actions);
     }
 
@@ -62,7 +46,7 @@ impl SigningQueue {
         is_wanted: impl Fn(&BlockResults) -> bool,
         actions: &mut Vec<Action>,
     ) {
-        let me = self.signer.index();
+        let me = self.me;
         if let Some(own) = self.waiting.iter_mut().find(|job| job.answer.peer == me) {
             own.results.retain(is_wanted);
             own.results.push(results);
@@ -82,7 +66,8 @@ impl SigningQueue {
             && let Some(job) = self.waiting.pop_front()
         {
             self.is_running = true;
-            actions.push(Action::Run(Job::Signing(job)));
+            let votes = job.results.iter().map(|it| it.vote(Basis::Committed, self.epoch));
+            actions.push(Action::Sign(Unsigned::OldResults(job.answer, votes.collect())));
         }
     }
 }

@@ -7,7 +7,7 @@ use tidewater_protocol::{
 use tidewater_testkit::{START, START_UPTIME, TestNetwork};
 
 use super::*;
-use crate::{Action, Event, Evidence, Executed, Job, JobOutcome, Message};
+use crate::{Action, Event, Evidence, Executed, Job, JobOutcome, Message, Unsigned};
 
 const TRUE: BlockResults = BlockResults {
     height: Height(1),
@@ -30,11 +30,19 @@ struct Script {
     sent: Vec<ResultsMessage>,
 }
 
+fn sign(
+    network: &TestNetwork,
+    committee: &Committee,
+    votes: &[ResultsVote],
+) -> Vec<tidewater_protocol::Signature> {
+    let key = network.signer(ValidatorIndex(0));
+    votes.iter().map(|vote| key.share(committee, vote).signature).collect()
+}
+
 impl Script {
     fn new() -> Self {
         let network = TestNetwork::new(7);
-        let signer = network.signer(ValidatorIndex(0));
-        let collector = Collector::new(network.committee.clone(), signer, Height(0));
+        let collector = Collector::new(network.committee.clone(), ValidatorIndex(0), Height(0));
         Self { network, collector, certified: vec![], evidence: vec![], sent: vec![] }
     }
 
@@ -46,6 +54,10 @@ impl Script {
                 Action::Run(Job::Results(check)) => {
                     let checked = check.run(&self.network.committee);
                     self.collector.on_checked(START_UPTIME, checked, &mut actions);
+                }
+                Action::Sign(Unsigned::Results(votes)) => {
+                    let signatures = sign(&self.network, &self.network.committee, &votes);
+                    self.collector.on_signed(votes, signatures, &mut actions);
                 }
                 Action::Report(Event::ResultsCertified(it)) => self.certified.push(it.into_inner()),
                 Action::Report(Event::Evidence(evidence)) => self.evidence.push(*evidence),
@@ -186,7 +198,7 @@ fn a_block_without_entries_or_with_a_stored_certificate_is_not_signed() {
 #[test]
 fn h6_a_guest_signs_no_results() {
     let mut script = Script::new();
-    let guest = script.network.signer_for(7, 0, ValidatorIndex(7));
+    let guest = ValidatorIndex(7);
     script.collector = Collector::new(script.network.committee.clone(), guest, Height(0));
     script.executes();
     script.step(|collector, actions| assert_eq!(collector.sign(START_UPTIME, TRUE, actions), None));
@@ -215,7 +227,7 @@ fn signing_on_request_keeps_the_shares_that_have_come() {
     let mut script = Script::new();
     for peer in 1..3 {
         script.step(|collector, actions| {
-            assert!(collector.sign(START_UPTIME, TRUE, actions).is_some())
+            assert_eq!(collector.sign(START_UPTIME, TRUE, actions).is_some(), peer > 1)
         });
         script.hears(peer, script.signed(peer, TRUE));
     }
@@ -315,8 +327,7 @@ fn after_handover(network: &TestNetwork, last: u64) -> (Arc<Committee>, Collecto
         it.last.timestamp = START + Duration::from_secs(3_600);
     });
     let committee = Arc::new(network.committee.after(&handover.statement).unwrap());
-    let signer = network.signer(ValidatorIndex(0));
-    (committee.clone(), Collector::new(committee, signer, Height(last)))
+    (committee.clone(), Collector::new(committee, ValidatorIndex(0), Height(last)))
 }
 
 fn old(height: u64) -> BlockResults {
@@ -364,10 +375,14 @@ fn h8_readers_of_old_blocks_cause_bounded_work_and_none_of_it_goes_before_votes(
     let shares = (1..=MAX_HEIGHTS as u64).map(share).collect();
     collector.on_shares(START_UPTIME, ValidatorIndex(1), shares, &mut actions);
     while let Some(action) = actions.pop() {
+        if let Action::Sign(Unsigned::OldResults(answer, votes)) = action {
+            let signatures = sign(&network, &committee, &votes);
+            assert!(collector.on_old_signed(answer, votes, signatures, &mut actions).is_none());
+            continue;
+        }
         let Action::Run(job) = action else { continue };
         assert!(job.origin().is_some(), "{job:?} is urgent");
         match job.run(&committee) {
-            JobOutcome::Signing(it) => assert!(collector.on_signed(it, &mut actions).is_none()),
             JobOutcome::Results(it) => collector.on_checked(START_UPTIME, it, &mut actions),
             other => panic!("unexpected {other:?}"),
         }
@@ -388,8 +403,11 @@ fn h8_peers_that_ask_for_old_blocks_take_turns_on_one_worker() {
     }
     for peer in peers {
         assert_eq!(actions.len(), 1);
-        let Some(Action::Run(Job::Signing(job))) = actions.pop() else { panic!("it must sign") };
-        let answer = collector.on_signed(job.run(&committee), &mut actions).unwrap();
+        let Some(Action::Sign(Unsigned::OldResults(answer, votes))) = actions.pop() else {
+            panic!("it must sign")
+        };
+        let signatures = sign(&network, &committee, &votes);
+        let answer = collector.on_old_signed(answer, votes, signatures, &mut actions).unwrap();
         assert_eq!((answer.peer, answer.shares.len()), (peer, 2));
     }
 }

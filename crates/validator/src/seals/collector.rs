@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    CertifiedSeal, Committee, CutNumber, Height, Recipients, Seal, SealVote, Signed, Signer,
-    SignerSet, Tally, Uptime, ValidatorIndex, Verified,
+    CertifiedSeal, Committee, CutNumber, Height, Recipients, Seal, SealVote, Share, Signature,
+    Signed, SignerSet, Tally, Uptime, ValidatorIndex, Verified,
 };
 
 use super::{CheckedSeal, SealCheck, SealMessage};
 use crate::evidence::contradicts_seal;
-use crate::{Action, Event, Evidence, Job, Write};
+use crate::{Action, Event, Evidence, Job, Unsigned, Write};
 
 /// How many unsealed cuts are remembered, and how many shares of each member. A quorum seals as long
 /// as its members are no further apart.
@@ -22,7 +22,7 @@ const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Collector {
     committee: Arc<Committee>,
-    signer: Arc<dyn Signer>,
+    me: ValidatorIndex,
     /// This committee's newest seal of a cut that we have synced.
     sealed: Option<Verified<CertifiedSeal>>,
     /// Its seal of a cut that we have yet to make.
@@ -42,13 +42,13 @@ impl Collector {
     /// A seal of an earlier committee counts for nothing: joiners and clients would not believe it.
     pub fn new(
         committee: Arc<Committee>,
-        signer: Arc<dyn Signer>,
+        me: ValidatorIndex,
         stored: Option<Verified<CertifiedSeal>>,
     ) -> Self {
         Self {
             sealed: stored.filter(|it| it.statement.epoch == committee.epoch()),
             committee,
-            signer,
+            me,
             ahead: None,
             unsealed: BTreeMap::new(),
             offered: None,
@@ -91,7 +91,7 @@ impl Collector {
     }
 
     fn sign(&mut self, signable: Height, is_overdue: bool, actions: &mut Vec<Action>) {
-        let (me, heights) = (self.signer.index(), self.committee.root().height..=signable);
+        let (me, heights) = (self.me, self.committee.root().height..=signable);
         let is_due = |seal: &&Seal| {
             self.committee.contains(me)
                 && heights.contains(&seal.height)
@@ -100,12 +100,17 @@ impl Collector {
         };
         for seal in Vec::from_iter(self.unsealed.values().filter(is_due).copied()) {
             self.offered = self.offered.max(Some(seal.cut));
-            let own = self.signer.sign(&self.committee, seal.vote(self.committee.epoch()));
-            self.on_own_share(own, actions);
+            actions.push(Action::Sign(Unsigned::Seal(seal.vote(self.committee.epoch()))));
         }
     }
 
-    fn on_own_share(&mut self, own: Signed<SealVote>, actions: &mut Vec<Action>) {
+    pub fn on_signed(
+        &mut self,
+        statement: SealVote,
+        signature: Signature,
+        actions: &mut Vec<Action>,
+    ) {
+        let own = Signed { statement, share: Share { signer: self.me, signature } };
         actions.push(Action::send(Recipients::All, SealMessage::Share(own.into())));
         self.on_share(own.share.signer, own, actions);
     }
@@ -123,7 +128,7 @@ impl Collector {
     ) {
         let sealed = self.sealed.as_deref().filter(|it| it.statement.seal.cut >= *cuts.start());
         let sealed = sealed.map(|it| SealMessage::Sealed(it.clone().into()));
-        let share = self.share_of(self.signer.index(), *cuts.end());
+        let share = self.share_of(self.me, *cuts.end());
         let answers = sealed.into_iter().chain(share.map(|it| SealMessage::Share(it.into())));
         actions.extend(answers.map(|answer| Action::send_to(peer, answer)));
     }

@@ -57,8 +57,8 @@ impl Script {
 
     fn restart_all(&mut self) {
         let start = |index: u16| {
-            let signer = self.network.signer_for(index, 0, ValidatorIndex(index));
-            Collector::new(self.committee.clone(), signer, self.stored[usize::from(index)].clone())
+            let me = ValidatorIndex(index);
+            Collector::new(self.committee.clone(), me, self.stored[usize::from(index)].clone())
         };
         self.collectors = (0..5).map(start).collect();
     }
@@ -100,6 +100,10 @@ impl Script {
                     .into_iter()
                     .map(|to| (to, self.deliver(node, to, &message)))
                     .collect();
+            }
+            Action::Sign(crate::Unsigned::Seal(vote)) => {
+                let own = self.network.share_in(&self.committee, node as u16, &vote);
+                self.collectors[node].on_signed(vote, own.signature, &mut out);
             }
             Action::Run(Job::Seal(check)) => {
                 self.checks += 1;

@@ -11,7 +11,7 @@ use tidewater_protocol::{CertifiedHandover, Configuration, Uptime, ValidatorInde
 
 use super::Validator;
 use crate::handover::Departure;
-use crate::{Action, Carryover, Event, Input, Refusal};
+use crate::{Action, Carryover, Event, Input, Refusal, Unsigned};
 
 /// When a client that is refused during a handover should try again: about the time of two syncs
 /// and of starting the next validator.
@@ -38,6 +38,7 @@ impl Validator {
                 let verdicts = vec![busy; transfers.len()];
                 actions.push(Action::Report(Event::Admission { ticket, verdicts }));
             }
+            Input::Signed(it @ Unsigned::Handover(_), own) => self.on_signed(now, it, own, actions),
             Input::Refill(blocks_left) => self.wholeness.on_refill(blocks_left),
             Input::Written(written) => {
                 self.chain.on_written(now, &written);

@@ -3,6 +3,7 @@
 mod leaving;
 mod messages;
 mod relay;
+mod signer;
 mod start;
 #[cfg(test)]
 mod tests;
@@ -12,16 +13,16 @@ use std::sync::Arc;
 use tidewater_dissemination::{self as dissemination, Admission, Dissemination};
 use tidewater_ordering::{self as ordering, Ordering};
 use tidewater_protocol::{
-    Committee, Height, Now, Recipients, Transfer, Uptime, ValidatorIndex, Verified,
+    Committee, Digest, Height, Now, Recipients, Transfer, Uptime, ValidatorIndex, Verified,
 };
 
 use crate::chain::{Chain, EarlyCommits};
-use crate::mark::Renewal;
 use crate::read_index::ReadIndex;
 use crate::readiness::ReadinessTracker;
 use crate::{
-    Action, ClientId, Event, Execution, HandoverMessage, Input, JobOutcome, Loaded, Machine,
-    Missing, Refusal, ResultsAnswer, Status, Written, catch_up, handover, history, results, seals,
+    Action, ClientId, Contact, Event, Execution, HandoverMessage, Input, JobOutcome, Loaded,
+    Machine, Missing, Refusal, ResultsAnswer, Status, Written, catch_up, handover, history,
+    results, seals,
 };
 
 /// An honest validator, for the length of one epoch.
@@ -48,7 +49,8 @@ pub struct Validator {
     wholeness: history::Wholeness,
     vitals: ReadinessTracker,
     read_index: ReadIndex,
-    renewal: Renewal,
+    signer: Contact,
+    handover_hashes: Vec<Digest>,
     handover: handover::Collector,
     declarations: handover::Declarations,
     /// Set once the epoch is known to have ended.
@@ -140,16 +142,19 @@ impl Validator {
             }
             Input::Arriving { .. } | Input::Connected(_) => {}
             Input::Epochs(epochs) => {
-                self.depart(now, epochs.handovers_after(self.committee.epoch()))
+                if self.signer.anchor().is_some_and(|anchor| anchor.is_in(&epochs)) {
+                    self.depart(now, epochs.handovers_after(self.committee.epoch()));
+                }
             }
             Input::Declare(declaration) => self.declare(declaration, actions),
             Input::ConfirmCurrent => self.read_index.request(),
             Input::TurnWanted => self.wholeness.turn.on_wanted(now),
             Input::Done(outcome) => self.on_done(now, outcome, actions),
             Input::Persisted(sequence) => {
-                self.renewal.on_persisted(sequence);
                 self.order(|ordering, now, out| ordering.on_persisted(now, sequence, out));
             }
+            Input::Signed(it, signatures) => self.on_signed(now, it, signatures, actions),
+            Input::Signer(contact) => self.on_contact(*contact, actions),
             Input::Written(written) => self.on_written(now, &written, actions),
             Input::Loaded(loaded) => self.on_loaded(now, loaded, actions),
             Input::Execution(execution) => self.on_execution(now, execution, actions),
@@ -186,7 +191,8 @@ impl Validator {
     /// may hide it.
     fn answer_to_polls(&self) -> Option<Height> {
         let certified = self.ordering.as_ref().map_or(Height(0), Ordering::certified_height);
-        self.vitals.has_rejoined().then(|| certified.max(self.committed_height()))
+        let remembers = !self.ordering.as_ref().is_some_and(Ordering::has_forgotten);
+        (remembers && self.vitals.has_rejoined()).then(|| certified.max(self.committed_height()))
     }
 
     fn declare(&mut self, declaration: Transfer, actions: &mut Vec<Action>) {
@@ -235,14 +241,12 @@ impl Validator {
                 }
             }
             JobOutcome::Results(checked) => self.results.on_checked(now, checked, actions),
-            JobOutcome::Signing(answer) => {
-                if let Some(answer) = self.results.on_signed(answer, actions) {
-                    self.results_server.answer(now, answer, actions);
-                }
-            }
             JobOutcome::Seal(checked) => self.seals.on_checked(*checked, actions),
             JobOutcome::Handover(checked) => {
-                if let Some(certified) = self.handover.on_checked(*checked) {
+                // If the mark names a later handover, only a chain that leads to it will do.
+                let is_open =
+                    self.signer.anchor().is_none_or(|it| it.epoch <= self.committee.epoch());
+                if let Some(certified) = self.handover.on_checked(*checked).filter(|_| is_open) {
                     self.depart(now, &[Arc::new(certified.into_inner())]);
                 }
             }

@@ -7,8 +7,7 @@ use tidewater_ordering as ordering;
 use tidewater_protocol::{Block, Commit, Lane, Uptime, Verified, codec};
 
 use super::Validator;
-use crate::mark::Renewal;
-use crate::{Action, Event, Evidence, Job, Mark, Message, OwnLog, Read, VotingRecord, Write};
+use crate::{Action, Event, Evidence, Job, Message, OwnLog, Read, Unsigned, VotingRecord, Write};
 
 impl Validator {
     /// Passes work from part to part until only the outside world has any left.
@@ -27,7 +26,7 @@ impl Validator {
             let (committed, executed) = (self.chain.committed(), self.chain.executed());
             ordering.set_execution_lag(committed.timestamp.since(executed.timestamp));
             // S8: whoever sees it ready may restart it, and then it must not wait for the others again.
-            let rejoined_at = ordering.rejoined_at().filter(|_| self.renewal.is_done());
+            let rejoined_at = ordering.rejoined_at().filter(|_| self.signer.has_mark());
             rejoined_at.into_iter().for_each(|height| self.vitals.on_rejoined(height));
         }
         self.review_readiness(now, actions);
@@ -44,10 +43,8 @@ impl Validator {
         if self.handover.is_epoch_over() {
             self.read_index.close();
         }
-        // S9: the epoch had not ended when we started, so we have signed in no later one.
         if self.read_index.advance(now, heights, actions) && self.is_guest_without_mark() {
-            self.renewal = Renewal::Done;
-            actions.push(Action::RenewMark(Mark::entering(self.committee.epoch().next())));
+            actions.push(Action::Sign(self.guests_entry()));
         }
     }
 
@@ -67,6 +64,7 @@ impl Validator {
                 actions.push(Action::send(to, Message::Dissemination(message)));
             }
             Asked::Run(job) => actions.push(Action::Run(Job::Dissemination(job))),
+            Asked::Sign(header) => actions.push(Action::Sign(Unsigned::Batch(header))),
             Asked::Store(batch) => actions.push(Action::Write(Write::Batch(batch))),
             Asked::Release(digests) => actions.push(Action::Write(Write::Release(digests))),
             Asked::Mute { peer, time } => actions.push(Action::Report(Event::Flood(peer, time))),
@@ -111,13 +109,11 @@ impl Validator {
                     epoch: self.committee.epoch(),
                     sequence: record.sequence,
                     keep_until: record.keep_until(),
-                    reach: record.sync_info.reach(),
-                    is_current: self.has_executed_above_fence(),
                     body: codec::encode(&record),
                 };
-                self.renewal.on_record(&record);
                 actions.push(Action::Persist(record));
             }
+            Asked::Sign(unsigned) => actions.push(Action::Sign(self.for_signer(unsigned))),
             Asked::Seen(block) => actions.push(Action::Report(Event::Proposed(block))),
             Asked::Voted(block) => self.chain.on_voted(block),
             Asked::Named(certificates) => {
@@ -137,16 +133,6 @@ impl Validator {
                 actions.push(Action::Report(Event::Evidence(Box::new(evidence))));
             }
         }
-    }
-
-    /// It could not vote if it were given a seat, so it must not ask for one yet (S9).
-    pub(super) fn is_guest_without_mark(&self) -> bool {
-        self.ordering.is_none() && !self.renewal.is_done()
-    }
-
-    fn has_executed_above_fence(&self) -> bool {
-        let first = self.ordering.as_ref().and_then(ordering::Ordering::rejoined_at);
-        first.is_some_and(|first| self.chain.executed().height >= first)
     }
 
     /// Takes a commit that catch-up has verified.

@@ -4,31 +4,29 @@ use std::sync::Arc;
 
 use tidewater_dissemination::{self as dissemination, Dissemination};
 use tidewater_ordering::{self as ordering, Ordering};
-use tidewater_protocol::{Committee, Epoch, Now, Signer, Uptime, codec};
+use tidewater_protocol::{Committee, Epoch, Now, Uptime, ValidatorIndex, codec};
 
 use super::Validator;
 use crate::chain::{Chain, EarlyCommits};
-use crate::mark::Renewal;
 use crate::read_index::ReadIndex;
 use crate::{Config, Restored, catch_up, handover, history, results, seals};
 
 impl Validator {
-    /// A validator that carries on from `restored`, without trusting it to be recent. If the
-    /// signer's index is beyond the committee, it only follows.
+    /// A validator that carries on from `restored`, without trusting it to be recent. If `me`
+    /// is beyond the committee, it only follows.
     pub fn new(
         committee: Arc<Committee>,
-        signer: Arc<dyn Signer>,
+        me: ValidatorIndex,
         config: Config,
         restored: Restored,
         now: Now,
     ) -> Self {
-        let me = signer.index();
         let chain = Chain::new(&restored);
         let (committed, executed) = (chain.committed().height, chain.executed());
         let mut from_dissemination = Vec::new();
         let dissemination = Dissemination::new(
             committee.clone(),
-            signer.clone(),
+            me,
             config.dissemination,
             for_dissemination(&restored),
             now,
@@ -36,7 +34,7 @@ impl Validator {
         );
         let ordering = committee.contains(me).then(|| {
             let restored = for_ordering(&restored, committee.epoch());
-            Ordering::new(committee.clone(), signer.clone(), config.ordering, restored, now)
+            Ordering::new(committee.clone(), me, config.ordering, restored, now)
         });
         let last_blocks = &restored.last_blocks;
         let mut validator = Self {
@@ -59,21 +57,18 @@ impl Validator {
             ),
             records: history::RecordFetcher::new(&committee, me),
             history_server: history::Server::new(&committee),
-            results: results::Collector::new(committee.clone(), signer.clone(), executed.height),
+            results: results::Collector::new(committee.clone(), me, executed.height),
             results_server: results::Server::new(),
-            seals: seals::Collector::new(
-                committee.clone(),
-                signer.clone(),
-                restored.sealed.clone(),
-            ),
+            seals: seals::Collector::new(committee.clone(), me, restored.sealed.clone()),
             wholeness: history::Wholeness::new(
                 restored.carryover.refill_blocks,
                 restored.carryover.turn.clone(),
             ),
             vitals: restored.carryover.vitals.clone(),
             read_index: ReadIndex::new(&committee, me),
-            renewal: Renewal::of(restored.mark),
-            handover: handover::Collector::new(committee.clone(), signer),
+            signer: restored.signer,
+            handover_hashes: restored.handover_hashes.clone(),
+            handover: handover::Collector::new(committee.clone(), me),
             declarations: handover::Declarations::new(committee.clone()),
             departure: None,
             from_start: Vec::new(),
@@ -96,7 +91,10 @@ impl Validator {
             self.joiner.on_joined(self.now);
         }
         self.vitals.enter_epoch(self.committee.root().height);
-        if self.is_guest_without_mark() {
+        let mut actions = Vec::new();
+        self.check_anchor(&mut actions);
+        self.from_start.append(&mut actions);
+        if self.ordering.is_none() && self.signer.loss().is_some() {
             self.read_index.request_as_guest();
         }
         self.results.take_over(now, &restored.just_executed, &mut self.from_start);
@@ -109,7 +107,7 @@ impl Validator {
         if self.ordering.is_some() && self.vitals.has_rejoined() && !transfers.is_empty() {
             self.dissemination.enqueue(self.now, transfers, &mut self.from_dissemination);
         }
-        if self.ordering.as_ref().is_some_and(|ordering| ordering.status().has_forgotten) {
+        if self.signer.is_present() && self.ordering.as_ref().is_some_and(Ordering::has_forgotten) {
             self.vitals.on_forgotten();
         }
         if self.vitals.has_rejoined() {
@@ -145,7 +143,7 @@ fn for_ordering(restored: &Restored, epoch: Epoch) -> ordering::Restored {
         records,
         blocks: restored.commits.iter().flat_map(|commit| &commit.blocks).cloned().collect(),
         proof: restored.commits.last().map(|commit| commit.proof.clone()),
-        past: restored.mark.past_in(epoch),
+        past: restored.signer.past_in(epoch),
         deposed_at: restored.carryover.deposed_at.clone(),
         incumbent: restored.carryover.incumbent,
     }

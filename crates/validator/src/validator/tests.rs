@@ -5,15 +5,24 @@ use tidewater_protocol::{BlockDigest, BlockResults, Epoch, Handover};
 use tidewater_testkit::{START, START_UPTIME, TestNetwork, expect_failure};
 
 use super::*;
-use crate::{Config, Mark, Message, ReadIndexMessage, Restored};
+use crate::{Config, Mark, Message, ReadIndexMessage, Restored, Unsigned};
 
 const GUEST: u16 = 4;
 
 /// One of four members, or their guest.
 fn start(index: u16, restored: Restored) -> Validator {
     let network = TestNetwork::new(4);
-    let signer = network.signer_for(index, 0, ValidatorIndex(index));
-    Validator::new(network.committee.clone(), signer, Config::default(), restored, START.into())
+    Validator::new(
+        network.committee.clone(),
+        ValidatorIndex(index),
+        Config::default(),
+        restored,
+        START.into(),
+    )
+}
+
+fn lost() -> Mark {
+    Mark::default().lost(1)
 }
 
 fn handle(validator: &mut Validator, input: Input) -> Vec<Action> {
@@ -28,7 +37,7 @@ fn hear(validator: &mut Validator, from: u16, message: Message) -> Vec<Action> {
 
 /// What a validator finds that was up to date when it entered this epoch.
 fn running(mark: Mark) -> Restored {
-    let mut restored = Restored { mark, ..Restored::default() };
+    let mut restored = Restored { signer: Contact::Present(mark), ..Restored::default() };
     restored.carryover.vitals.on_rejoined(Height(0));
     restored
 }
@@ -50,13 +59,13 @@ fn answers_a_poll_of(asker: u16, restored: Restored) -> bool {
 #[test]
 fn s8_without_a_mark_it_must_rejoin_in_each_epoch_before_it_answers_a_poll() {
     assert!(answers_a_poll_of(1, running(Mark::default())));
-    assert!(!answers_a_poll_of(1, running(Mark::Lost)));
+    assert!(!answers_a_poll_of(1, running(lost())));
 }
 
 /// A reader may have asked just before the handover.
 #[test]
 fn s8_nor_does_it_count_its_own_answer_until_then() {
-    for (mark, others_needed) in [(Mark::default(), 2), (Mark::Lost, 3)] {
+    for (mark, others_needed) in [(Mark::default(), 2), (lost(), 3)] {
         let mut validator = start(0, running(mark));
         handle(&mut validator, Input::ConfirmCurrent);
         let completes = |&member: &u16| {
@@ -93,14 +102,17 @@ fn s9_a_member_answers_a_guest_only_until_the_last_block() {
 /// A member that has signed the handover answers again after a restart, until it has replayed that block.
 #[test]
 fn s9_a_guest_that_has_executed_the_last_block_renews_no_mark_whoever_answers() {
-    for (restored, renews) in [(running(Mark::Lost), true), (at_the_end(Mark::Lost), false)] {
+    for (restored, renews) in [(running(lost()), true), (at_the_end(lost()), false)] {
         let mut guest = start(GUEST, restored);
         let mut actions = handle(&mut guest, Input::Tick);
         for member in 0..4 {
             let reply = ReadIndexMessage::Reply(START_UPTIME, Height(0));
             actions.extend(hear(&mut guest, member, Message::ReadIndex(reply)));
         }
-        assert_eq!(actions.iter().any(|it| matches!(it, Action::RenewMark(_))), renews);
+        assert_eq!(
+            actions.iter().any(|it| matches!(it, Action::Sign(Unsigned::Entry(..)))),
+            renews
+        );
     }
 }
 
@@ -111,17 +123,21 @@ fn s9_a_guest_without_a_mark_declares_nothing_until_a_quorum_has_answered_it() {
         let actions = handle(guest, Input::Declare(network.sign(0, &network.order(1, 1))));
         actions.iter().any(|it| matches!(it, Action::Send { message: Message::Handover(_), .. }))
     };
-    let mut guest = start(GUEST, Restored { mark: Mark::Lost, ..Restored::default() });
+    let mut guest =
+        start(GUEST, Restored { signer: Contact::Present(lost()), ..Restored::default() });
     let marks = [(0, 0), (1, 0), (1, 0), (2, 7), (3, 0)].map(|(member, height)| {
         assert!(!declares(&mut guest));
         let reply = ReadIndexMessage::Reply(START_UPTIME, Height(height));
         let actions = hear(&mut guest, member, Message::ReadIndex(reply));
         actions.into_iter().find_map(|action| match action {
-            Action::RenewMark(mark) => Some(mark),
+            Action::Sign(Unsigned::Entry(entry, _)) => lost().after(&entry).ok(),
             _ => None,
         })
     });
-    assert_eq!(marks, [None, None, None, None, Some(Mark::entering(Epoch(1)))]);
+    let [None, None, None, None, Some(mark)] = marks else { panic!("{marks:?}") };
+    assert_eq!((mark.loss, mark.epoch), (None, Epoch(1)));
+    assert!(!declares(&mut guest));
+    handle(&mut guest, Input::Signer(Contact::Present(mark).into()));
     assert!(declares(&mut guest));
 }
 

@@ -18,9 +18,10 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result};
 use tidewater_adversary::{Adversary, ClientLies, Kit, Plot};
 use tidewater_lab_disk::{Controls, FaultyDisk};
-use tidewater_node::{Hooks, NodeConfig, NodeError, accept_loss};
-use tidewater_protocol::Digest;
+use tidewater_node::{Hooks, NodeConfig};
+use tidewater_protocol::{Committee, ValidatorIndex, ValidatorKey};
 use tidewater_scenario::FaultKind;
+use tidewater_signer::Keys;
 
 pub use self::embargo::Embargo;
 use self::embargo::Obedient;
@@ -45,7 +46,7 @@ pub fn run(layout: Layout, instance: Instance) -> Result<()> {
         _ = std::fs::remove_file(layout.held_writes_file(instance));
         switches.disk.hold_unsynced_writes();
     }
-    let hooks = switches.hooks(&layout);
+    let hooks = switches.hooks(&layout, instance);
     let mut follower = Follower {
         layout,
         instance,
@@ -62,20 +63,7 @@ pub fn run(layout: Layout, instance: Instance) -> Result<()> {
             follower.poll().expect("without its strikes a run would prove nothing");
         }
     })?;
-    let config = NodeConfig::read(&config_file)?;
-    if instance.twin {
-        ignore_the_past(&config)?;
-    }
-    Ok(tidewater_node::run(&config, hooks)?)
-}
-
-/// A twin's mark is a copy, and would keep it from signing (S10). A liar overrules that.
-fn ignore_the_past(config: &NodeConfig) -> Result<(), NodeError> {
-    match accept_loss(config, Digest::default()) {
-        Err(NodeError::OtherHandover(_, held)) => accept_loss(config, held).map(drop),
-        Err(NodeError::EndedEpoch(_)) => Ok(()),
-        outcome => outcome.map(drop),
-    }
+    Ok(tidewater_node::run(&NodeConfig::read(&config_file)?, hooks)?)
 }
 
 /// All that a strike can turn on inside the process.
@@ -93,18 +81,26 @@ struct SkewedClock {
 }
 
 impl Switches {
-    fn hooks(&self, layout: &Layout) -> Hooks {
+    fn hooks(&self, layout: &Layout, instance: Instance) -> Hooks {
         let (seed, embargo_file) = (layout.seed, Embargo::file(layout));
         let Self { plot, disk, clock } = self.clone();
-        let client_plot = plot.clone();
+        // A liar takes the key from its signer. One that has no seat signs nothing that counts.
+        let folder = layout.signer_folder(instance);
+        let kit_of = move |committee: &Arc<Committee>, me: ValidatorIndex| {
+            let member = committee.configuration().validators.get(me.as_usize());
+            let key = member.and_then(|it| Keys::read(&folder).ok()?.voting_key(it.link_key));
+            let key = key.unwrap_or_else(|| ValidatorKey::from_seed(&[0; 32]));
+            Kit::new(committee.clone(), key.into_signer(me), seed)
+        };
+        let (client_plot, clients_kit_of) = (plot.clone(), kit_of.clone());
         Hooks {
-            machine: Box::new(move |honest, committee, signer| {
-                let kit = Kit::new(committee.clone(), signer.clone(), seed);
+            machine: Box::new(move |honest, committee, me| {
+                let kit = kit_of(committee, me);
                 let machine = Box::new(Adversary::new(honest, kit, plot.clone()));
                 Box::new(Obedient { machine, embargo_file: embargo_file.clone() })
             }),
-            backend: Box::new(move |honest, committee, signer| {
-                let kit = Kit::new(committee.clone(), signer.clone(), seed);
+            backend: Box::new(move |honest, committee, me| {
+                let kit = clients_kit_of(committee, me);
                 Arc::new(LyingBackend::new(honest, ClientLies::new(kit, client_plot)))
             }),
             disk: Box::new(move |real, _, _| Arc::new(FaultyDisk::new(real, &disk))),

@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 
 use tidewater_checker::Outage;
 use tidewater_protocol::Timestamp;
-use tidewater_validator::{Mark, Readiness};
+use tidewater_validator::Readiness;
 
 use crate::event::HostId;
 use crate::host::Host;
@@ -94,7 +94,7 @@ fn is_sound(host: &Host, clock_window: &RangeInclusive<i64>, world: &Surrounding
     host.awake().is_some_and(|process| clock_window.contains(&process.clock_error_us(world.now())))
         && world.watch.is_honest(validator)
         && !waits_for_archive
-        && host.mark.get() != Mark::Lost
+        && host.signer.mark().loss.is_none()
         && !condition.is_disk_limited
         && condition.loss <= MOST_LOSS
         && condition.extra_sync_us <= MOST_EXTRA_SYNC_US

@@ -327,13 +327,6 @@ fn start(
     now: Timestamp,
     out: &mut Vec<Action>,
 ) -> Dissemination {
-    let signer = network.signer(ValidatorIndex(at));
-    Dissemination::new(
-        network.committee.clone(),
-        signer,
-        Config::default(),
-        restored,
-        now.into(),
-        out,
-    )
+    let me = ValidatorIndex(at);
+    Dissemination::new(network.committee.clone(), me, Config::default(), restored, now.into(), out)
 }

@@ -67,6 +67,11 @@ impl Cluster {
                     self.call(at, |machine, now, out| machine.on_outcome(now, outcome, out));
                 }
             },
+            Action::Sign(header) => {
+                let key = self.network.signer(ValidatorIndex(at));
+                let signature = Some(key.share(&self.network.committee, &header).signature);
+                self.call(at, |it, now, out| it.on_signed(now, header.digest(), signature, out));
+            }
             Action::Mute { peer, .. } => node.muted.push(peer.0),
             Action::Store(batch) => self.store(at, batch),
             Action::Load(digest) => {

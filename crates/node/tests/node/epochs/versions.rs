@@ -76,7 +76,7 @@ impl Machine for LosesShares {
 fn h9_a_leaver_that_lacks_the_next_version_passes_the_handover_on() {
     let mut operators = Operators::found([2; 4]);
     for (node, is_deaf, newest_version) in [(1, true, 3), (3, false, 2)] {
-        let machine = Box::new(move |honest, _: &_, _: &_| {
+        let machine = Box::new(move |honest, _: &_, _| {
             Box::new(LosesShares { honest, is_deaf }) as Box<dyn Machine>
         });
         operators.testnet.stop(node);

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tidewater_ordering::{Action, Message, Ordering, Outcome, VotingRecord};
-use tidewater_protocol::{Certificate, Commit, Timestamp, ValidatorIndex, Verified};
+use tidewater_ordering::{Action, Message, Ordering, Outcome, Unsigned, VotingRecord};
+use tidewater_protocol::{Certificate, Commit, Signature, Timestamp, ValidatorIndex, Verified};
 
 use super::{Letter, Network, ms};
 
@@ -14,6 +14,7 @@ pub(super) enum Event {
     Message(u16, Message),
     Outcome(Outcome),
     Synced(VotingRecord),
+    Signed(Unsigned, Option<Signature>),
     CaughtUp(Verified<Commit>),
     Connected(u16),
     Tick,
@@ -59,6 +60,7 @@ impl Network {
             }
             Event::Outcome(outcome) => machine.on_outcome(now.into(), outcome, actions),
             Event::Synced(record) => machine.on_persisted(now.into(), record.sequence, actions),
+            Event::Signed(it, signature) => machine.on_signed(now.into(), it, signature, actions),
             Event::CaughtUp(commit) => machine.adopt(now.into(), commit, actions),
             Event::Connected(peer) => {
                 machine.on_connected(now.into(), ValidatorIndex(peer), actions)
@@ -110,6 +112,12 @@ impl Network {
             Action::Persist(record) => {
                 let delay = SYNC + slowness + self.node(index).disk_slowness;
                 self.schedule(delay, index, Event::Synced(record));
+            }
+            Action::Sign(unsigned) => {
+                let key = self.keys.signer(ValidatorIndex(index));
+                let signature =
+                    unsigned.message(&self.keys.committee).map(|it| key.sign_message(&it));
+                self.schedule(Duration::ZERO, index, Event::Signed(unsigned, signature));
             }
             Action::Commit(commit) => self.record_commit(index, commit),
             Action::Forked(height) => panic!("P1: the log has forked at or below {height}"),

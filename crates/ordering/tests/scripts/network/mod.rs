@@ -183,10 +183,9 @@ impl Network {
         let proof = commits.last().map(|it| it.proof.clone());
         let (past, incumbent) = (self.node(index).past, self.incumbent);
         let restored = Restored { records, blocks, proof, past, incumbent, ..Restored::default() };
-        let (committee, signer) =
-            (self.keys.committee.clone(), self.keys.signer(ValidatorIndex(index)));
+        let (committee, me) = (self.keys.committee.clone(), ValidatorIndex(index));
         let now = self.now - self.node(index).clock_lag;
-        let machine = Ordering::new(committee, signer, self.config, restored, now.into());
+        let machine = Ordering::new(committee, me, self.config, restored, now.into());
         self.node_mut(index).machine = Some(machine);
         self.schedule(Duration::ZERO, index, Event::Tick);
         for peer in self.running().into_iter().filter(|&peer| peer != index) {

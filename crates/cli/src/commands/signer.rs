@@ -1,0 +1,73 @@
+//! `tidewater signer`.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use clap::{Args, Subcommand};
+use serde_json::json;
+
+use super::node::exit_with_stdin;
+use crate::output::{Ending, Output};
+
+/// What a signer's folder is called, until it is moved to its machine.
+pub const FOLDER: &str = "signer";
+/// What to do with that folder.
+pub const ADVICE: &str = "move to another machine, and run `tidewater signer` there";
+/// What the operator of a new validator is told who names no signer.
+pub const WITHOUT_SIGNER: &str = "warning: without --signer-address, this validator waits for a \
+    quorum of the others after every start. `tidewater signer set-up` gives it a signer later.";
+
+#[derive(Args)]
+#[command(args_conflicts_with_subcommands = true)]
+pub struct Signer {
+    /// The signer's folder.
+    #[arg(long, default_value = FOLDER)]
+    dir: PathBuf,
+    /// Where the validator connects. Nobody else is served.
+    #[arg(long, default_value = "0.0.0.0:7403", value_name = "ADDRESS:PORT")]
+    listen: SocketAddr,
+    /// Exit when standard input closes, so as not to outlive the program that started it.
+    #[arg(long)]
+    exit_with_stdin: bool,
+    #[command(subcommand)]
+    command: Option<Command>,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Move the voting key out of a stopped validator's key file, into a new signer's folder.
+    SetUp {
+        /// The validator's settings. They get a `[signer]` table.
+        #[arg(long, env = "TIDEWATER_CONFIG", default_value = "node.toml", value_name = "FILE")]
+        config: PathBuf,
+        /// Where the validator will reach its signer.
+        #[arg(long, value_name = "HOST:PORT", value_parser = host_and_port)]
+        address: String,
+        /// The folder to make.
+        #[arg(long, default_value = FOLDER)]
+        dir: PathBuf,
+    },
+}
+
+impl Signer {
+    pub fn run(self, output: Output) -> anyhow::Result<Ending> {
+        if let Some(Command::SetUp { config, address, dir }) = self.command {
+            tidewater_node::set_up_signer(&config, &dir, Some(&address))?;
+            output.show(&json!({ "signer": dir }), format!("{}  {ADVICE}", dir.display()))?;
+            return Ok(Ending::Success);
+        }
+        if self.exit_with_stdin {
+            exit_with_stdin();
+        }
+        tidewater_node::run_signer(&self.dir, self.listen)?;
+        Ok(Ending::Success)
+    }
+}
+
+pub fn host_and_port(text: &str) -> Result<String, &'static str> {
+    let is_sound = |(host, port): (&str, &str)| !host.is_empty() && port.parse::<u16>().is_ok();
+    text.rsplit_once(':')
+        .is_some_and(is_sound)
+        .then(|| text.into())
+        .ok_or("it must be a host and a port")
+}

@@ -1,0 +1,151 @@
+//! The node's dealings with its signer: requests go out, and answers and news go to the core.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::sync_channel;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use tidewater_protocol::{EpochShare, LinkKey, Share, Statement};
+use tidewater_signer::{Link, Queue, Reply, Request, Status};
+use tidewater_validator::{Contact, Input, Unsigned};
+
+use crate::NodeError;
+use crate::mailboxes::Mailboxes;
+use crate::metrics::Metrics;
+use crate::setup::{Custody, Seat};
+
+/// What is known of the signer.
+#[derive(Clone)]
+pub(crate) struct Standing {
+    pub(crate) contact: Contact,
+    /// Why it does not sign, unless it does.
+    pub(crate) problem: Option<String>,
+    /// The link keys for which it has a voting key.
+    pub(crate) voters: Vec<LinkKey>,
+    own_key: LinkKey,
+}
+
+pub(crate) struct Signer {
+    link: Link,
+    custody: Arc<Custody>,
+    standing: Arc<Mutex<Standing>>,
+    mailboxes: Arc<Mailboxes>,
+    metrics: Arc<Metrics>,
+}
+
+impl Signer {
+    pub(crate) fn connect(
+        custody: Custody,
+        seat: &Seat,
+        mailboxes: &Arc<Mailboxes>,
+        metrics: &Arc<Metrics>,
+    ) -> Result<Self, NodeError> {
+        let standing = Arc::new(Mutex::new(Standing {
+            contact: Contact::Unheard,
+            problem: None,
+            voters: Vec::new(),
+            own_key: seat.keys.link_key(),
+        }));
+        let (custody, known, core) = (Arc::new(custody), standing.clone(), mailboxes.clone());
+        let observe = move |news: Result<&Status, &io::Error>| {
+            if let Some(contact) = known.lock().hear(news) {
+                core.tell_core(Input::Signer(contact.into()));
+            }
+        };
+        custody.admit(&seat.keys);
+        let place = custody.clone();
+        let link = Link::start(seat.caller.clone(), move || place.locate(), observe);
+        let (mailboxes, metrics) = (mailboxes.clone(), metrics.clone());
+        Ok(Self { link: link.map_err(NodeError::System)?, custody, standing, mailboxes, metrics })
+    }
+
+    pub(crate) fn standing(&self) -> Standing {
+        self.standing.lock().clone()
+    }
+
+    pub(crate) fn enter_epoch(&self, seat: &Seat) {
+        self.custody.admit(&seat.keys);
+        self.standing.lock().own_key = seat.keys.link_key();
+        self.link.set_caller(seat.caller.clone());
+    }
+
+    /// Carries out an [`Action::Sign`](tidewater_validator::Action::Sign).
+    pub(crate) fn sign_for_core(&self, seat: &Seat, unsigned: Unsigned) {
+        let (queue, kind) = match &unsigned {
+            Unsigned::Entry(..) => (Queue::Votes, "sign-vote"),
+            Unsigned::Batch(_) => (Queue::Batches, "sign-batch"),
+            Unsigned::OldResults(..) => (Queue::Reads, "sign-results"),
+            _ => (Queue::Blocks, "sign-block"),
+        };
+        let request = match &unsigned {
+            Unsigned::Entry(entry, _) => Request::Enter(entry.clone()),
+            other => Request::Sign(other.messages(&seat.committee)),
+        };
+        let (epoch, asked_at) = (seat.committee.epoch(), Instant::now());
+        let (mailboxes, metrics) = (self.mailboxes.clone(), self.metrics.clone());
+        self.link.ask((&seat.caller, queue), request, move |reply| {
+            reply.iter().for_each(|_| metrics.observe_work(kind, asked_at.elapsed()));
+            let signatures = reply.map(Reply::into_signatures).unwrap_or_default();
+            mailboxes.answer_core(epoch, Input::Signed(unsigned, signatures), None);
+        });
+    }
+
+    /// Signs an answer to a reader. It blocks.
+    pub(crate) fn sign(&self, seat: &Seat, statement: &impl Statement) -> Option<EpochShare> {
+        let request = Request::Sign(vec![seat.committee.message(statement)]);
+        let signature = self.ask(seat, Queue::Reads, request)?.into_signatures().pop()?;
+        Some(EpochShare {
+            epoch: seat.committee.epoch(),
+            share: Share { signer: seat.me(), signature },
+        })
+    }
+
+    /// Has the keys erased that handovers have retired, and says whether none is left. It blocks.
+    pub(crate) fn erase_retired(&self, seat: &Seat) -> bool {
+        let Standing { contact, mut voters, .. } = self.standing();
+        voters.retain(|&key| seat.has_retired(key));
+        contact != Contact::Unheard
+            && (voters.is_empty() || self.ask(seat, Queue::Votes, Request::Erase(voters)).is_some())
+    }
+
+    fn ask(&self, seat: &Seat, queue: Queue, request: Request) -> Option<Reply> {
+        let (answer, answered) = sync_channel(1);
+        self.link.ask((&seat.caller, queue), request, move |reply| _ = answer.send(reply));
+        answered.recv().ok()?
+    }
+}
+
+impl Standing {
+    /// Returns what the core must be told, if anything.
+    fn hear(&mut self, news: Result<&Status, &io::Error>) -> Option<Contact> {
+        let (contact, problem) = match news {
+            Ok(status) if status.voters.contains(&self.own_key) => {
+                (Contact::Present(status.mark), None)
+            }
+            Ok(status) => {
+                (Contact::Away(status.mark), Some("a handover has retired these keys".into()))
+            }
+            Err(error) => {
+                let is_own_doing = error.kind() == io::ErrorKind::Interrupted;
+                let contact = self.contact.mark().map_or(Contact::Unheard, |&it| Contact::Away(it));
+                (contact, (!is_own_doing).then(|| error.to_string()))
+            }
+        };
+        match (&self.problem, &problem) {
+            (None, Some(problem)) => {
+                tracing::warn!(problem, "the signer is away, so this validator does not vote")
+            }
+            (Some(_), None) if contact.is_present() => tracing::info!("the signer is back"),
+            _ => {}
+        }
+        if contact.loss().is_some() && contact.loss() != self.contact.loss() {
+            tracing::warn!(
+                "the mark is lost, as it is at every start without a signer; this validator votes once a quorum of the others has gone on without it"
+            );
+        }
+        news.iter().for_each(|status| self.voters.clone_from(&status.voters));
+        self.problem = problem;
+        (std::mem::replace(&mut self.contact, contact) != contact).then_some(contact)
+    }
+}

@@ -1,0 +1,113 @@
+//! The signer's work: check, sync, and only then sign.
+
+use std::io;
+use std::path::Path;
+
+use parking_lot::{Mutex, RwLock};
+use tidewater_protocol::{LinkKey, NetworkId, ValidatorIndex, ValidatorKey};
+
+use crate::wire::binds_nothing;
+use crate::{Keys, Marks, Reply, Request, Status};
+
+/// A signer without its connections.
+pub struct Desk {
+    pub(crate) keys: RwLock<Keys>,
+    /// Held from a check until its sync.
+    pub(crate) marks: Mutex<Marks>,
+}
+
+impl Desk {
+    /// A signer with these keys and their marks.
+    pub fn new(keys: Keys, marks: Marks) -> Self {
+        Self { keys: keys.into(), marks: marks.into() }
+    }
+
+    /// The signer of a folder. If that runs already, the error is [`io::ErrorKind::ResourceBusy`].
+    pub fn open(folder: &Path) -> io::Result<Self> {
+        let marks = Marks::open(folder, &Keys::read(folder)?)?;
+        // Only now can no other signer be changing the keys.
+        Ok(Self::new(Keys::read(folder)?, marks))
+    }
+
+    /// Answers requests in their order, with one sync for each run of those that concern the mark.
+    pub fn answer(
+        &self,
+        caller: LinkKey,
+        network: NetworkId,
+        requests: &[Request],
+    ) -> io::Result<Vec<Reply>> {
+        let is_for_mark = |it: &Request| matches!(it, Request::Enter(_) | Request::Status);
+        let mut replies = Vec::new();
+        for run in requests.chunk_by(|one, next| is_for_mark(one) && is_for_mark(next)) {
+            let key = self.keys.read().voting_key(caller);
+            match (&run[0], key) {
+                (Request::Status | Request::Enter(_), key) => {
+                    replies.extend(self.enter(key, network, run)?);
+                }
+                (Request::Sign(messages), key) => replies.push(sign(key, network, messages)),
+                (_, None) => return Err(io::Error::other("a handover has retired these keys")),
+                (Request::Prove(message), Some(key)) => {
+                    replies.push(Reply::Proof(key.public_key(), key.prove_possession(message)));
+                }
+                (change, key) => {
+                    self.change(network, change)?;
+                    replies.extend(self.enter(key, network, &[Request::Status])?);
+                }
+            }
+        }
+        Ok(replies)
+    }
+
+    /// S10.
+    fn enter(
+        &self,
+        key: Option<ValidatorKey>,
+        network: NetworkId,
+        requests: &[Request],
+    ) -> io::Result<Vec<Reply>> {
+        let mut marks = self.marks.lock();
+        let mut allowed = Vec::new();
+        for request in requests {
+            let mut message = None;
+            if let (Request::Enter(entry), Some(_)) = (request, &key) {
+                match marks.get(network).after(entry) {
+                    Ok(raised) => {
+                        marks.set(network, raised);
+                        message = entry.pledge.map(|pledge| pledge.message(network, entry.epoch));
+                    }
+                    Err(reason) => tracing::info!(%reason, "refused to sign"),
+                }
+            }
+            allowed.push((marks.get(network), message));
+        }
+        marks.sync()?;
+        drop(marks);
+        let (key, voters) =
+            (key.map(|it| it.into_signer(ValidatorIndex(0))), self.keys.read().voters());
+        let reply = |(mark, message): (_, Option<Vec<u8>>)| {
+            let signature = key.as_ref().zip(message).map(|(key, it)| key.sign_message(&it));
+            Reply::Status(Status { mark, voters: voters.clone() }.into(), signature)
+        };
+        Ok(allowed.into_iter().map(reply).collect())
+    }
+
+    fn change(&self, network: NetworkId, request: &Request) -> io::Result<()> {
+        match request {
+            Request::AddKey(validator) => {
+                self.keys.write().add(*validator, Some(rand::random()))?
+            }
+            Request::Erase(retired) => self.keys.write().erase(retired)?,
+            Request::AcceptLoss(anchor) => self.marks.lock().accept_loss(network, *anchor),
+            _ => unreachable!("it changes nothing"),
+        }
+        tracing::info!(?request, "the validator has asked for a change");
+        Ok(())
+    }
+}
+
+fn sign(key: Option<ValidatorKey>, network: NetworkId, messages: &[Vec<u8>]) -> Reply {
+    let key = key.filter(|_| messages.iter().all(|message| binds_nothing(message, network)));
+    let Some(key) = key else { return Reply::Signatures(Vec::new()) };
+    let key = key.into_signer(ValidatorIndex(0));
+    Reply::Signatures(messages.iter().map(|message| key.sign_message(message)).collect())
+}

@@ -1,0 +1,34 @@
+//! The signer: it holds a validator's voting key and its mark, outside that validator's disk.
+//!
+//! ```text
+//! validator ── Link ══ mutual TLS ══ Server ── Desk ─┬─ Keys      signer.key
+//!                                                    └─ Marks     signer.mark
+//! ```
+//!
+//! What it guarantees:
+//!
+//! - A vote, commit vote or timeout is signed only if [`Mark::after`](tidewater_ordering::Mark::after)
+//!   allows it, and only once the new mark is synced. So however often a validator is restored or
+//!   copied, its key never contradicts itself.
+//! - Other statements bind nothing. They need no sync, and have connections and threads of their
+//!   own, so that no vote waits behind them.
+//! - Only the holder of a validator's link key is served, and only with that validator's voting key.
+//!
+//! It guards against a validator that is old, and not against one that lies. Its own files must
+//! never be restored, or used by two signers.
+
+mod desk;
+mod files;
+mod keys;
+mod link;
+mod mark_file;
+mod marks;
+mod server;
+mod wire;
+
+pub use desk::Desk;
+pub use keys::Keys;
+pub use link::{Caller, Link, Queue, call_once};
+pub use marks::Marks;
+pub use server::Server;
+pub use wire::{Reply, Request, Status, take_frame};

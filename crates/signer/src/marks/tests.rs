@@ -1,0 +1,175 @@
+use std::fs::{self, File};
+
+use tempfile::TempDir;
+use tidewater_ordering::{Entry, Pledge, Timeout};
+use tidewater_protocol::{Digest, Epoch, LinkKey, Rank, Round};
+use tidewater_testkit::TestNetwork;
+
+use super::*;
+use crate::{Desk, Request};
+
+fn network() -> NetworkId {
+    TestNetwork::new(1).committee.network()
+}
+
+fn at(epoch: u32) -> Mark {
+    Mark::entering(Anchor { epoch: Epoch(epoch), hash: Digest([epoch as u8; 32]) })
+}
+
+/// A signer's folder, with the mark of keys that have never signed.
+struct Folder(TempDir, Keys);
+
+impl Folder {
+    fn new() -> Self {
+        let folder = Self(tempfile::tempdir().unwrap(), Keys::new([1; 32]));
+        Marks::create(folder.0.path(), &folder.1).unwrap();
+        folder
+    }
+
+    fn open(&self) -> Marks {
+        Marks::open(self.0.path(), &self.1).unwrap()
+    }
+
+    fn open_local(&self) -> Marks {
+        Marks::open_local(&self.0.path().join(Marks::FILE), &self.1).unwrap()
+    }
+
+    fn bytes(&self) -> Vec<u8> {
+        fs::read(self.0.path().join(Marks::FILE)).unwrap()
+    }
+
+    fn put(&self, bytes: &[u8]) {
+        fs::write(self.0.path().join(Marks::FILE), bytes).unwrap();
+    }
+}
+
+fn raise(marks: &mut Marks, mark: Mark) {
+    marks.set(network(), mark);
+    marks.sync().unwrap();
+}
+
+#[test]
+fn s7_damage_to_one_slot_cannot_lower_the_mark_and_to_both_loses_it() {
+    let folder = Folder::new();
+    assert_eq!(folder.open().get(network()), Mark::default());
+    (1..=3).for_each(|epoch| raise(&mut folder.open(), at(epoch)));
+    let sound = folder.bytes();
+    for (places, is_lost) in [(&[50][..], false), (&[4_146], false), (&[50, 4_146], true)] {
+        let mut bytes = sound.clone();
+        places.iter().for_each(|&place| bytes[place] ^= 1);
+        folder.put(&bytes);
+        let found = folder.open().get(network());
+        assert!(if is_lost { found.loss.is_some() } else { found == at(3) }, "{found:?}");
+    }
+}
+
+#[test]
+fn s7_a_torn_write_leaves_the_mark_before_it() {
+    let folder = Folder::new();
+    raise(&mut folder.open(), at(1));
+    let before = folder.bytes();
+    raise(&mut folder.open(), at(2));
+    let after = folder.bytes();
+    for written_bytes in [1, 33, 45] {
+        let (mut torn, range) = (before.clone(), 4_096..4_096 + written_bytes);
+        torn[range.clone()].copy_from_slice(&after[range]);
+        folder.put(&torn);
+        assert_eq!(folder.open().get(network()), at(1));
+    }
+}
+
+#[test]
+fn s8_an_empty_file_or_another_signers_is_a_new_loss_at_each_start() {
+    let folder = Folder::new();
+    let strangers = Marks::open(folder.0.path(), &Keys::new([2; 32])).unwrap().get(network());
+    folder.put(&[]);
+    let first = folder.open().get(network());
+    raise(&mut folder.open(), at(2).lost(first.loss.unwrap()));
+    let second = folder.open().get(network());
+    assert!(strangers.loss.is_some() && second.loss.is_some() && second.loss != first.loss);
+    assert_eq!(second.anchor, at(2).anchor);
+}
+
+#[test]
+fn s8_a_local_mark_is_lost_whatever_its_age_even_in_the_very_same_file() {
+    let folder = Folder::new();
+    let (of_the_ceremony, mut marks) = (folder.bytes(), folder.open_local());
+    raise(&mut marks, at(1));
+    let before_a_crash = folder.bytes();
+    raise(&mut marks, at(2));
+    drop(marks);
+    for (bytes, least) in [(folder.bytes(), 2), (before_a_crash, 1), (of_the_ceremony, 0)] {
+        folder.put(&bytes);
+        let found = folder.open_local().get(network());
+        assert!(found.loss.is_some(), "the old mark counts");
+        assert_eq!(found.anchor, at(least).anchor);
+    }
+}
+
+#[test]
+fn s8_an_accepted_loss_vouches_for_one_start_and_only_soon() {
+    let folder = Folder::new();
+    for (age, counts) in [(ACCEPTANCE_LIFETIME, false), (Duration::ZERO, true)] {
+        let mut marks = folder.open_local();
+        marks.accept_loss(network(), at(1).anchor);
+        marks.newest.accepted_at = marks.newest.accepted_at.map(|at| at - age);
+        marks.sync().unwrap();
+        drop(marks);
+        let mut started = folder.open_local();
+        assert_eq!(started.get(network()) == at(1), counts);
+        started.sync().unwrap();
+    }
+    assert!(folder.open_local().get(network()).loss.is_some());
+}
+
+#[test]
+fn s7_no_loss_is_accepted_in_an_ended_epoch_or_on_another_chain() {
+    let folder = Folder::new();
+    let mut marks = folder.open();
+    raise(&mut marks, at(2).lost(7));
+    for anchor in [at(1).anchor, Anchor { hash: Digest([9; 32]), ..at(2).anchor }] {
+        marks.accept_loss(network(), anchor);
+        assert_eq!(marks.get(network()), at(2).lost(7));
+    }
+}
+
+#[test]
+fn s7_keys_have_a_mark_in_each_network_and_one_that_is_crowded_out_is_lost() {
+    let folder = Folder::new();
+    let networks =
+        Vec::from_iter((1..=MAX_NETWORKS + 1).map(|it| TestNetwork::new(it).committee.network()));
+    for &network in &networks {
+        let mut marks = folder.open();
+        assert_eq!(marks.get(network), Mark::default());
+        marks.set(network, at(1));
+        marks.sync().unwrap();
+    }
+    assert_eq!(folder.open().get(networks[1]), at(1));
+    assert!(folder.open().get(networks[0]).loss.is_some());
+}
+
+#[test]
+fn a_second_signer_does_not_start_on_the_same_mark() {
+    let folder = Folder::new();
+    let _first = folder.open();
+    let error = Marks::open(folder.0.path(), &folder.1).err().unwrap();
+    assert_eq!(error.kind(), io::ErrorKind::ResourceBusy);
+}
+
+#[test]
+fn s10_nothing_is_signed_or_said_while_the_mark_cannot_be_written() {
+    let (folder, caller) = (Folder::new(), LinkKey([3; 32]));
+    let mut keys = folder.1.clone();
+    keys.add(caller, Some([4; 32])).unwrap();
+    let desk = Desk::new(keys, folder.open());
+    let pledge = Some(Pledge::Timeout(Timeout { round: Round(1), highest: Rank::default() }));
+    let enter = [Request::Enter(Entry { pledge, ..Entry::default() }.into())];
+    let read_only = File::open(folder.0.path().join(Marks::FILE)).unwrap();
+    let writable = std::mem::replace(&mut desk.marks.lock().file.file, read_only);
+    assert!(desk.answer(caller, network(), &enter).is_err());
+    assert!(desk.answer(caller, network(), &enter).is_err());
+    assert!(desk.answer(caller, network(), &[Request::Status]).is_err());
+    desk.marks.lock().file.file = writable;
+    let reply = desk.answer(caller, network(), &enter).unwrap().remove(0);
+    assert_eq!(reply.into_signatures().len(), 1);
+}

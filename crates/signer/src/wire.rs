@@ -1,0 +1,121 @@
+//! What a validator and its signer say to each other.
+//!
+//! Each frame is a length and a Borsh value. The validator's first is its network's id. Then it
+//! sends requests without waiting, and gets one reply to each, in their order.
+
+use std::io::{self, Read};
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::{Buf, BytesMut};
+use tidewater_ordering::{Anchor, Entry, Mark};
+use tidewater_protocol::{Epoch, Kind, LinkKey, NetworkId, Signature, ValidatorPublicKey, codec};
+use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::time::timeout;
+
+pub(crate) const PURPOSE: [u8; 32] = *b"tidewater signer link, version 1";
+/// Either end gives a connection up that has been silent for so long.
+const LONGEST_SILENCE: Duration = Duration::from_secs(5);
+/// Twice the largest handover.
+const MAX_FRAME_BYTES: usize = 2 << 20;
+/// The most statements in one request.
+const MAX_STATEMENTS: u32 = 4_096;
+
+/// What a validator asks.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    /// Tell the [`Status`].
+    Status,
+    /// Check an entry, sync the mark, and sign its pledge.
+    Enter(Box<Entry>),
+    /// Sign statements that bind nothing.
+    Sign(#[borsh(deserialize_with = "read_statements")] Vec<Vec<u8>>),
+    /// Make a voting key for this validator's next link key.
+    AddKey(LinkKey),
+    /// Prove possession of the voting key, over these bytes.
+    Prove(#[borsh(deserialize_with = "codec::read_bytes")] Vec<u8>),
+    /// Erase the voting keys of these link keys, which a handover has retired.
+    Erase(#[borsh(deserialize_with = "codec::read_list")] Vec<LinkKey>),
+    /// The operator has decided to go on from this handover, whatever was signed since.
+    AcceptLoss(Anchor),
+}
+
+/// What a signer answers.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Reply {
+    /// How things stand after the request, and the signature on its pledge if that was allowed.
+    Status(Box<Status>, Option<Signature>),
+    /// One for each statement, or none at all.
+    Signatures(Vec<Signature>),
+    /// The voting key, and the proof.
+    Proof(ValidatorPublicKey, Signature),
+    /// Why the signer cannot go on. It closes the connection.
+    Failure(#[borsh(deserialize_with = "codec::read_text")] String),
+}
+
+/// What a signer holds.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Status {
+    /// Its mark in the caller's network.
+    pub mark: Mark,
+    /// The link keys for which it has a voting key.
+    pub voters: Vec<LinkKey>,
+}
+
+impl Reply {
+    /// The signatures on statements that it holds.
+    pub fn into_signatures(self) -> Vec<Signature> {
+        match self {
+            Self::Status(_, signature) => Vec::from_iter(signature),
+            Self::Signatures(signatures) => signatures,
+            Self::Proof(..) | Self::Failure(_) => Vec::new(),
+        }
+    }
+}
+
+fn read_statements(reader: &mut impl Read) -> io::Result<Vec<Vec<u8>>> {
+    match u32::deserialize_reader(reader)? {
+        count @ ..=MAX_STATEMENTS => (0..count).map(|_| codec::read_bytes(reader)).collect(),
+        _ => Err(io::Error::other("too many statements")),
+    }
+}
+
+/// Whether `message` is a statement of this network that is no pledge.
+pub(crate) fn binds_nothing(message: &[u8], network: NetworkId) -> bool {
+    let pledges = [Kind::Vote, Kind::CommitVote, Kind::Timeout].map(|kind| kind as u8);
+    <(NetworkId, Epoch, u8)>::deserialize(&mut &*message)
+        .is_ok_and(|(named, _, kind)| named == network && !pledges.contains(&kind))
+}
+
+pub(crate) fn put_frame(value: &impl BorshSerialize, bytes: &mut Vec<u8>) {
+    codec::encode_into(&(codec::encoded_size(value) as u32, value), bytes);
+}
+
+/// Takes the first frame out of `received`, if all of it has come.
+pub fn take_frame<T: BorshDeserialize>(received: &mut BytesMut) -> io::Result<Option<T>> {
+    let Some((length, rest)) = received.split_first_chunk() else { return Ok(None) };
+    let size_bytes = u32::from_le_bytes(*length) as usize;
+    if size_bytes > MAX_FRAME_BYTES {
+        return Err(io::Error::other("a frame is too long"));
+    }
+    let Some(body) = rest.get(..size_bytes) else { return Ok(None) };
+    let value = codec::decode(body).map_err(io::Error::other)?;
+    received.advance(size_of::<u32>() + size_bytes);
+    Ok(Some(value))
+}
+
+pub(crate) async fn read_frame<T: BorshDeserialize>(
+    line: &mut (impl AsyncRead + Unpin),
+    received: &mut BytesMut,
+) -> io::Result<T> {
+    loop {
+        if let Some(value) = take_frame(received)? {
+            return Ok(value);
+        }
+        received.reserve(16 << 10);
+        let read = timeout(LONGEST_SILENCE, line.read_buf(received)).await;
+        if read.map_err(|_| io::Error::other("it does not answer"))?? == 0 {
+            return Err(io::Error::other("it has closed the connection"));
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! What a validator asks of its signer, which has the key, and what it knows of that signer.
+
+use tidewater_ordering::{self as ordering, Anchor, Entry, Mark, Past};
+use tidewater_protocol::{
+    BatchHeader, Committee, Epoch, Handover, ResultsVote, SealVote, Signature, Signer,
+};
+
+use crate::ResultsAnswer;
+
+/// Statements to sign. They come back in an [`Input::Signed`](crate::Input).
+#[derive(Debug)]
+pub enum Unsigned {
+    /// For the mark, with what ordering has asked for. A guest's asks for nothing (S9).
+    Entry(Box<Entry>, Option<ordering::Unsigned>),
+    /// A proposal or a ticket.
+    Ordering(ordering::Unsigned),
+    /// A batch that is being stored.
+    Batch(BatchHeader),
+    /// Blocks' results.
+    Results(Vec<ResultsVote>),
+    /// Those of ended epochs, to complete an answer (H8).
+    OldResults(ResultsAnswer, Vec<ResultsVote>),
+    /// A cut that is synced.
+    Seal(SealVote),
+    /// The end of the epoch.
+    Handover(Box<Handover>),
+}
+
+impl Unsigned {
+    /// The bytes to sign.
+    pub fn messages(&self, committee: &Committee) -> Vec<Vec<u8>> {
+        match self {
+            Self::Entry(_, None) => Vec::new(),
+            Self::Entry(_, Some(it)) | Self::Ordering(it) => Vec::from_iter(it.message(committee)),
+            Self::Batch(header) => vec![committee.message(header)],
+            Self::Results(votes) | Self::OldResults(_, votes) => {
+                votes.iter().map(|vote| committee.message(vote)).collect()
+            }
+            Self::Seal(vote) => vec![committee.message(vote)],
+            Self::Handover(handover) => vec![committee.message(&**handover)],
+        }
+    }
+
+    /// What a signer answers whose mark is in memory.
+    pub fn sign(&self, mark: &mut Mark, key: &dyn Signer, committee: &Committee) -> Vec<Signature> {
+        if let Self::Entry(entry, _) = self {
+            let Ok(raised) = mark.after(entry) else { return Vec::new() };
+            *mark = raised;
+        }
+        self.messages(committee).iter().map(|message| key.sign_message(message)).collect()
+    }
+}
+
+/// What a validator knows of its signer. The default is one that is there, and has never signed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Contact {
+    /// It has not answered since this process started.
+    Unheard,
+    /// It signs nothing now, and this is the last mark that it showed.
+    Away(Mark),
+    /// It signs, and has this mark.
+    Present(Mark),
+}
+
+impl Default for Contact {
+    fn default() -> Self {
+        Self::Present(Mark::default())
+    }
+}
+
+impl Contact {
+    /// The last mark that the signer showed.
+    pub fn mark(&self) -> Option<&Mark> {
+        match self {
+            Self::Unheard => None,
+            Self::Away(mark) | Self::Present(mark) => Some(mark),
+        }
+    }
+
+    /// Whether the signer signs.
+    pub fn is_present(&self) -> bool {
+        matches!(self, Self::Present(_))
+    }
+
+    /// Set if that mark is lost (S8).
+    pub fn loss(&self) -> Option<u64> {
+        self.mark()?.loss
+    }
+
+    pub(crate) fn has_mark(&self) -> bool {
+        self.is_present() && self.loss().is_none()
+    }
+
+    /// The newest handover that that mark names.
+    pub fn anchor(&self) -> Option<Anchor> {
+        self.mark().map(|mark| mark.anchor)
+    }
+
+    pub(crate) fn past_in(&self, epoch: Epoch) -> Past {
+        if let Self::Present(mark) = self { mark.past_in(epoch) } else { Past::Untold }
+    }
+}
