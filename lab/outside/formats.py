@@ -12,6 +12,7 @@ from py_arkworks_bls12381 import GT, G1Point, G2Point
 ALPHABET = "qpzry9x8gf2tvdw0s3jn54khce6mua7l"
 SUITE = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 RESULTS, EXPIRED, BALANCE, HANDOVER, SETTINGS = 6, 7, 8, 11, 16
+SEAL = 12
 PAY, CHANGE, FREEZE, GOVERN = range(4)
 SIGNING_KEY, RECOVERY_KEY, CONSENT = range(3)
 REJECTIONS = (
@@ -129,6 +130,9 @@ def outcome_code(outcome):
 
 def rules_bytes(rules):
     data = u32(rules["version"])
+    if added := sorted(rules["parameters"].keys() - set(PARAMETERS)):
+        data += u32(0) + u32(len(added))
+        data += b"".join(text(name) + u64(rules["parameters"][name]) for name in added)
     data += struct.pack("<5I2Q5I", *(rules["parameters"][name] for name in PARAMETERS))
     data += u32(len(rules["currencies"]))
     for it in rules["currencies"]:
@@ -163,8 +167,14 @@ def results_bytes(it):
 
 def handover_bytes(it):
     rules = it["configuration"]
-    data = u32(it["epoch"]) + block_bytes(it["last"])
+    data = u32(0) + unhex(it["results_root"]) if "results_root" in it else b""
+    data += u32(it["epoch"]) + block_bytes(it["last"])
     return data + rules_bytes(rules) + members_bytes(rules["validators"])
+
+
+def seal_bytes(it, epoch):
+    hashes = unhex(it["checkpoint"] + it["history_root"] + it["results_root"])
+    return u64(it["cut"]) + u64(it["height"]) + hashes + u32(epoch)
 
 
 def balance_bytes(it):
@@ -183,7 +193,14 @@ def settings_bytes(it):
 def root_of(inclusion):
     entry, path = inclusion["entry"], inclusion["path"]
     code = outcome_code(entry["outcome"])
-    node = sha256(b"\0" + unhex(entry["id"]) + u64(entry["position"]) + bytes([code]))
+    return climb(sha256(b"\0" + unhex(entry["id"]) + u64(entry["position"]) + bytes([code])), path)
+
+
+def anchored_root_of(results):
+    return climb(sha256(b"\2" + block_bytes(results["statement"])), results["anchor"]["path"])
+
+
+def climb(node, path):
     for level, sibling in enumerate(map(unhex, path["siblings"])):
         node = sha256(
             b"\1" + (sibling + node if path["left_sides"] >> level & 1 else node + sibling)

@@ -98,6 +98,22 @@ class Judge:
             for it in event["body"]["records"]:
                 yield event, formats.parse(unhex(it["transfer"]["bytes"])).id, it.get("receipt")
 
+    def are_proven(self, results, claim):
+        """By their own signatures, by a seal's, or by the handover that began their epoch."""
+        epoch, needs_quorum = (
+            results["statement"]["epoch"],
+            results["statement"]["basis"] != "committed",
+        )
+        if "anchor" in results:
+            root, seal = formats.anchored_root_of(results), results["anchor"].get("seal")
+            if not seal:
+                began = [it["statement"] for it in self.chain if it["statement"]["epoch"] == epoch]
+                return [root] == [it.get("results_root") for it in began] and not results["signers"]
+            if root != seal["results_root"]:
+                return False
+            needs_quorum = True
+        return VERIFIED[claim] and len(claim[0]) >= self.threshold(epoch, needs_quorum)
+
     @cached_property
     def receipts(self):
         """The receipts that verify, and those that do not."""
@@ -105,13 +121,14 @@ class Judge:
         for _, _, receipt in given:
             results, statement = receipt["results"], receipt["results"]["statement"]
             signed = formats.RESULTS, formats.results_bytes(statement), statement["epoch"]
+            if seal := results.get("anchor", {}).get("seal"):
+                signed = formats.SEAL, formats.seal_bytes(seal, signed[2]), signed[2]
             claims.append(self.claim(*signed, results["signers"], results["signature"]))
         self.verify(claims)
         for (event, name, receipt), claim in zip(given, claims, strict=True):
             entry, block = receipt["inclusion"]["entry"], receipt["results"]["statement"]
             is_sound = (
-                VERIFIED[claim]
-                and len(claim[0]) >= self.threshold(block["epoch"], block["basis"] != "committed")
+                self.are_proven(receipt["results"], claim)
                 and entry["id"] == name
                 and 0 <= entry["position"] - block["first_position"] < block["entry_count"]
                 and formats.root_of(receipt["inclusion"]) == block["root"]

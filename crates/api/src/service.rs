@@ -83,7 +83,11 @@ impl Service {
         records: Vec<LogRecord>,
         work: impl FnOnce(Vec<LogRecord>) -> T + Send + 'static,
     ) -> Result<T, CallError> {
-        let size_bytes = records.iter().map(|it| RECORD_BYTES + it.transfer.bytes().len()).sum();
+        let size_of = |it: &LogRecord| {
+            let anchor = it.receipt.as_ref().and_then(|it| it.results.anchor.as_deref());
+            RECORD_BYTES + it.transfer.bytes().len() + anchor.map_or(0, codec::encoded_size)
+        };
+        let size_bytes = records.iter().map(size_of).sum();
         let _records = self.call.hold(size_bytes)?;
         self.write(move || work(records)).await
     }

@@ -11,8 +11,9 @@ use std::time::{Duration, SystemTime};
 
 use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
 use tidewater_protocol::{
-    CertifiedHandover, CertifiedResults, Committee, Digest, Epoch, Epochs, Genesis, GenesisError,
-    HandoverError, Height, Inclusion, Receipt, ReceiptError, Timestamp, TransferId, Verified,
+    CertifiedHandover, CertifiedSeal, Committee, Digest, Epoch, Epochs, Genesis, GenesisError,
+    HandoverError, Height, Inclusion, ProvenResults, Receipt, ReceiptError, Timestamp, TransferId,
+    Verified,
 };
 
 use crate::ledger_clock::LedgerClock;
@@ -43,7 +44,9 @@ pub struct Network {
     trust: Trust,
     known: RwLock<Known>,
     /// By height, modulo the length. Only verified results enter.
-    verified: Vec<Mutex<Option<CertifiedResults>>>,
+    verified: Vec<Mutex<Option<ProvenResults>>>,
+    /// The seal that was verified last. Old blocks share one.
+    sealed: Mutex<Option<CertifiedSeal>>,
     newest_height: AtomicU64,
     forgery: OnceLock<Forgery>,
     seated: Mutex<Seated>,
@@ -95,6 +98,7 @@ impl Network {
             known: RwLock::new(Known { has_trusted_handover: trust.is_met_by(&epochs), epochs }),
             trust,
             verified: (0..REMEMBERED_BLOCKS).map(|_| Mutex::default()).collect(),
+            sealed: Mutex::default(),
             newest_height: AtomicU64::default(),
             forgery: OnceLock::new(),
             seated: Mutex::default(),
@@ -108,8 +112,8 @@ impl Network {
         self.known.read().epochs.newest().clone()
     }
 
-    /// Every handover that is known. Save them with a receipt, to verify it offline. They may
-    /// be the forged ones if there is a [`Self::forgery`], so ask that first.
+    /// Every handover that is known. They may be the forged ones if there is a
+    /// [`Self::forgery`], so ask that first. See also [`SavedHandovers::for_receipt`].
     pub fn epochs(&self) -> Epochs {
         self.known.read().epochs.clone()
     }
@@ -267,12 +271,19 @@ impl Network {
     }
 
     /// Whether [`Self::verify_results`] would be quick.
-    pub(crate) fn has_verified(&self, results: &CertifiedResults) -> bool {
+    pub(crate) fn has_verified(&self, results: &ProvenResults) -> bool {
+        if results.anchor.is_some() {
+            return self.unverified_seal(results).is_none();
+        }
         let slot = self.slot_of(results).try_lock();
         slot.is_some_and(|it| it.as_ref().is_some_and(|known| known.statement == results.statement))
     }
 
-    fn slot_of(&self, results: &CertifiedResults) -> &Mutex<Option<CertifiedResults>> {
+    fn unverified_seal(&self, results: &ProvenResults) -> Option<CertifiedSeal> {
+        results.sealed().filter(|sealed| self.sealed.lock().as_ref() != Some(sealed))
+    }
+
+    fn slot_of(&self, results: &ProvenResults) -> &Mutex<Option<ProvenResults>> {
         &self.verified[(results.statement.height.0 % REMEMBERED_BLOCKS) as usize]
     }
 
@@ -281,18 +292,26 @@ impl Network {
     /// the receipt must convince whoever sees it next.
     pub(crate) fn verify_results(
         &self,
-        results: CertifiedResults,
-    ) -> Result<Verified<CertifiedResults>, ReceiptError> {
+        results: ProvenResults,
+    ) -> Result<Verified<ProvenResults>, ReceiptError> {
         let committee = self.committee_of(results.statement.epoch)?;
-        // Held while verifying, so that others with the same block wait for the answer.
-        let mut slot = self.slot_of(&results).lock();
-        if let Some(known) = slot.as_ref().filter(|known| known.statement == results.statement) {
-            return Ok(Verified::assume(known.clone()));
+        if results.anchor.is_some() {
+            results.check_path(&committee)?;
+            if let Some(sealed) = self.unverified_seal(&results) {
+                sealed.check(&committee)?;
+                *self.sealed.lock() = Some(sealed);
+            }
+        } else {
+            // Held while verifying, so that others with the same block wait for the answer.
+            let mut slot = self.slot_of(&results).lock();
+            if let Some(known) = slot.as_ref().filter(|it| it.statement == results.statement) {
+                return Ok(Verified::assume(known.clone()));
+            }
+            results.check(&committee)?;
+            *slot = Some(results.clone());
         }
-        let verified = results.verify(&committee)?;
-        self.newest_height.fetch_max(verified.statement.height.0, Ordering::Relaxed);
-        *slot = Some(CertifiedResults::clone(&verified));
-        Ok(verified)
+        self.newest_height.fetch_max(results.statement.height.0, Ordering::Relaxed);
+        Ok(Verified::assume(results))
     }
 }
 
@@ -305,11 +324,11 @@ impl Trust {
 
 /// The receipt that `inclusion` makes with `results`, if it leads to them.
 pub(crate) fn include(
-    results: &Verified<CertifiedResults>,
+    results: &Verified<ProvenResults>,
     inclusion: Inclusion,
 ) -> Result<Verified<Receipt>, ReceiptError> {
     inclusion.check(&results.statement)?;
-    Ok(Verified::assume(Receipt { inclusion, results: CertifiedResults::clone(results) }))
+    Ok(Verified::assume(Receipt { inclusion, results: ProvenResults::clone(results) }))
 }
 
 #[cfg(test)]

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
-use tidewater_protocol::{CertifiedHandover, Epoch, Epochs, Handover, HandoverError};
+use tidewater_protocol::{CertifiedHandover, Epoch, Epochs, Handover, HandoverError, Receipt};
 
 use crate::sync_name;
 
@@ -22,6 +22,24 @@ impl SavedHandovers {
     pub fn of(epochs: &Epochs) -> Self {
         let handovers = epochs.handovers_after(Epoch(0)).iter();
         Self { handovers: handovers.map(|it| CertifiedHandover::clone(it)).collect() }
+    }
+
+    /// Those to save with a receipt, so that it verifies with genesis alone. A handover that has
+    /// ended its signers' epoch meanwhile is left out.
+    pub fn for_receipt(epochs: &Epochs, receipt: &Receipt) -> Self {
+        let is_lasting = receipt.results.is_under_handover();
+        if is_lasting {
+            Self::of(epochs)
+        } else {
+            Self::up_to(epochs, receipt.results.statement.epoch)
+        }
+    }
+
+    /// Those that lead to `epoch`.
+    pub fn up_to(epochs: &Epochs, epoch: Epoch) -> Self {
+        let mut saved = Self::of(epochs);
+        saved.handovers.retain(|it| it.statement.epoch <= epoch);
+        saved
     }
 
     /// Verifies those that `epochs` lacks, and adds them. The others are ignored.

@@ -138,7 +138,10 @@ impl AdmissionDriver {
             reader.inclusions(results.statement.height, |id| self.machine.lock().is_awaited(id));
         self.step(|machine, _| {
             for inclusion in inclusions.unwrap_or_default() {
-                machine.settle(Receipt { inclusion, results: CertifiedResults::clone(results) });
+                machine.settle(Receipt {
+                    inclusion,
+                    results: CertifiedResults::clone(results).into(),
+                });
             }
         });
     }

@@ -20,6 +20,7 @@ pub struct Committee {
     configuration: Configuration,
     root: BlockRef,
     root_timestamp: Timestamp,
+    earlier_results: Option<Digest>,
     /// The limit on deadlines in the epoch before.
     former_deadline_ahead: Duration,
     verifier: Box<dyn Verifier>,
@@ -45,6 +46,7 @@ impl Committee {
                 digest: BlockDigest(genesis_hash.0),
             },
             root_timestamp: Timestamp(0),
+            earlier_results: None,
             former_deadline_ahead: Duration::ZERO,
             verifier,
         }
@@ -62,7 +64,7 @@ impl Committee {
         handover: &Handover,
         former: &Parameters,
     ) -> Result<Self, GenesisError> {
-        let Handover { epoch, last, configuration, .. } = handover.clone();
+        let Handover { epoch, last, configuration, results_root } = handover.clone();
         Ok(Self {
             genesis_hash: self.genesis_hash,
             network: self.network,
@@ -72,6 +74,7 @@ impl Committee {
             configuration,
             root: BlockRef { round: Round(0), height: last.height, digest: last.block },
             root_timestamp: last.timestamp,
+            earlier_results: results_root,
             former_deadline_ahead: former.max_deadline_ahead(),
         })
     }
@@ -90,6 +93,11 @@ impl Committee {
     /// The timestamp of [`Self::root`]. That of genesis is zero.
     pub fn root_timestamp(&self) -> Timestamp {
         self.root_timestamp
+    }
+
+    /// The [results root](Handover::results_root) of the handover that began this epoch.
+    pub fn earlier_results(&self) -> Option<Digest> {
+        self.earlier_results
     }
 
     /// The members and the rules.

@@ -72,6 +72,9 @@ pub enum HandoverError {
     /// It names keys that cannot be used.
     #[error(transparent)]
     Configuration(#[from] GenesisError),
+    /// It lacks a results root, or has one that its signers' version does not know.
+    #[error("the handover's results root does not fit the version of the epoch that it ends")]
+    WrongVersion,
     /// Another valid handover begins the same epoch.
     #[error("two valid handovers begin epoch {0}, so one of them is forged")]
     Rival(Epoch),
@@ -112,6 +115,9 @@ impl Epochs {
         let (found, expected) = (handover.statement.epoch, self.newest.epoch().next());
         if found != expected {
             return Err(HandoverError::WrongEpoch { found, expected });
+        }
+        if handover.statement.results_root.is_some() != self.newest.configuration().has_seals() {
+            return Err(HandoverError::WrongVersion);
         }
         handover.check(&self.newest)?;
         self.newest = Arc::new(self.newest.after(&handover.statement)?);
@@ -168,8 +174,10 @@ impl Epochs {
         self.first.later(&self.handovers[place].statement, former).ok().map(Arc::new)
     }
 
-    /// Checks a receipt that was saved in any known epoch. Keys of that epoch that have leaked since
-    /// count among its f, so ask the newest committee if you can.
+    /// Checks a receipt that was saved in any known epoch. Once that epoch has ended, it must lie
+    /// under a handover's root, or it [needs renewal](ReceiptError::NeedsRenewal).
+    ///
+    /// Epochs of version 1 have no root. Their keys that have leaked since count among their f.
     pub fn verify_saved(
         &self,
         id: TransferId,
@@ -181,7 +189,17 @@ impl Epochs {
         if self.epoch_at(results.height) > epoch || is_too_late {
             return Err(ReceiptError::EndedEpoch(epoch));
         }
-        receipt.verify(id, &committee)
+        let receipt = receipt.verify(id, &committee)?;
+        if !receipt.results.is_under_handover() {
+            self.check_signatures_count(epoch)?;
+        }
+        Ok(receipt)
+    }
+
+    /// Fails if a handover with a results root has ended `epoch`. Its signatures then prove nothing.
+    pub fn check_signatures_count(&self, epoch: Epoch) -> Result<(), ReceiptError> {
+        let root = self.handovers_after(epoch).first().and_then(|it| it.statement.results_root);
+        root.map_or(Ok(()), |_| Err(ReceiptError::NeedsRenewal(epoch)))
     }
 
     /// The committee of `epoch`, unless the deadline in `id` shows that the transfer was made after

@@ -14,6 +14,7 @@ mod action;
 mod added_parameters;
 mod address;
 pub mod amount;
+mod anchor;
 mod attestation;
 mod bans;
 mod batch;
@@ -47,6 +48,7 @@ mod wallet;
 pub use action::{Action, Leg, Setting, Signatory};
 pub use added_parameters::{AddedParameter, UnknownParameter};
 pub use address::{AddressError, PublicKey, WalletId};
+pub use anchor::{Anchor, ProvenResults};
 pub use attestation::{
     Balance, Confirmed, EpochShare, Expired, LatestGovernance, LatestHeight, Settings,
 };

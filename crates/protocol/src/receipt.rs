@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::merkle::{LEAF_PREFIX, RESULTS_PREFIX};
 use crate::{
     BlockDigest, Certified, Committee, Digest, Epoch, Height, Kind, MerklePath, Outcome, Position,
-    SignatureError, Statement, Threshold, Timestamp, TransferId, Verified, codec,
+    ProvenResults, SignatureError, Statement, Threshold, Timestamp, TransferId, Verified, codec,
 };
 
 /// One line of the log, and a leaf of its block's results tree.
@@ -99,7 +99,7 @@ pub struct ResultsVote {
     pub results: BlockResults,
     /// What the signer knows about the block.
     pub basis: Basis,
-    /// The signer's epoch. It is later than the block's if old results are signed again.
+    /// The signer's epoch.
     pub epoch: Epoch,
 }
 
@@ -123,7 +123,7 @@ impl Deref for ResultsVote {
     }
 }
 
-/// Proof that a block is final and has these results.
+/// A block's results, signed by enough validators to prove that it is final.
 pub type CertifiedResults = Certified<ResultsVote>;
 
 /// The part of a receipt that differs between the transfers of one block.
@@ -154,7 +154,7 @@ pub struct Receipt {
     /// The transfer's entry, and its path to the results root.
     pub inclusion: Inclusion,
     /// The results, and who vouches for them.
-    pub results: CertifiedResults,
+    pub results: ProvenResults,
 }
 
 /// Why a receipt proves nothing.
@@ -169,6 +169,15 @@ pub enum ReceiptError {
     /// The path does not lead from the entry to the signed root.
     #[error("the entry is not among the signed results")]
     NotIncluded,
+    /// The anchor does not lead from the results to the root of a seal or a handover.
+    #[error("the results are not under the root of the seal or the handover")]
+    NotAnchored,
+    /// It may be genuine, but its signers have handed over since, and their keys may have leaked.
+    #[error(
+        "it is signed in epoch {0}, which has ended, and retired keys prove nothing; \
+         renew it with `tidewater receipt renew`, or with the client's `resolve`"
+    )]
+    NeedsRenewal(Epoch),
     /// The handovers that lead to its signers are not known.
     #[error("it is signed in epoch {0}, and the handovers up to that epoch are missing")]
     UnknownEpoch(Epoch),
@@ -196,9 +205,6 @@ impl Receipt {
             return Err(ReceiptError::OtherTransfer);
         }
         self.inclusion.check(&self.results.statement)?;
-        if self.results.statement.epoch != committee.epoch() {
-            return Err(SignatureError::Invalid.into());
-        }
         self.results.check(committee)?;
         Ok(Verified::assume(self))
     }

@@ -15,7 +15,8 @@ fn handover(committee: &Committee, height: u64, size: usize) -> Handover {
         entry_count: 1,
         root: Digest::default(),
     };
-    Handover { epoch: committee.epoch().next(), last, configuration, results_root: None }
+    let results_root = committee.configuration().has_seals().then(|| last.leaf());
+    Handover { epoch: committee.epoch().next(), last, configuration, results_root }
 }
 
 fn signed(network: &TestNetwork, by: &Committee, it: Handover, count: u16) -> CertifiedHandover {
@@ -52,17 +53,17 @@ fn each_handover_is_judged_by_the_committee_that_it_ends() {
 }
 
 #[test]
-fn a_retired_committee_proves_receipts_only_up_to_its_last_block() {
-    let network = TestNetwork::new(4);
-    let (founders, mut epochs) = (&network.committee, Epochs::new(network.committee.clone()));
-    let first = handover(founders, 10, 4);
+fn a_retired_committee_of_version_1_proves_receipts_only_up_to_its_last_block() {
+    let network = TestNetwork::with_real_keys(4);
+    let founders = &Genesis { version: 1, ..network.genesis.clone() }.committee().unwrap();
+    let (first, mut epochs) = (handover(founders, 10, 4), Epochs::new(founders.clone()));
     epochs.extend(signed(&network, founders, first.clone(), 3)).unwrap();
 
     let id = network.transfer(0, 1, 1).id();
     let entry = LogEntry { id, position: Position(0), outcome: Outcome::Applied };
     for (height, is_proof) in [(10, true), (11, false)] {
         let results = BlockResults { height: Height(height), root: entry.leaf(), ..first.last };
-        let results = network.certify(results.vote(Basis::Committed, Epoch(0))).into_inner();
+        let results = network.certify_in(founders, results.vote(Basis::Committed, Epoch(0))).into();
         let receipt = Receipt { inclusion: Inclusion { entry, path: Default::default() }, results };
         assert_eq!(epochs.verify_saved(id, receipt).is_ok(), is_proof);
     }

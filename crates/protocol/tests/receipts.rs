@@ -25,7 +25,7 @@ fn receipts(network: &TestNetwork, count: u32) -> Vec<Receipt> {
     let results = network.certify(results.vote(Basis::Committed, Epoch(0)));
     let receipt = |(leaf, entry)| Receipt {
         inclusion: Inclusion { entry, path: tree.path(leaf) },
-        results: (*results).clone(),
+        results: (*results).clone().into(),
     };
     entries.into_iter().enumerate().map(receipt).collect()
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use proptest::prelude::*;
 use prost::Message;
 use tidewater_protocol::{
-    Basis, BlockDigest, BlockResults, Epoch, Height, Inclusion, LogEntry, MerkleTree, Outcome,
-    Position, Receipt, TransferId,
+    Basis, BlockDigest, BlockResults, CutNumber, Digest, Epoch, Height, Inclusion, LogEntry,
+    MerkleTree, Outcome, Position, ProvenResults, Receipt, Seal, TransferId,
 };
 use tidewater_rpc::*;
 use tidewater_testkit::{START, TestNetwork};
@@ -31,9 +31,23 @@ fn block(network: &TestNetwork, height: u64) -> Vec<LogRecord> {
     };
     let basis = if height.is_multiple_of(2) { Basis::Committed } else { Basis::CommitVoted };
     let results = network.certify(results.vote(basis, Epoch(0)));
+    let (root, cut) = (tree.root(), CutNumber(3));
+    let seal = Seal {
+        cut,
+        height: Height(99),
+        checkpoint: Digest([1; 32]),
+        history_root: Digest([2; 32]),
+        results_root: root,
+    };
+    let (block, sealed) = (results.statement.results, network.certify(seal.vote(Epoch(0))));
+    let results = match height % 3 {
+        0 => results.into_inner().into(),
+        1 => ProvenResults::under_seal(block, tree.path(0), &sealed),
+        _ => ProvenResults::under_handover(block, tree.path(0), Epoch(1)),
+    };
     let record = |leaf: usize| {
         let inclusion = Inclusion { entry: entry(leaf), path: tree.path(leaf) };
-        let receipt = Receipt { inclusion, results: results.clone().into_inner() };
+        let receipt = Receipt { inclusion, results: results.clone() };
         LogRecord::proven(transfers[leaf].clone(), receipt)
     };
     (0..4).map(record).collect()

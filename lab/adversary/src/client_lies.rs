@@ -59,7 +59,7 @@ impl ClientLies {
             let Signed { statement, share } = self.kit.signer.sign(&self.kit.committee, results);
             let alone = SignerSet::from_iter([share.signer]);
             let signers = if make == 2 { alone } else { receipt.results.signers };
-            receipt.results = Certified { statement, signers, signature: share.signature };
+            receipt.results = Certified { statement, signers, signature: share.signature }.into();
         }
         self.plot.count(LieToClients, "forged receipts");
         Some(receipt)

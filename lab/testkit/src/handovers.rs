@@ -54,8 +54,9 @@ impl TestNetwork {
             entry_count: 1,
             root: Digest::default(),
         };
+        let results_root = committee.configuration().has_seals().then(|| last.leaf());
         let mut handover =
-            Handover { epoch: committee.epoch().next(), last, configuration, results_root: None };
+            Handover { epoch: committee.epoch().next(), last, configuration, results_root };
         change(&mut handover);
         self.certify_in(committee, handover)
     }

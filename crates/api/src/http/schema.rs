@@ -165,13 +165,35 @@ pub struct MerklePath {
     siblings: Vec<String>,
 }
 
-/// A block's results, signed by f+1 validators.
+/// A block's results, signed by f+1 validators or tied to a seal or a handover.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CertifiedResults {
     statement: BlockResults,
+    /// Who signed the statement, or the anchor's seal. Under a handover, nobody.
     signers: Vec<u16>,
     signature: String,
+    anchor: Option<Anchor>,
+}
+
+/// Ties an old block's results to the results root of the seal. Without a seal, the root is in the
+/// handover that began the proof's epoch.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Anchor {
+    path: MerklePath,
+    seal: Option<Seal>,
+}
+
+/// Fixes the state after one cut of the log, and all history and results up to it.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Seal {
+    cut: u64,
+    height: u64,
+    checkpoint: String,
+    history_root: String,
+    results_root: String,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -184,7 +206,7 @@ pub struct BlockResults {
     entry_count: u32,
     root: String,
     basis: Basis,
-    /// The signers' epoch.
+    /// The epoch in which this proof is given.
     epoch: u32,
 }
 
@@ -225,6 +247,8 @@ pub struct Handover {
     /// `version`, `parameters`, `currencies` and `validators`, each as in the genesis file.
     #[schema(value_type = Object)]
     configuration: serde_json::Value,
+    /// The root over the results of all blocks up to `last`. A committee of version 1 signed none.
+    results_root: Option<String>,
 }
 
 /// The last block of the epoch that ends, and its results.

@@ -2,12 +2,12 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tidewater_client::{Client, Resolution, SavedHandovers, SubmitError};
-use tidewater_protocol::TransferId;
+use tidewater_protocol::{ReceiptError, TransferId};
 
 use super::verdict::Verdict;
 use crate::connection::{Chain, Connection};
@@ -40,6 +40,16 @@ pub enum Receipt {
         #[command(flatten)]
         chain: Chain,
     },
+    /// Replace a saved receipt by today's proof of the same outcome.
+    ///
+    /// Do this once after the receipt's epoch has ended. It then lies under a handover's root, and
+    /// never needs renewal again.
+    Renew {
+        /// A file from `--receipt`, or the HTTP API's answer for one transfer.
+        file: PathBuf,
+        #[command(flatten)]
+        connection: Connection,
+    },
 }
 
 impl Receipt {
@@ -50,6 +60,7 @@ impl Receipt {
                 keep.conclude(get(id, wait, &client).await?, &client, output)
             }
             Self::Verify { file, id, chain } => verify(&file, id, &chain, output),
+            Self::Renew { file, connection } => renew(&file, &connection, output).await,
         }
     }
 }
@@ -89,12 +100,34 @@ fn verify(
     let followed = followed.map_err(|why| anyhow::anyhow!("one of its handovers is false: {why}"));
     match followed.and_then(|()| verdict.verify(id, &epochs)) {
         Ok(verdict) => verdict.show(epochs.newest(), output),
+        Err(why) if matches!(why.downcast_ref(), Some(ReceiptError::NeedsRenewal(_))) => {
+            Err(why.context("cannot verify it"))
+        }
         Err(why) => {
             let value = json!({ "status": "forged", "message": why.to_string() });
             output.show(&value, format!("NOT A VALID RECEIPT: {why}"))?;
             Ok(Ending::Forged)
         }
     }
+}
+
+async fn renew(file: &Path, connection: &Connection, output: Output) -> anyhow::Result<Ending> {
+    let saved: Saved<Verdict> = files::read_json(file, "a receipt")?;
+    let (id, entry) = saved.verdict.claim().context("the file holds no proof")?;
+    let client = connection.client().await?;
+    let verdict = get(id, false, &client).await?;
+    ensure!(
+        verdict.claim() == Some((id, entry)),
+        "this network does not confirm the outcome in the file, which is left as it is; \
+         check --genesis, and ask with `tidewater receipt get {id}`"
+    );
+    save(&verdict, file, &client)?;
+    verdict.show(&client.network().committee(), output)
+}
+
+fn save(verdict: &Verdict, file: &Path, client: &Client) -> anyhow::Result<()> {
+    let saved = Saved { verdict, chain: verdict.handovers(&client.network().epochs()) };
+    files::replace(file, &(serde_json::to_string_pretty(&saved)? + "\n"), is_receipt)
 }
 
 async fn get(id: TransferId, wait: bool, client: &Client) -> anyhow::Result<Verdict> {
@@ -134,11 +167,8 @@ impl Keep {
         client: &Client,
         output: Output,
     ) -> anyhow::Result<Ending> {
-        let saved =
-            Saved { verdict: &verdict, chain: SavedHandovers::of(&client.network().epochs()) };
-        let text = serde_json::to_string_pretty(&saved)? + "\n";
         if let Some(path) = self.receipt.as_ref().filter(|_| verdict.is_final())
-            && let Err(error) = files::replace(path, &text, is_receipt)
+            && let Err(error) = save(&verdict, path, client)
         {
             output::note(format_args!("warning: {error:#}\n"));
         }

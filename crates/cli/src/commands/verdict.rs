@@ -3,9 +3,9 @@
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 use tidewater_api::json::{self, Status};
-use tidewater_client::{Answer, SubmitError};
+use tidewater_client::{Answer, SavedHandovers, SubmitError};
 use tidewater_protocol::{
-    Committee, Confirmed, Epoch, Epochs, Expired, Receipt, Transfer, TransferId, Verified,
+    Committee, Confirmed, Epoch, Epochs, Expired, LogEntry, Receipt, Transfer, TransferId, Verified,
 };
 
 use crate::describe;
@@ -52,6 +52,7 @@ impl Verdict {
             (None, Some(proof)) if proof.statement.id == id => {
                 let committee = epochs.witnesses_of(id, proof.epoch)?;
                 proof.check(&committee)?;
+                epochs.check_signatures_count(proof.epoch)?;
                 Err(SubmitError::Expired(Verified::assume(proof)))
             }
             (None, _) => anyhow::bail!("it holds no proof about {id}"),
@@ -78,6 +79,20 @@ impl Verdict {
         of_receipt.or(self.expired.as_ref().map(|proof| proof.epoch))
     }
 
+    /// The handovers to save with it.
+    pub fn handovers(&self, epochs: &Epochs) -> SavedHandovers {
+        match &self.answer.receipt {
+            Some(receipt) => SavedHandovers::for_receipt(epochs, receipt),
+            None => SavedHandovers::up_to(epochs, self.epoch().unwrap_or_default()),
+        }
+    }
+
+    /// What its proof is for: the transfer, and its entry unless it has expired.
+    pub fn claim(&self) -> Option<(TransferId, Option<LogEntry>)> {
+        let settled = self.answer.receipt.as_ref().map(|it| (it.entry().id, Some(*it.entry())));
+        settled.or(self.expired.as_ref().map(|proof| (proof.statement.id, None)))
+    }
+
     pub fn is_final(&self) -> bool {
         self.answer.receipt.is_some() || self.expired.is_some()
     }
@@ -99,13 +114,17 @@ impl Verdict {
             rows.extend([("position", receipt.entry().position.to_string()), ("block", block)]);
         }
         let signers = self.answer.receipt.as_ref().map(|receipt| &receipt.results.signers);
-        if let Some(signers) = signers.or(self.expired.as_ref().map(|proof| &proof.signers)) {
+        let is_lasting = self.answer.receipt.iter().any(|it| it.results.is_under_handover());
+        if is_lasting {
+            rows.push(("verified", "under the root of a handover".into()));
+        } else if let Some(signers) = signers.or(self.expired.as_ref().map(|proof| &proof.signers))
+        {
             let names: Vec<_> = signers.iter().map(|signer| signer.to_string()).collect();
             rows.push(("verified", format!("signed by validators {}", names.join(", "))));
         }
         rows.extend(self.epoch().filter(|_| committee.epoch() > Epoch(0)).map(|epoch| {
-            let advice = "which has ended; `tidewater receipt get` asks the newest committee";
-            let has_ended = epoch < committee.epoch();
+            let advice = "which has ended; `tidewater receipt renew` asks the newest committee";
+            let has_ended = epoch < committee.epoch() && !is_lasting;
             ("epoch", if has_ended { format!("{epoch}, {advice}") } else { epoch.to_string() })
         }));
         table.extend(rows.into_iter().map(|(name, value)| [name.into(), value]));

@@ -136,6 +136,8 @@ fn clients_receipts_and_audits_outlive_every_founder() {
     let audited = client.validator(ValidatorIndex(3)).unwrap();
     assert_eq!(runtime.block_on(audited.status()).unwrap().handover, Some(hashes[3]));
 
+    a_receipt_is_renewed_only_if_it_is_true(&folder);
+
     drop((newcomers, localnet));
     let audit = "audit --data localnet/new-3/data --trust-handover";
     assert_eq!(folder.run(&format!("--json {audit} {third}")).json(0)["epoch"], 4);
@@ -158,14 +160,28 @@ fn audits_keep_to_the_saved_handovers(folder: &Folder, first: Digest) {
     audit("new-3", &mistaken).assert_fails_with("the trusted one");
 }
 
+fn a_receipt_is_renewed_only_if_it_is_true(folder: &Folder) {
+    folder.write("renewed.json", folder.read("epoch-2.json"));
+    assert_eq!(folder.run("receipt renew renewed.json").code, 0);
+    let mut receipt: Value = serde_json::from_str(&folder.read("epoch-2.json")).unwrap();
+    receipt["receipt"]["inclusion"]["entry"]["position"] = json!(0);
+    folder.write("untrue.json", receipt.to_string());
+    folder.run("receipt renew untrue.json").assert_fails_with("does not confirm the outcome");
+    assert_eq!(folder.read("untrue.json"), receipt.to_string());
+}
+
 fn saved_receipts_verify_offline(folder: &Folder) {
     let alone = |file: &str| folder.run(&format!("receipt verify {file} --handovers none.json"));
     for file in ["oldest.json", "epoch-1.json", "epoch-4.json"] {
         assert_eq!(alone(file).code, 0, "{file}");
-        let shown = folder.run(&format!("receipt verify {file}"));
-        assert_eq!((shown.code, shown.output.contains("has ended")), (0, file != "epoch-4.json"));
     }
-    let mut receipt: Value = serde_json::from_str(&folder.read("epoch-2.json")).unwrap();
+    for file in ["oldest.json", "epoch-1.json"] {
+        folder.run(&format!("receipt verify {file}")).assert_fails_with("tidewater receipt renew");
+    }
+    for file in ["epoch-4.json", "renewed.json"] {
+        assert_eq!((folder.run(&format!("receipt verify {file}")).code, alone(file).code), (0, 0));
+    }
+    let mut receipt: Value = serde_json::from_str(&folder.read("renewed.json")).unwrap();
     receipt["handovers"][0]["statement"]["configuration"]["validators"][1]["name"] = json!("thief");
     folder.write("forged.json", receipt.to_string());
     assert!(alone("forged.json").output.contains("NOT A VALID RECEIPT: one of its handovers"));
@@ -186,7 +202,7 @@ fn forge(folder: &Folder, keys: &Copies, transfer: &Transfer, block: BlockResult
     let tree = MerkleTree::new(vec![entry.leaf()]);
     let vote = BlockResults { root: tree.root(), ..block }.vote(Basis::Committed, Epoch(0));
     let inclusion = Inclusion { entry, path: tree.path(0) };
-    let receipt = Receipt { inclusion, results: by_two_founders(folder, keys, vote) };
+    let receipt = Receipt { inclusion, results: by_two_founders(folder, keys, vote).into() };
     receipt.verify(transfer.id(), &founders).expect("it convinces genesis").into_inner()
 }
 

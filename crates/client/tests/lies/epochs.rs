@@ -56,7 +56,7 @@ impl Story {
     fn record(&self, epoch: u32, outcome: Outcome) -> LogRecord {
         let mut receipt = record(&self.keys, 0, self.transfer.clone(), outcome).receipt.unwrap();
         let vote = ResultsVote { epoch: Epoch(epoch), ..receipt.results.statement };
-        receipt.results = self.keys.certify_in(&self.committee(epoch), vote);
+        receipt.results = self.keys.certify_in(&self.committee(epoch), vote).into();
         LogRecord::proven(self.transfer.clone(), receipt)
     }
 
@@ -421,7 +421,11 @@ async fn a_trusted_handover_defeats_a_whole_retired_quorum() {
 fn a_saved_receipt_verifies_in_its_own_epoch_but_is_no_new_answer() {
     let story = Story::new().then(&[4, 1, 2, 3]).then(&[4, 5, 2, 3]);
     let (id, saved) = (story.transfer.id(), story.record(1, REJECTED).receipt.unwrap());
-    assert!(story.epochs.verify_saved(id, saved.clone()).is_ok());
+    let mut alone = Epochs::new(story.committee(0));
+    tidewater_client::SavedHandovers::for_receipt(&story.epochs, &saved)
+        .add_to(&mut alone)
+        .unwrap();
+    assert!(alone.verify_saved(id, saved.clone()).is_ok());
 
     let network = story.network(Trust::default());
     assert_eq!(network.verify(id, saved.clone()), Err(ReceiptError::UnknownEpoch(Epoch(1))));
@@ -429,13 +433,16 @@ fn a_saved_receipt_verifies_in_its_own_epoch_but_is_no_new_answer() {
     network.extend(handovers.map(|it| CertifiedHandover::clone(it)).collect()).unwrap();
     assert_eq!(network.verify(id, saved.clone()), Err(ReceiptError::EndedEpoch(Epoch(1))));
 
-    for (height, is_in_its_epoch) in [(20, true), (21, false)] {
+    for (height, error) in
+        [(20, ReceiptError::NeedsRenewal(Epoch(1))), (21, ReceiptError::EndedEpoch(Epoch(1)))]
+    {
         let mut vote = saved.results.statement;
         vote.results.height = Height(height);
         let results = story.keys.certify_in(&story.committee(1), vote);
         assert!(results.signers.contains(ValidatorIndex(1)), "member 1 has retired since");
-        let verdict = story.epochs.verify_saved(id, Receipt { results, ..saved.clone() });
-        assert_eq!(verdict.is_ok(), is_in_its_epoch);
+        let verdict =
+            story.epochs.verify_saved(id, Receipt { results: results.into(), ..saved.clone() });
+        assert_eq!(verdict, Err(error));
     }
 }
 
@@ -636,7 +643,7 @@ async fn g14_a_new_clients_first_transfer_is_paid_after_the_limit_was_lowered() 
         }
         let mut receipt = record(keys, 20, transfer, Outcome::Applied).receipt.unwrap();
         let vote = ResultsVote { epoch: Epoch(1), ..receipt.results.statement };
-        receipt.results = keys.certify_in(&committee, vote);
+        receipt.results = keys.certify_in(&committee, vote).into();
         Answer::Settled(receipt)
     };
     let validator =

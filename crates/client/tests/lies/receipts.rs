@@ -31,7 +31,7 @@ fn truth_and_lies(keys: &TestNetwork) -> (LogRecord, [LogRecord; 3]) {
         forge(rejected.clone(), &|it| it.inclusion.entry.outcome = Outcome::Applied),
         forge(applied.clone(), &|it| it.results.signature = rejected.results.signature),
         forge(applied, &|it| {
-            it.results = keys.signed_by(it.results.statement, [ValidatorIndex(0)])
+            it.results = keys.signed_by(it.results.statement, [ValidatorIndex(0)]).into()
         }),
     ];
     (truth, lies)

@@ -157,7 +157,7 @@ fn record_at(
         entry_count: 1,
         root: tree.root(),
     };
-    let results = keys.certify(results.vote(Basis::Committed, Epoch(0))).into_inner();
+    let results = keys.certify(results.vote(Basis::Committed, Epoch(0))).into_inner().into();
     let inclusion = Inclusion { entry, path: tree.path(0) };
     LogRecord::proven(transfer, Receipt { inclusion, results })
 }

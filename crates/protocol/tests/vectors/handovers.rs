@@ -115,7 +115,7 @@ pub fn vectors(founders: &std::sync::Arc<Committee>, model: &Receipt) -> Value {
     let committee = |epoch| epochs.committee(Epoch(epoch)).unwrap();
     let receipt = |named, signed_in, keys: &[(u8, u16)]| {
         let vote = ResultsVote { epoch: Epoch(named), ..model.results.statement };
-        Receipt { results: signed(&committee(signed_in), vote, keys), ..model.clone() }
+        Receipt { results: signed(&committee(signed_in), vote, keys).into(), ..model.clone() }
     };
     let saved = [receipt(1, 1, &first(2, 1)), receipt(2, 2, &[(3, 3), (5, 4)])];
     assert!(saved.iter().all(|it| epochs.verify_saved(id, it.clone()).is_ok()));
@@ -126,7 +126,10 @@ pub fn vectors(founders: &std::sync::Arc<Committee>, model: &Receipt) -> Value {
         let (height, root) = (Height(LAST_HEIGHTS[0]), entry.leaf());
         let results = BlockResults { height, timestamp, root, ..model.results.statement.results };
         let results = signed(founders, results.vote(Basis::Committed, Epoch(0)), &first(2, 0));
-        Receipt { inclusion: Inclusion { entry, path: MerklePath::default() }, results }
+        Receipt {
+            inclusion: Inclusion { entry, path: MerklePath::default() },
+            results: results.into(),
+        }
     };
     let (minute, moment) = (Duration::from_secs(60), Duration::from_micros(1));
     let latest = by_founders(NOON, NOON + minute);

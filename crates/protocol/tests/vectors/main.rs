@@ -2,6 +2,7 @@
 //! implementations test against, so a change here breaks them all. If that is
 //! meant, run this test with `UPDATE_VECTORS=1` and revise `docs/formats.md`.
 
+mod anchors;
 mod governance;
 mod handovers;
 mod payments;
@@ -134,7 +135,7 @@ fn receipts(committee: &Committee, transfers: &[(u8, Transfer)]) -> Vec<Receipt>
     let commit_voted = certify(committee, results.vote(Basis::CommitVoted, Epoch(0)), &[0, 1, 3]);
     let receipt = |(leaf, entry)| Receipt {
         inclusion: Inclusion { entry, path: tree.path(leaf) },
-        results: if leaf == 2 { &commit_voted } else { &committed }.clone(),
+        results: if leaf == 2 { &commit_voted } else { &committed }.clone().into(),
     };
     entries.into_iter().enumerate().map(receipt).collect()
 }
@@ -161,20 +162,22 @@ fn forgeries(committee: &Committee, good: &Receipt, another: &Receipt) -> Vec<Va
         forge("sides swapped", &|it| it.inclusion.path.left_sides ^= 1),
         forge("height changed", &|it| it.results.statement.results.height.0 += 1),
         forge("only f+1 commit voters", &|it| {
-            it.results = certify(committee, results.vote(Basis::CommitVoted, Epoch(0)), &[1, 3]);
+            it.results =
+                certify(committee, results.vote(Basis::CommitVoted, Epoch(0)), &[1, 3]).into();
         }),
         forge("f+1 commit voters passed off as having committed", &|it| {
-            it.results = certify(committee, results.vote(Basis::CommitVoted, Epoch(0)), &[1, 3]);
+            it.results =
+                certify(committee, results.vote(Basis::CommitVoted, Epoch(0)), &[1, 3]).into();
             it.results.statement.basis = Basis::Committed;
         }),
-        forge("only f signers", &|it| it.results = certify(committee, results, &[1])),
+        forge("only f signers", &|it| it.results = certify(committee, results, &[1]).into()),
         forge("a signer who did not sign", &|it| _ = it.results.signers.insert(ValidatorIndex(0))),
         forge("a signer outside genesis", &|it| _ = it.results.signers.insert(ValidatorIndex(4))),
         forge("signature at infinity", &|it| it.results.signature = infinity),
         forge("one signer counted twice", &|it| {
             let alone = certify(committee, results, &[1]);
             let signature = committee.verifier().aggregate(&[alone.signature; 2]).unwrap();
-            it.results = Certified { signature, ..alone };
+            it.results = Certified { signature, ..alone }.into();
         }),
     ]
 }
@@ -215,6 +218,7 @@ fn vectors() -> Value {
         "refused_orders": payments::refused_orders(&committee),
         "governance": governance::entries(&committee),
         "epochs": handovers::vectors(&committee, &receipts[0]),
+        "anchors": anchors::vectors(&committee, &receipts[0]),
         "outcomes": payments::outcomes(),
         "addresses": payments::addresses(),
         "bad_addresses": payments::bad_addresses(),

@@ -53,7 +53,7 @@ impl Reader {
         let Some(fresh) = fresh else { return Ok(self.entry(position)?.receipt) };
         let results = self.history.certified(fresh.executed.results(), false, self.asker)?;
         let inclusion = fresh.executed.inclusion(position).ok_or(ReadError::Behind)?;
-        Ok(Receipt { inclusion, results })
+        Ok(Receipt { inclusion, results: results.into() })
     }
 
     /// The entry at `position`.
@@ -107,7 +107,10 @@ impl Reader {
         let results = self.history.certified(&batch.block.record.results, limit > 1, self.asker)?;
         let entry = |offset: usize| Entry {
             transfer: batch.transfer(offset),
-            receipt: Receipt { inclusion: batch.inclusion(offset), results: results.clone() },
+            receipt: Receipt {
+                inclusion: batch.inclusion(offset),
+                results: results.clone().into(),
+            },
         };
         Ok((batch.offsets(from, limit).map(entry).collect(), batch.size_bytes))
     }

@@ -1,8 +1,9 @@
 //! The parts of a receipt.
 
 use tidewater_protocol::{
-    Basis, BlockResults, CertifiedResults, Digest, Epoch, EpochShare, Height, Inclusion, LogEntry,
-    MerklePath, Outcome, Position, Share, SignerSet, Timestamp,
+    Anchor, Basis, BlockResults, CertifiedResults, CutNumber, Digest, Epoch, EpochShare, Height,
+    Inclusion, LogEntry, MerklePath, Outcome, Position, ProvenResults, Seal, Share, SignerSet,
+    Timestamp,
 };
 
 use super::{Malformed, copy, fixed, required, validator};
@@ -36,6 +37,7 @@ impl From<&CertifiedResults> for proto::CertifiedResults {
             signers: copy(certified.signers.bitmap()),
             signature: copy(&certified.signature.0),
             epoch: results.epoch.0,
+            anchor: None,
             basis: match results.basis {
                 Basis::Committed => proto::Basis::Committed.into(),
                 Basis::CommitVoted => proto::Basis::CommitVoted.into(),
@@ -64,6 +66,56 @@ impl TryFrom<proto::CertifiedResults> for CertifiedResults {
         let signers = SignerSet::from_bitmap(message.signers.into()).ok_or(Malformed("signers"))?;
         let signature = fixed(&message.signature, "signature")?;
         Ok(Self { statement: results.vote(basis, Epoch(message.epoch)), signers, signature })
+    }
+}
+
+impl From<&ProvenResults> for proto::CertifiedResults {
+    fn from(proven: &ProvenResults) -> Self {
+        let ProvenResults { statement, signers, signature, anchor } = proven.clone();
+        let anchor = anchor.map(|it| proto::Anchor {
+            path: Some((&it.path).into()),
+            seal: it.seal.map(Into::into),
+        });
+        Self { anchor, ..Self::from(&CertifiedResults { statement, signers, signature }) }
+    }
+}
+
+impl TryFrom<proto::CertifiedResults> for ProvenResults {
+    type Error = Malformed;
+
+    fn try_from(mut message: proto::CertifiedResults) -> Result<Self, Malformed> {
+        let anchor = |it: proto::Anchor| {
+            let seal = it.seal.map(Seal::try_from).transpose()?;
+            Ok(Box::new(Anchor { path: required(it.path, "path")?, seal }))
+        };
+        let anchor = message.anchor.take().map(anchor).transpose()?;
+        Ok(Self { anchor, ..CertifiedResults::try_from(message)?.into() })
+    }
+}
+
+impl From<Seal> for proto::Seal {
+    fn from(seal: Seal) -> Self {
+        Self {
+            cut: seal.cut.0,
+            height: seal.height.0,
+            checkpoint: copy(&seal.checkpoint.0),
+            history_root: copy(&seal.history_root.0),
+            results_root: copy(&seal.results_root.0),
+        }
+    }
+}
+
+impl TryFrom<proto::Seal> for Seal {
+    type Error = Malformed;
+
+    fn try_from(message: proto::Seal) -> Result<Self, Malformed> {
+        Ok(Self {
+            cut: CutNumber(message.cut),
+            height: Height(message.height),
+            checkpoint: fixed(&message.checkpoint, "checkpoint")?,
+            history_root: fixed(&message.history_root, "history root")?,
+            results_root: fixed(&message.results_root, "results root")?,
+        })
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidewater_protocol::{
-    CertifiedResults, Epoch, Height, Inclusion, LogEntry, Position, Receipt, Round, Timestamp,
+    Epoch, Height, Inclusion, LogEntry, Position, ProvenResults, Receipt, Round, Timestamp,
     Transfer,
 };
 
@@ -39,7 +39,7 @@ impl TryFrom<proto::LogPage> for Vec<LogRecord> {
     type Error = Malformed;
 
     fn try_from(page: proto::LogPage) -> Result<Self, Malformed> {
-        let mut results = BTreeMap::<u64, CertifiedResults>::new();
+        let mut results = BTreeMap::<u64, ProvenResults>::new();
         for certified in page.results {
             results.insert(certified.height, certified.try_into()?);
         }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{CertifiedResults, Inclusion, TransferId};
+use tidewater_protocol::{Inclusion, ProvenResults, TransferId};
 
 use super::{Malformed, copy, fixed, required};
 use crate::proto::{self, refused};
@@ -34,7 +34,7 @@ const REASONS: [(Reason, proto::Reason); 18] = [
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Replies {
     /// Each block's results, with the inclusions that lead to them.
-    pub receipts: Vec<(CertifiedResults, Vec<Inclusion>)>,
+    pub receipts: Vec<(ProvenResults, Vec<Inclusion>)>,
     /// What was not taken, or of which the validator cannot tell, as it is behind.
     pub refused: Vec<(Subject, Refusal)>,
     /// What the validator no longer waits for.

@@ -28,7 +28,7 @@ fn handover(network: &TestNetwork, epoch: u32) -> Handover {
         epoch: Epoch(epoch),
         last,
         configuration: network.committee.configuration().clone(),
-        results_root: None,
+        results_root: Some(last.leaf()),
     }
 }
 

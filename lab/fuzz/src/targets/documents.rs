@@ -18,7 +18,11 @@ pub fn examples() -> Vec<Vec<u8>> {
         NETWORK.genesis.to_json().into_bytes(),
         NETWORK.opening_balances.bytes().to_vec(),
         serde_json::to_vec(&receipt).expect("plain data"),
-        serde_json::to_vec(&Evidence::WrongResults { signed, certified }).expect("plain data"),
+        serde_json::to_vec(&Evidence::WrongResults {
+            signed,
+            certified: certified.signed().expect("it is fresh"),
+        })
+        .expect("plain data"),
     ]
 }
 

@@ -45,7 +45,7 @@ pub(super) fn settled() -> (Transfer, Receipt) {
         transfers[1].clone(),
         Receipt {
             inclusion,
-            results: NETWORK.certify(results.vote(Basis::Committed, Epoch(0))).into_inner(),
+            results: NETWORK.certify(results.vote(Basis::Committed, Epoch(0))).into_inner().into(),
         },
     )
 }

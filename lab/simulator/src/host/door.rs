@@ -87,7 +87,7 @@ impl Door {
         let height = results.statement.height;
         let inclusions = reader.inclusions(height, |id| self.admission.is_awaited(id));
         for inclusion in inclusions.unwrap_or_default() {
-            self.admission.settle(Receipt { inclusion, results: results.clone() });
+            self.admission.settle(Receipt { inclusion, results: results.clone().into() });
         }
     }
 

@@ -23,6 +23,8 @@ class Committee:
     def __init__(self, network: bytes, epoch: int, configuration: Json) -> None:
         members = configuration["validators"]
         self.network, self.epoch = network, epoch
+        self.has_seals: bool = configuration["version"] > 1
+        """Whether it signs seals, and a results root in its handover."""
         self.urls = {canonical(it["governance_key"]): str(it["client_url"]) for it in members}
         """Each member's address, by its governance key, in the order of their indices."""
         self._keys = [unhex(member["public_key"], 96) for member in members]

@@ -7,7 +7,9 @@ from decimal import Decimal
 from ._address import address_bytes
 from ._codec import Json, amount, currency, exactly, sequence, text, uint, unhex
 
-# Each parameter with its size in bytes, in the order in which they are hashed.
+# Announces what version 2 has put in front of a format of version 1.
+ADDITION = bytes(4)
+# Each parameter of version 1 with its size in bytes, in the order in which they are hashed.
 _PARAMETERS = {
     "max_deadline_ahead_ms": 4,
     "max_clock_skew_ms": 4,
@@ -53,9 +55,6 @@ class Currency:
 
 
 def encode_rules(document: Json) -> bytes:
-    parameters = document["parameters"]
-    if parameters.keys() != _PARAMETERS.keys():
-        raise ValueError("its parameters are those of another version")
     currencies = [
         currency(exactly(5, it)["currency"])
         + uint(it["exponent"], 1)
@@ -64,11 +63,17 @@ def encode_rules(document: Json) -> bytes:
         + uint(amount(it["reserve"]), 8)
         for it in document["currencies"]
     ]
-    return (
-        uint(document["version"], 4)
-        + b"".join(uint(parameters[name], size) for name, size in _PARAMETERS.items())
-        + sequence(currencies)
-    )
+    parameters = _encode_parameters(document["parameters"])
+    return uint(document["version"], 4) + parameters + sequence(currencies)
+
+
+def _encode_parameters(parameters: Json) -> bytes:
+    # The earliest networks have no `max_new_accounts`.
+    present = [name for name in _PARAMETERS if name != "max_new_accounts" or name in parameters]
+    first = b"".join(uint(parameters[name], _PARAMETERS[name]) for name in present)
+    names = sorted(parameters.keys() - _PARAMETERS.keys())
+    added = [text(name) + uint(parameters[name], 8) for name in names]
+    return ADDITION + sequence(added) + first if added or first.startswith(ADDITION) else first
 
 
 def encode_members(document: Json) -> bytes:

@@ -11,9 +11,9 @@ from os import PathLike
 from pathlib import Path
 from time import time
 
-from ._codec import Json, exactly, text, uint, untrusted
+from ._codec import Json, exactly, text, uint, unhex, untrusted
 from .committee import Committee
-from .configuration import encode_members, encode_results, encode_rules
+from .configuration import ADDITION, encode_members, encode_results, encode_rules
 from .errors import Forgery, InvalidProof
 from .genesis import Genesis
 
@@ -64,6 +64,8 @@ class Chain:
         handover, ending = exactly(3, certified)["statement"], self.newest
         if handover["epoch"] != ending.epoch + 1:
             raise InvalidProof(f"the handover after epoch {ending.epoch} is missing")
+        if ("results_root" in handover) != ending.has_seals:
+            raise InvalidProof("the handover's results root does not fit its signers' version")
         signed = handover_statement(handover)
         ending.check_certificate(signed, certified, ending.quorum)
         if len(set(certified["signers"])) < len(certified["signers"]):
@@ -219,9 +221,11 @@ def _write(file: Path, contents: Json) -> None:
 
 
 def handover_statement(handover: Json) -> bytes:
-    configuration = exactly(4, exactly(3, handover)["configuration"])
+    has_root = "results_root" in handover
+    configuration = exactly(4, exactly(3 + has_root, handover)["configuration"])
     return (
         _HANDOVER
+        + (ADDITION + unhex(handover["results_root"], 32) if has_root else b"")
         + uint(handover["epoch"], 4)
         + encode_results(exactly(6, handover["last"]))
         + encode_rules(configuration)

@@ -20,6 +20,14 @@ class InvalidProof(TidewaterError):
     """A receipt, a signature or a genesis file does not prove what it claims."""
 
 
+class NeedsRenewal(InvalidProof):
+    """A saved receipt may be genuine, but its signers have retired. `Client.resolve` renews it."""
+
+    def __init__(self, epoch: int) -> None:
+        advice = "retired keys prove nothing, so renew the receipt with `Client.resolve`"
+        super().__init__(f"it is signed in epoch {epoch}, which has ended: {advice}")
+
+
 class Unavailable(TidewaterError):
     """No validator, or too few, gave an answer that could be verified."""
 

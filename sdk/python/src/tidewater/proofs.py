@@ -6,19 +6,19 @@ from hashlib import sha256
 from typing import Self
 
 from ._address import address_bytes, canonical
+from ._anchors import check_anchor, is_under_handover, root_from, verified_path
 from ._codec import Json, amount, currency, flag, uint, unhex, untrusted
 from .committee import Committee
 from .configuration import encode_results
 from .epochs import Chain, Epochs
-from .errors import InvalidProof
+from .errors import InvalidProof, NeedsRenewal
 from .genesis import Genesis
 from .transfer import Transfer
 
 _RESULTS, _EXPIRED, _BALANCE, _SETTINGS = b"\x06", b"\x07", b"\x08", b"\x10"
-_LEAF, _INNER = b"\x00", b"\x01"
+_LEAF = b"\x00"
 _BASES = {"committed": b"\x00", "commit_voted": b"\x01"}
 _RESULTS_FIELDS = "height block timestamp first_position entry_count root basis epoch"
-_MAX_SIBLINGS = 64
 _CODES_PER_LEG = 32
 
 
@@ -57,7 +57,7 @@ class Receipt:
     height: int
     timestamp_us: int
     epoch: int = field(compare=False)
-    """The epoch of its signers. A later committee signs the same outcome again on request."""
+    """The epoch in which this proof was given."""
     proof: Json = field(repr=False, compare=False)
     """The receipt as JSON, with its handovers, to store or to show to anyone who has genesis."""
 
@@ -69,8 +69,8 @@ class Receipt:
     def verify(cls, proof: Json, id: bytes, known: Genesis | Epochs) -> Self:
         """Checks that a saved `proof` is the outcome of transfer `id`, or raises `InvalidProof`.
 
-        It may be of any epoch. Keys of that epoch that have leaked since count among its f, so in
-        a dispute ask the newest committee with `Client.resolve`.
+        If `known` has seen its signers hand over, this raises `NeedsRenewal`. Receipts of version 1
+        need none, but keys of their epoch that have leaked since count among its f.
         """
         epochs = known if isinstance(known, Epochs) else Epochs(known)
         epochs.check_no_forgery()
@@ -78,7 +78,12 @@ class Receipt:
             chain = epochs.chain.extended(proof.get("handovers", []))
             if not epochs.is_trusted(chain):
                 raise InvalidProof("the handovers do not include the trusted one")
-            return cls._check(proof, id, chain.signers_of(proof["results"]["statement"], id), chain)
+            committee = chain.signers_of(proof["results"]["statement"], id)
+            receipt = cls._check(proof, id, committee, chain)
+        is_retired = committee.has_seals and committee is not chain.newest
+        if is_retired and not is_under_handover(proof["results"]):
+            raise NeedsRenewal(committee.epoch)
+        return receipt
 
     @classmethod
     def answered(cls, proof: Json, id: bytes, epochs: Epochs) -> Self:
@@ -101,12 +106,20 @@ class Receipt:
         if unhex(entry["id"], 32) != id:
             raise InvalidProof("the receipt is for another transfer")
         position, (outcome, leg) = entry["position"], _outcome(entry["outcome"])
-        root = _root(leaf(id, position, outcome, leg), inclusion["path"])
+        root = root_from(leaf(id, position, outcome, leg), inclusion["path"])
         in_block = 0 <= position - results["first_position"] < results["entry_count"]
         if not in_block or root != unhex(results["root"], 32):
             raise InvalidProof("the entry is not among the signed results")
-        committee.check_results(results_statement(results), certified)
-        proof = _verified_part(inclusion, certified) | {"handovers": chain.handovers}
+        anchored = {}
+        if "anchor" in certified:
+            anchored["anchor"] = check_anchor(certified, committee, chain)
+        else:
+            committee.check_results(results_statement(results), certified)
+        proof = _verified_part(inclusion, certified)
+        proof["results"] |= anchored
+        # It must verify with these alone, even if its signers have handed over just now.
+        end = None if is_under_handover(certified) else committee.epoch
+        proof["handovers"] = chain.handovers[:end]
         height, timestamp_us = results["height"], results["timestamp"]
         return cls(id, position, outcome, leg, height, timestamp_us, committee.epoch, proof)
 
@@ -237,7 +250,7 @@ def _verified_part(inclusion: Json, certified: Json) -> Json:
                 "position": entry["position"],
                 "outcome": "applied" if outcome is Outcome.APPLIED else rejection,
             },
-            "path": {"siblings": list(path["siblings"]), "left_sides": int(path["left_sides"])},
+            "path": verified_path(path),
         },
         "results": {
             "statement": {name: results[name] for name in _RESULTS_FIELDS.split()},
@@ -245,13 +258,3 @@ def _verified_part(inclusion: Json, certified: Json) -> Json:
             "signature": certified["signature"],
         },
     }
-
-
-def _root(node: bytes, path: Json) -> bytes:
-    siblings, left_sides = path["siblings"], path["left_sides"]
-    if len(siblings) > _MAX_SIBLINGS or left_sides >> len(siblings) != 0:
-        raise InvalidProof("the path is malformed")
-    for depth, sibling in enumerate(unhex(it, 32) for it in siblings):
-        pair = sibling + node if left_sides >> depth & 1 else node + sibling
-        node = sha256(_INNER + pair).digest()
-    return node

@@ -52,9 +52,14 @@ record Chain(List<Committee> committees, List<JsonNode> handovers, List<Bytes> h
 
   /** A handover's bytes, without the kind. */
   static Bytes encode(JsonNode handover) {
-    JsonNode configuration = Json.exactly(4, Json.exactly(3, handover).path("configuration"));
-    return new Encoder()
-        .uint(Json.epoch(handover), 4)
+    boolean hasRoot = handover.has("results_root");
+    JsonNode configuration =
+        Json.exactly(4, Json.exactly(hasRoot ? 4 : 3, handover).path("configuration"));
+    var out = new Encoder();
+    if (hasRoot) {
+      out.uint(0, 4).bytes(Json.bytes(handover.get("results_root"), Merkle.HASH_SIZE));
+    }
+    return out.uint(Json.epoch(handover), 4)
         .bytes(Receipt.encodeResults(Json.exactly(6, handover.path("last"))))
         .bytes(Configuration.encodeRules(configuration))
         .bytes(Configuration.encodeMembers(configuration))
@@ -70,6 +75,9 @@ record Chain(List<Committee> committees, List<JsonNode> handovers, List<Bytes> h
     JsonNode handover = Json.exactly(3, certified).path("statement");
     int epoch = ending.epoch() + 1;
     unless(Json.epoch(handover) == epoch, "the handover to epoch " + epoch + " is missing");
+    unless(
+        handover.has("results_root") == ending.hasSeals(),
+        "the handover's results root does not fit its signers' version");
     Bytes encoded = encode(handover);
     var signers = ending.checkCertificate(statement(encoded), certified, ending.quorum());
     unless(signers.size() == certified.path("signers").size(), "a signer is listed twice");

@@ -1,6 +1,7 @@
 package tidewater;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -34,6 +35,7 @@ final class Committee {
 
   private final Bytes network;
   private final int epoch;
+  private final boolean hasSeals;
   private final List<Bytes> keys = new ArrayList<>();
   private final Map<Address, String> urls = new LinkedHashMap<>();
   private final Map<String, Currency> currencies = new LinkedHashMap<>();
@@ -49,6 +51,7 @@ final class Committee {
   Committee(Bytes network, int epoch, JsonNode configuration) {
     this.network = network;
     this.epoch = epoch;
+    hasSeals = Json.number(configuration.path("version")) > 1;
     for (JsonNode member : configuration.path("validators")) {
       keys.add(Json.bytes(member.path("public_key"), KEY_SIZE));
       urls.put(Json.address(member.path("governance_key")), Json.text(member.path("client_url")));
@@ -70,6 +73,11 @@ final class Committee {
 
   int epoch() {
     return epoch;
+  }
+
+  /** Whether it signs seals, and a results root in its handover. */
+  boolean hasSeals() {
+    return hasSeals;
   }
 
   /** Their governance keys, in the order of their indices. */
@@ -149,14 +157,18 @@ final class Committee {
       if (!statement.equals(slot.statement)) {
         // One honest validator can say that a block is final, but it takes a quorum to make it so.
         var signers = checkCertificate(statement, certified, isCommitted ? oneHonest() : quorum());
-        var kept = Json.only(certified, "signature");
-        kept.set("statement", Json.only(certified.path("statement"), RESULTS_FIELDS));
-        signers.forEach(kept.putArray("signers")::add);
+        slot.certified = verifiedPart(certified, signers);
         slot.statement = statement;
-        slot.certified = kept;
       }
       return slot.certified;
     }
+  }
+
+  static ObjectNode verifiedPart(JsonNode certified, Set<Long> signers) {
+    var kept = Json.only(certified, "signature");
+    kept.set("statement", Json.only(certified.path("statement"), RESULTS_FIELDS));
+    signers.forEach(kept.putArray("signers")::add);
+    return kept;
   }
 
   private void check(Bytes statement, Collection<Long> signers, Bytes signature) {

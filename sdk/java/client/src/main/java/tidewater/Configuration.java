@@ -3,10 +3,11 @@ package tidewater;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 
 /** What is fixed for one epoch, in the bytes that genesis and handovers hash and sign. */
 final class Configuration {
-  /** Each parameter with its size in bytes, in the order in which they are hashed. */
+  /** Each parameter of version 1 with its size in bytes, in the order in which they are hashed. */
   private static final List<Map.Entry<String, Integer>> PARAMETERS =
       List.of(
           Map.entry("max_deadline_ahead_ms", 4),
@@ -28,9 +29,20 @@ final class Configuration {
   static Bytes encodeRules(JsonNode document) {
     var out = new Encoder().uint(Json.unsigned(document.path("version"), 32).longValue(), 4);
     JsonNode parameters = document.path("parameters");
-    InvalidProofException.unless(
-        parameters.size() == PARAMETERS.size(), "the parameters are those of another version");
+    var added = new TreeSet<String>();
+    parameters.fieldNames().forEachRemaining(added::add);
+    PARAMETERS.forEach(parameter -> added.remove(parameter.getKey()));
+    // Four zero bytes announce the list of those that version 1 did not have.
+    if (!added.isEmpty() || Json.number(parameters.path(PARAMETERS.get(0).getKey())) == 0) {
+      out.uint(0, 4).uint(added.size(), 4);
+      for (String name : added) {
+        out.text(name).uint(Json.unsigned(parameters.get(name), 64).longValue(), 8);
+      }
+    }
     for (var parameter : PARAMETERS) {
+      if (parameter.getKey().equals("max_new_accounts") && !parameters.has(parameter.getKey())) {
+        continue; // The earliest networks have none.
+      }
       int size = parameter.getValue();
       out.uint(Json.unsigned(parameters.path(parameter.getKey()), 8 * size).longValue(), size);
     }

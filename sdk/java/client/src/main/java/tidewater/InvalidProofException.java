@@ -1,7 +1,7 @@
 package tidewater;
 
 /** A receipt, a signature or a genesis file does not prove what it claims. */
-public final class InvalidProofException extends TidewaterException {
+public class InvalidProofException extends TidewaterException {
   InvalidProofException(String message) {
     super(message);
   }

@@ -2,19 +2,16 @@ package tidewater;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static tidewater.InvalidProofException.unless;
+import static tidewater.Merkle.HASH_SIZE;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.math.BigInteger;
 import java.time.Instant;
 
 /** A transfer's final outcome. There is no way to make one but to verify it. */
 public final class Receipt {
   private static final int RESULTS = 6;
   private static final int LEAF = 0;
-  private static final int INNER = 1;
-  private static final int HASH_SIZE = 32;
-  private static final int MAX_SIBLINGS = 64;
   private static final int CODES_PER_LEG = 32;
 
   private final TransferId id;
@@ -41,11 +38,14 @@ public final class Receipt {
     long offset = position - Json.number(block.path("first_position"));
     boolean isInBlock = 0 <= offset && offset < Json.number(block.path("entry_count"));
     unless(
-        isInBlock && root(path).equals(Json.bytes(block.path("root"))),
+        isInBlock && Merkle.root(leaf(), path).equals(Json.bytes(block.path("root"))),
         "the entry is not among the signed results");
     long height = Json.number(block.path("height"));
+    JsonNode certified = proof.path("results");
     results =
-        committee.checkResults(statement(block), height, isCommitted(block), proof.path("results"));
+        certified.has("anchor")
+            ? Anchor.check(certified, committee, chain)
+            : committee.checkResults(statement(block), height, isCommitted(block), certified);
 
     var kept = Json.only(entry, "id", "position");
     kept.set("outcome", isApplied ? said : Json.only(said, "rejected", "leg"));
@@ -56,8 +56,8 @@ public final class Receipt {
   /**
    * Checks that {@code json} proves the outcome of the transfer {@code id}. It needs no network.
    *
-   * <p>It may be of any epoch. Keys of that epoch that have leaked since count among its f, so in a
-   * dispute ask the newest committee with {@link Client#resolve}.
+   * <p>If its signers are known to have handed over, this throws {@link NeedsRenewalException}.
+   * Receipts of version 1 need no renewal, but leaked keys of their epoch count among its f.
    */
   public static Receipt verify(String json, TransferId id, Genesis genesis) {
     return verify(json, id, new Epochs(genesis));
@@ -70,7 +70,13 @@ public final class Receipt {
     Chain chain = known.chain();
     chain = proof.has("handovers") ? chain.extended(proof.get("handovers")) : chain;
     unless(known.isTrusted(chain), "the handovers do not include the trusted one");
-    return new Receipt(proof, id, chain.signersOf(proof.at("/results/statement"), id), chain);
+    Committee committee = chain.signersOf(proof.at("/results/statement"), id);
+    var receipt = new Receipt(proof, id, committee, chain);
+    boolean isRetired = committee.hasSeals() && committee != chain.newest();
+    if (isRetired && !Anchor.isUnderHandover(receipt.results)) {
+      throw new NeedsRenewalException(committee.epoch());
+    }
+    return receipt;
   }
 
   /** A validator's new answer, which the newest committee must have signed. */
@@ -115,7 +121,7 @@ public final class Receipt {
     return Json.time(results.path("statement").path("timestamp"));
   }
 
-  /** The epoch of its signers. A later committee signs the same outcome again on request. */
+  /** The epoch in which this proof was given. */
   public int epoch() {
     return Json.epoch(results.path("statement"));
   }
@@ -125,7 +131,9 @@ public final class Receipt {
     var proof = Json.MAPPER.createObjectNode();
     proof.set("inclusion", inclusion);
     proof.set("results", results);
-    proof.putArray("handovers").addAll(chain.handovers());
+    // It must verify with these alone, even if its signers have handed over just now.
+    int end = Anchor.isUnderHandover(results) ? chain.handovers().size() : epoch();
+    proof.putArray("handovers").addAll(chain.handovers().subList(0, end));
     return proof.toString();
   }
 
@@ -159,21 +167,5 @@ public final class Receipt {
     String basis = Json.text(block.path("basis"));
     unless(basis.equals("committed") || basis.equals("commit_voted"), "an unknown basis");
     return basis.equals("committed");
-  }
-
-  private Bytes root(JsonNode path) {
-    JsonNode siblings = Json.list(path.path("siblings"));
-    BigInteger leftSides = Json.unsigned(path.path("left_sides"), MAX_SIBLINGS);
-    unless(
-        siblings.size() <= MAX_SIBLINGS && leftSides.bitLength() <= siblings.size(),
-        "the path is malformed");
-    Bytes node = leaf();
-    for (int depth = 0; depth < siblings.size(); depth++) {
-      Bytes sibling = Json.bytes(siblings.get(depth), HASH_SIZE);
-      boolean isLeft = leftSides.testBit(depth);
-      var pair = new Encoder().uint(INNER, 1).bytes(isLeft ? sibling : node);
-      node = pair.bytes(isLeft ? node : sibling).finish().sha256();
-    }
-    return node;
   }
 }

@@ -1,0 +1,54 @@
+"""Version 2: receipts under seals and handovers, and the added parameters."""
+
+import copy
+import json
+
+import pytest
+from conftest import ROOT
+
+from tidewater import Epochs, Genesis, InvalidProof, NeedsRenewal, Receipt
+
+ALL = json.loads((ROOT / "docs/vectors.json").read_bytes())
+VECTORS, GENESIS = ALL["anchors"], Genesis(ALL["genesis"])
+HANDOVERS, ID = VECTORS["handovers"], bytes.fromhex(VECTORS["id"])
+RECEIPTS = {it["name"]: it["receipt"] for it in VECTORS["receipts"]}
+
+
+def knowing(count: int) -> Epochs:
+    epochs = Epochs(GENESIS)
+    epochs.adopt(epochs.chain.extended(HANDOVERS[:count]))
+    return epochs
+
+
+def test_roots_and_added_parameters_are_in_the_hashes() -> None:
+    assert [it.hex() for it in knowing(2).chain.hashes] == VECTORS["hashes"]
+    other = Genesis(ALL["genesis"] | VECTORS["other_genesis"])
+    assert other.hash.hex() == VECTORS["other_genesis_hash"]
+
+
+@pytest.mark.parametrize("case", VECTORS["forged_handovers"], ids=lambda it: it["flaw"])
+def test_a_forged_handover_is_refused(case: dict) -> None:
+    with pytest.raises(InvalidProof):
+        knowing(case["known"]).chain.extended([case["handover"]])
+
+
+@pytest.mark.parametrize("case", VECTORS["receipts"], ids=lambda it: it["name"])
+def test_each_receipt_gets_its_verdict(case: dict) -> None:
+    epochs = knowing(case["known"])
+    if case["verdict"] == "valid":
+        receipt = Receipt.answered(case["receipt"], ID, epochs)
+        assert receipt.proof == case["receipt"] | {"handovers": HANDOVERS[: case["known"]]}
+        assert Receipt.verify(receipt.proof, ID, GENESIS) == receipt
+        return
+    with pytest.raises(InvalidProof) as raised:
+        Receipt.verify(case["receipt"], ID, epochs)
+    assert isinstance(raised.value, NeedsRenewal) == (case["verdict"] == "needs_renewal")
+    with pytest.raises(InvalidProof):
+        Receipt.answered(case["receipt"], ID, epochs)
+
+
+def test_an_anchor_is_kept_without_a_liars_padding() -> None:
+    padded = copy.deepcopy(RECEIPTS["under a seal"])
+    padded["results"]["anchor"]["padding"] = padded["results"]["anchor"]["path"]["padding"] = "x"
+    kept = Receipt.answered(padded, ID, knowing(1)).proof
+    assert kept["results"] == RECEIPTS["under a seal"]["results"]
