@@ -29,6 +29,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [What a hundred validators on real hosts taught us](real-hosts.md)
 - [The three trade-offs, on real hosts](three-trade-offs-on-hosts.md)
 - [Three visits to a hundred hosts](holding-the-target.md)
+- [The first target, as measured at 25dc094](the-first-target.md)
 - [Slow hosts: snapshots, priorities and the leader](slow-hosts.md)
 - [Trying what an operator is given](running-it-for-real.md)
 - [Where a newcomer stumbled in the documents](a-newcomer-reads-the-docs.md)
@@ -98,6 +99,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [Peer links: lanes, credit, and what a wake-up costs](peer-links.md)
 - [BBR or CUBIC, and what the hosts' tunnels really cost](congestion-control.md)
 - [The shape of the client API](client-api.md)
+- [Who may read what](passes.md)
 - [Charging work to whoever asked for it](charging-for-work.md)
 - [Two processes with one key](two-processes-one-key.md)
 - [A Java SDK in plain Java](java-sdk.md)

@@ -128,3 +128,74 @@ the SDK sent a second copy of most transfers, because a normal wait was longer t
 
 - That a fair share of four cores would give the waits that hosts show. It gave a third of them.
 - That forged signatures were what slowed the forgers' run.
+
+## The fitted costs
+
+**Threads.** A host runs the node's threads with the node's priorities. Each core has its own queue of threads,
+with time slices of 3 ms. An idle core takes a thread from a busy one after 8 ms. Its checkers sign old blocks again, for which the node has threads of their own.
+
+**Speed.** The slowest host takes twice as long as the quickest for the same work. Other virtual machines take
+10% of a host's time on average. That share is drawn again about every 2 s, and may reach 50%.
+
+**The network** uses the host's cores too. All lanes pass through one tunnel thread, as on the hosts that we
+measured, and share one uplink. Frames that wait together for one peer on one lane cost one packet.
+
+**Weight.** One simulated transfer stands for 32 real ones (`--weight`). It costs as much CPU and bandwidth as
+they do, and the limits in bytes shrink to match. Batches, votes and blocks are as many as in a real run.
+It also counts as that many in a group of clients' signatures that are checked together.
+Keep the weight below the number of transfers in a real batch.
+
+**Costs,** for a host of middle speed. They are in [`costs.rs`](../lab/simulator/src/host/machine/costs.rs).
+Signatures are counted as the code makes and checks them, so a change to the protocol changes the cost by itself.
+
+| work | µs | fitted to |
+|---|---|---|
+| make a BLS signature | 190 | the threads' CPU time in runs with 100 validators and an even load |
+| check BLS signatures | 900, and 570 each | the same |
+| check clients' signatures | 150, and 4.4 each | the same |
+| an input to the core | 11 | the same |
+| send a packet; receive one | 13, and 0.6 a KB; 13, and 1.25 a KB | the same |
+| write to the log | 250, and 1.45 a KB | the same |
+| execute a block | 200, and 0.71 a transfer | the same |
+| a packet in the tunnel | 22, and 1.2 a KB; 130 to wake it | [a trial between two hosts](congestion-control.md#the-tunnel) |
+| a packet in the kernel | 24, and 2.2 a KB | what else the hosts were busy with. The split between packets and bytes is a guess |
+| the load generator | 8.5 a transfer, and 0.1 core | its CPU time on one machine |
+
+## Growth
+
+    tidewater-lab sim --validators N --seeds 0 --calm --rate 2000 --seconds 4
+
+At this rate the committee already makes as many batches as it ever will, so all but the payload is
+what it would be under full load. The payload adds the whole load, 75 MB/s at 150,000 transfers a
+second, to what each validator sends. One run each, on the reference network, at e5d6ba1; the last
+row is 3 s long, at a9d789a, and took 20 GB. Rates are averaged over the run and its drain.
+
+| validators | latency, p50 / p99 ms | blocks a second | mean MB/s sent, without batches | busiest sender, MB/s | BLS a second and validator: signed / checked / summed |
+|---|---|---|---|---|---|
+| 4 | 414 / 445 | 38 | 0.4 | 1 | 945 / 829 / 1,394 |
+| 16 | 498 / 649 | 31 | 0.6 | 3 | 907 / 701 / 1,940 |
+| 100 | 584 / 816 | 17 | 1.3 | 12 | 859 / 603 / 3,946 |
+| 301 | 720 / 961 | 7 | 1.3 | 33 | 817 / 555 / 4,164 |
+| 1,000 | 1,264 / 1,982 | 2 | 1.4 | 233 | 792 / 503 / 4,312 |
+
+Signature work and mean traffic stay flat, because batches and blocks are spaced by the size of the
+committee. Latency pays for that, and passes a second at p99 a little above 300 validators. What
+breaks next is the leader, which sends every certificate to everyone.
+
+That table has ideal hosts. These are the predictions for 300 validators on small hosts, with two seeds each.
+They too are of older code, and a real network [may no longer set](../docs/governance.md#parameters) such long intervals:
+
+    tidewater-lab sim --validators 300 --seeds 0..2 --hosts --cores 2 --rate 30000 --seconds 12 --warm-up 6 \
+        --batch-interval-ms 1000 --block-interval-ms 500
+
+| cores | a second | batch / block interval, ms | p50, ms | p99, ms | cores used: validator, host |
+|---|---|---|---|---|---|
+| 2 | 30,000 | 1,000 / 500 | 1,650 and 2,390 | 2,580 and 4,180 | 0.7, 1.3 |
+| 1 | 5,000 | 2,000 / 1,000 | 2,820 and 3,080 | 4,430 and 5,300 | 0.25, 0.6 |
+
+The leader's host is the limit here too: the worse run of each pair had a slow host as leader. With the intervals that
+are the default for 2 cores, 680 and 340 ms, no leader kept up, and only 22,000 a second were carried.
+
+With 1.3 vCPUs for each validator, [real hosts](../docs/performance.md#300-validators) were a little quicker than the second row: 2.3 s at the median.
+On hosts that left each only a quarter of a core, an earlier version [stopped giving receipts](bugs/register.md#open-300-validators-on-starved-hosts-stopped-giving-receipts), which the model had not predicted.
+The first row was never tried on real hosts. Do not plan a network of over 100 validators on these predictions alone.

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use tidewater_protocol::{
-    Batch, BatchDigest, EpochShare, Epochs, Genesis, Governance, Height, LatestGovernance,
-    Position, Transfer, TransferId, Uptime,
+    Batch, BatchDigest, Committee, EpochShare, Epochs, Genesis, Governance, Height,
+    LatestGovernance, Position, Signatory, Transfer, TransferId, Uptime,
 };
 use tidewater_rpc::{
     BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus,
@@ -71,6 +71,13 @@ pub trait Backend: Send + Sync + 'static {
         caller: &Caller,
         ids: Vec<TransferId>,
     ) -> Result<Vec<TransferId>, Unavailable>;
+
+    /// The members of the newest epoch that it knows.
+    fn committee(&self) -> Arc<Committee>;
+
+    /// Whether this is the wallet's signing key or its recovery key. It says no only if it is current.
+    async fn is_present_key(&self, caller: &Caller, signer: Signatory)
+    -> Result<bool, Unavailable>;
 
     /// Every handover that it has synced.
     fn epochs(&self) -> Epochs;

@@ -29,6 +29,9 @@ pub struct ApiConfig {
     pub listen: SocketAddr,
     /// Permits listening beyond loopback without TLS, as behind a proxy.
     pub allow_plaintext: bool,
+    /// Whether anybody may read every wallet and the log, without a pass. Left out, that is so only
+    /// while this validator listens on loopback, and every member publishes a loopback address.
+    pub open_reads: Option<bool>,
     /// Open connections. When full, the oldest stranger makes room.
     pub max_connections: usize,
     /// The server's certificate.
@@ -53,6 +56,7 @@ impl ApiConfig {
         Self {
             listen,
             allow_plaintext: false,
+            open_reads: None,
             max_connections: 2048,
             tls: None,
             anonymous: None,
@@ -60,9 +64,15 @@ impl ApiConfig {
         }
     }
 
-    /// No TLS and generous limits for everyone: for a private test network.
+    /// No TLS, no passes and generous limits for everyone: for a private test network.
     pub fn trusting(listen: SocketAddr) -> Self {
-        Self { allow_plaintext: true, anonymous: Some(Limits::LOCAL), ..Self::on(listen) }
+        let open_reads = (!listen.ip().is_loopback()).then_some(true);
+        Self {
+            allow_plaintext: true,
+            open_reads,
+            anonymous: Some(Limits::LOCAL),
+            ..Self::on(listen)
+        }
     }
 
     /// The most memory that all clients together can tie up, beside their connections.

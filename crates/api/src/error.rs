@@ -11,6 +11,7 @@ use tidewater_rpc::{MAX_TRANSFERS_PER_REQUEST, Malformed};
 use tonic::Code;
 
 use crate::oversized::{MAX_HEADER_BYTES, MAX_URL_BYTES};
+use crate::permission::Denial;
 use crate::{Unavailable, json};
 
 const UNAVAILABLE_WAIT: Duration = Duration::from_millis(500);
@@ -37,6 +38,8 @@ pub(crate) enum CallError {
     UnknownCall,
     #[error("this validator does not know the bearer token; correct it, or send none")]
     UnknownCredential,
+    #[error(transparent)]
+    Forbidden(#[from] Denial),
     #[error("this client is over its limit; slow down, or ask the operator for a credential")]
     OverLimit(Duration),
     #[error(transparent)]
@@ -70,6 +73,7 @@ impl CallError {
             Self::UnknownCredential => {
                 ("unknown_credential", StatusCode::UNAUTHORIZED, Code::Unauthenticated)
             }
+            Self::Forbidden(_) => ("forbidden", StatusCode::FORBIDDEN, Code::PermissionDenied),
             Self::OverLimit(_) => {
                 ("over_limit", StatusCode::TOO_MANY_REQUESTS, Code::ResourceExhausted)
             }

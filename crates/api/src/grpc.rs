@@ -102,7 +102,7 @@ impl Tidewater for Grpc {
         request: Request<proto::FollowLogRequest>,
     ) -> Reply<Self::FollowLogStream> {
         let (service, message) = open(request);
-        let pages = service.follow(Position(message.from_position), message.proofs);
+        let pages = service.follow(Position(message.from_position), message.proofs).await?;
         Ok(Response::new(one_by_one(pages.map_ok(Into::into).err_into())))
     }
 

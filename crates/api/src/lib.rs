@@ -15,6 +15,7 @@ mod http;
 mod http2;
 mod metered;
 mod oversized;
+mod permission;
 mod server;
 mod service;
 mod session;

@@ -26,6 +26,7 @@ use crate::access::{Door, Gate, wait};
 use crate::connections::{Connection, Connections};
 use crate::metered::Metered;
 use crate::oversized::{Explained, MAX_READ_BYTES};
+use crate::permission::Openness;
 use crate::{ApiConfig, Backend, SpareCpu, TlsFiles, http2};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -52,6 +53,7 @@ pub enum BindError {
 /// The client API, listening but not yet answering.
 pub struct Server {
     gate: Gate,
+    openness: Openness,
     max_connections: watch::Sender<usize>,
     listener: TcpListener,
     address: SocketAddr,
@@ -70,7 +72,7 @@ impl Server {
         let address = listener.local_addr().map_err(failed)?;
         let (gate, max_connections) =
             (Gate::new(&config), watch::Sender::new(config.max_connections));
-        Ok(Self { gate, max_connections, listener, address, tls })
+        Ok(Self { gate, openness: Openness::of(&config), max_connections, listener, address, tls })
     }
 
     /// The address in use, which tells the port if port 0 was asked for.
@@ -97,7 +99,7 @@ impl Server {
     }
 
     async fn accept_forever(self, backend: Arc<dyn Backend>) {
-        let door = Arc::new(Door::new(self.gate, backend));
+        let door = Arc::new(Door::new(self.gate, self.openness, backend));
         let (mut limit, mut max_connections) =
             (self.max_connections.subscribe(), *self.max_connections.borrow());
         let mut connections = Connections::new(max_connections);

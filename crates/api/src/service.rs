@@ -16,6 +16,7 @@ use tidewater_rpc::{
 
 use crate::access::{Call, Holding, Turn};
 use crate::error::CallError;
+use crate::permission::{Permission, Subject};
 use crate::session::Session;
 use crate::{Backend, Caller, Unavailable};
 
@@ -42,11 +43,16 @@ pub(crate) struct Service {
     backend: Arc<dyn Backend>,
     call: Arc<Call>,
     caller: Caller,
+    permission: Arc<Permission>,
 }
 
 impl Service {
-    pub fn new(backend: Arc<dyn Backend>, call: Arc<Call>) -> Self {
-        Self { backend, caller: call.caller(), call }
+    pub fn new(backend: Arc<dyn Backend>, call: Arc<Call>, permission: Permission) -> Self {
+        Self { backend, caller: call.caller(), call, permission: Arc::new(permission) }
+    }
+
+    async fn permit(&self, subject: Subject) -> Result<(), CallError> {
+        self.permission.check(subject, &*self.backend, &self.caller).await
     }
 
     pub fn session(&self, waits_for_receipts: bool) -> Session {
@@ -160,6 +166,7 @@ impl Service {
     pub async fn balance(&self, query: BalanceQuery) -> Result<BalanceAnswer, CallError> {
         self.call.pay_for_reads(1)?;
         self.check_currency(query.currency).await?;
+        self.permit(Subject::Money(query.wallet)).await?;
         if query.next.is_some() && query.height.is_none() {
             return Err(CallError::Malformed("`next` needs a height".into()));
         }
@@ -173,6 +180,7 @@ impl Service {
     pub async fn settings(&self, query: SettingsQuery) -> Result<SettingsAnswer, CallError> {
         self.call.pay_for_reads(1)?;
         self.check_currency(query.currency).await?;
+        self.permit(Subject::Settings(query.wallet, query.currency)).await?;
         Ok(self.backend.settings(&self.caller, query).await?)
     }
 
@@ -190,7 +198,9 @@ impl Service {
         let limit = page_limit(query.limit, MAX_STATEMENT_RECORDS);
         self.check_currency(query.currency).await?;
         let page = self.backend.statement(&self.caller, StatementQuery { limit, ..query });
-        let mut page = self.paid_in_advance(limit, page, |page| page.records.len()).await?;
+        let mut page = self
+            .paid_in_advance(Subject::Money(query.wallet), limit, page, |page| page.records.len())
+            .await?;
         keep_period(&mut page, &query);
         Ok(page)
     }
@@ -199,7 +209,8 @@ impl Service {
         let limit = page_limit(query.limit, MAX_PAGE_RECORDS);
         let page = self.backend.log(&self.caller, LogQuery { limit, ..query });
         let price = |records: &Vec<LogRecord>| records.len() / LOG_RECORDS_PER_READ;
-        let mut records = self.paid_in_advance(limit / LOG_RECORDS_PER_READ, page, price).await?;
+        let mut records =
+            self.paid_in_advance(Subject::Log, limit / LOG_RECORDS_PER_READ, page, price).await?;
         let mut bytes = 0;
         records.retain(|record| {
             bytes += record.transfer.bytes().len();
@@ -210,7 +221,7 @@ impl Service {
 
     pub async fn blocks(&self, from: Height) -> Result<BlockPage, CallError> {
         let page = self.backend.blocks(&self.caller, from);
-        self.paid_in_advance(RAW_PAGE_READS, page, |page| page.blocks.len()).await
+        self.paid_in_advance(Subject::Log, RAW_PAGE_READS, page, |page| page.blocks.len()).await
     }
 
     pub async fn batches(&self, mut digests: Vec<BatchDigest>) -> Result<Vec<Batch>, CallError> {
@@ -219,35 +230,44 @@ impl Service {
         let page = self.backend.batches(&self.caller, digests);
         let price =
             |batch: &Batch| 1 + batch.header().transfer_count as usize / LOG_RECORDS_PER_READ;
-        self.paid_in_advance(RAW_PAGE_READS, page, |page| page.iter().map(price).sum()).await
+        self.paid_in_advance(Subject::Log, RAW_PAGE_READS, page, |page| {
+            page.iter().map(price).sum()
+        })
+        .await
     }
 
     /// Charges for a full page before it is read, and gives back what the real page did not cost.
     /// A client that hangs up gets nothing back.
     async fn paid_in_advance<Page>(
         &self,
+        subject: Subject,
         full_price: usize,
         read: impl Future<Output = Result<Page, Unavailable>>,
         price: impl FnOnce(&Page) -> usize,
     ) -> Result<Page, CallError> {
         self.call.pay_for_page(1 + full_price).await?;
-        let page = read.await;
+        let page = async {
+            self.permit(subject).await?;
+            Ok(read.await?)
+        }
+        .await;
         self.call.settle_reads(full_price, page.as_ref().map_or(0, price));
-        Ok(page?)
+        page
     }
 
     /// The log from `from` on. A page is read only when the client has taken
     /// the last, so a slow reader costs one page and slows nobody.
-    pub fn follow(
+    pub async fn follow(
         self,
         from: Position,
         proofs: bool,
-    ) -> impl Stream<Item = Result<Vec<LogRecord>, CallError>> + Send {
-        stream::try_unfold((self, from), move |(service, from)| async move {
+    ) -> Result<impl Stream<Item = Result<Vec<LogRecord>, CallError>> + Send, CallError> {
+        self.permit(Subject::Log).await?;
+        Ok(stream::try_unfold((self, from), move |(service, from)| async move {
             let page = service.next_page(from, proofs).await?;
             let next = from + page.len() as u64;
             Ok(Some((page, (service, next))))
-        })
+        }))
     }
 
     /// A client must be able to tell a validator that cannot follow from an idle network.

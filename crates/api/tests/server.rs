@@ -120,6 +120,17 @@ impl Backend for Notes {
     fn governance(&self) -> Arc<Governance> {
         Arc::new(Governance::new(&TestNetwork::new(1).committee))
     }
+    fn committee(&self) -> Arc<tidewater_protocol::Committee> {
+        static COMMITTEE: OnceLock<Arc<tidewater_protocol::Committee>> = OnceLock::new();
+        COMMITTEE.get_or_init(|| TestNetwork::new(1).committee).clone()
+    }
+    async fn is_present_key(
+        &self,
+        _: &Caller,
+        _: tidewater_protocol::Signatory,
+    ) -> Result<bool, Unavailable> {
+        unreachable!()
+    }
     fn now(&self) -> Uptime {
         Uptime(0)
     }
@@ -183,7 +194,7 @@ impl Backend for Notes {
 }
 
 fn config() -> ApiConfig {
-    ApiConfig::on(([127, 0, 0, 1], 0).into())
+    ApiConfig { open_reads: Some(true), ..ApiConfig::on(([127, 0, 0, 1], 0).into()) }
 }
 
 /// The server runs on the test's own thread, and so only while the test waits.

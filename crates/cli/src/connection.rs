@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use clap::Args;
 use tidewater_client::{Client, ClientConfig, Endpoint, Network, Trust};
-use tidewater_protocol::{Digest, Genesis, PublicKey, ValidatorIndex};
+use tidewater_protocol::{Digest, Genesis, Pass, PublicKey, ValidatorIndex};
 use tidewater_upgrade::format_2;
 
 use crate::files;
@@ -114,6 +114,9 @@ pub struct Connection {
     /// A bearer token for that validator. It needs the governance key, or --url.
     #[arg(long, env = "TIDEWATER_TOKEN", requires = "validator", hide_env_values = true)]
     token: Option<String>,
+    /// From `tidewater pass`, to read the log, or a wallet whose key file is not given.
+    #[arg(long, env = "TIDEWATER_PASS", hide_env_values = true)]
+    pass: Option<String>,
     /// A PEM certificate authority to trust for TLS, instead of the system's.
     #[arg(long, env = "TIDEWATER_AUTHORITY", value_name = "FILE")]
     authority: Option<PathBuf>,
@@ -148,6 +151,14 @@ impl Connection {
 
     /// Genesis, and a client that has followed the handovers to the newest epoch.
     pub async fn open(&self) -> anyhow::Result<(Genesis, Client)> {
+        // The option's own parser would print a mistyped secret.
+        let pass = self.pass.as_deref().map(str::parse::<Pass>).transpose().context("--pass")?;
+        let (genesis, client) = self.connect().await?;
+        pass.into_iter().for_each(|pass| client.show_pass(pass));
+        Ok((genesis, client))
+    }
+
+    async fn connect(&self) -> anyhow::Result<(Genesis, Client)> {
         let (genesis, network) = self.chain.open()?;
         let mut config = ClientConfig {
             seeds: self.seed.iter().chain(&self.url).cloned().collect(),

@@ -18,7 +18,7 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 
 use crate::commands::{
-    account, audit, credential, evidence, node, pay, payment, read, receipt, replace_archive,
+    account, audit, credential, evidence, node, pass, pay, payment, read, receipt, replace_archive,
     signer, upgrade, wallet,
 };
 use crate::output::{Ending, Output};
@@ -95,6 +95,8 @@ enum Command {
     /// Change a running network: its members, their keys, its currencies and its rules.
     #[command(subcommand)]
     Governance(governance::Command),
+    /// Make a pass, with which a client can read at every validator. It moves no money.
+    Pass(pass::Pass),
     /// Make a bearer token for a client of this validator's API.
     Credential(credential::Credential),
 }
@@ -127,6 +129,7 @@ fn run(command: Command, output: Output) -> anyhow::Result<Ending> {
         Command::Upgrade(command) => command.run(output),
         Command::Genesis(command) => command.run(output),
         Command::Governance(command) => block_on(command.run(output)),
+        Command::Pass(command) => command.run(output),
         Command::Credential(command) => command.run(output),
     }
 }

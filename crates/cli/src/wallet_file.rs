@@ -5,6 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
+use tidewater_client::Client;
 use tidewater_protocol::{AddressError, Signatory, WalletId, WalletKey};
 
 use crate::files;
@@ -59,12 +60,34 @@ pub fn read(path: &Path) -> anyhow::Result<KeyFile> {
     Ok(KeyFile { wallet, key: WalletKey::from_seed(&seed) })
 }
 
+/// A wallet that an argument names, and its key if the argument is a key file.
+#[derive(Clone)]
+pub struct Named {
+    pub id: WalletId,
+    key: Option<Box<WalletKey>>,
+}
+
+impl Named {
+    /// Lets `client` read this wallet's data, if its key is at hand.
+    pub fn open_to(&self, client: &Client) {
+        self.key.iter().for_each(|key| client.read_as(self.id, key));
+    }
+}
+
 /// Reads an argument that is a wallet's address, or the path of its key file.
-pub fn parse_wallet(argument: &str) -> Result<WalletId, String> {
+pub fn parse_named(argument: &str) -> Result<Named, String> {
     let path = Path::new(argument);
-    argument.parse().or_else(|error| match error {
-        _ if path.exists() => read(path).map(|file| file.wallet).map_err(|it| format!("{it:#}")),
-        AddressError::Shape => Err(format!("there is no such file, and {error}")),
-        AddressError::Checksum => Err(error.to_string()),
-    })
+    match argument.parse() {
+        Ok(id) => Ok(Named { id, key: None }),
+        Err(_) if path.exists() => read(path)
+            .map(|file| Named { id: file.wallet, key: Some(file.key.into()) })
+            .map_err(|it| format!("{it:#}")),
+        Err(error @ AddressError::Shape) => Err(format!("there is no such file, and {error}")),
+        Err(error @ AddressError::Checksum) => Err(error.to_string()),
+    }
+}
+
+/// The same, for the address alone.
+pub fn parse_wallet(argument: &str) -> Result<WalletId, String> {
+    parse_named(argument).map(|wallet| wallet.id)
 }

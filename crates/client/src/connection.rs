@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures_util::{Stream, TryFutureExt};
-use tidewater_protocol::{CertifiedHandover, Epoch, Epochs};
+use tidewater_protocol::{CertifiedHandover, Epoch, Epochs, Pass, WalletId};
 use tidewater_rpc::proto::tidewater_client::TidewaterClient;
 use tidewater_rpc::{NodeStatus, proto};
 use tonic::metadata::AsciiMetadataValue;
@@ -13,6 +13,7 @@ use tonic::{Request, Response, Status, Streaming};
 
 use crate::detour::Way;
 use crate::error::{bad, expect};
+use crate::passes::Passes;
 use crate::{Network, ReadError};
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -42,6 +43,7 @@ pub(crate) struct Address {
 pub(crate) struct Connection {
     pub address: Address,
     pub network: Arc<Network>,
+    passes: Arc<Passes>,
     /// A member may publish an address that cannot be used. It then counts as down.
     target: Result<Target, String>,
     timeout: Duration,
@@ -55,16 +57,28 @@ struct Target {
 }
 
 impl Connection {
-    pub fn new(network: Arc<Network>, address: Address, timeout: Duration) -> Arc<Self> {
+    pub fn new(
+        network: Arc<Network>,
+        passes: Arc<Passes>,
+        address: Address,
+        timeout: Duration,
+    ) -> Arc<Self> {
         let target = address.target().map_err(|error| error.to_string());
-        Arc::new(Self { address, network, target, timeout, channel: OnceLock::new() })
+        Arc::new(Self { address, network, passes, target, timeout, channel: OnceLock::new() })
     }
 
     /// Another connection to the same address.
     pub fn another(&self) -> Arc<Self> {
         let (address, network) = (self.address.clone(), self.network.clone());
         let (target, timeout) = (self.target.clone(), self.timeout);
-        Arc::new(Self { address, network, target, timeout, channel: OnceLock::new() })
+        Arc::new(Self {
+            address,
+            network,
+            passes: self.passes.clone(),
+            target,
+            timeout,
+            channel: OnceLock::new(),
+        })
     }
 
     pub async fn status(&self) -> Result<NodeStatus, ReadError> {
@@ -176,6 +190,16 @@ impl Connection {
         let mut request = Request::new(message);
         if let Ok(Target { authorization: Some(authorization), .. }) = &self.target {
             request.metadata_mut().insert("authorization", authorization.clone());
+        }
+        request
+    }
+
+    /// A request with a member's pass, or else with that of the first of `wallets` that has one.
+    pub fn request_as<T>(&self, wallets: &[WalletId], message: T) -> Request<T> {
+        let mut request = self.request(message);
+        if let Some(pass) = self.passes.covering(wallets, self.network.committee().network()) {
+            let digits = pass.to_string().parse().expect("they are hexadecimal");
+            request.metadata_mut().insert(Pass::HEADER, digits);
         }
         request
     }

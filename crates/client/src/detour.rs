@@ -79,6 +79,7 @@ impl Way {
         let Chosen { mut channel, until } = self.choose().await?;
         if until.is_some() {
             request.headers_mut().remove(http::header::AUTHORIZATION);
+            request.headers_mut().remove(tidewater_protocol::Pass::HEADER);
         }
         std::future::poll_fn(|context| channel.poll_ready(context)).await?;
         let response = channel.call(request).await;

@@ -63,6 +63,10 @@ pub enum ReadError {
     /// The validator cannot be reached, or declined.
     #[error("{}", .0.message())]
     Call(#[from] tonic::Status),
+    /// So many validators have refused the read for its [pass](crate::Client::show_pass), or for the
+    /// lack of one, that one of them is honest.
+    #[error("{0}")]
+    Forbidden(String),
     /// The validator took too long.
     #[error("the validator did not answer in time")]
     Timeout,
@@ -104,6 +108,25 @@ impl ReadError {
             Self::Call(status) => status.metadata().contains_key("grpc-retry-pushback-ms"),
             other => matches!(other, Self::EndedEpoch),
         }
+    }
+}
+
+/// Counts the validators that forbid a read. Liars alone cannot make it [`ReadError::Forbidden`].
+#[derive(Default)]
+pub(crate) struct Denials(usize);
+
+impl Denials {
+    /// Takes the error of one more of `validators`.
+    pub fn add(&mut self, error: &ReadError, validators: usize) -> Result<(), ReadError> {
+        if let ReadError::Call(status) = error
+            && status.code() == tonic::Code::PermissionDenied
+        {
+            self.0 += 1;
+            if 3 * self.0 >= validators {
+                return Err(ReadError::Forbidden(status.message().into()));
+            }
+        }
+        Ok(())
     }
 }
 

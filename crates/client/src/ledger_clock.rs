@@ -76,7 +76,10 @@ impl Client {
     /// Any balance shows the time of its block.
     async fn block_time(&self) -> Option<Timestamp> {
         let any = *self.network().committee().configuration().currencies.first()?;
-        let balance = self.confirmed_balance(any.issuer, any.currency).await.ok()?;
+        let balance = self
+            .confirmed_balance(tidewater_protocol::WalletId::NOBODY, any.currency)
+            .await
+            .ok()?;
         Some(balance.statement.timestamp)
     }
 }

@@ -38,6 +38,7 @@ mod network;
 mod orders;
 mod outbox;
 mod owed;
+mod passes;
 mod pipeline;
 mod reads;
 mod refresh;

@@ -12,6 +12,7 @@ use tokio::time::timeout;
 
 use crate::connection::{Address, Connection};
 use crate::dispatch::Slot;
+use crate::passes::Passes;
 use crate::{ClientConfig, ConfigError, Endpoint, Network, Validator};
 
 /// How many of a member's former URLs are tried. It may have corrected a mistake or two.
@@ -47,6 +48,7 @@ impl Roster {
 pub(crate) struct Directory {
     pub network: Arc<Network>,
     pub config: ClientConfig,
+    pub passes: Arc<Passes>,
     /// These are never opened. A seed is seldom asked, so each time gets another connection.
     pub seeds: Vec<Arc<Connection>>,
     /// The member that last gave a long read first.
@@ -73,12 +75,15 @@ impl Directory {
                 return Err(ConfigError::Address(address.url.clone(), why));
             }
         }
-        let connect = |address| Connection::new(network.clone(), address, config.read_timeout);
+        let connect = |address| {
+            Connection::new(network.clone(), Arc::default(), address, config.read_timeout)
+        };
         let seeds = seeds.into_iter().map(connect).collect();
         let (shuffle, newest) = (RandomState::new(), Mutex::default());
         Ok(Arc::new(Self {
             network,
             config,
+            passes: Arc::default(),
             seeds,
             last_winner: Mutex::default(),
             shuffle,
@@ -145,7 +150,12 @@ impl Directory {
             let kept = former.iter().find(|it| it.member == member);
             let connection = match kept.filter(|it| it.connection.address == address) {
                 Some(validator) => validator.connection.clone(),
-                None => Connection::new(self.network.clone(), address, self.config.read_timeout),
+                None => Connection::new(
+                    self.network.clone(),
+                    self.passes.clone(),
+                    address,
+                    self.config.read_timeout,
+                ),
             };
             slots[index.as_usize()] = Some(validators.len());
             validators.push(Arc::new(Validator { index, member, connection }));

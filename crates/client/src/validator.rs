@@ -122,7 +122,11 @@ impl Validator {
     pub async fn balance(&self, query: BalanceQuery) -> Result<BalanceAnswer, ReadError> {
         let connection = &self.connection;
         let message = connection
-            .call(connection.stub()?.get_balance(connection.request(query.into())))
+            .call(
+                connection
+                    .stub()?
+                    .get_balance(connection.request_as(&[query.wallet], query.into())),
+            )
             .await?;
         let answer = BalanceAnswer::decode(&query, message)?;
         let height = answer.balance.height;
@@ -140,8 +144,10 @@ impl Validator {
     /// Who it says controls a wallet.
     pub async fn settings(&self, query: SettingsQuery) -> Result<SettingsAnswer, ReadError> {
         let connection = &self.connection;
+        let issuer = connection.network.committee().currency(query.currency).map(|it| it.issuer);
+        let readers = [query.wallet, issuer.unwrap_or(query.wallet)];
         let message = connection
-            .call(connection.stub()?.get_settings(connection.request(query.into())))
+            .call(connection.stub()?.get_settings(connection.request_as(&readers, query.into())))
             .await?;
         let answer = SettingsAnswer::decode(&query, message)?;
         let height = answer.settings.height;
@@ -154,8 +160,9 @@ impl Validator {
     /// A page of its log.
     pub async fn log(&self, query: LogQuery) -> Result<Vec<LogRecord>, ReadError> {
         let connection = &self.connection;
-        let page =
-            connection.call(connection.stub()?.get_log(connection.request(query.into()))).await?;
+        let page = connection
+            .call(connection.stub()?.get_log(connection.request_as(&[], query.into())))
+            .await?;
         check_length(page.records.len(), query.limit)?;
         self.check_log(page.try_into()?, query.from, query.proofs).await
     }
@@ -183,7 +190,11 @@ impl Validator {
     pub async fn statement(&self, query: StatementQuery) -> Result<StatementPage, ReadError> {
         let connection = &self.connection;
         let message = connection
-            .call(connection.stub()?.get_statement(connection.request(query.into())))
+            .call(
+                connection
+                    .stub()?
+                    .get_statement(connection.request_as(&[query.wallet], query.into())),
+            )
             .await?;
         let mut page = StatementPage::try_from(message)?;
         check_length(page.records.len(), query.limit)?;
@@ -208,7 +219,7 @@ impl Validator {
     /// Committed blocks from `from` on, for an auditor. Nothing in them is verified here.
     pub async fn blocks(&self, from: Height) -> Result<BlockPage, ReadError> {
         let connection = &self.connection;
-        let request = connection.request(proto::GetBlocksRequest { from_height: from.0 });
+        let request = connection.request_as(&[], proto::GetBlocksRequest { from_height: from.0 });
         let mut stub = connection.stub()?.max_decoding_message_size(MAX_BLOCK_PAGE_BYTES);
         Ok(connection.call(stub.get_blocks(request)).await?.try_into()?)
     }
@@ -217,7 +228,7 @@ impl Validator {
     pub async fn batches(&self, digests: &[BatchDigest]) -> Result<Vec<Batch>, ReadError> {
         let connection = &self.connection;
         Ok(connection
-            .call(connection.stub()?.get_batches(connection.request(digests.into())))
+            .call(connection.stub()?.get_batches(connection.request_as(&[], digests.into())))
             .await?
             .try_into()?)
     }
@@ -225,7 +236,8 @@ impl Validator {
     /// Pages for [`Self::check_log`].
     pub(crate) async fn open_log(&self, from: Position, proofs: bool) -> Result<Pages, ReadError> {
         let connection = &self.connection;
-        let request = connection.request(proto::FollowLogRequest { from_position: from.0, proofs });
+        let request =
+            connection.request_as(&[], proto::FollowLogRequest { from_position: from.0, proofs });
         connection.call(connection.stub()?.follow_log(request)).await
     }
 

@@ -83,6 +83,14 @@ impl Ledger {
         self.balance(*wallet, currency, self.head.height)?.1
     }
 
+    /// Whether this is the wallet's signing key or its recovery key, after the last final block.
+    pub fn is_present_key(&self, signer: tidewater_protocol::Signatory) -> bool {
+        match self.control_of(&signer.wallet, self.head().height) {
+            Some(it) => it.signing_key == signer.key || it.recovery_key == Some(signer.key),
+            None => signer.wallet == signer.key,
+        }
+    }
+
     /// The wallet's settings after the block at `height`, if that is final and recent.
     pub fn settings(
         &self,

@@ -12,8 +12,8 @@ use tidewater_api::{
     Unavailable, async_trait,
 };
 use tidewater_protocol::{
-    Batch, BatchDigest, EpochShare, Epochs, Genesis, Governance, Height, LatestGovernance,
-    LatestHeight, Position, Statement, Transfer, TransferId, Uptime,
+    Batch, BatchDigest, Committee, EpochShare, Epochs, Genesis, Governance, Height,
+    LatestGovernance, LatestHeight, Position, Signatory, Statement, Transfer, TransferId, Uptime,
 };
 use tidewater_replica::{self as replica, Entry, ReadError, Reader, UnprovenEntry};
 use tidewater_validator::Input;
@@ -73,6 +73,23 @@ impl Backend for NodeBackend {
         ids: Vec<TransferId>,
     ) -> Result<Vec<TransferId>, Unavailable> {
         self.read(caller, move |reader, _| Ok(reader.unlogged(ids))).await
+    }
+
+    fn committee(&self) -> Arc<Committee> {
+        self.0.seat().committee.clone()
+    }
+
+    async fn is_present_key(
+        &self,
+        caller: &Caller,
+        signer: Signatory,
+    ) -> Result<bool, Unavailable> {
+        let look = || self.read(caller, move |reader, _| Ok(reader.is_present_key(signer)));
+        if look().await? {
+            return Ok(true);
+        }
+        self.confirm_current(self.now()).await?;
+        look().await
     }
 
     fn epochs(&self) -> Epochs {

@@ -36,6 +36,7 @@ mod opening_balances;
 mod order;
 mod outcome;
 mod parameters;
+mod pass;
 mod peer_picker;
 mod receipt;
 mod reference;
@@ -76,6 +77,7 @@ pub use opening_balances::{OpeningBalance, OpeningBalances, OpeningBalancesError
 pub use order::Order;
 pub use outcome::{Outcome, Rejection};
 pub use parameters::{CAP_BYTES_PER_TRANSFER, Parameters};
+pub use pass::{Pass, PassError, Scope};
 pub use peer_picker::PeerPicker;
 pub use receipt::{
     Basis, BlockResults, CertifiedResults, Inclusion, LogEntry, Receipt, ReceiptError, ResultsVote,

@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 use crate::{Transfer, TransferError, TransferOrder, WalletId, codec};
 
 impl WalletId {
+    /// An id that no account can have. Its balance is public, and shows the ledger's height and time.
+    pub const NOBODY: Self = Self([0; 32]);
+
     /// Whether this is a point of small order, for which anyone can sign.
     pub fn is_weak(&self) -> bool {
         let mut y = self.0;

@@ -70,13 +70,14 @@ def claim_ports() -> socket.socket:
 
 
 @pytest.fixture
-def localnet() -> Iterator[Localnet]:
+def localnet(request: pytest.FixtureRequest) -> Iterator[Localnet]:
     assert BINARY.exists(), "these tests need `cargo build` first"
     # Inside the workspace, so that the guide's `cargo run` finds it.
     folder = Path(tempfile.mkdtemp(prefix="localnet-", dir=ROOT / "target"))
     claim = claim_ports()
     port = claim.getsockname()[1]
     command = [str(BINARY), "--json", "localnet", f"--first-port={port}"]
+    command += getattr(request, "param", "").split()
     with claim, subprocess.Popen(command, cwd=folder, stdout=subprocess.PIPE) as process:
         try:
             assert process.stdout

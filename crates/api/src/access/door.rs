@@ -21,6 +21,7 @@ use super::pacing::paced;
 use super::{Call, Gate, Holding};
 use crate::connections::Connection;
 use crate::error::CallError;
+use crate::permission::{Openness, Permission};
 use crate::service::Service;
 use crate::{Backend, grpc, http, oversized};
 
@@ -31,13 +32,14 @@ const MAX_ERROR_BYTES: usize = 1 << 10;
 
 pub(crate) struct Door {
     pub gate: Gate,
+    openness: Openness,
     backend: Arc<dyn Backend>,
     routes: Router,
 }
 
 impl Door {
-    pub fn new(gate: Gate, backend: Arc<dyn Backend>) -> Self {
-        Self { gate, backend, routes: http::routes().merge(grpc::routes()) }
+    pub fn new(gate: Gate, openness: Openness, backend: Arc<dyn Backend>) -> Self {
+        Self { gate, openness, backend, routes: http::routes().merge(grpc::routes()) }
     }
 
     /// Begins the call, or gives the answer that turns it away. Either way the connection pays.
@@ -77,7 +79,8 @@ impl Door {
     ) -> Response {
         call.overhead_paid().await;
         call.charge_overhead(1.0);
-        head.extensions.insert(Service::new(self.backend.clone(), call.clone()));
+        let permission = Permission::shown_in(&head.headers, self.openness);
+        head.extensions.insert(Service::new(self.backend.clone(), call.clone(), permission));
         let is_grpc = grpc::is_routed_here(head.uri.path());
         let kept = Kept::by_encoder_of(head.uri.path());
         let body = paced(body, call.clone(), is_grpc);

@@ -12,7 +12,8 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::http::header::CONTENT_TYPE;
 use axum::{Router, routing};
 use bytes::Bytes;
-use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use tidewater_protocol::Pass;
+use utoipa::openapi::security::{ApiKey, ApiKeyValue, Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -27,7 +28,7 @@ use crate::error::CallError;
                        bytes are hexadecimal, amounts are strings of minor units, and times are \
                        microseconds since the Unix epoch.",
     ),
-    security((), ("credential" = [])),
+    security((), ("credential" = []), ("pass" = [])),
 )]
 struct Header;
 
@@ -47,7 +48,9 @@ fn declared() -> (Router, utoipa::openapi::OpenApi) {
             .routes(routes!(handovers::handovers))
             .split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-    document.components.get_or_insert_default().add_security_scheme("credential", bearer);
+    let pass = SecurityScheme::ApiKey(ApiKey::Header(ApiKeyValue::new(Pass::HEADER)));
+    let components = document.components.get_or_insert_default();
+    components.add_security_schemes_from_iter([("credential", bearer), ("pass", pass)]);
     (router, document)
 }
 

@@ -229,11 +229,11 @@ pub(super) async fn follow(
     options: InQuery<FollowOptions>,
 ) -> Result<Response, CallError> {
     let FollowOptions { from, proofs } = options?.0;
-    let body =
-        Body::from_stream(service.clone().follow(Position(from), proofs).and_then(move |page| {
-            let service = service.clone();
-            async move { service.write_records(page, lines).await }
-        }));
+    let pages = service.clone().follow(Position(from), proofs).await?;
+    let body = Body::from_stream(pages.and_then(move |page| {
+        let service = service.clone();
+        async move { service.write_records(page, lines).await }
+    }));
     Ok(([(CONTENT_TYPE, "application/x-ndjson")], body).into_response())
 }
 

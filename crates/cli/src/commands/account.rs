@@ -6,7 +6,7 @@ use std::time::Duration;
 use clap::Args;
 use serde_json::json;
 use tidewater_client::{AccountStatement, Checkpoint, Client, StatementLine};
-use tidewater_protocol::{Currency, Height, Timestamp, WalletId};
+use tidewater_protocol::{Currency, Height, Timestamp};
 
 use super::terms;
 use crate::connection::Connection;
@@ -15,9 +15,9 @@ use crate::{describe, wallet_file};
 
 #[derive(Args)]
 pub struct Account {
-    /// An address, or a key file.
-    #[arg(value_parser = wallet_file::parse_wallet)]
-    pub wallet: WalletId,
+    /// Its key file. With --pass, its address is enough.
+    #[arg(value_parser = wallet_file::parse_named)]
+    pub wallet: wallet_file::Named,
     /// An ISO 4217 code.
     #[arg(long, default_value = "USD")]
     pub currency: Currency,
@@ -29,12 +29,13 @@ impl Account {
     pub async fn client(&self) -> anyhow::Result<Client> {
         let client = self.connection.client().await?;
         terms::rules(&client, self.currency)?;
+        self.wallet.open_to(&client);
         Ok(client)
     }
 
     pub async fn show_balance(self, output: Output) -> anyhow::Result<Ending> {
         let client = self.client().await?;
-        let proof = client.confirmed_balance(self.wallet, self.currency).await?;
+        let proof = client.confirmed_balance(self.wallet.id, self.currency).await?;
         let (balance, signers) = (proof.statement, proof.signers.len());
         let amount = describe::amount(&client.network().committee(), self.currency, balance.amount);
         let text = format!("{amount} at block {}, signed by {signers} validators", balance.height);
@@ -62,7 +63,7 @@ impl Statement {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
         let (client, Account { wallet, currency, .. }) =
             (self.account.client().await?, self.account);
-        let statement = client.statement(wallet, currency, self.since, self.until).await?;
+        let statement = client.statement(wallet.id, currency, self.since, self.until).await?;
         if self.csv {
             io::stdout().write_all(statement.to_csv().as_bytes())?;
             return Ok(Ending::Success);
@@ -116,12 +117,12 @@ impl Follow {
             (self.account.client().await?, self.account);
         let start = match self.after {
             Some(checkpoint) => checkpoint,
-            None => client.confirmed_balance(wallet, currency).await?.statement.into(),
+            None => client.confirmed_balance(wallet.id, currency).await?.statement.into(),
         };
         output.say(format!("checkpoint {}:{}", start.height, start.count))?;
-        let mut follower = client.follow_wallet(wallet, currency, start).await?;
+        let mut follower = client.follow_wallet(wallet.id, currency, start).await?;
         loop {
-            let (records, latest) = follower.next().await;
+            let (records, latest) = follower.try_next().await?;
             let since = records.first().map_or(latest.timestamp, |record| record.timestamp);
             let period = since..latest.timestamp + Duration::from_micros(1);
             let news =

@@ -5,6 +5,7 @@ pub mod audit;
 pub mod credential;
 pub mod evidence;
 pub mod node;
+pub mod pass;
 pub mod pay;
 pub mod payment;
 pub mod read;

@@ -104,7 +104,8 @@ impl Draft {
 
 fn parse_leg([from, to, amount, code]: &[String; 4], client: &Client) -> anyhow::Result<Leg> {
     let wallet = |text: &str| {
-        wallet_file::parse_wallet(text).map_err(|why| anyhow::anyhow!("{text}: {why}"))
+        let named = wallet_file::parse_named(text).inspect(|wallet| wallet.open_to(client));
+        named.map(|wallet| wallet.id).map_err(|why| anyhow::anyhow!("{text}: {why}"))
     };
     let currency = code.parse()?;
     let amount = terms::parse_amount(client, currency, amount)?;

@@ -33,7 +33,7 @@ impl Log {
         let mut shown = 0;
         while self.follow || shown < self.limit {
             let records = match &mut follower {
-                Some(follower) => follower.next().await,
+                Some(follower) => follower.try_next().await?,
                 None => client.log(Position(self.from) + shown as u64, self.limit - shown).await?,
             };
             if records.is_empty() {

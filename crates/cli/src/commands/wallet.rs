@@ -87,7 +87,7 @@ fn show(file: &KeyFile, output: Output) -> anyhow::Result<Ending> {
 
 async fn settings(account: Account, output: Output) -> anyhow::Result<Ending> {
     let client = account.client().await?;
-    let proof = client.confirmed_settings(account.wallet, account.currency).await?;
+    let proof = client.confirmed_settings(account.wallet.id, account.currency).await?;
     let (it, committee) = (proof.statement, &client.network().committee());
     let no_recovery = "none, so a theft would be for good: see `tidewater wallet recovery-key`";
     let rows = [
@@ -139,6 +139,7 @@ async fn change(
     setting: Setting,
     new: Option<&KeyFile>,
 ) -> anyhow::Result<Verdict> {
+    client.read_as(owner.wallet, &owner.key);
     let order = client.change(owner.signatory(), currency, setting).await?;
     let keys: Vec<_> = [owner].into_iter().chain(new).map(|file| &file.key).collect();
     terms::settle(client, genesis, None, &order, |transfer| terms::sign(transfer, &keys)).await
@@ -176,6 +177,7 @@ impl Subject {
         let (client, issuer) = (connection.client().await?, wallet_file::read(&key)?);
         let is_issuer = terms::rules(&client, currency)?.issuer == issuer.wallet;
         ensure!(is_issuer, "{} is not a key of the issuer of {currency}", key.display());
+        client.read_as(issuer.wallet, &issuer.key);
         let order = client.freeze(issuer.signatory(), self.wallet, currency, frozen).await?;
         let sign = |transfer: &_| terms::sign(transfer, &[&issuer.key]);
         let verdict = terms::settle(&client, connection.genesis(), None, &order, sign).await?;
@@ -229,6 +231,7 @@ impl Open {
         if verdict.ending() != Ending::Success {
             return failed(verdict);
         }
+        client.read_as(owner.wallet, &owner.key);
         // If one is named, its file may be in a safe by now. A new file would recover nothing.
         let named = client.confirmed_settings(owner.wallet, currency).await?.statement.recovery_key;
         let recovery_key = if let Some(named) = named {

@@ -34,12 +34,13 @@ pub fn open_or_create(
     folder: &Path,
     validators: Option<u16>,
     first_port: u16,
+    is_private: bool,
 ) -> anyhow::Result<Genesis> {
     let (path, name) = (Network::genesis_path(folder), folder.display());
     if !path.exists() {
         let is_empty = folder.read_dir().map_or(true, |mut entries| entries.next().is_none());
         ensure!(is_empty, "{name} is not empty and holds no network; choose another --dir");
-        return create(folder, validators.unwrap_or(DEFAULT_VALIDATORS), first_port);
+        return create(folder, validators.unwrap_or(DEFAULT_VALIDATORS), first_port, is_private);
     }
     let genesis = Genesis::from_json(&files::read(&path)?)?;
     let size = genesis.validators.len();
@@ -58,7 +59,12 @@ pub fn lock(folder: &Path) -> anyhow::Result<File> {
     Ok(file)
 }
 
-fn create(folder: &Path, validators: u16, first_port: u16) -> anyhow::Result<Genesis> {
+fn create(
+    folder: &Path,
+    validators: u16,
+    first_port: u16,
+    is_private: bool,
+) -> anyhow::Result<Genesis> {
     let sites = sites(validators, first_port)?;
     let mut balances = Vec::new();
     for (name, holdings) in WALLETS {
@@ -75,7 +81,7 @@ fn create(folder: &Path, validators: u16, first_port: u16) -> anyhow::Result<Gen
         currencies.push(CurrencyRules { currency, issuer, exponent: 2, recovery_key, reserve });
     }
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let network = Network::new(NetworkPlan {
+    let mut network = Network::new(NetworkPlan {
         name: "localnet".into(),
         seed: rand::random(),
         parameters: Parameters::for_machines(sites.len(), cores as f64 / sites.len() as f64),
@@ -83,6 +89,7 @@ fn create(folder: &Path, validators: u16, first_port: u16) -> anyhow::Result<Gen
         opening_balances: OpeningBalances::new(balances)?,
         sites,
     });
+    network.configs.iter_mut().for_each(|it| it.api.open_reads = is_private.then_some(false));
     network.write(folder)?;
     Ok(network.genesis)
 }

@@ -39,6 +39,9 @@ pub struct Localnet {
     /// A new network takes the free ports from this one up.
     #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..))]
     first_port: u16,
+    /// In a new network, reading takes a key or a pass, as it does in a real one.
+    #[arg(long)]
+    private: bool,
 }
 
 impl Localnet {
@@ -46,7 +49,8 @@ impl Localnet {
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;
         upgrade::refuse_too_old(&self.dir)?;
-        let genesis = folder::open_or_create(&self.dir, self.validators, self.first_port)?;
+        let genesis =
+            folder::open_or_create(&self.dir, self.validators, self.first_port, self.private)?;
         let _lock = folder::lock(&self.dir)?;
         upgrade::run(&self.dir, output)?;
         let size = genesis.validators.len();
@@ -104,6 +108,7 @@ impl Localnet {
 
         let read = |name| wallet_file::read(&wallet_path(&self.dir, name));
         let (alice, to) = (read("alice")?, read("bob")?.wallet);
+        client.read_as(alice.wallet, &alice.key);
         let leg = Leg { from: alice.wallet, to, currency: Currency::USD, amount: FIRST_AMOUNT };
         let mut order =
             client.order_for(vec![alice.signatory()], Action::Pay { legs: vec![leg] }).await;

@@ -107,7 +107,11 @@ impl Folder {
 
     /// Starts the local network of this folder, and waits for its welcome.
     pub fn localnet(&self, validators: usize) -> Localnet {
-        let arguments = format!("--json localnet --validators {validators}");
+        self.localnet_with(&format!("--validators {validators}"))
+    }
+
+    pub fn localnet_with(&self, options: &str) -> Localnet {
+        let arguments = format!("--json localnet {options}");
         let mut command = self.command(&format!("{arguments} --first-port {}", free_ports()));
         let mut process = Process(command.stdout(Stdio::piped()).spawn().unwrap());
         let line = BufReader::new(process.0.stdout.take().unwrap()).lines().next();

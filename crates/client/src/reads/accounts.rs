@@ -40,7 +40,7 @@ impl Client {
     ) -> Result<Verified<Confirmed<Balance>>, ReadError> {
         self.currency(currency).await?;
         let read = |roster: Arc<Roster>| async move {
-            let height = Some(self.present_height(&roster, wallet, currency).await?);
+            let height = Some(self.present_height(&roster, currency).await?);
             let query =
                 BalanceQuery { height, signed: true, ..BalanceQuery::latest(wallet, currency) };
             confirm_balance(&roster, query).await
@@ -57,7 +57,7 @@ impl Client {
     ) -> Result<Verified<Confirmed<Settings>>, ReadError> {
         self.currency(currency).await?;
         let read = |roster: Arc<Roster>| async move {
-            let height = Some(self.present_height(&roster, wallet, currency).await?);
+            let height = Some(self.present_height(&roster, currency).await?);
             let query = SettingsQuery { wallet, currency, height, signed: true };
             let proof = confirm(&roster, |validator| async move {
                 with_retries(|| validator.settings(query)).await.map(|it| (it.settings, it.share))
@@ -75,10 +75,9 @@ impl Client {
     async fn present_height(
         &self,
         roster: &Roster,
-        wallet: WalletId,
         currency: Currency,
     ) -> Result<Height, ReadError> {
-        let query = BalanceQuery::latest(wallet, currency);
+        let query = BalanceQuery::latest(WalletId::NOBODY, currency);
         let mut read = HedgedRead::new(&roster.validators, |it| height_at(it, query));
         let one_honest = roster.committee.one_honest();
         let enough = roster.committee.quorum().min(roster.validators.len()).max(one_honest);
@@ -127,9 +126,12 @@ where
     let mut read = HedgedRead::new(&roster.validators, ask);
     let mut tallies = HashMap::<S, Tally<S>>::new();
     let mut missing = committee.one_honest();
-    while let Ok((statement, Some(EpochShare { epoch, share }))) = read.next(missing).await
-        && epoch == committee.epoch()
-    {
+    loop {
+        let (statement, share) = match read.next(missing).await {
+            Ok((statement, Some(it))) if it.epoch == committee.epoch() => (statement, it.share),
+            Err(forbidden @ ReadError::Forbidden(_)) => return Err(forbidden),
+            _ => return Err(ReadError::Unconfirmed),
+        };
         let tally = tallies.entry(statement).or_insert(Tally::new(statement));
         tally.add(share);
         if let Some(proof) = confirmed(tally, committee) {
@@ -137,7 +139,6 @@ where
         }
         missing = missing.min(committee.one_honest() - tally.signers().len());
     }
-    Err(ReadError::Unconfirmed)
 }
 
 fn check_age(signed: Timestamp) -> Result<(), ReadError> {

@@ -8,6 +8,7 @@ use futures_util::stream::{self, BoxStream};
 use tidewater_protocol::{Position, Timestamp};
 use tidewater_rpc::LogRecord;
 
+use crate::error::Denials;
 use crate::validator::Pages;
 use crate::{Client, ReadError, Validator};
 
@@ -27,7 +28,7 @@ const LEAST_SPAN_S: u32 = 2;
 pub struct Follower {
     position: Position,
     /// A stream keeps its place if the caller stops waiting in the middle of a page.
-    pages: BoxStream<'static, Vec<LogRecord>>,
+    pages: BoxStream<'static, Result<Vec<LogRecord>, ReadError>>,
 }
 
 impl Follower {
@@ -44,9 +45,19 @@ impl Follower {
 
     /// Waits, for as long as it takes, for the next records.
     pub async fn next(&mut self) -> Vec<LogRecord> {
-        let records = self.pages.next().await.expect("it has no end");
+        loop {
+            match self.try_next().await {
+                Ok(records) => return records,
+                Err(error) => super::wait_for_a_pass(&error).await,
+            }
+        }
+    }
+
+    /// The same, but it gives [`ReadError::Forbidden`] in place of waiting for a valid pass.
+    pub async fn try_next(&mut self) -> Result<Vec<LogRecord>, ReadError> {
+        let records = self.pages.next().await.expect("it has no end")?;
         self.position = self.position + records.len() as u64;
-        records
+        Ok(records)
     }
 }
 
@@ -64,17 +75,29 @@ struct Source {
 }
 
 impl Reader {
-    async fn next(&mut self) -> Vec<LogRecord> {
+    async fn next(&mut self) -> Result<Vec<LogRecord>, ReadError> {
         loop {
-            match self.next_page().await {
-                Ok(records) if !records.is_empty() => {
-                    self.position = self.position + records.len() as u64;
-                    return records;
+            let size = self.client.directory().roster().validators.len();
+            let (mut denials, mut verdict) = (Denials::default(), Ok(()));
+            for _ in 0..size {
+                match self.next_page().await {
+                    Ok(records) if records.is_empty() => {}
+                    Ok(records) => {
+                        self.position = self.position + records.len() as u64;
+                        return Ok(records);
+                    }
+                    Err(error) => {
+                        tracing::debug!(%error, "following another validator");
+                        verdict = verdict.and(denials.add(&error, size));
+                    }
                 }
-                ending => tracing::debug!(?ending, "following another validator"),
+                self.source = None;
+                tokio::time::sleep(RETRY_DELAY).await;
             }
-            self.source = None;
-            tokio::time::sleep(RETRY_DELAY).await;
+            // A validator that knows the client's token needs no pass, and may just have no news.
+            if self.client.directory().config.endpoints.iter().all(|it| it.token.is_none()) {
+                verdict?;
+            }
         }
     }
 

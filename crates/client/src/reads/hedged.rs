@@ -9,6 +9,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout_at};
 
+use crate::error::Denials;
 use crate::{ReadError, Validator};
 
 /// Each time that a read has lasted this long, twice as many validators are asked. No answer puts
@@ -23,6 +24,8 @@ pub(super) struct HedgedRead<'a, Ask, Asking> {
     spare: usize,
     widen_at: Instant,
     last_error: ReadError,
+    denials: Denials,
+    size: usize,
 }
 
 impl<'a, Ask, Asking, T> HedgedRead<'a, Ask, Asking>
@@ -33,7 +36,16 @@ where
     pub fn new(validators: &'a [Arc<Validator>], ask: Ask) -> Self {
         let (unasked, asking) = (validators.iter(), FuturesUnordered::new());
         let widen_at = Instant::now() + HEDGE_DELAY;
-        Self { unasked, ask, asking, spare: 0, widen_at, last_error: ReadError::Unconfirmed }
+        Self {
+            unasked,
+            ask,
+            asking,
+            spare: 0,
+            widen_at,
+            last_error: ReadError::Unconfirmed,
+            denials: Denials::default(),
+            size: validators.len(),
+        }
     }
 
     /// The next answer, of `wanted` that the caller still needs. When nobody
@@ -49,7 +61,10 @@ where
             self.asking.extend(more.map(|validator| (self.ask)(validator)));
             match timeout_at(self.widen_at, self.asking.next()).await {
                 Ok(Some(Ok(answer))) => return Ok(answer),
-                Ok(Some(Err(error))) => self.last_error = error,
+                Ok(Some(Err(_))) if matches!(self.last_error, ReadError::Forbidden(_)) => {}
+                Ok(Some(Err(error))) => {
+                    self.last_error = self.denials.add(&error, self.size).err().unwrap_or(error);
+                }
                 Ok(None) => return Err(self.last_error.clone()),
                 Err(_) => {}
             }

@@ -154,8 +154,19 @@ impl WalletFollower {
     /// the balance after the last: to resume later, save that as a [`Checkpoint`].
     pub async fn next(&mut self) -> (Vec<LogRecord>, Balance) {
         loop {
+            match self.try_next().await {
+                Ok(news) => return news,
+                Err(error) => super::wait_for_a_pass(&error).await,
+            }
+        }
+    }
+
+    /// The same, but it gives [`ReadError::Forbidden`] in place of waiting for a valid pass.
+    pub async fn try_next(&mut self) -> Result<(Vec<LogRecord>, Balance), ReadError> {
+        loop {
             match self.poll().await {
-                Ok(Some(news)) => return news,
+                Ok(Some(news)) => return Ok(news),
+                Err(forbidden @ ReadError::Forbidden(_)) => return Err(forbidden),
                 Ok(None) => {}
                 Err(error) => tracing::debug!(%error, "cannot follow the wallet just now"),
             }

@@ -96,6 +96,12 @@ impl Client {
     }
 }
 
+/// A follower that cannot report an error goes on once its client has been given a valid pass.
+async fn wait_for_a_pass(error: &ReadError) {
+    tracing::warn!(%error, "the validators refuse to be followed");
+    tokio::time::sleep(crate::connection::CONNECT_TIMEOUT).await;
+}
+
 async fn read_log(roster: Arc<Roster>, query: LogQuery) -> Result<Vec<LogRecord>, ReadError> {
     let mut read = HedgedRead::new(&roster.validators, |validator| async move {
         Ok((validator.connection.is_detour().await?, validator.log(query).await?))

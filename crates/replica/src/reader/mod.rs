@@ -152,6 +152,11 @@ impl Reader {
         transfers.into_iter().map(screen).collect()
     }
 
+    /// Whether this is the wallet's signing key or its recovery key, at the head.
+    pub fn is_present_key(&self, signer: tidewater_protocol::Signatory) -> bool {
+        self.shared.ledger.read().is_present_key(signer)
+    }
+
     /// A wallet's settings at the head, or at a height in the last few seconds before it (E11).
     pub fn settings(
         &self,

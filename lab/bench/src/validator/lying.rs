@@ -11,8 +11,8 @@ use tidewater_api::{
     Unavailable, async_trait,
 };
 use tidewater_protocol::{
-    Batch, BatchDigest, EpochShare, Epochs, Genesis, Governance, Height, LatestGovernance,
-    Position, Transfer, TransferId, Uptime,
+    Batch, BatchDigest, Committee, EpochShare, Epochs, Genesis, Governance, Height,
+    LatestGovernance, Position, Signatory, Transfer, TransferId, Uptime,
 };
 
 /// Stands between an honest backend and its clients.
@@ -44,6 +44,18 @@ impl LyingBackend {
 impl Backend for LyingBackend {
     fn genesis(&self) -> &Genesis {
         self.honest.genesis()
+    }
+
+    fn committee(&self) -> Arc<Committee> {
+        self.honest.committee()
+    }
+
+    async fn is_present_key(
+        &self,
+        caller: &Caller,
+        signer: Signatory,
+    ) -> Result<bool, Unavailable> {
+        self.honest.is_present_key(caller, signer).await
     }
 
     fn epochs(&self) -> Epochs {

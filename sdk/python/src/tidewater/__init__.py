@@ -12,6 +12,7 @@ from .endpoint import Endpoint
 from .epochs import Epochs
 from .errors import (
     Expired,
+    Forbidden,
     Forgery,
     InvalidProof,
     NeedsRenewal,
@@ -38,6 +39,7 @@ __all__ = [
     "Endpoint",
     "Epochs",
     "Expired",
+    "Forbidden",
     "Forgery",
     "Freeze",
     "Genesis",

@@ -9,6 +9,7 @@ from typing import TypeVar
 
 from ._address import canonical
 from ._codec import uint
+from ._passes import NOBODY
 from ._roster import Roster
 from .committee import Committee
 from .endpoint import Connection
@@ -30,7 +31,7 @@ class Accounts:
 
     def recent(self, kind: type[T], wallet: str, currency: str) -> T:
         wallet, currency = canonical(wallet), self.roster.currency(currency).code
-        latest = self.path(wallet, currency) + "balance"
+        latest = self.path(NOBODY, currency) + "balance"
         height = self.roster.in_newest_epoch(partial(self._present_height, latest))
         answer = self.confirm(kind, wallet, currency, height)
         # Validators that are cut off can still sign what was true long ago.
@@ -47,7 +48,7 @@ class Accounts:
     def _block_time_s(self) -> float:
         """Any balance shows the time of its block."""
         for it in self.roster.epochs.newest.currencies.values():
-            return self.recent(Balance, it.issuer, it.code).timestamp_us / 1e6
+            return self.recent(Balance, NOBODY, it.code).timestamp_us / 1e6
         raise Unavailable("the network has no currency")
 
     def confirm(self, kind: type[T], wallet: str, currency: str, height: int, more: str = "") -> T:

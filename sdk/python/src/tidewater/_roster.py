@@ -13,11 +13,12 @@ from typing import TypeVar
 from ._address import canonical
 from ._clock import LedgerClock
 from ._codec import Json, uint, untrusted
+from ._passes import Passes
 from .committee import Committee
 from .configuration import Currency
-from .endpoint import Connection, Endpoint, read_is_over
+from .endpoint import Connection, Denied, Endpoint, read_is_over
 from .epochs import Chain, Epochs
-from .errors import InvalidProof, TidewaterError, Unavailable
+from .errors import Forbidden, InvalidProof, TidewaterError, Unavailable
 from .proofs import Receipt, Record
 
 T = TypeVar("T")
@@ -49,6 +50,7 @@ class Roster:
             raise ValueError("list no member twice")
         self._seeds = [Connection(Endpoint("", url, authority=authority)) for url in seeds]
         self._lock, self._refreshing = threading.Lock(), threading.Lock()
+        self.passes = Passes(epochs)
         self.clock = LedgerClock()
         self._line: list[Connection] = []
         self._seated: Chain | None = None
@@ -84,6 +86,7 @@ class Roster:
         Raises `Unavailable` when nobody is left to ask.
         """
         unasked, failure = self.line(), "too few validators agree"
+        denials: list[Denied] = []
         asking: set[Future[T]] = set()
         spare, widen_at, is_over = 0, time.monotonic() + _PATIENCE_S, threading.Event()
         threads = ThreadPoolExecutor(len(unasked), initializer=partial(read_is_over.set, is_over))
@@ -98,12 +101,20 @@ class Roster:
                     try:
                         yield answer.result()
                         wanted = max(wanted - 1, 1)
+                    except Denied as denial:
+                        denials.append(denial)
                     except TidewaterError as error:
                         failure = str(error)
         finally:
             is_over.set()
             threads.shutdown(wait=False)
+        self.check_denials(denials)
         raise Unavailable(failure)
+
+    def check_denials(self, denials: list[Denied]) -> None:
+        """Raises `Forbidden` if they are so many that one is an honest validator's."""
+        if 3 * len(denials) >= len(self.line()):
+            raise Forbidden(str(denials[-1]))
 
     def in_newest_epoch(self, read: Callable[[Committee], T]) -> T:
         """Starts again if a newer epoch becomes known, since two epochs' shares do not add up."""
@@ -238,7 +249,11 @@ class Roster:
             endpoint = replace(given, member=member, url=url, authority=authority)
             former = [] if given.url else committee.former_urls(member, earlier)
             old = kept.get(endpoint)
-            return old if old and old.former_urls == former else Connection(endpoint, former)
+            return (
+                old
+                if old and old.former_urls == former
+                else Connection(endpoint, former, self.passes.covering)
+            )
 
         return [connect(member) for member in members]
 

@@ -3,11 +3,12 @@
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from datetime import datetime
 from functools import partial
 
 from ._accounts import Accounts
+from ._address import canonical
 from ._codec import sized, untrusted
 from ._history import History
 from ._pace import Pace
@@ -16,7 +17,7 @@ from ._submission import GROUP_SIZE, Submission
 from .actions import Action, Change, Freeze, Leg, Pay, RecoveryKey, Setting, SigningKey
 from .committee import Committee
 from .configuration import Currency
-from .endpoint import Connection, Endpoint
+from .endpoint import Connection, Denied, Endpoint
 from .epochs import Epochs
 from .errors import (
     Expired,
@@ -31,7 +32,7 @@ from .errors import (
 from .genesis import Genesis
 from .proofs import Balance, Receipt, Record, Settings, expired_statement
 from .statement import Statement, microseconds
-from .transfer import Order, Party, Transfer, deadline_s
+from .transfer import Order, Party, Signer, Transfer, deadline_s
 from .wallet import Wallet
 
 _GROUPS_AT_ONCE = 8
@@ -69,6 +70,18 @@ class Client:
         self._accounts = Accounts(self._roster)
         self._resolve_timeout_s = resolve_timeout_s
 
+    def read_as(self, signer: Signer, wallet: str | None = None) -> None:
+        """From now on, reads a wallet's data with its own signing key or recovery key.
+
+        Name the `wallet` if `signer` is neither a `Wallet` nor its wallet's first key.
+        """
+        own = signer.address if isinstance(signer, Wallet) else signer.key
+        self._roster.passes.add_signer(canonical(wallet or own), signer)
+
+    def show_pass(self, text: str) -> None:
+        """From now on, shows what `tidewater pass` printed with every read that it covers."""
+        self._roster.passes.add(text)
+
     def currency(self, code: str) -> Currency:
         """A currency of the newest epoch, for reading and writing its amounts."""
         return self._roster.currency(code)
@@ -104,6 +117,7 @@ class Client:
         `owner` holds the signing key or the recovery key. A wallet's first change locks a reserve
         in its account in `currency`.
         """
+        self.read_as(owner)
         now, signers = self.settings(owner.address, currency), [owner.party]
         sequence = now.recovery_sequence if owner.key == now.recovery_key else now.sequence
         if isinstance(setting, SigningKey | RecoveryKey):
@@ -112,6 +126,7 @@ class Client:
 
     def freeze(self, issuer: Wallet, wallet: str, currency: str, frozen: bool = True) -> Order:
         """An order by which a currency's issuer freezes or thaws an account."""
+        self.read_as(issuer)
         now = self.settings(wallet, currency)
         action = Freeze(now.wallet, currency, now.freeze_sequence, frozen)
         return self._order([issuer.party], action)
@@ -194,8 +209,9 @@ class Client:
         while True:
             # A validator that withholds looks like an idle network, so silence ends its turn too.
             self._roster.stay_current()
+            start, denials = position, list[Denied]()
             for connection in self._roster.line():
-                with suppress(TidewaterError), untrusted("stream"):
+                with _noting(denials), untrusted("stream"):
                     pace, began = Pace(self._accounts.now_s), time.monotonic()
                     for line in connection.lines(f"log/stream?from={position}&proofs=true"):
                         waited_s = time.monotonic() - began
@@ -211,6 +227,9 @@ class Client:
                         began = time.monotonic()
                 self.epochs.check_no_forgery()
                 time.sleep(_POLL_S)
+            # A validator that knows the client's token needs no pass, and may just have no news.
+            if position == start and not any(it.endpoint.token for it in self._roster.line()):
+                self._roster.check_denials(denials)
 
     def _order(self, signers: list[Party], action: Action) -> Order:
         return Order(
@@ -288,6 +307,17 @@ class Client:
         if record.transfer.id != id:
             raise InvalidProof("the answer is about another transfer")
         return member, record
+
+
+@contextmanager
+def _noting(denials: list[Denied]) -> Iterator[None]:
+    """Passes over a validator's failure, but keeps it if it is a denial."""
+    try:
+        yield
+    except Denied as denial:
+        denials.append(denial)
+    except TidewaterError:
+        pass
 
 
 def _unwrap(result: Receipt | NoReceipt) -> Receipt:

@@ -3,7 +3,7 @@
 import json
 import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from dataclasses import dataclass, field
@@ -56,11 +56,21 @@ class CallFailed(Unavailable):
         self.retry_after_s = retry_after_s
 
 
+class Denied(CallFailed):
+    """One validator wants a pass, or another one."""
+
+
 class Connection:
-    def __init__(self, endpoint: Endpoint, former_urls: Sequence[str] = ()) -> None:
-        """`former_urls` are tried, without the token, until the endpoint's own answers (K4)."""
+    def __init__(
+        self,
+        endpoint: Endpoint,
+        former_urls: Sequence[str] = (),
+        pass_for: Callable[[str], str | None] = lambda path: None,
+    ) -> None:
+        """`former_urls` are tried, without token or pass, until the endpoint's own answers (K4)."""
         self.endpoint, self.member = endpoint, endpoint.member
         self.former_urls = list(former_urls)
+        self._pass_for = pass_for
         self._has_moved = False
         # The former URL that answered last, and until when it is tried first.
         self._detour = ("", time.monotonic())
@@ -120,12 +130,15 @@ class Connection:
             raise CallFailed(f"{self.endpoint.url}: {error}") from error
 
     def _request(self, path: str, body: Json, timeout_s: float) -> urllib3.BaseHTTPResponse:
-        def at(url: str, token: str | None = None) -> urllib3.BaseHTTPResponse:
+        def at(
+            url: str, token: str | None = None, shown: str | None = None
+        ) -> urllib3.BaseHTTPResponse:
+            headers = {"authorization": token and f"Bearer {token}", "tidewater-pass": shown}
             return self._pool.request(
                 "GET" if body is None else "POST",
                 f"{url.rstrip('/')}/v1/{path}",
                 body=None if body is None else json.dumps(body),
-                headers={"authorization": f"Bearer {token}"} if token else {},
+                headers={name: value for name, value in headers.items() if value},
                 timeout=urllib3.Timeout(connect=_CONNECT_TIMEOUT_S, read=timeout_s),
                 redirect=False,
                 preload_content=False,
@@ -137,7 +150,7 @@ class Connection:
             with suppress(*_NO_CONNECTION):
                 return at(detour)
         try:
-            response = at(self.endpoint.url or "", self.endpoint.token)
+            response = at(self.endpoint.url or "", self.endpoint.token, self._pass_for(path))
         except (*_NO_CONNECTION, urllib3.exceptions.LocationValueError):
             for url in [] if self._has_moved else self.former_urls:
                 with suppress(*_NO_CONNECTION):
@@ -153,6 +166,8 @@ def _failure(problem: Json) -> CallFailed:
     """It keeps only a short text and a number, which are safe to handle on any thread."""
     message, wait_ms = problem["message"], problem.get("retry_after_ms")
     why = message[:_MAX_MESSAGE_CHARACTERS] if isinstance(message, str) else "a malformed error"
+    if problem.get("reason") == "forbidden":
+        return Denied(why)
     return CallFailed(why, wait_ms / 1000 if type(wait_ms) is int else None)
 
 

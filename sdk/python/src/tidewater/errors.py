@@ -32,6 +32,10 @@ class Unavailable(TidewaterError):
     """No validator, or too few, gave an answer that could be verified."""
 
 
+class Forbidden(TidewaterError):
+    """The read takes a pass, or another one. See `Client.read_as` and `Client.show_pass`."""
+
+
 class Forgery(TidewaterError):
     """Two valid handovers begin one epoch, so one is forged. The client believes nothing more."""
 

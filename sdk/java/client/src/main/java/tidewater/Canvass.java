@@ -27,12 +27,17 @@ final class Canvass<T> implements AutoCloseable {
   /** How many are asked beyond those that are wanted. */
   private int spare;
 
+  /** When so many more have wanted a pass, one of them is honest. */
+  private int denialsLacking;
+
+  private String denial;
   private int asking;
   private long widenAtNs = System.nanoTime() + PATIENCE_NS;
 
   Canvass(List<Connection> line, Executor threads, int wanted, Roster.Question<T> question) {
     this.unasked = new ArrayDeque<>(line);
     this.answers = new ExecutorCompletionService<>(threads);
+    this.denialsLacking = (line.size() + 2) / 3;
     this.wanted = wanted;
     this.question = question;
   }
@@ -60,7 +65,13 @@ final class Canvass<T> implements AutoCloseable {
         return value;
       } catch (ExecutionException error) {
         failure = error.getCause().getMessage();
+        if (error.getCause() instanceof UnavailableException it && it.isDenial) {
+          denial = --denialsLacking <= 0 ? failure : null;
+        }
       }
+    }
+    if (denial != null) {
+      throw new ForbiddenException(denial);
     }
     throw new UnavailableException(failure);
   }

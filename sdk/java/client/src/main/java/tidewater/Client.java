@@ -52,6 +52,16 @@ public final class Client implements AutoCloseable {
     return epochs;
   }
 
+  /** From now on, reads this wallet's data with its own signing key or recovery key. */
+  public void readAs(Wallet wallet) {
+    roster.passes.add(wallet);
+  }
+
+  /** From now on, shows what {@code tidewater pass} printed with every read that it covers. */
+  public void showPass(String text) {
+    roster.passes.add(text);
+  }
+
   /** A currency of the newest epoch. Throws IllegalArgumentException if it has no such currency. */
   public Currency currency(String code) throws InterruptedException {
     return reads.currency(code);
@@ -120,6 +130,7 @@ public final class Client implements AutoCloseable {
    * @param currency the account in which the wallet's first change locks a reserve
    */
   public Order change(Wallet owner, String currency, Setting setting) throws InterruptedException {
+    readAs(owner);
     Settings now = settings(owner.address(), currency);
     boolean isRecovery = now.recoveryKey().equals(Optional.of(owner.signer().publicKey()));
     long sequence = isRecovery ? now.recoverySequence() : now.sequence();
@@ -135,6 +146,7 @@ public final class Client implements AutoCloseable {
   /** An order by which a currency's issuer freezes or thaws an account. */
   public Order freeze(Wallet issuer, Address wallet, String currency, boolean frozen)
       throws InterruptedException {
+    readAs(issuer);
     long sequence = settings(wallet, currency).freezeSequence();
     return order(List.of(issuer.party()), new Action.Freeze(wallet, currency, sequence, frozen));
   }

@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.apache.hc.client5.http.ConnectTimeoutException;
@@ -70,8 +71,11 @@ final class Connection {
       ThreadLocal.withInitial(() -> new CountDownLatch(1));
 
   final Endpoint endpoint;
-  /** These are tried, without the token, until the endpoint's own URL answers (K4). */
+  /** These are tried, without token or pass, until the endpoint's own URL answers (K4). */
   final List<String> formerUrls;
+
+  /** Gives the pass for a path, or null. */
+  volatile UnaryOperator<String> passFor = path -> null;
 
   private final CloseableHttpClient http;
   private volatile boolean hasMoved;
@@ -173,7 +177,9 @@ final class Connection {
       // It may have moved by now.
     }
     try {
-      Reply reply = send(request(String.valueOf(endpoint.url()), endpoint.token(), path, body), wait);
+      var request = request(String.valueOf(endpoint.url()), endpoint.token(), path, body);
+      Optional.ofNullable(passFor.apply(path)).ifPresent(it -> request.setHeader("tidewater-pass", it));
+      Reply reply = send(request, wait);
       hasMoved = true;
       return reply;
     } catch (Unreachable published) {
@@ -248,7 +254,9 @@ final class Connection {
       JsonNode ms = answer.path("retry_after_ms");
       Duration retryAfter = ms.isNumber() ? Duration.ofMillis(Json.number(ms)) : null;
       String why = shortened(answer.path("message").asText());
-      throw new UnavailableException(endpoint + ": " + why, retryAfter);
+      var failure = new UnavailableException(endpoint + ": " + why, retryAfter);
+      failure.isDenial = answer.path("reason").asText().equals("forbidden");
+      throw failure;
     }
     return answer;
   }

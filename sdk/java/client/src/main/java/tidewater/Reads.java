@@ -107,7 +107,7 @@ final class Reads {
   }
 
   Balance balance(Address wallet, String currency) throws InterruptedException {
-    long height = presentHeight(wallet, currency);
+    long height = presentHeight(currency);
     return recent(balanceAt(wallet, currency, height, ""), Balance::time);
   }
 
@@ -120,7 +120,7 @@ final class Reads {
   /** Any balance shows the time of its block. */
   private Instant blockTime() throws InterruptedException {
     for (Currency currency : roster.epochs.newest().currencies().values()) {
-      return balance(currency.issuer(), currency.code()).time();
+      return balance(Passes.NOBODY, currency.code()).time();
     }
     throw new UnavailableException("the network has no currency");
   }
@@ -133,7 +133,7 @@ final class Reads {
   }
 
   Settings settings(Address wallet, String currency) throws InterruptedException {
-    long height = presentHeight(wallet, currency);
+    long height = presentHeight(currency);
     String path = account(wallet, currency) + "settings?height=" + height;
     Settings settings =
         confirm(path, height, it -> Settings.read(wallet, currency, it), Settings::statement);
@@ -161,8 +161,8 @@ final class Reads {
    * <p>An honest validator gives its latest balance only at such a height, which is not true of its
    * status. So f liars cannot move the (f+1)th lowest back, nor that of a quorum ahead.
    */
-  private long presentHeight(Address wallet, String currency) throws InterruptedException {
-    String latest = account(wallet, currency) + "balance";
+  private long presentHeight(String currency) throws InterruptedException {
+    String latest = account(Passes.NOBODY, currency) + "balance";
     return roster.inNewestEpoch(
         committee -> {
           int reachable = Math.min(committee.quorum(), roster.line().size());

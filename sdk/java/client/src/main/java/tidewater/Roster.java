@@ -20,6 +20,7 @@ final class Roster {
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(60);
 
   final Epochs epochs;
+  final Passes passes;
   final Executor threads;
   final Refresher refresher;
   final LedgerClock clock;
@@ -42,6 +43,7 @@ final class Roster {
       throw new IllegalArgumentException("list no member twice");
     }
     this.epochs = epochs;
+    this.passes = new Passes(epochs);
     this.options = options;
     this.threads = threads;
     this.clock = clock;
@@ -193,7 +195,12 @@ final class Roster {
     return line.stream()
         .filter(it -> it.endpoint.equals(endpoint) && it.formerUrls.equals(former))
         .findAny()
-        .orElseGet(() -> new Connection(endpoint, former));
+        .orElseGet(
+            () -> {
+              var connection = new Connection(endpoint, former);
+              connection.passFor = passes::covering;
+              return connection;
+            });
   }
 
   private static URI parse(String published) {

@@ -7,6 +7,9 @@ public final class UnavailableException extends TidewaterException {
   /** How long one validator asked to be left alone, or null if it did not. */
   final Duration retryAfter;
 
+  /** Whether one validator wants a pass, or another one. */
+  boolean isDenial;
+
   UnavailableException(String message) {
     this(message, null);
   }

@@ -25,10 +25,12 @@ public final class Localnet implements AutoCloseable {
   private final List<Client> clients = new ArrayList<>();
   private int amendments;
 
-  public Localnet(Path folder) throws IOException {
+  public Localnet(Path folder, String... options) throws IOException {
     this.folder = folder;
     String port = "--first-port=" + claim.getLocalPort();
-    process = tidewater("--json", "localnet", port).start();
+    ProcessBuilder command = tidewater("--json", "localnet", port);
+    command.command().addAll(List.of(options));
+    process = command.start();
     var welcome = Json.MAPPER.readTree(process.inputReader().readLine());
     for (var validator : welcome.get("validators")) {
       validators.add(ProcessHandle.of(validator.get("process").asLong()).orElseThrow());

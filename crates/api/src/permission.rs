@@ -1,0 +1,154 @@
+//! Who may read what.
+//!
+//! Anybody may submit, ask about an id, and read what verifying an answer takes. A wallet's data
+//! takes its own [`Pass`] or a member's, and the log takes a member's.
+
+use std::net::IpAddr;
+use std::sync::OnceLock;
+use std::time::SystemTime;
+
+use axum::http::{HeaderMap, Uri};
+use tidewater_protocol::{
+    Configuration, Currency, Pass, PublicKey, Scope, Signatory, Timestamp, WalletId,
+};
+
+use crate::error::CallError;
+use crate::{ApiConfig, Backend, Caller};
+
+/// What a call would reveal.
+#[derive(Clone, Copy)]
+pub(crate) enum Subject {
+    /// Records, blocks or batches of all wallets.
+    Log,
+    /// A wallet's balances or movements.
+    Money(WalletId),
+    /// A wallet's keys, and whether this account is frozen. Its issuer needs those to freeze it.
+    Settings(WalletId, Currency),
+}
+
+/// Why a read is not allowed.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub(crate) enum Denial {
+    #[error(
+        "this takes a pass: the wallet's for its own data, or a member's; see `tidewater pass`"
+    )]
+    NoPass,
+    #[error("the pass is damaged, or is for another network")]
+    Invalid,
+    #[error("the pass has expired; make a new one with `tidewater pass`")]
+    Expired,
+    #[error("the pass opens only one wallet, and this takes a member's")]
+    TooNarrow,
+    #[error("the key that signed the pass is not a present key of that wallet or of a member")]
+    WrongKey,
+}
+
+/// Whether a validator shows everything to everybody.
+#[derive(Clone, Copy)]
+pub(crate) enum Openness {
+    Set(bool),
+    /// A validator behind a proxy listens on loopback too, but then it publishes another address.
+    WhileAllMembersAreOnLoopback,
+}
+
+impl Openness {
+    pub fn of(config: &ApiConfig) -> Self {
+        match config.open_reads {
+            None if config.listen.ip().is_loopback() => Self::WhileAllMembersAreOnLoopback,
+            setting => Self::Set(setting.unwrap_or(false)),
+        }
+    }
+
+    fn holds(self, configuration: &Configuration) -> bool {
+        match self {
+            Self::Set(is_open) => is_open,
+            Self::WhileAllMembersAreOnLoopback => {
+                configuration.validators.iter().all(|member| is_on_loopback(&member.client_url))
+            }
+        }
+    }
+}
+
+fn is_on_loopback(url: &str) -> bool {
+    let url = url.parse::<Uri>().unwrap_or_default();
+    let host = url.host().unwrap_or_default().trim_matches(['[', ']']);
+    host == "localhost" || host.parse().is_ok_and(|address: IpAddr| address.is_loopback())
+}
+
+/// What one call has shown. A stream is judged again for each page, so it ends with its pass.
+pub(crate) struct Permission {
+    openness: Openness,
+    pass: Result<Pass, Denial>,
+    /// Checked once, when it is first needed.
+    signer: OnceLock<Option<PublicKey>>,
+}
+
+impl Permission {
+    pub fn shown_in(headers: &HeaderMap, openness: Openness) -> Self {
+        let pass = headers.get(Pass::HEADER).ok_or(Denial::NoPass).and_then(|header| {
+            header.to_str().ok().and_then(|text| text.parse().ok()).ok_or(Denial::Invalid)
+        });
+        Self { openness, pass, signer: OnceLock::new() }
+    }
+
+    pub async fn check(
+        &self,
+        subject: Subject,
+        backend: &dyn Backend,
+        caller: &Caller,
+    ) -> Result<(), CallError> {
+        // No account can have such an id. Clients read its balance to learn the ledger's time (K7).
+        let is_nobodys = matches!(subject, Subject::Money(wallet) if wallet.is_weak());
+        let committee = backend.committee();
+        if is_nobodys || caller.has_credential() || self.openness.holds(committee.configuration()) {
+            return Ok(());
+        }
+        let pass = self.pass?;
+        if pass.expiry() < Timestamp::from(SystemTime::now()) {
+            return Err(Denial::Expired.into());
+        }
+        let key = self.signer.get_or_init(|| pass.signer(committee.network()));
+        let key = key.ok_or(Denial::Invalid)?;
+        let is_right_key = match pass.scope() {
+            Scope::Ledger => (committee.configuration().validators.iter())
+                .any(|member| member.governance_key == key || member.link_key.0 == key.0),
+            Scope::Wallet(wallet) => {
+                let issues = |code| committee.currency(code).is_some_and(|it| it.issuer == wallet);
+                match subject {
+                    Subject::Money(owner) | Subject::Settings(owner, _) if owner == wallet => {}
+                    Subject::Settings(_, currency) if issues(currency) => {}
+                    _ => return Err(Denial::TooNarrow.into()),
+                }
+                backend.is_present_key(caller, Signatory { wallet, key }).await?
+            }
+        };
+        if is_right_key { Ok(()) } else { Err(Denial::WrongKey.into()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_testkit::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn reads_are_open_by_default_only_if_the_whole_network_is_on_loopback() {
+        for (listen, last_url, open_reads, is_open) in [
+            ("127.0.0.1:1", "http://localhost:2", None, true),
+            ("[::1]:1", "http://[::1]:2", None, true),
+            ("127.0.0.1:1", "http://127.0.0.1:2", Some(false), false),
+            ("127.0.0.1:1", "https://proxy.example.com", None, false),
+            ("127.0.0.1:1", "https://localhost.example.com", None, false),
+            ("127.0.0.1:1", "", None, false),
+            ("0.0.0.0:1", "http://127.0.0.1:2", None, false),
+            ("0.0.0.0:1", "https://bank.example.com", Some(true), true),
+        ] {
+            let mut configuration = TestNetwork::new(2).committee.configuration().clone();
+            configuration.validators[0].client_url = "http://127.0.0.1:1".into();
+            configuration.validators[1].client_url = last_url.into();
+            let config = ApiConfig { open_reads, ..ApiConfig::on(listen.parse().unwrap()) };
+            assert_eq!(Openness::of(&config).holds(&configuration), is_open, "{listen} {last_url}");
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! `tidewater pass`.
+
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use anyhow::ensure;
+use clap::Args;
+use serde_json::json;
+use tidewater_protocol::{Scope, Timestamp, WalletKey};
+
+use crate::connection::GenesisFile;
+use crate::output::{self, Ending, Output};
+use crate::wallet_file;
+
+/// A pass cannot be withdrawn without replacing its key, so the command makes none for longer.
+const LONGEST_LIFETIME: Duration = Duration::from_hours(366 * 24);
+
+#[derive(Args)]
+pub struct Pass {
+    #[command(flatten)]
+    signer: Signer,
+    /// How long it is valid, such as 12h or 90d. The most is a year.
+    #[arg(long, default_value = "30d", value_name = "TIME", value_parser = humantime::parse_duration)]
+    valid_for: Duration,
+    #[command(flatten)]
+    genesis: GenesisFile,
+}
+
+#[derive(Args)]
+#[group(required = true, multiple = false)]
+struct Signer {
+    /// A wallet's key file. The pass opens that wallet's balances, settings and statements.
+    #[arg(long, value_name = "FILE")]
+    wallet: Option<PathBuf>,
+    /// A member's governance key. The pass opens every wallet, and the log.
+    #[arg(long, value_name = "FILE")]
+    member: Option<PathBuf>,
+}
+
+impl Signer {
+    fn read(self) -> anyhow::Result<(Scope, WalletKey)> {
+        match (self.wallet, self.member) {
+            (Some(path), _) => {
+                wallet_file::read(&path).map(|it| (Scope::Wallet(it.wallet), it.key))
+            }
+            (_, Some(path)) => Ok((Scope::Ledger, wallet_file::read(&path)?.key)),
+            _ => unreachable!("the parser demands one of them"),
+        }
+    }
+}
+
+impl Pass {
+    pub fn run(self, output: Output) -> anyhow::Result<Ending> {
+        ensure!(self.valid_for <= LONGEST_LIFETIME, "a pass can be valid for a year at most");
+        let (network, (scope, key)) = (self.genesis.read()?.network(), self.signer.read()?);
+        let expiry = Timestamp::from(SystemTime::now() + self.valid_for);
+        let pass = tidewater_protocol::Pass::sign(network, scope, expiry, &key).to_string();
+        output.show(&json!({ "pass": pass, "expiry": output::date(expiry).to_string() }), &pass)?;
+        Ok(Ending::Success)
+    }
+}

@@ -1,0 +1,48 @@
+//! The passes that a client shows when it reads.
+
+use std::collections::HashMap;
+use std::time::{Duration, SystemTime};
+
+use parking_lot::RwLock;
+use tidewater_protocol::{NetworkId, Pass, Scope, Timestamp, WalletId, WalletKey};
+
+use crate::Client;
+
+/// The life of a pass that the client signs for one call. It need only outlast a clock's error.
+const LIFETIME: Duration = Duration::from_hours(24);
+
+impl Client {
+    /// Shows this pass with every read that it covers, in place of any earlier one of its scope.
+    pub fn show_pass(&self, pass: Pass) {
+        self.directory().passes.0.write().insert(pass.scope(), Source::Given(pass));
+    }
+
+    /// Reads this wallet's data with its own signing key or recovery key, from now on.
+    pub fn read_as(&self, wallet: WalletId, key: &WalletKey) {
+        let source = Source::Key(Box::new(key.clone()));
+        self.directory().passes.0.write().insert(Scope::Wallet(wallet), source);
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Passes(RwLock<HashMap<Scope, Source>>);
+
+enum Source {
+    Given(Pass),
+    Key(Box<WalletKey>),
+}
+
+impl Passes {
+    /// A member's pass, or else that of the first of `wallets` that has one. An expired one comes
+    /// last, and is shown only so that the refusal names the cause.
+    pub fn covering(&self, wallets: &[WalletId], network: NetworkId) -> Option<Pass> {
+        let (sources, now) = (self.0.read(), Timestamp::from(SystemTime::now()));
+        let scopes = [Scope::Ledger].into_iter().chain(wallets.iter().copied().map(Scope::Wallet));
+        let held = scopes.filter_map(|scope| sources.get_key_value(&scope));
+        let has_expired = |it: &Source| matches!(it, Source::Given(pass) if pass.expiry() < now);
+        held.min_by_key(|(_, source)| has_expired(source)).map(|(&scope, source)| match source {
+            Source::Given(pass) => *pass,
+            Source::Key(key) => Pass::sign(network, scope, now + LIFETIME, key),
+        })
+    }
+}

@@ -1,0 +1,98 @@
+package tidewater;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The passes that a client shows when it reads (docs/api.md). */
+final class Passes {
+  /** No account can have this id. Its balance is public, and shows the ledger's height and time. */
+  static final Address NOBODY = new Address(new Bytes(new byte[32]));
+
+  /** A pass that the client signs need only outlast a clock's error. It is renewed at half of this. */
+  private static final Duration LIFETIME = Duration.ofDays(2);
+
+  private static final Pattern PASS =
+      Pattern.compile("(?:00|01(\\p{XDigit}{64}))(\\p{XDigit}{16})\\p{XDigit}{192}");
+  private static final int DOCUMENT_TAG = 0x4711;
+  private static final int KIND = 64;
+  private static final String LEDGER = "ledger";
+
+  /** With a {@code wallet}, the client renews it. */
+  private record Held(String text, Instant expiry, Wallet wallet) {}
+
+  private final Epochs epochs;
+  private final Map<String, Held> byScope = new ConcurrentHashMap<>();
+
+  Passes(Epochs epochs) {
+    this.epochs = epochs;
+  }
+
+  void add(String text) {
+    Matcher parts = PASS.matcher(text.strip());
+    if (!parts.matches()) {
+      throw new IllegalArgumentException(
+          "that is not a pass; give all the digits that `tidewater pass` printed");
+    }
+    String wallet = parts.group(1);
+    String scope =
+        wallet == null ? LEDGER : new Address(new Bytes(HexFormat.of().parseHex(wallet))).toString();
+    long expiry = Long.reverseBytes(HexFormat.fromHexDigitsToLong(parts.group(2)));
+    byScope.put(scope, new Held(parts.group(), Micros.instant(expiry), null));
+  }
+
+  void add(Wallet wallet) {
+    byScope.merge(
+        wallet.address().toString(),
+        new Held(null, Instant.EPOCH, wallet),
+        (old, unsigned) ->
+            old.wallet != null && old.wallet.party().equals(wallet.party())
+                ? new Held(old.text, old.expiry, wallet)
+                : unsigned);
+  }
+
+  /** The pass for this call, or null. An expired one comes last, so that a refusal names the cause. */
+  String covering(String path) {
+    String expired = null;
+    for (String scope : scopesOf(path.split("[/?]"))) {
+      Held held = byScope.computeIfPresent(scope, (same, old) -> renewed(old));
+      if (held != null && held.expiry.isAfter(Instant.now())) {
+        return held.text;
+      }
+      expired = held == null ? expired : held.text;
+    }
+    return expired;
+  }
+
+  private List<String> scopesOf(String[] steps) {
+    if (!steps[0].equals("wallets") || steps[1].equals(NOBODY.toString())) {
+      return steps[0].equals("log") ? List.of(LEDGER) : List.of();
+    }
+    var scopes = new ArrayList<>(List.of(LEDGER, steps[1]));
+    Currency currency = epochs.newest().currencies().get(steps[2]);
+    if (steps[3].equals("settings") && currency != null) {
+      scopes.add(currency.issuer().toString());
+    }
+    return scopes;
+  }
+
+  private Held renewed(Held old) {
+    if (old.wallet == null || old.expiry.isAfter(Instant.now().plus(LIFETIME.dividedBy(2)))) {
+      return old;
+    }
+    Instant expiry = Instant.now().plus(LIFETIME);
+    Signer signer = old.wallet.signer();
+    Bytes terms =
+        new Encoder().uint(1, 1).address(old.wallet.address()).uint(Micros.of(expiry), 8).finish();
+    var message = new Encoder().uint(DOCUMENT_TAG, 2).bytes(epochs.genesis().network());
+    byte[] signature = signer.sign(message.uint(KIND, 1).bytes(terms).finish().array);
+    var pass = new Encoder().bytes(terms).address(signer.publicKey()).bytes(Bytes.of(signature));
+    return new Held(pass.finish().toString(), expiry, old.wallet);
+  }
+}

@@ -1,0 +1,41 @@
+package tidewater;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.math.BigInteger;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Reads on a network whose validators want passes. */
+class PassesTest {
+  @Test
+  void aStrangerPaysAndReadsOnlyWhatItsKeyOrItsPassOpens(@TempDir Path folder) throws Exception {
+    try (var localnet = new Localnet(folder, "--private")) {
+      Client client = localnet.client();
+      Wallet alice = localnet.wallet("alice");
+      Address bob = localnet.wallet("bob").address();
+      Transfer transfer = client.order(alice, bob, new Amount("USD", BigInteger.TEN)).signedBy(alice.signer());
+      Receipt receipt = client.submit(transfer);
+      assertEquals(receipt.position(), client.lookup(transfer.id()).get().receipt().position());
+      Follower follower = client.follow(alice.address(), "USD", new Follower.Checkpoint(0, 0));
+      assertThrows(ForbiddenException.class, follower::next);
+
+      client.readAs(alice);
+      assertTrue(follower.next().stream().anyMatch(it -> it.transfer().id().equals(transfer.id())));
+      Wallet issuer = localnet.wallet("issuer");
+      assertTrue(client.submit(client.freeze(issuer, bob, "USD", true).signedBy(issuer.signer())).isApplied());
+      assertThrows(ForbiddenException.class, () -> client.balance(bob, "USD"));
+
+      String key = "localnet/validator-3/governance.key";
+      assertThrows(IllegalArgumentException.class, () -> client.showPass("guess"));
+      client.showPass(localnet.run("pass", "--member", key, "--valid-for", "0s"));
+      var refusal = assertThrows(ForbiddenException.class, () -> client.balance(bob, "USD"));
+      assertTrue(refusal.getMessage().contains("expired"));
+      client.showPass(localnet.run("pass", "--member", key));
+      assertTrue(client.balance(bob, "USD").count() > 0);
+    }
+  }
+}

@@ -1,0 +1,68 @@
+"""The passes that a client shows when it reads (docs/api.md)."""
+
+import re
+import time
+
+from ._address import address, address_bytes
+from ._codec import uint
+from .epochs import Epochs
+from .transfer import Signer
+
+NOBODY = address(bytes(32))
+"""No account can have this id. Its balance is public, and shows the ledger's height and time."""
+
+# A pass that the client signs need only outlast a clock's error. It is renewed at half its life.
+_LIFETIME_S = 2 * 24 * 3600
+_PASS = re.compile("(?:00|01(?P<wallet>[0-9a-f]{64}))(?P<expiry>[0-9a-f]{16})[0-9a-f]{192}")
+_LEDGER = "ledger"
+
+
+class Passes:
+    def __init__(self, epochs: Epochs) -> None:
+        self._epochs = epochs
+        self._signers: dict[str, Signer] = {}
+        # By wallet: the expiry in seconds, and the pass.
+        self._held: dict[str, tuple[float, str]] = {}
+
+    def add(self, text: str) -> None:
+        if not (parts := _PASS.fullmatch(text.strip().lower())):
+            raise ValueError(
+                "that is not a pass; give all the digits that `tidewater pass` printed"
+            )
+        scope = address(bytes.fromhex(parts["wallet"])) if parts["wallet"] else _LEDGER
+        self._signers.pop(scope, None)
+        self._held[scope] = int.from_bytes(bytes.fromhex(parts["expiry"]), "little") / 1e6, parts[0]
+
+    def add_signer(self, wallet: str, signer: Signer) -> None:
+        if wallet not in self._signers or self._signers[wallet].key != signer.key:
+            self._held.pop(wallet, None)
+        self._signers[wallet] = signer
+
+    def covering(self, path: str) -> str | None:
+        """The pass for this call. An expired one comes last, so that a refusal names the cause."""
+        match re.split("[/?]", path):
+            case ["wallets", wallet, code, call, *_] if wallet != NOBODY:
+                currency = self._epochs.newest.currencies.get(code) if call == "settings" else None
+                scopes = [_LEDGER, wallet, currency.issuer if currency else wallet]
+            case ["log", *_]:
+                scopes = [_LEDGER]
+            case _:
+                return None
+        expired = None
+        for expiry_s, text in filter(None, map(self._newest, scopes)):
+            if expiry_s >= time.time():
+                return text
+            expired = text
+        return expired
+
+    def _newest(self, scope: str) -> tuple[float, str] | None:
+        held, signer = self._held.get(scope), self._signers.get(scope)
+        if signer and (not held or held[0] < time.time() + _LIFETIME_S / 2):
+            expiry_s = int(time.time()) + _LIFETIME_S
+            terms = b"\x01" + address_bytes(scope) + uint(expiry_s * 1_000_000, 8)
+            signature = signer.sign(b"\x11G" + self._epochs.genesis.network + b"\x40" + terms)
+            held = self._held[scope] = (
+                expiry_s,
+                (terms + address_bytes(signer.key) + signature).hex(),
+            )
+        return held
