@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Batch, BatchDigest, Block, CertifiedHandover, CertifiedResults, CommitCertificate, Epoch,
-    Height,
+    Batch, BatchDigest, Block, Certificate, CertifiedHandover, CertifiedResults, CommitCertificate,
+    Epoch, Height,
 };
 use tidewater_storage::Store;
 
@@ -41,12 +41,18 @@ pub trait Source {
 }
 
 impl Source for Store {
-    /// Batches are fetched after their commit, so only an executed block is sure to have them. A
-    /// snapshot shows that its block was executed, even if the log has lost its end since.
+    /// Batches are fetched after their commit, so the newest blocks may lack some. A snapshot shows
+    /// that its block was executed, even if the log has lost its end since.
     fn height(&mut self) -> Result<Height, SourceError> {
         let committed = self.last_commit()?.map_or(Height(0), |commit| commit.tip().height);
-        let executed = self.last_execution_height(committed.max(self.root_height()))?;
-        Ok(executed.max(self.snapshots()?.pop()).unwrap_or_default())
+        let mut height = self.snapshots()?.pop().unwrap_or_default();
+        let lacks = |it: &Certificate| matches!(self.has_batch(it.statement.digest()), Ok(false));
+        while height < committed.max(self.root_height())
+            && !self.block(height.next())?.is_some_and(|it| it.certificates().iter().any(lacks))
+        {
+            height = height.next();
+        }
+        Ok(height)
     }
 
     fn stretch(&mut self, first: Height) -> Result<Option<Stretch>, SourceError> {

@@ -225,8 +225,7 @@ impl Backend for NodeBackend {
         caller: &Caller,
         digests: Vec<BatchDigest>,
     ) -> Result<Vec<Batch>, Unavailable> {
-        let store = self.0.store.clone();
-        self.read(caller, move |_, _| Ok(history::batches(&store, &digests))).await?
+        self.read(caller, move |reader, _| Ok(history::batches(reader, &digests))).await?
     }
 
     fn status(&self) -> NodeStatus {

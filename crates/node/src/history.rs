@@ -17,8 +17,12 @@ pub(crate) fn blocks(
     from: Height,
 ) -> Result<BlockPage, Unavailable> {
     let executed = reader.head().height;
-    let (mut blocks, mut proof) =
-        store.final_blocks_from(from, BLOCK_PAGE_BYTES).map_err(unreadable)?;
+    let logged = store.final_blocks_from(from, BLOCK_PAGE_BYTES);
+    let (mut blocks, mut proof) = match logged {
+        Ok(page) if !page.0.is_empty() => page,
+        _ if let Ok(blocks) = reader.chunked_blocks(from, BLOCK_PAGE_BYTES) => (blocks, None),
+        _ => logged.map_err(unreadable)?,
+    };
     if proof.is_some() && blocks.last().is_some_and(|last| last.height() > executed) {
         blocks.retain(|block| block.height() <= executed);
         while let Some(last) = blocks.last() {
@@ -39,17 +43,16 @@ pub(crate) fn blocks(
     Ok(BlockPage { results: reader.results_of(&blocks).map_err(unreadable)?, blocks, proof })
 }
 
-pub(crate) fn batches(store: &Store, digests: &[BatchDigest]) -> Result<Vec<Batch>, Unavailable> {
+pub(crate) fn batches(reader: &Reader, digests: &[BatchDigest]) -> Result<Vec<Batch>, Unavailable> {
     let (mut page, mut size_bytes) = (Vec::new(), 0);
     for digest in digests {
-        match store.batch(*digest) {
-            Ok(Some(batch)) => {
+        match reader.batch(*digest) {
+            Some(batch) => {
                 size_bytes += batch.payload().len();
                 page.push(batch);
             }
-            _ if !page.is_empty() => break,
-            Ok(None) => return Err(Unavailable::Behind),
-            Err(error) => return Err(unreadable(error)),
+            None if !page.is_empty() => break,
+            None => return Err(Unavailable::Behind),
         }
         if size_bytes >= BATCH_PAGE_BYTES {
             break;

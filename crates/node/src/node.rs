@@ -8,7 +8,7 @@ use parking_lot::{Mutex, RwLock};
 use tidewater_admission::Admission;
 use tidewater_api::{Backend, SpareCpu};
 use tidewater_protocol::Epochs;
-use tidewater_replica::{Keeper, LogWriter, Replica, VoteWriter};
+use tidewater_replica::{Cutter, History, Keeper, LogWriter, Replica, VoteWriter};
 use tidewater_storage::{Disk, Folder, Options, Store};
 use tidewater_validator::{Contact, Status};
 use tokio::runtime::{Builder, Runtime};
@@ -69,10 +69,9 @@ impl Node {
         let ports = runtime.block_on(Ports::bind(config, &memory.sizes))?;
 
         let store = open_store(disk.clone(), &identity, config, memory.sizes.cache_bytes)?;
-        let snapshot_interval_bytes = u64::from(config.snapshots.interval_mb.get()) * 1_000_000;
-        let settings = tidewater_replica::Config { snapshot_interval_bytes };
-        let Replica { mut restored, votes, writer, executor, reader, keeper } =
-            Replica::open(store.clone(), founding.committee, &opening_balances, settings)?;
+        let history = History::beside(&store, None);
+        let Replica { mut restored, votes, writer, executor, reader, cutter, keeper } =
+            Replica::open(store.clone(), history, founding.committee, &opening_balances)?;
         let seat = Arc::new(identity.seat_in(reader.epochs()));
         let (committee, me) = (seat.committee.clone(), seat.me());
         let guests = guests_of(&seat, &reader).len();
@@ -123,7 +122,7 @@ impl Node {
 
         let mut group = ThreadGroup::new(parts.clone());
         group.spawn("core", |parts| Core::new((machine, machines), parts, publisher).run())?;
-        spawn_disk_threads(&mut group, votes, writer, keeper, config)?;
+        spawn_disk_threads(&mut group, votes, writer, cutter, keeper, config)?;
         spawn_workers(&mut group, config.resources.planned_cores(), ports.api.spare_cpu())?;
 
         let backend: Arc<dyn Backend> = Arc::new(NodeBackend(parts.clone()));
@@ -204,6 +203,7 @@ fn spawn_disk_threads(
     group: &mut ThreadGroup,
     votes: VoteWriter,
     writer: LogWriter,
+    cutter: Cutter,
     keeper: Keeper,
     config: &NodeConfig,
 ) -> Result<(), NodeError> {
@@ -212,11 +212,7 @@ fn spawn_disk_threads(
     let (prepared, ready) = std::sync::mpsc::sync_channel(1);
     group.spawn("prepare", |parts| threads::prepare(parts, prepared))?;
     group.spawn("executor", |parts| threads::execute(parts, ready))?;
-    for reader in 0..config.scrub.readers.get() {
-        let patrol = keeper.patrol();
-        let scrub = move |parts: &Parts| threads::patrol(parts, patrol, reader == 0);
-        group.spawn_at(Priority::Background, "archive", scrub)?;
-    }
+    group.spawn_at(Priority::Payload, "cutter", |parts| threads::cut(parts, cutter))?;
     let tally = keeper.tally();
     group.spawn("tally", |parts| threads::tally(parts, tally))?;
     group.spawn_at(Priority::Background, "keeper", |parts| threads::keep(parts, keeper))?;

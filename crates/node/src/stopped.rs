@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_protocol::{Committee, OpeningBalances};
-use tidewater_replica::Replica;
+use tidewater_replica::{History, Replica};
 use tidewater_storage::disk::Objects;
 use tidewater_storage::{Disk, Store};
 
@@ -51,6 +51,7 @@ impl<'a> Stopped<'a> {
     pub fn open_replica(&self, disk: Arc<dyn Disk>) -> Result<Replica, NodeError> {
         const CACHE_BYTES: usize = 64 << 20;
         let store = open_store(disk, &self.identity, self.config, CACHE_BYTES)?;
-        Ok(Replica::open(store, self.founders().clone(), &self.opening, Default::default())?)
+        let history = History::beside(&store, None);
+        Ok(Replica::open(store, history, self.founders().clone(), &self.opening)?)
     }
 }

@@ -1,6 +1,6 @@
 //! Times a restart and old reads on a real disk, at the target's size: 4,000,000 wallets, and
-//! 150,000 transfers a second with 50 s deadlines, up to just before the second snapshot.
-//! It writes about 2 GB under the temporary folder.
+//! 150,000 transfers a second with 50 s deadlines, up to just before the third snapshot.
+//! It writes about 5 GB under the temporary folder.
 //!
 //! `cargo run --release -p tidewater-replica --example restart`
 
@@ -13,13 +13,13 @@ use rand_chacha::ChaCha8Rng;
 use tidewater_protocol::{
     Basis, Batch, Currency, Epoch, Height, Parameters, Position, Timestamp, TransferOrder,
 };
-use tidewater_replica::{Config, Error, Prepared, Reader, Replica};
+use tidewater_replica::{Error, History, Prepared, Reader, Replica};
 use tidewater_storage::{Folder, Identity, Options, Store};
 use tidewater_testkit::{START, TestNetwork};
 use tidewater_validator::{Assignment, Execution, Write};
 
 const WALLETS: u64 = 4_000_000;
-const BLOCKS: u32 = 470;
+const BLOCKS: u32 = 535;
 const BLOCK_INTERVAL: Duration = Duration::from_millis(50);
 const BATCHES_PER_BLOCK: u32 = 50;
 const TRANSFERS_PER_BATCH: u32 = 150;
@@ -28,7 +28,7 @@ fn open(network: &TestNetwork, folder: &Path) -> Result<(Replica, Store), Error>
     let identity = Identity { network: network.committee.network(), owner: 0 };
     let store = Store::open(Arc::new(Folder::open(folder)?), identity, Options::default())?;
     let (committee, opening) = (network.committee.clone(), &network.opening_balances);
-    Ok((Replica::open(store.clone(), committee, opening, Config::default())?, store))
+    Ok((Replica::open(store.clone(), History::beside(&store, None), committee, opening)?, store))
 }
 
 fn random_batch(network: &TestNetwork, now: Timestamp, random: &mut impl Rng) -> Batch {
@@ -56,7 +56,7 @@ fn execute(network: &TestNetwork, replica: &mut Replica, block: Prepared) -> Res
 
 fn fill(network: &TestNetwork, folder: &Path, random: &mut impl Rng) -> Result<(), Error> {
     let (mut replica, store) = open(network, folder)?;
-    let mut tip = network.committee.root();
+    let (mut tip, mut cutting) = (network.committee.root(), Duration::ZERO);
     for now in (0..BLOCKS).map(|number| START + BLOCK_INTERVAL * number) {
         let batches: Vec<_> =
             (0..BATCHES_PER_BLOCK).map(|_| random_batch(network, now, random)).collect();
@@ -65,11 +65,17 @@ fn fill(network: &TestNetwork, folder: &Path, random: &mut impl Rng) -> Result<(
         let commit = Write::Commit(network.commit(std::slice::from_ref(&block)));
         replica.writer.write(batches.into_iter().map(Write::Batch).chain([commit]).collect())?;
         execute(network, &mut replica, block.into())?;
-        replica.keeper.step()?;
+        let started = Instant::now();
+        replica.cutter.finish_due_cuts()?;
+        cutting += started.elapsed();
+        if let Some(seal) = replica.cutter.take_seal() {
+            println!("cut {} ended in {:.2?}", seal.cut, started.elapsed());
+        }
     }
-    let record_bytes = store.execution(tip.height)?.map_or(0, |record| record.len()) as f64;
-    let transfers = f64::from(BATCHES_PER_BLOCK * TRANSFERS_PER_BATCH);
-    println!("a record: {:.1} bytes a transfer", record_bytes / transfers);
+    println!("{cutting:.2?} of cutting for {:.2?} of traffic", BLOCK_INTERVAL * BLOCKS);
+    let cut = replica.reader.history().table().newest().expect("there have been cuts");
+    let transfers = cut.next_position.0 - cut.first_position.0;
+    println!("a chunk: {} bytes a transfer", cut.chunk_size_bytes / transfers);
     store.sync()
 }
 

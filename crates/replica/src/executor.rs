@@ -1,8 +1,8 @@
-//! Running blocks through the ledger, and storing what came of the final ones.
+//! Running blocks through the ledger. It writes nothing to the disk: the cutter does.
 //!
-//! Every block is first executed tentatively, in memory: ahead of its commit if we have voted for
-//! it (C6), and otherwise just after. Readers see none of it until it is committed and all of it is
-//! stored. Tentative blocks are rolled back when another block is committed in their place.
+//! Every block is first executed tentatively: ahead of its commit if we have voted for it (C6), and
+//! otherwise just after. Readers see none of it until it is committed. Tentative blocks are rolled
+//! back when another block is committed in their place.
 //!
 //! Nothing is executed on top of an epoch's last block, not even tentatively, until the next epoch
 //! has been entered (H1). So the blocks that were ordered beyond it never have results to sign.
@@ -10,18 +10,17 @@
 use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
-use std::time::Duration;
 
+use tidewater_history::{BatchRecord, BlockRecord};
 use tidewater_ledger::{ExecutedBatch, ExecutedBlock, Instruction, Sighting};
-use tidewater_protocol::{Block, BlockResults, Certificate, Digest, Epoch, Handover, codec};
+use tidewater_protocol::{Block, BlockResults, Certificate, Epoch, Handover};
 use tidewater_storage::{Error, VotingEntry};
 use tidewater_validator::{Assignment, Carryover, Executed, Execution, Restored};
 
-use crate::record::{BatchRecord, Record};
-use crate::shared::{Shared, unless_fatal};
+use crate::shared::Shared;
 use crate::snapshot::Schedule;
-use crate::{Prepared, recovery};
+use crate::uncut::DueCut;
+use crate::{Prepared, restoring};
 
 /// Executes blocks, in order.
 pub struct Executor {
@@ -39,23 +38,14 @@ pub struct Executor {
 struct Tentative {
     executed: ExecutedBlock,
     records: Vec<BatchRecord>,
-    /// [`Shared::doubts`] before its batches were taken.
-    doubts: u64,
+    ends_cut: bool,
+    ends_epoch: bool,
 }
 
 impl Executor {
-    pub(crate) fn new(
-        shared: Arc<Shared>,
-        schedule: Schedule,
-        later_votes: Vec<VotingEntry>,
-    ) -> Self {
-        Self {
-            epoch: shared.store.epoch(),
-            shared,
-            schedule,
-            tentative: VecDeque::new(),
-            later_votes,
-        }
+    pub(crate) fn new(shared: Arc<Shared>, later_votes: Vec<VotingEntry>) -> Self {
+        let (epoch, schedule) = (shared.store.epoch(), Schedule::after(shared.head()));
+        Self { shared, schedule, epoch, tentative: VecDeque::new(), later_votes }
     }
 
     /// Whose assignments it carries out. Those of an earlier epoch must be dropped.
@@ -71,19 +61,13 @@ impl Executor {
         carryover.transfers.retain(|transfer| !is_executed(transfer.id()));
         self.epoch = self.shared.store.epoch();
         let just_executed = self.shared.fresh.read().results();
-        let voting_records = recovery::take_votes(&mut self.later_votes, self.epoch);
+        let voting_records = restoring::take_votes(&mut self.later_votes, self.epoch);
         Ok(Restored {
             voting_records,
             carryover,
             just_executed,
-            ..recovery::restore(&self.shared, None)?
+            ..restoring::restore(&self.shared, None)?
         })
-    }
-
-    /// Says how long [`Self::execute`] has just taken. A start would have to repeat that work, so
-    /// after much of it a snapshot is taken (P6).
-    pub fn count_time(&mut self, spent: Duration) {
-        self.schedule.count_time(spent);
     }
 
     fn ends_our_epoch(&self, handover: Option<Handover>) -> bool {
@@ -92,17 +76,14 @@ impl Executor {
 
     /// Carries out an assignment. A committed block that is not the next is ignored.
     pub fn execute(&mut self, work: impl Into<Prepared>) -> Result<Option<Execution>, Error> {
-        let Prepared { assignment, batches, doubts } = work.into();
-        let doubts = doubts.unwrap_or_else(|| self.shared.doubts());
+        let Prepared { assignment, batches } = work.into();
         let shared = self.shared.clone();
         let _turn = shared.turn.lock();
         match assignment {
             Assignment::Tentative(block) => {
-                Ok(Some(Execution::Tentative(self.execute_tentatively(&block, &batches, doubts))))
+                Ok(Some(Execution::Tentative(self.execute_tentatively(&block, &batches))))
             }
-            Assignment::Final(block) | Assignment::Confirm(block) => {
-                self.commit(block, &batches, doubts)
-            }
+            Assignment::Final(block) | Assignment::Confirm(block) => self.commit(block, &batches),
         }
     }
 
@@ -111,7 +92,6 @@ impl Executor {
         &mut self,
         block: &Block,
         prepared: &[Vec<Instruction>],
-        doubts: u64,
     ) -> Option<BlockResults> {
         let parent = block.header().parent;
         if parent == self.shared.ledger.read().head().block {
@@ -124,14 +104,13 @@ impl Executor {
         let can_run = parent == tip
             && !self.ends_our_epoch(handover)
             && prepared.len() == block.certificates().len();
-        can_run.then(|| self.run(block, prepared, doubts).ok()).flatten()
+        can_run.then(|| self.run(block, prepared).ok()).flatten()
     }
 
     fn commit(
         &mut self,
         block: Arc<Block>,
         prepared: &[Vec<Instruction>],
-        doubts: u64,
     ) -> Result<Option<Execution>, Error> {
         let height = block.height();
         let is_beyond_last = self.ends_our_epoch(self.shared.ledger.read().head_handover());
@@ -143,18 +122,20 @@ impl Executor {
         }
         if self.tentative.front().is_none_or(|it| it.executed.results().block != block.digest()) {
             self.roll_back();
-            if let Err(lost) = self.run(&block, prepared, doubts) {
+            if let Err(lost) = self.run(&block, prepared) {
                 return Ok(Some(Execution::Blocked { height, lost }));
             }
         }
-        if self.tentative[0].doubts != self.shared.doubts() {
-            self.note_lost_batches(&block)?;
+        let Tentative { executed, ends_cut, ends_epoch, .. } = &self.tentative[0];
+        let makes_checkpoint = *ends_cut && self.schedule.is_due(executed.results(), *ends_epoch);
+        if *ends_cut {
+            let mut uncut = self.shared.uncut.write();
+            uncut.is_awaited = !uncut.has_room_for_cut(makes_checkpoint);
+            if uncut.is_awaited {
+                return Ok(Some(Execution::Blocked { height, lost: Vec::new() }));
+            }
         }
-        let Some(record) = unless_fatal(self.store(&block, &self.tentative[0]))? else {
-            return Ok(Some(Execution::Blocked { height, lost: Vec::new() }));
-        };
-        *self.shared.last_record.lock() = (height, record);
-        Ok(Some(Execution::Done(self.finalize(block))))
+        Ok(Some(Execution::Done(self.finalize(block, makes_checkpoint))))
     }
 
     /// Executes a child of the ledger's tip. If it has to stop, it says which batches are lost.
@@ -162,7 +143,6 @@ impl Executor {
         &mut self,
         block: &Block,
         prepared: &[Vec<Instruction>],
-        doubts: u64,
     ) -> Result<BlockResults, Vec<Certificate>> {
         self.shared.ledger.write().begin_block(block);
         let first_position = self.shared.ledger.read().tip().next_position();
@@ -182,21 +162,11 @@ impl Executor {
         }
         let executed = ExecutedBlock::new(block, first_position, batches);
         let results = *executed.results();
-        self.shared.ledger.write().finish_block(results);
-        self.tentative.push_back(Tentative { executed, records, doubts });
+        let mut ledger = self.shared.ledger.write();
+        ledger.finish_block(results);
+        let (ends_cut, ends_epoch) = (ledger.tip_ends_cut(), ledger.tip_handover().is_some());
+        self.tentative.push_back(Tentative { executed, records, ends_cut, ends_epoch });
         Ok(results)
-    }
-
-    /// A scrub cannot see the batches that execution holds ahead of their commit (W10).
-    fn note_lost_batches(&self, block: &Block) -> Result<(), Error> {
-        let store = &self.shared.store;
-        for certificate in block.certificates() {
-            let read = unless_fatal(store.durable_batch(certificate.statement.digest()))?;
-            if read.flatten().is_none() {
-                store.damage().add(block.height());
-            }
-        }
-        Ok(())
     }
 
     fn roll_back(&mut self) {
@@ -212,36 +182,15 @@ impl Executor {
         certificates.iter().filter(is_lost).cloned().collect()
     }
 
-    /// Stages the runs that the block seals and then its record, whose hash it returns. None of
-    /// it needs a sync: what a crash takes away is made again from the last snapshot.
-    fn store(&self, block: &Block, outcome: &Tentative) -> Result<Digest, Error> {
-        let buckets = self.shared.ledger.read().sealed_by(block);
-        let sealed =
-            self.shared.late_runs.store_or_keep(&self.shared.store, block.height(), buckets)?;
-        let record_bytes = codec::encode(&Record {
-            results: *outcome.executed.results(),
-            previous: self.shared.last_record.lock().1,
-            sealed,
-            batches: outcome.records.clone(),
-        });
-        let digest = Digest::blake3(&record_bytes);
-        self.shared.store.put_marks(outcome.executed.results())?;
-        self.shared.store.put_execution(block.height(), record_bytes)?;
-        Ok(digest)
-    }
-
-    /// Shows the oldest tentative block to readers.
-    fn finalize(&mut self, block: Arc<Block>) -> Executed {
-        let executed = self.tentative.pop_front().expect("the block has been executed").executed;
-        let (results, is_snapshot_due) = (*executed.results(), self.schedule.count(&block));
-        let local = || self.schedule.local(results.timestamp);
-        // A new one would replace the snapshot that is being written.
-        let is_free = !is_snapshot_due && !self.shared.is_taking.load(Ordering::Acquire);
-        let progress = is_free.then(local).flatten();
+    /// Shows the oldest tentative block to readers, and hands it to the cutter.
+    fn finalize(&mut self, block: Arc<Block>, makes_checkpoint: bool) -> Executed {
+        let Tentative { executed, records, ends_cut, .. } =
+            self.tentative.pop_front().expect("the block has been executed");
+        let results = *executed.results();
         let certified = self.shared.found(self.shared.stored_signatures(results.height));
         {
             let mut fresh = self.shared.fresh.write();
-            fresh.push(block, executed);
+            fresh.push(block.clone(), executed);
             if let Some(certified) = &certified {
                 assert_eq!(
                     certified.statement.results, results,
@@ -252,14 +201,21 @@ impl Executor {
         }
 
         let mut ledger = self.shared.ledger.write();
+        let (mut uncut, governance) = (self.shared.uncut.write(), ledger.governance().clone());
+        uncut.ids.extend(ledger.sealed_by(&block).into_iter().map(|ids| (ids.bucket, ids)));
+        uncut.blocks.push_back(Arc::new(BlockRecord { block, results, batches: records }));
         ledger.finalize();
-        if is_snapshot_due && self.schedule.is_last_local() {
-            ledger.give_up_pin();
+        if ends_cut {
+            let pin = || Arc::new(ledger.pin().expect("the last checkpoint is finished"));
+            uncut.due.push_back(DueCut {
+                last: results,
+                epoch: governance.epoch(),
+                lifetime: governance.configuration().parameters.max_batch_lifetime(),
+                capture: makes_checkpoint.then(pin),
+                tree: Arc::default(),
+            });
+            self.schedule.count_cut(results, makes_checkpoint);
         }
-        if (is_snapshot_due || progress.is_some()) && self.shared.pin(&mut ledger, progress) {
-            self.schedule.on_taken(results.timestamp, progress.is_some());
-        }
-        *self.shared.progress.lock() = self.schedule.progress();
         let handover = ledger.head_handover().inspect(|it| self.compare_with_certified(it));
         let is_certified = certified.is_some_and(|it| it.statement.epoch == self.epoch);
         Executed { results, is_certified, handover: handover.map(Box::new) }

@@ -20,13 +20,10 @@ const MAX_BYTES: usize = 32 << 20;
 pub struct Prepared {
     pub(crate) assignment: Assignment,
     pub(crate) batches: Vec<Vec<Instruction>>,
-    /// [`Shared::doubts`] before they were taken.
-    pub(crate) doubts: Option<u64>,
 }
 
 impl Prepared {
     pub(crate) fn read(shared: &Shared, assignment: Assignment) -> Self {
-        let doubts = Some(shared.doubts());
         let unread = match &assignment {
             Assignment::Final(block) | Assignment::Tentative(block) => block.certificates(),
             Assignment::Confirm(_) => &[],
@@ -41,13 +38,13 @@ impl Prepared {
             size_bytes += instructions.iter().map(Instruction::size_bytes).sum::<usize>();
             batches.push(instructions);
         }
-        Self { assignment, batches, doubts }
+        Self { assignment, batches }
     }
 }
 
 /// A committed block that the executor has to read all by itself.
 impl From<Arc<Block>> for Prepared {
     fn from(block: Arc<Block>) -> Self {
-        Self { assignment: Assignment::Final(block), batches: Vec::new(), doubts: None }
+        Self { assignment: Assignment::Final(block), batches: Vec::new() }
     }
 }

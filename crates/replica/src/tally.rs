@@ -1,9 +1,9 @@
 //! Counting what keeps history from being whole, without waiting for the keeper (W15).
-//!
-//! A step of the keeper can take minutes, as when it scans segments or the archive hangs. Any thread
-//! may find damage meanwhile, the keeper too, and nobody must count on this copy from then on.
 
 use std::sync::Arc;
+
+use tidewater_history::FileId;
+use tidewater_protocol::CutNumber;
 
 use crate::shared::Shared;
 
@@ -19,15 +19,19 @@ impl Tally {
         Self { shared, reported: None }
     }
 
-    /// How many old blocks must still be fetched after a join, checked after damage, or read again,
-    /// if that has changed since the last call. Call it about ten times a second, and tell the validator.
+    /// How many old blocks must still be fetched, if that has changed since the last call. Call it
+    /// about ten times a second, and tell the validator.
     pub fn take_refill(&mut self) -> Option<u64> {
-        let Shared { store, spot_check, unswept_blocks, .. } = &*self.shared;
-        let unswept = (*unswept_blocks.lock())?;
-        let unread = spot_check.blocks_left();
-        // The notes of damage come last, since a sample and a rebuild add to them before they end.
-        let is_lacking = !store.damage().is_empty();
-        let blocks = unswept.max(unread).max(is_lacking.into());
+        let blocks = lacking_blocks(&self.shared);
         (self.reported.replace(blocks) != Some(blocks)).then_some(blocks)
     }
+}
+
+pub(crate) fn lacking_blocks(Shared { history, .. }: &Shared) -> u64 {
+    let lacking = |number| match history.table().get(CutNumber(number)) {
+        Ok(Some(cut)) if history.shelf().has(FileId::chunk(&cut)) => 0,
+        Ok(Some(cut)) => cut.last_height.next().0 - cut.first_height.0,
+        _ => 1,
+    };
+    (0..history.table().count()).map(lacking).sum()
 }

@@ -65,10 +65,6 @@ impl Upcoming {
         held.trim();
     }
 
-    pub fn digests(&self) -> Vec<BatchDigest> {
-        self.held.lock().batches.iter().map(|(digest, _)| *digest).collect()
-    }
-
     /// Hands a batch's instructions out, once.
     pub fn take(&self, digest: &BatchDigest) -> Option<Vec<Instruction>> {
         let mut held = self.held.lock();

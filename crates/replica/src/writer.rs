@@ -3,11 +3,10 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use tidewater_protocol::{Batch, CertifiedHandover, Digest, Height};
+use tidewater_protocol::{Batch, CertifiedHandover, Height};
 use tidewater_storage::Error;
 use tidewater_validator::{Write, Written};
 
-use crate::record::Record;
 use crate::shared::{Shared, unless_fatal};
 use crate::snapshot;
 
@@ -46,16 +45,7 @@ impl LogWriter {
                     // If these are lost, the first reader to miss them has them signed again.
                     unless_fatal(store.put_results(&certified))?;
                 }
-                Write::Records(records) => {
-                    for (height, bytes) in records {
-                        self.compare_with_own_past(height, &bytes)?;
-                        if let Some(results) = Record::results_in(&bytes) {
-                            unless_fatal(store.put_marks(&results))?;
-                        }
-                        unless_fatal(store.put_execution(height, bytes))?;
-                    }
-                }
-                Write::Seal(_) => {}
+                Write::Seal(seal) => _ = unless_fatal(store.put_seal(&seal))?,
                 Write::Snapshot(step) => answers.push(snapshot::install(&self.shared, step)?),
                 Write::Release(digests) => {
                     // A batch that fails to be released only wastes its space.
@@ -73,16 +63,6 @@ impl LogWriter {
             answers.push(Written { synced, has_handovers: true, ..Written::default() });
         }
         Ok(answers)
-    }
-
-    /// H10: the records that a join jumped over must lead down to the last that was executed here.
-    fn compare_with_own_past(&self, height: Height, record: &[u8]) -> Result<(), Error> {
-        if height != self.shared.unfilled.lock().start {
-            return Ok(());
-        }
-        let own = unless_fatal(self.shared.store.execution(height - 1))?.flatten();
-        let is_forked = own.is_some_and(|own| !record.starts_with(&Digest::blake3(&own).0));
-        if is_forked { Err(Error::Forked(height - 1)) } else { Ok(()) }
     }
 
     /// A try that the disk cut short has written the first few.

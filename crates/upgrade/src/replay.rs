@@ -195,7 +195,8 @@ impl<'a> Replay<'a> {
 
     /// Does the work of a validator's other threads, and says whether there was any.
     fn tend(&mut self) -> Result<bool, Error> {
-        let mut has_worked = false;
+        let cutter = &mut self.replica.cutter;
+        let mut has_worked = cutter.is_cut_due() & cutter.finish_due_cuts()?;
         while self.replica.keeper.step()? {
             has_worked = true;
         }

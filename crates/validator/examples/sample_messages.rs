@@ -14,8 +14,7 @@ use tidewater_protocol::{
 use tidewater_testkit::{START, START_UPTIME, TestNetwork};
 use tidewater_validator::{
     CatchUpMessage, ClockMessage, ClockReport, Description, HandoverMessage, HistoryMessage,
-    HistoryReply, HistoryRequest, Manifest, Message, ReadIndexMessage, RecordPiece, ResultsMessage,
-    SealMessage,
+    HistoryReply, HistoryRequest, Manifest, Message, ReadIndexMessage, ResultsMessage, SealMessage,
 };
 
 struct Story {
@@ -119,22 +118,18 @@ impl Story {
     fn history(&self) -> Vec<Message> {
         let (height, bytes) = (self.block.height(), b"only the replica reads these".to_vec());
         let digest = Digest::blake3(&bytes);
-        let manifest = Manifest { head: self.results, record: digest, pieces: vec![digest] };
-        let anchor = self.network.commit(std::slice::from_ref(&self.block)).into_inner();
+        let manifest = Manifest { head: self.results, pieces: vec![digest] };
+        let anchor = Some(self.network.commit(std::slice::from_ref(&self.block)).into_inner());
         let requests = [
             HistoryRequest::Offers,
             HistoryRequest::Description(height),
             HistoryRequest::Piece(height, 2),
-            HistoryRequest::Records(height..=Height(9)),
             HistoryRequest::Hold(height),
-            HistoryRequest::RecordPiece(height, 2),
         ];
         let replies = [
             HistoryReply::Offers(vec![manifest.offer()]),
             HistoryReply::Description(Description { manifest, anchor }.into()),
-            HistoryReply::Piece(height, 2, bytes.clone()),
-            HistoryReply::Records(vec![bytes.clone()]),
-            HistoryReply::RecordPiece(RecordPiece { index: 1, hashes: vec![digest.0; 2], bytes }),
+            HistoryReply::Piece(height, 2, bytes),
         ];
         let requests = requests.into_iter().map(HistoryMessage::Request);
         let messages = requests.chain(replies.map(HistoryMessage::Reply));

@@ -12,9 +12,7 @@ use tidewater_protocol::{
     Handover, Height, Seal, Timestamp, ValidatorIndex, Verified,
 };
 
-use crate::{
-    Asker, Carryover, Contact, HistoryReply, HistoryRequest, RecordsWanted, SnapshotWrite,
-};
+use crate::{Asker, Carryover, Contact, HistoryReply, HistoryRequest, SnapshotWrite};
 
 /// Something to sync to the voting log before a signature may leave.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -47,8 +45,6 @@ pub enum Write {
     Seal(Verified<CertifiedSeal>),
     /// Batches that expired without being committed.
     Release(Vec<BatchDigest>),
-    /// Execution records that were [missing](Missing::Records).
-    Records(Vec<(Height, Vec<u8>)>),
     /// A part of a peer's snapshot.
     Snapshot(SnapshotWrite),
 }
@@ -242,8 +238,6 @@ pub enum Missing {
     Signatures(BlockResults),
     /// The same for a block of an ended epoch, which a client has asked for (H8).
     OldSignatures(Asker, BlockResults),
-    /// The records of blocks that were executed, or jumped over by a join.
-    Records(RecordsWanted),
 }
 
 /// What a validator finds on its disk when it starts. The default is an empty disk.

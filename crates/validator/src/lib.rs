@@ -49,7 +49,7 @@ pub use evidence::{Evidence, EvidenceError};
 pub use handover::{Carryover, CheckedHandover, HandoverCheck, HandoverMessage};
 pub use history::{
     Description, HistoryMessage, HistoryReply, HistoryRequest, HistoryStatus, LONGEST_ATTEMPT,
-    Manifest, Offer, RecordPiece, RecordsWanted, SnapshotWrite, TIME_TO_STOP,
+    Manifest, Offer, SnapshotWrite, TIME_TO_STOP,
 };
 pub use input::Input;
 pub use job::{Job, JobOutcome};

@@ -6,7 +6,7 @@ use tidewater_ordering as ordering;
 use tidewater_protocol::{BatchHeader, Lane, codec};
 
 use crate::{
-    CatchUpMessage, ClockMessage, HandoverMessage, HistoryMessage, HistoryReply, ReadIndexMessage,
+    CatchUpMessage, ClockMessage, HandoverMessage, HistoryMessage, ReadIndexMessage,
     ResultsMessage, SealMessage,
 };
 
@@ -121,9 +121,6 @@ impl Message {
             Self::History(HistoryMessage::Whole(_)) => "history-whole",
             Self::History(HistoryMessage::TurnWanted(_)) => "turn-wanted",
             Self::History(HistoryMessage::Staying(_)) => "staying",
-            Self::History(HistoryMessage::Reply(
-                HistoryReply::Records(_) | HistoryReply::RecordPiece(_),
-            )) => "records",
             Self::History(HistoryMessage::Reply(_)) => "snapshot",
         }
     }
@@ -170,6 +167,7 @@ mod tests {
     use tidewater_testkit::{START, TestNetwork, largest_buffer_for_a_false_length};
 
     use super::*;
+    use crate::HistoryReply;
 
     fn bulky_messages(network: &TestNetwork) -> [Message; 3] {
         let transfers = vec![network.transfer(0, 1, 1)];
@@ -201,31 +199,10 @@ mod tests {
         let network = TestNetwork::new(4);
         let block = network.block(network.committee.root(), START, &[]);
         let chain = CatchUpMessage::Reply(vec![network.commit(&[block]).into_inner()]);
-        let piece = crate::RecordPiece { index: 0, hashes: Vec::new(), bytes: vec![1; 8] };
-        let history = [
-            HistoryReply::Piece(Default::default(), 0, vec![1; 8]),
-            HistoryReply::Records(vec![vec![1; 8]]),
-            HistoryReply::RecordPiece(piece),
-        ];
+        let history = [HistoryReply::Piece(Default::default(), 0, vec![1; 8])];
         let history = history.map(|it| HistoryMessage::Reply(it).into());
         for message in bulky_messages(&network).into_iter().chain(history).chain([chain.into()]) {
             assert!(largest_buffer_for_a_false_length(&message) <= 16 << 10, "{}", message.kind());
-        }
-    }
-
-    #[test]
-    fn a_reply_of_countless_empty_records_is_malformed() {
-        let (most, shortest) = (HistoryReply::MAX_RECORDS, HistoryReply::MIN_RECORD_BYTES);
-        for (count, size_bytes, is_sound) in [
-            (most, shortest, true),
-            (most + 1, shortest, false),
-            (1, shortest - 1, false),
-            (1 << 20, 0, false),
-        ] {
-            let records = vec![vec![0; size_bytes]; count];
-            let reply = HistoryMessage::Reply(HistoryReply::Records(records));
-            let bytes = codec::encode(&Message::from(reply));
-            assert_eq!(Message::decode(Lane::Repair, &bytes).is_some(), is_sound);
         }
     }
 

@@ -11,7 +11,7 @@ use tidewater_protocol::{
 };
 use tidewater_testkit::{START, TestNetwork};
 use tidewater_validator::{
-    CatchUpMessage, HistoryMessage, HistoryReply, Message, Offer, RecordPiece, ResultsMessage,
+    CatchUpMessage, HistoryMessage, HistoryReply, Message, Offer, ResultsMessage,
 };
 
 /// The links charge at least this much for a frame.
@@ -91,12 +91,7 @@ fn lists(count: usize, inner: usize) -> Vec<Message> {
     ];
     let history = [
         HistoryReply::Offers(vec![offer; count]),
-        HistoryReply::Records(vec![vec![0; inner]; count.min(HistoryReply::MAX_RECORDS)]),
-        HistoryReply::RecordPiece(RecordPiece {
-            index: 0,
-            hashes: vec![[0; 32]; count],
-            bytes: vec![0; inner],
-        }),
+        HistoryReply::Piece(Default::default(), 0, vec![0; inner]),
     ];
     let rest: [Message; 5] = [
         CatchUpMessage::Reply(vec![commit; count]).into(),

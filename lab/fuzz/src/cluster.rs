@@ -10,12 +10,12 @@ use std::time::Duration;
 
 use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::{Position, Recipients, Timestamp, ValidatorIndex, Verified};
-use tidewater_replica::{Config, Error, Replica};
+use tidewater_replica::{Error, History, Replica};
 use tidewater_storage::{Identity, Options, Store};
 use tidewater_testkit::{START, TestNetwork};
 use tidewater_validator::{Action, ClientId, Input, Machine, Mark, Message, Validator};
 
-pub static NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| TestNetwork::new(4));
+pub static NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| TestNetwork::with_cuts(4, 200));
 
 const LAGGARD: ValidatorIndex = ValidatorIndex(0);
 const CUT_OFF_FOR_MS: u64 = 3_500;
@@ -40,9 +40,13 @@ pub fn open_replica(
         identity,
         Options { segment_bytes: 2048, ..Options::tiny() },
     )?;
-    let config = Config { snapshot_interval_bytes: 400_000 };
-    let replica =
-        Replica::open(store.clone(), NETWORK.committee.clone(), &NETWORK.opening_balances, config)?;
+    let history = History::beside(&store, None);
+    let replica = Replica::open(
+        store.clone(),
+        history,
+        NETWORK.committee.clone(),
+        &NETWORK.opening_balances,
+    )?;
     Ok((store, replica))
 }
 
@@ -152,6 +156,7 @@ impl Cluster {
                 .push_back((entry, Input::Submit { ticket: 0, client: ClientId(0), transfers }));
         }
         for (index, member) in NETWORK.committee.members().zip(&mut self.members) {
+            member.replica.cutter.finish_due_cuts().expect("the disk is sound");
             while member.replica.keeper.step().expect("the disk is sound") {}
             let missing = member.replica.keeper.take_missing().into_iter();
             self.inputs.extend(missing.map(|missing| (index, Input::Missing(missing))));

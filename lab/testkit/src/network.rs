@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Action, Batch, Block, BlockHeader, BlockRef, Certified, Commit, CommitVote, Committee,
-    Currency, CurrencyRules, Digest, Genesis, Handover, Leg, Member, NEWEST_VERSION,
+    Action, AddedParameter, Batch, Block, BlockHeader, BlockRef, Certified, Commit, CommitVote,
+    Committee, Currency, CurrencyRules, Digest, Genesis, Handover, Leg, Member, NEWEST_VERSION,
     OpeningBalance, OpeningBalances, Order, Parameters, Reference, Signatory, Signature, Signer,
     Statement, Tally, Timestamp, Transfer, TransferOrder, Uptime, ValidatorIndex, ValidatorKey,
     Verified, WalletId, WalletKey,
@@ -130,6 +130,12 @@ impl TestNetwork {
     /// A network of `size` validators with stand-in signatures and 16 funded wallets.
     pub fn new(size: usize) -> Self {
         Self::with(size, DEFAULT_WALLETS, Parameters::for_committee_of(size))
+    }
+
+    /// The same, but that a cut ends at this weight.
+    pub fn with_cuts(size: usize, weight: u64) -> Self {
+        let parameters = Parameters::for_committee_of(size).with(AddedParameter::CutWeight, weight);
+        Self::with(size, DEFAULT_WALLETS, parameters)
     }
 
     /// A network with stand-in signatures, and limits of the caller's choice.

@@ -180,7 +180,7 @@ impl Table {
 
     /// The path from the leaf of cut `number` to the history root in the seal of cut `sealed`.
     pub fn history_path(&self, number: CutNumber, sealed: CutNumber) -> Result<MerklePath, Error> {
-        self.extend_path(MerklePath::default(), Tree::History, number, sealed)
+        self.extend_path(MerklePath::default(), Tree::History, number, sealed.next().0, &[])
     }
 
     /// Continues a `path` that ends at the results of cut `number`, up to the results root in the
@@ -191,7 +191,18 @@ impl Table {
         number: CutNumber,
         sealed: CutNumber,
     ) -> Result<MerklePath, Error> {
-        self.extend_path(path, Tree::Results, number, sealed)
+        self.results_path_beyond(path, number, sealed.next().0, &[])
+    }
+
+    /// The same, up to the root over the first `count` cuts and then the results of `later` ones.
+    pub fn results_path_beyond(
+        &self,
+        path: MerklePath,
+        number: CutNumber,
+        count: u64,
+        later: &[Digest],
+    ) -> Result<MerklePath, Error> {
+        self.extend_path(path, Tree::Results, number, count, later)
     }
 
     fn extend_path(
@@ -199,15 +210,20 @@ impl Table {
         mut path: MerklePath,
         tree: Tree,
         number: CutNumber,
-        sealed: CutNumber,
+        count: u64,
+        later: &[Digest],
     ) -> Result<MerklePath, Error> {
         let tail = self.tail();
-        if number > sealed || sealed.0 >= tail.count() {
-            return Err(Error::Unavailable(format!("no path leads from cut {number} to {sealed}")));
+        if count > tail.count() || number.0 >= count + later.len() as u64 {
+            return Err(Error::Unavailable(format!("no such path leads from cut {number}")));
         }
-        let node = |node| self.node(&tail, tree, node);
-        Peaks::read(sealed.0 + 1, node)?.extend_path(&mut path, number.0, node)?;
-        Ok(path)
+        let mut peaks = Peaks::read(count, |node| self.node(&tail, tree, node))?;
+        let added: Vec<_> = later.iter().flat_map(|&leaf| peaks.push(leaf)).collect();
+        let node = |node: RangeNode| match node.index().checked_sub(RangeNode::count_for(count)) {
+            Some(index) => Ok(added[index as usize]),
+            None => self.node(&tail, tree, node),
+        };
+        peaks.extend_path(&mut path, number.0, node).map(|()| path)
     }
 
     /// A node whose leaves are all in `tail`.

@@ -112,8 +112,9 @@ pub struct Resources {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct SnapshotsConfig {
-    /// The most execution between two snapshots.
-    pub interval_mb: NonZeroU32,
+    /// Older files have it. It has no effect, because the log decides when a snapshot is taken.
+    #[serde(skip_serializing)]
+    pub interval_mb: Option<u32>,
     /// How far ahead peers' snapshots must be for this validator to join from one.
     pub join_lead_s: u32,
 }
@@ -206,7 +207,7 @@ impl Resources {
 
 impl Default for SnapshotsConfig {
     fn default() -> Self {
-        Self { interval_mb: NonZeroU32::new(2_000).expect("it is not zero"), join_lead_s: 60 }
+        Self { interval_mb: None, join_lead_s: 60 }
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::mpsc::{Receiver, SyncSender};
 use std::time::{Duration, Instant};
 
 use tidewater_protocol::Epoch;
-use tidewater_replica::{Keeper, LogWriter, Patrol, Prepared, Tally, VoteWriter};
+use tidewater_replica::{Cutter, Keeper, LogWriter, Prepared, Tally, VoteWriter};
 use tidewater_validator::{Execution, Input};
 
 use super::{Stop, gathering};
@@ -12,11 +12,6 @@ use crate::parts::Parts;
 
 const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
-/// The slow scrub's least pace, which is 8 MiB a second, and its rest after a start and after a round.
-const PATROL_STEP_INTERVAL: Duration = Duration::from_secs(1);
-const PATROL_REST: Duration = Duration::from_secs(60);
-/// Between two blocks of a later sample. All of one is then read in about 17 minutes.
-const RESAMPLING_INTERVAL: Duration = Duration::from_secs(4);
 
 pub(crate) fn persist_votes(parts: &Parts, mut writer: VoteWriter) -> Result<(), Stop> {
     let Parts { mailboxes, metrics, .. } = parts;
@@ -66,17 +61,26 @@ pub(crate) fn execute(parts: &Parts, ready: Receiver<Ready>) -> Result<(), Stop>
     let Parts { mailboxes, metrics, .. } = parts;
     loop {
         let (epoch, block, queued) = ready.recv().map_err(|_| Stop::Asked)?;
-        let (mut executor, started) = (parts.executor.lock(), Instant::now());
+        let mut executor = parts.executor.lock();
         if epoch == executor.epoch()
             && let Some(execution) =
                 metrics.time_work("execute", queued, || executor.execute(block))?
         {
-            executor.count_time(started.elapsed());
             if let Execution::Done(executed) = &execution {
                 metrics.count_executed(&executed.results, parts.clock.now().ledger);
             }
             mailboxes.answer_core(epoch, Input::Execution(execution), None);
         }
+    }
+}
+
+pub(crate) fn cut(parts: &Parts, mut cutter: Cutter) -> Result<(), Stop> {
+    loop {
+        let has_more = cutter.step()?;
+        if let Some(seal) = cutter.take_seal() {
+            parts.mailboxes.tell_core(Input::Cut(seal));
+        }
+        parts.mailboxes.rest(if has_more { Duration::ZERO } else { UPKEEP_INTERVAL })?;
     }
 }
 
@@ -100,27 +104,5 @@ pub(crate) fn tally(parts: &Parts, mut tally: Tally) -> Result<(), Stop> {
             parts.mailboxes.tell_core(Input::Refill(blocks_left));
         }
         parts.mailboxes.rest(UPKEEP_INTERVAL)?;
-    }
-}
-
-/// The first reader keeps a steady pace. While that is too slow, all read as fast as they can (W15).
-pub(crate) fn patrol(parts: &Parts, mut patrol: Patrol, is_first: bool) -> Result<(), Stop> {
-    let mut resting_since = Instant::now();
-    let mut resample_at = resting_since + PATROL_REST;
-    loop {
-        while patrol.spot_check()? {
-            parts.mailboxes.rest(Duration::ZERO)?;
-        }
-        if is_first && Instant::now() >= resample_at {
-            patrol.resample()?;
-            resample_at = Instant::now() + RESAMPLING_INTERVAL;
-        }
-        let is_late = patrol.is_late();
-        let is_due = is_late || (is_first && resting_since.elapsed() >= PATROL_REST);
-        if is_due && patrol.step()? {
-            resting_since = Instant::now();
-        }
-        let hurries = is_late && !patrol.is_stalled();
-        parts.mailboxes.rest(if hurries { Duration::ZERO } else { PATROL_STEP_INTERVAL })?;
     }
 }

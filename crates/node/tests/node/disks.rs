@@ -47,8 +47,7 @@ fn c7_a_validator_whose_disk_refuses_commits_is_no_copy() {
 
 #[test]
 fn w10_damage_that_an_auditor_meets_is_repaired() {
-    let mut testnet = Testnet::write(4);
-    testnet.configs[3].snapshots.interval_mb = std::num::NonZeroU32::MIN;
+    let mut testnet = Testnet::write_with_small_cuts(4);
     testnet.start_the_rest();
     let early = testnet.transfer();
     let paid_at = testnet.pay(3, &early).unwrap().results.statement.results.height;

@@ -12,8 +12,8 @@ use tidewater_node::{
     Hooks, Network, NetworkPlan, Node, NodeConfig, SignerConfig, Site, ValidatorKeys,
 };
 use tidewater_protocol::{
-    Currency, CurrencyRules, Genesis, OpeningBalance, OpeningBalances, Parameters, Receipt,
-    Reference, Signer, Timestamp, Transfer, TransferOrder, ValidatorIndex, WalletKey,
+    AddedParameter, Currency, CurrencyRules, Genesis, OpeningBalance, OpeningBalances, Parameters,
+    Receipt, Reference, Signer, Timestamp, Transfer, TransferOrder, ValidatorIndex, WalletKey,
 };
 use tidewater_testkit::claim_ports;
 use tokio::runtime::Runtime;
@@ -39,6 +39,14 @@ impl Testnet {
     /// Writes a network's files, and starts nothing.
     pub fn write(size: usize) -> Self {
         Self::write_with(size, Parameters::for_committee_of(size))
+    }
+
+    /// The same, with a cut every few blocks.
+    pub fn write_with_small_cuts(size: usize) -> Self {
+        Self::write_with(
+            size,
+            Parameters::for_committee_of(size).with(AddedParameter::CutWeight, 250),
+        )
     }
 
     pub fn write_with(size: usize, parameters: Parameters) -> Self {

@@ -1,13 +1,12 @@
 //! What an operator sees while a wiped validator refills its history.
 
 use std::fs;
-use std::num::NonZeroU32;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
 use tidewater_client::Lookup;
 use tidewater_node::{Hooks, NodeError, WrapMachine};
-use tidewater_protocol::{Committee, Height, Now, Recipients, Signer, Transfer, Uptime};
+use tidewater_protocol::{Committee, Now, Recipients, Signer, Transfer, Uptime};
 use tidewater_validator::{
     Action, HistoryMessage, HistoryRequest, Input, Machine, Message, Status, TIME_TO_STOP,
 };
@@ -19,7 +18,7 @@ static MAY_REFILL: AtomicBool = AtomicBool::new(false);
 
 fn hold_the_refill(action: &mut Action, _: &Committee, _: &dyn Signer) {
     if let Action::Send { to, message: Message::History(HistoryMessage::Request(request)) } = action
-        && matches!(request, HistoryRequest::Records(_))
+        && *request != HistoryRequest::Offers
         && !MAY_REFILL.load(Relaxed)
     {
         *to = Recipients::Some(Vec::new());
@@ -35,9 +34,8 @@ fn hold_the_catch_up(action: &mut Action, _: &Committee, _: &dyn Signer) {
 
 /// Validator 3 has been wiped, and has stopped to start from a snapshot that has passed the transfer.
 fn wiped_and_given_a_snapshot() -> (Testnet, Transfer) {
-    let mut testnet = Testnet::write(4);
+    let mut testnet = Testnet::write_with_small_cuts(4);
     for config in &mut testnet.configs {
-        config.snapshots.interval_mb = NonZeroU32::MIN;
         config.snapshots.join_lead_s = 1;
     }
     testnet.start_the_rest();
@@ -111,57 +109,6 @@ fn a_validator_that_joined_from_a_snapshot_is_neither_ready_nor_whole_until_it_h
     wait_until("the next may stop", || testnet.admin(0, "/safe-to-stop").0 == 200);
     wait_until("it says so itself", || testnet.admin(3, "/whole").0 == 200);
     testnet.wait_for_readiness(3, "ready");
-    (0..3).for_each(|index| testnet.stop(index));
-    let lookup = testnet.ask(3, async |it| it.transfer(early.id()).await.unwrap());
-    assert!(matches!(lookup, Lookup::Settled(..)), "{lookup:?}");
-}
-
-/// Its peers give it no execution record of the first few blocks, so it cannot refill those.
-fn hold_the_oldest_records(action: &mut Action, _: &Committee, _: &dyn Signer) {
-    if let Action::Send { message: Message::History(HistoryMessage::Request(request)), .. } = action
-        && let HistoryRequest::Records(heights) = request
-    {
-        *heights = Height(OLDEST_GIVEN.load(Relaxed)).max(*heights.start())..=*heights.end();
-    }
-}
-
-static OLDEST_GIVEN: AtomicU64 = AtomicU64::new(0);
-
-#[test]
-fn e21_a_wiped_validator_takes_up_its_archive_and_needs_no_peer_for_it() {
-    let mut testnet = Testnet::write(4);
-    for config in &mut testnet.configs {
-        config.snapshots.interval_mb = NonZeroU32::MIN;
-        config.snapshots.join_lead_s = 3600;
-    }
-    (testnet.configs[3].archive.segment_kib, testnet.configs[3].archive.local_segments) = (16, 1);
-    testnet.start_the_rest();
-    let early = testnet.transfer();
-    let paid_at = testnet.pay(0, &early).unwrap().results.statement.results.height;
-    OLDEST_GIVEN.store(paid_at.0 + 1, Relaxed);
-    let pay = || testnet.pay(3, &testnet.transfer()).map(|it| it.results.statement.results.height);
-    wait_until("snapshots have passed the transfer", || pay().is_ok_and(|at| at > paid_at + 40));
-    // Two later catalogs, so that the second was begun after those snapshots had been archived.
-    let archive = std::path::PathBuf::from(&testnet.configs[3].archive.location);
-    let catalog = || {
-        let mut paths = fs::read_dir(&archive).unwrap().map(|entry| entry.unwrap().path());
-        paths.find(|path| path.is_file()).and_then(|path| fs::read(path).ok())
-    };
-    for _ in 0..2 {
-        let before = catalog();
-        wait_until("the catalog is renewed", || pay().is_ok() && catalog() != before);
-    }
-
-    testnet.stop(3);
-    fs::remove_dir_all(&testnet.configs[3].data).unwrap();
-    testnet.configs[3].snapshots.join_lead_s = 1;
-    testnet.start(3, editing(hold_the_catch_up));
-    let ending = testnet.nodes[3].take().unwrap().run_until(std::future::pending());
-    assert!(matches!(ending, Err(NodeError::Restart)));
-    testnet.configs[3].snapshots.join_lead_s = 3600;
-    testnet.start(3, editing(hold_the_oldest_records));
-    wait_until("its history is whole", || testnet.admin(3, "/whole").0 == 200);
-
     (0..3).for_each(|index| testnet.stop(index));
     let lookup = testnet.ask(3, async |it| it.transfer(early.id()).await.unwrap());
     assert!(matches!(lookup, Lookup::Settled(..)), "{lookup:?}");

@@ -45,7 +45,7 @@ impl Reader {
         next: Position,
     ) -> Result<Dated, ReadError> {
         let (end, timestamp) = self.end_of(height)?;
-        let link = self.link(next, wallet, currency)?;
+        let (_, link) = self.movement(next, (wallet, currency))?;
         let latest = link.previous(next);
         let is_next = end <= next && latest.is_none_or(|latest| latest < end);
         let Opening { amount, count } =
@@ -61,6 +61,6 @@ impl Reader {
         if height > self.head().height {
             return Err(ReadError::Behind);
         }
-        self.history.results(height).map(|results| (results.next_position(), results.timestamp))
+        self.shared.results(height).map(|results| (results.next_position(), results.timestamp))
     }
 }

@@ -1,5 +1,6 @@
 //! Reading the log by position: receipts, pages and statements.
 
+use tidewater_history::Run;
 use tidewater_ledger::Link;
 use tidewater_protocol::{Currency, Height, Inclusion, Position, Receipt, TransferId, WalletId};
 
@@ -9,8 +10,15 @@ use super::{Entry, ReadError, Reader, UnprovenEntry};
 /// so the number of entries does not bound the work.
 const PAGE_READ_BYTES: usize = 4 << 20;
 
-/// Reads so many entries from a position on, or fewer if their batch ends. Also gives its size.
-type OfOneBatch<E> = fn(&Reader, Position, usize) -> Result<(Vec<E>, usize), ReadError>;
+/// Makes a run's entries into what was asked for.
+type Present<E> = fn(&Reader, &Run, Reading) -> Result<Vec<E>, ReadError>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reading {
+    OneEntry,
+    /// The blocks that follow will be wanted next.
+    Onwards,
+}
 
 /// One page of the transfers that moved a wallet's money in one currency.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,12 +45,13 @@ impl Reader {
         if height > self.head().height {
             return Err(ReadError::Behind);
         }
-        let (block, mut inclusions) = (self.history.block(height)?, Vec::new());
-        for place in block.record.places() {
-            let batch = self.history.batch(&block, place)?;
-            let entries = batch.executed.entries().iter().enumerate();
-            let entries = entries.filter(|(_, entry)| wanted(&entry.id));
-            inclusions.extend(entries.map(|(offset, _)| batch.inclusion(offset)));
+        let (results, mut inclusions) = (self.shared.results(height)?, Vec::new());
+        let mut position = results.first_position;
+        while position < results.next_position() {
+            let run = self.shared.run(position, usize::MAX)?;
+            let indexes = (0..run.count()).filter(|&index| wanted(&run.entry(index).id));
+            inclusions.extend(indexes.map(|index| run.inclusion(index)));
+            position = position + run.count() as u64;
         }
         Ok(inclusions)
     }
@@ -51,21 +60,22 @@ impl Reader {
     pub fn receipt(&self, position: Position) -> Result<Receipt, ReadError> {
         let fresh = self.shared.fresh.read().holding(position).cloned();
         let Some(fresh) = fresh else { return Ok(self.entry(position)?.receipt) };
-        let results = self.history.certified(fresh.executed.results(), false, self.asker)?;
+        let results = self.certified(fresh.executed.results(), false)?;
         let inclusion = fresh.executed.inclusion(position).ok_or(ReadError::Behind)?;
         Ok(Receipt { inclusion, results: results.into() })
     }
 
     /// The entry at `position`.
     pub fn entry(&self, position: Position) -> Result<Entry, ReadError> {
-        self.entries_of_one_batch(position, 1)?.0.pop().ok_or(ReadError::Behind)
+        let run = self.shared.run(position, 1)?;
+        self.proven(&run, Reading::OneEntry)?.pop().ok_or(ReadError::Behind)
     }
 
     /// Up to `limit` consecutive entries. The page ends early where the log or its signatures end,
     /// or once it has cost enough. But it is empty only at the end of the log: others may have
     /// acked what we cannot prove.
     pub fn log(&self, from: Position, limit: usize) -> Result<Vec<Entry>, ReadError> {
-        self.page(from, limit, Self::entries_of_one_batch)
+        self.page(from, limit, Self::proven)
     }
 
     /// The same without receipts, so that no block of an ended epoch must be signed again (H8).
@@ -74,23 +84,22 @@ impl Reader {
         from: Position,
         limit: usize,
     ) -> Result<Vec<UnprovenEntry>, ReadError> {
-        self.page(from, limit, Self::unproven_of_one_batch)
+        self.page(from, limit, Self::unproven)
     }
 
     fn page<E>(
         &self,
         from: Position,
         limit: usize,
-        read: OfOneBatch<E>,
+        present: Present<E>,
     ) -> Result<Vec<E>, ReadError> {
         let (end, mut page, mut read_bytes) = (self.head().next_position(), Vec::new(), 0);
         while page.len() < limit && from + (page.len() as u64) < end && read_bytes < PAGE_READ_BYTES
         {
-            match read(self, from + page.len() as u64, limit - page.len()) {
-                Ok((entries, batch_bytes)) => {
-                    page.extend(entries);
-                    read_bytes += batch_bytes;
-                }
+            let run = self.shared.run(from + page.len() as u64, limit - page.len());
+            read_bytes += run.as_ref().map_or(0, Run::read_bytes);
+            match run.and_then(|run| present(self, &run, Reading::Onwards)) {
+                Ok(entries) => page.extend(entries),
                 Err(error) if page.is_empty() => return Err(error),
                 Err(_) => break,
             }
@@ -98,40 +107,27 @@ impl Reader {
         Ok(page)
     }
 
-    fn entries_of_one_batch(
-        &self,
-        from: Position,
-        limit: usize,
-    ) -> Result<(Vec<Entry>, usize), ReadError> {
-        let batch = self.history.batch_holding(from)?;
-        let results = self.history.certified(&batch.block.record.results, limit > 1, self.asker)?;
-        let entry = |offset: usize| Entry {
-            transfer: batch.transfer(offset),
-            receipt: Receipt {
-                inclusion: batch.inclusion(offset),
-                results: results.clone().into(),
-            },
+    fn proven(&self, run: &Run, reading: Reading) -> Result<Vec<Entry>, ReadError> {
+        let results = self.certified(run.results(), reading == Reading::Onwards)?;
+        let entry = |index| Entry {
+            transfer: run.transfer(index),
+            receipt: Receipt { inclusion: run.inclusion(index), results: results.clone().into() },
         };
-        Ok((batch.offsets(from, limit).map(entry).collect(), batch.size_bytes))
+        Ok((0..run.count()).map(entry).collect())
     }
 
-    fn unproven_of_one_batch(
-        &self,
-        from: Position,
-        limit: usize,
-    ) -> Result<(Vec<UnprovenEntry>, usize), ReadError> {
-        let batch = self.history.batch_holding(from)?;
-        let results = batch.block.record.results;
+    fn unproven(&self, run: &Run, reading: Reading) -> Result<Vec<UnprovenEntry>, ReadError> {
+        let results = *run.results();
         // A handover has made all blocks before it final. A later one is told only once it is signed.
         if results.height > self.shared.store.root_height() {
-            self.history.certified(&results, limit > 1, self.asker)?;
+            self.certified(&results, reading == Reading::Onwards)?;
         }
-        let entry = |offset: usize| UnprovenEntry {
-            transfer: batch.transfer(offset),
-            entry: batch.executed.entries()[offset],
+        let entry = |index| UnprovenEntry {
+            transfer: run.transfer(index),
+            entry: run.entry(index),
             results,
         };
-        Ok((batch.offsets(from, limit).map(entry).collect(), batch.size_bytes))
+        Ok((0..run.count()).map(entry).collect())
     }
 
     /// Up to `limit` transfers that moved the wallet's money, going back in time from `cursor`,
@@ -143,7 +139,7 @@ impl Reader {
         cursor: Option<Position>,
         limit: usize,
     ) -> Result<Statement, ReadError> {
-        self.movements((wallet, currency), cursor, limit, Self::entries_of_one_batch)
+        self.movements((wallet, currency), cursor, limit, Self::proven)
     }
 
     /// The same without receipts, as in [`Self::unproven_log`].
@@ -154,7 +150,7 @@ impl Reader {
         cursor: Option<Position>,
         limit: usize,
     ) -> Result<Statement<UnprovenEntry>, ReadError> {
-        self.movements((wallet, currency), cursor, limit, Self::unproven_of_one_batch)
+        self.movements((wallet, currency), cursor, limit, Self::unproven)
     }
 
     fn movements<E>(
@@ -162,23 +158,22 @@ impl Reader {
         (wallet, currency): (WalletId, Currency),
         cursor: Option<Position>,
         limit: usize,
-        read: OfOneBatch<E>,
+        present: Present<E>,
     ) -> Result<Statement<E>, ReadError> {
         let next = cursor.or_else(|| self.shared.ledger.read().latest_movement(&wallet, currency));
         let mut page = Statement { entries: Vec::new(), next };
         while page.entries.len() < limit
             && let Some(position) = page.next
         {
-            let previous =
-                self.link(position, wallet, currency).map(|link| link.previous(position));
-            match previous.map(|previous| (previous, read(self, position, 1))) {
-                Ok((previous, Ok((entry, _)))) => {
+            let read = |(run, link)| Ok((present(self, &run, Reading::OneEntry)?, link));
+            match self.movement(position, (wallet, currency)).and_then(read) {
+                Ok((entry, link)) => {
                     page.entries.extend(entry);
-                    page.next = previous;
+                    page.next = link.previous(position);
                 }
-                Err(error) | Ok((_, Err(error))) => {
+                Err(error) => {
                     if error == ReadError::Uncertified {
-                        self.seek_signatures(position, (wallet, currency), limit, read);
+                        self.seek_signatures(position, (wallet, currency), limit, present);
                     }
                     return if page.entries.is_empty() { Err(error) } else { Ok(page) };
                 }
@@ -194,25 +189,23 @@ impl Reader {
         from: Position,
         (wallet, currency): (WalletId, Currency),
         count: usize,
-        read: OfOneBatch<E>,
+        present: Present<E>,
     ) {
-        let previous = |&at: &Position| self.link(at, wallet, currency).ok()?.previous(at);
-        for position in std::iter::successors(Some(from), previous).take(count) {
-            _ = read(self, position, 1);
+        let read = |position| Some((position, self.movement(position, (wallet, currency)).ok()?));
+        let previous = |(at, (_, link)): &(Position, (Run, Link))| read(link.previous(*at)?);
+        for (_, (run, _)) in std::iter::successors(read(from), previous).take(count) {
+            _ = present(self, &run, Reading::OneEntry);
         }
     }
 
-    /// The link in the account's chain of movements that the entry at `position` holds.
-    pub(super) fn link(
+    /// The entry at `position`, and its link in the account's chain of movements.
+    pub(super) fn movement(
         &self,
         position: Position,
-        wallet: WalletId,
-        currency: Currency,
-    ) -> Result<Link, ReadError> {
-        let batch = self.history.batch_holding(position)?;
-        let offset = batch.offset_of(position);
-        batch.lines[offset]
-            .link(&batch.transfers[offset], wallet, currency)
-            .ok_or(ReadError::BadCursor)
+        (wallet, currency): (WalletId, Currency),
+    ) -> Result<(Run, Link), ReadError> {
+        let run = self.shared.run(position, 1)?;
+        let link = run.line(0).link(&run.transfer(0), wallet, currency);
+        Ok((run, link.ok_or(ReadError::BadCursor)?))
     }
 }

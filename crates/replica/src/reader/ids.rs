@@ -1,8 +1,7 @@
 //! Reading by id, and knowing when an id is certain never to be in the log.
 
-use tidewater_ledger::{Bucket, Sighting, fingerprint};
-use tidewater_protocol::{Expired, Position, TransferId};
-use tidewater_storage::{Error, IdLookup};
+use tidewater_ledger::{Sighting, fingerprint};
+use tidewater_protocol::{Expired, TransferId};
 
 use super::{Entry, ReadError, Reader};
 
@@ -26,7 +25,7 @@ impl Reader {
             Sighting::NotYet => return Ok(Lookup::Pending),
             Sighting::Never => None,
             Sighting::At(position) => Some(position),
-            Sighting::Archived(bucket) => self.find_archived(bucket, &id)?,
+            Sighting::Archived(bucket) => self.shared.find_id(bucket, &fingerprint(&id))?,
         };
         match position.map(|position| self.entry(position)) {
             Some(Ok(entry)) if entry.receipt.entry().id == id => Ok(Lookup::Settled(entry.into())),
@@ -42,31 +41,5 @@ impl Reader {
         let ledger = self.shared.ledger.read();
         ids.retain(|id| matches!(ledger.sight(id), Sighting::NotYet | Sighting::Never));
         ids
-    }
-
-    fn find_archived(
-        &self,
-        bucket: Bucket,
-        id: &TransferId,
-    ) -> Result<Option<Position>, ReadError> {
-        if let Some(ids) = self.shared.late_runs.get(bucket) {
-            return Ok(ids.find(&fingerprint(id)));
-        }
-        let lookup = self.shared.store.find_id(bucket.0, &fingerprint(id));
-        match lookup {
-            Ok(IdLookup::Found(position)) => return Ok(Some(position)),
-            Ok(IdLookup::Absent) => return Ok(None),
-            Ok(IdLookup::NoRun) | Err(_) => {}
-        }
-        // Either the bucket was empty or its run is lost. The block that sealed it knows which.
-        let sealer = self.history.first_block_from(bucket.end())?;
-        if self.history.record(sealer)?.sealed.iter().all(|run| run.bucket != bucket) {
-            return Ok(None);
-        }
-        if let Err(Error::Damaged { .. }) = lookup {
-            self.shared.store.damage().add(sealer);
-        }
-        self.shared.trouble.lock().lost_run = Some(sealer);
-        Err(ReadError::Behind)
     }
 }

@@ -7,31 +7,30 @@ mod auditors;
 mod balances;
 mod entries;
 mod guests;
-mod history;
 mod ids;
 mod peers;
+mod signatures;
 
 use std::sync::Arc;
 
+use tidewater_history::History;
 use tidewater_ledger::Sighting;
 use tidewater_protocol::{
-    BlockResults, CertifiedResults, Currency, Epochs, Governance, Height, LogEntry, Position,
-    Receipt, Settings, Transfer, TransferId, Verified, WalletId,
+    BlockResults, CertifiedResults, Currency, Epochs, Governance, Height, LogEntry, MerklePath,
+    Position, Receipt, Settings, Transfer, TransferId, Verified, WalletId,
 };
 use tidewater_validator::Asker;
 
 pub use self::entries::Statement;
-use self::history::History;
 pub use self::ids::Lookup;
 use crate::shared::Shared;
 
-/// Reads the replica, from any thread. Clones share their caches.
+/// Reads the replica, from any thread.
 ///
 /// The methods in this module use only memory. The others may wait for the disk.
 #[derive(Clone)]
 pub struct Reader {
     shared: Arc<Shared>,
-    history: Arc<History>,
     asker: Option<Asker>,
 }
 
@@ -97,7 +96,7 @@ impl Reader {
     }
 
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
-        Self { history: Arc::new(History::new(shared.clone())), shared, asker: None }
+        Self { shared, asker: None }
     }
 
     /// A reader for one client, who shares the places for signing old blocks with the others (H8).
@@ -115,9 +114,14 @@ impl Reader {
         *self.shared.ledger.read().head()
     }
 
+    /// The chunks, and the table of cuts.
+    pub fn history(&self) -> &Arc<History> {
+        &self.shared.history
+    }
+
     /// Whether it has yet to fetch blocks that a join jumped over (E14).
     pub fn is_refilling(&self) -> bool {
-        !self.shared.unfilled.lock().is_empty()
+        crate::tally::lacking_blocks(&self.shared) > 0
     }
 
     /// Genesis's committee and the synced handovers. The newest epoch is the one to run in.
@@ -127,7 +131,12 @@ impl Reader {
 
     /// What executing the block at `height` gave.
     pub fn results_at(&self, height: Height) -> Result<BlockResults, ReadError> {
-        self.history.results(height)
+        self.shared.results(height)
+    }
+
+    /// The path from those results to the results root of the cut whose last block is at `last`.
+    pub fn results_path(&self, height: Height, last: Height) -> Result<MerklePath, ReadError> {
+        self.shared.results_path(height, last)
     }
 
     /// Screens transfers, each given with its id, all under one lock.

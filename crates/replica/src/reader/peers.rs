@@ -6,15 +6,12 @@ use std::sync::Arc;
 use tidewater_protocol::{Batch, BatchDigest, Block, Commit, Height, ValidatorIndex, codec};
 use tidewater_storage::{Error, SnapshotReader, Store};
 use tidewater_validator::{
-    Assignment, Description, HistoryReply, HistoryRequest, Loaded, OwnLog, Read, RecordPiece,
+    Assignment, Description, HistoryReply, HistoryRequest, Loaded, OwnLog, Read,
 };
 
 use super::Reader;
 use crate::{Prepared, snapshot};
 
-/// The limits on a reply of records, which holds at least one all the same.
-const RECORDS_REPLY_BYTES: usize = 1 << 20;
-const RECORDS_PER_REPLY: usize = HistoryReply::MAX_RECORDS;
 /// How much of its own log a validator is given at a time.
 const OWN_LOG_BYTES: usize = 64 << 10;
 
@@ -30,7 +27,7 @@ impl Reader {
     /// An answer's size does not bound its cost: each small item may be a read from the archive.
     pub fn read_while(&self, read: Read, has_time: HasTime) -> Loaded {
         match read {
-            Read::OwnBatch(digest) => Loaded::OwnBatch(digest, self.batch(digest)),
+            Read::OwnBatch(digest) => Loaded::OwnBatch(digest, self.shared.batch(digest)),
             Read::OwnLog(from) => Loaded::OwnLog(self.own_log(from).ok().map(Box::new)),
             Read::Batches { peer, digests, budget_bytes } => Loaded::Batches {
                 peer,
@@ -46,7 +43,7 @@ impl Reader {
             }
             Read::Results { peer, heights } => self.results(peer, heights, has_time),
             Read::History { peer, request } => {
-                Loaded::History { peer, reply: self.past(peer, request, has_time) }
+                Loaded::History { peer, reply: self.past(peer, request) }
             }
         }
     }
@@ -70,10 +67,6 @@ impl Reader {
         Ok(OwnLog { blocks, proof, batches })
     }
 
-    fn batch(&self, digest: BatchDigest) -> Option<Batch> {
-        self.shared.found(self.shared.store.batch(digest))
-    }
-
     fn batches(
         &self,
         digests: &[BatchDigest],
@@ -81,7 +74,7 @@ impl Reader {
         has_time: HasTime,
     ) -> Vec<Batch> {
         let (mut batches, mut size_bytes) = (Vec::new(), 0);
-        for batch in in_time(digests, has_time).filter_map(|&digest| self.batch(digest)) {
+        for batch in in_time(digests, has_time).filter_map(|&digest| self.shared.batch(digest)) {
             size_bytes += batch.payload().len();
             if size_bytes > budget_bytes && !batches.is_empty() {
                 break;
@@ -124,7 +117,7 @@ impl Reader {
     ) -> Vec<Arc<Block>> {
         let (mut blocks, mut size_bytes) = (Vec::new(), 0);
         for height in in_time((heights.start().0..=heights.end().0).rev().map(Height), has_time) {
-            let Some(block) = self.shared.found(self.shared.store.block(height)) else { break };
+            let Ok(block) = self.shared.block(height) else { break };
             size_bytes += codec::encoded_size(&block);
             if size_bytes > budget_bytes && !blocks.is_empty() {
                 break;
@@ -140,18 +133,13 @@ impl Reader {
         for height in in_time(heights, has_time).filter(|height| executed.contains(height)) {
             match self.shared.signatures(height) {
                 Some(results) => certified.push(results),
-                None => uncertified.extend(self.history.results(height).ok()),
+                None => uncertified.extend(self.shared.results(height).ok()),
             }
         }
         Loaded::Results { peer, certified, uncertified }
     }
 
-    fn past(
-        &self,
-        peer: ValidatorIndex,
-        request: HistoryRequest,
-        has_time: HasTime,
-    ) -> Option<HistoryReply> {
+    fn past(&self, peer: ValidatorIndex, request: HistoryRequest) -> Option<HistoryReply> {
         Some(match request {
             HistoryRequest::Offers => {
                 let heights = self.shared.store.snapshots().ok()?.into_iter().rev();
@@ -166,15 +154,6 @@ impl Reader {
                 let file = self.lend(peer, height)?;
                 HistoryReply::Piece(height, index, self.shared.found(file.chunk(index as usize))?)
             }
-            HistoryRequest::Records(heights) => {
-                let records = self.records(heights, has_time);
-                let piece = records.first().and_then(|newest| RecordPiece::of(newest, 0));
-                piece.map_or(HistoryReply::Records(records), HistoryReply::RecordPiece)
-            }
-            HistoryRequest::RecordPiece(height, index) => {
-                let record = self.shared.found(self.shared.store.execution(height))?;
-                HistoryReply::RecordPiece(RecordPiece::of(&record, index)?)
-            }
         })
     }
 
@@ -186,22 +165,7 @@ impl Reader {
 
     fn description(&self, height: Height) -> Option<Description> {
         let file = self.shared.found(self.shared.store.snapshot(height))?;
-        snapshot::shared_description(&file)
-    }
-
-    fn records(&self, heights: RangeInclusive<Height>, has_time: HasTime) -> Vec<Vec<u8>> {
-        let (mut records, mut size_bytes) = (Vec::new(), 0);
-        let heights = (heights.start().0..=heights.end().0).rev().take(RECORDS_PER_REPLY);
-        for height in in_time(heights, has_time) {
-            let read = self.shared.store.execution(Height(height));
-            let Some(record) = self.shared.found(read) else { break };
-            size_bytes += record.len();
-            if size_bytes > RECORDS_REPLY_BYTES && !records.is_empty() {
-                break;
-            }
-            records.push(record);
-        }
-        records
+        snapshot::description(&file)
     }
 }
 

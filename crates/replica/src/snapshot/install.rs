@@ -43,14 +43,9 @@ impl Installing {
                 Ok(Some(Self { steps_done: self.steps_done + 1, ..self }))
             }
             SnapshotWrite::End(description) => {
-                // Publishing syncs the log, so all that was executed by now stays on the disk.
-                let first_absent = shared.executed_height().min(shared.durable_height()).next();
-                // But a run that is still in memory does not, and no start will seal it again.
-                let first_absent =
-                    shared.late_runs.first_sealer().map_or(first_absent, |it| it.min(first_absent));
-                let earlier = Some(shared.unfilled.lock().clone()).filter(|it| !it.is_empty());
-                let unfilled = earlier.map_or(first_absent, |it| it.start)..self.height.next();
-                let trailer = Trailer { description: *description, unfilled };
+                let executed = Some(shared.head()).filter(|head| head.height > Height(0));
+                let own_past = shared.own_past.lock().or(executed);
+                let trailer = Trailer { description: *description, own_past };
                 self.writer.write_chunk(codec::encode(&trailer))?;
                 self.writer.finish().map(|()| None)
             }

@@ -1,34 +1,33 @@
 //! Reading a snapshot back.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
+use tidewater_history::Tail;
 use tidewater_ledger::{Chunk, ChunkError, Ledger};
-use tidewater_protocol::{Block, CommitCertificate, Committee, Digest, Height, codec};
+use tidewater_protocol::{Block, BlockResults, Commit, Committee, Cut, Height, codec};
 use tidewater_storage::{Error, SnapshotReader, Store};
-use tidewater_validator::{Description, Manifest};
+use tidewater_validator::Description;
 
-use super::{Item, Progress, Trailer};
+use super::{Item, Trailer};
 
 /// What a replica starts from.
 pub(crate) struct State {
     pub ledger: Ledger,
-    /// The hash of the record of the ledger's block.
-    pub record: Digest,
-    /// From a batch lifetime before the ledger's block, to that block or a little beyond.
-    pub blocks: Vec<Arc<Block>>,
-    /// For the last of them, unless their epoch has ended.
-    pub proof: Option<CommitCertificate>,
-    pub unfilled: Range<Height>,
-    /// If it comes from a local snapshot.
-    pub progress: Option<Progress>,
+    /// Up to the ledger's cut.
+    pub tail: Tail,
+    /// From a batch lifetime before the ledger's block, to that block.
+    pub recent: Vec<Arc<Block>>,
+    /// From that block to one with a proof, unless its epoch has ended.
+    pub anchor: Option<Commit>,
+    pub own_past: Option<BlockResults>,
+    pub size_bytes: u64,
 }
 
 impl State {
     pub fn at_genesis(ledger: Ledger) -> Self {
-        let (record, blocks, proof, unfilled, progress) = Default::default();
-        Self { ledger, record, blocks, proof, unfilled, progress }
+        let (tail, recent, anchor, own_past, size_bytes) = Default::default();
+        Self { ledger, tail, recent, anchor, own_past, size_bytes }
     }
 }
 
@@ -53,15 +52,22 @@ pub(crate) fn load(
     newest: &Committee,
 ) -> Result<State, LoadError> {
     let file = store.snapshot(height)?.ok_or(LoadError::Malformed)?;
-    let Trailer { description: Description { manifest, anchor }, unfilled } = read_trailer(&file)?;
+    let Trailer { description: Description { manifest, anchor }, own_past } = read_trailer(&file)?;
+    let anchor = if manifest.head.height <= newest.root().height {
+        None
+    } else {
+        let verified = anchor.and_then(|anchor| anchor.verify(newest).ok());
+        Some(verified.ok_or(LoadError::OtherEpoch)?.into_inner())
+    };
 
-    let mut blocks = Vec::new();
+    let (mut recent, mut cuts, mut size_bytes) = (Vec::new(), None, 0);
     let chunks = (0..manifest.pieces.len()).flat_map(|index| {
         let mut chunks: Vec<Result<Chunk, LoadError>> = Vec::new();
-        match read::<Vec<Item>>(&file, index) {
+        match read::<Vec<Item>>(&file, index, &mut size_bytes) {
             Ok(items) => items.into_iter().for_each(|item| match item {
                 Item::Ledger(chunk) => chunks.push(Ok(chunk)),
-                Item::Block(block) => blocks.push(block),
+                Item::Block(block) => recent.push(block),
+                Item::Cuts(both) => cuts = Some(*both),
             }),
             Err(error) => chunks.push(Err(error)),
         }
@@ -69,39 +75,27 @@ pub(crate) fn load(
     });
     let ledger = ledger.restore(manifest.head, chunks)?;
 
-    blocks.reverse();
-    let proof = if manifest.head.height <= newest.root().height {
-        // A peer may have sent this anchor, and of an ended epoch's only the first block is checked.
-        blocks.extend(anchor.blocks.into_iter().take(1));
-        None
-    } else {
-        let anchor = anchor.verify(newest).map_err(|_| LoadError::OtherEpoch)?.into_inner();
-        blocks.extend(anchor.blocks);
-        Some(anchor.proof)
-    };
-    let progress = is_local(&file, &manifest).then(|| read(&file, manifest.pieces.len()));
-    let progress = progress.transpose()?;
-    Ok(State { ledger, record: manifest.record, blocks, proof, unfilled, progress })
+    recent.reverse();
+    let (mut tail, cut) = cuts.ok_or(LoadError::Malformed)?;
+    tail.push(Cut { checkpoint: manifest.offer().manifest, ..cut });
+    Ok(State { ledger, tail, recent, anchor, own_past, size_bytes })
 }
 
-/// What peers may be told of a snapshot. No other validator could vouch for a local one.
-pub(crate) fn shared_description(file: &SnapshotReader) -> Option<Description> {
-    Some(read_trailer(file).ok()?.description).filter(|it| !is_local(file, &it.manifest))
-}
-
-pub(crate) fn is_shared(store: &Store, height: Height) -> bool {
-    matches!(store.snapshot(height), Ok(Some(file)) if shared_description(&file).is_some())
-}
-
-fn is_local(file: &SnapshotReader, manifest: &Manifest) -> bool {
-    file.chunk_count() > manifest.pieces.len() + 1
+/// What peers are told of a snapshot.
+pub(crate) fn description(file: &SnapshotReader) -> Option<Description> {
+    Some(read_trailer(file).ok()?.description)
 }
 
 fn read_trailer(file: &SnapshotReader) -> Result<Trailer, LoadError> {
-    read(file, file.chunk_count().saturating_sub(1))
+    read(file, file.chunk_count().saturating_sub(1), &mut 0)
 }
 
-fn read<T: BorshDeserialize>(file: &SnapshotReader, index: usize) -> Result<T, LoadError> {
+fn read<T: BorshDeserialize>(
+    file: &SnapshotReader,
+    index: usize,
+    read_bytes: &mut u64,
+) -> Result<T, LoadError> {
     let bytes = file.chunk(index)?.ok_or(LoadError::Malformed)?;
+    *read_bytes += bytes.len() as u64;
     codec::decode(&bytes).map_err(|_| LoadError::Malformed)
 }

@@ -1,14 +1,16 @@
 //! Writing a snapshot, a little at a time, while execution goes on.
 
-use std::time::Duration;
+use std::sync::Arc;
 
+use tidewater_history::Tail;
 use tidewater_ledger::Capture;
-use tidewater_protocol::{Digest, Height, codec};
-use tidewater_storage::{Error, SnapshotWriter};
+use tidewater_protocol::{Block, BlockResults, Cut, Digest, codec};
+use tidewater_storage::{Error, SnapshotWriter, Store};
 use tidewater_validator::{Description, Manifest};
 
-use super::{Item, Pinned, Progress, Trailer};
+use super::{Item, Trailer};
 use crate::shared::Shared;
+use crate::uncut::DueCut;
 
 /// A piece ends with the item that takes it to this size. It travels in one message.
 const PIECE_BYTES: usize = 2 << 20;
@@ -16,145 +18,116 @@ const PIECE_BYTES: usize = 2 << 20;
 /// syncs of a whole quorum. Resting after this many pieces holds them to about 40 MB/s.
 const PIECES_BETWEEN_RESTS: usize = 2;
 /// Once execution is this many entries past the snapshot there are no more rests, and no waits
-/// for the executor. Otherwise a restart would have too much to replay.
+/// for the executor. Otherwise the next snapshot would come due first.
 const HURRY_AFTER_ENTRIES: u64 = 800_000;
+/// The newest, and one to fall back on.
+const SNAPSHOTS_KEPT: usize = 2;
 
 pub(crate) struct Taking {
     writer: SnapshotWriter,
     manifest: Manifest,
-    lifetime: Duration,
-    progress: Option<Progress>,
-    stage: Stage,
+    /// What is still to be copied, in this order.
+    capture: Option<Capture>,
+    recent: Vec<Arc<Block>>,
     piece: Vec<Item>,
     piece_bytes: usize,
+    size_bytes: u64,
 }
 
-enum Stage {
-    Ledger(Capture),
-    /// The next block to copy.
-    Blocks(Height),
-    Trailer,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Step {
+/// How far a step of a long write has come.
+pub(crate) enum Step<T> {
     Advanced,
-    /// To spare the disk, or for the snapshot's block to be written or a damaged one repaired.
+    /// To spare the disk, or for something that it needs.
     Waiting,
-    /// All is written, and [`Taking::publish`] comes next.
-    Complete,
-    /// It has given way to a shared one, or its epoch has ended, so that it has no commit to start
-    /// from. It must be dropped.
-    Abandoned,
+    Complete(T),
+}
+
+pub(crate) fn must_hurry(shared: &Shared, snapshot: &BlockResults) -> bool {
+    shared.head().next_position() >= snapshot.next_position() + HURRY_AFTER_ENTRIES
+        || shared.uncut.read().is_awaited
 }
 
 impl Taking {
-    pub fn begin(shared: &Shared, pinned: Pinned) -> Result<Self, Error> {
-        let Pinned { capture, record, lifetime, progress } = pinned;
-        let head = *capture.head();
+    /// `recent` are the blocks of the last batch lifetime, oldest first.
+    pub fn begin(shared: &Shared, due: &DueCut, recent: Vec<Arc<Block>>) -> Result<Self, Error> {
+        let head = due.last;
         // We have got there by ourselves, so a peer's copy is of no more use.
         shared.installing.lock().take_if(|installing| installing.height <= head.height);
-        let writer = shared.store.write_snapshot(head.height);
         Ok(Self {
-            writer: writer.inspect_err(|_| shared.ledger.write().unpin(&capture))?,
-            manifest: Manifest { head, record, pieces: Vec::new() },
-            lifetime,
-            progress,
-            stage: Stage::Ledger(capture),
+            writer: shared.store.write_snapshot(head.height)?,
+            manifest: Manifest { head, pieces: Vec::new() },
+            capture: due.capture.as_deref().cloned(),
+            recent,
             piece: Vec::new(),
             piece_bytes: 0,
+            size_bytes: 0,
         })
     }
 
-    /// Goes on until it has written a few pieces. After an error it must be dropped.
-    pub fn step(&mut self, shared: &Shared) -> Result<Step, Error> {
+    /// Goes on until it has written a few pieces. To end it needs its `cut`, which follows `tail`,
+    /// and which it then returns with its own hash. After an error it must be dropped.
+    pub fn step(
+        &mut self,
+        shared: &Shared,
+        tail: &Tail,
+        cut: Option<Cut>,
+    ) -> Result<Step<Cut>, Error> {
         let enough = self.manifest.pieces.len() + PIECES_BETWEEN_RESTS;
+        let must_hurry = must_hurry(shared, &self.manifest.head);
         while self.manifest.pieces.len() < enough {
-            let step = self.add_item(shared).inspect_err(|_| self.unpin(shared))?;
-            if step != Step::Advanced {
-                return Ok(step);
-            }
-        }
-        Ok(if self.must_hurry(shared) { Step::Advanced } else { Step::Waiting })
-    }
-
-    fn must_hurry(&self, shared: &Shared) -> bool {
-        let hurry_from = self.manifest.head.next_position() + HURRY_AFTER_ENTRIES;
-        shared.ledger.read().head().next_position() >= hurry_from
-    }
-
-    fn add_item(&mut self, shared: &Shared) -> Result<Step, Error> {
-        let (head, must_hurry) = (self.manifest.head, self.must_hurry(shared));
-        match &mut self.stage {
-            Stage::Ledger(capture) => {
-                let turn = (!must_hurry).then(|| shared.turn.lock());
-                let ledger = shared.ledger.read();
-                if !capture.is_pinned(&ledger) {
-                    return Ok(Step::Abandoned);
-                }
-                let chunk = capture.next_chunk(&ledger);
-                drop((ledger, turn));
-                if let Some(chunk) = chunk {
-                    return self.push(Item::Ledger(chunk));
-                }
-                self.unpin(shared);
-                self.stage = Stage::Blocks(head.height - 1);
-            }
-            Stage::Blocks(Height(0)) => self.stage = Stage::Trailer,
-            &mut Stage::Blocks(height) => {
-                let Some(block) = shared.block(height) else {
+            if self.piece_bytes >= PIECE_BYTES {
+                if shared.store.require_room_for_snapshot(self.piece_bytes as u64).is_err() {
                     return Ok(Step::Waiting);
-                };
-                let is_last = block.timestamp() + self.lifetime < head.timestamp;
-                self.stage = if is_last { Stage::Trailer } else { Stage::Blocks(height - 1) };
-                return self.push(Item::Block(block));
+                }
+                self.write_piece()?;
+            } else if let Some(item) = self.next_item(shared, must_hurry) {
+                self.piece_bytes += codec::encoded_size(&item);
+                self.piece.push(item);
+            } else {
+                return cut.map_or(Ok(Step::Waiting), |cut| self.end(shared, tail, cut));
             }
-            Stage::Trailer => return self.write_trailer(shared),
         }
-        Ok(Step::Advanced)
+        Ok(if must_hurry { Step::Advanced } else { Step::Waiting })
     }
 
-    fn unpin(&self, shared: &Shared) {
-        if let Stage::Ledger(capture) = &self.stage {
-            shared.ledger.write().unpin(capture);
+    fn next_item(&mut self, shared: &Shared, must_hurry: bool) -> Option<Item> {
+        if let Some(capture) = &mut self.capture {
+            let _turn = (!must_hurry).then(|| shared.turn.lock());
+            if let Some(chunk) = capture.next_chunk(&shared.ledger.read()) {
+                return Some(Item::Ledger(chunk));
+            }
+            self.capture = None;
         }
-    }
-
-    fn push(&mut self, item: Item) -> Result<Step, Error> {
-        self.piece_bytes += codec::encoded_size(&item);
-        self.piece.push(item);
-        if self.piece_bytes >= PIECE_BYTES {
-            self.write_piece()?;
-        }
-        Ok(Step::Advanced)
+        self.recent.pop().map(Item::Block)
     }
 
     fn write_piece(&mut self) -> Result<(), Error> {
         let bytes = codec::encode(&std::mem::take(&mut self.piece));
         self.piece_bytes = 0;
+        self.size_bytes += bytes.len() as u64;
         self.manifest.pieces.push(Digest::blake3(&bytes));
         self.writer.write_chunk(bytes)
     }
 
-    fn write_trailer(&mut self, shared: &Shared) -> Result<Step, Error> {
-        let height = self.manifest.head.height;
-        if height <= shared.store.root_height() {
-            return Ok(Step::Abandoned);
-        }
-        let Some(anchor) = shared.found(shared.store.commit_from(height, 0)) else {
-            shared.report_damaged_commit(height);
+    fn end(&mut self, shared: &Shared, tail: &Tail, cut: Cut) -> Result<Step<Cut>, Error> {
+        let Ok(anchor) = shared.anchor(cut.last_height) else {
+            shared.report_damaged_commit(cut.last_height);
             return Ok(Step::Waiting);
         };
+        self.piece.push(Item::Cuts(Box::new((tail.clone(), cut))));
         self.write_piece()?;
-        self.progress.iter().try_for_each(|it| self.writer.write_chunk(codec::encode(it)))?;
         let description = Description { manifest: self.manifest.clone(), anchor };
-        let unfilled = shared.unfilled.lock().clone();
-        self.writer.write_chunk(codec::encode(&Trailer { description, unfilled }))?;
-        Ok(Step::Complete)
+        let own_past = *shared.own_past.lock();
+        self.writer.write_chunk(codec::encode(&Trailer { description, own_past }))?;
+        Ok(Step::Complete(Cut { checkpoint: self.manifest.offer().manifest, ..cut }))
     }
 
-    /// Makes the snapshot visible, after syncing the records and runs that lie below it.
-    pub fn publish(self) -> Result<Height, Error> {
-        self.writer.finish().map(|()| self.manifest.head.height)
+    /// Makes the snapshot visible, removes older ones, and returns its size. One at a greater height
+    /// did not load at the start, and must not push out those that would.
+    pub fn publish(self, store: &Store) -> Result<u64, Error> {
+        self.writer.finish()?;
+        let heights = store.snapshots()?.into_iter().rev();
+        let mut old = heights.filter(|&it| it <= self.manifest.head.height).skip(SNAPSHOTS_KEPT);
+        old.try_for_each(|height| store.remove_snapshot(height)).map(|()| self.size_bytes)
     }
 }

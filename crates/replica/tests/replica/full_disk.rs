@@ -1,7 +1,7 @@
 //! A full disk refuses work, and neither stops reads nor loses anything.
 
 use tidewater_protocol::Height;
-use tidewater_validator::{VotingRecord, Write};
+use tidewater_validator::{Execution, VotingRecord, Write};
 
 use crate::history::{BLOCKS, History};
 use crate::rig::Rig;
@@ -21,7 +21,7 @@ fn a_nearly_full_disk_refuses_batches_and_still_takes_commits() {
 }
 
 #[test]
-fn reads_and_execution_go_on_without_any_room_and_votes_wait() {
+fn without_any_room_reads_go_on_votes_wait_and_execution_stops_at_the_second_cut() {
     let history = History::new();
     let (peer, mut rig) = (Rig::at(&history, BLOCKS), Rig::at(&history, 20));
     (21..=60).for_each(|height| assert!(rig.store_block(Height(height))));
@@ -36,16 +36,19 @@ fn reads_and_execution_go_on_without_any_room_and_votes_wait() {
     };
     assert_eq!(rig.replica.votes.persist(vec![record]).unwrap(), None);
     assert!(rig.replica.votes.is_waiting());
-    for height in (21..=60).map(Height) {
+    let second_cut = peer.cuts()[rig.cuts().len() + 1].last_height;
+    for height in (21..second_cut.0).map(Height) {
         rig.execute_and_certify(height);
         rig.keep();
     }
-    assert_eq!(rig.store.snapshots().unwrap(), [], "those that fell due were given up");
-    assert_eq!(rig.whole_log(), peer.whole_log()[..48 * 4]);
+    assert!(matches!(rig.execute(second_cut), Some(Execution::Blocked { .. })));
+    let length = rig.reader().head().next_position().0 as usize;
+    assert_eq!(rig.whole_log(), peer.whole_log()[..length]);
 
     rig.disk.set_capacity(None);
     assert_eq!(rig.replica.votes.persist(Vec::new()).unwrap(), Some(7));
+    rig.keep();
     rig.run_to(BLOCKS);
     assert!(rig.answers_like(&peer));
-    assert_eq!(rig.store.snapshots().unwrap(), peer.store.snapshots().unwrap());
+    rig.assert_has_cuts_of(&peer);
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
+use tidewater_history::{Caching, FileId};
 use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::{
     Basis, Block, BlockHeader, CertifiedHandover, Change, Claim, Commit, CommitVote, Committee,
@@ -17,7 +18,7 @@ use tidewater_validator::{Asker, Carryover, Missing, SnapshotWrite, VotingRecord
 
 use crate::history::{BLOCKS, History};
 use crate::joining::{join, snapshot_of};
-use crate::rig::{CONFIG, Rig};
+use crate::rig::{Rig, open_replica};
 
 const LAST: Height = Height(45);
 
@@ -91,18 +92,6 @@ fn h1_a_restart_before_the_handover_keeps_the_blocks_that_prove_the_last_one_fin
 }
 
 #[test]
-fn w10_a_scrub_does_not_wait_for_the_blocks_beyond_the_last() {
-    let history = history();
-    let (mut rig, handover) = at_the_end(&history);
-    rig.store.damage().add_everywhere();
-    assert!(rig.write([Write::Handovers(vec![handover])]));
-    rig.keep();
-    rig.replica.executor.enter_epoch(Carryover::default()).unwrap();
-    (0..10).for_each(|_| rig.keep());
-    assert!(rig.store.damage().is_empty());
-}
-
-#[test]
 fn h4_only_transfers_that_are_not_in_the_log_are_carried_over() {
     let history = history();
     let (mut rig, handover) = at_the_end(&history);
@@ -169,21 +158,6 @@ fn s7_a_lost_handover_file_costs_none_of_the_votes_of_its_epoch() {
     assert!(rig.write([Write::Handovers(vec![handover])]));
     let restored = rig.replica.executor.enter_epoch(Carryover::default()).unwrap();
     assert_eq!(restored.voting_records, [[7]]);
-}
-
-/// Peers send it from their memory. If every one had lost its file, a restart of all would end that.
-#[test]
-fn w15_a_handover_that_is_left_only_in_memory_is_saved_again_by_the_slow_scrub_or_a_sample() {
-    let (history, name) = (history(), "handover-0000000001");
-    for (is_gone, is_sample) in [(true, true), (true, false), (false, true), (false, false)] {
-        let (mut rig, handover) = at_the_end(&history);
-        enter(&mut rig, &handover);
-        let lost = if is_gone { rig.disk.remove(name) } else { rig.disk.tamper(name, Vec::clear) };
-        lost.and_then(|()| rig.disk.sync_names()).unwrap();
-        let mut patrol = rig.replica.keeper.patrol();
-        if is_sample { patrol.resample() } else { patrol.step().map(drop) }.unwrap();
-        assert_eq!(rig.after_power_loss(0).store.epoch(), Epoch(1));
-    }
 }
 
 /// Without its mark, a validator may sign again in the epoch that it has fallen back to.
@@ -324,7 +298,7 @@ fn h5_a_joiner_takes_an_ended_epochs_snapshot_but_no_block_that_a_liar_has_added
     };
     for forged in [height - 1, height, height.next()].map(|it| history.block(it)) {
         let header = BlockHeader { draw: 666, ..*forged.header() };
-        description.anchor.blocks.push(Arc::new(Block::new(header, Vec::new())));
+        description.anchor.as_mut().unwrap().blocks.push(Arc::new(Block::new(header, Vec::new())));
     }
     let mut rig = Rig::open(&history, MemoryDisk::new(0));
     enter(&mut rig, &handover);
@@ -333,9 +307,7 @@ fn h5_a_joiner_takes_an_ended_epochs_snapshot_but_no_block_that_a_liar_has_added
     let mut rig = rig.after_power_loss(0);
     assert_eq!(rig.replica.restored.executed_height, height);
     assert_eq!(rig.replica.restored.blocks().count(), 0);
-    for true_block in [height - 1, height].map(|it| history.block(it)) {
-        assert_eq!(rig.store.block(true_block.height()).unwrap(), Some(true_block));
-    }
+    assert_eq!(rig.store.block(height.next()).unwrap(), None);
     while rig.supply(&peer) {}
     assert_eq!(rig.replica.keeper.take_refill(), Some(0));
     assert!(!rig.asked.iter().any(|it| matches!(it, Missing::Commit(_) | Missing::Signatures(_))));
@@ -350,8 +322,7 @@ fn h10_a_folder_that_went_on_past_a_handover_is_refused_then_and_at_each_start()
         assert!(rig.write([Write::Handovers(vec![handover.clone()])]));
         let entered = rig.replica.executor.enter_epoch(Carryover::default());
         assert!(matches!(entered, Err(Error::Forked(LAST))));
-        let (founders, opening) = (&went_on.network.committee, &went_on.network.opening_balances);
-        let opened = Replica::open(rig.store.clone(), founders.clone(), opening, CONFIG);
+        let opened = open_replica(&went_on, &rig.store);
         assert!(matches!(opened, Err(Error::Forked(LAST))));
     }
 }
@@ -378,9 +349,10 @@ fn h10_a_snapshot_whose_history_does_not_lead_to_our_own_is_an_error() {
     let (fork, history) = (short_fork(), History::new());
     let peer = Rig::at(&history, BLOCKS);
     let mut rig = join(Rig { history: &history, ..Rig::at(&fork, 33) }, &peer);
-    let record = peer.store.execution(Height(34)).unwrap().unwrap();
-    let written = rig.replica.writer.write(vec![Write::Records(vec![(Height(34), record)])]);
-    assert!(matches!(written, Err(Error::Forked(Height(33)))));
+    let id = FileId::chunk(&peer.cuts().into_iter().find(|it| it.last_height.0 >= 33).unwrap());
+    let pages = peer.reader().history().shelf().pages(id, Caching::Allowed);
+    rig.reader().history().shelf().copy_from(&pages).unwrap();
+    assert!(matches!(rig.replica.keeper.step(), Err(Error::Forked(Height(33)))));
 }
 
 /// Counts the committees that are built, and believes no signature.
@@ -419,6 +391,7 @@ fn p6_a_start_builds_one_committee_however_many_handovers_there_have_been() {
     }
     let built = Arc::new(AtomicUsize::new(0));
     let founders = Committee::new(&network.genesis, Box::new(CountsCommittees(built.clone())));
-    let replica = Replica::open(store, founders.into(), &network.opening_balances, CONFIG).unwrap();
+    let chunks = tidewater_history::History::beside(&store, None);
+    let replica = Replica::open(store, chunks, founders.into(), &network.opening_balances).unwrap();
     assert_eq!((replica.reader.epochs().newest().epoch(), built.load(SeqCst)), (Epoch(20), 1));
 }

@@ -35,7 +35,8 @@ impl History {
     /// Every fifth block is empty. The others hold two batches with a repeat and a late transfer
     /// among them, and between those a batch that adds nothing at all.
     pub fn new() -> Self {
-        let network = TestNetwork::new(4);
+        // A cut every seventh block, and a snapshot at every third cut.
+        let network = TestNetwork::with_cuts(4, 700);
         let (blocks, batches, logged, late) = Default::default();
         let mut history = Self { network, blocks, batches, logged, late };
         for number in 1..=BLOCKS {

@@ -1,5 +1,5 @@
-//! W10: storing, executing and scrubbing overtake each other at random, on a disk that fills up and
-//! loses its newest segments. History must become whole, and then lack nothing.
+//! Storing, executing and cutting overtake each other at random, on a disk that fills up and loses
+//! its newest segments. The cut must be made all the same, and lack nothing.
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -9,10 +9,11 @@ use tidewater_replica::Prepared;
 use tidewater_storage::{Disk, Options};
 use tidewater_validator::{Assignment, Execution, Write};
 
-use crate::history::{BLOCKS, History};
+use crate::history::History;
 use crate::rig::Rig;
 
-const LAST: u64 = 8;
+/// The last block of the first cut.
+const LAST: u64 = 7;
 const CACHE_BYTES: usize = 64 << 20;
 
 struct Race<'a> {
@@ -26,7 +27,7 @@ struct Race<'a> {
 }
 
 impl Race<'_> {
-    /// One step of the writer, the executor or the keeper.
+    /// One step of the writer, the executor, the cutter or the keeper.
     fn work(&mut self) {
         let (history, rig) = (self.rig.history, &mut self.rig);
         let executed = rig.reader().head().height;
@@ -60,38 +61,32 @@ impl Race<'_> {
                 let votes = self.unsigned.drain(..).map(|it| it.vote(Basis::Committed, Epoch(0)));
                 rig.write(votes.map(|vote| Write::Results(history.network.certify(vote))));
             }
+            6 => _ = rig.replica.cutter.step().unwrap(),
             _ => _ = rig.replica.keeper.step().unwrap(),
         }
     }
 
-    /// Loses one of the newest segments with its run, and has readers meet that.
+    /// Loses one of the newest segments, and has readers meet that.
     fn lose_a_segment(&mut self) {
         let Rig { store, disk, history, .. } = &self.rig;
         _ = store.maintain();
         let files = disk.list().unwrap();
         let mut segments = files.iter().filter(|it| it.starts_with("segment-")).rev();
         let Some(segment) = segments.nth(self.random.random_range(0..3)) else { return };
-        let number = &segment["segment-".len()..];
-        let covers = |name: &&String| {
-            let ends = name.strip_prefix("index-").and_then(|it| it.split_once('-'));
-            ends.is_some_and(|(start, end)| (start..end).contains(&number))
-        };
-        let Some(run) = files.iter().find(covers) else { return };
-        [segment, run].iter().for_each(|it| disk.tamper(it, |bytes| bytes.fill(0)).unwrap());
+        disk.tamper(segment, |bytes| bytes.fill(0)).unwrap();
         store.forget_reads();
-        store.damage().add(Height(1));
         for block in &history.blocks[..LAST as usize] {
             let height = block.height();
-            _ = (store.block(height), store.execution(height), store.results(height));
+            _ = (store.block(height), store.results(height));
             block.certificates().iter().for_each(|it| _ = store.has_batch(it.statement.digest()));
         }
     }
 }
 
 #[test]
-fn w10_whole_history_lacks_nothing_in_whatever_order_the_workers_ran() {
+fn e13_a_cut_lacks_nothing_in_whatever_order_the_workers_ran() {
     let history = History::new();
-    let peer = Rig::at(&history, BLOCKS);
+    let peer = Rig::at(&history, LAST);
     for seed in 0..1_000 {
         let options = Options { cache_bytes: CACHE_BYTES, segment_bytes: 1, ..Options::tiny() };
         let mut rig = Rig::open_with(&history, MemoryDisk::new(0), options);
@@ -120,21 +115,7 @@ fn w10_whole_history_lacks_nothing_in_whatever_order_the_workers_ran() {
             race.stored == LAST && race.rig.reader().head().height == Height(LAST)
         });
         let mut rig = race.rig;
-        let is_whole = (0..100).any(|_| {
-            rig.supply(&peer);
-            rig.replica.keeper.take_refill() == Some(0)
-        });
-        assert!(is_done && is_whole, "seed {seed}");
-
-        rig.store.resize_cache(0);
-        rig.store.forget_reads();
-        for block in &history.blocks[..LAST as usize] {
-            let (store, height) = (&rig.store, block.height());
-            let mut digests = block.certificates().iter().map(|it| it.statement.digest());
-            let is_held = matches!(store.block(height), Ok(Some(_)))
-                && matches!(store.execution(height), Ok(Some(_)))
-                && digests.all(|it| matches!(store.batch(it), Ok(Some(_))));
-            assert!(is_held, "seed {seed}: whole without a part of block {height}");
-        }
+        assert!(is_done && (0..100).any(|_| !rig.supply(&peer)), "seed {seed}");
+        rig.assert_has_cuts_of(&peer);
     }
 }

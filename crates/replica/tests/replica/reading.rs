@@ -5,7 +5,7 @@ use tidewater_protocol::{
 };
 use tidewater_replica::{Entry, Lookup, ReadError, Screening};
 use tidewater_testkit::OPENING_BALANCE;
-use tidewater_validator::{Execution, HistoryReply, HistoryRequest, Loaded, Read};
+use tidewater_validator::{Execution, Loaded, Read};
 
 use crate::history::{BLOCKS, History};
 use crate::rig::Rig;
@@ -72,6 +72,7 @@ fn e12_a_statement_seeks_the_missing_signatures_of_its_whole_page_at_once() {
     for height in (1..=20).map(Height) {
         rig.store_block(height);
         rig.execute(height);
+        rig.keep();
     }
     rig.run_to(BLOCKS);
     let (peer, wallet) = (Rig::at(&history, BLOCKS), history.network.wallet(4));
@@ -209,7 +210,6 @@ fn c8_a_read_for_a_peer_that_is_out_of_time_answers_with_its_first_item() {
     let history = History::new();
     let (rig, peer) = (Rig::at(&history, 9), ValidatorIndex(1));
     let digests: Vec<_> = history.batches.keys().copied().collect();
-    let request = HistoryRequest::Records(Height(1)..=Height(9));
     let reads = [
         Read::Batches {
             peer,
@@ -218,14 +218,12 @@ fn c8_a_read_for_a_peer_that_is_out_of_time_answers_with_its_first_item() {
         },
         Read::Chain { peer, from: Height(1), budget_bytes: 1 << 20 },
         Read::Results { peer, heights: (1..=9).map(Height).collect() },
-        Read::History { peer, request },
     ];
     for read in reads {
         let items = |has_time| match rig.reader().read_while(read.clone(), &|| has_time) {
             Loaded::Batches { batches, .. } => batches.len(),
             Loaded::Chain { commits, .. } => commits[0].blocks.len(),
             Loaded::Results { certified, uncertified, .. } => certified.len() + uncertified.len(),
-            Loaded::History { reply: Some(HistoryReply::Records(it)), .. } => it.len(),
             other => panic!("unexpected {other:?}"),
         };
         assert!(items(false) == 1 && items(true) >= 9, "{read:?}");

@@ -1,14 +1,11 @@
 //! Starting again after a power loss.
 
-use std::time::Duration;
-
 use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::Height;
-use tidewater_replica::Replica;
 use tidewater_validator::{HistoryRequest, Loaded, Read, VotingRecord, Write};
 
 use crate::history::{BLOCKS, History};
-use crate::rig::{CONFIG, Rig};
+use crate::rig::{Rig, open_replica};
 
 #[test]
 fn a_power_loss_at_any_height_costs_a_short_replay_and_changes_no_answer() {
@@ -30,11 +27,13 @@ fn a_power_loss_at_any_height_costs_a_short_replay_and_changes_no_answer() {
         assert_eq!(restored.unexecuted_batches.len(), batch_count);
         for block in unexecuted {
             assert!(rig.execute_and_certify(block.height()).is_certified);
+            rig.keep();
         }
 
         rig.run_to(BLOCKS);
         assert!(rig.answers_like(&peer) && !rig.supply(&peer));
         assert_eq!(rig.ask(HistoryRequest::Offers), peer.ask(HistoryRequest::Offers), "E13");
+        rig.assert_has_cuts_of(&peer);
     }
 }
 
@@ -43,11 +42,10 @@ fn a_passing_read_error_at_a_start_deletes_no_snapshot() {
     let history = History::new();
     let rig = Rig::at(&history, 50);
     let snapshots = rig.store.snapshots().unwrap();
-    let (committee, opening) = (&history.network.committee, &history.network.opening_balances);
     let mut fallbacks = 0;
     for read in 0..12 {
         rig.disk.fail_one_read(read);
-        let opened = Replica::open(rig.store.clone(), committee.clone(), opening, CONFIG);
+        let opened = open_replica(&history, &rig.store);
         fallbacks += u32::from(opened.is_ok_and(|it| it.restored.executed_height == snapshots[0]));
         assert_eq!(rig.store.snapshots().unwrap(), snapshots);
     }
@@ -58,18 +56,18 @@ fn a_passing_read_error_at_a_start_deletes_no_snapshot() {
 fn a_snapshot_waits_for_its_block_to_be_written() {
     let history = History::new();
     let mut rig = Rig::open(&history, MemoryDisk::new(0));
-    for block in &history.blocks[..40] {
+    for block in &history.blocks[..25] {
         rig.write(history.batches_of(block).into_iter().map(Write::Batch));
         rig.execute_and_certify(block.height());
         rig.keep();
     }
     assert_eq!(rig.store.snapshots().unwrap(), []);
 
-    rig.write([Write::Commit(history.network.commit(&history.blocks[..40]))]);
+    rig.write([Write::Commit(history.network.commit(&history.blocks[..25]))]);
     rig.keep();
     let restored = rig.after_power_loss(0).replica.restored;
     assert!(restored.executed_height > Height(0));
-    assert!(restored.blocks().eq(&history.blocks[..40]));
+    assert!(restored.blocks().eq(&history.blocks[..25]));
 }
 
 #[test]
@@ -97,6 +95,7 @@ fn a_stretch_of_lost_signatures_is_asked_for_all_at_once() {
     for height in (4..=20).map(Height) {
         rig.store_block(height);
         rig.execute(height);
+        rig.keep();
     }
     rig.run_to(40);
     assert_eq!(rig.whole_log().len(), 3 * 4);
@@ -105,74 +104,17 @@ fn a_stretch_of_lost_signatures_is_asked_for_all_at_once() {
 }
 
 #[test]
-fn w5_a_start_without_a_snapshot_lists_only_the_newest_batches_and_reads_the_rest_later() {
+fn w5_a_start_without_a_snapshot_finds_all_in_a_write_log_that_was_never_trimmed() {
     let history = History::new();
     let rig = Rig::at(&history, BLOCKS);
     rig.store.snapshots().unwrap().iter().for_each(|&it| rig.store.remove_snapshot(it).unwrap());
     rig.store.write_snapshot(Height(1)).unwrap().finish().unwrap();
     let rig = rig.after_power_loss(0);
-    let (restored, end) = (&rig.replica.restored, history.block(Height(BLOCKS)).timestamp());
-    assert!(restored.is_partial && restored.executed_height == Height(0));
-    let in_force = history.batches.values().filter(|batch| batch.header().expiry >= end).count();
-    assert!(restored.unexecuted_batches.len() == in_force && in_force < history.batches.len());
+    let restored = &rig.replica.restored;
+    assert_eq!(restored.executed_height, Height(0));
+    assert_eq!(restored.unexecuted_batches.len(), history.batches.len());
 
     let Loaded::OwnLog(Some(log)) = rig.reader().read(Read::OwnLog(Height(1))) else { panic!() };
     let named = log.blocks.iter().flat_map(|block| history.batches_of(block));
     assert!(!log.batches.is_empty() && named.map(|batch| batch.digest()).eq(log.batches.clone()));
-}
-
-#[test]
-fn p6_a_slow_executor_takes_local_snapshots_that_do_not_move_the_shared_ones() {
-    let history = History::new();
-    let (peer, mut rig) = (Rig::at(&history, BLOCKS), Rig::at(&history, 0));
-    for height in 1..=BLOCKS {
-        // It needs two thirds of the time between blocks.
-        rig.replica.executor.count_time(Duration::from_millis(333));
-        rig.run_to(height);
-        let newest = rig.store.snapshots().unwrap().last().map_or(0, |it| it.0);
-        assert!(height - newest <= 15, "a start at {height} would replay from {newest}");
-        if newest == height {
-            rig = rig.after_power_loss(0);
-        }
-    }
-    assert_eq!(rig.ask(HistoryRequest::Offers), peer.ask(HistoryRequest::Offers), "E13");
-    assert!(rig.store.snapshots().unwrap().len() <= 4 && rig.answers_like(&peer));
-}
-
-/// Execution is slow, and each snapshot takes as long as the time between two shared ones.
-#[test]
-fn e13_local_snapshots_do_not_keep_every_shared_one_from_being_taken() {
-    let history = History::new();
-    let (peer, mut rig) = (Rig::at(&history, BLOCKS), Rig::open(&history, MemoryDisk::new(0)));
-    for height in (1..=BLOCKS).map(Height) {
-        assert!(rig.store_block(height));
-        rig.replica.executor.count_time(Duration::from_secs(1));
-        rig.execute_and_certify(height);
-        if height.0 % 20 == 5 {
-            rig.keep();
-        }
-    }
-    rig.keep();
-    let (ours, shared) = (rig.store.snapshots().unwrap(), peer.store.snapshots().unwrap());
-    assert!(ours.iter().any(|height| shared.contains(height)), "{ours:?}, and not {shared:?}");
-}
-
-/// The keeper gets to each local snapshot only after the next shared one has fallen due.
-#[test]
-fn e13_a_slow_local_snapshot_costs_no_shared_one() {
-    let history = History::new();
-    let (mut peer, mut rig) = (Rig::at(&history, 0), Rig::at(&history, 0));
-    let mut shared_count = 0;
-    for height in (1..=BLOCKS).map(Height) {
-        assert!(rig.store_block(height));
-        rig.replica.executor.count_time(Duration::from_secs(1));
-        rig.execute_and_certify(height);
-        peer.run_to(height.0);
-        if peer.store.snapshots().unwrap().contains(&height) {
-            rig.keep();
-            assert_eq!(rig.ask(HistoryRequest::Offers), peer.ask(HistoryRequest::Offers));
-            shared_count += 1;
-        }
-    }
-    assert!(shared_count >= 3 && rig.answers_like(&peer));
 }

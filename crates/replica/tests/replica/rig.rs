@@ -2,18 +2,16 @@
 
 use std::sync::Arc;
 
+use tidewater_history::{Caching, FileId};
 use tidewater_lab_disk::MemoryDisk;
-use tidewater_protocol::{Basis, Epoch, Height, Position, ValidatorIndex};
-use tidewater_replica::{Config, Entry, Lookup, ReadError, Reader, Replica};
+use tidewater_protocol::{Basis, Cut, CutNumber, Epoch, Height, Position, ValidatorIndex};
+use tidewater_replica::{Entry, Error, Lookup, ReadError, Reader, Replica};
 use tidewater_storage::{Identity, Options, Store};
 use tidewater_validator::{
     Assignment, Executed, Execution, HistoryReply, HistoryRequest, Loaded, Missing, Read, Write,
 };
 
 use crate::history::{BLOCKS, History};
-
-/// A snapshot every ten seconds, which is 20 blocks.
-pub const CONFIG: Config = Config { snapshot_interval_bytes: 2_900_000 };
 
 pub struct Rig<'a> {
     pub history: &'a History,
@@ -22,6 +20,12 @@ pub struct Rig<'a> {
     pub replica: Replica,
     /// All that peers have been asked for.
     pub asked: Vec<Missing>,
+    pub chunks_supplied: usize,
+}
+
+pub fn open_replica(History { network, .. }: &History, store: &Store) -> Result<Replica, Error> {
+    let chunks = tidewater_history::History::beside(store, None);
+    Replica::open(store.clone(), chunks, network.committee.clone(), &network.opening_balances)
 }
 
 impl<'a> Rig<'a> {
@@ -33,9 +37,8 @@ impl<'a> Rig<'a> {
         let network = &history.network;
         let identity = Identity { network: network.committee.network(), owner: 0 };
         let store = Store::open(Arc::new(disk.clone()), identity, options).unwrap();
-        let (committee, opening) = (network.committee.clone(), &network.opening_balances);
-        let replica = Replica::open(store.clone(), committee, opening, CONFIG).unwrap();
-        Self { history, disk, store, replica, asked: Vec::new() }
+        let replica = open_replica(history, &store).unwrap();
+        Self { history, disk, store, replica, asked: Vec::new(), chunks_supplied: 0 }
     }
 
     pub fn at(history: &'a History, height: u64) -> Self {
@@ -94,9 +97,9 @@ impl<'a> Rig<'a> {
         }
     }
 
-    /// Lets the keeper work until it would sleep, after the check that follows a start.
+    /// Lets the cutter and the keeper work until they would sleep.
     pub fn keep(&mut self) {
-        while self.replica.keeper.patrol().spot_check().unwrap() {}
+        while self.replica.cutter.step().unwrap() {}
         while self.replica.keeper.step().unwrap() {}
     }
 
@@ -123,24 +126,31 @@ impl<'a> Rig<'a> {
                 Missing::Signatures(results) | Missing::OldSignatures(_, results) => {
                     Write::Results(network.certify(results.vote(Basis::Committed, Epoch(0))))
                 }
-                Missing::Records(wanted) => peer.records(wanted),
             };
             assert!(self.write([write]));
         }
         self.asked.extend(missing.iter().cloned());
-        !missing.is_empty()
+        let (ours, theirs) = (self.reader().history().shelf(), peer.reader().history().shelf());
+        let mut chunks = self.cuts().into_iter().rev().map(|cut| FileId::chunk(&cut));
+        let lost = chunks.find(|&id| ours.pages(id, Caching::Bypassed).check().is_err());
+        lost.inspect(|&id| ours.copy_from(&theirs.pages(id, Caching::Allowed)).unwrap());
+        self.chunks_supplied += usize::from(lost.is_some());
+        !missing.is_empty() || lost.is_some()
     }
 
-    fn records(&self, wanted: tidewater_validator::RecordsWanted) -> Write {
-        let heights = (1..=wanted.heights.end().0).rev().map(Height);
-        let Some(HistoryReply::Records(records)) =
-            self.ask(HistoryRequest::Records(wanted.heights))
-        else {
-            panic!("the peer has every record")
-        };
-        assert_eq!(tidewater_protocol::Digest::blake3(&records[0]), wanted.newest);
-        // A few at a time, as with large blocks.
-        Write::Records(heights.zip(records).take(16).collect())
+    pub fn cuts(&self) -> Vec<Cut> {
+        let table = self.reader().history().table();
+        (0..).map_while(|number| table.get(CutNumber(number)).unwrap()).collect()
+    }
+
+    /// The same rows give the same seals.
+    pub fn assert_has_cuts_of(&self, peer: &Rig) {
+        assert_eq!(self.cuts(), peer.cuts());
+        assert_eq!(self.store.snapshots().unwrap(), peer.store.snapshots().unwrap());
+        for cut in self.cuts() {
+            let shelf = self.reader().history().shelf();
+            shelf.pages(FileId::chunk(&cut), Caching::Bypassed).check().unwrap();
+        }
     }
 
     pub fn whole_log(&self) -> Vec<Entry> {

@@ -33,7 +33,6 @@ fn readers_see_a_block_only_once_it_is_confirmed() {
     assert_eq!(rig.reader().head().height, Height(0));
     assert_eq!(rig.reader().transfer(history.logged[0].id()), Ok(Lookup::Pending));
     assert!(rig.whole_log().is_empty());
-    assert_eq!(rig.store.execution(Height(1)).unwrap(), None);
 
     assign(&mut rig, Assignment::Confirm(history.block(Height(1))));
     assert_eq!(rig.reader().head(), peer.reader().head());
@@ -69,6 +68,7 @@ fn abandoned_blocks_leave_no_trace_even_in_snapshots() {
     }
     assert_eq!(rig.whole_log(), peer.whole_log());
     assert!(rig.answers_like(&peer));
+    rig.assert_has_cuts_of(&peer);
 
     let mut rig = rig.after_power_loss(1);
     assert!(rig.reader().head().height > Height(0), "it starts from a snapshot");

@@ -52,6 +52,8 @@ pub struct Store {
     mending: Arc<Mutex<()>>,
     /// The size of the largest write of batches that was refused, until there has been room for it.
     refused_bytes: Arc<AtomicU64>,
+    /// What batches must leave free beyond the reserve.
+    cut_bytes: Arc<AtomicU64>,
     recovery: Recovery,
 }
 
@@ -65,8 +67,17 @@ impl Store {
         let (log, recovery) = Log::open(Volume::new(disk, key), options)?;
         let handovers = Arc::new(RwLock::new(handovers::load(log.volume())?));
         let seal = Arc::new(RwLock::new(seal::load(&log)?));
-        let (mending, refused_bytes) = Default::default();
-        Ok(Self { log: Arc::new(log), cache, handovers, seal, mending, refused_bytes, recovery })
+        let (mending, refused_bytes, cut_bytes) = Default::default();
+        Ok(Self {
+            log: Arc::new(log),
+            cache,
+            handovers,
+            seal,
+            mending,
+            refused_bytes,
+            cut_bytes,
+            recovery,
+        })
     }
 
     /// The folder that it is in.
@@ -137,12 +148,18 @@ impl Store {
         self.available_bytes().is_ok_and(|free_bytes| free_bytes < plenty_bytes) || self.is_full()
     }
 
+    /// Keeps batches from taking the room that the next cut needs.
+    pub fn reserve_for_cut(&self, bytes: u64) {
+        self.cut_bytes.store(bytes, Ordering::Relaxed);
+    }
+
     fn require_room_for_bulk(&self, bytes: u64) -> Result<(), Error> {
+        let bytes = bytes + self.cut_bytes.load(Ordering::Relaxed);
         self.log.volume().require_space(self.log.options().reserve_bytes.saturating_add(bytes))
     }
 
     /// A snapshot is how the log gets trimmed, so it may go as far into the reserve as commits.
-    pub(crate) fn require_room_for_snapshot(&self, bytes: u64) -> Result<(), Error> {
+    pub fn require_room_for_snapshot(&self, bytes: u64) -> Result<(), Error> {
         self.log.volume().require_space((self.options().reserve_bytes / 2).saturating_add(bytes))
     }
 
@@ -165,7 +182,8 @@ impl Store {
 
     /// Removes the snapshot at `height`, if there is one.
     pub fn remove_snapshot(&self, height: Height) -> Result<(), Error> {
-        self.log.volume().remove(&snapshot::file_name(height.0))
+        self.log.volume().remove(&snapshot::file_name(height.0))?;
+        self.log.volume().sync_names()
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Committee, Now, PeerPicker, Recipients, SignerSet, Uptime, ValidatorIndex,
+    Commit, Committee, Now, PeerPicker, Recipients, SignerSet, Uptime, ValidatorIndex,
 };
 
 use super::download::Download;
@@ -172,11 +172,13 @@ impl Joiner {
 
     fn is_sound(&self, Description { manifest, anchor }: &Description) -> bool {
         let offer = manifest.offer();
-        // Then only the anchor's first block is used, and f+1 of this committee vouch for that.
+        let is_proven = |anchor: &Commit| {
+            anchor.blocks.first().is_some_and(|block| block.digest() == manifest.head.block)
+                && anchor.clone().verify(&self.committee).is_ok()
+        };
         let is_of_ended_epoch = offer.height <= self.committee.root().height;
         self.vouched().any(|vouched| vouched == offer)
-            && anchor.blocks.first().is_some_and(|block| block.digest() == manifest.head.block)
-            && (is_of_ended_epoch || anchor.clone().verify(&self.committee).is_ok())
+            && (is_of_ended_epoch || anchor.as_ref().is_some_and(is_proven))
     }
 
     /// Lets the download draw on every peer that offers its snapshot.

@@ -1,4 +1,4 @@
-//! Joining and fetching records, as short scripts in a committee of four.
+//! Joining, as short scripts in a committee of four.
 
 use std::time::Duration;
 
@@ -28,8 +28,8 @@ fn description(network: &TestNetwork) -> Description {
         root: Digest::default(),
     };
     let pieces = (0..PIECES.into()).map(|index| Digest::blake3(&piece(index))).collect();
-    let manifest = Manifest { head, record: Digest::default(), pieces };
-    Description { manifest, anchor: network.commit(&[block]).into_inner() }
+    let manifest = Manifest { head, pieces };
+    Description { manifest, anchor: Some(network.commit(&[block]).into_inner()) }
 }
 
 /// What one peer answers to a request.
@@ -44,9 +44,7 @@ fn holding(description: Description, piece: fn(u32) -> Option<Vec<u8>>) -> Peer 
         HistoryRequest::Piece(height, index) => {
             piece(index).map(|bytes| HistoryReply::Piece(height, index, bytes))
         }
-        HistoryRequest::Records(_) | HistoryRequest::RecordPiece(..) | HistoryRequest::Hold(_) => {
-            None
-        }
+        HistoryRequest::Hold(_) => None,
     })
 }
 
@@ -148,13 +146,13 @@ fn no_kind_of_liar_in_any_seat_spoils_a_join() {
         },
         |network| {
             let mut unproven = description(network);
-            let vote = unproven.anchor.proof.statement;
-            unproven.anchor.proof = network.signed_by(vote, [ValidatorIndex(1)]);
+            let vote = unproven.anchor.as_mut().unwrap().proof.statement;
+            unproven.anchor.as_mut().unwrap().proof = network.signed_by(vote, [ValidatorIndex(1)]);
             holding(unproven, |index| Some(piece(index)))
         },
         |network| {
             let other = network.block(network.committee.root(), Timestamp(1), &[]);
-            let anchor = network.commit(&[other]).into_inner();
+            let anchor = Some(network.commit(&[other]).into_inner());
             holding(Description { anchor, ..description(network) }, |index| Some(piece(index)))
         },
     ];
@@ -259,85 +257,4 @@ fn a_join_begins_anew_after_a_full_disk_and_after_the_peers_fall_silent() {
 
     script.disk_is_full = false;
     script.run_for(2).assert_joined(&network);
-}
-
-/// The records of heights 9 down to 1.
-fn chained_records() -> Vec<Vec<u8>> {
-    let next = |record: &Vec<u8>| Some(Digest::blake3(record).0.to_vec());
-    let mut records: Vec<_> = std::iter::successors(Some(vec![0; 32]), next).take(9).collect();
-    records.reverse();
-    records
-}
-
-/// The heights that get written when the peer that was asked for heights 3 to 9 sends `reply`.
-fn heights_taken(reply: Vec<Vec<u8>>) -> Vec<u64> {
-    let mut fetcher = RecordFetcher::new(&TestNetwork::new(4).committee, ValidatorIndex(0));
-    let newest = Digest::blake3(&chained_records()[0]);
-    let mut actions = Vec::new();
-    for _ in 0..2 {
-        let wanted = RecordsWanted { heights: Height(3)..=Height(9), newest };
-        fetcher.on_missing(START_UPTIME, wanted, &mut actions);
-    }
-    let [Action::Send { to, .. }] = &actions[..] else { panic!("one request: {actions:?}") };
-    fetcher.on_reply(START_UPTIME, to.resolve(ValidatorIndex(0), 4)[0], reply, &mut actions);
-    match actions.pop() {
-        Some(Action::Write(Write::Records(taken))) => taken.iter().map(|it| it.0.0).collect(),
-        _ => Vec::new(),
-    }
-}
-
-#[test]
-fn records_are_taken_only_as_far_as_they_were_asked_for_and_their_chain_holds() {
-    assert_eq!(heights_taken(chained_records()), [9, 8, 7, 6, 5, 4, 3]);
-    for (forged, expected) in [(0, &[][..]), (2, &[9, 8])] {
-        let mut records = chained_records();
-        records[forged].push(1);
-        assert_eq!(heights_taken(records), expected);
-    }
-}
-
-/// Fetches `record` from peers who each try `lie` on a piece before the next one tells the truth.
-fn fetched_in_pieces(record: &[u8], lie: fn(&mut RecordPiece)) -> Vec<u8> {
-    let mut fetcher = RecordFetcher::new(&TestNetwork::new(4).committee, ValidatorIndex(0));
-    let wanted = RecordsWanted { heights: Height(3)..=Height(9), newest: Digest::blake3(record) };
-    let (mut actions, mut now) = (Vec::new(), START_UPTIME);
-    for is_lie in [true, false].into_iter().cycle().take(20) {
-        fetcher.on_missing(now, wanted.clone(), &mut actions);
-        let Some(Action::Send { to, message }) = actions.pop() else { panic!("it asks again") };
-        let index = match message {
-            Message::History(HistoryMessage::Request(HistoryRequest::RecordPiece(_, it))) => it,
-            _ => 0,
-        };
-        let mut piece = RecordPiece::of(record, index).unwrap();
-        if is_lie {
-            lie(&mut piece);
-        }
-        fetcher.on_piece(now, to.resolve(ValidatorIndex(0), 4)[0], piece, &mut actions);
-        if let Some(Action::Write(Write::Records(records))) = actions.last() {
-            assert_eq!((is_lie, records[0].0), (false, Height(9)));
-            return records[0].1.clone();
-        }
-        now = now + Duration::from_secs(is_lie.into());
-    }
-    panic!("it never ends")
-}
-
-#[test]
-fn a_large_record_comes_in_pieces_from_any_peers_and_no_false_piece_is_kept() {
-    let bytes: Vec<u8> = (0..RecordPiece::BYTES as u32 + 1).flat_map(u32::to_le_bytes).collect();
-    for size_bytes in [RecordPiece::BYTES + 1, 3 * RecordPiece::BYTES, bytes.len()] {
-        let record = &bytes[..size_bytes];
-        assert!(fetched_in_pieces(record, |it| it.bytes[0] ^= 1) == record);
-    }
-    let lies: [fn(&mut RecordPiece); 6] = [
-        |it| it.index += 1,
-        |it| it.bytes.clear(),
-        |it| it.bytes.resize(RecordPiece::BYTES + 1, 0),
-        |it| it.hashes.truncate(it.index as usize + usize::from(it.index == 0)),
-        |it| it.hashes.push([0; 32]),
-        |it| *it = RecordPiece::of(&vec![7; 2 * RecordPiece::BYTES], 0).unwrap(),
-    ];
-    let record = &bytes[..2 * RecordPiece::BYTES + 5];
-    assert!(lies.into_iter().all(|lie| fetched_in_pieces(record, lie) == record));
-    assert_eq!(RecordPiece::of(&bytes[..RecordPiece::BYTES], 0), None);
 }

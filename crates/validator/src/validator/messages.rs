@@ -5,8 +5,8 @@ use tidewater_protocol::{Uptime, ValidatorIndex};
 
 use super::Validator;
 use crate::{
-    Action, CatchUpMessage, HandoverMessage, HistoryMessage, HistoryReply, Message,
-    ReadIndexMessage, ResultsMessage, SealMessage,
+    Action, CatchUpMessage, HandoverMessage, HistoryMessage, Message, ReadIndexMessage,
+    ResultsMessage, SealMessage,
 };
 
 impl Validator {
@@ -117,12 +117,6 @@ impl Validator {
             }
             Message::History(HistoryMessage::Staying(since)) => {
                 self.wholeness.turn.on_staying(peer, since);
-            }
-            Message::History(HistoryMessage::Reply(HistoryReply::Records(records))) => {
-                self.records.on_reply(now, peer, records, actions);
-            }
-            Message::History(HistoryMessage::Reply(HistoryReply::RecordPiece(piece))) => {
-                self.records.on_piece(now, peer, piece, actions);
             }
             Message::History(HistoryMessage::Reply(reply)) => {
                 self.joiner.on_reply(now, peer, reply, actions);

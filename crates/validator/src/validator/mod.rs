@@ -44,7 +44,6 @@ pub struct Validator {
     results_server: results::Server,
     seals: seals::Collector,
     joiner: history::Joiner,
-    records: history::RecordFetcher,
     history_server: history::Server,
     wholeness: history::Wholeness,
     vitals: ReadinessTracker,
@@ -335,7 +334,6 @@ impl Validator {
             Missing::Commit(height) if height <= self.committee.root().height => {}
             Missing::Commit(height) => self.catch_up.on_damaged(now, height),
             Missing::Block(height, digest) => self.ancestors.on_damaged(now, height, digest),
-            Missing::Records(wanted) => self.records.on_missing(now, wanted, actions),
             Missing::OldSignatures(asker, results) => {
                 self.results.seek_again(now, asker, results, actions);
             }

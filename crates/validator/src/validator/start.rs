@@ -55,7 +55,6 @@ impl Validator {
                 executed,
                 now.uptime,
             ),
-            records: history::RecordFetcher::new(&committee, me),
             history_server: history::Server::new(&committee),
             results: results::Collector::new(committee.clone(), me, executed.height),
             results_server: results::Server::new(),

@@ -9,9 +9,7 @@ use rand::RngExt;
 use tidewater_dissemination::Message::{Fetch, Push};
 use tidewater_protocol::{BatchHeader, Height, ValidatorIndex};
 use tidewater_scenario::FaultKind;
-use tidewater_validator::{
-    CatchUpMessage, HistoryMessage, HistoryRequest, Machine, Message, ResultsMessage,
-};
+use tidewater_validator::{CatchUpMessage, Machine, Message, ResultsMessage};
 
 use super::{Heed, Tactic};
 use crate::liar::Liar;
@@ -41,7 +39,6 @@ impl Tactic for ReadHistory {
         let mut old = || Height(liar.random.random_range(1..=older_half));
         let requests = [
             ResultsMessage::Request((0..HEIGHTS_PER_REQUEST).map(|_| old()).collect()).into(),
-            HistoryMessage::Request(HistoryRequest::Records(Height(1)..=old())).into(),
             CatchUpMessage::Request(old()).into(),
             Message::Dissemination(Fetch(self.old_batches.clone())),
         ];

@@ -86,8 +86,6 @@ fn rewrite_history(liar: &mut Liar, reply: &mut HistoryReply) {
             None
         }
         HistoryReply::Piece(_, _, bytes) => Some(bytes),
-        HistoryReply::Records(records) => records.choose_mut(&mut liar.random),
-        HistoryReply::RecordPiece(piece) => Some(&mut piece.bytes),
         HistoryReply::Description(_) => None,
     };
     if let Some(byte) = bytes.and_then(|bytes| bytes.choose_mut(&mut liar.random)) {

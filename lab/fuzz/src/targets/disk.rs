@@ -80,6 +80,7 @@ pub fn run(mut input: &[u8]) -> bool {
     for block in replica.restored.blocks() {
         replica.executor.execute(block.clone()).expect("damage is not fatal");
     }
+    replica.cutter.finish_due_cuts().expect("damage is not fatal");
     while replica.keeper.step().expect("damage is not fatal") {}
     for written in log {
         let entry = replica.reader.entry(written.receipt.entry().position);

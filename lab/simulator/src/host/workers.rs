@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use tidewater_protocol::Epoch;
-use tidewater_replica::{Executor, Keeper, LogWriter, VoteWriter};
+use tidewater_replica::{Cutter, Executor, Keeper, LogWriter, VoteWriter};
 use tidewater_validator::{Assignment, VotingRecord, Write};
 
 /// Group commit: whatever arrives during one sync waits for the next.
@@ -48,6 +48,7 @@ pub struct Workers {
     pub writes: Stream<Write>,
     pub executor: Executor,
     pub blocks: VecDeque<(Epoch, Assignment)>,
+    pub cutter: Cutter,
     pub keeper: Keeper,
 }
 
@@ -59,7 +60,7 @@ impl Workers {
             let _ = match worker {
                 0 => self.vote_writer.persist(self.votes.finish()).map(drop),
                 1 => self.log_writer.write(self.writes.finish()).map(drop),
-                _ => self.keeper.step().map(drop),
+                _ => self.cutter.step().and_then(|_| self.keeper.step()).map(drop),
             };
         }
     }

@@ -102,7 +102,7 @@ impl Scenario {
         if random.random_ratio(2, 3) {
             scenario.storage = Options::tiny();
         }
-        scenario.replica.snapshot_interval_bytes = *pick(&[1_000_000, 4_000_000, 1 << 40], random);
+        scenario.cut_at(*pick(&[500, 1_500, 500_000], random));
         scenario.validator.join_lead = Duration::from_secs(*pick(&[2, 5, 60], random));
         let ordering = &mut scenario.validator.ordering;
         ordering.tenure = *pick(

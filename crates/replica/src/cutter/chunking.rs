@@ -1,0 +1,130 @@
+//! Writing one chunk while its blocks are still being executed. Their batches are then in the
+//! store's cache, and the disk sees a steady trickle in place of a burst at the cut.
+
+use tidewater_history::{ChunkWriter, Draft, FileId};
+use tidewater_ledger::{Bucket, Fingerprint};
+use tidewater_protocol::{BlockResults, Cut, CutNumber, Height, Position};
+use tidewater_storage::Error;
+
+use crate::shared::Shared;
+use crate::snapshot::Step;
+use crate::uncut::Uncut;
+
+/// What one step writes. A larger write would hold up the log's syncs.
+const STEP_BYTES: usize = 1 << 20;
+/// About as much again.
+const IDS_AT_A_TIME: usize = 1 << 15;
+/// A little more than a chunk takes for one transfer beside its own bytes, or for one block.
+const OVERHEAD_BYTES: u64 = 100;
+
+type Ids = Box<dyn Iterator<Item = (Fingerprint, Position)> + Send>;
+
+pub(super) struct Chunking {
+    number: CutNumber,
+    before: BlockResults,
+    stage: Stage,
+    /// The next block, and its next batch.
+    next: (Height, usize),
+    /// The next bucket, and what is left of its ids once it has been begun.
+    bucket: Bucket,
+    ids: Option<Ids>,
+    /// Pages stay here until the disk has taken them.
+    unwritten: Vec<u8>,
+    draft: Option<Draft>,
+}
+
+enum Stage {
+    Adding(Box<ChunkWriter>),
+    Publishing(Box<Cut>),
+}
+
+impl Chunking {
+    pub fn new(number: CutNumber, before: BlockResults) -> Self {
+        Self {
+            number,
+            before,
+            stage: Stage::Adding(ChunkWriter::new(number, &before).into()),
+            next: (before.height.next(), 0),
+            bucket: Bucket::at(before.timestamp),
+            ids: None,
+            unwritten: Vec::new(),
+            draft: None,
+        }
+    }
+
+    /// About how much more it would write if the cut came now.
+    pub fn owed_bytes(&self, uncut: &Uncut) -> u64 {
+        let waiting = uncut.blocks.iter().rev().take_while(|it| it.results.height >= self.next.0);
+        let certificates = waiting.flat_map(|record| record.block.certificates());
+        let newest = uncut.blocks.back().map_or(self.before, |record| record.results);
+        let items = (newest.next_position().0 - self.before.next_position().0)
+            + (newest.height.0 - self.before.height.0);
+        let buffered_bytes = match &self.stage {
+            Stage::Adding(writer) => writer.buffered_bytes(),
+            Stage::Publishing(_) => 0,
+        };
+        certificates.map(|it| u64::from(it.statement.size_bytes)).sum::<u64>()
+            + items * OVERHEAD_BYTES
+            + (buffered_bytes + self.unwritten.len()) as u64
+    }
+
+    /// After an error that is not fatal, the next step goes on from the same place.
+    pub fn step(&mut self, shared: &Shared) -> Result<Step<Cut>, Error> {
+        while self.unwritten.is_empty()
+            && let Stage::Adding(writer) = &mut self.stage
+        {
+            if writer.buffered_bytes() >= STEP_BYTES {
+                self.unwritten = writer.take();
+            } else if self.add(shared).is_none() {
+                return Ok(Step::Waiting);
+            }
+        }
+        if self.draft.is_none() && self.number.0 >= shared.history.table().count() {
+            self.draft = Some(shared.history.shelf().draft("chunk")?);
+        }
+        if let Some(draft) = self.draft.as_mut().filter(|_| !self.unwritten.is_empty()) {
+            draft.append(&self.unwritten)?;
+        }
+        self.unwritten.clear();
+        let Stage::Publishing(cut) = &self.stage else { return Ok(Step::Advanced) };
+        self.draft.as_mut().map_or(Ok(()), |draft| draft.publish(FileId::chunk(cut)))?;
+        Ok(Step::Complete(**cut))
+    }
+
+    /// Adds the next batch, block or ids, or ends the chunk. `None` if it has to wait.
+    fn add(&mut self, shared: &Shared) -> Option<()> {
+        let Stage::Adding(writer) = &mut self.stage else { return None };
+        let (uncut, (height, index)) = (shared.uncut.read(), self.next);
+        let due = uncut.due.iter().find(|due| due.last.height > self.before.height);
+        let Some(due) = due.filter(|due| due.last.height < height).cloned() else {
+            let record = uncut.at_height(height)?;
+            drop(uncut);
+            if let Some(certificate) = record.block.certificates().get(index) {
+                writer.add_batch(&shared.committed_batch(certificate)?, &record.batches[index]);
+                self.next = (height, index + 1);
+            } else {
+                writer.add_block(&record);
+                self.next = (height.next(), 0);
+            }
+            return Some(());
+        };
+        let sealed = uncut.ids.range(self.bucket..Bucket::at(due.last.timestamp)).next();
+        let sealed = sealed.map(|(_, ids)| ids.clone());
+        drop(uncut);
+        if let Some(sealed) = sealed {
+            self.bucket = sealed.bucket;
+            let ids = self.ids.get_or_insert_with(|| Box::new(sealed.sorted()));
+            let part: Vec<_> = ids.take(IDS_AT_A_TIME).collect();
+            let is_last = part.len() < IDS_AT_A_TIME;
+            writer.add_ids(self.bucket, part);
+            if is_last {
+                (self.bucket, self.ids) = (Bucket(self.bucket.0 + 1), None);
+            }
+        } else {
+            let fresh = ChunkWriter::new(self.number, &self.before);
+            let (cut, rest) = std::mem::replace(&mut **writer, fresh).finish(due.epoch);
+            (self.stage, self.unwritten) = (Stage::Publishing(cut.into()), rest);
+        }
+        Some(())
+    }
+}

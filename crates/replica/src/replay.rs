@@ -1,0 +1,46 @@
+//! Executing blocks out of their chunks, at a start whose snapshot is older than its write log.
+//!
+//! That happens when snapshots were damaged, or the folder was rebuilt from an archive. The validator
+//! could not be given those blocks, because chunks hold no proofs of commit.
+
+use tidewater_protocol::{Commit, Height};
+use tidewater_storage::Error;
+use tidewater_validator::Execution;
+
+use crate::shared::Shared;
+use crate::{Cutter, Executor};
+
+/// The block to replay to, if the write log cannot lead there, and what ordering then starts from.
+pub(crate) fn goal(shared: &Shared) -> Option<(Height, Option<Commit>)> {
+    let (store, last) = (&shared.store, shared.history.table().newest()?.last_height);
+    let anchor = shared.anchor(last).or_else(|_| shared.anchor(last.next()));
+    let (goal, anchor) = anchor.map_or((store.root_height(), None), |anchor| (last, anchor));
+    let is_in_log = |height| {
+        shared.found(store.block(Height(height))).is_some_and(|block| {
+            let mut digests = block.certificates().iter().map(|it| it.statement.digest());
+            digests.all(|digest| matches!(store.has_batch(digest), Ok(true)))
+        })
+    };
+    let is_needed = !(shared.executed_height().next().0..=goal.0).all(is_in_log);
+    is_needed.then_some((goal, anchor))
+}
+
+/// Executes up to `goal`, which ends a cut, and says whether every chunk could be read.
+pub(crate) fn run(
+    shared: &Shared,
+    executor: &mut Executor,
+    cutter: &mut Cutter,
+    goal: Height,
+) -> Result<bool, Error> {
+    let first = shared.executed_height().next();
+    tracing::info!(from = first.0, to = goal.0, "executing blocks again from their chunks");
+    for height in (first.0..=goal.0).map(Height) {
+        let execution = shared.block(height).ok().map(|block| executor.execute(block));
+        let is_done = matches!(execution.transpose()?, Some(Some(Execution::Done(_))));
+        if !is_done || (cutter.is_cut_due() && !cutter.finish_due_cuts()?) {
+            tracing::warn!(height = height.0, "a chunk cannot be read, so peers will have to help");
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}

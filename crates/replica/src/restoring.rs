@@ -1,0 +1,85 @@
+//! What a validator starts an epoch from.
+
+use std::sync::atomic::Ordering;
+
+use tidewater_protocol::{Commit, Epoch, Height, Verified};
+use tidewater_storage::{Error, Store, VotingEntry};
+use tidewater_validator::Restored;
+
+use crate::shared::{Shared, unless_fatal};
+
+/// The most blocks and certificates to load. There are far fewer after a snapshot, unless the
+/// snapshots are lost; the rest is then read as execution makes room for it.
+const MAX_RESTORED_WEIGHT: usize = 200_000;
+
+/// What a validator of the newest epoch starts from, but for its votes and batches. `snapshots_commit`
+/// is needed if the ledger's block is of that epoch.
+pub(crate) fn restore(
+    shared: &Shared,
+    snapshots_commit: Option<Verified<Commit>>,
+) -> Result<Restored, Error> {
+    let (store, epochs) = (&shared.store, shared.epochs.read().clone());
+    let (head, handover) = {
+        let ledger = shared.ledger.read();
+        (*ledger.head(), ledger.head_handover())
+    };
+    compare_with_next_handover(shared)?;
+    let lasts = epochs.handovers_after(Epoch(0)).iter().map(|it| it.statement.last);
+    let mut restored = Restored {
+        executed_height: head.height,
+        executed_timestamp: head.timestamp,
+        handover: handover.map(Box::new),
+        last_blocks: lasts.map(|last| (last.height, last.block)).collect(),
+        newest_cut: shared.newest_seal(),
+        sealed: store.newest_seal().map(Verified::assume),
+        commits: Vec::from_iter(snapshots_commit),
+        ..Restored::default()
+    };
+    let newest = add_stored_blocks(store, &mut restored)?;
+    shared.durable_height.store(newest.0, Ordering::Release);
+    Ok(restored)
+}
+
+/// H10: the ledger must not have run past the end of its epoch, nor the disk hold another last block.
+/// A fork that ends below that block is found when the true blocks do not extend it.
+fn compare_with_next_handover(shared: &Shared) -> Result<(), Error> {
+    let (head, epoch) = {
+        let ledger = shared.ledger.read();
+        (*ledger.head(), ledger.governance().epoch())
+    };
+    let next = shared.epochs.read().handovers_after(epoch).first().map(|it| it.statement.last);
+    let Some(last) = next else { return Ok(()) };
+    let stored = unless_fatal(shared.store.block(last.height))?.flatten();
+    let is_forked =
+        head.height >= last.height || stored.is_some_and(|it| it.digest() != last.block);
+    if is_forked { Err(Error::Forked(last.height)) } else { Ok(()) }
+}
+
+/// Adds the stored blocks that follow those in `restored`, up to the first gap, and returns the
+/// height of the newest.
+fn add_stored_blocks(store: &Store, restored: &mut Restored) -> Result<Height, Error> {
+    let mut newest = restored.commits.last().map_or(restored.executed_height, |it| it.tip().height);
+    let mut weight = 0;
+    while weight < MAX_RESTORED_WEIGHT {
+        let Some((blocks, proof)) = unless_fatal(store.final_blocks_from(newest.next(), 0))? else {
+            break;
+        };
+        if blocks.is_empty() {
+            return Ok(newest);
+        }
+        weight += blocks.iter().map(|block| 1 + block.certificates().len()).sum::<usize>();
+        newest = newest + blocks.len() as u64;
+        match proof {
+            Some(proof) => restored.commits.push(Verified::assume(Commit { blocks, proof })),
+            None => restored.ended.extend(blocks),
+        }
+    }
+    restored.is_partial = true;
+    Ok(newest)
+}
+
+/// Gives the bodies of the records of `epoch`, and leaves only those of later epochs.
+pub(crate) fn take_votes(votes: &mut Vec<VotingEntry>, epoch: Epoch) -> Vec<Vec<u8>> {
+    let due = votes.extract_if(.., |entry| entry.epoch <= epoch);
+    due.filter(|entry| entry.epoch == epoch).map(|entry| entry.body).collect()
+}

@@ -1,0 +1,99 @@
+//! What has been executed since the last finished cut. It is only in memory: a start executes it
+//! again. The executor adds to it, and the cutter takes away what a chunk holds.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use tidewater_history::BlockRecord;
+use tidewater_ledger::{Bucket, Capture, Fingerprint, SealedIds};
+use tidewater_protocol::{BlockResults, CutNumber, Epoch, Height, MerkleTree, Position};
+
+pub(crate) struct Uncut {
+    /// The number of the first cut that is not finished.
+    pub next_cut: CutNumber,
+    /// The last block before it.
+    pub before: BlockResults,
+    /// Every final block after it.
+    pub blocks: VecDeque<Arc<BlockRecord>>,
+    /// Every bucket that they sealed, unless it was empty.
+    pub ids: BTreeMap<Bucket, SealedIds>,
+    /// The cuts among them, oldest first.
+    pub due: VecDeque<DueCut>,
+    /// The last block whose chunk is written. Its cut may still wait for a checkpoint.
+    pub chunked: Height,
+    /// Whether execution waits for the cutter.
+    pub is_awaited: bool,
+}
+
+/// A cut whose last block has been executed.
+#[derive(Clone)]
+pub(crate) struct DueCut {
+    pub last: BlockResults,
+    /// The epoch of its blocks, and the longest life of a batch in that epoch.
+    pub epoch: Epoch,
+    pub lifetime: Duration,
+    /// If it makes a checkpoint. The ledger is pinned until that is published.
+    pub capture: Option<Arc<Capture>>,
+    /// Over the results of its blocks, once a reader has needed it.
+    pub tree: Arc<OnceLock<MerkleTree>>,
+}
+
+impl Uncut {
+    pub fn after(next_cut: CutNumber, before: BlockResults) -> Self {
+        let (blocks, ids, due) = Default::default();
+        Self { next_cut, before, blocks, ids, due, chunked: before.height, is_awaited: false }
+    }
+
+    /// Whether another cut may come due: a chunk waits for the chunk before it, and a checkpoint for
+    /// the checkpoint before it (E13). That bounds what is held here.
+    pub fn has_room_for_cut(&self, makes_checkpoint: bool) -> bool {
+        let is_in_the_way = |cut: &DueCut| {
+            cut.last.height > self.chunked || (makes_checkpoint && cut.capture.is_some())
+        };
+        !self.due.iter().any(is_in_the_way)
+    }
+
+    pub fn at_height(&self, height: Height) -> Option<Arc<BlockRecord>> {
+        let offset = height.0.checked_sub(self.before.height.next().0)?;
+        self.blocks.get(usize::try_from(offset).ok()?).cloned()
+    }
+
+    pub fn results_at(&self, height: Height) -> Option<BlockResults> {
+        let before = Some(self.before).filter(|it| it.height == height && height > Height(0));
+        before.or_else(|| self.at_height(height).map(|record| record.results))
+    }
+
+    pub fn holding(&self, position: Position) -> Option<Arc<BlockRecord>> {
+        let index = self.blocks.partition_point(|it| it.results.next_position() <= position);
+        self.blocks.get(index).filter(|it| it.results.first_position <= position).cloned()
+    }
+
+    /// Looks in a sealed bucket, unless a chunk has it. `Some(None)` is proof of absence (E10).
+    pub fn find_id(&self, bucket: Bucket, fingerprint: &Fingerprint) -> Option<Option<Position>> {
+        let find = || self.ids.get(&bucket)?.find(fingerprint);
+        (bucket >= Bucket::at(self.before.timestamp)).then(find)
+    }
+
+    /// The first height and the tree of results of each due cut, up to the one that ends at `last`.
+    pub fn trees_up_to(&self, last: Height) -> Option<Vec<(Height, &MerkleTree)>> {
+        let (count, mut first) =
+            (self.due.iter().position(|it| it.last.height == last)? + 1, self.before.height.next());
+        let trees = self.due.iter().take(count).map(|due| {
+            let heights = std::mem::replace(&mut first, due.last.height.next())..=due.last.height;
+            let blocks = self.blocks.iter().filter(|it| heights.contains(&it.results.height));
+            let make = || MerkleTree::new(blocks.map(|it| it.results.leaf()).collect());
+            (*heights.start(), due.tree.get_or_init(make))
+        });
+        Some(trees.collect())
+    }
+
+    /// Forgets the oldest due cut. What it returns should be dropped outside the lock.
+    pub fn finish_oldest(&mut self) -> impl Sized + use<> {
+        let last = self.due.pop_front().expect("a cut is due").last;
+        let count = (last.height.0 - std::mem::replace(&mut self.before, last).height.0) as usize;
+        self.next_cut = self.next_cut.next();
+        let open = self.ids.split_off(&Bucket::at(last.timestamp));
+        (Vec::from_iter(self.blocks.drain(..count)), std::mem::replace(&mut self.ids, open))
+    }
+}
