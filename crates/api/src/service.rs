@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::{Stream, stream};
 use tidewater_protocol::{
     Batch, BatchDigest, CertifiedHandover, Currency, Digest, Epoch, EpochShare, Genesis,
-    Governance, Height, LatestGovernance, Position, TransferId, Uptime, codec,
+    Governance, Height, LatestGovernance, Position, Timestamp, TransferId, Uptime, codec,
 };
 use tidewater_rpc::{
     BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, MAX_PAGE_RECORDS,
@@ -306,12 +306,14 @@ impl Service {
     }
 }
 
+/// Dates can go back, but none is after its timestamp. So only a timestamp ends the search (T2).
 fn keep_period(page: &mut StatementPage, StatementQuery { since, until, .. }: &StatementQuery) {
     let is_too_old = |record: &LogRecord| since.is_some_and(|since| record.timestamp < since);
     if page.records.last().is_some_and(is_too_old) {
         page.next_cursor = None;
     }
-    page.records.retain(|it| !is_too_old(it) && until.is_none_or(|until| it.timestamp < until));
+    let period = since.unwrap_or_default()..until.unwrap_or(Timestamp::NEVER);
+    page.records.retain(|it| period.contains(&it.date()));
 }
 
 fn page_limit(asked: usize, most: usize) -> usize {

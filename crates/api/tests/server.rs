@@ -216,6 +216,7 @@ fn record() -> LogRecord {
         outcome: Outcome::Applied,
         height: Height(1),
         timestamp: Timestamp(0),
+        date: None,
         receipt: None,
     }
 }

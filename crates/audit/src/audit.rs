@@ -132,7 +132,7 @@ impl Audit {
         if (block.header().parent, block.height()) != (parent.block, parent.height.next()) {
             return Err(Finding::Fork);
         }
-        if block.timestamp() <= parent.timestamp {
+        if block.timestamp() <= parent.timestamp || block.timestamp() < block.date() {
             return Err(Finding::Timestamp);
         }
         if block.certificates().len()

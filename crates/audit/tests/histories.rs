@@ -60,6 +60,7 @@ impl History {
             height: Height(2),
             block: block.digest(),
             timestamp: at(2),
+            date: None,
             first_position: position,
             entry_count: 1,
             root: MerkleTree::new(vec![entry.leaf()]).root(),

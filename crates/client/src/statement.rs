@@ -1,11 +1,14 @@
 //! A statement of account, and its JSON and CSV forms (docs/formats.md).
 
 use std::ops::Range;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::Serialize;
 use tidewater_protocol::{Balance, Currency, CurrencyRules, Timestamp, TransferId, WalletId};
 use tidewater_rpc::LogRecord;
+
+/// How far a signed time may be from this machine's, and still count as the present.
+pub(crate) const MAX_AGE: Duration = Duration::from_secs(20);
 
 /// Every movement of one account in a period, proven complete. Amounts are in minor units, and an
 /// issuer's balance in its own currency always reads 0. It serializes to the documented JSON.
@@ -21,7 +24,7 @@ pub struct AccountStatement {
     pub opening: i128,
     /// The balance when it ended.
     pub closing: i128,
-    /// Oldest first.
+    /// In the order of the log.
     pub lines: Vec<StatementLine>,
 }
 
@@ -62,7 +65,10 @@ struct Row {
 }
 
 impl AccountStatement {
-    /// From all the `records` that lie between the start of `period` and the `latest` balance.
+    /// From all the `records` up to the `latest` balance whose timestamps are not before `period`.
+    ///
+    /// Dates can go back (T2), so the period may be several stretches of the log. The balances
+    /// count every movement by its date, and so one period's closing is the next one's opening.
     pub fn new(
         rules: CurrencyRules,
         latest: Balance,
@@ -71,15 +77,17 @@ impl AccountStatement {
     ) -> Self {
         let wallet = latest.wallet;
         let weight = i128::from(wallet != rules.issuer);
-        let change: i128 = sides(records, latest).map(|(.., amount)| amount).sum();
+        let from_start = || sides(records, latest).filter(|(it, ..)| it.date() >= period.start);
+        let change: i128 = from_start().map(|(.., amount)| amount).sum();
         let opening = i128::from(latest.amount) - weight * change;
         let (mut balance, mut lines) = (opening, Vec::new());
-        for (record, counterparty, amount) in sides(records, latest) {
-            if record.timestamp < period.end {
+        for (record, counterparty, amount) in from_start() {
+            if record.date() < period.end {
                 balance += weight * amount;
                 lines.push(StatementLine { record: record.clone(), counterparty, amount, balance });
             }
         }
+        let period = period.start..period.end.min(proven_until(&latest).max(period.start));
         Self { wallet, rules, period, opening, closing: balance, lines }
     }
 
@@ -110,7 +118,7 @@ impl AccountStatement {
 
     fn rows(&self) -> impl Iterator<Item = Row> {
         self.lines.iter().map(|StatementLine { record, counterparty, amount, balance }| Row {
-            time: date(record.timestamp),
+            time: date(record.date()),
             position: Some(record.position.0),
             id: Some(record.transfer.id()),
             reference: record.transfer.reference().to_text(),
@@ -135,6 +143,13 @@ impl Serialize for AccountStatement {
         };
         document.serialize(serializer)
     }
+}
+
+/// Later blocks are dated from here on. Dates rise, unless the validators' clocks are ahead and are
+/// set back. So a date that this machine has yet to reach closes no period.
+pub(crate) fn proven_until(latest: &Balance) -> Timestamp {
+    let now = Timestamp::from(SystemTime::now());
+    if latest.date() > now + MAX_AGE { now } else { latest.date() + Duration::from_micros(1) }
 }
 
 /// Each debit and credit of the account, with its counterparty.

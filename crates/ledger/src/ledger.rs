@@ -55,6 +55,7 @@ impl Ledger {
             height: Height(0),
             block: committee.root().digest,
             timestamp: Timestamp(0),
+            date: None,
             first_position: Position(0),
             entry_count: 0,
             root: Digest::default(),

@@ -69,13 +69,13 @@ impl Ledger {
         currency: Currency,
         height: Height,
     ) -> Option<(Balance, Option<Position>)> {
-        let timestamp = self.results_at(height)?.timestamp;
+        let BlockResults { timestamp, date, .. } = *self.results_at(height)?;
         let account = self.accounts.find(&wallet, currency);
         let Standing { balance, statement_end, count } =
             account.map(|it| self.standing(it, height)).unwrap_or_default();
         let amount = account.map_or(0, |account| self.accounts.shown(account, balance));
         let latest = statement_end.0.checked_sub(1).map(Position);
-        Some((Balance { wallet, currency, amount, count, height, timestamp }, latest))
+        Some((Balance { wallet, currency, amount, count, height, timestamp, date }, latest))
     }
 
     /// The position of the latest transfer that moved the wallet's money in this currency.

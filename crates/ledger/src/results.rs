@@ -75,6 +75,7 @@ impl ExecutedBlock {
             height: block.height(),
             block: block.digest(),
             timestamp: block.timestamp(),
+            date: block.header().date,
             first_position,
             entry_count: entry_count.try_into().expect("genesis caps blocks and batches"),
             root: top.root(),

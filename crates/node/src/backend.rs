@@ -328,6 +328,7 @@ fn unproven(entries: Vec<UnprovenEntry>) -> Vec<LogRecord> {
         outcome: entry.outcome,
         height: results.height,
         timestamp: results.timestamp,
+        date: results.date,
         receipt: None,
     };
     entries.into_iter().map(record).collect()

@@ -7,6 +7,7 @@ use tidewater_protocol::{
     Bans, Block, Committee, Height, Now, Recipients, Round, Uptime, ValidatorIndex, Vote,
 };
 
+use crate::dating::Dating;
 use crate::job::Task;
 use crate::peers::Peers;
 use crate::safety::Safety;
@@ -93,6 +94,12 @@ impl View {
     /// The most certificates in a block.
     pub fn block_capacity(&self) -> usize {
         self.committee.parameters().block_capacity(self.committee.size())
+    }
+
+    /// T2, for a child of `parent`.
+    pub fn dating(&self, parent: &Vote) -> Dating {
+        let tolerance = self.committee.parameters().clock_tolerance();
+        Dating { now: self.clocks, parent_date: parent.date(), tolerance }
     }
 
     /// V2: nobody votes for a block that is dated too far ahead of its own clock.

@@ -196,6 +196,7 @@ impl Election {
             height: parent.block.height.next(),
             parent: parent.block.digest,
             timestamp,
+            date: view.dating(&parent).choose(timestamp),
             proposer: view.me,
             successor: None,
             draw,
@@ -297,6 +298,7 @@ fn is_in_place(Proposal { block, sync_info, .. }: &Proposal, view: &View) -> boo
         && block.header().successor.is_none()
         && block.header().draw == parent.draw_in(view.round)
         && block.timestamp() > parent.timestamp
+        && view.dating(&parent).accepts(block.timestamp(), block.header().date)
         && (view.earliest_vote_for(block) <= view.now
             || block.timestamp() == earliest_child_of(&parent))
         && !view.suspects.banned().contains(block.header().proposer)

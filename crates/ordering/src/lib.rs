@@ -26,6 +26,7 @@ mod action;
 mod blocks;
 mod config;
 mod context;
+mod dating;
 mod election;
 mod evidence;
 mod handshake;

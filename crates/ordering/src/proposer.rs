@@ -76,6 +76,7 @@ impl Proposer {
             height: tip.block.height.next(),
             parent: tip.block.digest,
             timestamp,
+            date: view.dating(&tip).choose(timestamp),
             proposer: view.me,
             successor: successor.or(must_close.then_some(view.me)),
             draw: tip.draw,

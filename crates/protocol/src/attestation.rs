@@ -5,6 +5,7 @@ use std::ops::Deref;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::time::dated;
 use crate::{
     Certified, Committee, Currency, Digest, Epoch, Governance, Height, Kind, PublicKey, Share,
     Signer, Statement, Threshold, Timestamp, TransferId, WalletId, amount, codec,
@@ -61,7 +62,7 @@ impl Statement for Expired {
 
 /// "After the block at this height, this wallet held this much."
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Balance {
     /// Whose.
     pub wallet: WalletId,
@@ -77,7 +78,12 @@ pub struct Balance {
     pub height: Height,
     /// That block's time.
     pub timestamp: Timestamp,
+    /// The block's date, if the ledger's time was ahead of the clocks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub date: Option<Timestamp>,
 }
+
+dated!(Balance, [wallet, currency, amount, count, height], []);
 
 impl Statement for Balance {
     const KIND: Kind = Kind::Balance;

@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, byte_string};
+use crate::time::dated;
 use crate::{
     Certificate, Certified, Committee, Digest, Height, Kind, Round, SignatureError, Statement,
     Threshold, Timestamp, ValidatorIndex, Verified,
@@ -49,7 +50,7 @@ impl BlockRef {
 }
 
 /// A block's place in the chain.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct BlockHeader {
     /// The round in which it was proposed.
     pub round: Round,
@@ -59,6 +60,8 @@ pub struct BlockHeader {
     pub parent: BlockDigest,
     /// The time at which its transfers execute. Later than its parent's.
     pub timestamp: Timestamp,
+    /// The block's date, if the ledger's time was ahead of the clocks.
+    pub date: Option<Timestamp>,
     /// Who proposed it.
     pub proposer: ValidatorIndex,
     /// If this block closes its round, who leads the next.
@@ -66,6 +69,8 @@ pub struct BlockHeader {
     /// The number of the last lottery for a leader on its chain. Closing a round leaves it as it is.
     pub draw: u64,
 }
+
+dated!(BlockHeader, [round, height, parent], [proposer, successor, draw]);
 
 /// Certificates in the order in which their batches execute.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -110,7 +115,7 @@ impl Block {
 
     /// When it was made, by the validators' clocks.
     pub fn date(&self) -> Timestamp {
-        self.header.timestamp
+        self.header.date()
     }
 
     /// Its name and rank.
@@ -128,6 +133,7 @@ impl Block {
         Vote {
             block: self.reference(),
             timestamp: self.header.timestamp,
+            date: self.header.date,
             next_proposer: self.header.successor.unwrap_or(self.header.proposer),
             closes_round: self.header.successor.is_some(),
             draw: self.header.draw,
@@ -153,12 +159,15 @@ impl BorshDeserialize for Block {
 /// It repeats what a child must know of its parent, so that a quorum
 /// certificate says what may come next even to someone who lacks the block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Vote {
     /// The block voted for.
     pub block: BlockRef,
     /// Its timestamp.
     pub timestamp: Timestamp,
+    /// The block's date, if the ledger's time was ahead of the clocks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub date: Option<Timestamp>,
     /// Who proposes its child, unless the round times out.
     pub next_proposer: ValidatorIndex,
     /// Whether its child belongs to the next round.
@@ -166,6 +175,8 @@ pub struct Vote {
     /// Its [draw](BlockHeader::draw).
     pub draw: u64,
 }
+
+dated!(Vote, [block], [next_proposer, closes_round, draw]);
 
 impl Vote {
     /// Stands for the epoch's root, which is certified without any signature.
@@ -177,6 +188,7 @@ impl Vote {
         Self {
             block: committee.root(),
             timestamp: committee.root_timestamp(),
+            date: committee.root_date,
             next_proposer: ValidatorIndex(0),
             closes_round: true,
             draw,

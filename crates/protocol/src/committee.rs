@@ -21,6 +21,7 @@ pub struct Committee {
     root: BlockRef,
     root_timestamp: Timestamp,
     earlier_results: Option<Digest>,
+    pub(crate) root_date: Option<Timestamp>,
     /// The limit on deadlines in the epoch before.
     former_deadline_ahead: Duration,
     verifier: Box<dyn Verifier>,
@@ -47,6 +48,7 @@ impl Committee {
             },
             root_timestamp: Timestamp(0),
             earlier_results: None,
+            root_date: None,
             former_deadline_ahead: Duration::ZERO,
             verifier,
         }
@@ -75,6 +77,7 @@ impl Committee {
             root: BlockRef { round: Round(0), height: last.height, digest: last.block },
             root_timestamp: last.timestamp,
             earlier_results: results_root,
+            root_date: last.date,
             former_deadline_ahead: former.max_deadline_ahead(),
         })
     }

@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::merkle::{LEAF_PREFIX, RESULTS_PREFIX};
+use crate::time::dated;
 use crate::{
     BlockDigest, Certified, Committee, Digest, Epoch, Height, Kind, MerklePath, Outcome, Position,
     ProvenResults, SignatureError, Statement, Threshold, Timestamp, TransferId, Verified, codec,
@@ -45,7 +46,7 @@ impl LogEntry {
 
 /// What came of executing a block after all of its ancestors.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct BlockResults {
     /// The block's height.
     pub height: Height,
@@ -53,6 +54,9 @@ pub struct BlockResults {
     pub block: BlockDigest,
     /// The block's timestamp.
     pub timestamp: Timestamp,
+    /// The block's date, if the ledger's time was ahead of the clocks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub date: Option<Timestamp>,
     /// The length of the log before the block.
     pub first_position: Position,
     /// How many entries the block added. Repeats and late transfers add none.
@@ -60,6 +64,8 @@ pub struct BlockResults {
     /// The root of the tree over those entries.
     pub root: Digest,
 }
+
+dated!(BlockResults, [height, block], [first_position, entry_count, root]);
 
 impl BlockResults {
     /// The length of the log after the block.

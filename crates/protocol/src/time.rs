@@ -1,5 +1,6 @@
 //! Time as a value. Nothing here reads a clock.
 
+use std::io;
 use std::ops::{Add, Sub};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -37,7 +38,7 @@ pub struct Now {
     /// The ledger's time as this validator reckons it: for deadlines, batches and blocks. It may step
     /// either way.
     pub ledger: Timestamp,
-    /// The date. It differs from the ledger's time only after clocks have been wrong.
+    /// The date. It is the ledger's time, or earlier once clocks have been set back.
     pub date: Timestamp,
 }
 
@@ -106,3 +107,64 @@ impl std::fmt::Display for Timestamp {
         write!(formatter, "{}.{:06}", self.0 / 1_000_000, self.0 % 1_000_000)
     }
 }
+
+/// Writes a block's timestamp and date. Without a date that is the timestamp alone, as in version 1.
+/// Otherwise the two follow a marker, which is a time that no block can have.
+pub(crate) fn write_times(
+    timestamp: Timestamp,
+    date: Option<Timestamp>,
+    writer: &mut impl io::Write,
+) -> io::Result<()> {
+    match date.unwrap_or(timestamp) {
+        date if is_plain(timestamp, date) => BorshSerialize::serialize(&timestamp, writer),
+        date => BorshSerialize::serialize(&(Timestamp::NEVER, timestamp, date), writer),
+    }
+}
+
+pub(crate) fn read_times(reader: &mut impl io::Read) -> io::Result<(Timestamp, Option<Timestamp>)> {
+    let first = Timestamp::deserialize_reader(reader)?;
+    if first != Timestamp::NEVER {
+        return Ok((first, None));
+    }
+    let (timestamp, date) = BorshDeserialize::deserialize_reader(reader)?;
+    if is_plain(timestamp, date) {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "a date repeats its timestamp"));
+    }
+    Ok((timestamp, (date != timestamp).then_some(date)))
+}
+
+fn is_plain(timestamp: Timestamp, date: Timestamp) -> bool {
+    date == timestamp && timestamp != Timestamp::NEVER
+}
+
+/// Gives `date()` and an encoding to a struct that has `timestamp` and `date` between these fields.
+macro_rules! dated {
+    ($name:ident, [$($before:ident),*], [$($after:ident),*]) => {
+        impl $name {
+            /// When the block was made, by the validators' clocks. It is never after the timestamp,
+            /// and unlike that it can go back from one block to the next (T2).
+            pub fn date(&self) -> Timestamp {
+                self.date.unwrap_or(self.timestamp)
+            }
+        }
+
+        impl BorshSerialize for $name {
+            fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+                $(BorshSerialize::serialize(&self.$before, writer)?;)*
+                crate::time::write_times(self.timestamp, self.date, writer)?;
+                $(BorshSerialize::serialize(&self.$after, writer)?;)*
+                Ok(())
+            }
+        }
+
+        impl BorshDeserialize for $name {
+            fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+                $(let $before = BorshDeserialize::deserialize_reader(reader)?;)*
+                let (timestamp, date) = crate::time::read_times(reader)?;
+                $(let $after = BorshDeserialize::deserialize_reader(reader)?;)*
+                Ok(Self { $($before,)* timestamp, date, $($after,)* })
+            }
+        }
+    };
+}
+pub(crate) use dated;

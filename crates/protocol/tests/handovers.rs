@@ -11,6 +11,7 @@ fn handover(committee: &Committee, height: u64, size: usize) -> Handover {
         height: Height(height),
         block: BlockDigest([height as u8; 32]),
         timestamp: START,
+        date: None,
         first_position: Position(0),
         entry_count: 1,
         root: Digest::default(),

@@ -2,7 +2,7 @@
 
 use tidewater_protocol::{
     Basis, BlockDigest, BlockResults, Epoch, Height, Inclusion, LogEntry, MerkleTree, Outcome,
-    Position, Receipt, ReceiptError, Rejection, ValidatorIndex,
+    Position, Receipt, ReceiptError, Rejection, Timestamp, ValidatorIndex, codec,
 };
 use tidewater_testkit::{START, TestNetwork};
 
@@ -18,6 +18,7 @@ fn receipts(network: &TestNetwork, count: u32) -> Vec<Receipt> {
         height: Height(7),
         block: BlockDigest([1; 32]),
         timestamp: START,
+        date: None,
         first_position: Position(40),
         entry_count: count,
         root: tree.root(),
@@ -66,4 +67,21 @@ fn an_entry_counts_only_at_a_position_that_its_block_covers() {
     let Receipt { inclusion, results } = receipts(&TestNetwork::new(4), 5).remove(4);
     let shorter = BlockResults { entry_count: 4, ..results.statement.results };
     assert_eq!(inclusion.check(&shorter), Err(ReceiptError::NotIncluded));
+}
+
+#[test]
+fn t2_a_date_is_signed_and_takes_no_bytes_unless_it_differs() {
+    let network = TestNetwork::new(4);
+    let mut receipt = receipts(&network, 1).remove(0);
+    let (plain, date) = (receipt.results.statement.results, Timestamp(5));
+    let dated = BlockResults { date: Some(date), ..plain };
+    let mut bytes = codec::encode(&plain);
+    assert_eq!(bytes.len(), 92);
+    bytes.splice(40..48, codec::encode(&(u64::MAX, START, date)));
+    assert_eq!((codec::encode(&dated), codec::decode(&bytes).ok()), (bytes.clone(), Some(dated)));
+    bytes.copy_within(48..56, 56);
+    assert!(codec::decode::<BlockResults>(&bytes).is_err(), "a value has only one encoding");
+
+    receipt.results.statement.results = dated;
+    assert!(receipt.clone().verify(receipt.entry().id, &network.committee).is_err());
 }

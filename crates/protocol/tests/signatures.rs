@@ -17,6 +17,7 @@ fn vote(block: BlockRef) -> Vote {
     Vote {
         block,
         timestamp: Timestamp(5),
+        date: None,
         next_proposer: ValidatorIndex(1),
         closes_round: false,
         draw: 0,

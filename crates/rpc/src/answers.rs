@@ -64,11 +64,18 @@ pub struct LogRecord {
     pub height: Height,
     /// That block's timestamp.
     pub timestamp: Timestamp,
+    /// The block's date, if the ledger's time was ahead of the clocks.
+    pub date: Option<Timestamp>,
     /// The proof of all the above, if it was asked for.
     pub receipt: Option<Receipt>,
 }
 
 impl LogRecord {
+    /// When it took effect, by the validators' clocks.
+    pub fn date(&self) -> Timestamp {
+        self.date.unwrap_or(self.timestamp)
+    }
+
     /// The record that `receipt` proves.
     pub fn proven(transfer: Transfer, receipt: Receipt) -> Self {
         let (entry, results) = (receipt.entry(), &receipt.results.statement);
@@ -78,6 +85,7 @@ impl LogRecord {
             outcome: entry.outcome,
             height: results.height,
             timestamp: results.timestamp,
+            date: results.date,
             receipt: Some(receipt),
         }
     }

@@ -25,6 +25,7 @@ fn block(network: &TestNetwork, height: u64) -> Vec<LogRecord> {
         height: Height(height),
         block: BlockDigest([1; 32]),
         timestamp: START,
+        date: None,
         first_position,
         entry_count: 4,
         root: tree.root(),

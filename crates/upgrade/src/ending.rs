@@ -87,6 +87,7 @@ impl Keys<'_> {
             height: head.height.next(),
             parent: head.block,
             timestamp,
+            date: None,
             proposer: author,
             successor: None,
             draw: 0,

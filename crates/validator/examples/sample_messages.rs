@@ -44,6 +44,7 @@ impl Story {
             height: block.height(),
             block: block.digest(),
             timestamp: START,
+            date: None,
             first_position: Position(0),
             entry_count: 2,
             root: Digest::sha256(b"results"),
@@ -75,7 +76,14 @@ impl Story {
         use ordering::Message as Ordering;
         let (network, block, round) = (&self.network, self.block.reference(), Round(1));
         let next_proposer = ValidatorIndex(2);
-        let vote = Vote { block, timestamp: START, next_proposer, closes_round: true, draw: 3 };
+        let vote = Vote {
+            block,
+            timestamp: START,
+            date: None,
+            next_proposer,
+            closes_round: true,
+            draw: 3,
+        };
         let timeout = Timeout { round, highest: block.rank() };
         let groups = vec![network.certify(timeout).into_inner()];
         let sync_info = Arc::new(SyncInfo {

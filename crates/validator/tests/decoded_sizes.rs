@@ -65,6 +65,7 @@ fn lists(count: usize, inner: usize) -> Vec<Message> {
         height: Height(1),
         block: block.digest(),
         timestamp: START,
+        date: None,
         first_position: Position(0),
         entry_count: 1,
         root: Digest::default(),

@@ -57,7 +57,15 @@ impl Run {
         let count = applied.filter(|it| it.transfer.touches(wallet, Currency::USD)).count() as u64;
         self.record.balances.push((
             0,
-            Balance { wallet, currency: Currency::USD, amount, count, height, timestamp },
+            Balance {
+                wallet,
+                currency: Currency::USD,
+                amount,
+                count,
+                height,
+                timestamp,
+                date: None,
+            },
         ));
     }
 
@@ -294,6 +302,7 @@ fn a_handover_must_be_what_the_log_leads_to_and_brings_its_currency() {
         height: Height(6),
         block: network.committee.root().digest,
         timestamp: at(6),
+        date: None,
         first_position: Position(5),
         entry_count: 4,
         root: Digest::default(),

@@ -56,6 +56,7 @@ impl Block {
         Vote {
             block: BlockRef { round, height, digest: self.digest() },
             timestamp: Timestamp(0),
+            date: None,
             next_proposer: ValidatorIndex(0),
             closes_round: self.closes_round(),
             draw: 0,

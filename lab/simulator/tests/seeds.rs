@@ -71,6 +71,7 @@ fn k7_clients_are_paid_through_faults_while_the_ledger_is_ahead() {
         let once_ahead = run.origin + std::time::Duration::from_secs(35);
         let later = || run.submissions.iter().filter(|sent| sent.sent_at > once_ahead);
         assert!(later().count() > 0 && later().all(|sent| sent.position().is_some()));
+        assert_eq!(run.chain.last().unwrap().header().date, None, "the ledger is still ahead");
         run
     });
 }

@@ -50,6 +50,7 @@ impl TestNetwork {
             height: Height(height),
             block: BlockDigest([height as u8; 32]),
             timestamp: START,
+            date: None,
             first_position: Position(height),
             entry_count: 1,
             root: Digest::default(),

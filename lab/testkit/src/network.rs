@@ -315,6 +315,7 @@ impl TestNetwork {
             height: parent.height.next(),
             parent: parent.digest,
             timestamp,
+            date: None,
             proposer: ValidatorIndex(0),
             successor: Some(ValidatorIndex(0)),
             draw: 0,

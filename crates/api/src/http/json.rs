@@ -171,6 +171,10 @@ pub struct Record {
     /// That block's timestamp.
     #[schema(value_type = u64)]
     pub timestamp: Timestamp,
+    /// The block's date, if that is not its timestamp.
+    #[schema(value_type = Option<u64>, nullable = false)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub date: Option<Timestamp>,
     /// The transfer.
     pub transfer: Transfer,
     /// If proofs were asked for.
@@ -181,8 +185,9 @@ pub struct Record {
 
 impl From<rpc::LogRecord> for Record {
     fn from(record: rpc::LogRecord) -> Self {
-        let rpc::LogRecord { transfer, position, outcome, height, timestamp, receipt } = record;
-        Self { position, outcome, height, timestamp, transfer: (&transfer).into(), receipt }
+        let rpc::LogRecord { transfer, position, outcome, height, timestamp, date, receipt } =
+            record;
+        Self { position, outcome, height, timestamp, date, transfer: (&transfer).into(), receipt }
     }
 }
 

@@ -132,6 +132,9 @@ pub struct SignedBalance {
     count: u64,
     height: u64,
     timestamp: u64,
+    /// The block's date, if that is not its timestamp.
+    #[schema(nullable = false)]
+    date: Option<u64>,
 }
 
 /// A wallet's settings after the block at `height`.
@@ -202,6 +205,9 @@ pub struct BlockResults {
     height: u64,
     block: String,
     timestamp: u64,
+    /// The block's date, if that is not its timestamp.
+    #[schema(nullable = false)]
+    date: Option<u64>,
     first_position: u64,
     entry_count: u32,
     root: String,
@@ -258,6 +264,9 @@ pub struct LastBlock {
     height: u64,
     block: String,
     timestamp: u64,
+    /// The block's date, if that is not its timestamp.
+    #[schema(nullable = false)]
+    date: Option<u64>,
     first_position: u64,
     entry_count: u32,
     root: String,

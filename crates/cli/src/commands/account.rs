@@ -1,7 +1,6 @@
 //! `tidewater balance`, `statement` and `follow`: one wallet in one currency.
 
 use std::io::{self, Write};
-use std::time::Duration;
 
 use clap::Args;
 use serde_json::json;
@@ -92,7 +91,7 @@ fn parse_date(text: &str) -> Result<Timestamp, &'static str> {
 
 fn row(statement: &AccountStatement, line: &StatementLine) -> [String; 7] {
     [
-        output::date(line.record.timestamp).to_string(),
+        output::date(line.record.date()).to_string(),
         line.record.position.to_string(),
         statement.decimal(line.amount),
         statement.decimal(line.balance),
@@ -123,8 +122,8 @@ impl Follow {
         let mut follower = client.follow_wallet(wallet.id, currency, start).await?;
         loop {
             let (records, latest) = follower.try_next().await?;
-            let since = records.first().map_or(latest.timestamp, |record| record.timestamp);
-            let period = since..latest.timestamp + Duration::from_micros(1);
+            let since = records.iter().map(|record| record.date()).fold(latest.date(), Ord::min);
+            let period = since..Timestamp::NEVER;
             let news =
                 AccountStatement::new(client.currency(currency).await?, latest, &records, period);
             let rows: Vec<_> = news.lines.iter().map(|line| row(&news, line)).collect();

@@ -51,7 +51,7 @@ impl Log {
 
 fn lines(record: &LogRecord, committee: &Committee) -> String {
     let LogRecord { position, transfer, outcome, .. } = record;
-    let heading = format!("{position}  {}  {}", output::date(record.timestamp), transfer.id());
+    let heading = format!("{position}  {}  {}", output::date(record.date()), transfer.id());
     let action = describe::action(committee, transfer).join("\n    ");
     format!("{heading}  {}\n    {action}", output::outcome(*outcome))
 }

@@ -110,7 +110,7 @@ impl Verdict {
         let mut rows = Vec::new();
         if let Some(receipt) = &self.answer.receipt {
             let results = &receipt.results.statement;
-            let block = format!("{} at {}", results.height, output::date(results.timestamp));
+            let block = format!("{} at {}", results.height, output::date(results.date()));
             rows.extend([("position", receipt.entry().position.to_string()), ("block", block)]);
         }
         let signers = self.answer.receipt.as_ref().map(|receipt| &receipt.results.signers);

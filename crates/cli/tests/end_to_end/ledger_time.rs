@@ -57,8 +57,15 @@ async fn k7_a_change_of_keys_that_is_due_is_dated_by_the_ledgers_time() {
     };
     let balance = move |request: proto::GetBalanceRequest| {
         let BalanceQuery { wallet, currency, signed, .. } = request.try_into().unwrap();
-        let balance =
-            Balance { wallet, currency, amount: 0, count: 0, height: Height(7), timestamp };
+        let balance = Balance {
+            wallet,
+            currency,
+            amount: 0,
+            count: 0,
+            height: Height(7),
+            timestamp,
+            date: None,
+        };
         let sign = || EpochShare::sign(&*keys.signer(ValidatorIndex(0)), &committee, &balance);
         let answer = BalanceAnswer { balance, cursor: None, share: signed.then(sign) };
         proto::GetBalanceResponse::from(answer)

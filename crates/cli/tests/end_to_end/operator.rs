@@ -112,7 +112,14 @@ pub fn vote(folder: &Folder, genesis: &Genesis, digest: u8) -> Signed<Vote> {
     let signer = folder.voting_key(0).unwrap();
     let block = BlockRef { round: Round(5), height: Height(9), digest: BlockDigest([digest; 32]) };
     let next_proposer = ValidatorIndex(0);
-    let vote = Vote { block, timestamp: Timestamp(1), next_proposer, closes_round: false, draw: 0 };
+    let vote = Vote {
+        block,
+        timestamp: Timestamp(1),
+        date: None,
+        next_proposer,
+        closes_round: false,
+        draw: 0,
+    };
     signer.sign(&genesis.committee().unwrap(), vote)
 }
 

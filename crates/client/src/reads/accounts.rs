@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::hash::Hash;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use tidewater_protocol::{
     Balance, Confirmed, Currency, CurrencyRules, Digest, EpochShare, Height, Settings, Statement,
@@ -15,9 +15,8 @@ use super::confirmed;
 use super::hedged::HedgedRead;
 use crate::connection::with_retries;
 use crate::roster::Roster;
+use crate::statement::MAX_AGE;
 use crate::{Client, ReadError, Validator};
-
-const MAX_AGE: Duration = Duration::from_secs(20);
 
 impl Client {
     /// A currency's rules, for reading and writing its amounts. If it is not known yet, the

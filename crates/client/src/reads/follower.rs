@@ -180,6 +180,7 @@ mod tests {
             position: Position(0),
             height: Height(1),
             timestamp: START + Duration::from_secs(second),
+            date: None,
             outcome: Outcome::Applied,
             transfer: transfer.clone(),
             receipt: None,

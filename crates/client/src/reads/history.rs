@@ -15,6 +15,7 @@ use super::race::race;
 use crate::connection::with_retries;
 use crate::error::expect;
 use crate::roster::Roster;
+use crate::statement::proven_until;
 use crate::{AccountStatement, Client, ReadError, Validator};
 
 const PAGE_RECORDS: usize = 100;
@@ -51,10 +52,8 @@ impl Client {
         until: Option<Timestamp>,
     ) -> Result<AccountStatement, ReadError> {
         let latest = self.confirmed_balance(wallet, currency).await?.statement;
-        // Blocks' times rise strictly, so the next block is at least a microsecond later.
-        let proven = latest.timestamp + Duration::from_micros(1);
-        let period = since.unwrap_or(Timestamp(0))..until.unwrap_or(proven).min(proven);
-        if period.start > period.end {
+        let period = since.unwrap_or(Timestamp(0))..until.unwrap_or(Timestamp::NEVER);
+        if period.start > period.end.min(proven_until(&latest)) {
             return Err(ReadError::EmptyPeriod);
         }
         let records = self.history(Start::Since(period.start), latest).await?;

@@ -18,7 +18,15 @@ const PAID_UNTIL: u64 = 4;
 pub fn balance_at(keys: &TestNetwork, height: u64, now: Timestamp) -> Balance {
     let (wallet, currency, count) = (keys.wallet(1), Currency::USD, height.min(PAID_UNTIL));
     let timestamp = if height > PAID_UNTIL { now } else { time_of(height) };
-    Balance { wallet, currency, amount: count, count, height: Height(height), timestamp }
+    Balance {
+        wallet,
+        currency,
+        amount: count,
+        count,
+        height: Height(height),
+        timestamp,
+        date: None,
+    }
 }
 
 /// A validator that says it is at `height`, and signs each balance after `change` has seen it.

@@ -153,6 +153,7 @@ fn record_at(
         height: Height(position + 1),
         block: BlockDigest([1; 32]),
         timestamp,
+        date: None,
         first_position: entry.position,
         entry_count: 1,
         root: tree.root(),

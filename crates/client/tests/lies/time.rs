@@ -18,8 +18,15 @@ fn telling(signer: u16, in_status: Timestamp, timestamp: Timestamp) -> Script {
     let status = NodeStatus { executed_timestamp: in_status, ..status(&keys, 7) };
     let answer = move |request: proto::GetBalanceRequest| {
         let BalanceQuery { wallet, currency, signed, .. } = request.try_into().unwrap();
-        let balance =
-            Balance { wallet, currency, amount: 0, count: 0, height: Height(7), timestamp };
+        let balance = Balance {
+            wallet,
+            currency,
+            amount: 0,
+            count: 0,
+            height: Height(7),
+            timestamp,
+            date: None,
+        };
         let share = signed.then(|| share(&keys, signer, &balance));
         vec![proto::GetBalanceResponse::from(BalanceAnswer { balance, cursor: None, share })]
     };

@@ -173,7 +173,8 @@ impl Finder {
     }
 
     fn line(&self, record: LogRecord) -> Line {
-        let LogRecord { transfer, position, outcome, height, timestamp, .. } = record;
+        let timestamp = record.date();
+        let LogRecord { transfer, position, outcome, height, .. } = record;
         let legs = transfer.legs().filter_map(|leg| {
             let amount = self.committee().currency(leg.currency)?.format_amount(leg.amount);
             Some(Leg { from: leg.from, to: leg.to, currency: leg.currency, amount })

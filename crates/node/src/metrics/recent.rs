@@ -103,7 +103,7 @@ impl Recent {
         let headers = block.certificates().iter().map(|certificate| &certificate.statement);
         let summary = BlockSummary {
             height: block.height(),
-            timestamp: block.timestamp(),
+            timestamp: block.date(),
             proposer: block.header().proposer,
             transfers: headers.clone().map(|header| u64::from(header.transfer_count)).sum(),
             size_bytes: headers.clone().map(|header| u64::from(header.size_bytes)).sum(),

@@ -1,15 +1,15 @@
-//! System clocks that are wrong for a while (T1 to T7).
+//! System clocks that are wrong for a while (T1 to T3).
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant, SystemTime};
 
-use tidewater_client::Reason;
+use tidewater_client::{Client, Lookup, Reason, StatementQuery};
 use tidewater_node::{Date, Hooks};
-use tidewater_protocol::{Receipt, Transfer, TransferOrder};
+use tidewater_protocol::{Currency, Receipt, Transfer, TransferOrder};
 use tidewater_testkit::expect_failure;
 
-use crate::harness::{Testnet, now, payer, wait_until};
+use crate::harness::{FUNDS, Testnet, now, payer, wait_until};
 
 const HOUR: Duration = Duration::from_secs(3600);
 const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
@@ -66,7 +66,7 @@ fn wait_for_more_blocks(testnet: &Testnet, index: usize) {
 }
 
 #[test]
-fn t2_every_validator_serves_again_after_all_clocks_were_a_year_ahead() {
+fn t3_every_validator_serves_again_after_all_clocks_were_a_year_ahead() {
     let (mut testnet, server) = (Testnet::write(4), TimeServer::default());
     (0..4).for_each(|index| testnet.start(index, server.hooks()));
     testnet.start_the_rest();
@@ -80,7 +80,7 @@ fn t2_every_validator_serves_again_after_all_clocks_were_a_year_ahead() {
 }
 
 #[test]
-fn t2_validators_whose_slow_clocks_are_corrected_follow_their_peers() {
+fn t3_validators_whose_slow_clocks_are_corrected_follow_their_peers() {
     let (mut testnet, right, slow) =
         (Testnet::write(4), TimeServer::default(), TimeServer::default());
     right.set_ahead(HOUR);
@@ -91,7 +91,7 @@ fn t2_validators_whose_slow_clocks_are_corrected_follow_their_peers() {
 }
 
 #[test]
-fn t2_a_network_goes_on_at_once_after_a_month_of_suspension() {
+fn t3_a_network_goes_on_at_once_after_a_month_of_suspension() {
     let (mut testnet, server) = (Testnet::write(4), TimeServer::default());
     (0..4).for_each(|index| testnet.start(index, server.hooks_of_suspension()));
     testnet.start_the_rest();
@@ -100,7 +100,7 @@ fn t2_a_network_goes_on_at_once_after_a_month_of_suspension() {
 }
 
 #[test]
-fn t4_one_validator_that_was_down_for_days_needs_no_operator() {
+fn t3_one_validator_that_was_down_for_days_needs_no_operator() {
     let (mut testnet, server) = (Testnet::write(4), TimeServer::default());
     (0..4).for_each(|index| testnet.start(index, server.hooks_of_suspension()));
     wait_for_service(&testnet, 0, Duration::ZERO);
@@ -111,7 +111,7 @@ fn t4_one_validator_that_was_down_for_days_needs_no_operator() {
 }
 
 #[test]
-fn t4_a_start_a_year_later_dates_no_block_until_the_operator_confirms_it() {
+fn t3_a_start_a_year_later_dates_no_block_until_the_operator_confirms_it() {
     let (mut testnet, server) = (Testnet::running(1), TimeServer::default());
     wait_for_service(&testnet, 0, Duration::ZERO);
     testnet.stop(0);
@@ -130,7 +130,7 @@ fn t4_a_start_a_year_later_dates_no_block_until_the_operator_confirms_it() {
 }
 
 #[test]
-fn t4_a_validator_that_boots_before_its_clock_is_set_serves_as_soon_as_it_is() {
+fn t3_a_validator_that_boots_before_its_clock_is_set_serves_as_soon_as_it_is() {
     let (mut testnet, server) = (Testnet::write(1), TimeServer::default());
     server.set_ahead(HOUR);
     testnet.start(0, server.hooks());
@@ -154,6 +154,26 @@ fn t1_a_validator_that_started_in_the_future_serves_without_a_restart_once_its_c
 
     server.set_ahead(Duration::ZERO);
     wait_for_service(&testnet, 0, Duration::ZERO);
+}
+
+/// Here the true time is that of the corrected clocks.
+#[test]
+fn p6_receipts_resume_within_ten_seconds_of_setting_slow_clocks_right() {
+    for (slow_s, outage_s) in [(240, 0), (95, 100)] {
+        let (mut testnet, server) = (Testnet::write(4), TimeServer::default());
+        (0..4).for_each(|index| testnet.start(index, server.hooks()));
+        wait_for_service(&testnet, 0, Duration::ZERO);
+        if outage_s > 0 {
+            (0..4).for_each(|index| testnet.stop(index));
+            server.set_ahead(Duration::from_secs(outage_s - slow_s));
+            (0..4).for_each(|index| testnet.start(index, server.hooks()));
+            wait_for_service(&testnet, 0, server.error());
+        }
+        server.set_ahead(server.error() + Duration::from_secs(slow_s));
+        let corrected_at = Instant::now();
+        wait_for_service(&testnet, 0, server.error());
+        assert!(corrected_at.elapsed() < Duration::from_secs(10), "{:?}", corrected_at.elapsed());
+    }
 }
 
 fn assert_ready_within_ten_seconds(testnet: &Testnet) {
@@ -185,7 +205,7 @@ fn p6_receipts_resume_after_blocks_were_dated_an_hour_ahead() {
 }
 
 #[test]
-fn t6_all_serve_and_pay_nothing_twice_while_the_ledger_is_a_year_ahead() {
+fn t3_all_serve_and_pay_nothing_twice_while_the_ledger_is_a_year_ahead() {
     let (mut testnet, server) = (Testnet::write(4), TimeServer::default());
     server.set_ahead(YEAR);
     (0..4).for_each(|index| testnet.start(index, server.hooks()));
@@ -200,8 +220,10 @@ fn t6_all_serve_and_pay_nothing_twice_while_the_ledger_is_a_year_ahead() {
             let order =
                 testnet.with_client(async |it| it.order(usual.payee, usual.currency, 1).await);
             let receipt = testnet.pay(index, &payer().sign(&order).unwrap());
-            let time = |receipt: &Receipt| receipt.results.statement.timestamp;
-            receipt.is_ok_and(|it| time(&it) > time(&first))
+            receipt.is_ok_and(|it| {
+                it.results.statement.timestamp > first.results.statement.timestamp
+                    && is_truly_dated(&it)
+            })
         });
         wait_until("it repeats the first receipt", || {
             testnet.pay(index, &paid).is_ok_and(|it| it.entry() == first.entry())
@@ -211,20 +233,102 @@ fn t6_all_serve_and_pay_nothing_twice_while_the_ledger_is_a_year_ahead() {
     wait_until("that is too late", || testnet.pay(0, &by_the_clock) == Err(Reason::DeadlinePassed));
 }
 
-/// The ledger's time cannot go back, so only the SDKs' own deadlines are met until the clocks reach it.
+fn is_truly_dated(receipt: &Receipt) -> bool {
+    receipt.results.statement.date().gap(now()) < Duration::from_secs(5)
+}
+
 #[test]
-fn p6_a_deadline_by_the_true_time_is_met_after_blocks_were_dated_an_hour_ahead() {
+fn t2_receipts_balances_and_statements_have_the_true_date_once_the_clocks_are_right() {
+    let (mut testnet, server) = (Testnet::write(4), TimeServer::default());
+    (0..4).for_each(|index| testnet.start(index, server.hooks()));
+    testnet.start_the_rest();
+    let began = now();
+    let before = pay_with_sdk(&testnet).unwrap().0;
+    server.set_ahead(20 * HOUR);
+    let order = TransferOrder { deadline: testnet.order().deadline + 20 * HOUR, ..testnet.order() };
+    let misdated = payer().sign(&order).unwrap();
+    wait_until("a receipt", || (0..4).all(|index| testnet.pay(index, &misdated).is_ok()));
+    let statement = |since, until| {
+        let read =
+            async |it: &Client| it.statement(payer().id(), Currency::USD, since, until).await;
+        testnet.with_client(read).unwrap()
+    };
+    assert!(statement(None, Some(began + HOUR)).period.end <= now(), "that hour is not over");
+
+    server.set_ahead(Duration::ZERO);
+    assert_ready_within_ten_seconds(&testnet);
+    let (after, receipt) = pay_with_sdk(&testnet).unwrap();
+    assert!(is_truly_dated(&receipt));
+    let balance =
+        testnet.with_client(async |it| it.confirmed_balance(payer().id(), Currency::USD).await);
+    assert!(
+        (receipt.results.statement.date()..=now()).contains(&balance.unwrap().statement.date())
+    );
+
+    let paid_at = Some(receipt.results.statement.date());
+    for (since, until, expected, paid_before) in [
+        (Some(began), Some(began + HOUR), vec![&before, &after], 0),
+        (None, paid_at, vec![&before], 0),
+        (paid_at, Some(began + HOUR), vec![&after], 1),
+        (None, None, vec![&before, &misdated, &after], 0),
+    ] {
+        let statement = statement(since, until);
+        assert!(statement.lines.iter().map(|it| &it.record.transfer).eq(expected.iter().copied()));
+        assert_eq!(statement.opening, i128::from(FUNDS) - paid_before);
+        assert_eq!(statement.closing, statement.opening - expected.len() as i128);
+        let query = StatementQuery {
+            since,
+            until,
+            ..StatementQuery::newest(payer().id(), Currency::USD, 9)
+        };
+        let page = testnet.ask(0, async |it| it.statement(query).await).unwrap();
+        assert!(page.records.iter().rev().map(|it| &it.transfer).eq(expected));
+    }
+}
+
+#[test]
+fn p6_a_bare_quorum_pays_again_when_a_member_returns_while_the_ledger_is_ahead() {
+    let (mut testnet, server, passed) =
+        (Testnet::write(4), TimeServer::default(), TimeServer::default());
+    let hooks = || {
+        let (server, hooks) = (server.clone(), passed.hooks_of_suspension());
+        let true_time = hooks.wall_clock.clone();
+        Hooks { wall_clock: Arc::new(move || true_time() + server.error()), ..hooks }
+    };
+    server.set_ahead(HOUR);
+    (0..3).for_each(|index| testnet.start(index, hooks()));
+    wait_for_service(&testnet, 0, HOUR);
+    server.set_ahead(Duration::ZERO);
+    wait_until("the true date", || pay_with_sdk(&testnet).is_some_and(|it| is_truly_dated(&it.1)));
+    testnet.stop(0);
+    passed.set_ahead(Duration::from_secs(400));
+    // Its monotonic clock begins anew, as after a reboot.
+    testnet.start(0, passed.hooks());
+    let started_at = Instant::now();
+    assert_ready_within_ten_seconds(&testnet);
+    assert!(pay_with_sdk(&testnet).is_some() && started_at.elapsed() < Duration::from_secs(10));
+}
+
+/// The ledger has passed that deadline, so "expired" is signed for it, and must stay true.
+#[test]
+fn p3_a_deadline_by_the_true_time_is_met_only_once_the_clocks_have_reached_the_ledger() {
     let (mut testnet, server) = (Testnet::write(1), TimeServer::default());
     server.set_ahead(HOUR);
     testnet.start(0, server.hooks());
     wait_for_service(&testnet, 0, HOUR);
     server.set_ahead(Duration::ZERO);
-    let mut answer = Err(Reason::Behind);
+    let (late, mut answer) = (testnet.transfer(), Err(Reason::Behind));
     wait_until("an answer", || {
-        answer = testnet.pay(0, &testnet.transfer());
+        answer = testnet.pay(0, &late);
         !answer.as_ref().is_err_and(|reason| reason.is_temporary())
     });
-    expect_failure("outages-10", "DeadlinePassed", || _ = answer.unwrap());
+    assert_eq!(answer, Err(Reason::DeadlinePassed));
+    let lookup = testnet.ask(0, async |it| it.transfer(late.id()).await);
+    assert!(matches!(lookup, Ok(Lookup::Expired(_))), "{lookup:?}");
+
+    server.set_ahead(2 * HOUR);
+    wait_for_service(&testnet, 0, 2 * HOUR);
+    assert_eq!(testnet.pay(0, &late), Err(Reason::DeadlinePassed));
 }
 
 #[test]
@@ -234,7 +338,7 @@ fn p6_receipts_resume_unattended_after_an_outage_of_two_days() {
     testnet.stop(0);
     server.set_ahead(48 * HOUR);
     testnet.start(0, server.hooks());
-    expect_failure("outages-11", "a receipt", || {
+    expect_failure("outages-11", "ahead of the ledger's time", || {
         assert_ready_within_ten_seconds(&testnet);
         wait_for_service(&testnet, 0, 48 * HOUR);
     });

@@ -201,7 +201,10 @@ impl Slots {
             return Err(block.header().proposer);
         }
         let may_close = block.header().successor.is_none() || out.is_due(view.may_close_from());
-        Ok((may_close && out.is_due(view.earliest_vote_for(&block))).then_some(block))
+        // A date that we refuse proves no lie: it may be our clock that is wrong.
+        let is_timely = out.is_due(view.earliest_vote_for(&block))
+            && view.dating(&tip).accepts(block.timestamp(), block.header().date);
+        Ok((may_close && is_timely).then_some(block))
     }
 }
 

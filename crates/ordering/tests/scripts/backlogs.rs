@@ -61,6 +61,7 @@ impl Backlog {
             height: parent.block.height.next(),
             parent: parent.block.digest,
             timestamp: self.network.now,
+            date: None,
             proposer: parent.next_proposer,
             successor: None,
             draw: parent.draw,

@@ -43,6 +43,7 @@ fn child(
         height: parent.block.height.next(),
         parent: parent.block.digest,
         timestamp,
+        date: None,
         proposer: parent.next_proposer,
         successor: closes.then_some(parent.next_proposer),
         draw: parent.draw,

@@ -189,6 +189,7 @@ fn l6_a_recovery_round_cannot_be_closed_before_a_commit() {
             height: parent.block.height.next(),
             parent: parent.block.digest,
             timestamp: network.now,
+            date: None,
             proposer: ValidatorIndex(winner),
             successor,
             draw: parent.draw,

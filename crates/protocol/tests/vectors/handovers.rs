@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde_json::{Value, json};
+use tidewater_protocol::Timestamp;
 use tidewater_protocol::*;
 
 use crate::{NOON, member, validator_key, wallet};
@@ -41,6 +42,7 @@ fn handover(committee: &Committee) -> Handover {
         height: Height(LAST_HEIGHTS[ending]),
         block: BlockDigest([0xe0 + ending as u8; 32]),
         timestamp: NOON,
+        date: None,
         first_position: Position(900),
         entry_count: 1,
         root: Digest([0xee; 32]),

@@ -8,6 +8,7 @@ mod handovers;
 mod payments;
 
 use serde_json::{Value, json};
+use tidewater_protocol::Timestamp;
 use tidewater_protocol::*;
 
 const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json");
@@ -127,6 +128,7 @@ fn receipts(committee: &Committee, transfers: &[(u8, Transfer)]) -> Vec<Receipt>
         height: Height(77),
         block: BlockDigest([0xaa; 32]),
         timestamp: Timestamp(NOON.0 - 20_000_000),
+        date: None,
         first_position: Position(1000),
         entry_count: 3,
         root: tree.root(),

@@ -1,6 +1,7 @@
 //! The vectors for orders, addresses and amounts. Each is also held against what this code reads.
 
 use serde_json::{Value, json};
+use tidewater_protocol::Timestamp;
 use tidewater_protocol::TransferError::*;
 use tidewater_protocol::*;
 
@@ -164,8 +165,15 @@ fn reason_name(error: TransferError) -> String {
 
 pub fn signed_reads() -> (Balance, Settings) {
     let (currency, height, timestamp) = (Currency::USD, Height(77), Timestamp(NOON.0 - 20_000_000));
-    let balance =
-        Balance { wallet: wallet(2).id(), currency, amount: 2500, count: 7, height, timestamp };
+    let balance = Balance {
+        wallet: wallet(2).id(),
+        currency,
+        amount: 2500,
+        count: 7,
+        height,
+        timestamp,
+        date: None,
+    };
     let settings = Settings {
         wallet: wallet(1).id(),
         currency,

@@ -29,10 +29,10 @@ impl Reader {
         if balance.height == height {
             return Ok((balance, latest));
         }
-        let (end, timestamp) = self.end_of(height)?;
+        let (end, timestamp, date) = self.end_of(height)?;
         let is_unchanged = latest.is_none_or(|latest| latest < end);
         is_unchanged
-            .then_some((Balance { height, timestamp, ..balance }, latest))
+            .then_some((Balance { height, timestamp, date, ..balance }, latest))
             .ok_or(ReadError::TooOld)
     }
 
@@ -44,23 +44,28 @@ impl Reader {
         height: Height,
         next: Position,
     ) -> Result<Dated, ReadError> {
-        let (end, timestamp) = self.end_of(height)?;
+        let (end, timestamp, date) = self.end_of(height)?;
         let (_, link) = self.movement(next, (wallet, currency))?;
         let latest = link.previous(next);
         let is_next = end <= next && latest.is_none_or(|latest| latest < end);
         let Opening { amount, count } =
             link.opening.filter(|_| is_next).ok_or(ReadError::BadCursor)?;
-        Ok((Balance { wallet, currency, amount, count, height, timestamp }, latest))
+        Ok((Balance { wallet, currency, amount, count, height, timestamp, date }, latest))
     }
 
-    /// The length of the log after the block at `height`, and that block's time.
-    fn end_of(&self, height: Height) -> Result<(Position, Timestamp), ReadError> {
+    /// The length of the log after the block at `height`, and that block's timestamp and date.
+    fn end_of(
+        &self,
+        height: Height,
+    ) -> Result<(Position, Timestamp, Option<Timestamp>), ReadError> {
         if height == Height(0) {
-            return Ok((Position(0), Timestamp(0)));
+            return Ok((Position(0), Timestamp(0), None));
         }
         if height > self.head().height {
             return Err(ReadError::Behind);
         }
-        self.shared.results(height).map(|results| (results.next_position(), results.timestamp))
+        self.shared
+            .results(height)
+            .map(|results| (results.next_position(), results.timestamp, results.date))
     }
 }

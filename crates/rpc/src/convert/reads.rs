@@ -24,6 +24,7 @@ impl From<Vec<LogRecord>> for proto::LogPage {
             leg: outcome_fields(record.outcome).1,
             height: record.height.0,
             timestamp_us: record.timestamp.0,
+            date_us: record.date.map(|it| it.0),
             path: record.receipt.as_ref().map(|receipt| (&receipt.inclusion.path).into()),
         };
         Self {
@@ -50,8 +51,16 @@ impl TryFrom<proto::LogPage> for Vec<LogRecord> {
             let (position, outcome) = (Position(line.position), outcome(line.outcome, line.leg)?);
             let Some(path) = line.path else {
                 let (height, timestamp) = (Height(line.height), Timestamp(line.timestamp_us));
-                let receipt = None;
-                return Ok(LogRecord { transfer, position, outcome, height, timestamp, receipt });
+                let (date, receipt) = (line.date_us.map(Timestamp), None);
+                return Ok(LogRecord {
+                    transfer,
+                    position,
+                    outcome,
+                    height,
+                    timestamp,
+                    date,
+                    receipt,
+                });
             };
             let entry = LogEntry { id: transfer.id(), position, outcome };
             let inclusion = Inclusion { entry, path: path.try_into()? };

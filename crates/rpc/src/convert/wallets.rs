@@ -47,6 +47,7 @@ impl From<BalanceAnswer> for proto::GetBalanceResponse {
             count: balance.count,
             height: balance.height.0,
             timestamp_us: balance.timestamp.0,
+            date_us: balance.date.map(|it| it.0),
             cursor: cursor.map(|cursor| cursor.0),
             share: share.map(Into::into),
         }
@@ -66,6 +67,7 @@ impl BalanceAnswer {
             count: message.count,
             height: Height(message.height),
             timestamp: Timestamp(message.timestamp_us),
+            date: message.date_us.map(Timestamp),
         };
         let share = message.share.map(TryInto::try_into).transpose()?;
         Ok(Self { balance, cursor: message.cursor.map(Position), share })

@@ -20,6 +20,7 @@ fn handover(network: &TestNetwork, epoch: u32) -> Handover {
         height: LAST,
         block: BlockDigest([1; 32]),
         timestamp: START,
+        date: None,
         first_position: Position(0),
         entry_count: 1,
         root: Digest::default(),

@@ -23,6 +23,7 @@ fn description(network: &TestNetwork) -> Description {
         height: HEIGHT,
         block: block.digest(),
         timestamp: START,
+        date: None,
         first_position: Position(0),
         entry_count: 0,
         root: Digest::default(),

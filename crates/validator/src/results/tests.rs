@@ -13,6 +13,7 @@ const TRUE: BlockResults = BlockResults {
     height: Height(1),
     block: BlockDigest([1; 32]),
     timestamp: START,
+    date: None,
     first_position: Position(0),
     entry_count: 3,
     root: Digest([2; 32]),

@@ -1,8 +1,9 @@
 //! A validator's three clocks, made from a monotonic one and a system clock that may jump either way.
 //!
 //! - T1: timers use the monotonic clock alone.
-//! - T2: the date is the system clock's, if a quorum shares it. It may go back.
-//! - T3: the ledger's time judges deadlines, so in blocks it never goes back. It makes for the date:
+//! - T2: the date is the system clock's, if a quorum shares it. It may go back, and is never after
+//!   the ledger's time.
+//! - T3: the ledger's time judges deadlines, so in blocks it never goes back. It makes for the clocks:
 //!   at half speed if it is ahead, and by a jump that must first earn its belief if it is behind.
 
 mod peers;
@@ -17,12 +18,10 @@ use crate::{Action, Input, Message, Restored};
 
 /// The ledger follows a jump once a quorum has shown it for its own size divided by this.
 const JUMP_PER_WAIT: u32 = 4;
-/// The date waits no longer than this, which leaves time for an election within the 10 s of P6.
+/// Unless the jump is large, the wait is at most this, which leaves time for an election within P6.
 const SHORT_WAIT: Duration = Duration::from_secs(4);
-/// Nor does the ledger, for a jump of this size. If that was false, it is worked off in twice the time.
-const SMALL_JUMP: Duration = Duration::from_secs(3600);
-/// A start believes a time this long after the newest block, or after the operator's confirmation.
-const LONGEST_OUTAGE: Duration = Duration::from_secs(24 * 3600);
+/// A start believes no larger jump from its newest block either. A false one takes twice its size to work off.
+const LARGE_JUMP: Duration = Duration::from_secs(24 * 3600);
 /// A validator whose clock is this far from the date cannot tell whether its last commit is fresh (C5).
 const MOST_ERROR: Duration = Duration::from_secs(5);
 
@@ -31,7 +30,7 @@ const MOST_ERROR: Duration = Duration::from_secs(5);
 pub enum ClockFault {
     /// It has jumped forward, and no quorum has shown that time for long enough.
     #[error(
-        "the system clock is {} s ahead of the ledger's time, and no quorum shares it yet; if the clock is wrong, correct it",
+        "the system clock is {} s ahead of the ledger's time; correct it, or if it is right and this lasts, set confirmed_date and restart",
         .0.as_secs()
     )]
     Ahead(Duration),
@@ -83,7 +82,7 @@ impl Timekeeper {
     ) -> Self {
         let executed = (restored.executed_timestamp, Duration::ZERO);
         let newest = restored.blocks().map(|it| time_and_lead(it)).fold(executed, Ord::max);
-        let limit = newest.0.max(confirmed.unwrap_or_default()) + LONGEST_OUTAGE;
+        let limit = newest.0.max(confirmed.unwrap_or_default()) + LARGE_JUMP;
         let parameters = committee.parameters();
         let ledger = newest.0 - parameters.max_clock_skew();
         let mut timekeeper = Self {
@@ -122,7 +121,7 @@ impl Timekeeper {
                 self.peers.forget(); // Or the median would lead back to before the jump.
             }
         }
-        let date = if is_shared && (wall <= ledger || lasted >= SHORT_WAIT) {
+        let date = if is_shared && wall <= ledger {
             wall
         } else {
             wall.clamp(ledger - self.newest.1, ledger)
@@ -138,7 +137,7 @@ impl Timekeeper {
         let size = to.since(from);
         to <= self.believed + self.tolerance
             || lasted >= size / JUMP_PER_WAIT
-            || (lasted >= SHORT_WAIT && size <= SMALL_JUMP + self.tolerance)
+            || (lasted >= SHORT_WAIT && size <= LARGE_JUMP + self.tolerance)
             || self.peers.have_reached(now, to - self.tolerance)
     }
 
@@ -206,6 +205,7 @@ impl Timekeeper {
         let expected = block.timestamp() + self.now.date.since(block.date());
         if self.is_adrift() && self.now.ledger > expected + 2 * self.tolerance {
             self.now.ledger = expected;
+            self.peers.forget();
         }
         self.now.ledger = self.now.ledger.max(block.timestamp() - self.skew);
         self.read(ClockReading { uptime: self.now.uptime, wall: self.wall });

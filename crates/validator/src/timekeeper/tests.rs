@@ -1,6 +1,6 @@
 use std::ops::Range;
 
-use tidewater_protocol::ValidatorIndex;
+use tidewater_protocol::{BlockHeader, ValidatorIndex};
 use tidewater_testkit::{START, TestNetwork};
 
 use super::*;
@@ -90,8 +90,10 @@ impl Rig {
         }
     }
 
-    fn commit(&mut self, timestamp: Timestamp, _date: Timestamp) {
+    fn commit(&mut self, timestamp: Timestamp, date: Timestamp) {
         let block = self.network.block(self.network.committee.root(), timestamp, &[]);
+        let date = (date < timestamp).then_some(date);
+        let block = Block::new(BlockHeader { date, ..*block.header() }, Vec::new());
         self.newest = timestamp;
         self.members.iter_mut().flatten().for_each(|it| it.0.on_committed(&block));
     }
@@ -172,7 +174,7 @@ fn t3_the_ledger_runs_at_half_speed_while_the_clocks_are_set_back_and_returns_wi
 
 #[test]
 fn t3_slow_clocks_that_are_set_right_together_are_followed_within_seconds() {
-    for slow in [20, 95, 240, HOUR] {
+    for slow in [20, 95, 240, HOUR, 24 * HOUR] {
         let mut rig = Rig { newest: at(-slow), ..Rig::new(4) };
         rig.start(0..3, -slow);
         assert_eq!(rig.run(3).set_clocks(0..3, 0).run(3).errors(0), (-slow, -slow));
@@ -184,9 +186,10 @@ fn t3_slow_clocks_that_are_set_right_together_are_followed_within_seconds() {
 #[test]
 fn t3_the_ledger_ignores_a_large_jump_until_it_has_lasted_a_quarter_of_its_size() {
     let mut rig = Rig::started(1, 0);
-    assert_eq!(rig.set_clocks(0..1, YEAR).run(24 * HOUR).errors(0), (0, YEAR));
-    assert_eq!(rig.set_clocks(0..1, 4 * HOUR).run(HOUR - 1).errors(0), (0, 4 * HOUR));
-    assert_eq!(rig.run(1).errors(0), (4 * HOUR, 4 * HOUR));
+    assert_eq!(rig.set_clocks(0..1, YEAR).run(24 * HOUR).errors(0), (0, 0));
+    assert!(matches!(rig.member(0).fault(), Some(ClockFault::Ahead(_))));
+    assert_eq!(rig.set_clocks(0..1, 28 * HOUR).run(7 * HOUR - 1).errors(0), (0, 0));
+    assert_eq!(rig.run(1).errors(0), (28 * HOUR, 28 * HOUR));
 }
 
 #[test]
@@ -222,7 +225,7 @@ fn t3_a_start_long_after_the_newest_block_moves_the_ledger_only_on_the_operators
     for (confirmed, error) in [(YEAR, YEAR), (YEAR / 2, -1)] {
         let mut rig = Rig { confirmed: Some(at(confirmed)), ..Rig::new(4) };
         rig.start(0..4, YEAR);
-        assert_eq!(rig.run(60).errors(0), (error, YEAR));
+        assert_eq!(rig.run(60).errors(0), (error, error));
     }
     assert_eq!(Rig::started(4, YEAR).run(1).set_clocks(0..4, HOUR).errors(0), (HOUR, HOUR));
 }
@@ -289,6 +292,27 @@ fn t3_old_blocks_do_not_set_back_a_validator_that_is_catching_up() {
     let before = rig.run(1200).errors(0);
     for second in 1..30 {
         rig.commit(at(second), at(2 * second - HOUR));
+        assert_eq!(rig.errors(0), before);
     }
-    assert_eq!(rig.run(2).errors(0).1, before.1);
+}
+
+/// Three liars tell each group of honest members that its time is theirs too.
+#[test]
+fn t3_liars_cannot_keep_two_groups_apart() {
+    let mut rig = Rig::new(10);
+    rig.start(0..4, -HOUR);
+    rig.run(600).start(4..7, -HOUR);
+    // The liars are heard first.
+    let next_second = rig.reading(0).uptime + REPORT_INTERVAL;
+    rig.members.iter_mut().flatten().for_each(|it| it.0.ask_at = next_second);
+    let lie = |rig: &mut Rig, lead| {
+        let slow = rig.errors(6).0;
+        rig.lie(7..10, 0..4, (slow + lead, -HOUR));
+        rig.lie(7..10, 4..7, (slow, -HOUR));
+        rig.run(1).spread()
+    };
+    assert!(lie(&mut rig, 300) > Duration::from_secs(200));
+    let Now { ledger, date, .. } = rig.member(6).now;
+    rig.commit(ledger + Duration::from_secs(1), date);
+    assert!((0..10).all(|_| lie(&mut rig, 300) <= Duration::from_secs(1)));
 }

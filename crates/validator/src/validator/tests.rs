@@ -84,6 +84,7 @@ fn at_the_end(mark: Mark) -> Restored {
         height: Height(0),
         block: BlockDigest([1; 32]),
         timestamp: START,
+        date: None,
         first_position: Default::default(),
         entry_count: 0,
         root: Default::default(),

@@ -144,6 +144,7 @@ fn false_proof(liar: &mut Liar, parent: &Block) -> Message {
         height: parent.height().next(),
         parent: parent.digest(),
         timestamp: liar.now,
+        date: None,
         proposer: liar.me(),
         successor: Some(liar.me()),
         draw: parent.header().draw,

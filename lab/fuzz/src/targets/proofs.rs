@@ -36,6 +36,7 @@ pub(super) fn settled() -> (Transfer, Receipt) {
         height: Height(1),
         block: NETWORK.committee.root().digest,
         timestamp: START,
+        date: None,
         first_position: Position(0),
         entry_count: 3,
         root: tree.root(),

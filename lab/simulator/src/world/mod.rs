@@ -26,7 +26,7 @@ const STEP: Duration = Duration::from_millis(100);
 const PATROL_INTERVAL: Duration = Duration::from_millis(250);
 /// A transfer that waits this long on a stable network was starved, even if others were not.
 const STARVATION_LIMIT: Duration = Duration::from_secs(25);
-/// How long a validator's time may stay wrong after its clock is right again.
+/// How long a validator's date may stay wrong after its clock is right again.
 const SETTLING_LIMIT: Duration = Duration::from_secs(60);
 /// Once the disks hold this much, it is worth the time to let them share what they have in common.
 const PACKED_FROM_BYTES: u64 = 256 << 20;

@@ -105,7 +105,7 @@ function block({ results, lines, next }) {
   return [
     element("h2", {}, `Block ${format.count(results.height)}`),
     facts({
-      Time: `${format.dateAndTime(results.timestamp)} UTC`,
+      Time: `${format.dateAndTime(results.date ?? results.timestamp)} UTC`,
       Digest: element("code", {}, results.block),
       Transfers: format.count(results.entry_count),
     }),

@@ -10,6 +10,7 @@ fn block(round: u8, height: u8) -> Vote {
     Vote {
         block: BlockRef { round: Round(round.into()), height: Height(height.into()), digest },
         timestamp: Timestamp(0),
+        date: None,
         next_proposer: ValidatorIndex(0),
         closes_round: false,
         draw: 0,

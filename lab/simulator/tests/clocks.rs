@@ -1,0 +1,56 @@
+//! All clocks are wrong together, and are then set right (T2, T3).
+
+use std::time::Duration;
+
+use tidewater_scenario::FaultPlan;
+use tidewater_simulator::{Run, Scenario, run_seeds, simulate};
+
+const RECOVERY: Duration = Duration::from_secs(10);
+const CORRECTED_AT_S: u64 = 12;
+
+fn fault(kind: &str, who: &str, at_s: u64, rest: &str) -> String {
+    format!("[[fault]]\nkind = '{kind}'\nwho = '{who}'\nat_s = {at_s}\n{rest}\n")
+}
+
+/// The seed chooses how far ahead the clocks are, and what else goes wrong.
+fn after_clocks_were_ahead(seed: u64) -> Run {
+    let error_s = [7, 12, 95, 3_600, 20 * 3_600][seed as usize % 5];
+    let validators = [4, 7, 10][seed as usize % 3];
+    let error = format!("for_s = {}\namount = {error_s}000", CORRECTED_AT_S - 2);
+    let a_third = format!("next-leaders:{}", validators / 3);
+    let other = match seed % 4 {
+        0 => String::new(),
+        1 => fault("crash", &a_third, 0, ""),
+        2 => fault("power-loss", "all", CORRECTED_AT_S - 1, "for_s = 1.1"),
+        _ => fault("equivocate", &a_third, 0, ""),
+    };
+    let faults = fault("clock-skew", "all", 2, &error) + &other;
+    let mut scenario = Scenario::calm(validators, seed)
+        .with_faults(FaultPlan::parse_for(&faults, validators).unwrap());
+    scenario.workload.seconds = 50.0;
+    simulate(&scenario, None)
+}
+
+#[test]
+fn t2_payments_resume_with_the_true_date_once_the_clocks_are_right() {
+    let check = |seed| {
+        let run = after_clocks_were_ahead(seed);
+        let corrected_at = run.origin + Duration::from_secs(CORRECTED_AT_S);
+        let later = || run.submissions.iter().filter(|it| it.sent_at > corrected_at);
+        let first_ack = later().filter(|it| it.position().is_some()).map(|it| it.ended_at).min();
+        assert!(first_ack.is_some_and(|at| at < corrected_at + RECOVERY), "seed {seed}");
+        let mut unpaid = later().filter(|it| it.position().is_none());
+        assert!(unpaid.all(|it| it.sent_at < corrected_at + RECOVERY), "seed {seed}");
+
+        let steps_back = run.chain.windows(2).filter(|pair| pair[1].date() <= pair[0].date());
+        let returns = Vec::from_iter(steps_back.map(|pair| pair[1].date()));
+        assert!(returns.len() <= 1, "seed {seed}: {returns:?}");
+        assert!(returns.iter().all(|date| date.gap(corrected_at) < RECOVERY), "seed {seed}");
+        assert!(run.chain.iter().any(|block| block.header().date.is_some()), "seed {seed}");
+        let (last, end) = (run.chain.last().unwrap().date(), run.origin + run.duration);
+        assert!(last.gap(end) < Duration::from_secs(3), "seed {seed}: {last} at {end}");
+        run
+    };
+    let summary = run_seeds(0..20, check, |_| {});
+    assert_eq!(summary.failed_runs, 0, "{:#?}", summary.violations);
+}
