@@ -52,6 +52,8 @@ tests:
         values: 0+1x20 30+10x20
       - series: tidewater_thread_starved_seconds_total{thread="core"}
         values: 0+1x20 50+30x20
+      - series: tidewater_api_certificate_life_seconds
+        values: 700000x20 600000x40
       - series: tidewater_memory_bound_bytes
         values: 1000x41
       - series: tidewater_resident_memory_bytes
@@ -92,6 +94,7 @@ tests:
           - { labels: '{alertname="TidewaterMemoryHigh"}', value: 1 }
           - { labels: '{alertname="TidewaterMemoryTooLow"}', value: 1 }
           - { labels: '{alertname="TidewaterRoundsFailing"}', value: 1 }
+          - { labels: '{alertname="TidewaterCertificateExpiring"}', value: 1 }
           - { labels: '{alertname="TidewaterPeerDown"}', value: 1 }
           - { labels: '{alertname="TidewaterPeerSlow"}', value: 1 }
           - { labels: '{alertname="TidewaterPeerMisbehaving"}', value: 2 }

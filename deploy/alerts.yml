@@ -139,6 +139,12 @@ groups:
         annotations:
           summary: "Leaders keep failing."
 
+      - alert: TidewaterCertificateExpiring
+        expr: tidewater_api_certificate_life_seconds < 7 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "The client API's certificate expires within a week."
+
       - alert: TidewaterPeerDown
         expr: tidewater_peer_up == 0
         for: 10m

@@ -20,7 +20,8 @@ pub(crate) fn routes() -> Router {
 }
 
 pub(crate) fn is_routed_here(path: &str) -> bool {
-    path.strip_prefix('/').is_some_and(|path| path.starts_with(SERVICE_NAME))
+    path.strip_prefix('/')
+        .is_some_and(|path| path.starts_with(SERVICE_NAME) || path.starts_with("grpc."))
 }
 
 struct Grpc;

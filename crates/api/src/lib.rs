@@ -11,6 +11,7 @@ mod connections;
 mod copies;
 mod error;
 mod grpc;
+mod grpc_tools;
 mod http;
 mod http2;
 mod metered;
@@ -19,6 +20,7 @@ mod permission;
 mod server;
 mod service;
 mod session;
+mod tls;
 
 pub use access::{Caller, CpuShare, SpareCpu};
 pub use async_trait::async_trait;
@@ -31,3 +33,4 @@ pub use tidewater_rpc::{
     Answer, BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus,
     Reason, Refusal, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
 };
+pub use tls::{Certificate, TlsError};

@@ -3,11 +3,11 @@
 use std::convert::Infallible;
 use std::io::{self, Cursor};
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
+use futures_util::future::OptionFuture;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -17,9 +17,6 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio_rustls::rustls::{ServerConfig, crypto};
 use tower::BoxError;
 
 use crate::access::{Door, Gate, wait};
@@ -27,7 +24,7 @@ use crate::connections::{Connection, Connections};
 use crate::metered::Metered;
 use crate::oversized::{Explained, MAX_READ_BYTES};
 use crate::permission::Openness;
-use crate::{ApiConfig, Backend, SpareCpu, TlsFiles, http2};
+use crate::{ApiConfig, Backend, Certificate, SpareCpu, TlsError, http2};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -46,8 +43,8 @@ pub enum BindError {
     )]
     Plaintext(SocketAddr),
     /// A TLS file is missing or unusable.
-    #[error("the client API cannot use {0}: {1}")]
-    Tls(PathBuf, String),
+    #[error(transparent)]
+    Tls(#[from] TlsError),
 }
 
 /// The client API, listening but not yet answering.
@@ -57,13 +54,13 @@ pub struct Server {
     max_connections: watch::Sender<usize>,
     listener: TcpListener,
     address: SocketAddr,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Arc<Certificate>>,
 }
 
 impl Server {
     /// Checks the configuration and takes the port.
     pub async fn bind(config: ApiConfig) -> Result<Self, BindError> {
-        let tls = config.tls.as_ref().map(acceptor).transpose()?;
+        let tls = config.tls.as_ref().map(Certificate::read).transpose()?;
         if tls.is_none() && !config.listen.ip().is_loopback() && !config.allow_plaintext {
             return Err(BindError::Plaintext(config.listen));
         }
@@ -80,6 +77,11 @@ impl Server {
         self.address
     }
 
+    /// Its certificate, if it does TLS.
+    pub fn certificate(&self) -> Option<Arc<Certificate>> {
+        self.tls.clone()
+    }
+
     /// The way to limit this server's work when CPU is short.
     pub fn spare_cpu(&self) -> SpareCpu {
         self.gate.spare_cpu.clone()
@@ -92,13 +94,16 @@ impl Server {
 
     /// Answers clients until `shutdown` resolves, then closes every connection.
     pub async fn serve(self, backend: Arc<dyn Backend>, shutdown: impl Future<Output = ()>) {
+        let renewals = OptionFuture::from(self.certificate().map(Certificate::follow_files));
         tokio::select! {
+            Some(()) = renewals => {}
             () = self.accept_forever(backend) => {}
             () = shutdown => {}
         }
     }
 
     async fn accept_forever(self, backend: Arc<dyn Backend>) {
+        let tls = self.certificate().map(Certificate::acceptor);
         let door = Arc::new(Door::new(self.gate, self.openness, backend));
         let (mut limit, mut max_connections) =
             (self.max_connections.subscribe(), *self.max_connections.borrow());
@@ -121,7 +126,7 @@ impl Server {
             match accepted {
                 Ok((socket, address)) => {
                     let connection = connections.open(door.gate.stranger(address));
-                    tasks.spawn(attend(socket, self.tls.clone(), door.clone(), connection));
+                    tasks.spawn(attend(socket, tls.clone(), door.clone(), connection));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a client connection");
@@ -196,21 +201,4 @@ async fn serve_http1(
     builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT);
     builder.max_buf_size(MAX_READ_BYTES);
     Ok(builder.serve_connection(TokioIo::new(Explained::new(stream)), service_fn(answer)).await?)
-}
-
-fn acceptor(files: &TlsFiles) -> Result<TlsAcceptor, BindError> {
-    fn about<E: ToString>(path: &Path) -> impl Fn(E) -> BindError {
-        move |error| BindError::Tls(path.to_owned(), error.to_string())
-    }
-    let chain = CertificateDer::pem_file_iter(&files.certificate)
-        .and_then(Iterator::collect)
-        .map_err(about(&files.certificate))?;
-    let key = PrivateKeyDer::from_pem_file(&files.key).map_err(about(&files.key))?;
-    let mut config =
-        ServerConfig::builder_with_provider(Arc::new(crypto::aws_lc_rs::default_provider()))
-            .with_safe_default_protocol_versions()
-            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
-            .map_err(about(&files.certificate))?;
-    config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-    Ok(TlsAcceptor::from(Arc::new(config)))
 }

@@ -106,6 +106,7 @@ impl Node {
             executor: Mutex::new(executor),
             memory: RwLock::new(memory),
             max_client_connections: ports.api.max_connections(),
+            api_certificate: ports.api.certificate(),
             current_as_of: watch::Sender::default(),
             clock,
             mailboxes,

@@ -37,6 +37,7 @@ pub(crate) struct Parts {
     /// Replaced with the seat, and when the guests change. Both happen under the lock of `roster`.
     pub(crate) memory: RwLock<MemoryPlan>,
     pub(crate) max_client_connections: watch::Sender<usize>,
+    pub(crate) api_certificate: Option<Arc<tidewater_api::Certificate>>,
     /// All that had been acked by this time has been executed here (C9).
     pub(crate) current_as_of: watch::Sender<Uptime>,
     pub(crate) clock: Arc<Clock>,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use std::{env, io, panic, thread};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::flag;
 use tidewater_signer::Server;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -80,6 +80,8 @@ fn exit_on_signals() -> io::Result<Arc<AtomicBool>> {
     for signal in [SIGTERM, SIGINT] {
         flag::register_conditional_shutdown(signal, 0, is_on.clone())?;
     }
+    // Hooks for certificates and logs send this, and by default it would end the process.
+    flag::register(SIGHUP, Arc::default())?;
     Ok(is_on)
 }
 

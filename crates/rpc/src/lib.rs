@@ -19,6 +19,9 @@ pub use refusal::{Reason, Refusal};
 #[allow(missing_docs, clippy::all, clippy::too_many_lines)]
 pub mod proto {
     tonic::include_proto!("tidewater.v1");
+
+    /// What reflection serves.
+    pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
 }
 
 /// The most transfers in one request.

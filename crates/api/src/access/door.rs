@@ -23,7 +23,7 @@ use crate::connections::Connection;
 use crate::error::CallError;
 use crate::permission::{Openness, Permission};
 use crate::service::Service;
-use crate::{Backend, grpc, http, oversized};
+use crate::{Backend, grpc, grpc_tools, http, oversized};
 
 /// What the queues and the allocator take for each piece of an answer, beside its bytes.
 const PIECE_BYTES: usize = 512;
@@ -39,7 +39,12 @@ pub(crate) struct Door {
 
 impl Door {
     pub fn new(gate: Gate, openness: Openness, backend: Arc<dyn Backend>) -> Self {
-        Self { gate, openness, backend, routes: http::routes().merge(grpc::routes()) }
+        Self {
+            gate,
+            openness,
+            backend,
+            routes: http::routes().merge(grpc::routes()).merge(grpc_tools::routes()),
+        }
     }
 
     /// Begins the call, or gives the answer that turns it away. Either way the connection pays.

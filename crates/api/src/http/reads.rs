@@ -3,13 +3,14 @@
 use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query};
-use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use futures_util::TryStreamExt;
 use serde::Deserialize;
 use tidewater_protocol::{Currency, Digest, Height, Position, Timestamp, TransferId, WalletId};
 use tidewater_rpc::{BalanceQuery, LogQuery, LogRecord, NodeStatus, SettingsQuery, StatementQuery};
+use tokio::time::Instant;
+use tokio_stream::StreamExt;
 use utoipa::IntoParams;
 
 use super::{json, schema};
@@ -230,12 +231,19 @@ pub(super) async fn follow(
 ) -> Result<Response, CallError> {
     let FollowOptions { from, proofs } = options?.0;
     let pages = service.clone().follow(Position(from), proofs).await?;
-    let body = Body::from_stream(pages.and_then(move |page| {
+    let pages = pages.and_then(move |page| {
         let service = service.clone();
         async move { service.write_records(page, lines).await }
-    }));
-    Ok(([(CONTENT_TYPE, "application/x-ndjson")], body).into_response())
+    });
+    // JSON allows a space before a value, so a reader of lines needs to know nothing of this.
+    let beats = tokio::time::interval_at(Instant::now() + HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL);
+    let text = pages.timeout_repeating(beats).map(|page| page.unwrap_or_else(|_| Ok(vec![b' '])));
+    let head = [("content-type", "application/x-ndjson"), ("x-accel-buffering", "no")];
+    Ok((head, Body::from_stream(text)).into_response())
 }
+
+/// A proxy cuts a stream that is silent for a minute, and only a write notices a client that is gone.
+const HEARTBEAT_INTERVAL: std::time::Duration = std::time::Duration::from_secs(10);
 
 fn lines(page: Vec<LogRecord>) -> Vec<u8> {
     let mut text = Vec::new();

@@ -32,7 +32,7 @@ pub struct LogEntry {
 #[derive(Deserialize, ToSchema)]
 #[serde(untagged)]
 pub enum Outcome {
-    Applied(Applied),
+    Applied(#[schema(inline)] Applied),
     Rejected {
         rejected: Rejection,
         /// The first leg that failed, counted from 0.

@@ -38,11 +38,21 @@ impl Collector for Readings {
         self.write_history(&mut page)?;
         self.write_queues(&mut page, &status)?;
         self.write_peers(&mut page, &status)?;
+        self.write_certificate(&mut page)?;
         self.write_machine(&mut page)
     }
 }
 
 impl Readings {
+    fn write_certificate(&self, page: &mut Page) -> fmt::Result {
+        let life_s = self.0.api_certificate.as_ref().map_or(f64::INFINITY, |it| {
+            it.expiry()
+                .elapsed()
+                .map_or_else(|it| it.duration().as_secs_f64(), |it| -it.as_secs_f64())
+        });
+        page.gauge("api_certificate_life_seconds", "Until the API's certificate expires.", life_s)
+    }
+
     fn write_chain(&self, page: &mut Page, status: &Status) -> fmt::Result {
         let Status { readiness, committed, executed, ordering, .. } = status;
         let age = |timestamp: Timestamp| self.0.clock.now().ledger.since(timestamp).as_secs_f64();
