@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tidewater_admission::{Action, Admission, LookUp, SWEEP_INTERVAL};
 use tidewater_api::{Answer, Answers, Caller};
 use tidewater_protocol::{
-    Block, CertifiedResults, Committee, Epoch, Now, Receipt, Transfer, Uptime, Verified,
+    Block, BlockResults, CertifiedResults, Committee, Epoch, Now, Transfer, Uptime, Verified,
 };
 use tidewater_validator::{ClientId, Input, Refusal};
 use tokio::sync::Semaphore;
@@ -118,37 +118,33 @@ impl AdmissionDriver {
         loop {
             let sweep_at = Instant::now() + SWEEP_INTERVAL;
             while Instant::now() < sweep_at
-                && let Some(results) = self.mailboxes.receipts.pop_before(sweep_at)?
+                && let Some((results, certified)) = self.mailboxes.receipts.pop_before(sweep_at)?
             {
-                self.on_certified(&results);
+                self.hand_out(&results, certified);
             }
             self.step(|machine, now| machine.sweep(now, Answers::is_closed));
         }
     }
 
-    fn on_certified(self: &Arc<Self>, results: &Verified<CertifiedResults>) {
+    fn hand_out(
+        self: &Arc<Self>,
+        block: &BlockResults,
+        certified: Option<Verified<CertifiedResults>>,
+    ) {
         // Readable first, or a transfer that starts to wait just now could miss both ways.
         let reader = &self.queries.reader;
-        reader.on_certified(results);
+        certified.iter().for_each(|it| reader.on_certified(it));
         if self.waiting() == 0 {
             return;
         }
         // If the block cannot be read back, its waiters are looked up again.
-        let inclusions =
-            reader.inclusions(results.statement.height, |id| self.machine.lock().is_awaited(id));
-        self.step(|machine, _| {
-            for inclusion in inclusions.unwrap_or_default() {
-                machine.settle(Receipt {
-                    inclusion,
-                    results: CertifiedResults::clone(results).into(),
-                });
-            }
-        });
+        let receipts = reader.receipts(block, certified, |id| self.machine.lock().is_awaited(id));
+        self.step(|machine, _| receipts.into_iter().flatten().for_each(|it| machine.settle(it)));
     }
 
     /// An old transfer is cheap to send again, and its receipt may lie in the archive.
     async fn look_up(self: Arc<Self>, caller: Caller, look_up: LookUp) {
-        let (reader, job) = (self.queries.reader_for(&caller), look_up.clone());
+        let (reader, job) = (self.queries.reader.clone(), look_up.clone());
         let read = async {
             caller.pay_for_reads(job.transfer_count().div_ceil(REPEATS_PER_READ))?;
             caller.read(move || job.run(&reader)).await

@@ -283,7 +283,7 @@ impl NodeBackend {
         caller: &Caller,
         read: impl FnOnce(&Reader, &Pen) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, Unavailable> {
-        let (parts, reader) = (self.0.clone(), self.0.queries.reader_for(caller));
+        let (parts, reader) = (self.0.clone(), self.0.queries.reader.clone());
         caller.read(move || read(&reader, &Pen(parts.seat(), parts))).await?.map_err(explain)
     }
 }

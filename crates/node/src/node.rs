@@ -18,7 +18,7 @@ use crate::admission::AdmissionDriver;
 use crate::backend::NodeBackend;
 use crate::clock::Clock;
 use crate::evidence::EvidenceLocker;
-use crate::mailboxes::{Mailboxes, Renewal};
+use crate::mailboxes::Mailboxes;
 use crate::metrics::Metrics;
 use crate::parts::{Parts, guests_of};
 use crate::ports::Ports;
@@ -235,8 +235,7 @@ fn spawn_workers(
         group.spawn_at(Priority::Checks, "verifier", threads::work_urgently)?;
         group.spawn_at(Priority::Background, "checker", threads::work_in_bulk)?;
     }
-    let work = move |parts: &Parts| threads::work_for_readers(parts, Renewal::Certifying, cores);
-    group.spawn_at(Priority::Checks, "renewal", work)
+    Ok(())
 }
 
 fn client_runtime(cores: usize) -> std::io::Result<Runtime> {

@@ -3,9 +3,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_api::Caller;
 use tidewater_replica::Reader;
-use tidewater_validator::{Asker, Status};
+use tidewater_validator::Status;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
@@ -47,11 +46,6 @@ impl Queries {
         runtime: Handle,
     ) -> Self {
         Self { reader, progress, clock: clock.clone(), runtime }
-    }
-
-    pub(crate) fn reader_for(&self, caller: &Caller) -> Reader {
-        let (has_credential, id) = (caller.has_credential(), caller.client().0);
-        self.reader.for_asker(Asker { has_credential, id })
     }
 
     /// The status runs out by itself, so that a core that has paused or hangs vouches for nothing.

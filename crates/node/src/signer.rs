@@ -75,7 +75,6 @@ impl Signer {
         let (queue, kind) = match &unsigned {
             Unsigned::Entry(..) => (Queue::Votes, "sign-vote"),
             Unsigned::Batch(_) => (Queue::Batches, "sign-batch"),
-            Unsigned::OldResults(..) => (Queue::Reads, "sign-results"),
             _ => (Queue::Blocks, "sign-block"),
         };
         let request = match &unsigned {

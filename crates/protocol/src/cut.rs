@@ -69,10 +69,6 @@ pub struct Cut {
     pub next_position: Position,
     /// The timestamp of its last block.
     pub last_timestamp: Timestamp,
-    /// The earliest date that any of its blocks carries.
-    pub earliest_date: Timestamp,
-    /// The latest such date.
-    pub latest_date: Timestamp,
     /// The root of the tree over the [leaf](crate::BlockResults::leaf) of each of its blocks, empty or not.
     pub results: Digest,
     /// The hash of its chunk.
@@ -85,7 +81,7 @@ pub struct Cut {
 
 impl Cut {
     /// The size of every cut's encoding.
-    pub const SIZE_BYTES: usize = 212;
+    pub const SIZE_BYTES: usize = 196;
 
     /// Its hash under the history root.
     pub fn leaf(&self) -> Digest {

@@ -31,10 +31,7 @@ impl Keeper {
     /// What any worker has found damaged or missing since the last call. The validator must be
     /// told of each, after every [`Self::step`].
     pub fn take_missing(&mut self) -> Vec<Missing> {
-        let mut trouble = self.shared.trouble.lock();
-        let unsigned = std::mem::take(&mut trouble.unsigned).into_requests();
-        let unsigned = unsigned.map(|(asker, results)| Missing::OldSignatures(asker, results));
-        trouble.missing.drain(..).chain(unsigned).collect()
+        std::mem::take(&mut self.shared.trouble.lock().missing)
     }
 
     /// A worker that says whether history is whole, even in the middle of a step. It needs a thread

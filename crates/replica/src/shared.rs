@@ -9,7 +9,7 @@ use tidewater_history::{Caching, Chunk, FileId, History};
 use tidewater_ledger::Ledger;
 use tidewater_protocol::{BlockResults, CertifiedResults, Epochs, Height};
 use tidewater_storage::{Error, Store};
-use tidewater_validator::{Missing, Places};
+use tidewater_validator::Missing;
 
 use crate::fresh::FreshBlocks;
 use crate::snapshot::{Installing, Loans};
@@ -62,8 +62,6 @@ pub(crate) struct Shared {
 pub(crate) struct Trouble {
     /// What peers can supply.
     pub missing: Vec<Missing>,
-    /// The old blocks that clients want signed again. They take no room from repairs.
-    pub unsigned: Places,
 }
 
 impl Shared {

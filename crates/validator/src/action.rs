@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    BatchHeader, Block, CertifiedResults, Height, Recipients, Uptime, ValidatorIndex, Verified,
+    BatchHeader, Block, BlockResults, CertifiedResults, Height, Recipients, Uptime, ValidatorIndex,
+    Verified,
 };
 
 use crate::{
@@ -74,6 +75,8 @@ pub enum Event {
     Committed(Arc<Block>),
     /// An executed block's receipts can be handed out.
     ResultsCertified(Verified<CertifiedResults>),
+    /// The same for a block that lies under a handover or a seal, and gets no signatures (H8).
+    ResultsAnchored(BlockResults),
     /// The validator's readiness changed.
     Readiness(Readiness),
     /// All that had been acked anywhere by this time, on its own clock, is executed here (C9).

@@ -12,7 +12,7 @@ use tidewater_protocol::{
     Handover, Height, Seal, Timestamp, ValidatorIndex, Verified,
 };
 
-use crate::{Asker, Carryover, Contact, HistoryReply, HistoryRequest, SnapshotWrite};
+use crate::{Carryover, Contact, HistoryReply, HistoryRequest, SnapshotWrite};
 
 /// Something to sync to the voting log before a signature may leave.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -236,8 +236,6 @@ pub enum Missing {
     Block(Height, BlockDigest),
     /// This epoch's signatures on an executed block's results.
     Signatures(BlockResults),
-    /// The same for a block of an ended epoch, which a client has asked for (H8).
-    OldSignatures(Asker, BlockResults),
 }
 
 /// What a validator finds on its disk when it starts. The default is an empty disk.

@@ -74,9 +74,7 @@ impl Job {
         match self {
             Self::Dissemination(job) => job.origin(),
             Self::Chain(job) => Some(job.peer),
-            Self::Results(
-                ResultsCheck::Certificates(peer, _) | ResultsCheck::OldShares(peer, _),
-            ) => Some(*peer),
+            Self::Results(ResultsCheck::Certificates(peer, _)) => Some(*peer),
             Self::Ordering(_)
             | Self::Handover(_)
             | Self::Seal(_)

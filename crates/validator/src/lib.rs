@@ -57,7 +57,7 @@ pub use machine::{Config, Machine, Status};
 pub use message::Message;
 pub use read_index::ReadIndexMessage;
 pub use readiness::Readiness;
-pub use results::{Asker, CheckedResults, Places, ResultsAnswer, ResultsCheck, ResultsMessage};
+pub use results::{CheckedResults, ResultsCheck, ResultsMessage};
 pub use seals::{CheckedSeal, SealCheck, SealMessage};
 pub use signing::{Contact, Unsigned};
 pub use tidewater_dissemination::{ClientId, Config as DisseminationConfig};

@@ -5,8 +5,6 @@ use tidewater_protocol::{
     BatchHeader, Committee, Epoch, Handover, ResultsVote, SealVote, Signature, Signer,
 };
 
-use crate::ResultsAnswer;
-
 /// Statements to sign. They come back in an [`Input::Signed`](crate::Input).
 #[derive(Debug)]
 pub enum Unsigned {
@@ -18,8 +16,6 @@ pub enum Unsigned {
     Batch(BatchHeader),
     /// Blocks' results.
     Results(Vec<ResultsVote>),
-    /// Those of ended epochs, to complete an answer (H8).
-    OldResults(ResultsAnswer, Vec<ResultsVote>),
     /// A cut that is synced.
     Seal(SealVote),
     /// The end of the epoch.
@@ -33,9 +29,7 @@ impl Unsigned {
             Self::Entry(_, None) => Vec::new(),
             Self::Entry(_, Some(it)) | Self::Ordering(it) => Vec::from_iter(it.message(committee)),
             Self::Batch(header) => vec![committee.message(header)],
-            Self::Results(votes) | Self::OldResults(_, votes) => {
-                votes.iter().map(|vote| committee.message(vote)).collect()
-            }
+            Self::Results(votes) => votes.iter().map(|vote| committee.message(vote)).collect(),
             Self::Seal(vote) => vec![committee.message(vote)],
             Self::Handover(handover) => vec![committee.message(&**handover)],
         }

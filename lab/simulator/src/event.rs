@@ -5,7 +5,7 @@ use std::fmt;
 use tidewater_admission::Checked;
 use tidewater_client::dispatch::CheckResult;
 use tidewater_protocol::{
-    CertifiedResults, Epoch, Epochs, Receipt, Transfer, ValidatorIndex, Verified,
+    BlockResults, CertifiedResults, Epoch, Epochs, Receipt, Transfer, ValidatorIndex, Verified,
 };
 use tidewater_rpc::Refusal;
 use tidewater_validator::{ClientId, Input, Job, Read, Unsigned};
@@ -64,7 +64,7 @@ pub enum Task {
     /// Admission wants a worker to check signatures.
     CallWorker,
     Checked(Box<Checked<Caller>>),
-    HandOutReceipts(Box<Verified<CertifiedResults>>),
+    HandOutReceipts(Box<(BlockResults, Option<Verified<CertifiedResults>>)>),
     Run(Epoch, Box<Job>),
     Read(Epoch, Box<Read>),
     /// A thread has written, and waits for the disk before this.

@@ -116,8 +116,6 @@ impl ChunkWriter {
             last_block: last.block,
             next_position: last.next_position(),
             last_timestamp: last.timestamp,
-            earliest_date: first.timestamp,
-            latest_date: last.timestamp,
             results: results.root(),
             chunk: id.hash,
             chunk_size_bytes: id.size_bytes,

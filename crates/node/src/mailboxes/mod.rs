@@ -6,13 +6,13 @@ mod reads;
 
 use std::time::{Duration, Instant};
 
-use tidewater_protocol::{CertifiedResults, Epoch, Verified};
+use tidewater_protocol::{BlockResults, CertifiedResults, Epoch, Verified};
 use tidewater_validator::{Assignment, Input, VotingRecord, Write};
 
 use self::inbox::Inbox;
 pub(crate) use self::inbox::{Arrival, Hold};
 use self::pools::Workers;
-pub(crate) use self::pools::{Renewal, Task, Tasks};
+pub(crate) use self::pools::{Task, Tasks};
 pub(crate) use self::reads::{Allowance, Line, Reads};
 use crate::queues::{Closed, Fifo, Mailbox};
 
@@ -21,7 +21,8 @@ use crate::queues::{Closed, Fifo, Mailbox};
 pub(crate) struct Mailboxes {
     pub(crate) core: Mailbox<Inbox>,
     pub(crate) workers: Workers,
-    pub(crate) receipts: Fifo<Verified<CertifiedResults>>,
+    /// Blocks whose receipts can be given, with their signatures unless they are anchored.
+    pub(crate) receipts: Fifo<(BlockResults, Option<Verified<CertifiedResults>>)>,
     pub(crate) votes: Fifo<VotingRecord>,
     pub(crate) writes: Fifo<(Write, Hold)>,
     pub(crate) executions: Fifo<(Epoch, Assignment)>,

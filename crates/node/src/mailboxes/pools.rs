@@ -1,10 +1,10 @@
 //! What waits for the threads that check and make signatures.
 
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
 use tidewater_protocol::{Epoch, ValidatorIndex};
-use tidewater_validator::{Job, ResultsCheck};
+use tidewater_validator::Job;
 
 use super::inbox::Hold;
 use crate::queues::{Mailbox, Turns};
@@ -29,47 +29,22 @@ impl Task {
 /// Tasks by the peer that caused them, and since when they wait.
 pub(crate) type Tasks = Turns<Option<ValidatorIndex>, (Task, Instant)>;
 
-/// The steps of signing old blocks again (H8). Each has a thread, since one job of the first can
-/// take as long as a hundred of the second.
-#[derive(Clone, Copy)]
-pub(crate) enum Renewal {
-    Certifying,
-}
-
-impl Renewal {
-    fn of(job: &Job) -> Option<Self> {
-        match job {
-            Job::Results(ResultsCheck::OldShares(..) | ResultsCheck::Certificates(..)) => {
-                Some(Self::Certifying)
-            }
-            _ => None,
-        }
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct Workers {
     pub(crate) urgent: Mailbox<Tasks>,
     pub(crate) bulk: Mailbox<Tasks>,
-    pub(crate) renewals: [Mailbox<Tasks>; 1],
     /// The urgent and bulk tasks that wait or run.
     unfinished: AtomicUsize,
     /// The fewest that there have been since the last look.
     fewest_unfinished: AtomicUsize,
-    is_short_of_cpu: AtomicBool,
 }
 
 impl Workers {
     pub(crate) fn push_job(&self, job: Job, epoch: Epoch, hold: &Hold) {
         let origin = job.origin();
         let hold = hold.clone().filter(|_| origin.is_some());
-        let pool = match Renewal::of(&job) {
-            Some(step) => &self.renewals[step as usize],
-            None => {
-                self.unfinished.fetch_add(1, Relaxed);
-                if origin.is_some() { &self.bulk } else { &self.urgent }
-            }
-        };
+        self.unfinished.fetch_add(1, Relaxed);
+        let pool = if origin.is_some() { &self.bulk } else { &self.urgent };
         pool.put(|tasks| tasks.push(origin, (Task::Job(job, epoch, hold), Instant::now())));
     }
 
@@ -89,16 +64,7 @@ impl Workers {
         self.fewest_unfinished.swap(self.unfinished.load(Relaxed), Relaxed) >= cores
     }
 
-    pub(crate) fn is_short_of_cpu(&self) -> bool {
-        self.is_short_of_cpu.load(Relaxed)
-    }
-
-    pub(crate) fn set_short_of_cpu(&self, is_short: bool) {
-        self.is_short_of_cpu.store(is_short, Relaxed);
-    }
-
     pub(super) fn close(&self) {
-        self.renewals.iter().for_each(Mailbox::close);
         self.urgent.close();
         self.bulk.close();
     }

@@ -227,7 +227,10 @@ impl<'a> Core<'a> {
             Event::Admission { ticket, verdicts } => {
                 self.parts.admission.on_verdicts(ticket, &verdicts);
             }
-            Event::ResultsCertified(results) => self.parts.mailboxes.receipts.push(results),
+            Event::ResultsCertified(it) => {
+                self.parts.mailboxes.receipts.push((it.statement.results, Some(it)))
+            }
+            Event::ResultsAnchored(results) => self.parts.mailboxes.receipts.push((results, None)),
             Event::Committed(block) => self.on_committed(&block),
             Event::Readiness(readiness) => {
                 tracing::info!(?readiness, "readiness changed");

@@ -41,7 +41,6 @@ pub(crate) fn look_out(parts: &Parts, spare: &SpareCpu, checkers: usize) -> Resu
         let share = Some((SHARE * usual_cores).max(MIN_SHARE_CORES));
         let are_checks_short = of_checks.lasts(workers.have_filled(checkers));
         let is_api_short = of_api.lasts(Arc::strong_count(&probe) > 1);
-        workers.set_short_of_cpu(are_checks_short);
         spare.reads.limit_to(share.filter(|_| are_checks_short));
         spare.refusals.limit_to(share.filter(|_| are_checks_short || is_api_short));
     }

@@ -3,7 +3,6 @@
 //! ```text
 //! link-*, api ─► core ─► checker   checks batches, and signs them ─┐
 //!                 ▲  ├─► verifier  checks blocks and votes        │
-//!                 │  ├─► renewal   signs old blocks again         │
 //!                 │  ├─► votes     syncs the voting log           │
 //!                 │  ├─► log       syncs batches and commits      │
 //!                 │  ├─► prepare   reads the next block's batches │
@@ -34,4 +33,4 @@ pub(crate) use self::peers::{Decoder, connect};
 pub(crate) use self::priority::Priority;
 pub(crate) use self::serve::serve;
 pub(crate) use self::too_old::TooOld;
-pub(crate) use self::workers::{work_for_readers, work_in_bulk, work_urgently};
+pub(crate) use self::workers::{work_in_bulk, work_urgently};

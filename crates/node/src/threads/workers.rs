@@ -2,16 +2,14 @@
 //!
 //! Votes, blocks and our own clients' transfers have a pool of their own, since no other validator
 //! can check those for us. Peers' batches are checked at a lower priority, in equal turns by peer.
-//! Neither pool can starve the other. Old blocks are signed again on threads of their own (H8), with
-//! a share of the CPU that checks cannot take, and that readers cannot raise.
+//! Neither pool can starve the other.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tidewater_validator::{Input, Job};
 
 use super::Stop;
-use super::serve::cpu_time;
-use crate::mailboxes::{Renewal, Task, Tasks};
+use crate::mailboxes::{Task, Tasks};
 use crate::parts::Parts;
 use crate::queues::Turns;
 
@@ -19,8 +17,6 @@ use crate::queues::Turns;
 /// would save little, and keep the first batch waiting and other workers idle.
 const ENOUGH_SIGNATURES: usize = 512;
 const MAX_TASKS_AT_ONCE: usize = 32;
-/// While CPU is short, each step of a renewal gets this part of the validator's cores.
-const RENEWAL_PART: f64 = 0.125;
 
 /// The main loop of a thread that checks proposals, votes, results and submissions.
 pub(crate) fn work_urgently(parts: &Parts) -> Result<(), Stop> {
@@ -29,24 +25,6 @@ pub(crate) fn work_urgently(parts: &Parts) -> Result<(), Stop> {
         perform(parts, task, queued);
         parts.mailboxes.workers.on_checked();
     }
-}
-
-/// The main loop of a thread that does one step of signing old blocks again.
-pub(crate) fn work_for_readers(parts: &Parts, step: Renewal, cores: f64) -> Result<(), Stop> {
-    let workers = &parts.mailboxes.workers;
-    loop {
-        let (task, queued) = workers.renewals[step as usize].take(Turns::pop)?;
-        let (started, cpu_before) = (Instant::now(), cpu_time());
-        perform(parts, task, queued);
-        if workers.is_short_of_cpu() {
-            parts.mailboxes.rest(rest_after(cpu_time() - cpu_before, started.elapsed(), cores))?;
-        }
-    }
-}
-
-/// Time spent waiting for a core counts as rest.
-fn rest_after(cpu: Duration, elapsed: Duration, cores: f64) -> Duration {
-    cpu.div_f64(RENEWAL_PART * cores).saturating_sub(elapsed)
 }
 
 /// The main loop of a thread that checks peers' batches.
@@ -99,18 +77,5 @@ fn perform(parts: &Parts, task: Task, queued: Instant) {
         Task::Admission => {
             metrics.time_work("check-submissions", queued, || admission.check(committee))
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_renewal_rests_until_it_has_had_no_more_than_its_part() {
-        let ms = Duration::from_millis;
-        assert_eq!(rest_after(ms(125), ms(125), 1.0), ms(875));
-        assert_eq!(rest_after(ms(125), ms(600), 1.0), ms(400));
-        assert_eq!(rest_after(ms(125), ms(125), 8.0), Duration::ZERO);
     }
 }

@@ -60,9 +60,9 @@ impl Reader {
     pub fn receipt(&self, position: Position) -> Result<Receipt, ReadError> {
         let fresh = self.shared.fresh.read().holding(position).cloned();
         let Some(fresh) = fresh else { return Ok(self.entry(position)?.receipt) };
-        let results = self.certified(fresh.executed.results(), false)?;
+        let results = self.proof(fresh.executed.results(), false)?;
         let inclusion = fresh.executed.inclusion(position).ok_or(ReadError::Behind)?;
-        Ok(Receipt { inclusion, results: results.into() })
+        Ok(Receipt { inclusion, results })
     }
 
     /// The entry at `position`.
@@ -78,7 +78,7 @@ impl Reader {
         self.page(from, limit, Self::proven)
     }
 
-    /// The same without receipts, so that no block of an ended epoch must be signed again (H8).
+    /// The same without receipts.
     pub fn unproven_log(
         &self,
         from: Position,
@@ -108,20 +108,17 @@ impl Reader {
     }
 
     fn proven(&self, run: &Run, reading: Reading) -> Result<Vec<Entry>, ReadError> {
-        let results = self.certified(run.results(), reading == Reading::Onwards)?;
+        let results = self.proof(run.results(), reading == Reading::Onwards)?;
         let entry = |index| Entry {
             transfer: run.transfer(index),
-            receipt: Receipt { inclusion: run.inclusion(index), results: results.clone().into() },
+            receipt: Receipt { inclusion: run.inclusion(index), results: results.clone() },
         };
         Ok((0..run.count()).map(entry).collect())
     }
 
     fn unproven(&self, run: &Run, reading: Reading) -> Result<Vec<UnprovenEntry>, ReadError> {
         let results = *run.results();
-        // A handover has made all blocks before it final. A later one is told only once it is signed.
-        if results.height > self.shared.store.root_height() {
-            self.certified(&results, reading == Reading::Onwards)?;
-        }
+        self.check_provable(&results, reading == Reading::Onwards)?;
         let entry = |index| UnprovenEntry {
             transfer: run.transfer(index),
             entry: run.entry(index),
@@ -182,8 +179,8 @@ impl Reader {
         Ok(page)
     }
 
-    /// Asks for the signatures that an account's next `count` movements lack. After a handover all
-    /// older blocks lack them, and a client would otherwise wait a round trip for each.
+    /// Asks for the signatures that an account's next `count` movements lack. A client would
+    /// otherwise wait a round trip for each.
     fn seek_signatures<E>(
         &self,
         from: Position,

@@ -9,7 +9,7 @@ mod entries;
 mod guests;
 mod ids;
 mod peers;
-mod signatures;
+mod proofs;
 
 use std::sync::Arc;
 
@@ -19,7 +19,6 @@ use tidewater_protocol::{
     BlockResults, CertifiedResults, Currency, Epochs, Governance, Height, LogEntry, MerklePath,
     Position, Receipt, Settings, Transfer, TransferId, Verified, WalletId,
 };
-use tidewater_validator::Asker;
 
 pub use self::entries::Statement;
 pub use self::ids::Lookup;
@@ -31,7 +30,6 @@ use crate::shared::Shared;
 #[derive(Clone)]
 pub struct Reader {
     shared: Arc<Shared>,
-    asker: Option<Asker>,
 }
 
 /// A transfer in the log.
@@ -96,12 +94,7 @@ impl Reader {
     }
 
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, asker: None }
-    }
-
-    /// A reader for one client, who shares the places for signing old blocks with the others (H8).
-    pub fn for_asker(&self, asker: Asker) -> Self {
-        Self { asker: Some(asker), ..self.clone() }
+        Self { shared }
     }
 
     /// What is in force and what is pending, after the last executed block.

@@ -7,14 +7,14 @@ use std::time::Duration;
 use tidewater_history::{Caching, FileId};
 use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::{
-    Basis, Block, BlockHeader, CertifiedHandover, Change, Claim, Commit, CommitVote, Committee,
-    Currency, Document, Epoch, Epochs, GenesisError, Governance, GovernanceEntry, Height, Member,
-    Parameters, Position, Ready, Signature, Transfer, Verified, Verifier,
+    Block, BlockHeader, CertifiedHandover, Change, Claim, Commit, CommitVote, Committee, Currency,
+    Document, Epoch, Epochs, GenesisError, Governance, GovernanceEntry, Height, Member, Parameters,
+    Position, Ready, Signature, Transfer, Verified, Verifier,
 };
-use tidewater_replica::{Entry, Error, ReadError, Replica, UnprovenEntry};
+use tidewater_replica::{Entry, Error, Replica, UnprovenEntry};
 use tidewater_storage::{Disk, Identity, Options, Store};
-use tidewater_testkit::{TestNetwork, expect_failure};
-use tidewater_validator::{Asker, Carryover, Missing, SnapshotWrite, VotingRecord, Write};
+use tidewater_testkit::TestNetwork;
+use tidewater_validator::{Carryover, Missing, SnapshotWrite, VotingRecord, Write};
 
 use crate::history::{BLOCKS, History};
 use crate::joining::{join, snapshot_of};
@@ -222,21 +222,15 @@ fn h2_a_validator_that_loses_the_handover_is_back_in_the_epoch_before_with_that_
 }
 
 #[test]
-fn h8_an_old_receipt_is_given_only_once_the_newest_committee_has_signed_it() {
+fn h8_an_old_receipt_is_given_under_the_handover_at_once() {
     let history = history();
     let (mut rig, handover) = at_the_end(&history);
     let positions = [Position(0), handover.statement.last.first_position];
     let before = positions.map(|position| rig.reader().receipt(position).unwrap());
     enter(&mut rig, &handover);
     for (position, old) in positions.into_iter().zip(before) {
-        let results = old.results.statement.results;
-        assert_eq!(rig.reader().receipt(position), Err(ReadError::Uncertified));
-        assert_eq!(rig.replica.keeper.take_missing(), [Missing::Signatures(results)]);
-
-        let (epochs, vote) = (rig.reader().epochs(), results.vote(Basis::Committed, Epoch(1)));
-        let signed = history.network.certify_in(epochs.newest(), vote);
-        assert!(rig.write([Write::Results(Verified::assume(signed))]));
-        let new = rig.reader().receipt(position).unwrap();
+        let (epochs, new) = (rig.reader().epochs(), rig.reader().receipt(position).unwrap());
+        assert!(new.results.is_under_handover());
         assert_eq!(new.inclusion, old.inclusion);
         new.verify(old.entry().id, epochs.newest()).unwrap();
     }
@@ -269,22 +263,12 @@ fn h8_an_old_statement_with_proofs_needs_no_new_certificate_for_each_block() {
     let history = history();
     let (mut rig, handover) = at_the_end(&history);
     enter(&mut rig, &handover);
-    _ = rig.reader().statement(history.network.wallet(4), Currency::USD, None, 200);
-    let blocks = rig.replica.keeper.take_missing().len();
-    expect_failure("answers-11", "must be signed again", || {
-        assert!(blocks <= 1, "{blocks} blocks must be signed again");
-    });
-}
-
-#[test]
-fn h8_an_old_block_is_signed_again_in_the_name_of_the_client_that_reads_it() {
-    let history = history();
-    let (mut rig, handover) = at_the_end(&history);
-    let results = rig.reader().receipt(Position(0)).unwrap().results.statement.results;
-    enter(&mut rig, &handover);
-    let asker = Asker { has_credential: true, id: 7 };
-    assert_eq!(rig.reader().for_asker(asker).receipt(Position(0)), Err(ReadError::Uncertified));
-    assert_eq!(rig.replica.keeper.take_missing(), [Missing::OldSignatures(asker, results)]);
+    let page = rig.reader().statement(history.network.wallet(4), Currency::USD, None, 200).unwrap();
+    assert!(page.entries.len() > 1 && page.next.is_none());
+    for Entry { transfer, receipt } in page.entries {
+        receipt.verify(transfer.id(), rig.reader().epochs().newest()).unwrap();
+    }
+    assert_eq!(rig.replica.keeper.take_missing(), []);
 }
 
 /// The vouchers speak for the snapshot's own block. The rest of the anchor is one peer's word.

@@ -123,7 +123,7 @@ impl<'a> Rig<'a> {
                     Write::Commit(network.commit(&[self.history.block(height)]))
                 }
                 Missing::Block(height, _) => Write::Blocks(vec![self.history.block(height)]),
-                Missing::Signatures(results) | Missing::OldSignatures(_, results) => {
+                Missing::Signatures(results) => {
                     Write::Results(network.certify(results.vote(Basis::Committed, Epoch(0))))
                 }
             };

@@ -9,12 +9,9 @@ use tidewater_protocol::{
     Recipients, ResultsVote, Share, Signature, Signed, SignerSet, Uptime, ValidatorIndex, Verified,
 };
 
-use super::old_blocks::SigningQueue;
 use super::race::Race;
 use super::shares::Shares;
-use super::{
-    Asker, CheckedResults, MAX_HEIGHTS, Places, ResultsAnswer, ResultsCheck, ResultsMessage,
-};
+use super::{CheckedResults, MAX_HEIGHTS, ResultsCheck, ResultsMessage};
 use crate::evidence::contradicts;
 use crate::{Action, Event, Evidence, Executed, Job, Unsigned, Write};
 
@@ -32,8 +29,7 @@ const MAX_UNCERTIFIED: usize = 16_384;
 /// to arrive, even with a third of them absent.
 const SHARES_TIMEOUT: Duration = Duration::from_millis(400);
 
-/// Readers' requests for old blocks' signatures gather for this long, so that one request names
-/// many.
+/// A request also names the blocks that will be overdue this soon.
 const GATHERING: Duration = Duration::from_millis(20);
 /// Clients may still wait for blocks that are this close to the end of their epoch.
 const STILL_AWAITED: Duration = Duration::from_secs(3);
@@ -66,8 +62,10 @@ pub(crate) struct Collector {
     uncertified: BTreeMap<Height, Uncertified>,
     recent: BTreeMap<Height, CertifiedResults>,
     liars: SignerSet,
-    signing: SigningQueue,
-    places: Places,
+    /// The blocks up to here lie under a handover or a seal, and need no signatures (H8).
+    anchored: Height,
+    /// The last blocks of the epoch before. Their paths are known once its very last is executed.
+    handed_over: Vec<BlockResults>,
     pub race: Race,
     picker: PeerPicker,
     next_request: Uptime,
@@ -78,8 +76,8 @@ impl Collector {
         Self {
             picker: PeerPicker::new(committee.size(), me),
             race: Race::new(&committee),
-            signing: SigningQueue::new(me, committee.epoch()),
-            places: Places::default(),
+            anchored: committee.root().height,
+            handed_over: Vec::new(),
             committee,
             me,
             executed,
@@ -136,7 +134,9 @@ impl Collector {
         self.race.on_executed(results.height);
         let Upcoming { mut shares, held, .. } =
             self.upcoming.remove(&results.height).unwrap_or_default();
-        if !executed.is_certified {
+        if results.height <= self.committee.root().height {
+            self.take_over(&[results], actions);
+        } else if !executed.is_certified {
             if let Some(own) = held.filter(|it| it.statement.results == results) {
                 shares.add(own);
                 broadcast(vec![own], actions);
@@ -146,14 +146,23 @@ impl Collector {
         }
     }
 
-    /// Has the last blocks of the epoch before signed by this committee (H8).
-    pub fn take_over(&mut self, now: Uptime, blocks: &[BlockResults], actions: &mut Vec<Action>) {
-        let gather = |&results| self.gather(now, results, Shares::default(), actions);
-        let unsigned = blocks.iter().flat_map(gather).collect();
-        ask_signer(unsigned, actions);
+    /// Announces the last blocks of the epoch before, for which clients may still be waiting.
+    pub fn take_over(&mut self, blocks: &[BlockResults], actions: &mut Vec<Action>) {
+        let since = self.committee.root_timestamp() - STILL_AWAITED;
+        self.handed_over
+            .extend(blocks.iter().filter(|it| it.entry_count > 0 && it.timestamp >= since));
+        if self.executed >= self.committee.root().height {
+            let events = self.handed_over.drain(..).map(Event::ResultsAnchored);
+            actions.extend(events.map(Action::Report));
+        }
     }
 
-    /// Seeks a block's certificate, if clients may be waiting for it, and returns what we must sign.
+    /// A quorum has sealed the cut that ends at this height.
+    pub fn on_sealed(&mut self, height: Height) {
+        self.anchored = self.anchored.max(height);
+    }
+
+    /// Seeks a block's certificate, and returns what we must sign.
     fn gather(
         &mut self,
         now: Uptime,
@@ -162,13 +171,11 @@ impl Collector {
         actions: &mut Vec<Action>,
     ) -> Vec<ResultsVote> {
         let mut unsigned = Vec::new();
-        if results.entry_count == 0 || !is_awaited(&results, &self.committee) {
+        if results.entry_count == 0 {
             return unsigned;
         }
-        // Our share on the weaker basis is owed even now: a peer may be one short of a quorum. For
-        // an ended epoch's block, nobody has sent a share of that kind with a commit vote.
-        let bases = &BASES[usize::from(self.is_of_ended_epoch(results.height))..];
-        for vote in bases.iter().map(|&basis| results.vote(basis, self.committee.epoch())) {
+        // Our share on the weaker basis is owed even now: a peer may be one short of a quorum.
+        for vote in BASES.map(|basis| results.vote(basis, self.committee.epoch())) {
             if self.is_member() && shares.get(self.me, vote).is_none() {
                 unsigned.push(vote);
             }
@@ -185,10 +192,6 @@ impl Collector {
         self.committee.contains(self.me)
     }
 
-    fn is_of_ended_epoch(&self, height: Height) -> bool {
-        height <= self.committee.root().height
-    }
-
     /// Our share for a final block that we executed, whose certificate we then seek too. If it is not
     /// signed yet, it is sent later.
     pub fn sign(
@@ -197,8 +200,7 @@ impl Collector {
         results: BlockResults,
         actions: &mut Vec<Action>,
     ) -> Option<Signed<ResultsVote>> {
-        if self.is_of_ended_epoch(results.height) {
-            self.seek_again(now, Asker::default(), results, actions);
+        if results.height <= self.anchored || results.entry_count == 0 {
             return None;
         }
         if !self.uncertified.contains_key(&results.height) {
@@ -253,72 +255,20 @@ impl Collector {
         ask_signer(votes.collect(), actions);
     }
 
-    /// Only so many blocks are sought at once. A reader who finds no room asks again.
-    pub fn seek_again(
+    /// Our shares for blocks that a peer has asked about, as far as they are signed already.
+    pub fn shares_for(
         &mut self,
         now: Uptime,
-        asker: Asker,
-        results: BlockResults,
+        mut blocks: Vec<BlockResults>,
         actions: &mut Vec<Action>,
-    ) {
-        // A reader can learn of a handover before we do.
-        if self.uncertified.contains_key(&results.height) || !self.is_of_ended_epoch(results.height)
-        {
-            return;
-        }
-        let Some(displaced) = self.places.take(asker, results) else { return };
-        if let Some(height) = displaced {
-            self.uncertified.remove(&height);
-        }
-        // No share for an old block is on its way, so there is nothing to wait for.
-        self.seek(now + GATHERING, results, Shares::default());
-        if self.is_member() {
-            let is_wanted = |it: &BlockResults| self.uncertified.contains_key(&it.height);
-            self.signing.push_own(results, is_wanted, actions);
-        }
-    }
-
-    /// Adds our shares for `uncertified` to an answer. If that takes a job, the job returns it.
-    pub fn complete(
-        &mut self,
-        now: Uptime,
-        mut answer: ResultsAnswer,
-        mut uncertified: Vec<BlockResults>,
-        actions: &mut Vec<Action>,
-    ) -> Option<ResultsAnswer> {
-        uncertified.retain(|results| results.entry_count > 0 && self.is_member());
-        let (old, recent): (Vec<_>, _) =
-            uncertified.into_iter().partition(|it| self.is_of_ended_epoch(it.height));
-        answer.shares.extend(recent.into_iter().filter_map(|it| self.sign(now, it, actions)));
-        if old.is_empty() {
-            return Some(answer);
-        }
-        self.signing.push(answer, old, actions);
-        None
-    }
-
-    /// Takes what a signing job has made, and returns it if it is for a peer.
-    pub fn on_old_signed(
-        &mut self,
-        mut answer: ResultsAnswer,
-        votes: Vec<ResultsVote>,
-        signatures: Vec<Signature>,
-        actions: &mut Vec<Action>,
-    ) -> Option<ResultsAnswer> {
-        self.signing.on_done(actions);
-        answer.shares.extend(self.own_shares(votes, signatures));
-        if answer.peer != self.me {
-            return Some(answer);
-        }
-        answer.shares.into_iter().for_each(|own| self.on_share(own, actions));
-        None
+    ) -> Vec<Signed<ResultsVote>> {
+        blocks.retain(|_| self.is_member());
+        blocks.into_iter().filter_map(|results| self.sign(now, results, actions)).collect()
     }
 
     fn seek(&mut self, overdue_at: Uptime, results: BlockResults, shares: Shares) {
-        if self.uncertified.len() == MAX_UNCERTIFIED
-            && let Some((oldest, _)) = self.uncertified.pop_first()
-        {
-            self.places.release(oldest);
+        if self.uncertified.len() == MAX_UNCERTIFIED {
+            self.uncertified.pop_first();
         }
         let block = Uncertified { results, shares, is_being_checked: false, overdue_at };
         self.uncertified.insert(results.height, block);
@@ -375,13 +325,7 @@ impl Collector {
             && let Some(tally) = BASES.into_iter().find_map(full)
         {
             block.is_being_checked = true;
-            actions.push(Action::Run(Job::Results(
-                if is_awaited(&block.results, &self.committee) {
-                    ResultsCheck::Shares(tally)
-                } else {
-                    ResultsCheck::OldShares(self.me, tally)
-                },
-            )));
+            actions.push(Action::Run(Job::Results(ResultsCheck::Shares(tally))));
         }
     }
 
@@ -422,7 +366,6 @@ impl Collector {
     fn on_certified(&mut self, certified: Verified<CertifiedResults>, actions: &mut Vec<Action>) {
         let height = certified.statement.height;
         let Some(block) = self.uncertified.remove(&height) else { return };
-        self.places.release(height);
         if block.results.block != certified.statement.results.block {
             return actions.push(Action::Forked(height));
         }
@@ -445,6 +388,8 @@ impl Collector {
         if now < self.next_request {
             return;
         }
+        let sealed = self.uncertified.extract_if(..=self.anchored, |_, it| it.overdue_at <= now);
+        actions.extend(sealed.map(|(_, it)| Action::Report(Event::ResultsAnchored(it.results))));
         let overdue: Vec<Height> = (self.uncertified.iter().rev())
             .filter(|(_, block)| block.overdue_at <= now + GATHERING && !block.is_being_checked)
             .map(|(&height, _)| height)
@@ -455,23 +400,13 @@ impl Collector {
         if overdue.is_empty() {
             return self.picker.narrow();
         }
-        // For an old block probably nobody has a certificate, and f+1 must each be asked to sign.
-        let peers = if overdue.last().is_some_and(|&oldest| self.is_of_ended_epoch(oldest)) {
-            Recipients::All
-        } else {
-            Recipients::Some(self.picker.next_attempt(now, |_| true))
-        };
+        let peers = Recipients::Some(self.picker.next_attempt(now, |_| true));
         actions.push(Action::send(peers, ResultsMessage::Request(overdue)));
     }
 
     pub fn next_wake(&self) -> Uptime {
         self.next_request
     }
-}
-
-/// Whether clients that submitted its transfers may still be waiting for a block's receipts.
-fn is_awaited(results: &BlockResults, committee: &Committee) -> bool {
-    results.timestamp + STILL_AWAITED >= committee.root_timestamp()
 }
 
 fn ask_signer(votes: Vec<ResultsVote>, actions: &mut Vec<Action>) {

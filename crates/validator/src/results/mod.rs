@@ -9,12 +9,9 @@
 //! restarted, asks: a peer answers with the certificate if it has one, and with
 //! its own share if it has not. So a restart never strands a receipt.
 //!
-//! Clients believe only the newest committee. It signs the results of an ended epoch's block when
-//! somebody asks for them (H8).
+//! A block that lies under a seal or a handover needs no signatures, and gets no more (H8).
 
 mod collector;
-mod old_blocks;
-mod places;
 mod race;
 mod server;
 mod shares;
@@ -26,9 +23,7 @@ use tidewater_protocol::{
 };
 
 pub(crate) use collector::Collector;
-pub use places::{Asker, Places};
-pub use server::ResultsAnswer;
-pub(crate) use server::Server;
+pub(crate) use server::{ResultsAnswer, Server};
 
 /// The most blocks that one message is about.
 const MAX_HEIGHTS: usize = 256;
@@ -49,8 +44,6 @@ pub enum ResultsMessage {
 pub enum ResultsCheck {
     /// Makes a certificate of shares.
     Shares(Tally<ResultsVote>),
-    /// The same for a block that only a reader wants, in the turn of this validator, which is us.
-    OldShares(ValidatorIndex, Tally<ResultsVote>),
     /// Checks the certificates that a peer sent.
     Certificates(ValidatorIndex, Vec<CertifiedResults>),
 }
@@ -70,7 +63,7 @@ impl ResultsCheck {
     pub(crate) fn run(self, committee: &Committee) -> CheckedResults {
         let mut liars = SignerSet::default();
         match self {
-            Self::Shares(mut tally) | Self::OldShares(_, mut tally) => {
+            Self::Shares(mut tally) => {
                 let certified = tally.certify(committee, &mut liars).into_iter().collect();
                 let heights = vec![tally.statement().height];
                 CheckedResults { heights, certified, liars, source: None }

@@ -10,7 +10,7 @@ use crate::{Action, Read};
 
 /// What a peer is to be told about the blocks that it has asked about.
 #[derive(Clone, Debug)]
-pub struct ResultsAnswer {
+pub(crate) struct ResultsAnswer {
     pub(crate) peer: ValidatorIndex,
     pub(crate) certificates: Vec<CertifiedResults>,
     pub(crate) shares: Vec<Signed<ResultsVote>>,

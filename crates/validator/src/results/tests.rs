@@ -7,7 +7,7 @@ use tidewater_protocol::{
 use tidewater_testkit::{START, START_UPTIME, TestNetwork};
 
 use super::*;
-use crate::{Action, Event, Evidence, Executed, Job, JobOutcome, Message, Unsigned};
+use crate::{Action, Event, Evidence, Executed, Job, Message, Unsigned};
 
 const TRUE: BlockResults = BlockResults {
     height: Height(1),
@@ -322,93 +322,55 @@ fn r4_an_early_signature_on_an_abandoned_block_is_no_lie_and_can_be_replaced() {
     assert!(script.evidence.is_empty());
 }
 
-/// Validator 0's collector, after an epoch whose blocks up to this one are all an hour old.
-fn after_handover(network: &TestNetwork, last: u64) -> (Arc<Committee>, Collector) {
-    let handover = network.hand_over(&network.committee, last, &[0, 1, 2, 3], |it| {
-        it.last.timestamp = START + Duration::from_secs(3_600);
+/// Validator 0's collector, after an epoch that ended with block 5,000.
+fn after_handover(executed: u64) -> Collector {
+    let network = TestNetwork::new(4);
+    let handover = network.hand_over(&network.committee, 5_000, &[0, 1, 2, 3], |it| {
+        it.last.timestamp = TRUE.timestamp;
     });
     let committee = Arc::new(network.committee.after(&handover.statement).unwrap());
-    (committee.clone(), Collector::new(committee, ValidatorIndex(0), Height(last)))
+    Collector::new(committee, ValidatorIndex(0), Height(executed))
 }
 
 fn old(height: u64) -> BlockResults {
     BlockResults { height: Height(height), ..TRUE }
 }
 
-#[test]
-fn h8_the_greediest_reader_of_old_blocks_gives_way_and_strangers_give_way_to_credentials() {
-    let (_, mut collector) = after_handover(&TestNetwork::new(4), 9_000);
-    let mut now = START_UPTIME;
-    // Each client asks for blocks of its own thousand. Gives how many are then sought for each.
-    let mut ask = |id: u64, has_credential, count: u64| {
-        let (asker, mut actions) = (Asker { has_credential, id }, Vec::new());
-        for height in (1..=count).map(|it| id * 1_000 + it) {
-            collector.seek_again(now, asker, old(height), &mut actions);
-        }
-        now = now + Duration::from_secs(1);
-        collector.tick(now, &mut actions);
-        let Some(Action::Send { message, .. }) = actions.pop() else { panic!("nothing is sought") };
-        let Message::Results(ResultsMessage::Request(sought)) = message else { unreachable!() };
-        assert_eq!(collector.uncertified_blocks(), sought.len());
-        [0, 1, 2, 3].map(|id| sought.iter().filter(|it| it.0 / 1_000 == id).count())
+fn announced(actions: Vec<Action>) -> Vec<u64> {
+    let height = |action| match action {
+        Action::Report(Event::ResultsAnchored(results)) => results.height.0,
+        other => panic!("unexpected {other:?}"),
     };
-    assert_eq!(ask(0, false, 900), [256, 0, 0, 0]);
-    assert_eq!(ask(1, false, 900), [128, 128, 0, 0]);
-    assert_eq!(ask(2, true, 200), [28, 28, 200, 0]);
-    assert_eq!(ask(0, false, 900), [28, 28, 200, 0]);
-    assert_eq!(ask(3, true, 900), [0, 0, 128, 128]);
+    actions.into_iter().map(height).collect()
 }
 
 #[test]
-fn h8_readers_of_old_blocks_cause_bounded_work_and_none_of_it_goes_before_votes() {
-    let network = TestNetwork::new(4);
-    let ((committee, mut collector), mut actions) = (after_handover(&network, 2_000), Vec::new());
-    for height in 1..=2_000 {
-        let own = collector.sign(START_UPTIME, old(height), &mut actions);
-        assert_eq!(own, None, "it was signed by the thread that also votes");
-    }
-    assert_eq!(collector.uncertified_blocks(), MAX_HEIGHTS);
-
-    let share = |height| {
-        let statement = old(height).vote(Basis::Committed, Epoch(1));
-        Signed { statement, share: network.share_in(&committee, 1, &statement) }
-    };
-    let shares = (1..=MAX_HEIGHTS as u64).map(share).collect();
-    collector.on_shares(START_UPTIME, ValidatorIndex(1), shares, &mut actions);
-    while let Some(action) = actions.pop() {
-        if let Action::Sign(Unsigned::OldResults(answer, votes)) = action {
-            let signatures = sign(&network, &committee, &votes);
-            assert!(collector.on_old_signed(answer, votes, signatures, &mut actions).is_none());
-            continue;
-        }
-        let Action::Run(job) = action else { continue };
-        assert!(job.origin().is_some(), "{job:?} is urgent");
-        match job.run(&committee) {
-            JobOutcome::Results(it) => collector.on_checked(START_UPTIME, it, &mut actions),
-            other => panic!("unexpected {other:?}"),
-        }
-    }
-    assert_eq!(collector.uncertified_blocks(), 0);
+fn h8_readers_and_peers_that_ask_for_any_number_of_old_blocks_cause_no_work() {
+    let (mut collector, mut actions) = (after_handover(10_000), Vec::new());
+    collector.on_sealed(Height(10_000));
+    let blocks = Vec::from_iter((1..=10_000).map(old));
+    assert!(blocks.iter().all(|&it| collector.sign(START_UPTIME, it, &mut actions).is_none()));
+    assert_eq!(collector.shares_for(START_UPTIME, blocks, &mut actions), []);
+    assert_eq!((actions.len(), collector.uncertified_blocks()), (0, 0));
 }
 
 #[test]
-fn h8_peers_that_ask_for_old_blocks_take_turns_on_one_worker() {
-    let network = TestNetwork::new(4);
-    let ((committee, mut collector), mut actions) = (after_handover(&network, 10), Vec::new());
-    let peers = [1, 2, 3].map(ValidatorIndex);
-    for peer in peers {
-        let answer = ResultsAnswer { peer, certificates: Vec::new(), shares: Vec::new() };
-        assert!(
-            collector.complete(START_UPTIME, answer, vec![old(1), old(2)], &mut actions).is_none()
-        );
-    }
-    for peer in peers {
-        assert_eq!(actions.len(), 1);
-        let Some(Action::Sign(Unsigned::OldResults(answer, votes))) = actions.pop() else {
-            panic!("it must sign")
-        };
-        let signatures = sign(&network, &committee, &votes);
-        let answer = collector.on_old_signed(answer, votes, signatures, &mut actions).unwrap();
-        assert_eq!((answer.peer, answer.shares.len()), (peer, 2));
-    }
+fn h8_an_epochs_last_blocks_are_announced_as_soon_as_all_are_executed() {
+    let (mut collector, mut actions) = (after_handover(4_999), Vec::new());
+    let long_ago = BlockResults { timestamp: TRUE.timestamp - Duration::from_secs(60), ..old(7) };
+    collector.take_over(&[long_ago, old(4_999)], &mut actions);
+    assert!(actions.is_empty());
+    let last = Executed { results: old(5_000), is_certified: false, handover: None };
+    collector.on_executed(START_UPTIME, &last, &mut actions);
+    assert_eq!(announced(actions), [4_999, 5_000]);
+}
+
+#[test]
+fn h8_a_sealed_block_whose_signatures_are_overdue_is_announced_without_them() {
+    let (mut script, mut actions) = (Script::new(), Vec::new());
+    script.executes();
+    script.collector.on_sealed(TRUE.height);
+    script.collector.tick(script.collector.next_wake(), &mut actions);
+    assert_eq!(announced(actions), [TRUE.height.0]);
+    assert_eq!(script.collector.uncertified_blocks(), 0);
 }

@@ -59,6 +59,10 @@ impl Collector {
         }
     }
 
+    pub fn sealed_height(&self) -> Height {
+        self.sealed.as_ref().map_or(Height(0), |it| it.statement.seal.height)
+    }
+
     fn first_unsealed(&self) -> CutNumber {
         self.sealed.as_ref().map_or(CutNumber(0), |it| it.statement.seal.cut.next())
     }

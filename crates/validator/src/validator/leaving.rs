@@ -38,7 +38,7 @@ impl Validator {
                 let verdicts = vec![busy; transfers.len()];
                 actions.push(Action::Report(Event::Admission { ticket, verdicts }));
             }
-            Input::Signed(it @ Unsigned::Handover(_), own) => self.on_signed(now, it, own, actions),
+            Input::Signed(it @ Unsigned::Handover(_), own) => self.on_signed(it, own, actions),
             Input::Refill(blocks_left) => self.wholeness.on_refill(blocks_left),
             Input::Written(written) => {
                 self.chain.on_written(now, &written);

@@ -21,8 +21,7 @@ use crate::read_index::ReadIndex;
 use crate::readiness::ReadinessTracker;
 use crate::{
     Action, ClientId, Contact, Event, Execution, HandoverMessage, Input, JobOutcome, Loaded,
-    Machine, Missing, Refusal, ResultsAnswer, Status, Written, catch_up, handover, history,
-    results, seals,
+    Machine, Missing, Refusal, Status, Written, catch_up, handover, history, results, seals,
 };
 
 /// An honest validator, for the length of one epoch.
@@ -152,7 +151,7 @@ impl Validator {
             Input::Persisted(sequence) => {
                 self.order(|ordering, now, out| ordering.on_persisted(now, sequence, out));
             }
-            Input::Signed(it, signatures) => self.on_signed(now, it, signatures, actions),
+            Input::Signed(it, signatures) => self.on_signed(it, signatures, actions),
             Input::Signer(contact) => self.on_contact(*contact, actions),
             Input::Written(written) => self.on_written(now, &written, actions),
             Input::Loaded(loaded) => self.on_loaded(now, loaded, actions),
@@ -293,10 +292,9 @@ impl Validator {
                 self.chain_server.on_ancestors_loaded(now, peer, blocks, actions);
             }
             Loaded::Results { peer, certified, uncertified } => {
-                let answer = ResultsAnswer { peer, certificates: certified, shares: Vec::new() };
-                if let Some(answer) = self.results.complete(now, answer, uncertified, actions) {
-                    self.results_server.answer(now, answer, actions);
-                }
+                let shares = self.results.shares_for(now, uncertified, actions);
+                let answer = results::ResultsAnswer { peer, certificates: certified, shares };
+                self.results_server.answer(now, answer, actions);
             }
             Loaded::History { peer, reply } => {
                 self.history_server.on_loaded(now, peer, reply, actions);
@@ -334,9 +332,6 @@ impl Validator {
             Missing::Commit(height) if height <= self.committee.root().height => {}
             Missing::Commit(height) => self.catch_up.on_damaged(now, height),
             Missing::Block(height, digest) => self.ancestors.on_damaged(now, height, digest),
-            Missing::OldSignatures(asker, results) => {
-                self.results.seek_again(now, asker, results, actions);
-            }
             Missing::Signatures(results) => {
                 self.results.sign(now, results, actions);
             }

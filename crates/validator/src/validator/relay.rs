@@ -39,6 +39,7 @@ impl Validator {
         // Z2: the epoch's last cut is left to the next committee.
         let signable = self.chain.executed().height - u64::from(self.handover.is_epoch_over());
         self.seals.advance(now, signable, actions);
+        self.results.on_sealed(self.seals.sealed_height());
         let heights = (self.answer_to_polls(), self.chain.executed().height);
         if self.handover.is_epoch_over() {
             self.read_index.close();

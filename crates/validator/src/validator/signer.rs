@@ -1,7 +1,7 @@
 //! Which part hears of each answer of the signer, and what its mark changes (S7 to S10).
 
 use tidewater_ordering::{self as ordering, Anchor, Entry, Ordering};
-use tidewater_protocol::{Epoch, Signature, Uptime};
+use tidewater_protocol::{Epoch, Signature};
 
 use super::Validator;
 use crate::{Action, Contact, Unsigned};
@@ -9,7 +9,6 @@ use crate::{Action, Contact, Unsigned};
 impl Validator {
     pub(super) fn on_signed(
         &mut self,
-        now: Uptime,
         unsigned: Unsigned,
         signatures: Vec<Signature>,
         actions: &mut Vec<Action>,
@@ -25,12 +24,6 @@ impl Validator {
                 self.dissemination.on_signed(self.now, header.digest(), first, out);
             }
             Unsigned::Results(votes) => self.results.on_signed(votes, signatures, actions),
-            Unsigned::OldResults(answer, votes) => {
-                if let Some(answer) = self.results.on_old_signed(answer, votes, signatures, actions)
-                {
-                    self.results_server.answer(now, answer, actions);
-                }
-            }
             Unsigned::Seal(vote) => {
                 first.into_iter().for_each(|own| self.seals.on_signed(vote, own, actions));
             }

@@ -96,7 +96,7 @@ impl Validator {
         if self.ordering.is_none() && self.signer.loss().is_some() {
             self.read_index.request_as_guest();
         }
-        self.results.take_over(now, &restored.just_executed, &mut self.from_start);
+        self.results.take_over(&restored.just_executed, &mut self.from_start);
         if let Some(seal) = restored.newest_cut {
             self.seals.on_cut(now, seal, &mut self.from_start);
         }

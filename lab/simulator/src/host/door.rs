@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewater_admission::{Action, Admission, Checked, SWEEP_INTERVAL};
 use tidewater_adversary::{ClientLies, Kit, Plot};
 use tidewater_protocol::{
-    Block, CertifiedResults, Committee, Epoch, Now, Receipt, Timestamp, Uptime,
+    Block, BlockResults, CertifiedResults, Committee, Epoch, Now, Timestamp, Uptime, Verified,
 };
 use tidewater_replica::Reader;
 use tidewater_rpc::Reason;
@@ -80,14 +80,15 @@ impl Door {
         self.admission.on_committed(now.uptime, block);
     }
 
-    pub(super) fn on_certified(&mut self, results: &CertifiedResults, reader: &Reader) {
-        if self.admission.waiting() == 0 {
-            return;
-        }
-        let height = results.statement.height;
-        let inclusions = reader.inclusions(height, |id| self.admission.is_awaited(id));
-        for inclusion in inclusions.unwrap_or_default() {
-            self.admission.settle(Receipt { inclusion, results: results.clone().into() });
+    pub(super) fn hand_out(
+        &mut self,
+        block: &BlockResults,
+        certified: Option<Verified<CertifiedResults>>,
+        reader: &Reader,
+    ) {
+        if self.admission.waiting() > 0 {
+            let receipts = reader.receipts(block, certified, |id| self.admission.is_awaited(id));
+            receipts.into_iter().flatten().for_each(|it| self.admission.settle(it));
         }
     }
 

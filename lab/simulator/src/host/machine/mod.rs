@@ -103,7 +103,7 @@ impl Machine {
                 (Thread::Api, costs::API.of(weight))
             }
             Task::HandOutReceipts(ref results) => {
-                (Thread::Api, costs::RECEIPTS.of(f64::from(results.statement.entry_count) * weight))
+                (Thread::Api, costs::RECEIPTS.of(f64::from(results.0.entry_count) * weight))
             }
             Task::Read(..) => (Thread::Serve, costs::READ_US),
             _ => (Thread::Core, costs::CORE_US),

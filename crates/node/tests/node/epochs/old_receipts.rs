@@ -1,7 +1,6 @@
-//! Old receipts are signed again even if the checks of peers' batches get nowhere (H8).
+//! Old receipts need nothing of other validators (H8).
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tidewater_protocol::Epoch;
 
@@ -11,12 +10,10 @@ use crate::harness::get;
 use crate::trap::{Trap, catch_checkers, trapping};
 
 #[test]
-fn h8_an_old_receipt_is_signed_again_while_the_checkers_get_no_cpu() {
+fn h8_an_old_receipt_is_given_while_the_checkers_get_no_cpu() {
     let mut operators = Operators::found([1; 4]);
     let (api, old) = (operators.testnet.configs[0].api.listen, operators.testnet.transfer());
     let receipt = pay(api, &old);
-    // The last seconds of an epoch are signed again unasked.
-    std::thread::sleep(Duration::from_secs(4));
     operators.amend(vec![other_skew(&operators)]);
     operators.wait_for_epoch(1);
     let traps: [Arc<Trap>; 3] = Default::default();
@@ -34,17 +31,17 @@ fn h8_an_old_receipt_is_signed_again_while_the_checkers_get_no_cpu() {
 }
 
 #[test]
-fn h8_an_old_page_without_proofs_is_given_while_nobody_can_sign_it_again() {
+fn h8_an_old_page_is_given_with_and_without_proofs_while_nobody_can_sign() {
     let mut operators = Operators::found([1; 4]);
     let (api, old) = (operators.testnet.configs[0].api.listen, operators.testnet.transfer());
     let position = pay(api, &old).entry().position.0;
-    // The last seconds of an epoch are signed again unasked.
-    std::thread::sleep(Duration::from_secs(4));
     operators.amend(vec![other_skew(&operators)]);
     operators.wait_for_epoch(1);
     (1..4).for_each(|node| operators.testnet.stop(node));
     let page = |proofs| get(api, &format!("/v1/log?from={position}&limit=1&proofs={proofs}"));
-    let (status, body) = page(false);
-    assert!(status == 200 && body.contains(&old.id().to_string()), "{body}");
-    assert_eq!(page(true).0, 503);
+    for proofs in [false, true] {
+        let (status, body) = page(proofs);
+        assert!(status == 200 && body.contains(&old.id().to_string()), "{body}");
+        assert_eq!(body.contains("\"anchor\""), proofs);
+    }
 }
