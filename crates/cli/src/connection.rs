@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use tidewater_client::{Client, ClientConfig, Endpoint, Network, Trust};
+use tidewater_client::{Client, ClientConfig, Endpoint, Network, SavedHandovers, Trust};
 use tidewater_protocol::{Digest, Genesis, Pass, PublicKey, ValidatorIndex};
 use tidewater_upgrade::format_2;
 
@@ -76,8 +76,7 @@ pub struct Chain {
 
 impl Chain {
     pub fn trust(&self, genesis: &Genesis) -> Trust {
-        let beside =
-            self.genesis.beside(Path::new(&format!("handovers-{}.json", genesis.network())));
+        let beside = self.genesis.beside(&SavedHandovers::file_name(genesis.network()));
         Trust { file: self.handovers.clone().or(Some(beside)), handover: self.trust_handover }
     }
 

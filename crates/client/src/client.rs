@@ -40,7 +40,7 @@ impl Client {
     /// and [`Self::validators`] up to date before the first call.
     pub async fn refresh(&self) -> Result<(), ReadError> {
         self.directory().refresh().await;
-        self.network().check_no_forgery()?;
+        self.network().check_sound()?;
         self.network().has_trusted_handover().then_some(()).ok_or(ReadError::UnknownHandover)
     }
 

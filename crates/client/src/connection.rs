@@ -88,11 +88,11 @@ impl Connection {
     }
 
     /// Learns this validator's epoch, and whether its chain is a rival of another's (K6).
-    pub async fn refresh(&self, known: Epochs) -> Result<(), ReadError> {
+    pub async fn refresh(&self) -> Result<(), ReadError> {
         let status = with_retries(|| self.ask_status()).await?;
         let accepted = self.accept(&status).await;
         // Also if its handovers do not follow ours, since ours may be the forged ones.
-        let _ = self.compare(known, &status).await;
+        let _ = tokio::time::timeout(FETCH_TIMEOUT, self.compare(&status)).await;
         accepted
     }
 
@@ -129,20 +129,22 @@ impl Connection {
         Ok(())
     }
 
-    /// Finds out whether this validator's handovers after `known` are rivals of those that another
-    /// has given since (K6). If the last has the same hash, all are the same.
-    async fn compare(&self, mut known: Epochs, status: &NodeStatus) -> Result<(), ReadError> {
+    /// Finds out whether this validator's chain is a rival of ours, however long we have had ours
+    /// (K6). If the last handover has the same hash, all are the same.
+    async fn compare(&self, status: &NodeStatus) -> Result<(), ReadError> {
         let ours = self.network.epochs();
-        let epoch = status.epoch.min(ours.newest().epoch());
-        let agrees = status.handover == ours.hash_of(epoch);
-        while !agrees && known.newest().epoch() < epoch {
-            self.fetch_page(&mut known).await?;
+        let (mut after, epoch) = (ours.first().epoch(), status.epoch.min(ours.newest().epoch()));
+        while status.handover != ours.hash_of(epoch) && after < epoch {
+            let page = with_retries(|| self.handovers(after)).await?;
+            expect(!page.is_empty(), "it names an epoch to which no handover leads")?;
+            after = after + page.len() as u32;
+            self.network.extend(page).map_err(|error| bad(&error.to_string()))?;
         }
         Ok(())
     }
 
     async fn fetch_page(&self, epochs: &mut Epochs) -> Result<(), ReadError> {
-        self.network.check_no_forgery()?;
+        self.network.check_sound()?;
         let after = epochs.newest().epoch();
         let page = with_retries(|| self.handovers(after)).await?;
         if page.is_empty() && !self.network.has_trusted_handover() {

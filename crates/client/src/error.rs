@@ -4,7 +4,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Confirmed, Currency, Epoch, Expired, PublicKey, ReceiptError, TransferId, Verified,
+    Confirmed, Currency, Epoch, Expired, GenesisError, PublicKey, ReceiptError, TransferId,
+    Verified,
 };
 use tidewater_rpc::{Malformed, Refusal};
 
@@ -14,6 +15,12 @@ const FORGERY_ADVICE: &str = "one is forged. Tell the members, and start again f
 /// Why a client cannot be made.
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
+    /// The genesis breaks a rule.
+    #[error(transparent)]
+    Genesis(#[from] GenesisError),
+    /// There is no default place for the handovers.
+    #[error("this user has no home folder; name a file for the handovers with `Network::trusting`")]
+    NoHome,
     /// A URL, its token or its certificate authority cannot be used.
     #[error("the endpoint {0} is unusable: {1}")]
     Address(String, String),
@@ -84,6 +91,10 @@ pub enum ReadError {
     /// The client has met a [`Forgery`](crate::Forgery), and believes nothing any more.
     #[error("two valid handovers begin epoch {0}; {FORGERY_ADVICE}")]
     Forgery(Epoch),
+    /// A handover cannot be saved. Nothing is believed until it is, since the next run would believe
+    /// retired keys again. Each call tries anew.
+    #[error("cannot save the handovers in {}: {}; mend that, or name another file", .0.display(), .1)]
+    HandoversNotSaved(PathBuf, String),
     /// Fewer than f+1 validators would sign the same answer.
     #[error("too few validators could confirm the answer; try again shortly")]
     Unconfirmed,

@@ -11,9 +11,8 @@ use std::time::{Duration, SystemTime};
 
 use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
 use tidewater_protocol::{
-    CertifiedHandover, CertifiedSeal, Committee, Digest, Epoch, Epochs, Genesis, GenesisError,
-    HandoverError, Height, Inclusion, ProvenResults, Receipt, ReceiptError, Timestamp, TransferId,
-    Verified,
+    CertifiedHandover, CertifiedSeal, Committee, Digest, Epoch, Epochs, Genesis, HandoverError,
+    Height, Inclusion, ProvenResults, Receipt, ReceiptError, Timestamp, TransferId, Verified,
 };
 
 use crate::ledger_clock::LedgerClock;
@@ -66,15 +65,20 @@ struct Seated {
 struct Known {
     epochs: Epochs,
     has_trusted_handover: bool,
+    is_saved: bool,
 }
 
 impl Network {
-    /// Checks `genesis`, every validator's key included.
-    pub fn new(genesis: &Genesis) -> Result<Arc<Self>, GenesisError> {
-        genesis.committee().map(Self::of)
+    /// Checks `genesis`, every validator's key included. The handovers are kept between runs in
+    /// `~/.local/state/tidewater`. [`Self::trusting`] keeps them elsewhere.
+    pub fn new(genesis: &Genesis) -> Result<Arc<Self>, ConfigError> {
+        let folder =
+            std::env::home_dir().ok_or(ConfigError::NoHome)?.join(".local/state/tidewater");
+        let file = Some(folder.join(SavedHandovers::file_name(genesis.network())));
+        Self::trusting(genesis.committee()?, Trust { file, handover: None })
     }
 
-    /// The network of a committee that is already checked.
+    /// The network of a committee that is already checked. It keeps the handovers in memory only.
     pub fn of(committee: Arc<Committee>) -> Arc<Self> {
         Self::starting_at(Epochs::new(committee), Trust::default())
     }
@@ -95,7 +99,11 @@ impl Network {
 
     fn starting_at(epochs: Epochs, trust: Trust) -> Arc<Self> {
         Arc::new(Self {
-            known: RwLock::new(Known { has_trusted_handover: trust.is_met_by(&epochs), epochs }),
+            known: RwLock::new(Known {
+                has_trusted_handover: trust.is_met_by(&epochs),
+                epochs,
+                is_saved: true,
+            }),
             trust,
             verified: (0..REMEMBERED_BLOCKS).map(|_| Mutex::default()).collect(),
             sealed: Mutex::default(),
@@ -154,15 +162,13 @@ impl Network {
 
     /// Verifies handovers from any source, oldest first, and moves on to the newest epoch.
     pub fn extend(&self, handovers: Vec<CertifiedHandover>) -> Result<(), HandoverError> {
-        let (ours, mut offered) = (self.epochs(), SavedHandovers { handovers });
+        let (ours, offered) = (self.epochs(), SavedHandovers { handovers });
         // Where they part from ours, they are verified as a chain of their own.
         let mut epochs = match offered.parts_from(&SavedHandovers::of(&ours)) {
             Some(epoch) => {
                 let mut shared = SavedHandovers::of(&ours).handovers;
                 shared.retain(|it| it.statement.epoch < epoch);
-                offered.handovers.retain(|it| it.statement.epoch >= epoch);
-                offered.handovers.splice(..0, shared);
-                Epochs::new(ours.first().clone())
+                Epochs::assume(ours.first().clone(), shared)
             }
             None => ours,
         };
@@ -176,8 +182,15 @@ impl Network {
         self.forgery.get()
     }
 
-    pub(crate) fn check_no_forgery(&self) -> Result<(), ReadError> {
-        self.forgery().map_or(Ok(()), |forgery| Err(ReadError::Forgery(forgery.epoch)))
+    /// Fails while nothing may be believed.
+    pub(crate) fn check_sound(&self) -> Result<(), ReadError> {
+        self.forgery().map_or(Ok(()), |forgery| Err(ReadError::Forgery(forgery.epoch)))?;
+        if !self.known.read().is_saved {
+            let known = self.known.upgradable_read();
+            self.save(&known.epochs)?;
+            RwLockUpgradableReadGuard::upgrade(known).is_saved = true;
+        }
+        Ok(())
     }
 
     /// Checks that `receipt` is the final outcome of the transfer `id`, and that the newest
@@ -201,7 +214,7 @@ impl Network {
     /// Whether an answer that names `epoch` can be judged without fetching handovers.
     pub(crate) fn has_reached(&self, epoch: Epoch) -> bool {
         let known = self.known.read();
-        let is_sound = known.has_trusted_handover && self.forgery().is_none();
+        let is_sound = known.has_trusted_handover && known.is_saved && self.forgery().is_none();
         is_sound && known.epochs.newest().epoch() >= epoch
     }
 
@@ -227,19 +240,22 @@ impl Network {
         {
             return;
         }
-        if let Some(path) = &self.trust.file
-            && let Err(error) = self.save(epochs, path)
-        {
-            tracing::warn!(%error, path = %path.display(), "cannot save the handovers");
-        }
+        let is_saved = self.save(epochs).inspect_err(|error| tracing::error!("{error}")).is_ok();
         // Only now: another task's call may return, and end the program, once it sees the new chain.
         *RwLockUpgradableReadGuard::upgrade(known) =
-            Known { epochs: epochs.clone(), has_trusted_handover: true };
+            Known { epochs: epochs.clone(), has_trusted_handover: true, is_saved };
         tracing::info!(epoch = %epochs.newest().epoch(), "following a new epoch");
     }
 
+    fn save(&self, epochs: &Epochs) -> Result<(), ReadError> {
+        let Some(path) = &self.trust.file else { return Ok(()) };
+        let failure =
+            |error: io::Error| ReadError::HandoversNotSaved(path.clone(), error.to_string());
+        self.save_in(epochs, path).map_err(failure)
+    }
+
     /// Another process may have saved a longer chain, or a rival one. Neither is replaced.
-    fn save(&self, epochs: &Epochs, path: &Path) -> io::Result<()> {
+    fn save_in(&self, epochs: &Epochs, path: &Path) -> io::Result<()> {
         let (ours, saved) = (SavedHandovers::of(epochs), SavedHandovers::read_to_replace(path)?);
         if saved.parts_from(&ours).is_some() {
             let mut rival = Epochs::new(epochs.first().clone());

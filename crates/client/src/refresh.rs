@@ -94,10 +94,9 @@ impl Directory {
     /// answered. The other calls go on in the background, and may still bring news. It waits even
     /// when one has shown a later epoch, since another may show a rival of it.
     async fn ask(&self, roster: &Roster) -> bool {
-        let known = self.network.epochs();
         let call = |connection: &Arc<Connection>, is_seed: bool| {
-            let (connection, known) = (connection.clone(), known.clone());
-            let task = tokio::spawn(async move { connection.refresh(known).await.is_ok() });
+            let connection = connection.clone();
+            let task = tokio::spawn(async move { connection.refresh().await.is_ok() });
             async move { (is_seed, task.await.unwrap_or(false)) }
         };
         let members = roster.validators.iter().map(|it| call(&it.connection, false));

@@ -111,10 +111,7 @@ impl Directory {
     /// One liar's answer may have ended the outgoing epoch, and a forged committee would hide the
     /// true one for good. So its members and the seeds are asked once more, in the background (K6).
     fn compare_with(&self, outgoing: &Epochs, former: &[Arc<Validator>]) {
-        let ask = |connection: Arc<Connection>| {
-            let known = outgoing.clone();
-            async move { drop(connection.refresh(known).await) }
-        };
+        let ask = |connection: Arc<Connection>| async move { drop(connection.refresh().await) };
         for member in self.make_roster(outgoing, former).validators {
             self.runtime.spawn(ask(member.connection.clone()));
         }

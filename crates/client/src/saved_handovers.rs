@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
-use tidewater_protocol::{CertifiedHandover, Epoch, Epochs, Handover, HandoverError, Receipt};
+use tidewater_protocol::{
+    CertifiedHandover, Epoch, Epochs, Handover, HandoverError, NetworkId, Receipt,
+};
 
 use crate::sync_name;
 
@@ -18,6 +20,11 @@ pub struct SavedHandovers {
 }
 
 impl SavedHandovers {
+    /// The name of a network's file, unless the user gives another.
+    pub fn file_name(network: NetworkId) -> PathBuf {
+        format!("handovers-{network}.json").into()
+    }
+
     /// The whole chain.
     pub fn of(epochs: &Epochs) -> Self {
         let handovers = epochs.handovers_after(Epoch(0)).iter();
@@ -123,7 +130,9 @@ impl Forgery {
 
 fn scratch_beside(path: &Path, contents: &impl Serialize) -> io::Result<NamedTempFile> {
     let path = std::path::absolute(path)?;
-    let mut scratch = NamedTempFile::new_in(path.parent().unwrap_or(&path))?;
+    let folder = path.parent().unwrap_or(&path);
+    std::fs::create_dir_all(folder)?;
+    let mut scratch = NamedTempFile::new_in(folder)?;
     scratch.write_all(&serde_json::to_vec(contents)?)?;
     scratch.as_file().sync_all()?;
     Ok(scratch)

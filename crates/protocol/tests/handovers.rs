@@ -108,16 +108,42 @@ fn g14_a_lowered_limit_on_deadlines_is_honoured_once_more_however_the_epoch_was_
     }
 }
 
-/// Both chains are signed alike, so nothing in them shows which came first.
+/// All four founders' keys are in wrong hands. Genesis alone cannot tell their chain from the true
+/// one, which is why signers erase retired keys, and why clients keep their handovers.
 #[test]
-fn a_handover_that_retired_keys_have_forged_is_refused_by_whoever_starts_from_genesis() {
+fn retired_keys_prove_nothing_to_whoever_knows_their_handover_or_its_hash() {
     let network = TestNetwork::new(4);
-    let mut epochs = Epochs::new(network.committee.clone());
-    epochs.extend(network.hand_over(&network.committee, 10, &[4, 5, 6, 7], |_| ())).unwrap();
-    let forged = network.hand_over(&network.committee, 10, &[8, 9, 10, 11], |_| ());
-    assert!(epochs.extend(forged.clone()).is_err(), "whoever knows the true one is safe");
-    tidewater_testkit::expect_failure("epochs-9", "the forgery is believed", || {
-        let mut newcomer = Epochs::new(network.committee.clone());
-        assert!(newcomer.extend(forged).is_err(), "the forgery is believed");
-    });
+    let (founders, mut epochs) = (&network.committee, Epochs::new(network.committee.clone()));
+    let truth = network.hand_over(founders, 10, &[4, 5, 6, 7], |_| ());
+    epochs.extend(truth.clone()).unwrap();
+    let forged = network.hand_over(founders, 10, &[8, 9, 10, 11], |_| ());
+    assert!(epochs.extend(forged.clone()).is_err());
+    let mut deceived = Epochs::new(founders.clone());
+    deceived.extend(forged).unwrap();
+    assert!(!deceived.includes(epochs.hash_of(Epoch(1)).unwrap()));
+
+    let id = network.transfer(0, 1, 1).id();
+    let entry = LogEntry { id, position: Position(10), outcome: Outcome::Applied };
+    let block = BlockResults { root: entry.leaf(), ..truth.statement.last };
+    let (root, path, height) = (block.leaf(), MerklePath::default(), block.height);
+    let seal = Seal {
+        cut: CutNumber(0),
+        height,
+        checkpoint: root,
+        history_root: root,
+        results_root: root,
+    };
+    let proofs = [
+        network.signed_in(founders, block.vote(Basis::Committed, Epoch(0)), 0..4).into(),
+        ProvenResults::under_seal(
+            block,
+            path.clone(),
+            &network.signed_in(founders, seal.vote(Epoch(0)), 0..4),
+        ),
+    ];
+    for results in proofs {
+        let receipt = Receipt { inclusion: Inclusion { entry, path: path.clone() }, results };
+        assert!(receipt.clone().verify(id, founders).is_ok());
+        assert_eq!(epochs.verify_saved(id, receipt), Err(ReceiptError::NeedsRenewal(Epoch(0))));
+    }
 }

@@ -222,7 +222,7 @@ fn config(
 }
 
 pub(crate) fn client(layout: &Layout, config: ClientConfig) -> Result<Client> {
-    Ok(Client::new(tidewater_client::Network::new(&genesis(layout)?)?, config)?)
+    Ok(Client::new(tidewater_client::Network::of(genesis(layout)?.committee()?), config)?)
 }
 
 /// How the client beside `home` reaches the committee: over the run's network, nearest first.

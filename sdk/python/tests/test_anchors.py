@@ -2,11 +2,20 @@
 
 import copy
 import json
+from pathlib import Path
 
 import pytest
 from conftest import ROOT
 
-from tidewater import Epochs, Genesis, InvalidProof, NeedsRenewal, Receipt
+from tidewater import (
+    Client,
+    Epochs,
+    Genesis,
+    HandoversNotSaved,
+    InvalidProof,
+    NeedsRenewal,
+    Receipt,
+)
 
 ALL = json.loads((ROOT / "docs/vectors.json").read_bytes())
 VECTORS, GENESIS = ALL["anchors"], Genesis(ALL["genesis"])
@@ -52,3 +61,19 @@ def test_an_anchor_is_kept_without_a_liars_padding() -> None:
     padded["results"]["anchor"]["padding"] = padded["results"]["anchor"]["path"]["padding"] = "x"
     kept = Receipt.answered(padded, ID, knowing(1)).proof
     assert kept["results"] == RECEIPTS["under a seal"]["results"]
+
+
+def test_handovers_are_kept_by_default_and_nothing_is_believed_until_then(tmp_path: Path) -> None:
+    source, file = tmp_path / "genesis.json", tmp_path / f"handovers-{ALL['network']}.json"
+    source.write_text(json.dumps(ALL["genesis"]))
+    epochs = Client(Genesis.load(source)).epochs
+    file.mkdir()
+    epochs.adopt(knowing(2).chain)
+    for name in ["signed", "under a handover"]:
+        with pytest.raises(HandoversNotSaved):
+            Receipt.answered(RECEIPTS[name], ID, epochs)
+    file.rmdir()
+    assert Receipt.answered(RECEIPTS["under a handover"], ID, epochs).applied
+    assert Client(Genesis.load(source)).epochs.newest.epoch == 2
+    saved = RECEIPTS["signed"] | {"handovers": HANDOVERS[:1]}
+    assert Receipt.verify(saved, ID, Genesis.load(source)).applied

@@ -166,6 +166,15 @@ def test_a_handover_that_is_learned_between_refreshes_is_compared_too() -> None:
                 time.sleep(0.1)
 
 
+def test_a_client_that_took_a_forged_chain_stops_when_it_hears_the_true_one_later() -> None:
+    epochs = Epochs(GENESIS)
+    epochs.adopt(epochs.chain.extended(CHAIN["rival_handovers"]))
+    with liar(lambda _: {"epoch": 1, "handovers": HANDOVERS[:1]}) as (honest, _):
+        client = Client(epochs, [Endpoint(GENESIS.members[1], honest)], only_listed=True)
+        with pytest.raises(Forgery):
+            client.lookup(ID)
+
+
 def test_the_comparison_does_not_wait_for_the_clients_next_call() -> None:
     forged = {"handovers": CHAIN["rival_handovers"]}
     said = {"epoch": 1, "handovers": HANDOVERS[:1]}

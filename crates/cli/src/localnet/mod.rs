@@ -73,7 +73,7 @@ impl Localnet {
         processes: &mut Processes,
         output: Output,
     ) -> anyhow::Result<()> {
-        let network = tidewater_client::Network::new(genesis)?;
+        let network = tidewater_client::Network::of(genesis.committee()?);
         let client = Client::new(network, ClientConfig::of(genesis))?;
         let verdict = tokio::select! {
             biased;

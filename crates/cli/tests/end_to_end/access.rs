@@ -58,7 +58,7 @@ impl Guarded {
         let genesis = self.folder.genesis();
         let mut config = ClientConfig::of(&genesis);
         config.endpoints[0].token = token.map(Into::into);
-        Client::new(Network::new(&genesis).unwrap(), config).unwrap()
+        Client::new(Network::of(genesis.committee().unwrap()), config).unwrap()
     }
 
     async fn transfers(&self, client: &Client, count: usize) -> Vec<Transfer> {

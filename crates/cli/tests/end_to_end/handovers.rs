@@ -254,8 +254,10 @@ fn a_retired_key_and_one_liar_cannot_forge_a_receipt() {
 
     let is_deceived = |saved_in: &str| {
         let liars = genesis.validators[..2].iter().map(|it| Endpoint::new(it.governance_key, &url));
-        let client =
-            Client::new(Network::new(&genesis).unwrap(), ClientConfig::new(liars.collect()));
+        let client = Client::new(
+            Network::of(genesis.committee().unwrap()),
+            ClientConfig::new(liars.collect()),
+        );
         let by_sdk = runtime.block_on(client.unwrap().lookup(unsent.id()));
         let options = format!("--validator 1 --url {url} --handovers {saved_in}");
         let by_command = folder.run(&format!("receipt get {} {options}", unsent.id()));

@@ -144,7 +144,7 @@ impl Folder {
 
     pub fn client(&self) -> Client {
         let genesis = self.genesis();
-        Client::new(Network::new(&genesis).unwrap(), ClientConfig::of(&genesis)).unwrap()
+        Client::new(Network::of(genesis.committee().unwrap()), ClientConfig::of(&genesis)).unwrap()
     }
 
     /// Waits for a confirmed balance, which may trail a receipt by a moment.

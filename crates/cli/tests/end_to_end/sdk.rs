@@ -18,7 +18,8 @@ pub fn preferring_first(folder: &Folder, url: &str, max_in_flight: usize) -> Cli
     let genesis = folder.genesis();
     let first = genesis.validators[FIRST.as_usize()].governance_key;
     let config = ClientConfig::new(vec![Endpoint::new(first, url)]);
-    Client::new(Network::new(&genesis).unwrap(), ClientConfig { max_in_flight, ..config }).unwrap()
+    Client::new(Network::of(genesis.committee().unwrap()), ClientConfig { max_in_flight, ..config })
+        .unwrap()
 }
 
 #[tokio::test]

@@ -88,7 +88,7 @@ impl Client {
             directory.stay_current().await;
             let roster = directory.roster();
             let result = read(roster.clone()).await;
-            directory.network.check_no_forgery()?;
+            directory.network.check_sound()?;
             if !directory.has_ended(&roster) {
                 return result;
             }

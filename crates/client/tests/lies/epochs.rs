@@ -377,7 +377,7 @@ async fn with_every_founder_gone_a_seed_or_the_saved_chain_leads_to_the_present(
     let mut story = Story::new().then(&[4, 1, 2, 3]).then(&[4, 5, 2, 3]).then(&[4, 5, 6, 3]);
     // The present committee's answers cannot depend on the address at which they are served.
     let present = Story::new().then(&[4, 1, 2, 3]).then(&[4, 5, 2, 3]).then(&[4, 5, 6, 3]);
-    let url = present.then(&[4, 5, 6, 7]).honest().serve().await;
+    let url = telling(&present.then(&[4, 5, 6, 7]).truth()).serve().await;
     let publish = |handover: &mut Handover| {
         handover.configuration.validators[0].client_url = "not a URL".into();
         handover.configuration.validators[3].client_url = url;
@@ -615,9 +615,22 @@ async fn a_client_that_took_a_forged_chain_stops_when_it_hears_the_true_one_late
     let config = config_of(&story.keys, [(); 3].map(|()| story.honest())).await;
     let client = Client::new(network.clone(), config).unwrap();
     let _ = client.refresh().await;
-    tidewater_testkit::expect_failure("epochs-9", "it goes on", || {
-        assert!(network.forgery().is_some(), "it goes on with the forged chain");
-    });
+    assert!(network.forgery().is_some(), "it goes on with the forged chain");
+}
+
+#[tokio::test]
+async fn k5_nothing_is_believed_until_a_handover_is_saved() {
+    let (story, folder) = (Story::new().then(&[4, 1, 2, 3]), tempfile::tempdir().unwrap());
+    let file = folder.path().join("handovers.json");
+    let trust = Trust { file: Some(file.clone()), handover: None };
+    let scripts = [story.forger(), story.forger(), story.honest(), story.honest()];
+    let config = config_of(&story.keys, scripts).await;
+    let client = Client::new(story.network(trust.clone()), config).unwrap();
+    std::fs::create_dir(&file).unwrap();
+    assert!(matches!(story.outcome(&client).await, Err(ReadError::HandoversNotSaved(..))));
+    std::fs::remove_dir(&file).unwrap();
+    assert_eq!(story.outcome(&client).await.unwrap(), REJECTED);
+    assert_eq!(story.network(trust).committee().epoch(), Epoch(1));
 }
 
 /// The limit fell from 24 s to 10 s long ago, and the validators keep to it.

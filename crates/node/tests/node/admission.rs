@@ -163,7 +163,7 @@ fn a_client_with_more_than_one_author_can_take_is_sent_on_to_the_others() {
     let submissions: Vec<_> = (0..16).map(submission).collect();
 
     testnet.runtime.block_on(async {
-        let network = Network::new(&testnet.genesis).unwrap();
+        let network = Network::of(testnet.genesis.committee().unwrap());
         let client = Client::new(network, ClientConfig::of(&testnet.genesis)).unwrap();
         let (submitter, mut completions) = client.pipeline();
         submitter.submit(submissions).await;

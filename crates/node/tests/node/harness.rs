@@ -165,7 +165,7 @@ impl Testnet {
     /// Uses a new client, with connections of its own.
     pub fn with_client<T>(&self, act: impl AsyncFnOnce(&Client) -> T) -> T {
         self.runtime.block_on(async {
-            let network = tidewater_client::Network::new(&self.genesis).unwrap();
+            let network = tidewater_client::Network::of(self.genesis.committee().unwrap());
             act(&Client::new(network, ClientConfig::of(&self.genesis)).unwrap()).await
         })
     }

@@ -54,7 +54,7 @@ struct Start {
 
 impl Clients {
     pub fn connect(layout: &Layout, genesis: &Genesis, homes: &[u16]) -> Result<Self> {
-        let shared = Network::new(genesis)?;
+        let shared = Network::of(genesis.committee()?);
         let client =
             |&home| Ok((home, Client::new(shared.clone(), network::beside(layout, home))?));
         homes.iter().map(client).collect::<Result<_>>().map(Self)

@@ -64,7 +64,7 @@ class Roster:
                 if outgoing:
                     # One liar's answer may have ended the epoch, and a forged committee would hide
                     # the true one for good. So the outgoing one is asked once more (K6).
-                    self._start_comparing(outgoing, self._seat(outgoing.newest) + self._seeds)
+                    self._start_comparing(self._seat(outgoing.newest) + self._seeds)
                 self._line, self._seated = self._seat(chain.newest), chain
             return list(self._line)
 
@@ -125,6 +125,7 @@ class Roster:
                 result = read(committee)
             except Unavailable:
                 self.epochs.check_no_forgery()
+                self.epochs.check_saved()
                 if self.epochs.newest is committee:
                     raise
             else:
@@ -196,7 +197,7 @@ class Roster:
     def _ask_everybody(self, committee: Committee) -> bool:
         """Waits for every seed and a quorum of the members, and says if that quorum answered."""
         line, due = self.line(), time.monotonic() + _REFRESH_TIMEOUT_S
-        calls = self._start_comparing(self.epochs.chain, self._seeds + line)
+        calls = self._start_comparing(self._seeds + line)
         seeds, asking = set(calls[: len(self._seeds)]), set(calls)
         wanted = min(committee.quorum, len(line))
         # Even when one has shown a later epoch, since another may show a rival of it.
@@ -207,13 +208,13 @@ class Roster:
             wanted -= sum(not it.exception() for it in done - seeds)
         return wanted <= 0
 
-    def _start_comparing(self, known: Chain, connections: list[Connection]) -> list[Future[None]]:
+    def _start_comparing(self, connections: list[Connection]) -> list[Future[None]]:
         threads = ThreadPoolExecutor(len(connections))
-        calls = [threads.submit(self._compare, known, it) for it in connections]
+        calls = [threads.submit(self._compare, it) for it in connections]
         threads.shutdown(wait=False)
         return calls
 
-    def _compare(self, known: Chain, connection: Connection) -> None:
+    def _compare(self, connection: Connection) -> None:
         """Learns this validator's epoch, and whether its chain is a rival of another's (K6)."""
         status = connection.call("status")
         try:
@@ -221,12 +222,19 @@ class Roster:
         finally:
             # Also if its handovers do not follow ours, since ours may be the forged ones.
             with suppress(TidewaterError), untrusted("handover"):
-                hashes = self.epochs.chain.hashes
-                if (epoch := min(status["epoch"], len(hashes))) > known.newest.epoch:
-                    # If the last has the same hash, all are the same.
-                    agrees = status.get("handover") == hashes[epoch - 1].hex()
-                    while not agrees and known.newest.epoch < epoch:
-                        known = self._fetch_page(connection, known)
+                self._seek_rival(connection, status)
+
+    def _seek_rival(self, connection: Connection, status: Json) -> None:
+        ours, after, due = self.epochs.chain, 0, time.monotonic() + _FETCH_TIMEOUT_S
+        epoch = min(status["epoch"], len(ours.hashes))
+        # If the last has the same hash, all are the same.
+        while after < epoch and status.get("handover") != ours.hashes[epoch - 1].hex():
+            page = connection.call_patiently(f"handovers?after={after}")["handovers"]
+            if rival := ours.rival_in(page):
+                self.epochs.adopt(rival)
+            if rival or not page or time.monotonic() > due:
+                return
+            after += len(page)
 
     def _fetch_page(self, connection: Connection, chain: Chain) -> Chain:
         page = connection.call_patiently(f"handovers?after={chain.newest.epoch}")

@@ -22,6 +22,7 @@ from .epochs import Epochs
 from .errors import (
     Expired,
     Forgery,
+    HandoversNotSaved,
     InvalidProof,
     NoReceipt,
     Refused,
@@ -57,7 +58,7 @@ class Client:
         authority: str | None = None,
         resolve_timeout_s: float = 30,
     ) -> None:
-        """The client follows the handovers by itself. Give it `Epochs` to keep them in a file.
+        """The client follows the handovers and keeps them beside genesis, or where `Epochs` says.
 
         `endpoints` are the preferred members. The others follow in a random order, unless
         `only_listed`: proving "expired" or a balance takes f+1. `seeds` are the URLs of any present
@@ -226,15 +227,18 @@ class Client:
                             break
                         began = time.monotonic()
                 self.epochs.check_no_forgery()
+                self.epochs.check_saved()
                 time.sleep(_POLL_S)
             # A validator that knows the client's token needs no pass, and may just have no news.
             if position == start and not any(it.endpoint.token for it in self._roster.line()):
                 self._roster.check_denials(denials)
 
     def _order(self, signers: list[Party], action: Action) -> Order:
+        now_us = self.now_us()
+        self.epochs.check_saved()
         return Order(
             network=self.genesis.network,
-            deadline_us=self.now_us() + int(self.epochs.newest.max_deadline_ahead_s / 2 * 1e6),
+            deadline_us=now_us + int(self.epochs.newest.max_deadline_ahead_s / 2 * 1e6),
             signers=tuple(signers),
             action=action,
         )
@@ -271,7 +275,7 @@ class Client:
                     return record.receipt
             except Expired as expired:
                 return expired
-            except Forgery:
+            except (Forgery, HandoversNotSaved):
                 break
             except Unavailable:
                 pass

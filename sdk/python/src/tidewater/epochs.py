@@ -14,7 +14,7 @@ from time import time
 from ._codec import Json, exactly, text, uint, unhex, untrusted
 from .committee import Committee
 from .configuration import ADDITION, encode_members, encode_results, encode_rules
-from .errors import Forgery, InvalidProof
+from .errors import Forgery, HandoversNotSaved, InvalidProof
 from .genesis import Genesis
 
 _HANDOVER = b"\x0b"
@@ -36,11 +36,26 @@ class Chain:
     def newest(self) -> Committee:
         return self.committees[-1]
 
+    def up_to(self, epoch: int) -> "Chain":
+        chain = Chain(self.committees[0])
+        chain.committees, chain.handovers = self.committees[: epoch + 1], self.handovers[:epoch]
+        chain.hashes = self.hashes[:epoch]
+        return chain
+
+    def rival_in(self, handovers: Iterable[Json]) -> "Chain | None":
+        """The verified chain up to the first of these that differs from ours for its epoch."""
+        with untrusted("handover"):
+            for certified in handovers:
+                theirs = certified["statement"]
+                if 0 <= (before := theirs["epoch"] - 1) < len(self.handovers):
+                    ours = self.handovers[before]["statement"]
+                    if handover_statement(theirs) != handover_statement(ours):
+                        return self.up_to(before).extended([certified])
+        return None
+
     def extended(self, handovers: Iterable[Json]) -> "Chain":
         """Verifies those that begin later epochs than the newest, and ignores the others."""
-        chain = Chain(self.committees[0])
-        chain.committees, chain.handovers = list(self.committees), list(self.handovers)
-        chain.hashes = list(self.hashes)
+        chain = self.up_to(self.newest.epoch)
         with untrusted("handover"):
             for certified in handovers:
                 if certified["statement"]["epoch"] > self.newest.epoch:
@@ -94,12 +109,14 @@ class Epochs:
         trusted_handover: bytes | None = None,
     ) -> None:
         """`file` keeps the handovers between runs, and may be shared with the other SDKs.
+        By default it lies beside the file from which `genesis` was loaded.
 
         `trusted_handover` is the hash of a recent handover. Nothing is believed until a chain that
         includes it has been fetched, so the keys that retired before it can forge nothing.
         """
         self.genesis = genesis
-        self._file, self._trusted = Path(file) if file else None, trusted_handover
+        self._file = Path(file) if file else genesis.handovers_file
+        self._trusted, self._is_saved = trusted_handover, True
         self._lock = threading.Lock()
         self.fetching = threading.Lock()
         """Held while handovers are fetched, since they are large."""
@@ -141,10 +158,27 @@ class Epochs:
         if self._evidence:
             raise Forgery(self._evidence)
 
+    def check_saved(self) -> None:
+        """Tries again to save a handover that could not be saved."""
+        if not self._is_saved:
+            with self._lock:
+                self._save_or_raise(self.chain)
+
+    def _save_or_raise(self, chain: Chain) -> None:
+        try:
+            self._save(chain)
+        except (OSError, InvalidProof) as error:
+            self._is_saved, advice = False, "mend that, or name another file with `Epochs`"
+            message = f"cannot save the handovers in {self._file}: {error}; {advice}"
+            raise HandoversNotSaved(message) from error
+        self._is_saved = True
+
     def has_reached(self, epoch: int) -> bool:
         """Every answer passes through here, so this is where a `Forgery` stops the client."""
+        chain = self.chain
+        self.check_saved()
         self.check_no_forgery()
-        return self.is_trusted(self.chain) and self.newest.epoch >= epoch
+        return self.is_trusted(chain) and chain.newest.epoch >= epoch
 
     def judge_of(self, epoch: int) -> Committee:
         """The committee that judges a new answer which names `epoch`."""
@@ -160,9 +194,9 @@ class Epochs:
             is_news = self.is_trusted(chain) and not self._stop_if_rivals(self.chain, chain)
             if is_news and len(chain.hashes) > len(self.chain.hashes):
                 try:
-                    self._save(chain)
-                except (OSError, InvalidProof) as error:
-                    _LOG.warning("cannot save the handovers: %s", error)
+                    self._save_or_raise(chain)
+                except HandoversNotSaved as error:
+                    _LOG.error("%s", error)
                 # Only now: another thread's call may return as soon as it sees the new chain.
                 self.chain = chain
         self.check_no_forgery()

@@ -46,6 +46,10 @@ class Forgery(TidewaterError):
         """Both chains, as JSON (docs/formats.md)."""
 
 
+class HandoversNotSaved(TidewaterError):
+    """Nothing is believed until they are, or the next run would believe retired keys again."""
+
+
 class NoReceipt(TidewaterError):
     """A transfer ended without a receipt."""
 

@@ -25,10 +25,15 @@ class Genesis:
         self.members = list(self.committee.urls)
         """The founders' governance keys, in the order of their indices."""
         self.urls = list(self.committee.urls.values())
+        self.handovers_file: Path | None = None
+        """Where clients keep the handovers by default: beside the file of genesis."""
 
     @classmethod
     def load(cls, path: str | PathLike[str]) -> Self:
-        return cls(json.loads(Path(path).read_bytes()))
+        genesis = cls(json.loads(Path(path).read_bytes()))
+        name = f"handovers-{genesis.network.hex()}.json"
+        genesis.handovers_file = Path(path).absolute().with_name(name)
+        return genesis
 
 
 def _encode(document: Json) -> bytes:

@@ -72,11 +72,12 @@ class Receipt:
         If `known` has seen its signers hand over, this raises `NeedsRenewal`. Receipts of version 1
         need none, but keys of their epoch that have leaked since count among its f.
         """
-        epochs = known if isinstance(known, Epochs) else Epochs(known)
-        epochs.check_no_forgery()
+        if isinstance(known, Epochs):
+            known.check_no_forgery()
         with untrusted("receipt"):
-            chain = epochs.chain.extended(proof.get("handovers", []))
-            if not epochs.is_trusted(chain):
+            chain = known.chain if isinstance(known, Epochs) else Chain(known.committee)
+            chain = chain.extended(proof.get("handovers", []))
+            if isinstance(known, Epochs) and not known.is_trusted(chain):
                 raise InvalidProof("the handovers do not include the trusted one")
             committee = chain.signers_of(proof["results"]["statement"], id)
             receipt = cls._check(proof, id, committee, chain)

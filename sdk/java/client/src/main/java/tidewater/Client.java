@@ -226,6 +226,7 @@ public final class Client implements AutoCloseable {
 
   private Order order(List<Party> signers, Action action) {
     Instant deadline = now().plus(maxDeadlineAhead().dividedBy(2));
+    roster.epochs.checkSaved();
     Bytes network = genesis().network();
     return new Order(network, Reference.random(), deadline, Bytes.EMPTY, signers, action);
   }

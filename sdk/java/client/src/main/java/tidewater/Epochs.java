@@ -7,6 +7,7 @@ import static tidewater.InvalidProofException.unless;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +42,7 @@ public final class Epochs {
   private final Path file;
   private final Bytes trusted;
   private volatile Chain chain;
+  private volatile boolean isSaved = true;
   /** Null unless two valid handovers for one epoch have been met. */
   private volatile JsonNode evidence;
   /** The handovers up to the newest committee that any client has seated, or null. */
@@ -51,9 +53,19 @@ public final class Epochs {
   /** The handovers up to a committee, and when the first client replaced it. */
   private record Replaced(Chain chain, Instant at) {}
 
-  /** Starts from genesis, and keeps the handovers in memory only. */
+  /** Keeps the handovers beside the file from which {@code genesis} was loaded. */
   public Epochs(Genesis genesis) {
-    this(genesis, null, null);
+    this(genesis, genesis.handoversFile(), null);
+    try {
+      load();
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+
+  /** Starts from genesis, and keeps the handovers in memory only. */
+  static Epochs unsaved(Genesis genesis) {
+    return new Epochs(genesis, null, null);
   }
 
   private Epochs(Genesis genesis, Path file, Bytes trusted) {
@@ -70,11 +82,15 @@ public final class Epochs {
    */
   public static Epochs open(Genesis genesis, Path file, Bytes trustedHandover) throws IOException {
     var epochs = new Epochs(genesis, file, trustedHandover);
-    if (file != null && Files.exists(epochs.evidenceFile())) {
-      throw new ForgeryException(Json.parse(Files.readAllBytes(epochs.evidenceFile())));
-    }
-    epochs.chain = epochs.chain.extended(epochs.saved());
+    epochs.load();
     return epochs;
+  }
+
+  private void load() throws IOException {
+    if (file != null && Files.exists(evidenceFile())) {
+      throw new ForgeryException(Json.parse(Files.readAllBytes(evidenceFile())));
+    }
+    chain = chain.extended(saved());
   }
 
   public Genesis genesis() {
@@ -125,10 +141,31 @@ public final class Epochs {
     }
   }
 
+  /** Tries again to save a handover that could not be saved. */
+  void checkSaved() {
+    if (!isSaved) {
+      synchronized (this) {
+        saveOrThrow(chain);
+      }
+    }
+  }
+
+  private void saveOrThrow(Chain longer) {
+    try {
+      save(longer);
+      isSaved = true;
+    } catch (IOException | InvalidProofException error) {
+      isSaved = false;
+      throw new HandoversNotSavedException(file, error);
+    }
+  }
+
   /** Every answer passes through here, so this is where a forgery stops the client. */
   boolean hasReached(int epoch) {
+    Chain known = chain;
+    checkSaved();
     checkNoForgery();
-    return isTrusted(chain) && newest().epoch() >= epoch;
+    return isTrusted(known) && known.newest().epoch() >= epoch;
   }
 
   /** The committee that judges a new answer which names {@code epoch}. */
@@ -145,9 +182,9 @@ public final class Epochs {
         && !stopIfRivals(chain, longer)
         && longer.hashes().size() > chain.hashes().size()) {
       try {
-        save(longer);
-      } catch (IOException | InvalidProofException error) {
-        LOG.log(Level.WARNING, "cannot save the handovers in " + file, error);
+        saveOrThrow(longer);
+      } catch (HandoversNotSavedException error) {
+        LOG.log(Level.ERROR, error.getMessage());
       }
       // Only now: another thread's call may return as soon as it sees the new chain.
       chain = longer;

@@ -12,8 +12,14 @@ import java.util.stream.StreamSupport;
 public final class Genesis {
   private final Bytes hash;
   private final Committee committee;
+  private final Path source;
 
   Genesis(JsonNode document) {
+    this(document, null);
+  }
+
+  private Genesis(JsonNode document, Path source) {
+    this.source = source;
     var out = new Encoder().text("tidewater genesis").text(Json.text(document.path("name")));
     out.bytes(Configuration.encodeRules(document));
     out.bytes(Json.bytes(document.path("opening_balances"), 32));
@@ -24,7 +30,7 @@ public final class Genesis {
   }
 
   public static Genesis load(Path path) throws IOException {
-    return new Genesis(Json.parse(Files.readAllBytes(path)));
+    return new Genesis(Json.parse(Files.readAllBytes(path)), path.toAbsolutePath());
   }
 
   /** What members compare. Check it against a source that you trust. */
@@ -40,6 +46,11 @@ public final class Genesis {
   public List<Endpoint> endpoints() {
     var founders = committee.members().stream();
     return founders.map(it -> new Endpoint(it, URI.create(committee.urlOf(it)))).toList();
+  }
+
+  /** Where clients keep the handovers by default. Null unless this was loaded from a file. */
+  Path handoversFile() {
+    return source == null ? null : source.resolveSibling("handovers-" + network() + ".json");
   }
 
   Committee committee() {

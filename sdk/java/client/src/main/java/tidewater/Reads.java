@@ -98,7 +98,7 @@ final class Reads {
         }
       } catch (UnavailableException tooFewAnswers) {
         // They may be back in a moment.
-      } catch (ForgeryException nothingIsBelieved) {
+      } catch (ForgeryException | HandoversNotSavedException nothingIsBelieved) {
         break;
       }
       Thread.sleep(POLL_MS);

@@ -60,7 +60,7 @@ public final class Receipt {
    * Receipts of version 1 need no renewal, but leaked keys of their epoch count among its f.
    */
   public static Receipt verify(String json, TransferId id, Genesis genesis) {
-    return verify(json, id, new Epochs(genesis));
+    return verify(json, id, Epochs.unsaved(genesis));
   }
 
   /** The same, but the handovers that are known come before the receipt's own. */

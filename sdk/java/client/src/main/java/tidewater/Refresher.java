@@ -74,11 +74,11 @@ final class Refresher {
    * One liar's answer may have ended an epoch, and a forged committee would hide the true one for
    * good. So the outgoing members and the seeds are asked once more, in the background (K6).
    */
-  void compareWithOutgoing(List<Connection> line, Chain known) {
+  void compareWithOutgoing(List<Connection> line) {
     BlockingQueue<Ending> unread = new LinkedBlockingQueue<>();
     try {
-      seeds.forEach(seed -> ask(seed, known, unread, Ending.SEED, Ending.SEED));
-      line.forEach(member -> ask(member, known, unread, Ending.ANSWERED, Ending.FAILED));
+      seeds.forEach(seed -> ask(seed, unread, Ending.SEED, Ending.SEED));
+      line.forEach(member -> ask(member, unread, Ending.ANSWERED, Ending.FAILED));
     } catch (RejectedExecutionException closed) {
       // A call was still on its way when the client was closed.
     }
@@ -92,9 +92,8 @@ final class Refresher {
   private boolean askEverybody(Committee committee) throws InterruptedException {
     List<Connection> line = roster.line();
     BlockingQueue<Ending> endings = new LinkedBlockingQueue<>();
-    Chain known = roster.epochs.chain();
-    seeds.forEach(seed -> ask(seed, known, endings, Ending.SEED, Ending.SEED));
-    line.forEach(member -> ask(member, known, endings, Ending.ANSWERED, Ending.FAILED));
+    seeds.forEach(seed -> ask(seed, endings, Ending.SEED, Ending.SEED));
+    line.forEach(member -> ask(member, endings, Ending.ANSWERED, Ending.FAILED));
     int membersWanted = Math.min(committee.quorum(), line.size());
     int seedsWanted = seeds.size();
     long due = System.nanoTime() + TIMEOUT.toNanos();
@@ -112,11 +111,11 @@ final class Refresher {
   }
 
   private void ask(
-      Connection connection, Chain known, BlockingQueue<Ending> endings, Ending good, Ending bad) {
+      Connection connection, BlockingQueue<Ending> endings, Ending good, Ending bad) {
     roster.threads.execute(
         () -> {
           try {
-            roster.compare(connection, known);
+            roster.compare(connection);
             endings.add(good);
           } catch (TidewaterException | InterruptedException noAnswer) {
             endings.add(bad);

@@ -57,7 +57,7 @@ final class Roster {
       Chain chain = epochs.chain();
       Chain outgoing = epochs.seat(chain, seated, clock.own.instant());
       if (outgoing != null) {
-        refresher.compareWithOutgoing(lineOf(outgoing), outgoing);
+        refresher.compareWithOutgoing(lineOf(outgoing));
       }
       line = lineOf(chain);
       seated = chain.newest();
@@ -96,6 +96,7 @@ final class Roster {
         }
       } catch (UnavailableException error) {
         epochs.checkNoForgery();
+        epochs.checkSaved();
         if (committee == epochs.newest()) {
           throw error;
         }
@@ -124,29 +125,35 @@ final class Roster {
   }
 
   /** Learns this validator's epoch, and whether its chain is a rival of another's (K6). */
-  void compare(Connection connection, Chain known) throws InterruptedException {
+  void compare(Connection connection) throws InterruptedException {
     JsonNode status = connection.get("status");
     try {
       accept(connection, status);
     } catch (TidewaterException failure) {
       // Its handovers may not follow ours because ours are the forged ones.
-      compare(connection, known, status);
+      seekRival(connection, status);
       throw failure;
     }
-    compare(connection, known, status);
+    seekRival(connection, status);
   }
 
-  private void compare(Connection connection, Chain known, JsonNode status)
-      throws InterruptedException {
-    int epoch = Math.min(Json.epoch(status), epochs.newest().epoch());
-    if (epoch <= known.newest().epoch()) {
-      return;
-    }
+  private void seekRival(Connection connection, JsonNode status) throws InterruptedException {
+    Chain ours = epochs.chain();
+    int epoch = Math.min(Json.epoch(status), ours.newest().epoch());
     // If the last has the same hash, all are the same.
-    Bytes ours = epochs.chain().hashes().get(epoch - 1);
-    boolean agrees = ours.toString().equals(status.path("handover").asText());
-    while (!agrees && known.newest().epoch() < epoch) {
-      known = fetchPage(connection, known);
+    String theirs = status.path("handover").asText();
+    boolean agrees = epoch == 0 || ours.hashes().get(epoch - 1).toString().equals(theirs);
+    long due = System.nanoTime() + FETCH_TIMEOUT.toNanos();
+    for (int after = 0; !agrees && after < epoch && System.nanoTime() - due < 0; ) {
+      JsonNode answer = connection.getPatiently("handovers?after=" + after);
+      JsonNode page = Json.list(answer.path("handovers"));
+      InvalidProofException.unless(!page.isEmpty(), "no handover leads to the validator's epoch");
+      Chain rival = ours.rivalIn(page);
+      if (rival != null) {
+        epochs.adopt(rival);
+        return;
+      }
+      after += page.size();
     }
   }
 

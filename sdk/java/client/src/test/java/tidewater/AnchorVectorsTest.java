@@ -6,7 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Version 2: receipts under seals and handovers, and the added parameters. */
 class AnchorVectorsTest {
@@ -34,6 +37,20 @@ class AnchorVectorsTest {
     ObjectNode other = all.get("genesis").deepCopy();
     other.setAll((ObjectNode) vectors.get("other_genesis"));
     assertEquals(Json.bytes(vectors.get("other_genesis_hash")), new Genesis(other).hash());
+  }
+
+  @Test
+  void handoversAreKeptByDefaultAndNothingIsBelievedUntilTheyAre(@TempDir Path folder)
+      throws IOException {
+    Path source = Files.writeString(folder.resolve("genesis.json"), all.get("genesis").toString());
+    var epochs = new Epochs(Genesis.load(source));
+    Path file = Files.createDirectory(folder.resolve("handovers-" + genesis.network() + ".json"));
+    epochs.adopt(knowing(2).chain());
+    assertThrows(HandoversNotSavedException.class, () -> epochs.judgeOf(0));
+    assertThrows(HandoversNotSavedException.class, () -> epochs.judgeOf(2));
+    Files.delete(file);
+    assertEquals(2, epochs.judgeOf(2).epoch());
+    assertEquals(2, new Epochs(Genesis.load(source)).newestEpoch());
   }
 
   @Test

@@ -187,6 +187,15 @@ class HandoverVectorsTest {
 
   @Test
   void aHandoverThatIsLearnedBetweenRefreshesIsComparedToo() throws Exception {
+    assertARivalIsCompared(false);
+  }
+
+  @Test
+  void soIsOneThatAnEarlierRunHasTaken() throws Exception {
+    assertARivalIsCompared(true);
+  }
+
+  private void assertARivalIsCompared(boolean isKnownAtStart) throws Exception {
     var server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     var epochs = new Epochs(genesis);
     server.createContext(
@@ -201,10 +210,16 @@ class HandoverVectorsTest {
     URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     var honest = List.of(new Endpoint(genesis.endpoints().get(1).member(), url));
     var options = new Options(honest, true, List.of(), null, Duration.ZERO);
+    Chain rival = epochs.chain().extended(vectors.get("rival_handovers"));
+    if (isKnownAtStart) {
+      epochs.adopt(rival);
+    }
     try (var client = new Client(epochs, options)) {
-      client.currency("USD");
-      // As when a liar's receipt is the first news of the epoch.
-      epochs.adopt(epochs.chain().extended(vectors.get("rival_handovers")));
+      if (!isKnownAtStart) {
+        client.currency("USD");
+        // As when a liar's receipt is the first news of the epoch.
+        epochs.adopt(rival);
+      }
       assertStops(client);
     } finally {
       server.stop(0);
