@@ -204,3 +204,26 @@ fn e13_an_idle_year_leaves_two_snapshots_and_its_last_payment_in_a_chunk() {
     let first = FileId::chunk(&rig.cuts()[0]);
     rig.reader().history().read(first, Caching::Bypassed, Chunk::check).unwrap();
 }
+
+#[test]
+fn h8_blocks_without_signatures_have_receipts_as_far_as_the_newest_seal_reaches() {
+    let history = History::new();
+    let (peer, mut rig) = (Rig::at(&history, BLOCKS), Rig::at(&history, 0));
+    for height in (1..=BLOCKS).map(Height) {
+        assert!(rig.store_block(height));
+        rig.execute(height);
+        rig.keep();
+    }
+    let (cut, committee) = (peer.cuts()[5], &history.network.committee);
+    let seal = peer.reader().history().table().seal(cut.number).unwrap().unwrap();
+    let sealed = history.network.certify(seal.vote(committee.epoch()));
+    assert!(rig.write([tidewater_validator::Write::Seal(sealed)]));
+    for entry in peer.whole_log().iter().map(|it| it.receipt.entry()) {
+        let receipt = rig.reader().receipt(entry.position);
+        if entry.position < cut.next_position {
+            assert_eq!(receipt.unwrap().verify(entry.id, committee).unwrap().entry(), entry);
+        } else {
+            assert_eq!(receipt, Err(ReadError::Uncertified));
+        }
+    }
+}
