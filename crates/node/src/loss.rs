@@ -18,6 +18,20 @@ use crate::{NodeConfig, NodeError};
 /// folder must be in that epoch, and the mark in no later one. If the mark is lost, only that hash
 /// keeps this from reviving an epoch that has ended. Returns the epoch.
 pub fn accept_loss(config: &NodeConfig, newest: Digest) -> Result<Epoch, NodeError> {
+    accept_loss_if(config, newest, |_, _| true)
+}
+
+/// For keys that are known to have signed nothing since the handover `newest`, which began a new
+/// protocol. Unlike [`accept_loss`] it changes only a lost mark that knows nothing to the contrary.
+pub fn begin_mark(config: &NodeConfig, newest: Digest) -> Result<Epoch, NodeError> {
+    accept_loss_if(config, newest, |mark, epoch| mark.loss.is_some() && mark.epoch < epoch)
+}
+
+fn accept_loss_if(
+    config: &NodeConfig,
+    newest: Digest,
+    is_due: fn(&Mark, Epoch) -> bool,
+) -> Result<Epoch, NodeError> {
     let (identity, _) = Identity::read(config)?;
     let store = open_store(Arc::new(Folder::open(&config.data)?), &identity, config, 0)?;
     let (keys, founders) = (identity.keyring.first(), &identity.founders);
@@ -29,6 +43,9 @@ pub fn accept_loss(config: &NodeConfig, newest: Digest) -> Result<Epoch, NodeErr
     };
     let held = seat.epochs.hashes().last().unwrap_or(founders.genesis_hash());
     let mark = mark_after(Request::Status)?;
+    if !is_due(&mark, epoch) {
+        return Ok(epoch);
+    }
     if mark.epoch > epoch {
         return Err(NodeError::EndedEpoch(epoch));
     }

@@ -36,8 +36,8 @@ impl<'a> Stopped<'a> {
     }
 
     /// The object store that holds its archive.
-    pub fn objects(&self) -> Result<Option<Arc<dyn Objects>>, NodeError> {
-        Ok(None)
+    pub fn objects(&self) -> Result<Arc<dyn Objects>, NodeError> {
+        Ok(self.config.archive.objects()?)
     }
 
     /// The protocol version of the newest epoch on `disk`. This changes nothing.

@@ -23,15 +23,12 @@ const OLD: &str = "before-upgrade";
 pub(crate) struct Layout<'a>(&'a Path);
 
 impl<'a> Layout<'a> {
+    /// Refuses root in another user's folder, since the validator could not use what root made.
     pub fn of(data: &'a Path) -> Result<Self, Error> {
-        let (identity, user) = (data.join(IDENTITY), rustix::process::geteuid().as_raw());
-        let is_ours = identity.metadata().in_file(&identity)?.uid() == user;
-        if is_ours { Ok(Self(data)) } else { Err(Error::OtherUser(data.into())) }
-    }
-
-    /// For the validator itself, which is the right user whoever owns the files.
-    pub fn of_own(data: &'a Path) -> Self {
-        Self(data)
+        let identity = data.join(IDENTITY);
+        let is_anothers = identity.metadata().in_file(&identity)?.uid() != 0;
+        let is_refused = is_anothers && rustix::process::geteuid().is_root();
+        if is_refused { Err(Error::OtherUser(data.into())) } else { Ok(Self(data)) }
     }
 
     pub fn new_folder(&self) -> PathBuf {
@@ -131,7 +128,7 @@ mod tests {
 
         let read =
             |place: &str, name: &str| fs::read_to_string(data.join(place).join(name)).unwrap();
-        while Layout::of_own(data).switch_one_step().unwrap() {
+        while Layout(data).switch_one_step().unwrap() {
             assert_eq!(read("", IDENTITY), "old");
         }
         for name in names {

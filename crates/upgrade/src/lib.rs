@@ -20,7 +20,7 @@ mod old;
 mod replay;
 
 pub use error::Error;
-pub use member::{Conversion, Unfinished, convert, prepare_start};
+pub use member::{Conversion, Unfinished, convert, prepare_first_start, prepare_start};
 pub use network::end_old_protocol;
 pub use old::{OldFolder, OldLog};
 pub use replay::Gap;

@@ -64,7 +64,7 @@ impl<'a> Member<'a> {
     }
 
     pub fn old_files(&self) -> Result<(OldFolder, Option<Arc<dyn Objects>>), Error> {
-        Ok((self.folder.clone(), self.node.objects()?))
+        Ok((self.folder.clone(), Some(self.node.objects()?)))
     }
 
     pub fn replay_into<'b>(
@@ -82,7 +82,7 @@ impl<'a> Member<'a> {
         let (path, secret) = (self.config.mark_path(), self.node.keys()[0].storage_secret());
         let read = || OldMark::read(&path, &secret);
         if read()?.is_some_and(|mark| mark.is_intact_in(self.folder.network)) {
-            tidewater_node::accept_loss(converted, epochs.hashes().last().expect("it has ended"))?;
+            begin_mark(converted, epochs)?;
         }
         // It must be gone before anything is signed, unless the new mark has taken its place.
         if read()?.is_some() {
@@ -133,14 +133,33 @@ pub fn prepare_start(
     config: &mut NodeConfig,
     progress: &mut dyn FnMut(Progress),
 ) -> Result<Option<Unfinished>, Error> {
+    finish(config, false, progress)
+}
+
+/// The same for one who holds every member's folder and has stopped them all, and so needs no old
+/// mark to know that the new protocol has not begun.
+pub fn prepare_first_start(
+    config: &NodeConfig,
+    progress: &mut dyn FnMut(Progress),
+) -> Result<(), Error> {
+    finish(&mut config.clone(), true, progress).map(drop)
+}
+
+fn finish(
+    config: &mut NodeConfig,
+    is_first_start: bool,
+    progress: &mut dyn FnMut(Progress),
+) -> Result<Option<Unfinished>, Error> {
     let given = config.clone();
     let Some(member) = Member::open(&given)? else { return Ok(None) };
-    let (lock, layout) = (Folder::open(&given.data)?, Layout::of_own(&given.data));
+    let (lock, layout) = (Folder::open(&given.data)?, Layout::of(&given.data)?);
     if !layout.is_switching() {
         let conversion = member.convert(&layout, progress)?;
         let mut beside = NodeConfig { data: layout.new_folder(), ..given.clone() };
         let founders = member.node.founders().clone();
-        if has_ended(&OldLog::epochs_of([&member.folder], founders)?) {
+        if is_first_start && conversion.has_handover() {
+            begin_mark(&beside, &conversion.epochs)?;
+        } else if has_ended(&OldLog::epochs_of([&member.folder], founders)?) {
             member.carry_mark_over(&beside, &conversion.epochs)?;
         } else {
             // The old program may need its mark again.
@@ -152,4 +171,9 @@ pub fn prepare_start(
         }
     }
     layout.switch().map(|()| None)
+}
+
+fn begin_mark(converted: &NodeConfig, epochs: &Epochs) -> Result<(), Error> {
+    let handover = epochs.hashes().last().expect("the old protocol has ended");
+    Ok(tidewater_node::begin_mark(converted, handover).map(drop)?)
 }

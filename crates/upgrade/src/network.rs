@@ -1,5 +1,7 @@
 //! The upgrade of a network whose folders and keys are all in one place.
 
+use std::sync::Arc;
+
 use tidewater_node::{NodeConfig, Stopped};
 use tidewater_protocol::WalletKey;
 use tidewater_storage::Folder;
@@ -10,7 +12,7 @@ use crate::member::{Member, OLD_VERSION, has_ended};
 use crate::{Error, OldLog, Progress};
 
 /// Ends the old protocol of a stopped network, unless it has ended. Every old folder then has a
-/// finished conversion, which [`prepare_start`](crate::prepare_start) puts in its place.
+/// finished conversion, which [`prepare_first_start`](crate::prepare_first_start) puts in its place.
 pub fn end_old_protocol(
     configs: &[NodeConfig],
     governance_keys: &[WalletKey],
@@ -21,12 +23,12 @@ pub fn end_old_protocol(
         let (node, lock) = (Stopped::read(config)?, Folder::open(&config.data)?);
         validators.extend(node.keys());
         match Member::open(config)? {
-            Some(_) if Layout::of_own(&config.data).is_switching() => return Ok(()),
+            Some(member) if is_past_return(&member)? => return Ok(()),
             Some(member) => {
                 members.push(member);
                 locks.push(lock);
             }
-            None if node.version_in(std::sync::Arc::new(lock))? > OLD_VERSION => return Ok(()),
+            None if node.version_in(Arc::new(lock))? > OLD_VERSION => return Ok(()),
             None => {}
         }
     }
@@ -38,14 +40,23 @@ pub fn end_old_protocol(
     }
 
     let files = members.iter().map(Member::old_files).collect::<Result<Vec<_>, _>>()?;
-    let index = Layout::of_own(&first.config.data).index();
+    let index = Layout::of(&first.config.data)?.index();
     let mut log = OldLog::open(&files, founders.clone(), &index, progress)?;
     let keys = Keys { validators, governance: governance_keys };
     for member in &members {
-        let trial = Layout::of_own(&member.config.data).fresh_trial()?;
+        let trial = Layout::of(&member.config.data)?.fresh_trial()?;
         let mut replay = member.replay_into(&trial, &mut log, progress)?;
         replay.run()?;
         keys.end_log(&mut replay, &folders)?;
     }
-    members.iter().try_for_each(|member| Layout::of_own(&member.config.data).accept_trial())
+    members.iter().try_for_each(|member| Layout::of(&member.config.data)?.accept_trial())
+}
+
+/// Whether an earlier run has ended the log, and the old program cannot have added to it since.
+fn is_past_return(member: &Member<'_>) -> Result<bool, Error> {
+    let layout = Layout::of(&member.config.data)?;
+    if layout.is_switching() || member.config.signer.is_none() {
+        return Ok(layout.is_switching());
+    }
+    Ok(member.node.version_in(Arc::new(Folder::open(layout.new_folder())?))? > OLD_VERSION)
 }

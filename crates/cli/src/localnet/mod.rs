@@ -46,13 +46,13 @@ pub struct Localnet {
 
 impl Localnet {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
+        // It may take long, and Ctrl-C may end it at any moment.
+        upgrade::run(&self.dir, output)?;
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;
-        upgrade::refuse_too_old(&self.dir)?;
         let genesis =
             folder::open_or_create(&self.dir, self.validators, self.first_port, self.private)?;
         let _lock = folder::lock(&self.dir)?;
-        upgrade::run(&self.dir, output)?;
         let size = genesis.validators.len();
         output.say(format!("Starting {size} validators in {} ...\n", self.dir.display()))?;
         let mut processes = Processes::start(&self.dir, size)?;

@@ -1,40 +1,60 @@
 //! Brings a local network that an earlier build made to this protocol version.
 
-use std::path::Path;
+use std::io;
+use std::path::{Path, PathBuf};
 
-use anyhow::Context;
-use tidewater_node::{Network, NodeConfig};
-use tidewater_upgrade::OldFolder;
+use anyhow::{Context, ensure};
+use tidewater_node::{Network, NodeConfig, set_up_signer};
+use tidewater_protocol::{Genesis, NEWEST_VERSION, ValidatorIndex};
+use tidewater_upgrade::{OldFolder, end_old_protocol, prepare_first_start};
 
 use crate::commands::upgrade::progress;
 use crate::output::Output;
-use crate::wallet_file;
+use crate::{files, wallet_file};
 
-/// Members that were admitted later count too, if their folders are beside the founders'.
 pub fn run(folder: &Path, output: Output) -> anyhow::Result<()> {
-    let mut homes =
-        folder.read_dir()?.map(|it| Ok(it?.path())).collect::<std::io::Result<Vec<_>>>()?;
-    homes.sort();
-    let configs: Vec<_> =
-        homes.iter().flat_map(|it| NodeConfig::read(&it.join("node.toml"))).collect();
-    let mut old = Vec::new();
-    for config in &configs {
-        old.extend(OldFolder::open(&config.data)?.map(|_| config));
-    }
-    if old.is_empty() {
+    // If it is too old, its genesis is not understood either, but its data names the build to use.
+    let first = Network::config_path(folder, ValidatorIndex(0));
+    OldFolder::open(&first.with_file_name(NodeConfig::default().data))?;
+    let genesis = files::read_json::<Genesis>(&Network::genesis_path(folder), "a genesis");
+    if !genesis.is_ok_and(|genesis| genesis.version < NEWEST_VERSION) {
         return Ok(());
     }
+    let _lock = super::folder::lock(folder)?;
+    let paths = settings_of_members(folder)?;
+    let configs = paths.iter().map(|it| NodeConfig::read(it)).collect::<Result<Vec<_>, _>>()?;
+    ensure!(
+        configs.iter().any(|config| config.data.read_dir().is_ok_and(|mut it| it.next().is_some())),
+        "{} holds the genesis of an earlier build, and no ledger; delete it to start afresh",
+        folder.display()
+    );
+    let old = configs.iter().map(|it| OldFolder::open(&it.data)).collect::<Result<Vec<_>, _>>()?;
+    if old.iter().all(Option::is_none) {
+        return Ok(());
+    }
+
     output.say("Upgrading the network. Its old files are kept in data/before-upgrade.\n")?;
-    let keys = homes.iter().map(|home| home.join(Network::GOVERNANCE_KEY_FILE));
+    let keys = paths.iter().map(|path| path.with_file_name(Network::GOVERNANCE_KEY_FILE));
     let keys = keys.filter(|path| path.exists()).map(|path| Ok(wallet_file::read(&path)?.key));
-    let keys = keys.collect::<anyhow::Result<Vec<_>>>()?;
-    tidewater_upgrade::end_old_protocol(&configs, &keys, &mut progress(output))
+    let (keys, mut progress) = (keys.collect::<anyhow::Result<Vec<_>>>()?, progress(output));
+    end_old_protocol(&configs, &keys, &mut progress)
         .context("cannot upgrade the network, whose old files are unchanged")?;
+    for (path, config) in paths.iter().zip(configs) {
+        if config.signer.is_none() {
+            let home = path.parent().and_then(Path::file_name).unwrap_or_default();
+            let name = home.to_string_lossy().replace("validator-", "");
+            set_up_signer(path, &folder.join(format!("signer-{name}")), None)?;
+        }
+        prepare_first_start(&NodeConfig::read(path)?, &mut progress)?;
+    }
     Ok(())
 }
 
-/// Its genesis would not be understood either, but its data tells which build to use.
-pub fn refuse_too_old(folder: &Path) -> anyhow::Result<()> {
-    let first = Network::config_path(folder, tidewater_protocol::ValidatorIndex(0));
-    Ok(OldFolder::open(&first.with_file_name(NodeConfig::default().data)).map(drop)?)
+/// Members that were admitted later count too, if their folders are beside the founders'.
+fn settings_of_members(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    let paths = folder.read_dir()?.map(|entry| Ok(entry?.path().join("node.toml")));
+    let mut paths = paths.collect::<io::Result<Vec<_>>>()?;
+    paths.retain(|path| path.exists());
+    paths.sort();
+    Ok(paths)
 }

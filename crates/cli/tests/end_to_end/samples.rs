@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
 use serde_json::{Value, json};
-use tidewater_node::{NodeConfig, NodeError, accept_loss};
-use tidewater_protocol::Digest;
+use tidewater_node::NodeConfig;
+use tidewater_upgrade::{end_old_protocol, prepare_first_start};
 
 use crate::harness::{ALICE, BOB, Folder, Process, curl, eventually, free_ports};
 
@@ -39,11 +39,9 @@ fn start(folder: &Folder) -> (Process, String) {
         });
         node
     };
-    // To unpack the only validator is to restore a whole network from a backup (S8).
-    let Err(NodeError::OtherHandover(_, newest)) = accept_loss(&old, Digest::default()) else {
-        panic!("the folder names no handover");
-    };
-    accept_loss(&old, newest).unwrap();
+    let governance_key = folder.wallet("localnet/validator-0/governance.key");
+    end_old_protocol(std::slice::from_ref(&old), &[governance_key], &mut drop).unwrap();
+    prepare_first_start(&old, &mut drop).unwrap();
     let node = run_until(200);
     (node, format!("http://127.0.0.1:{port}"))
 }
