@@ -101,7 +101,10 @@ fn assert_carries_on(folder: &Folder) {
         let amount = amount.as_str().unwrap().parse().unwrap();
         folder.assert_balance(&format!("localnet/wallets/{name}.key"), amount);
     }
-    assert_eq!(folder.run(&format!("statement --csv {MARIA}")).output, old["statement"]);
+    assert_eq!(
+        folder.run(&format!("statement --csv {MARIA}")).output.replace('\r', ""),
+        old["statement"]
+    );
     pay("");
     for member in 0..4 {
         let log = folder.run(&format!("--json log --limit 10000 --validator {member}")).output;

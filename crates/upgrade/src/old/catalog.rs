@@ -37,18 +37,19 @@ type Checkpoint = (Height, Digest);
 pub fn segments_of(folder: &OldFolder, archive: &Archive) -> Result<Vec<Segments>, Error> {
     let local = folder.numbered("segment-")?;
     let count = local.last().map_or(0, |last| last + 1);
-    let mut versions = folder.small_file("versions")?.and_then(|it| borsh::from_slice(&it).ok());
-    let mut inherited = folder.small_file("inherited")?.and_then(|it| decode::<Checkpoint>(&it));
+    let versions = folder.small_file("versions")?.and_then(|it| borsh::from_slice(&it).ok());
+    let inherited = folder.small_file("inherited")?.and_then(|it| decode::<Checkpoint>(&it));
     // The catalog repeats both files. A folder that has all of its segments can do without it.
     let is_needed = versions.is_none() && (local.len() as u64) < count;
-    let catalog = match fetch(folder.key, archive) {
-        Err(_) if !is_needed => None,
+    let (mut listed, checkpoint) = match fetch(folder.key, archive) {
+        Err(_) if !is_needed => Catalog::default(),
         fetched => fetched?,
     };
-    if let Some((own, earlier, checkpoint)) = catalog {
-        versions = versions.or(Some(own.versions));
-        inherited = inherited.or(checkpoint.map(|checkpoint| (earlier, checkpoint)));
-    }
+    let is_ours = listed.first().is_some_and(|it| it.salt == folder.key.salt);
+    let versions = versions.or(is_ours.then(|| listed.remove(0).versions));
+    // Another folder's catalog was never compared with the log. Only its batches prove themselves.
+    let (earlier, (last_height, _)) =
+        inherited.unwrap_or((listed, checkpoint.filter(|_| is_ours).unwrap_or_default()));
 
     let own = Segments {
         key: folder.key,
@@ -58,8 +59,7 @@ pub fn segments_of(folder: &OldFolder, archive: &Archive) -> Result<Vec<Segments
         versions: versions.unwrap_or_default().segments,
         last_height: Height(u64::MAX),
     };
-    let (earlier, (last_height, _)) = inherited.unwrap_or_default();
-    let earlier = earlier.into_iter().map(|it| Segments {
+    let earlier = earlier.into_iter().filter(|it| it.salt != folder.key.salt).map(|it| Segments {
         key: FolderKey { salt: it.salt, ..folder.key },
         folder: None,
         archive: archive.clone(),
@@ -70,17 +70,14 @@ pub fn segments_of(folder: &OldFolder, archive: &Archive) -> Result<Vec<Segments
     Ok([own].into_iter().chain(earlier).collect())
 }
 
-type Catalog = (Archived, Vec<Archived>, Option<Checkpoint>);
+/// The folder that ran last, and then those that it had inherited.
+type Catalog = (Vec<Archived>, Option<Checkpoint>);
 
-/// The archive's catalog, if this folder wrote it.
-fn fetch(folder: FolderKey, archive: &Archive) -> Result<Option<Catalog>, Error> {
+fn fetch(folder: FolderKey, archive: &Archive) -> Result<Catalog, Error> {
     let key = FolderKey { salt: 0, ..folder };
     let name = format!("catalog-{}", key.id());
     let object = archive.read_all(&name)?.unwrap_or_default();
-    let catalog = key.of_file(&name).either_copy(&object).and_then(decode);
-    let is_ours =
-        |(all, _): &(Vec<Archived>, _)| all.first().is_some_and(|it| it.salt == folder.salt);
-    Ok(catalog.filter(is_ours).map(|(mut all, checkpoint)| (all.remove(0), all, checkpoint)))
+    Ok(key.of_file(&name).either_copy(&object).and_then(decode).unwrap_or_default())
 }
 
 /// Some folders and their checkpoint. The first builds of the format had no versions.
