@@ -94,12 +94,14 @@ impl<'a> Member<'a> {
     fn convert(
         &self,
         layout: &Layout<'_>,
+        archive: Option<Arc<dyn Objects>>,
         progress: &mut dyn FnMut(Progress),
     ) -> Result<Conversion, Error> {
         // Its lock tells a second process more than that of the index would.
         drop(Folder::open(layout.new_folder())?);
         let founders = self.node.founders().clone();
-        let mut log = OldLog::open(&[self.old_files()?], founders, &layout.index(), progress)?;
+        let mut log =
+            OldLog::open(&[(self.folder.clone(), archive)], founders, &layout.index(), progress)?;
         let mut replay = self.replay_into(&layout.new_folder(), &mut log, progress)?;
         replay.run()?;
         let (height, epochs) = (replay.head().height, replay.epochs());
@@ -113,8 +115,8 @@ pub fn convert(
     config: &NodeConfig,
     progress: &mut dyn FnMut(Progress),
 ) -> Result<Option<Conversion>, Error> {
-    let convert = |member: Member<'_>| member.convert(&Layout::of(&config.data)?, progress);
-    Member::open(config)?.map(convert).transpose()
+    let Some(member) = Member::open(config)? else { return Ok(None) };
+    member.convert(&Layout::of(&config.data)?, Some(member.node.objects()?), progress).map(Some)
 }
 
 /// A validator that runs on a conversion which is not finished.
@@ -154,7 +156,11 @@ fn finish(
     let Some(member) = Member::open(&given)? else { return Ok(None) };
     let (lock, layout) = (Folder::open(&given.data)?, Layout::of(&given.data)?);
     if !layout.is_switching() {
-        let conversion = member.convert(&layout, progress)?;
+        let conversion = match member.convert(&layout, Some(member.node.objects()?), progress) {
+            // An archive that is down must not keep a validator from its peers.
+            Err(Error::Archive { .. }) => member.convert(&layout, None, progress),
+            converted => converted,
+        }?;
         let mut beside = NodeConfig { data: layout.new_folder(), ..given.clone() };
         let founders = member.node.founders().clone();
         if is_first_start && conversion.has_handover() {

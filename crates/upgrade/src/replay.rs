@@ -24,8 +24,8 @@ impl fmt::Display for Gap {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             formatter,
-            "this member's history has a gap: block {} or one of its batches is missing or \
-             damaged, in the data folder and in the archive",
+            "this member's history has a gap: block {} or one of its batches cannot be read, \
+             in the data folder or in the archive",
             self.0
         )
     }

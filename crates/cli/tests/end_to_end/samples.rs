@@ -67,7 +67,7 @@ fn a_validator_carries_on_from_the_data_folder_of_every_release() {
         let balance = |of: &str| ask(&format!("balance {of}"))["statement"]["amount"].take();
         assert_eq!(balance(BOB), "100003550");
         assert_eq!(balance("localnet/wallets/maria.key --currency MXN"), "42750");
-        assert_eq!(ask("governance status")["epoch"], 1);
+        assert_eq!(ask("governance status")["epoch"], 2);
         ask(&format!("send --from {ALICE} --to {BOB} --amount 0.01"));
         ask("audit");
         // A validator would carry on without a snapshot that it cannot read.

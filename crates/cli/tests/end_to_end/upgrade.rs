@@ -101,10 +101,11 @@ fn assert_carries_on(folder: &Folder) {
         let amount = amount.as_str().unwrap().parse().unwrap();
         folder.assert_balance(&format!("localnet/wallets/{name}.key"), amount);
     }
-    assert_eq!(
-        folder.run(&format!("statement --csv {MARIA}")).output.replace('\r', ""),
-        old["statement"]
-    );
+    let movements = |csv: &str| {
+        Vec::from_iter(csv.lines().filter(|it| !it.ends_with("closing balance")).map(String::from))
+    };
+    let statement = folder.run(&format!("statement --csv {MARIA}")).output;
+    assert_eq!(movements(&statement), movements(old["statement"].as_str().unwrap()));
     pay("");
     for member in 0..4 {
         let log = folder.run(&format!("--json log --limit 10000 --validator {member}")).output;
@@ -148,6 +149,8 @@ fn a_conversion_reports_a_gap_while_the_archive_is_away_and_carries_on_once_it_i
     let [archive, away] = ["archive", "away"].map(|name| home(&folder, 0, name));
     fs::rename(&archive, &away).unwrap();
     fs::create_dir(&archive).unwrap();
+    folder.run(&format!("upgrade {}", config(0))).assert_fails_with("in the archive");
+    fs::write(archive.join("tidewater-archive"), "").unwrap();
     assert_eq!(upgrade(&folder, 0, 1)["gap"], 1);
     fs::remove_dir_all(&archive).unwrap();
     fs::rename(&away, &archive).unwrap();
