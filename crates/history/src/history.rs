@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tidewater_storage::disk::Caching;
 use tidewater_storage::{Error, Store};
 
-use crate::{Chunk, Excerpt, FileId, FileKind, Pages, Shelf, Table};
+use crate::{Chunk, Excerpt, FileId, FileKind, Pages, Peers, Shelf, Table};
 
 /// Each remembers up to 512 kB of its hashes and indexes.
 const OPEN_CHUNKS: NonZeroUsize = NonZeroUsize::new(32).unwrap();
@@ -23,6 +23,9 @@ const MAX_FAILURES: usize = 1_024;
 pub trait Remote: Send + Sync {
     /// A part of a chunk. One that is not there is [`io::ErrorKind::NotFound`].
     fn read(&self, id: FileId, range: Range<u64>, caching: Caching) -> io::Result<Vec<u8>>;
+
+    /// The chunks that it lists among the [`GROUP_CUTS`](crate::GROUP_CUTS) cuts of a group.
+    fn list(&self, group: u64) -> Result<BTreeSet<FileId>, Error>;
 
     /// Says that a reader could not use its copy of a chunk.
     fn doubt(&self, _id: FileId) {}
@@ -42,6 +45,7 @@ pub struct History {
     shelf: Shelf,
     table: Table,
     archive: Option<Arc<dyn Remote>>,
+    peers: Arc<Peers>,
     open: Mutex<LruCache<(FileId, Place), Arc<Chunk>>>,
     failures: Mutex<BTreeSet<(FileId, Place)>>,
 }
@@ -50,7 +54,7 @@ impl History {
     /// Opens the history on `shelf`. The archive is not asked for anything yet.
     pub fn open(shelf: Shelf, archive: Option<Arc<dyn Remote>>) -> Self {
         let (table, open) = (Table::open(shelf.clone()), LruCache::sparse(OPEN_CHUNKS).into());
-        Self { shelf, table, archive, open, failures: Mutex::default() }
+        Self { shelf, table, archive, peers: Arc::default(), open, failures: Mutex::default() }
     }
 
     /// The same in a store's folder. A cut may go as far into the disk's reserve as commits, because
@@ -68,6 +72,26 @@ impl History {
     /// The table of cuts.
     pub fn table(&self) -> &Table {
         &self.table
+    }
+
+    /// The archive, if there is one.
+    pub fn archive(&self) -> Option<&dyn Remote> {
+        self.archive.as_deref()
+    }
+
+    /// What is on its way from peers.
+    pub fn peers(&self) -> &Peers {
+        &self.peers
+    }
+
+    /// Runs `read` on the peers' copies of a chunk, for a client. Nothing is stored (W16).
+    pub fn borrow<T>(
+        &self,
+        id: FileId,
+        read: impl Fn(&Chunk) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let peers = self.peers.clone();
+        read(&Chunk::open(Pages::new(id, move |range| peers.read(id, range)))?)
     }
 
     /// One copy of a file. `None` if there is no such place.

@@ -214,6 +214,11 @@ fn spawn_disk_threads(
     group.spawn("prepare", |parts| threads::prepare(parts, prepared))?;
     group.spawn("executor", |parts| threads::execute(parts, ready))?;
     group.spawn_at(Priority::Payload, "cutter", |parts| threads::cut(parts, cutter))?;
+    let (repairer, readers) = (keeper.repairer(), config.scrub.readers.get().into());
+    group.spawn_at(Priority::Background, "repair", |parts| threads::repair(parts, repairer))?;
+    for scrubber in (0..readers).map(|_| keeper.scrubber(readers)) {
+        group.spawn_at(Priority::Background, "scrub", |parts| threads::scrub(parts, scrubber))?;
+    }
     let tally = keeper.tally();
     group.spawn("tally", |parts| threads::tally(parts, tally))?;
     group.spawn_at(Priority::Background, "keeper", |parts| threads::keep(parts, keeper))?;

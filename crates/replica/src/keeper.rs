@@ -1,31 +1,36 @@
-//! Work that nobody waits for: repairing history, and the store's own upkeep.
+//! Work that nobody waits for: mending and trimming the write log.
 
 use std::sync::Arc;
 
 use tidewater_storage::Error;
 use tidewater_validator::Missing;
 
-use crate::Tally;
+use crate::repair::RecentBlocks;
 use crate::shared::{Shared, unless_fatal};
+use crate::trimmer::Trimmer;
+use crate::{Repairer, Scrubber, Tally};
 
-/// Does background work in short steps.
+/// Does background work in short steps. It never waits for the archive.
 pub struct Keeper {
     shared: Arc<Shared>,
-    tally: Tally,
+    recent: RecentBlocks,
+    trimmer: Trimmer,
 }
 
 impl Keeper {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
-        Self { tally: Tally::new(shared.clone()), shared }
+        let trimmer = Trimmer::new(shared.executed_height());
+        Self { shared, recent: RecentBlocks::default(), trimmer }
     }
 
     /// Does one step. Call it about ten times a second, and again at once while it returns `true`.
     pub fn step(&mut self) -> Result<bool, Error> {
         let now = self.shared.head().timestamp;
         self.shared.loans.lock().expire(&self.shared.store, now);
-        self.shared.compare_with_own_past()?;
+        let mended = self.recent.step(&self.shared)?;
         unless_fatal(self.shared.store.maintain())?;
-        Ok(false)
+        *self.shared.mended_damage.lock() = mended;
+        Ok(unless_fatal(self.trimmer.step(&self.shared))? == Some(true))
     }
 
     /// What any worker has found damaged or missing since the last call. The validator must be
@@ -40,8 +45,13 @@ impl Keeper {
         Tally::new(self.shared.clone())
     }
 
-    /// [`Tally::take_refill`], for a caller in whose time a step takes none.
-    pub fn take_refill(&mut self) -> Option<u64> {
-        self.tally.take_refill()
+    /// The repair loop. There must be one, on a thread of its own.
+    pub fn repairer(&self) -> Repairer {
+        Repairer::new(self.shared.clone())
+    }
+
+    /// One of the scrub's `readers`.
+    pub fn scrubber(&self, readers: u32) -> Scrubber {
+        Scrubber::new(self.shared.clone(), readers)
     }
 }

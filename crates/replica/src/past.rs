@@ -19,8 +19,20 @@ use crate::shared::Shared;
 const MAX_DAMAGED_STRETCH: u64 = 1_024;
 
 impl Shared {
-    /// Reads the chunk of a cut that the table has found.
+    /// Reads the chunk of a cut that the table has found. If no copy here can be read, the peers'
+    /// are (W16).
     pub fn in_chunk<T>(
+        &self,
+        cut: Result<Option<Cut>, Error>,
+        read: impl Fn(&Chunk) -> Result<T, Error>,
+    ) -> Result<T, ReadError> {
+        let cut = self.found(cut).ok_or(ReadError::Behind)?;
+        let borrow = |own| self.history.borrow(FileId::chunk(&cut), &read).map_err(|_| own);
+        self.in_own_chunk(Ok(Some(cut)), &read).or_else(borrow)
+    }
+
+    /// The same without peers, for execution and for the peers themselves.
+    fn in_own_chunk<T>(
         &self,
         cut: Result<Option<Cut>, Error>,
         read: impl Fn(&Chunk) -> Result<T, Error>,
@@ -34,7 +46,9 @@ impl Shared {
         let uncut = self.uncut.read().at_height(height).map(|record| record.block.clone());
         match uncut.or_else(|| self.found(self.store.block(height))) {
             Some(block) => Ok(block),
-            None => self.in_chunk(self.history.table().by_height(height), |it| it.block(height)),
+            None => {
+                self.in_own_chunk(self.history.table().by_height(height), |it| it.block(height))
+            }
         }
     }
 
@@ -107,12 +121,21 @@ impl Shared {
 
     /// A batch that is in the write log, or in a chunk of the time in which it was in force.
     pub fn batch(&self, digest: BatchDigest) -> Option<Batch> {
+        self.find_batch(digest, |cut| self.in_own_chunk(Ok(Some(cut)), |it| it.batch(digest)))
+    }
+
+    /// The same, with the caller's way of looking in a cut's chunk.
+    pub fn find_batch(
+        &self,
+        digest: BatchDigest,
+        look_in: impl Fn(Cut) -> Result<Option<Batch>, ReadError>,
+    ) -> Option<Batch> {
         self.found(self.store.batch(digest)).or_else(|| {
             let table = self.history.table();
             let first = self.found(table.by_time(digest.expiry() - self.longest_lifetime()));
             let cuts = std::iter::successors(first, |cut| self.found(table.get(cut.number.next())));
             cuts.take_while(|cut| cut.first_timestamp <= digest.expiry())
-                .find_map(|cut| self.in_chunk(Ok(Some(cut)), |chunk| chunk.batch(digest)).ok()?)
+                .find_map(|cut| look_in(cut).ok()?)
         })
     }
 

@@ -13,6 +13,7 @@ use tidewater_protocol::{Commit, Committee, CutNumber, Epochs, OpeningBalances, 
 use tidewater_storage::{Error, Store, Uncommitted};
 use tidewater_validator::Restored;
 
+use crate::doubts::Doubts;
 use crate::restoring::{restore, take_votes};
 use crate::shared::{Shared, unless_fatal};
 use crate::snapshot::State;
@@ -127,6 +128,8 @@ fn share(
         ledger: ledger.into(),
         turn: Default::default(),
         fresh: Default::default(),
+        doubts: Doubts::load(store, history),
+        mended_damage: Default::default(),
         own_past: Default::default(),
         loans: Default::default(),
         trouble: Default::default(),

@@ -5,12 +5,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use tidewater_history::{Caching, Chunk, FileId, History};
+use tidewater_history::History;
 use tidewater_ledger::Ledger;
 use tidewater_protocol::{BlockResults, CertifiedResults, Epochs, Height};
 use tidewater_storage::{Error, Store};
 use tidewater_validator::Missing;
 
+use crate::doubts::Doubts;
 use crate::fresh::FreshBlocks;
 use crate::snapshot::{Installing, Loans};
 use crate::uncut::Uncut;
@@ -48,7 +49,10 @@ pub(crate) struct Shared {
     /// Emptied by the cutter.
     pub uncut: RwLock<Uncut>,
 
-    // The keeper's.
+    // The keeper's and the repairer's.
+    pub doubts: Doubts,
+    /// The store's count of damage when the write log was last seen to lack nothing, unless it does.
+    pub mended_damage: Mutex<Option<u64>>,
     /// The last block that was executed here before a join, until it is known to be the network's.
     pub own_past: Mutex<Option<BlockResults>>,
     /// The snapshots that peers are downloading. Readers add them.
@@ -105,22 +109,6 @@ impl Shared {
             Err(Error::Damaged { .. }) => Ok(None),
             read => Ok(read?.map(|certified| certified.into_inner())),
         }
-    }
-
-    /// H10: the history that a join brings must hold the last block that was executed before it.
-    /// This waits until that block's chunk has been fetched.
-    pub fn compare_with_own_past(&self) -> Result<(), Error> {
-        let Some(own) = *self.own_past.lock() else { return Ok(()) };
-        let Some(cut) = self.found(self.history.table().by_height(own.height)) else {
-            return Ok(());
-        };
-        let pages = self.history.shelf().pages(FileId::chunk(&cut), Caching::Allowed);
-        match Chunk::open(pages).and_then(|chunk| chunk.results(own.height)) {
-            Ok(theirs) if theirs != own => return Err(Error::Forked(own.height)),
-            Ok(_) => *self.own_past.lock() = None,
-            Err(_) => {}
-        }
-        Ok(())
     }
 }
 

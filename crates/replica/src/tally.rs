@@ -1,37 +1,51 @@
-//! Counting what keeps history from being whole, without waiting for the keeper (W15).
+//! Telling the validator how history stands, without waiting for any other worker (W15).
+//!
+//! A step of repair can take minutes, as when the archive hangs. Any thread may find damage
+//! meanwhile, and nobody must count on this copy from then on.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use tidewater_history::FileId;
-use tidewater_protocol::CutNumber;
+use tidewater_validator::{Input, Missing};
 
 use crate::shared::Shared;
 
-/// Says how much history is lacking. It never waits for the archive, or for another worker's step.
+/// Says how much history is lacking, and which parts peers should be asked for.
 pub struct Tally {
     shared: Arc<Shared>,
-    /// What [`Self::take_refill`] last said.
-    reported: Option<u64>,
+    /// What the validator was last told.
+    told_blocks: Option<u64>,
+    told_turn: u64,
 }
 
 impl Tally {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, reported: None }
+        Self { shared, told_blocks: None, told_turn: 0 }
     }
 
-    /// How many old blocks must still be fetched, if that has changed since the last call. Call it
-    /// about ten times a second, and tell the validator.
-    pub fn take_refill(&mut self) -> Option<u64> {
-        let blocks = lacking_blocks(&self.shared);
-        (self.reported.replace(blocks) != Some(blocks)).then_some(blocks)
+    /// What the validator must be told, in this order. Call it about ten times a second. It waits
+    /// for up to `patience`, but no longer once a part is wanted.
+    pub fn take_news(&mut self, patience: Duration) -> Vec<Input> {
+        let wanted = self.shared.history.peers().take_wanted(patience).into_iter();
+        let mut news = Vec::from_iter(wanted.map(Missing::Part).map(Input::Missing));
+        // Before the count, which then holds all that this review has found.
+        let (_, met) = self.shared.doubts.demands();
+        let blocks = self.lacking_blocks();
+        if self.told_blocks.replace(blocks) != Some(blocks) {
+            news.push(Input::Refill(blocks));
+        }
+        if std::mem::replace(&mut self.told_turn, met.turn) != met.turn {
+            news.push(Input::Reviewed(met.turn));
+        }
+        news
     }
-}
 
-pub(crate) fn lacking_blocks(Shared { history, .. }: &Shared) -> u64 {
-    let lacking = |number| match history.table().get(CutNumber(number)) {
-        Ok(Some(cut)) if history.shelf().has(FileId::chunk(&cut)) => 0,
-        Ok(Some(cut)) => cut.last_height.next().0 - cut.first_height.0,
-        _ => 1,
-    };
-    (0..history.table().count()).map(lacking).sum()
+    /// About how many blocks must be fetched or checked before history is whole.
+    pub fn lacking_blocks(&self) -> u64 {
+        let Shared { store, history, doubts, mended_damage, own_past, .. } = &*self.shared;
+        let is_log_lacking = *mended_damage.lock() != Some(store.damage_count());
+        let is_unsure = is_log_lacking || own_past.lock().is_some();
+        doubts.collect(history);
+        doubts.lacking_blocks().max(is_unsure.into())
+    }
 }

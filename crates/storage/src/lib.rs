@@ -17,7 +17,6 @@
 //!
 //! `docs/storage.md` describes the formats.
 
-mod damage;
 pub mod disk;
 mod error;
 mod fuse;
@@ -32,12 +31,11 @@ mod store;
 mod volume;
 mod voting;
 
-pub use damage::DamageNotes;
 pub use disk::{Disk, Folder};
 pub use error::Error;
 pub use identity::Identity;
 pub use log::Recovery;
 pub use options::Options;
 pub use snapshot::{SnapshotReader, SnapshotWriter};
-pub use store::{Fingerprint, IdLookup, ScrubProgress, Store, TrimPoint, Uncommitted};
+pub use store::{Store, TrimPoint, Uncommitted};
 pub use voting::{VotingEntry, VotingHistory, VotingLog};

@@ -15,9 +15,8 @@ pub struct Options {
     /// much. So a validator whose disk fills stops signing batches first, and voting last.
     pub reserve_bytes: u64,
     /// How many of the newest segments stay while there is room, although chunks hold their blocks.
-    /// A peer that has been away for a moment catches up from those, and need not join.
     pub kept_segments: usize,
-    /// History counts as whole only if all of it has been read or written within this time (W15).
+    /// The scrub reads all history at least once in this time (W15).
     pub max_scrub_age: Duration,
     /// Keys the checksums of a new data folder, so that nobody else can forge a record.
     pub secret: [u8; 32],
@@ -30,7 +29,7 @@ impl Default for Options {
             voting_file_bytes: 4 << 20,
             cache_bytes: 128 << 20,
             reserve_bytes: 256 << 20,
-            kept_segments: 16,
+            kept_segments: 4,
             max_scrub_age: Duration::from_secs(30 * 24 * 3_600),
             secret: [0; 32],
         }
@@ -45,7 +44,6 @@ impl Options {
             voting_file_bytes: 8 << 10,
             cache_bytes: 16 << 10,
             reserve_bytes: 256 << 10,
-            kept_segments: 4,
             ..Self::default()
         }
     }

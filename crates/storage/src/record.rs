@@ -24,12 +24,10 @@ pub enum Kind {
     CommitProof = 4,
     Results = 5,
     Execution = 6,
-    IdPage = 7,
+    RepairNotes = 8,
     Vote = 9,
     SnapshotChunk = 11,
     SnapshotContents = 12,
-    PositionMark = 15,
-    TimeMark = 16,
     Handover = 17,
     Seal = 18,
 }
@@ -40,8 +38,8 @@ impl Kind {
 
 /// What a record is found by.
 ///
-/// Every name in the log starts with a number that rises with time: a height, a position, a time
-/// or a bucket. It is big-endian, so names sort as their numbers do.
+/// Every name in the log starts with a number that rises with time: a height or an
+/// expiry. It is big-endian, so names sort as their numbers do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Key {
     pub kind: Kind,
@@ -64,11 +62,6 @@ impl Key {
     /// A key for something that each epoch may have its own of, at one height.
     pub fn in_epoch(kind: Kind, height: Height, epoch: Epoch) -> Self {
         Self::numbered_with(kind, height.0, &epoch.0.to_be_bytes())
-    }
-
-    /// The key of a mark, which says that `number` belongs to the block at `height`.
-    pub fn mark(kind: Kind, number: u64, height: Height) -> Self {
-        Self::numbered_with(kind, number, &height.0.to_be_bytes())
     }
 
     /// The greatest key of its kind.

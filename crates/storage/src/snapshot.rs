@@ -59,6 +59,7 @@ impl SnapshotWriter {
 pub struct SnapshotReader {
     file: RecordFile,
     chunks: Vec<Extent>,
+    contents: Extent,
 }
 
 impl SnapshotReader {
@@ -66,7 +67,7 @@ impl SnapshotReader {
         let (record, extent) = file.read_last(Kind::SnapshotContents)?;
         let (chunks, _) = <(Vec<Extent>, u64)>::try_from_slice(&record.body)
             .map_err(|_| Error::damaged(file.name(), extent.offset))?;
-        Ok(Self { file, chunks })
+        Ok(Self { file, chunks, contents: extent })
     }
 
     /// How many chunks there are.
@@ -77,6 +78,15 @@ impl SnapshotReader {
     /// The size of all chunks.
     pub fn size_bytes(&self) -> u64 {
         self.chunks.last().map_or(0, |last| last.end())
+    }
+
+    /// Reads every chunk past the cache, and the list of them.
+    pub fn check(&self) -> Result<(), Error> {
+        self.chunks.iter().chain([&self.contents]).try_for_each(|extent| {
+            let bytes = self.file.read_uncached(extent.offset, extent.size_bytes.into())?;
+            let record = Record::decode(self.file.seal(), extent.offset, bytes);
+            record.map(drop).ok_or_else(|| Error::damaged(self.file.name(), extent.offset))
+        })
     }
 
     /// The chunk at `index`, checked, or `None` past the last.

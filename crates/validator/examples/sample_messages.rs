@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use tidewater_dissemination::{self as dissemination, BatchShare, Parcel};
+use tidewater_history::{Excerpt, FileId, FileKind, Part};
 use tidewater_ordering::{
     self as ordering, DoubleProposal, Fetch, Pong, Proposal, SyncInfo, Timeout, TimeoutCertificate,
 };
@@ -141,8 +142,16 @@ impl Story {
         ];
         let requests = requests.into_iter().map(HistoryMessage::Request);
         let messages = requests.chain(replies.map(HistoryMessage::Reply));
-        let turn =
-            [HistoryMessage::TurnWanted(START_UPTIME), HistoryMessage::Staying(START_UPTIME)];
+        let (number, hash) = (CutNumber(1), Digest::blake3(b"chunk"));
+        let part =
+            Part::of(FileId { kind: FileKind::Chunk, number, hash, size_bytes: 4096 }, 0, 4096);
+        let turn = [
+            HistoryMessage::PartWanted(part),
+            HistoryMessage::Part(part, Some(Excerpt(vec![7; 8]))),
+            HistoryMessage::TurnWanted { attempt: START_UPTIME, first: START_UPTIME },
+            HistoryMessage::Reviewing(START_UPTIME),
+            HistoryMessage::Staying(START_UPTIME),
+        ];
         messages.chain([HistoryMessage::Whole(true)]).chain(turn).map(Message::History).collect()
     }
 

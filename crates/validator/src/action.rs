@@ -81,6 +81,8 @@ pub enum Event {
     Readiness(Readiness),
     /// All that had been acked anywhere by this time, on its own clock, is executed here (C9).
     Current(Uptime),
+    /// A peer's turn at maintenance waits for a review of history (W15). The numbers rise.
+    ReviewWanted(u64),
     /// A peer sends too much, and its batch lane is not to be read for this long.
     Flood(ValidatorIndex, Duration),
     /// A validator was caught in a lie that anyone can check.

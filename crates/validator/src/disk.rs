@@ -6,6 +6,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use tidewater_history::{Excerpt, Part};
 use tidewater_protocol::{
     Batch, BatchDigest, BatchHeader, Block, BlockDigest, BlockResults, Certificate,
     CertifiedHandover, CertifiedResults, CertifiedSeal, Commit, CommitCertificate, Digest, Epoch,
@@ -113,6 +114,22 @@ pub enum Read {
         /// For what.
         request: HistoryRequest,
     },
+    /// A part of a chunk or a sheet, for a peer.
+    Part {
+        /// Who asked.
+        peer: ValidatorIndex,
+        /// Which.
+        part: Part,
+    },
+    /// A part that a peer has sent. It is checked, and given to whoever wanted it.
+    Delivered {
+        /// Who sent it.
+        peer: ValidatorIndex,
+        /// Which.
+        part: Part,
+        /// What came.
+        excerpt: Excerpt,
+    },
 }
 
 /// The answer to a [`Read`], without whatever was absent or damaged.
@@ -160,6 +177,24 @@ pub enum Loaded {
         peer: ValidatorIndex,
         /// What was found.
         reply: Option<HistoryReply>,
+    },
+    /// Answers [`Read::Part`].
+    Part {
+        /// Who asked.
+        peer: ValidatorIndex,
+        /// Which.
+        part: Part,
+        /// What was found.
+        excerpt: Option<Excerpt>,
+    },
+    /// Answers [`Read::Delivered`].
+    Delivered {
+        /// Who sent it.
+        peer: ValidatorIndex,
+        /// Which.
+        part: Part,
+        /// Whether it matches its hash.
+        is_sound: bool,
     },
 }
 
@@ -228,6 +263,8 @@ pub struct Executed {
 /// Something that a reader needed and did not find intact. Peers can supply it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Missing {
+    /// A part of a chunk or a sheet. This is said again for as long as it is wanted.
+    Part(Part),
     /// A committed batch.
     Batch(Certificate),
     /// The commit that holds the block at this height.

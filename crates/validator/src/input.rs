@@ -65,6 +65,9 @@ pub enum Input {
     Missing(Missing),
     /// So many old blocks must still be fetched or checked. Said at the start, and on each change.
     Refill(u64),
+    /// A review has ended that began after the [`Event::ReviewWanted`](crate::Event) with this
+    /// number. [`Self::Refill`] has said what it found.
+    Reviewed(u64),
     /// The time given by [`Machine::next_wake`](crate::Machine::next_wake) has come.
     Tick,
 }

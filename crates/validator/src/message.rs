@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_dissemination as dissemination;
+use tidewater_history::Part;
 use tidewater_ordering as ordering;
 use tidewater_protocol::{BatchHeader, Lane, codec};
 
@@ -46,17 +47,14 @@ impl Message {
             Self::Dissemination(message) => message.lane(),
             Self::Ordering(message) => message.lane(),
             Self::CatchUp(CatchUpMessage::Reply(_) | CatchUpMessage::Ancestors(_))
-            | Self::History(HistoryMessage::Reply(_)) => Lane::Repair,
+            | Self::History(HistoryMessage::Reply(_) | HistoryMessage::Part(..)) => Lane::Repair,
             Self::CatchUp(CatchUpMessage::Request(_) | CatchUpMessage::AncestorsRequest(_))
             | Self::Handover(_)
             | Self::ReadIndex(_)
             | Self::Clocks(_)
             | Self::Results(_)
             | Self::Seal(_)
-            | Self::History(HistoryMessage::Request(_) | HistoryMessage::Whole(_))
-            | Self::History(HistoryMessage::TurnWanted(_) | HistoryMessage::Staying(_)) => {
-                Lane::Control
-            }
+            | Self::History(_) => Lane::Control,
         }
     }
 
@@ -92,6 +90,7 @@ impl Message {
             }
             Self::CatchUp(CatchUpMessage::Request(_) | CatchUpMessage::AncestorsRequest(_))
             | Self::History(HistoryMessage::Request(_)) => Some(Lane::Repair.max_message_bytes()),
+            Self::History(HistoryMessage::PartWanted(_)) => Some(2 * Part::MAX_BYTES as usize),
             _ => None,
         }
     }
@@ -119,7 +118,10 @@ impl Message {
             Self::Seal(SealMessage::Sealed(_)) => "seal",
             Self::History(HistoryMessage::Request(_)) => "history-request",
             Self::History(HistoryMessage::Whole(_)) => "history-whole",
-            Self::History(HistoryMessage::TurnWanted(_)) => "turn-wanted",
+            Self::History(HistoryMessage::TurnWanted { .. }) => "turn-wanted",
+            Self::History(HistoryMessage::Reviewing(_)) => "reviewing",
+            Self::History(HistoryMessage::PartWanted(_)) => "part-wanted",
+            Self::History(HistoryMessage::Part(..)) => "part",
             Self::History(HistoryMessage::Staying(_)) => "staying",
             Self::History(HistoryMessage::Reply(_)) => "snapshot",
         }

@@ -88,11 +88,9 @@ impl ReadBack {
         for block in &world.watch.chain[self.blocks_checked..height] {
             let mut digests = block.certificates().iter().map(|it| it.statement.digest());
             // Damage to a batch that added nothing to the log is found only by the slow scrub.
-            let is_excused = world.watch.is_forgetful(self.validator);
-            let is_held = |digest| match world.is_scrubbing {
-                true => matches!(process.store.batch(digest), Ok(Some(_))),
-                false => process.store.has_batch(digest).unwrap_or(is_excused),
-            };
+            let is_kept = process.keeps(block);
+            let is_held =
+                |it| is_kept && (!world.is_scrubbing || process.reader.batch(it).is_some());
             if let Some(digest) = digests.find(|&it| !is_held(it)) {
                 return Some(format!("lacks batch {digest:?} of block {}", block.height()));
             }
@@ -105,7 +103,8 @@ impl ReadBack {
             self.lookups.push(checker::Lookup { validator: self.validator.0, id, answer });
             self.unasked.pop();
         }
-        None
+        // What it has served may have come from its peers.
+        (!process.status().history.is_whole).then(|| "is not whole".into())
     }
 
     fn read_log(

@@ -190,6 +190,10 @@ impl Remote for Archive {
         self.objects.get(&self.locate(&chunk_name(id)), range, caching)
     }
 
+    fn list(&self, group: u64) -> Result<BTreeSet<FileId>, Error> {
+        self.list_chunks(group)
+    }
+
     fn doubt(&self, id: FileId) {
         let mut doubts = self.doubts.lock();
         if doubts.len() < MAX_DOUBTS {

@@ -123,6 +123,10 @@ fn e10_a_chunk_proves_absence_only_in_the_seconds_that_it_closed() {
 struct Counting(Vec<u8>, Mutex<Vec<u64>>);
 
 impl Remote for Counting {
+    fn list(&self, _: u64) -> Result<std::collections::BTreeSet<FileId>, tidewater_history::Error> {
+        unreachable!("readers list nothing")
+    }
+
     fn read(&self, _: FileId, range: Range<u64>, _: Caching) -> io::Result<Vec<u8>> {
         self.1.lock().push(range.end - range.start);
         self.0.read(range)

@@ -122,7 +122,11 @@ async fn safe_to_stop(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
     let refusal = if whole < quorum {
         format!("not safe: {count}\n")
     } else if !take_turn(&admin.parts).await {
-        "not safe: too few members stay, as when it is another's turn\n".into()
+        let reason = match admin.parts.history().awaits_reviews {
+            true => "the other members are reading their copies, so ask again",
+            false => "too few members stay, as when it is another's turn",
+        };
+        format!("not safe: {reason}\n")
     } else if let Err(error) = record_turn(admin.parts.clone()).await {
         format!("not safe: a crash would lose the turn: {error}\n")
     } else {

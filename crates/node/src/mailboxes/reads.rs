@@ -32,7 +32,7 @@ impl Allowance {
 /// Reads that are done one at a time, and share one allowance of time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Line {
-    /// This validator's own batches and blocks.
+    /// This validator's own batches and blocks, and the parts that it has asked for.
     Own,
     /// Batches, for which a peer's execution may be waiting.
     Batches(ValidatorIndex),
@@ -43,11 +43,12 @@ pub(crate) enum Line {
 impl Line {
     fn of(read: &Read) -> Self {
         match *read {
-            Read::OwnBatch(_) | Read::OwnLog(_) => Self::Own,
+            Read::OwnBatch(_) | Read::OwnLog(_) | Read::Delivered { .. } => Self::Own,
             Read::Batches { peer, .. } => Self::Batches(peer),
             Read::Chain { peer, .. }
             | Read::Ancestors { peer, .. }
             | Read::Results { peer, .. }
+            | Read::Part { peer, .. }
             | Read::History { peer, .. } => Self::History(peer),
         }
     }

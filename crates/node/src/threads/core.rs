@@ -240,6 +240,7 @@ impl<'a> Core<'a> {
                 self.parts.current_as_of.send_replace(as_of);
                 self.parts.admission.on_current(as_of, self.seat.committee.epoch());
             }
+            Event::ReviewWanted(ticket) => self.parts.queries.reader.want_review(ticket),
             Event::Evidence(evidence) => self.parts.evidence.add(*evidence),
             Event::Flood(peer, time) => {
                 tracing::debug!(%peer, ?time, "not reading a peer that sends too many batches");

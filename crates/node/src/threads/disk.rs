@@ -4,13 +4,18 @@ use std::sync::mpsc::{Receiver, SyncSender};
 use std::time::{Duration, Instant};
 
 use tidewater_protocol::Epoch;
-use tidewater_replica::{Cutter, Keeper, LogWriter, Prepared, Tally, VoteWriter};
+use tidewater_replica::{
+    Cutter, Keeper, LogWriter, Prepared, Repairer, Scrubber, Tally, VoteWriter,
+};
 use tidewater_validator::{Execution, Input};
 
 use super::{Stop, gathering};
 use crate::parts::Parts;
 
 const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
+const FETCHING_INTERVAL: Duration = Duration::from_millis(10);
+/// How long a read waits for a part from peers: enough to ask a second if the first is silent.
+const PATIENCE_WITH_PEERS: Duration = Duration::from_secs(2);
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) fn persist_votes(parts: &Parts, mut writer: VoteWriter) -> Result<(), Stop> {
@@ -97,12 +102,31 @@ pub(crate) fn keep(parts: &Parts, mut keeper: Keeper) -> Result<(), Stop> {
     }
 }
 
-/// Tells the core whether history is whole (W15). The keeper's steps can take too long.
+/// Tells the core whether history is whole (W15), and what to fetch. Repair's steps can take too long.
 pub(crate) fn tally(parts: &Parts, mut tally: Tally) -> Result<(), Stop> {
+    parts.queries.reader.history().peers().set_patience(PATIENCE_WITH_PEERS);
     loop {
-        if let Some(blocks_left) = tally.take_refill() {
-            parts.mailboxes.tell_core(Input::Refill(blocks_left));
+        for news in tally.take_news(UPKEEP_INTERVAL) {
+            parts.metrics.repairs.inc_by(matches!(news, Input::Missing(_)).into());
+            parts.mailboxes.tell_core(news);
         }
-        parts.mailboxes.rest(UPKEEP_INTERVAL)?;
+        parts.mailboxes.rest(Duration::ZERO)?;
+    }
+}
+
+pub(crate) fn repair(parts: &Parts, mut repairer: Repairer) -> Result<(), Stop> {
+    let started = Instant::now();
+    loop {
+        let has_more = repairer.step(started.elapsed())?;
+        let interval = if repairer.is_fetching() { FETCHING_INTERVAL } else { UPKEEP_INTERVAL };
+        parts.mailboxes.rest(if has_more { Duration::ZERO } else { interval })?;
+    }
+}
+
+pub(crate) fn scrub(parts: &Parts, mut scrubber: Scrubber) -> Result<(), Stop> {
+    let started = Instant::now();
+    loop {
+        let has_more = scrubber.step(started.elapsed())?;
+        parts.mailboxes.rest(if has_more { Duration::ZERO } else { UPKEEP_INTERVAL })?;
     }
 }

@@ -25,7 +25,9 @@ mod too_old;
 mod workers;
 
 pub(crate) use self::core::{Core, Machines};
-pub(crate) use self::disk::{cut, execute, keep, persist_votes, prepare, tally, write_log};
+pub(crate) use self::disk::{
+    cut, execute, keep, persist_votes, prepare, repair, scrub, tally, write_log,
+};
 pub(crate) use self::group::{Stop, ThreadGroup};
 pub(crate) use self::lookout::look_out;
 pub(crate) use self::membership::tend_membership;

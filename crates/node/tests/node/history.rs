@@ -7,9 +7,7 @@ use std::time::Instant;
 use tidewater_client::Lookup;
 use tidewater_node::{Hooks, NodeError, WrapMachine};
 use tidewater_protocol::{Committee, Now, Recipients, Signer, Transfer, Uptime};
-use tidewater_validator::{
-    Action, HistoryMessage, HistoryRequest, Input, Machine, Message, Status, TIME_TO_STOP,
-};
+use tidewater_validator::{Action, HistoryMessage, Input, Machine, Message, Status, TIME_TO_STOP};
 
 use crate::faults::editing;
 use crate::harness::{Testnet, request, response_on, wait_until};
@@ -17,8 +15,7 @@ use crate::harness::{Testnet, request, response_on, wait_until};
 static MAY_REFILL: AtomicBool = AtomicBool::new(false);
 
 fn hold_the_refill(action: &mut Action, _: &Committee, _: &dyn Signer) {
-    if let Action::Send { to, message: Message::History(HistoryMessage::Request(request)) } = action
-        && *request != HistoryRequest::Offers
+    if let Action::Send { to, message: Message::History(HistoryMessage::PartWanted(_)) } = action
         && !MAY_REFILL.load(Relaxed)
     {
         *to = Recipients::Some(Vec::new());

@@ -10,7 +10,8 @@ use super::{ReadError, Reader};
 impl Reader {
     /// A batch, from the write log or from its chunk.
     pub fn batch(&self, digest: BatchDigest) -> Option<Batch> {
-        self.shared.batch(digest)
+        let shared = &self.shared;
+        shared.find_batch(digest, |cut| shared.in_chunk(Ok(Some(cut)), |it| it.batch(digest)))
     }
 
     /// Blocks from `first` on, out of one chunk: about `budget_bytes` of them, and at least one.

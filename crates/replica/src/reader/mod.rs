@@ -114,7 +114,12 @@ impl Reader {
 
     /// Whether it has yet to fetch blocks that a join jumped over (E14).
     pub fn is_refilling(&self) -> bool {
-        crate::tally::lacking_blocks(&self.shared) > 0
+        !self.shared.doubts.is_filled()
+    }
+
+    /// Carries out `Event::ReviewWanted`.
+    pub fn want_review(&self, ticket: u64) {
+        self.shared.doubts.demand_review_for_turn(ticket);
     }
 
     /// Genesis's committee and the synced handovers. The newest epoch is the one to run in.

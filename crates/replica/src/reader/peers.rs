@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use tidewater_history::{Excerpt, Part};
 use tidewater_protocol::{Batch, BatchDigest, Block, Commit, Height, ValidatorIndex, codec};
 use tidewater_storage::{Error, SnapshotReader, Store};
 use tidewater_validator::{
@@ -14,6 +15,9 @@ use crate::{Prepared, snapshot};
 
 /// How much of its own log a validator is given at a time.
 const OWN_LOG_BYTES: usize = 64 << 10;
+/// The most that is sent under one kept proof. A peer that needs more has to join.
+const MAX_TRIMMED_BLOCKS: u64 = 16_384;
+const MAX_TRIMMED_BYTES: usize = 4 << 20;
 
 type HasTime<'a> = &'a dyn Fn() -> bool;
 
@@ -42,6 +46,11 @@ impl Reader {
                 Loaded::Ancestors { peer, blocks: self.ancestors(heights, budget_bytes, has_time) }
             }
             Read::Results { peer, heights } => self.results(peer, heights, has_time),
+            Read::Part { peer, part } => Loaded::Part { peer, part, excerpt: self.part(part) },
+            Read::Delivered { peer, part, excerpt } => {
+                let is_sound = self.shared.history.peers().deliver(part, excerpt);
+                Loaded::Delivered { peer, part, is_sound }
+            }
             Read::History { peer, request } => {
                 Loaded::History { peer, reply: self.past(peer, request) }
             }
@@ -106,7 +115,26 @@ impl Reader {
         if let Err(Error::Damaged { .. }) = read {
             self.shared.report_damaged_commit(from);
         }
-        self.shared.found(read)
+        self.shared.found(read).or_else(|| self.trimmed_commit(from))
+    }
+
+    /// Blocks out of their chunks, up to a proof that trimming has kept.
+    fn trimmed_commit(&self, from: Height) -> Option<Commit> {
+        let store = &self.shared.store;
+        let proof = store.trimmed_proof_from(from).filter(|_| from > store.root_height())?;
+        let last = Some(proof.statement.0.height).filter(|it| *it < from + MAX_TRIMMED_BLOCKS)?;
+        let mut size_bytes = 0;
+        let blocks = (from.0..=last.0).map(|height| {
+            let block = self.shared.block(Height(height)).ok()?;
+            size_bytes += codec::encoded_size(&block);
+            (size_bytes <= MAX_TRIMMED_BYTES).then_some(block)
+        });
+        Some(Commit { blocks: blocks.collect::<Option<_>>()?, proof })
+    }
+
+    fn part(&self, part: Part) -> Option<Excerpt> {
+        let read = || self.shared.history.excerpt(part.file, part.range()).ok();
+        (u64::from(part.size_bytes) <= Part::MAX_BYTES).then(read)?
     }
 
     fn ancestors(

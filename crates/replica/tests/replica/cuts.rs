@@ -113,7 +113,10 @@ fn e13_batches_leave_room_for_the_next_cut() {
 fn trimmed(history: &History) -> Rig<'_> {
     let rig = Rig::at(history, BLOCKS);
     let older = rig.store.snapshots().unwrap()[0];
-    let point = TrimPoint::after(&history.blocks[..older.0 as usize]).unwrap();
+    let point = TrimPoint::new(
+        &rig.reader().results_at(older).unwrap(),
+        &history.blocks[..older.0 as usize],
+    );
     while rig.store.trim(&point).unwrap() {}
     assert_eq!(rig.store.block(Height(30)).unwrap(), None);
     rig.disk.sync_names().unwrap();

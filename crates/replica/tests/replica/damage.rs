@@ -24,8 +24,13 @@ fn random_damage_gives_no_wrong_answer_and_is_mended() {
             rig.answers_like(&peer)
         });
         assert!(is_mended, "seed {seed}");
-        records_mended += rig.asked.len();
-        chunks_mended += rig.chunks_supplied;
+        let parts = rig
+            .asked
+            .iter()
+            .filter(|it| matches!(it, tidewater_validator::Missing::Part(_)))
+            .count();
+        records_mended += rig.asked.len() - parts;
+        chunks_mended += parts;
     }
     assert!(records_mended > 0 && chunks_mended > 0);
 }

@@ -292,8 +292,7 @@ fn h5_a_joiner_takes_an_ended_epochs_snapshot_but_no_block_that_a_liar_has_added
     assert_eq!(rig.replica.restored.executed_height, height);
     assert_eq!(rig.replica.restored.blocks().count(), 0);
     assert_eq!(rig.store.block(height.next()).unwrap(), None);
-    while rig.supply(&peer) {}
-    assert_eq!(rig.replica.keeper.take_refill(), Some(0));
+    rig.mend(&peer);
     assert!(!rig.asked.iter().any(|it| matches!(it, Missing::Commit(_) | Missing::Signatures(_))));
 }
 
@@ -336,7 +335,7 @@ fn h10_a_snapshot_whose_history_does_not_lead_to_our_own_is_an_error() {
     let id = FileId::chunk(&peer.cuts().into_iter().find(|it| it.last_height.0 >= 33).unwrap());
     let pages = peer.reader().history().shelf().pages(id, Caching::Allowed);
     rig.reader().history().shelf().copy_from(&pages).unwrap();
-    assert!(matches!(rig.replica.keeper.step(), Err(Error::Forked(Height(33)))));
+    assert!(matches!(rig.repairer.step(rig.now), Err(Error::Forked(Height(33)))));
 }
 
 /// Counts the committees that are built, and believes no signature.

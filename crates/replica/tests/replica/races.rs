@@ -74,7 +74,6 @@ impl Race<'_> {
         let mut segments = files.iter().filter(|it| it.starts_with("segment-")).rev();
         let Some(segment) = segments.nth(self.random.random_range(0..3)) else { return };
         disk.tamper(segment, |bytes| bytes.fill(0)).unwrap();
-        store.forget_reads();
         for block in &history.blocks[..LAST as usize] {
             let height = block.height();
             _ = (store.block(height), store.results(height));

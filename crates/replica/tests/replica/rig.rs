@@ -1,14 +1,18 @@
 //! One replica, and the little that a validator would do for it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use tidewater_history::{Caching, FileId};
-use tidewater_lab_disk::MemoryDisk;
-use tidewater_protocol::{Basis, Cut, CutNumber, Epoch, Height, Position, ValidatorIndex};
-use tidewater_replica::{Entry, Error, Lookup, ReadError, Reader, Replica};
-use tidewater_storage::{Identity, Options, Store};
+use tidewater_history::{Archive, Archiver, Caching, FileId, Remote, Work};
+use tidewater_lab_disk::{MemoryDisk, MemoryObjects};
+use tidewater_protocol::{
+    Basis, Cut, CutNumber, Epoch, Height, Position, Transfer, ValidatorIndex,
+};
+use tidewater_replica::{Entry, Error, Lookup, ReadError, Reader, Repairer, Replica, Tally};
+use tidewater_storage::{Disk, Identity, Options, Store};
 use tidewater_validator::{
-    Assignment, Executed, Execution, HistoryReply, HistoryRequest, Loaded, Missing, Read, Write,
+    Assignment, Executed, Execution, HistoryReply, HistoryRequest, Input, Loaded, Missing, Read,
+    Write,
 };
 
 use crate::history::{BLOCKS, History};
@@ -20,7 +24,14 @@ pub struct Rig<'a> {
     pub replica: Replica,
     /// All that peers have been asked for.
     pub asked: Vec<Missing>,
-    pub chunks_supplied: usize,
+    pub objects: Option<Arc<MemoryObjects>>,
+    pub archiver: Option<Archiver>,
+    pub repairer: Repairer,
+    pub tally: Tally,
+    /// A second passes with each [`Self::supply`].
+    pub now: Duration,
+    /// The last review for a turn that has ended.
+    pub reviewed: u64,
 }
 
 pub fn open_replica(History { network, .. }: &History, store: &Store) -> Result<Replica, Error> {
@@ -34,11 +45,39 @@ impl<'a> Rig<'a> {
     }
 
     pub fn open_with(history: &'a History, disk: MemoryDisk, options: Options) -> Self {
-        let network = &history.network;
-        let identity = Identity { network: network.committee.network(), owner: 0 };
+        Self::open_archiving(history, disk, options, None)
+    }
+
+    /// With an archive, only the newest chunk stays on the shelf.
+    pub fn open_archiving(
+        history: &'a History,
+        disk: MemoryDisk,
+        options: Options,
+        objects: Option<Arc<MemoryObjects>>,
+    ) -> Self {
+        let (committee, opening) = (&history.network.committee, &history.network.opening_balances);
+        let identity = Identity { network: committee.network(), owner: 0 };
         let store = Store::open(Arc::new(disk.clone()), identity, options).unwrap();
-        let replica = open_replica(history, &store).unwrap();
-        Self { history, disk, store, replica, asked: Vec::new(), chunks_supplied: 0 }
+        let archive = objects.clone().map(|it| Arc::new(Archive::new(it, identity, [0; 32])));
+        let remote = archive.clone().map(|it| it as Arc<dyn Remote>);
+        let chunks = tidewater_history::History::beside(&store, remote);
+        let archiver = archive.map(|it| Archiver::new(it, chunks.clone(), store.clone(), 0));
+        let replica = Replica::open(store.clone(), chunks, committee.clone(), opening).unwrap();
+        let (repairer, tally) = (replica.keeper.repairer(), replica.keeper.tally());
+        let (asked, now, reviewed) = Default::default();
+        Self {
+            history,
+            disk,
+            store,
+            replica,
+            asked,
+            objects,
+            archiver,
+            repairer,
+            tally,
+            now,
+            reviewed,
+        }
     }
 
     pub fn at(history: &'a History, height: u64) -> Self {
@@ -49,7 +88,7 @@ impl<'a> Rig<'a> {
 
     pub fn after_power_loss(self, seed: u64) -> Self {
         self.disk.power_loss(seed);
-        Self::open_with(self.history, self.disk, self.store.options().clone())
+        Self::open_archiving(self.history, self.disk, self.store.options().clone(), self.objects)
     }
 
     pub fn reader(&self) -> &Reader {
@@ -103,6 +142,40 @@ impl<'a> Rig<'a> {
         while self.replica.keeper.step().unwrap() {}
     }
 
+    /// Like [`Self::run_to`], but a quorum seals each cut, and every worker runs.
+    pub fn run_sealed_to(&mut self, last: u64) {
+        for height in self.reader().head().height.0 + 1..=last {
+            self.run_to(height);
+            self.seal();
+            self.tend();
+        }
+    }
+
+    pub fn seal(&mut self) {
+        if let Some(seal) = self.replica.cutter.take_seal() {
+            self.write([Write::Seal(self.history.network.certify(seal.vote(Epoch(0))))]);
+        }
+    }
+
+    /// Lets a second pass for every worker but the scrub, without peers.
+    pub fn tend(&mut self) {
+        self.now += Duration::from_secs(1);
+        self.keep();
+        while self.repairer.step(self.now).unwrap() {}
+        let works = |it: &Archiver| it.step(self.now).is_ok_and(|work| work != Work::None);
+        while self.archiver.as_ref().is_some_and(works) {}
+        self.keep();
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.tally.lacking_blocks() == 0
+    }
+
+    #[track_caller]
+    pub fn mend(&mut self, peer: &Rig) {
+        assert!((0..90).any(|_| !self.supply(peer)), "it does not get whole");
+    }
+
     pub fn ask(&self, request: HistoryRequest) -> Option<HistoryReply> {
         match self.reader().read(Read::History { peer: ValidatorIndex(1), request }) {
             Loaded::History { reply, .. } => reply,
@@ -110,9 +183,9 @@ impl<'a> Rig<'a> {
         }
     }
 
-    /// Supplies once what has been reported missing, and says whether anything was.
+    /// Supplies once what has been reported missing, and says whether anything is left to do.
     pub fn supply(&mut self, peer: &Rig) -> bool {
-        self.keep();
+        self.tend();
         let (network, missing) = (&self.history.network, self.replica.keeper.take_missing());
         for lost in missing.clone() {
             let write = match lost {
@@ -122,6 +195,7 @@ impl<'a> Rig<'a> {
                 Missing::Commit(height) => {
                     Write::Commit(network.commit(&[self.history.block(height)]))
                 }
+                Missing::Part(_) => unreachable!("the tally tells of those"),
                 Missing::Block(height, _) => Write::Blocks(vec![self.history.block(height)]),
                 Missing::Signatures(results) => {
                     Write::Results(network.certify(results.vote(Basis::Committed, Epoch(0))))
@@ -130,12 +204,24 @@ impl<'a> Rig<'a> {
             assert!(self.write([write]));
         }
         self.asked.extend(missing.iter().cloned());
-        let (ours, theirs) = (self.reader().history().shelf(), peer.reader().history().shelf());
-        let mut chunks = self.cuts().into_iter().rev().map(|cut| FileId::chunk(&cut));
-        let lost = chunks.find(|&id| ours.pages(id, Caching::Bypassed).check().is_err());
-        lost.inspect(|&id| ours.copy_from(&theirs.pages(id, Caching::Allowed)).unwrap());
-        self.chunks_supplied += usize::from(lost.is_some());
-        !missing.is_empty() || lost.is_some()
+        self.supply_parts(&[peer]);
+        !missing.is_empty() || !self.is_whole()
+    }
+
+    pub fn supply_parts(&mut self, peers: &[&Rig]) {
+        let peer = ValidatorIndex(1);
+        for news in self.tally.take_news(Duration::ZERO) {
+            if let Input::Reviewed(ticket) = news {
+                self.reviewed = ticket;
+            }
+            let Input::Missing(Missing::Part(part)) = news else { continue };
+            self.asked.push(Missing::Part(part));
+            for answer in peers.iter().map(|it| it.reader().read(Read::Part { peer, part })) {
+                if let Loaded::Part { excerpt: Some(excerpt), .. } = answer {
+                    self.reader().read(Read::Delivered { peer, part, excerpt });
+                }
+            }
+        }
     }
 
     pub fn cuts(&self) -> Vec<Cut> {
@@ -170,5 +256,66 @@ impl<'a> Rig<'a> {
             }
         }
         is_complete
+    }
+}
+
+/// For tests of old history.
+impl<'a> Rig<'a> {
+    /// Its write log is trimmed, and all chunks but the newest are only in its archive.
+    pub fn aged(history: &'a History) -> Self {
+        let mut rig = Self::archiving(history, Arc::default());
+        rig.run_sealed_to(BLOCKS);
+        assert!(rig.is_whole() && rig.files("chunk-0").len() == 1);
+        rig
+    }
+
+    pub fn archiving(history: &'a History, objects: Arc<MemoryObjects>) -> Self {
+        let options = Options { cache_bytes: 0, kept_segments: 1, ..Options::tiny() };
+        Self::open_archiving(history, MemoryDisk::new(0), options, Some(objects))
+    }
+
+    pub fn objects(&self) -> Arc<MemoryObjects> {
+        self.objects.clone().expect("it has an archive")
+    }
+
+    pub fn chunk_name(&self, number: usize) -> String {
+        FileId::chunk(&self.cuts()[number]).name()
+    }
+
+    pub fn files(&self, prefix: &str) -> Vec<String> {
+        self.disk.list().unwrap().into_iter().filter(|name| name.starts_with(prefix)).collect()
+    }
+
+    /// Whether it would vouch for its copy in a peer's turn at maintenance.
+    pub fn stays(&mut self) -> bool {
+        let ticket = self.reviewed + 1;
+        self.reader().want_review(ticket);
+        self.tend();
+        self.supply_parts(&[]);
+        self.reviewed == ticket && self.is_whole()
+    }
+
+    /// Whether every batch and entry can be read now, by the calls that clients and auditors make.
+    pub fn reads_all(&self) -> bool {
+        let has_batch = |(&digest, batch)| self.reader().batch(digest).as_ref() == Some(batch);
+        let has_results = |height| self.reader().results_at(Height(height)).is_ok();
+        let is_found = |it: &Transfer| self.reader().transfer(it.id()) != Err(ReadError::Behind);
+        let reads = self.history.batches.iter().map(has_batch).chain((1..=BLOCKS).map(has_results));
+        reads.chain(self.history.logged.iter().map(is_found)).filter(|is_read| !is_read).count()
+            == 0
+    }
+
+    /// After a restart nothing is in memory, and no peer helps.
+    #[track_caller]
+    pub fn assert_stands_alone(self) {
+        self.objects.iter().for_each(|objects| objects.cached.lock().clear());
+        let mut rig = self.after_power_loss(0);
+        for height in rig.reader().head().height.0 + 1..=BLOCKS {
+            assert!(rig.store.holds_block(Height(height)), "block {height} is lost");
+            rig.execute_and_certify(Height(height));
+            rig.keep();
+        }
+        assert!(rig.reads_all());
+        assert!(rig.stays());
     }
 }

@@ -1,6 +1,6 @@
 //! From a key to the place of its newest durable record.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use crate::record::{Key, Kind, Location};
@@ -12,6 +12,10 @@ pub struct Index {
     segments: BTreeMap<u64, Vec<Key>>,
     /// Batches whose release is durable and whose space is still to be given back.
     released: Vec<Location>,
+    /// The records that have failed a read, and have not been written again.
+    damaged: BTreeSet<Key>,
+    /// How many have, since the start.
+    pub damage_count: u64,
 }
 
 impl Index {
@@ -22,11 +26,25 @@ impl Index {
     /// Takes in the log's next record. A release takes its batch out.
     pub fn insert(&mut self, key: Key, location: Location) {
         if key.kind == Kind::Release {
-            self.released.extend(self.places.remove(&Key { kind: Kind::Batch, ..key }));
+            let batch = Key { kind: Kind::Batch, ..key };
+            self.released.extend(self.places.remove(&batch));
+            self.damaged.remove(&batch);
         } else {
+            self.damaged.remove(&key);
             self.places.insert(key, location);
             self.segments.entry(location.segment).or_default().push(key);
         }
+    }
+
+    /// Says whether that is news. A record that has moved on meanwhile is not damaged.
+    pub fn mark_damaged(&mut self, key: Key, location: Location) -> bool {
+        let is_new = self.get(&key) == Some(location) && self.damaged.insert(key);
+        self.damage_count += u64::from(is_new);
+        is_new
+    }
+
+    pub fn holds(&self, key: &Key) -> bool {
+        self.places.contains_key(key) && !self.damaged.contains(key)
     }
 
     pub fn get(&self, key: &Key) -> Option<Location> {
@@ -58,6 +76,7 @@ impl Index {
     pub fn remove_segment(&mut self, segment: u64) {
         for (key, _) in Vec::from_iter(self.live_in(segment)) {
             self.places.remove(&key);
+            self.damaged.remove(&key);
         }
         self.segments.remove(&segment);
     }

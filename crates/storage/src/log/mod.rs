@@ -6,6 +6,7 @@
 //!
 //! Readers take no lock that is ever held across a write to the disk.
 
+mod checking;
 mod index;
 mod reading;
 mod recovery;
@@ -23,7 +24,7 @@ use self::segments::Segments;
 use crate::record::{Extent, Kind, Location, Record};
 use crate::record_file::RecordWriter;
 use crate::volume::Volume;
-use crate::{DamageNotes, Error, Options};
+use crate::{Error, Options};
 
 /// Staging more than either of these syncs first, which bounds memory and the search of it.
 const MAX_STAGED_RECORDS: usize = 1024;
@@ -36,7 +37,6 @@ pub struct Log {
     /// Writes the open segment, which is only created when there is something to write.
     writer: Mutex<Option<RecordWriter>>,
     state: RwLock<State>,
-    damage: DamageNotes,
 }
 
 /// What readers see. A record passes from `staged` to `index` in one step.
@@ -53,10 +53,6 @@ struct State {
 impl Log {
     pub fn volume(&self) -> &Volume {
         &self.volume
-    }
-
-    pub fn damage(&self) -> &DamageNotes {
-        &self.damage
     }
 
     pub fn options(&self) -> &Options {

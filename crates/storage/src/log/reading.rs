@@ -3,11 +3,9 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tidewater_protocol::Height;
-
 use super::Log;
 use crate::Error;
-use crate::record::{HEADER_BYTES, Key, Kind, Location, Record};
+use crate::record::{HEADER_BYTES, Key, Location, Record};
 
 impl Log {
     /// The newest record under `key`.
@@ -26,7 +24,11 @@ impl Log {
             match self.read(key, location) {
                 // It has been released, copied or trimmed since the look-up.
                 Err(_) if self.locate(key) != Some(location) => {}
-                read => return Ok(Some(Arc::new(read.inspect_err(|error| self.note(error))?))),
+                read => {
+                    return Ok(Some(Arc::new(
+                        read.inspect_err(|error| self.note(error, key, location))?,
+                    )));
+                }
             }
         }
     }
@@ -37,24 +39,15 @@ impl Log {
         record.ok_or_else(|| Error::damaged(file.name(), location.extent.offset))
     }
 
-    pub(super) fn note(&self, error: &Error) {
-        if let Error::Damaged { file, offset } = error {
-            self.damage.add_place(file, *offset);
-        }
-    }
-
-    /// The block of the last mark of `kind` between two numbers.
-    pub fn last_mark(&self, kind: Kind, first: u64, last: u64) -> Result<Option<Height>, Error> {
-        let marks = Key::mark(kind, first, Height(0))..=Key::mark(kind, last, Height(u64::MAX));
-        let height =
-            |key: Key| Height(u64::from_be_bytes(std::array::from_fn(|at| key.name[8 + at])));
-        Ok(self.last_key(marks)?.map(height))
-    }
-
     /// The greatest key in `keys` that has a record, be it damaged or not.
     pub fn last_key(&self, keys: RangeInclusive<Key>) -> Result<Option<Key>, Error> {
         let staged = self.last_staged(&keys).map(|record| record.key);
         Ok(staged.max(self.last_entry(&keys).map(|(key, _)| key)))
+    }
+
+    /// The least key in `keys` that has a durable record.
+    pub fn first_key(&self, keys: RangeInclusive<Key>) -> Option<Key> {
+        self.state.read().index.range(keys).next().map(|(key, _)| key)
     }
 
     /// Where the durable record under `key` lies.
@@ -78,10 +71,6 @@ impl Log {
         let offset = extent.offset + HEADER_BYTES as u64;
         let size_bytes = body_bytes.min(most_bytes).into();
         self.segments.open(segment)?.read_bytes(offset, size_bytes)
-    }
-
-    pub fn forget_reads(&self) {
-        self.segments.close_all();
     }
 
     /// Ask this before the index: a record that is synced in between is then seen twice,

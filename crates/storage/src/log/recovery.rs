@@ -7,7 +7,7 @@ use super::segments::{FILE_PREFIX, Segments};
 use crate::record::{Key, Location};
 use crate::scan::Scan;
 use crate::volume::Volume;
-use crate::{DamageNotes, Error, Options};
+use crate::{Error, Options};
 
 /// What opening a store has found.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -28,7 +28,6 @@ impl Log {
         let numbers = volume.list_numbered(FILE_PREFIX)?;
         let log = Self {
             segments: Segments::new(volume.clone()),
-            damage: DamageNotes::default(),
             volume,
             options,
             writer: Mutex::default(),
@@ -39,12 +38,8 @@ impl Log {
             flawed.extend(log.scan(*segment, Some(segment) == numbers.last(), &mut recovery)?);
         }
         // The others have been released, or written again.
-        flawed.retain(|(key, location)| log.locate(*key) == Some(*location));
+        flawed.retain(|&(key, location)| log.state.write().index.mark_damaged(key, location));
         recovery.damaged_places += flawed.len();
-        let is_one_lost = recovery.scanned_segments < log.state.read().open_segment;
-        if recovery.damaged_places > 0 || recovery.torn_bytes > 0 || is_one_lost {
-            log.damage.add_everywhere();
-        }
         Ok((log, recovery))
     }
 

@@ -37,8 +37,8 @@ impl Segments {
     }
 
     /// A file that is open stays readable after its name is lost.
-    pub fn close_all(&self) {
-        self.open_files.lock().clear();
+    pub fn close(&self, segment: u64) {
+        self.open_files.lock().pop(&segment);
     }
 
     pub fn remove(&self, segment: u64) -> Result<(), Error> {

@@ -2,7 +2,7 @@
 
 use super::Log;
 use crate::Error;
-use crate::record::{Key, Kind};
+use crate::record::{Key, Kind, Record};
 
 /// A segment whose needed records take at most this share of it is removed after they are copied.
 /// Otherwise one batch that is never committed could keep each segment for its whole lifetime.
@@ -22,11 +22,12 @@ impl Log {
     }
 
     /// Removes the oldest segment, unless it is among the newest `kept_segments` or holds too much
-    /// that `is_needed`. Says whether it did.
+    /// that `is_needed`. Says whether it did. `keep_proof` is given its last proof of a commit.
     pub fn trim(
         &self,
         kept_segments: usize,
         is_needed: impl Fn(&Key) -> bool,
+        keep_proof: impl FnOnce(Record),
     ) -> Result<bool, Error> {
         let state = self.state.read();
         let segments = state.index.segments();
@@ -35,6 +36,7 @@ impl Log {
         }
         let oldest = segments[0];
         let needed = Vec::from_iter(state.index.live_in(oldest).filter(|(key, _)| is_needed(key)));
+        let proof = state.index.live_in(oldest).filter(|it| it.0.kind == Kind::CommitProof).last();
         drop(state);
         let needed_bytes: u64 = needed.iter().map(|(_, at)| u64::from(at.extent.size_bytes)).sum();
         if needed_bytes > self.options.segment_bytes / COPIED_SHARE
@@ -45,13 +47,14 @@ impl Log {
         let mut copies = Vec::new();
         for (key, location) in needed {
             match self.read(key, location) {
-                Err(error @ Error::Damaged { .. }) => self.note(&error),
+                Err(error @ Error::Damaged { .. }) => self.note(&error, key, location),
                 read => copies.push(read?),
             }
         }
         if !copies.is_empty() {
             self.write(&copies)?;
         }
+        proof.and_then(|(key, at)| self.read(key, at).ok()).map(keep_proof);
         self.state.write().index.remove_segment(oldest);
         self.segments.remove(oldest).map(|()| true)
     }

@@ -24,7 +24,7 @@ pub struct Uncommitted {
     pub is_complete: bool,
 }
 
-fn key(digest: BatchDigest) -> Key {
+pub(super) fn key(digest: BatchDigest) -> Key {
     Key::numbered_with(Kind::Batch, digest.expiry().0, &digest.0)
 }
 
@@ -54,23 +54,6 @@ impl Store {
             return Ok(Some(batch));
         }
         Ok(self.read_batch(digest)?.inspect(|batch| self.cache.add_read(batch)))
-    }
-
-    /// The same for a committed batch, but it is given only if it would outlive this process. One
-    /// that only the cache still has is written again.
-    pub fn durable_batch(&self, digest: BatchDigest) -> Result<Option<Batch>, Error> {
-        let read = self.read_batch(digest);
-        if let Ok(None) | Err(Error::Damaged { .. }) = read
-            && let Some(batch) = self.cache.get(&digest)
-        {
-            return self.write_batches(std::slice::from_ref(&batch)).map(|()| Some(batch));
-        }
-        read
-    }
-
-    /// The batches that [`Self::batch`] would give without reading the disk.
-    pub fn cached_batches(&self) -> Vec<BatchDigest> {
-        self.cache.digests()
     }
 
     fn read_batch(&self, digest: BatchDigest) -> Result<Option<Batch>, Error> {

@@ -32,11 +32,6 @@ impl BatchCache {
         written.or_else(|| self.read.lock().batches.get(digest).cloned())
     }
 
-    pub fn digests(&self) -> Vec<BatchDigest> {
-        let on = |shelf: &Mutex<Shelf>| Vec::from_iter(shelf.lock().batches.iter().map(|it| *it.0));
-        [on(&self.written), on(&self.read)].concat()
-    }
-
     pub fn add_written(&self, batch: &Batch) {
         self.written.lock().add(batch);
     }

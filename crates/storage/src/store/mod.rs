@@ -3,13 +3,12 @@
 mod batches;
 mod cache;
 mod chain;
+mod checking;
 mod handovers;
-mod ids;
-mod marks;
-mod scrubbing;
 mod seal;
 mod trimming;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -19,15 +18,13 @@ use tidewater_protocol::{CertifiedHandover, CertifiedSeal, Height, codec};
 
 pub use self::batches::Uncommitted;
 use self::cache::BatchCache;
-pub use self::ids::{Fingerprint, IdLookup};
-pub use self::scrubbing::ScrubProgress;
 pub use self::trimming::TrimPoint;
 use crate::log::Log;
 use crate::record::{Key, Record};
 use crate::volume::Volume;
 use crate::{
-    DamageNotes, Disk, Error, Identity, Options, Recovery, SnapshotReader, SnapshotWriter,
-    VotingHistory, VotingLog, snapshot,
+    Disk, Error, Identity, Options, Recovery, SnapshotReader, SnapshotWriter, VotingHistory,
+    VotingLog, snapshot,
 };
 
 /// A disk is short of space when less than this many times its reserve is free.
@@ -48,6 +45,8 @@ pub struct Store {
     cache: Arc<BatchCache>,
     handovers: Arc<RwLock<Vec<CertifiedHandover>>>,
     seal: Arc<RwLock<Option<CertifiedSeal>>>,
+    /// The last proof of a commit in each of the segments that were trimmed lately.
+    trimmed_proofs: Arc<Mutex<BTreeMap<Key, Record>>>,
     /// Held while their files are mended, since two drafts of one file would clash.
     mending: Arc<Mutex<()>>,
     /// The size of the largest write of batches that was refused, until there has been room for it.
@@ -67,12 +66,13 @@ impl Store {
         let (log, recovery) = Log::open(Volume::new(disk, key), options)?;
         let handovers = Arc::new(RwLock::new(handovers::load(log.volume())?));
         let seal = Arc::new(RwLock::new(seal::load(&log)?));
-        let (mending, refused_bytes, cut_bytes) = Default::default();
+        let (trimmed_proofs, mending, refused_bytes, cut_bytes) = Default::default();
         Ok(Self {
             log: Arc::new(log),
             cache,
             handovers,
             seal,
+            trimmed_proofs,
             mending,
             refused_bytes,
             cut_bytes,
@@ -100,12 +100,6 @@ impl Store {
         self.recovery
     }
 
-    /// The damage that is still to be checked. The store itself notes every block, execution record
-    /// and batch that a read finds damaged, and what indexing has had to step over.
-    pub fn damage(&self) -> &DamageNotes {
-        self.log.damage()
-    }
-
     /// Opens the voting log, which must be done only once, and returns what it holds.
     pub fn open_voting_log(&self) -> Result<(VotingLog, VotingHistory), Error> {
         VotingLog::open(self.log.volume().clone(), self.log.options().voting_file_bytes)
@@ -114,11 +108,6 @@ impl Store {
     /// Makes all that is staged durable. After [`Error::Full`] it is still staged.
     pub fn sync(&self) -> Result<(), Error> {
         self.log.write(&[])
-    }
-
-    /// Ends the [check of noted damage](DamageNotes::begin_check), once all its repairs have been put.
-    pub fn end_check(&self) -> Result<(), Error> {
-        self.sync().map(|()| self.damage().end_check())
     }
 
     /// Syncs, and gives back the space of released batches. Call it a few times a second.
@@ -153,7 +142,8 @@ impl Store {
         self.cut_bytes.store(bytes, Ordering::Relaxed);
     }
 
-    fn require_room_for_bulk(&self, bytes: u64) -> Result<(), Error> {
+    /// Fails with [`Error::Full`] unless batches of this size would be taken.
+    pub fn require_room_for_bulk(&self, bytes: u64) -> Result<(), Error> {
         let bytes = bytes + self.cut_bytes.load(Ordering::Relaxed);
         self.log.volume().require_space(self.log.options().reserve_bytes.saturating_add(bytes))
     }

@@ -3,11 +3,14 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidewater_protocol::{Block, Height, Timestamp};
+use tidewater_protocol::{Block, BlockResults, CommitCertificate, Height, Timestamp};
 
-use super::{Store, batches};
+use super::{Store, batches, decode};
 use crate::Error;
-use crate::record::{Key, Kind};
+use crate::record::{Key, Kind, Record};
+
+/// At the target rate these reach back for a quarter of an hour.
+const MAX_TRIMMED_PROOFS: usize = 1_024;
 
 /// A block up to which the write log is no longer needed.
 pub struct TrimPoint {
@@ -18,13 +21,13 @@ pub struct TrimPoint {
 }
 
 impl TrimPoint {
-    /// At the last of `recent`, which are consecutive blocks, oldest first. The fewer there are, the
-    /// longer committed batches stay.
-    pub fn after(recent: &[Arc<Block>]) -> Option<Self> {
-        let (height, timestamp) = recent.last().map(|last| (last.height(), last.timestamp()))?;
+    /// At the block of `head`. `recent` are blocks up to that one. The fewer there are, the longer
+    /// committed batches stay.
+    pub fn new(head: &BlockResults, recent: &[Arc<Block>]) -> Self {
+        let BlockResults { height, timestamp, .. } = *head;
         let keys = recent.iter().flat_map(|block| batches::keys_in(block));
         let spent = keys.filter(|key| key.number() >= timestamp.0).collect();
-        Some(Self { height, timestamp, spent })
+        Self { height, timestamp, spent }
     }
 
     /// The height of that block.
@@ -47,6 +50,28 @@ impl Store {
     /// are still in force are copied to the end of the log first.
     pub fn trim(&self, point: &TrimPoint) -> Result<bool, Error> {
         let kept_segments = if self.is_short_of_space() { 0 } else { self.options().kept_segments };
-        self.log.trim(kept_segments, |key| point.needs(key))
+        let keep_proof = |record: Record| {
+            let mut proofs = self.trimmed_proofs.lock();
+            proofs.insert(record.key, record);
+            if proofs.len() > MAX_TRIMMED_PROOFS {
+                proofs.pop_first();
+            }
+        };
+        self.log.trim(kept_segments, |key| point.needs(key), keep_proof)
+    }
+
+    /// The lowest block in the write log from `height` on.
+    pub fn first_block_from(&self, height: Height) -> Option<Height> {
+        let keys = Key::numbered(Kind::Block, height.0)..=Key::last_of(Kind::Block);
+        self.log.first_key(keys).map(|key| Height(key.number()))
+    }
+
+    /// The lowest proof of a commit from `height` on, of those that trimming has kept in memory.
+    /// With the blocks from their chunks, it lets a peer catch up without a join.
+    pub fn trimmed_proof_from(&self, height: Height) -> Option<CommitCertificate> {
+        let first = self.key_in_log(Kind::CommitProof, height);
+        let proofs = self.trimmed_proofs.lock();
+        let (_, record) = proofs.range(first..).find(|(key, _)| key.epoch() == first.epoch())?;
+        decode(record).ok()
     }
 }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_lab_disk::MemoryDisk;
-use tidewater_protocol::{Batch, Block, Height, Position, codec};
-use tidewater_storage::{Fingerprint, IdLookup, Options};
+use tidewater_protocol::{Batch, Block, Height, codec};
+use tidewater_storage::Options;
 use tidewater_testkit::START;
 
 use crate::fixtures::*;
@@ -70,34 +70,6 @@ fn the_newest_record_wins_wherever_the_older_ones_lie() {
     let last_up_to =
         |height| store.last_execution_height(Height(height)).unwrap().map(|last| last.0);
     assert_eq!([9, 10, 19, 25].map(last_up_to), [None, Some(10), Some(10), Some(20)]);
-}
-
-fn fingerprint(number: u64) -> Fingerprint {
-    u128::from(number).to_be_bytes()
-}
-
-#[test]
-fn an_id_is_absent_only_where_an_intact_page_says_so() {
-    let disk = MemoryDisk::new(0);
-    let store = open(&disk);
-    let ids: Vec<_> = (1..1500).map(|number| (fingerprint(2 * number), Position(number))).collect();
-    store.put_ids(5, &ids).unwrap();
-    store.put_ids(7, &[]).unwrap();
-    store.sync().unwrap();
-    let find = |bucket, number| store.find_id(bucket, &fingerprint(number)).unwrap();
-    for number in 1..1500 {
-        assert_eq!(find(5, 2 * number), IdLookup::Found(Position(number)));
-        assert_eq!(find(5, 2 * number + 1), IdLookup::Absent);
-    }
-    assert_eq!(
-        [4, 6, 7].map(|bucket| find(bucket, 2)),
-        [IdLookup::NoRun, IdLookup::NoRun, IdLookup::Absent]
-    );
-
-    disk.tamper("segment-0000000000", |bytes| bytes.truncate(20_000)).unwrap();
-    let store = open(&disk);
-    assert_eq!(store.find_id(5, &fingerprint(2)).unwrap(), IdLookup::Found(Position(1)));
-    assert_eq!(store.find_id(5, &fingerprint(2000)).unwrap(), IdLookup::NoRun);
 }
 
 #[test]

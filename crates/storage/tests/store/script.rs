@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_protocol::{Batch, BlockRef, Commit, Height, Position};
-use tidewater_storage::{Error, Fingerprint, IdLookup, Store, VotingLog};
+use tidewater_protocol::{Batch, BlockRef, Commit, Height};
+use tidewater_storage::{Error, Store, VotingLog};
 use tidewater_testkit::START;
 
 use crate::fixtures::{NETWORK, batch_with, vote};
@@ -19,7 +19,6 @@ pub enum Item {
     Release(Batch),
     Commit(Commit),
     Execution(Height),
-    Ids(u64),
 }
 
 impl Item {
@@ -46,15 +45,9 @@ impl Item {
                 is_whole
             }
             Self::Execution(height) => same(store.execution(*height)?, bytes_of(height.0)),
-            Self::Ids(bucket) => match store.find_id(*bucket, &FINGERPRINT)? {
-                IdLookup::NoRun => false,
-                found => same(Some(found), IdLookup::Found(Position(*bucket))),
-            },
         }))
     }
 }
-
-const FINGERPRINT: Fingerprint = [9; 16];
 
 fn bytes_of(number: u64) -> Vec<u8> {
     number.to_le_bytes().repeat(number as usize % 40)
@@ -101,13 +94,9 @@ impl Script {
                 self.items.push(Item::Commit(commit.clone()));
                 store.put_commit(&commit)
             }
-            5 => {
+            5 | 6 => {
                 self.items.push(Item::Execution(Height(number)));
                 store.put_execution(Height(number), bytes_of(number))
-            }
-            6 => {
-                self.items.push(Item::Ids(number));
-                store.put_ids(number, &[(FINGERPRINT, Position(number))])
             }
             7 => votes.append(vec![vote(number)]).map(|()| self.votes.push(number)),
             8 => self.snapshot(store, Height(number)),

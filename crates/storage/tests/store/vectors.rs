@@ -1,7 +1,7 @@
 //! Pins the bytes on disk. If this fails, raise the format version and update `docs/storage.md`.
 
 use tidewater_lab_disk::MemoryDisk;
-use tidewater_protocol::{Height, Position};
+use tidewater_protocol::Height;
 use tidewater_storage::{Disk, VotingEntry};
 
 use crate::fixtures::*;
@@ -28,7 +28,6 @@ fn the_files_are_as_the_document_shows_them() {
     let disk = MemoryDisk::new(0).with_alignment(128);
     let store = open(&disk);
     store.put_execution(Height(5), b"executed".to_vec()).unwrap();
-    store.put_ids(6, &[([0xaa; 16], Position(9))]).unwrap();
     let mut snapshot = store.write_snapshot(Height(5)).unwrap();
     snapshot.write_chunk(b"wallets".to_vec()).unwrap();
     snapshot.finish().unwrap();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Commit, Committee, Now, PeerPicker, Recipients, SignerSet, Uptime, ValidatorIndex,
+    Commit, Committee, Height, Now, PeerPicker, Recipients, SignerSet, Uptime, ValidatorIndex,
 };
 
 use super::download::Download;
@@ -19,6 +19,9 @@ const OFFERS_PER_PEER: usize = 2;
 /// is what the download and the start took, and another join would only take as long again.
 const PATIENCE: Duration = Duration::from_secs(20);
 const NOTABLE_GAIN: Duration = Duration::from_secs(1);
+/// If execution stands still for this long below a snapshot, any lead will do. Peers may have
+/// trimmed what it waits for, or the disk may have no room for that.
+const STALL: Duration = Duration::from_secs(4);
 
 pub(crate) struct Joiner {
     committee: Arc<Committee>,
@@ -27,6 +30,11 @@ pub(crate) struct Joiner {
     lead: Duration,
     executed: Tip,
     is_caught_up: bool,
+    /// The executed height at the last poll of all peers.
+    polled_at: Height,
+    /// Since when execution has stood still below a snapshot that f+1 peers vouch for.
+    stalled_since: Option<Uptime>,
+    is_stalled: bool,
     /// The latest from each peer that has answered a poll.
     offers: BTreeMap<ValidatorIndex, Vec<Offer>>,
     /// Peers that may each answer the poll once.
@@ -55,6 +63,9 @@ impl Joiner {
             lead,
             executed,
             is_caught_up: false,
+            polled_at: executed.height,
+            stalled_since: None,
+            is_stalled: false,
             offers: BTreeMap::new(),
             polled: SignerSet::default(),
             asked: SignerSet::default(),
@@ -71,6 +82,9 @@ impl Joiner {
 
     /// Follows the validator's progress. Catching up the ordinary way ends any attempt to join.
     pub fn observe(&mut self, executed: Tip, is_caught_up: bool) {
+        if executed.height > self.executed.height {
+            (self.stalled_since, self.is_stalled) = (None, false);
+        }
         (self.executed, self.is_caught_up) = (executed, is_caught_up);
         self.download.take_if(|download| is_caught_up || executed.height >= download.height());
     }
@@ -85,8 +99,16 @@ impl Joiner {
         }
         if self.download.is_none() && !self.is_caught_up && self.next_poll <= now {
             self.next_poll = now + POLL_INTERVAL;
+            self.watch_for_a_stall(now);
             self.ask_for_description(now, actions);
             self.poll(clocks, Recipients::All, actions);
+            self.polled_at = self.executed.height;
+        }
+    }
+
+    fn watch_for_a_stall(&mut self, now: Uptime) {
+        if self.ahead().next().is_some() {
+            self.is_stalled = *self.stalled_since.get_or_insert(now) + STALL <= now;
         }
     }
 
@@ -95,11 +117,12 @@ impl Joiner {
         // Our own clock decides only whether asking is worth the messages.
         let (lag, now) = (now.ledger.since(self.executed.timestamp), now.uptime);
         self.least_lag.take_if(|(_, reached_at)| *reached_at + PATIENCE <= now);
-        if let Some(least) = &mut self.least_lag {
-            if lag + NOTABLE_GAIN <= least.0 {
-                *least = (lag, now);
-            }
-        } else if !self.is_caught_up && lag >= self.lead {
+        if let Some(least) = self.least_lag.as_mut().filter(|least| lag + NOTABLE_GAIN <= least.0) {
+            *least = (lag, now);
+        }
+        let is_far_behind = self.least_lag.is_none() && lag >= self.lead;
+        let stands_still = self.polled_at == self.executed.height && lag >= STALL;
+        if !self.is_caught_up && (is_far_behind || stands_still) {
             self.polled.extend(peers.resolve(self.me, self.committee.size()));
             actions.push(Action::send(peers, HistoryMessage::Request(HistoryRequest::Offers)));
         }
@@ -137,13 +160,17 @@ impl Joiner {
 
     /// The snapshots that f+1 peers vouch for and that are worth joining from, oldest first.
     fn vouched(&self) -> impl Iterator<Item = Offer> {
+        let leads = |offer: &Offer| offer.timestamp >= self.executed.timestamp + self.lead;
+        self.ahead().filter(move |it| self.is_stalled || (self.least_lag.is_none() && leads(it)))
+    }
+
+    fn ahead(&self) -> impl Iterator<Item = Offer> {
         let mut vouchers = BTreeMap::<Offer, SignerSet>::new();
         for (&peer, offers) in &self.offers {
             offers.iter().for_each(|&offer| _ = vouchers.entry(offer).or_default().insert(peer));
         }
         vouchers.into_iter().filter_map(|(offer, peers)| {
-            let is_ahead = offer.height > self.executed.height
-                && offer.timestamp >= self.executed.timestamp + self.lead;
+            let is_ahead = offer.height > self.executed.height;
             (is_ahead && peers.len() >= self.committee.one_honest()).then_some(offer)
         })
     }

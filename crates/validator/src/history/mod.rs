@@ -1,14 +1,16 @@
-//! Joining from a peer's snapshot.
+//! Joining from a peer's checkpoint, fetching chunks, and knowing who holds the whole history.
 //!
 //! A validator that is far behind does not execute its way through the whole log. It takes a
 //! snapshot that f+1 peers vouch for, so at least one honest validator made it, writes it to its
 //! own disk and starts again from there, by the path that every restart takes.
 //!
-//! After that nobody needs to vouch for anything. The snapshot names every chunk below it by its
-//! hash, so any single peer's copy can be checked.
+//! After that nobody needs to vouch for anything. The snapshot holds the end of the table of cuts,
+//! which names every other file by its hash. So any single peer's answer can be checked.
 
 mod download;
 mod joiner;
+mod parts;
+mod reviews;
 mod server;
 #[cfg(test)]
 mod tests;
@@ -16,9 +18,11 @@ mod turn;
 mod wholeness;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_history::{Excerpt, Part};
 use tidewater_protocol::{BlockResults, Commit, Digest, Height, Timestamp, Uptime, codec};
 
 pub(crate) use joiner::Joiner;
+pub(crate) use parts::PartFetcher;
 pub(crate) use server::Server;
 pub(crate) use turn::Turn;
 pub use turn::{LONGEST_ATTEMPT, TIME_TO_STOP};
@@ -34,10 +38,21 @@ pub enum HistoryMessage {
     Reply(HistoryReply),
     /// Whether I hold the whole history, and am not about to be stopped.
     Whole(bool),
-    /// My operator has wanted to stop me since this time. Will you stay?
-    TurnWanted(Uptime),
-    /// Answers that, and repeats the time: I am whole, and neither have a turn nor ask for one.
+    /// My operator wants to stop me. Will you stay?
+    TurnWanted {
+        /// When this attempt began.
+        attempt: Uptime,
+        /// When the first began, of the attempts that have waited for the same reviews.
+        first: Uptime,
+    },
+    /// Answers that, and repeats the attempt: I am whole, and neither have a turn nor ask for one.
     Staying(Uptime),
+    /// Answers it too: I am looking whether my copy is still whole.
+    Reviewing(Uptime),
+    /// Send me this part of a chunk or a sheet.
+    PartWanted(Part),
+    /// Here it is, or I cannot read it.
+    Part(Part, Option<Excerpt>),
 }
 
 /// A question about a validator's past.

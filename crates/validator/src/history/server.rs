@@ -1,5 +1,6 @@
 //! Answering peers that are joining or repairing their history.
 
+use tidewater_history::{Excerpt, Part};
 use tidewater_protocol::{Committee, Uptime, ValidatorIndex, codec};
 
 use super::{HistoryMessage, HistoryReply, HistoryRequest};
@@ -13,11 +14,14 @@ const TOTAL_BYTES_PER_S: f64 = 200e6;
 #[derive(Debug)]
 pub(crate) struct Server {
     limiter: RequestLimiter<HistoryRequest>,
+    /// A joiner may want parts too, and neither request must take the other's place.
+    parts: RequestLimiter<Part>,
 }
 
 impl Server {
     pub fn new(committee: &Committee) -> Self {
-        Self { limiter: RequestLimiter::with_rate(TOTAL_BYTES_PER_S / committee.size() as f64) }
+        let rate = TOTAL_BYTES_PER_S / committee.size() as f64;
+        Self { limiter: RequestLimiter::with_rate(rate), parts: RequestLimiter::with_rate(rate) }
     }
 
     pub fn on_request(
@@ -41,13 +45,32 @@ impl Server {
         actions.extend(reply.map(|reply| Action::send_to(peer, HistoryMessage::Reply(reply))));
     }
 
+    pub fn on_part_wanted(&mut self, peer: ValidatorIndex, part: Part, actions: &mut Vec<Action>) {
+        let part = self.parts.enter(peer, part);
+        actions.extend(part.map(|part| Action::Read(Read::Part { peer, part })));
+    }
+
+    pub fn on_part_loaded(
+        &mut self,
+        now: Uptime,
+        peer: ValidatorIndex,
+        (part, excerpt): (Part, Option<Excerpt>),
+        actions: &mut Vec<Action>,
+    ) {
+        self.parts.leave(now, peer, codec::encoded_size(&excerpt));
+        actions.push(Action::send_to(peer, HistoryMessage::Part(part, excerpt)));
+    }
+
     pub fn tick(&mut self, now: Uptime, actions: &mut Vec<Action>) {
+        while let Some((peer, part)) = self.parts.next_due(now) {
+            actions.push(Action::Read(Read::Part { peer, part }));
+        }
         while let Some((peer, request)) = self.limiter.next_due(now) {
             actions.push(Action::Read(Read::History { peer, request }));
         }
     }
 
     pub fn next_wake(&self) -> Uptime {
-        self.limiter.next_wake()
+        self.limiter.next_wake().min(self.parts.next_wake())
     }
 }

@@ -27,11 +27,15 @@ struct Attempt {
     ends_at: Uptime,
     ask_at: Uptime,
     staying: SignerSet,
+    /// Those, and the peers that may stay once they have reviewed their copies.
+    willing: SignerSet,
 }
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Turn {
     attempt: Option<Attempt>,
+    /// When the first attempt began, if all since have only had to wait for reviews.
+    waiting_since: Option<Uptime>,
     /// Until when the operator is told that it may stop this validator.
     offered_until: Option<Uptime>,
     held_until: Option<Uptime>,
@@ -48,11 +52,15 @@ impl Turn {
 
     /// The answers of one epoch offer nothing in the next. But an operator may have been told already.
     pub fn end_epoch(&mut self) {
-        (self.attempt, self.offered_until) = (None, None);
+        (self.attempt, self.waiting_since, self.offered_until) = (None, None, None);
     }
 
     pub fn is_offered(&self) -> bool {
         self.offered_until.is_some()
+    }
+
+    pub fn awaits_reviews(&self) -> bool {
+        self.waiting_since.is_some()
     }
 
     /// Whether its operator may stop this validator at any moment.
@@ -69,8 +77,8 @@ impl Turn {
         if self.attempt.is_none() && !self.is_offered() && !self.is_contested {
             let least = LONGEST_ATTEMPT / 2;
             let ends_at = now + least + least * (now.0 % 1_000) as u32 / 1_000;
-            let staying = SignerSet::default();
-            self.attempt = Some(Attempt { began_at: now, ends_at, ask_at: now, staying });
+            let (staying, willing) = Default::default();
+            self.attempt = Some(Attempt { began_at: now, ends_at, ask_at: now, staying, willing });
         }
     }
 
@@ -81,6 +89,13 @@ impl Turn {
     pub fn on_staying(&mut self, peer: ValidatorIndex, asked_at: Uptime) {
         if let Some(attempt) = self.attempt.as_mut().filter(|it| it.began_at == asked_at) {
             attempt.staying.insert(peer);
+            attempt.willing.insert(peer);
+        }
+    }
+
+    pub fn on_reviewing(&mut self, peer: ValidatorIndex, asked_at: Uptime) {
+        if let Some(attempt) = self.attempt.as_mut().filter(|it| it.began_at == asked_at) {
+            attempt.willing.insert(peer);
         }
     }
 
@@ -88,14 +103,21 @@ impl Turn {
         self.offered_until.take_if(|end| *end <= now);
         self.held_until.take_if(|end| *end <= now);
         self.is_contested &= self.is_held();
-        self.attempt.take_if(|attempt| attempt.ends_at <= now);
+        if let Some(attempt) = self.attempt.as_ref().filter(|it| it.willing.len() >= quorum) {
+            self.waiting_since.get_or_insert(attempt.began_at);
+        }
+        if let Some(ended) = self.attempt.take_if(|attempt| attempt.ends_at <= now) {
+            self.waiting_since.take_if(|_| ended.willing.len() < quorum);
+        }
         if self.attempt.take_if(|attempt| attempt.staying.len() >= quorum).is_some() {
+            self.waiting_since = None;
             self.offered_until = Some(now + OFFER_TIME);
             self.held_until = Some(now + OFFER_TIME + TIME_TO_STOP);
         }
         if let Some(attempt) = self.attempt.as_mut().filter(|it| it.ask_at <= now) {
             attempt.ask_at = now + ASKING_INTERVAL;
-            let question = HistoryMessage::TurnWanted(attempt.began_at);
+            let first = self.waiting_since.unwrap_or(attempt.began_at);
+            let question = HistoryMessage::TurnWanted { attempt: attempt.began_at, first };
             actions.push(Action::send(Recipients::All, question));
         }
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tidewater_protocol::{Recipients, SignerSet, Uptime, ValidatorIndex};
 
+use super::reviews::Reviews;
 use super::{HistoryMessage, Turn};
 use crate::Action;
 
@@ -27,6 +28,8 @@ pub struct HistoryStatus {
     pub whole_peers: SignerSet,
     /// Whether it is this validator's turn to be stopped (C10).
     pub has_turn: bool,
+    /// Whether its turn only waits for peers to review their copies (W15).
+    pub awaits_reviews: bool,
 }
 
 impl HistoryStatus {
@@ -42,6 +45,7 @@ pub(crate) struct Wholeness {
     refill_blocks: Option<u64>,
     is_whole: bool,
     pub turn: Turn,
+    reviews: Reviews,
     /// What the peers were last told.
     announced: bool,
     next_announcement: Uptime,
@@ -79,16 +83,23 @@ impl Wholeness {
         actions.push(Action::send_to(peer, HistoryMessage::Whole(self.announced)));
     }
 
+    pub fn on_reviewed(&mut self, now: Uptime, ticket: u64) {
+        self.reviews.on_reviewed(now, ticket);
+    }
+
     /// C10: a peer's operator wants to stop it. Silence means no.
     pub fn on_turn_wanted(
         &mut self,
+        now: Uptime,
         peer: ValidatorIndex,
-        since: Uptime,
+        (attempt, first): (Uptime, Uptime),
         actions: &mut Vec<Action>,
     ) {
         self.turn.on_wanted_by_peer();
         if self.is_whole && self.turn.is_staying() {
-            actions.push(Action::send_to(peer, HistoryMessage::Staying(since)));
+            let is_fresh = self.reviews.is_fresh(now, peer, first, actions);
+            let answer = if is_fresh { HistoryMessage::Staying } else { HistoryMessage::Reviewing };
+            actions.push(Action::send_to(peer, answer(attempt)));
         }
     }
 
@@ -112,6 +123,7 @@ impl Wholeness {
             refill_blocks: self.refill_blocks.unwrap_or(0),
             whole_peers: self.claims.keys().copied().collect(),
             has_turn: self.turn.is_offered(),
+            awaits_reviews: self.turn.awaits_reviews(),
         }
     }
 }

@@ -40,6 +40,7 @@ impl Validator {
             }
             Input::Signed(it @ Unsigned::Handover(_), own) => self.on_signed(it, own, actions),
             Input::Refill(blocks_left) => self.wholeness.on_refill(blocks_left),
+            Input::Reviewed(ticket) => self.wholeness.on_reviewed(now, ticket),
             Input::Written(written) => {
                 self.chain.on_written(now, &written);
                 if written.synced {

@@ -35,6 +35,9 @@ impl Validator {
             Message::Seal(SealMessage::Request(cuts)) => self.seals.on_request(peer, cuts, actions),
             // The timekeeper has had it.
             Message::Clocks(_) => {}
+            Message::History(HistoryMessage::PartWanted(part)) => {
+                self.history_server.on_part_wanted(peer, part, actions);
+            }
             message if self.committee.contains(peer) => {
                 self.on_members(now, peer, message, actions)
             }
@@ -74,6 +77,28 @@ impl Validator {
         }
     }
 
+    fn on_history(
+        &mut self,
+        now: Uptime,
+        peer: ValidatorIndex,
+        message: HistoryMessage,
+        actions: &mut Vec<Action>,
+    ) {
+        match message {
+            HistoryMessage::Reply(reply) => self.joiner.on_reply(now, peer, reply, actions),
+            HistoryMessage::Part(part, excerpt) => {
+                self.parts.on_answer(now, peer, (part, excerpt), actions);
+            }
+            HistoryMessage::Whole(is_whole) => self.wholeness.on_claim(now, peer, is_whole),
+            HistoryMessage::TurnWanted { attempt, first } => {
+                self.wholeness.on_turn_wanted(now, peer, (attempt, first), actions);
+            }
+            HistoryMessage::Staying(attempt) => self.wholeness.turn.on_staying(peer, attempt),
+            HistoryMessage::Reviewing(attempt) => self.wholeness.turn.on_reviewing(peer, attempt),
+            HistoryMessage::Request(_) | HistoryMessage::PartWanted(_) => {}
+        }
+    }
+
     fn on_members(
         &mut self,
         now: Uptime,
@@ -109,18 +134,7 @@ impl Validator {
             }
             Message::Seal(SealMessage::Share(share)) => self.seals.on_share(peer, *share, actions),
             Message::Seal(SealMessage::Sealed(seal)) => self.seals.on_sealed(peer, *seal, actions),
-            Message::History(HistoryMessage::Whole(is_whole)) => {
-                self.wholeness.on_claim(now, peer, is_whole);
-            }
-            Message::History(HistoryMessage::TurnWanted(since)) => {
-                self.wholeness.on_turn_wanted(peer, since, actions);
-            }
-            Message::History(HistoryMessage::Staying(since)) => {
-                self.wholeness.turn.on_staying(peer, since);
-            }
-            Message::History(HistoryMessage::Reply(reply)) => {
-                self.joiner.on_reply(now, peer, reply, actions);
-            }
+            Message::History(message) => self.on_history(now, peer, message, actions),
             Message::ReadIndex(ReadIndexMessage::Request(poll)) => {
                 self.on_poll(peer, poll, actions)
             }

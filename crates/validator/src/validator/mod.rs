@@ -43,6 +43,7 @@ pub struct Validator {
     results_server: results::Server,
     seals: seals::Collector,
     joiner: history::Joiner,
+    parts: history::PartFetcher,
     history_server: history::Server,
     wholeness: history::Wholeness,
     vitals: ReadinessTracker,
@@ -93,6 +94,7 @@ impl Machine for Validator {
             .min(self.results_server.next_wake())
             .min(self.seals.next_wake())
             .min(self.joiner.next_wake())
+            .min(self.parts.next_wake())
             .min(self.history_server.next_wake())
             .min(self.wholeness.next_wake())
             .min(self.vitals.next_wake())
@@ -136,6 +138,7 @@ impl Validator {
                 self.dissemination.on_connected(self.now, peer, &mut self.from_dissemination);
                 self.order(|ordering, now, out| ordering.on_connected(now, peer, out));
                 self.joiner.poll(self.now, Recipients::One(peer), actions);
+                self.parts.on_connected(peer);
                 self.wholeness.on_connected(peer, actions);
             }
             Input::Arriving { .. } | Input::Connected(_) => {}
@@ -159,6 +162,7 @@ impl Validator {
             Input::Cut(seal) => self.seals.on_cut(now, seal, actions),
             Input::Missing(missing) => self.on_missing(now, missing, actions),
             Input::Refill(blocks_left) => self.wholeness.on_refill(blocks_left),
+            Input::Reviewed(ticket) => self.wholeness.on_reviewed(now, ticket),
             Input::Tick => self.tick(now, actions),
         }
     }
@@ -296,6 +300,12 @@ impl Validator {
                 let answer = results::ResultsAnswer { peer, certificates: certified, shares };
                 self.results_server.answer(now, answer, actions);
             }
+            Loaded::Part { peer, part, excerpt } => {
+                self.history_server.on_part_loaded(now, peer, (part, excerpt), actions);
+            }
+            Loaded::Delivered { peer, part, is_sound } => {
+                self.parts.on_checked(now, peer, (part, is_sound), actions);
+            }
             Loaded::History { peer, reply } => {
                 self.history_server.on_loaded(now, peer, reply, actions);
             }
@@ -331,6 +341,7 @@ impl Validator {
             // It was reported before its epoch ended, and will be reported again as a block.
             Missing::Commit(height) if height <= self.committee.root().height => {}
             Missing::Commit(height) => self.catch_up.on_damaged(now, height),
+            Missing::Part(part) => self.parts.on_missing(now, part, actions),
             Missing::Block(height, digest) => self.ancestors.on_damaged(now, height, digest),
             Missing::Signatures(results) => {
                 self.results.sign(now, results, actions);
@@ -356,6 +367,7 @@ impl Validator {
         self.results.tick(now, actions);
         self.results_server.tick(now, actions);
         self.joiner.tick(self.now, actions);
+        self.parts.tick(now, actions);
         self.history_server.tick(now, actions);
     }
 }

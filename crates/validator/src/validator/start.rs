@@ -55,6 +55,7 @@ impl Validator {
                 executed,
                 now.uptime,
             ),
+            parts: history::PartFetcher::new(&committee, me),
             history_server: history::Server::new(&committee),
             results: results::Collector::new(committee.clone(), me, executed.height),
             results_server: results::Server::new(),

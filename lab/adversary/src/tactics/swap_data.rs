@@ -37,6 +37,10 @@ impl Tactic for SwapData {
                     liar.count(KIND, "results swapped");
                 }
             }
+            Message::History(HistoryMessage::Part(_, Some(excerpt))) => {
+                excerpt.0.choose_mut(&mut liar.random).into_iter().for_each(|byte| *byte ^= 1);
+                liar.count(KIND, "history swapped");
+            }
             Message::History(HistoryMessage::Reply(reply)) => rewrite_history(liar, reply),
             _ => {}
         }

@@ -3,12 +3,10 @@
 use std::time::Duration;
 
 use tidewater_checker::{Promise, Violation};
-use tidewater_protocol::Block;
 
 use super::{Load, World};
 use crate::clients::Flight;
 use crate::faults::Stability;
-use crate::host::Process;
 
 /// How many blocks are looked at in each second, for each validator.
 const SAMPLED_BLOCKS: usize = 50;
@@ -19,7 +17,7 @@ const LEAST_TRANSFERS: usize = 8;
 
 impl World<'_> {
     /// C7: a validator that calls its history whole holds every batch that it has executed. Damage
-    /// that nothing has read yet is the known issue limits-11.
+    /// that nothing has read yet does not count.
     pub(super) fn check_wholeness(&mut self, load: &Load) {
         let watch = &mut self.around.watch;
         for host in &self.hosts {
@@ -28,7 +26,7 @@ impl World<'_> {
             let height = (process.reader.head().height.0 as usize).min(watch.chain.len());
             let stride = 1 + height / SAMPLED_BLOCKS;
             let blocks = watch.chain[..height].iter().skip(load.held_bytes.len() % stride);
-            if let Some(block) = blocks.step_by(stride).find(|it| lacks_a_batch(process, it)) {
+            if let Some(block) = blocks.step_by(stride).find(|it| !process.keeps(it)) {
                 let detail =
                     format!("says that it is whole, and lacks a batch of {}", block.height());
                 watch.accuse(host.id.validator, Promise::AckedIsSaved, &detail);
@@ -65,9 +63,4 @@ impl World<'_> {
             is_useless.then(|| Violation::new(Promise::Recovery, detail))
         })
     }
-}
-
-fn lacks_a_batch(process: &Process, block: &Block) -> bool {
-    let mut digests = block.certificates().iter().map(|it| it.statement.digest());
-    digests.any(|it| matches!(process.store.has_batch(it), Ok(false)))
 }

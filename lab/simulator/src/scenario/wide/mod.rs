@@ -101,7 +101,8 @@ impl Scenario {
         let Some(wide) = self.wide.as_ref().filter(|_| self.is_rot(number)) else { return false };
         file.starts_with("votes")
             || file == "identity"
-            || file.starts_with("segment") && !wide.rotting_segments.contains(&validator)
+            || ["segment", "chunk"].iter().any(|it| file.starts_with(it))
+                && !wide.rotting_segments.contains(&validator)
     }
 
     /// How long an open-ended load goes on after the last fault or change.

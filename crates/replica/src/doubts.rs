@@ -1,0 +1,206 @@
+//! What keeps history from being whole: the files in doubt, and a review that is still owed (W15).
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use tidewater_history::{FileId, FileKind, History};
+use tidewater_protocol::Cut;
+use tidewater_storage::{Error, Store};
+
+/// Reviews and the scrub wait while so many files are in doubt.
+const ENOUGH_DOUBTS: usize = 1_024;
+/// How often the scrub's place is saved. A restart reads up to so many chunks again.
+const CUTS_BETWEEN_SAVES: u64 = 16;
+
+/// Why a file is in doubt. The gravest is last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Cause {
+    /// Nothing speaks against the archive's copy, but trimming waits until it has been read.
+    Unread,
+    Unlisted,
+    /// That may have been an outage.
+    FailedRead,
+    /// This is remembered through restarts, since a listing would not show it.
+    FailedCheck,
+}
+
+/// For use on any thread. No call waits for the archive.
+pub(crate) struct Doubts(Mutex<State>);
+
+struct State {
+    /// Each with its count of blocks.
+    files: BTreeMap<FileId, (Cause, u64)>,
+    /// A review that begins now would meet these demands, and the last has met those.
+    demanded: Demands,
+    met: Demands,
+    /// The blocks that the review under way has yet to list.
+    unlisted_blocks: u64,
+    /// Whether all history has been held at some time since the start, or the archive is out.
+    is_filled: bool,
+    next_scrubbed: u64,
+    saved: Notes,
+}
+
+/// Who has asked for a review.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct Demands {
+    /// Counts the start and each trouble. History is not whole until these are met.
+    pub urgent: u64,
+    /// The validator's number for the last turn at maintenance.
+    pub turn: u64,
+}
+
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+struct Notes {
+    next_scrubbed: u64,
+    spoiled: Vec<FileId>,
+}
+
+pub(crate) fn block_count(cut: &Cut) -> u64 {
+    cut.last_height.next().0 - cut.first_height.0
+}
+
+impl State {
+    fn raise(&mut self, history: &History, id: FileId, cause: Cause) {
+        let count = || {
+            let cut = history.table().get(id.number).ok().flatten();
+            cut.filter(|_| id.kind == FileKind::Chunk).map_or(1, |cut| block_count(&cut))
+        };
+        let (gravest, _) = self.files.entry(id).or_insert_with(|| (cause, count()));
+        *gravest = cause.max(*gravest);
+    }
+}
+
+impl Doubts {
+    pub fn load(store: &Store, history: &History) -> Self {
+        let saved: Notes = store.repair_notes().ok().flatten().unwrap_or_default();
+        let mut state = State {
+            files: BTreeMap::new(),
+            demanded: Demands { urgent: 1, turn: 0 },
+            met: Demands::default(),
+            unlisted_blocks: 0,
+            is_filled: history.table().count() == 0,
+            next_scrubbed: saved.next_scrubbed,
+            saved: saved.clone(),
+        };
+        // The table may have lost its end. Those cuts are then made anew.
+        let named = saved.spoiled.into_iter().filter(|id| id.number.0 < history.table().count());
+        named.for_each(|id| state.raise(history, id, Cause::FailedCheck));
+        Self(state.into())
+    }
+
+    pub fn raise(&self, history: &History, id: FileId, cause: Cause) {
+        self.0.lock().raise(history, id, cause);
+    }
+
+    /// Takes in the reads that have failed.
+    pub fn collect(&self, history: &History) {
+        let mut state = self.0.lock();
+        for (id, _) in history.take_failures() {
+            state.raise(history, id, Cause::FailedRead);
+        }
+    }
+
+    /// A file is lacking indeed. Damage seldom comes alone, so a review follows unless one found it.
+    pub fn confirm(&self, id: FileId) {
+        let State { files, demanded, .. } = &mut *self.0.lock();
+        if let Some((cause @ (Cause::Unread | Cause::FailedRead), _)) = files.get_mut(&id) {
+            *cause = Cause::FailedCheck;
+            demanded.urgent += 1;
+        }
+    }
+
+    pub fn dispel(&self, id: FileId) {
+        self.0.lock().files.remove(&id);
+    }
+
+    pub fn contains(&self, id: FileId) -> bool {
+        self.0.lock().files.contains_key(&id)
+    }
+
+    /// Whether a check of the file could tell nothing new.
+    pub fn is_suspect(&self, id: FileId) -> bool {
+        self.0.lock().files.get(&id).is_some_and(|(cause, _)| *cause != Cause::Unread)
+    }
+
+    pub fn files(&self) -> Vec<FileId> {
+        self.0.lock().files.keys().copied().collect()
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.0.lock().files.len() < ENOUGH_DOUBTS
+    }
+
+    /// Sheets come first, because they name chunks. Then the newest, which clients read most.
+    pub fn most_urgent(&self, is_due: impl Fn(&FileId) -> bool) -> Option<(FileId, Cause)> {
+        self.0.lock().files.iter().rfind(|(id, _)| is_due(id)).map(|(&id, &(cause, _))| (id, cause))
+    }
+
+    pub fn demand_review(&self) {
+        self.0.lock().demanded.urgent += 1;
+    }
+
+    pub fn demand_review_for_turn(&self, ticket: u64) {
+        self.0.lock().demanded.turn = ticket;
+    }
+
+    /// What has been demanded, and what has been met.
+    pub fn demands(&self) -> (Demands, Demands) {
+        let state = self.0.lock();
+        (state.demanded, state.met)
+    }
+
+    pub fn on_listing(&self, unlisted_blocks: u64) {
+        self.0.lock().unlisted_blocks = unlisted_blocks;
+    }
+
+    pub fn on_outage(&self) {
+        let mut state = self.0.lock();
+        state.demanded.urgent += u64::from(state.demanded.urgent == state.met.urgent);
+        state.is_filled |= state.files.values().all(|(cause, _)| *cause != Cause::Unlisted);
+    }
+
+    pub fn on_reviewed(&self, met: Demands) {
+        self.0.lock().met = met;
+    }
+
+    /// How many blocks are in files that are in doubt, or that an urgent review has yet to pass.
+    pub fn lacking_blocks(&self) -> u64 {
+        let mut state = self.0.lock();
+        let is_reviewed = state.met.urgent == state.demanded.urgent;
+        let unreviewed = if is_reviewed { 0 } else { state.unlisted_blocks.max(1) };
+        let doubted = state.files.values().filter(|(cause, _)| *cause != Cause::Unread);
+        let blocks = unreviewed + doubted.map(|(_, blocks)| blocks).sum::<u64>();
+        state.is_filled |= blocks == 0;
+        blocks
+    }
+
+    pub fn is_filled(&self) -> bool {
+        self.0.lock().is_filled
+    }
+
+    /// The next of `count` cuts to scrub. `None` ends a round.
+    pub fn claim_for_scrub(&self, count: u64) -> Option<u64> {
+        let next = &mut self.0.lock().next_scrubbed;
+        let claimed = Some(*next).filter(|&next| next < count);
+        *next = claimed.map_or(0, |claimed| claimed + 1);
+        claimed
+    }
+
+    /// Writes the notes, if they have changed. One thread calls this.
+    pub fn save(&self, store: &Store) -> Result<(), Error> {
+        let state = self.0.lock();
+        let spoiled = state.files.iter().filter(|(_, (cause, _))| *cause == Cause::FailedCheck);
+        let notes = Notes {
+            next_scrubbed: state.next_scrubbed / CUTS_BETWEEN_SAVES * CUTS_BETWEEN_SAVES,
+            spoiled: spoiled.map(|(&id, _)| id).collect(),
+        };
+        if notes != state.saved {
+            drop(state);
+            store.save_repair_notes(&notes)?;
+            self.0.lock().saved = notes;
+        }
+        Ok(())
+    }
+}

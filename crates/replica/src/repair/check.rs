@@ -1,0 +1,48 @@
+//! Judging one copy of a file.
+
+use tidewater_history::{Caching, Chunk, FileId, FileKind, GROUP_CUTS, History, Place};
+use tidewater_storage::Error;
+
+#[derive(Clone, Copy)]
+pub(super) enum Depth {
+    /// One block, which this number picks.
+    Probe(u64),
+    Full,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Verdict {
+    Sound,
+    Lacking,
+    /// The archive does not answer at all, so nothing is known.
+    Outage,
+}
+
+/// The copy that readers try first.
+pub(super) fn home_of(history: &History, id: FileId) -> Place {
+    let may_be_archived = id.kind == FileKind::Chunk && history.archive().is_some();
+    if may_be_archived && !history.shelf().has(id) { Place::Archive } else { Place::Shelf }
+}
+
+/// Reads one copy of a file, past every cache, by the calls that readers make.
+///
+/// A bad sector or cold storage gives errors as an outage does. But in an outage listings fail too.
+pub(super) fn check(history: &History, id: FileId, place: Place, depth: Depth) -> Verdict {
+    let Some(pages) = history.pages(id, place, Caching::Bypassed) else { return Verdict::Lacking };
+    let read = match depth {
+        _ if id.kind == FileKind::Sheet => pages.check(),
+        Depth::Probe(choice) => Chunk::open(pages).and_then(|chunk| chunk.probe(choice)),
+        Depth::Full => Chunk::open(pages).and_then(|chunk| chunk.check()),
+    };
+    let is_out = || history.archive().is_some_and(|it| it.list(id.number.0 / GROUP_CUTS).is_err());
+    match read {
+        Ok(()) => Verdict::Sound,
+        Err(Error::Unavailable(_)) if place == Place::Archive && is_out() => Verdict::Outage,
+        Err(_) => Verdict::Lacking,
+    }
+}
+
+/// Whether the local copy of a chunk gives back every byte.
+pub(crate) fn reads_back(history: &History, id: FileId) -> bool {
+    check(history, id, Place::Shelf, Depth::Full) == Verdict::Sound
+}

@@ -1,0 +1,185 @@
+//! A review compares listings of the shelf and the archive with the table, and then reads (W15).
+//!
+//! It reads the write log, the sheets, and all chunks or a sample of them. One follows every start
+//! and every trouble, one comes before a peer's turn at maintenance, and one every ten minutes.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidewater_history::{Caching, FileId, GROUP_CUTS};
+use tidewater_protocol::{Cut, CutNumber};
+use tidewater_storage::Error;
+
+use super::RETRY;
+use super::check::{Depth, Verdict, check, home_of};
+use crate::doubts::{Cause, Demands};
+use crate::shared::{Shared, unless_fatal};
+
+const INTERVAL: Duration = Duration::from_secs(600);
+/// Unless it is urgent, a review waits this many times as long as the last one took. Any peer can
+/// ask for one.
+const REST_FACTOR: u32 = 3;
+/// How many chunks a sample reads in.
+const SAMPLED_CHUNKS: u64 = 256;
+/// A history up to this size is read in full, which takes under a second.
+const FULL_READ_BYTES: u64 = 256 << 20;
+/// For a turn it is read in full for up to a minute, if a fast disk would get through in that time.
+const FULL_READ_BYTES_FOR_TURN: u64 = 24 << 30;
+const LONGEST_FULL_READ: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(super) struct Reviewer {
+    current: Option<Review>,
+    retry_at: Duration,
+    rested_at: Duration,
+}
+
+struct Review {
+    meets: Demands,
+    is_for_turn: bool,
+    began_at: Duration,
+    /// Later cuts are read back by the trimmer.
+    cut_count: u64,
+    history_bytes: u64,
+    stage: Stage,
+}
+
+enum Stage {
+    Segments(Vec<u64>),
+    /// The groups below `end` are left. The shelf was listed first, because chunks leave it.
+    Listing {
+        local: BTreeSet<FileId>,
+        end: u64,
+    },
+    /// The cuts below `end` are left.
+    Reading {
+        end: u64,
+        in_full_until: Duration,
+    },
+    Done,
+}
+
+impl Reviewer {
+    pub fn step(&mut self, shared: &Shared, now: Duration) -> Result<bool, Error> {
+        if self.current.is_none() {
+            self.current = self.begin_if_due(shared, now);
+        }
+        let may_go_on = self.retry_at <= now && shared.doubts.has_room();
+        let Some(review) = self.current.as_mut().filter(|_| may_go_on) else { return Ok(false) };
+        if unless_fatal(review.advance(shared, now))?.is_none() {
+            // The wait is no work, so it earns no rest.
+            (self.retry_at, review.began_at) = (now + RETRY, review.began_at + RETRY);
+        } else if let Stage::Done = review.stage {
+            shared.doubts.on_reviewed(review.meets);
+            let rest = now.saturating_sub(review.began_at) * REST_FACTOR;
+            (self.rested_at, self.current) = (now + rest.min(INTERVAL), None);
+        }
+        Ok(self.retry_at <= now)
+    }
+
+    fn begin_if_due(&self, shared: &Shared, now: Duration) -> Option<Review> {
+        let (meets, met) = shared.doubts.demands();
+        let is_for_turn = meets.turn != met.turn;
+        let due_at = self.rested_at + if is_for_turn { Duration::ZERO } else { INTERVAL };
+        (meets.urgent != met.urgent || due_at <= now).then(|| Review {
+            meets,
+            is_for_turn,
+            began_at: now,
+            cut_count: shared.history.table().count(),
+            history_bytes: 0,
+            stage: Stage::Segments(shared.store.segments()),
+        })
+    }
+}
+
+impl Review {
+    /// After an error that is not fatal, the same step is tried again.
+    fn advance(&mut self, shared: &Shared, now: Duration) -> Result<(), Error> {
+        let Shared { store, history, doubts, .. } = shared;
+        match &mut self.stage {
+            Stage::Segments(left) if let Some(&segment) = left.last() => {
+                store.check_segment(segment)?;
+                left.pop();
+            }
+            Stage::Segments(_) => {
+                unless_fatal(store.mend_handovers())?;
+                for sheet in history.table().missing_sheets(Caching::Bypassed) {
+                    doubts.raise(history, sheet, Cause::Unlisted);
+                }
+                let local = history.shelf().list()?.into_iter().collect();
+                self.stage = Stage::Listing { local, end: self.cut_count.div_ceil(GROUP_CUTS) };
+            }
+            Stage::Listing { end: 0, .. } => {
+                let most =
+                    if self.is_for_turn { FULL_READ_BYTES_FOR_TURN } else { FULL_READ_BYTES };
+                let time = LONGEST_FULL_READ * u32::from(self.history_bytes <= most);
+                self.stage = Stage::Reading { end: self.cut_count, in_full_until: now + time };
+            }
+            Stage::Listing { local, end } => {
+                self.history_bytes += list_group(shared, *end - 1, self.cut_count, local)?;
+                *end -= 1;
+            }
+            Stage::Reading { end: 0, .. } | Stage::Done => self.stage = Stage::Done,
+            Stage::Reading { end, in_full_until } if now < *in_full_until => {
+                read(shared, *end - 1, Depth::Full)?;
+                *end -= 1;
+            }
+            Stage::Reading { end, .. } => {
+                let stride = self.cut_count.div_ceil(SAMPLED_CHUNKS).min(*end);
+                let choice = now.as_micros() as u64;
+                read(shared, *end - 1 - choice % stride, Depth::Probe(choice))?;
+                *end -= stride;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Puts a group's unlisted chunks in doubt, and returns the size of all its chunks. The archive is
+/// asked only if the shelf lacks any.
+fn list_group(
+    shared: &Shared,
+    group: u64,
+    cut_count: u64,
+    local: &BTreeSet<FileId>,
+) -> Result<u64, Error> {
+    let Shared { history, doubts, .. } = shared;
+    let numbers = group * GROUP_CUTS..cut_count.min((group + 1) * GROUP_CUTS);
+    let cuts = numbers.map(|number| cut(shared, number)).collect::<Result<Vec<_>, _>>()?;
+    let mut lacking =
+        Vec::from_iter(cuts.iter().map(FileId::chunk).filter(|it| !local.contains(it)));
+    if let Some(archive) = history.archive().filter(|_| !lacking.is_empty()) {
+        let archived = archive.list(group).inspect_err(|_| doubts.on_outage())?;
+        lacking.retain(|id| !archived.contains(id) || history.shelf().has(*id));
+    }
+    doubts.on_listing(cuts[0].first_height.0 - 1);
+    lacking.into_iter().for_each(|id| doubts.raise(history, id, Cause::Unlisted));
+    Ok(cuts.iter().map(|cut| cut.chunk_size_bytes).sum())
+}
+
+/// Reads the chunk of a cut, unless it is in doubt already, and puts it in doubt if that fails.
+pub(super) fn read(shared: &Shared, number: u64, depth: Depth) -> Result<FileId, Error> {
+    let (Shared { history, doubts, .. }, id) = (shared, FileId::chunk(&cut(shared, number)?));
+    if doubts.is_suspect(id) {
+        return Ok(id);
+    }
+    let place = home_of(history, id);
+    match check(history, id, place, depth) {
+        Verdict::Outage => {
+            doubts.on_outage();
+            return Err(Error::Unavailable("the archive is out of reach".into()));
+        }
+        // Otherwise the archiver has just deleted the local copy.
+        Verdict::Lacking if place == home_of(history, id) => {
+            tracing::warn!(file = id.name(), ?place, "found a chunk that is not whole");
+            doubts.raise(history, id, Cause::FailedCheck);
+        }
+        Verdict::Lacking => return read(shared, number, depth),
+        Verdict::Sound => {}
+    }
+    Ok(id)
+}
+
+fn cut(shared: &Shared, number: u64) -> Result<Cut, Error> {
+    Ok(shared.history.table().get(CutNumber(number))?.expect("the table only grows"))
+}

@@ -1,0 +1,110 @@
+//! Deciding how far the write log may be trimmed (W12).
+//!
+//! It goes up to a checkpoint that a quorum has sealed, and only after that checkpoint and the chunk
+//! of every block that goes have been read back from the device. While there is room it stays one
+//! checkpoint behind, so that a start can fall back on that one.
+
+use std::collections::VecDeque;
+
+use tidewater_history::FileId;
+use tidewater_protocol::{BlockResults, Height};
+use tidewater_storage::{Error, TrimPoint};
+
+use crate::doubts::Cause;
+use crate::shared::Shared;
+use crate::{repair, snapshot};
+
+#[derive(Default)]
+pub(crate) struct Trimmer {
+    /// The block that this process has started from.
+    started_at: Height,
+    /// Every block of the write log up to here is in a chunk that has been read back.
+    read_back: Height,
+    /// A chunk that did not read back from the shelf, and that repair has been given.
+    awaited: Option<FileId>,
+    /// The newest checkpoint that has been read.
+    checked: Height,
+    /// Up to three that were sound, oldest first.
+    candidates: VecDeque<TrimPoint>,
+    point: Option<TrimPoint>,
+}
+
+impl Trimmer {
+    pub fn new(started_at: Height) -> Self {
+        Self { started_at, ..Self::default() }
+    }
+
+    pub fn step(&mut self, shared: &Shared) -> Result<bool, Error> {
+        let has_read = self.read_back_a_chunk(shared) | self.read_back_a_checkpoint(shared)?;
+        let spared = usize::from(!shared.store.is_short_of_space());
+        let unread = shared.store.first_block_from(self.read_back.next());
+        let is_ready = |point: &mut TrimPoint| {
+            unread.is_none_or(|it| it > point.height()) && is_sealed(shared, point.height())
+        };
+        while self.candidates.len() > spared
+            && let Some(point) = self.candidates.pop_front_if(is_ready)
+        {
+            self.point = Some(point);
+        }
+        Ok(self.point.as_ref().map_or(Ok(false), |point| shared.store.trim(point))? || has_read)
+    }
+
+    fn read_back_a_chunk(&mut self, shared: &Shared) -> bool {
+        let Shared { store, history, doubts, .. } = shared;
+        let first = store.first_block_from(self.read_back.next());
+        let Some(cut) = first.and_then(|it| shared.found(history.table().by_height(it))) else {
+            return false;
+        };
+        let id = FileId::chunk(&cut);
+        let is_held = if self.awaited == Some(id) {
+            // After a join on a full disk, only trimming can make room for the chunk.
+            let may_be_jumped_over = cut.last_height <= self.started_at && !history.shelf().has(id);
+            !doubts.contains(id)
+                || (may_be_jumped_over && store.require_room_for_bulk(id.size_bytes).is_err())
+        } else {
+            repair::reads_back(history, id)
+        };
+        if is_held {
+            self.read_back = cut.last_height;
+        } else if self.awaited.replace(id) != Some(id) {
+            let cause = if history.shelf().has(id) { Cause::FailedCheck } else { Cause::Unread };
+            doubts.raise(history, id, cause);
+        }
+        is_held
+    }
+
+    fn read_back_a_checkpoint(&mut self, shared: &Shared) -> Result<bool, Error> {
+        let unchecked = self.checked.next()..=shared.executed_height();
+        let next = shared.store.snapshots()?.into_iter().find(|it| unchecked.contains(it));
+        let Some(height) = next else { return Ok(false) };
+        self.checked = height;
+        let file = shared.found(shared.store.snapshot(height)).filter(|it| it.check().is_ok());
+        let Some(description) = file.and_then(|file| snapshot::description(&file)) else {
+            tracing::warn!(height = height.0, "a checkpoint is damaged; the next will replace it");
+            return Ok(true);
+        };
+        // The oldest stays, or a seal that is always late would never be reached.
+        if self.candidates.len() > 2 {
+            self.candidates.remove(1);
+        }
+        self.candidates.push_back(point_at(shared, &description.manifest.head));
+        Ok(true)
+    }
+}
+
+fn point_at(shared: &Shared, head: &BlockResults) -> TrimPoint {
+    let lifetime = shared.epochs.read().newest().parameters().max_batch_lifetime();
+    let heights = (1..=head.height.0).rev().map(Height);
+    let blocks = heights.map_while(|height| shared.found(shared.store.block(height)));
+    let recent = blocks.take_while(|block| block.timestamp() + lifetime >= head.timestamp);
+    TrimPoint::new(head, &Vec::from_iter(recent))
+}
+
+/// Version 1 had no seals. Its cuts are made when a folder is converted, and its old files stay.
+fn is_sealed(shared: &Shared, height: Height) -> bool {
+    let epochs = shared.epochs.read();
+    let begun = epochs.handovers_after(Default::default()).iter().map(|it| &it.statement);
+    let last = begun.take_while(|handover| handover.last.height < height).last();
+    let version = last.map_or(epochs.first().configuration(), |it| &it.configuration).version;
+    version == 1 || shared.store.newest_seal().is_some_and(|it| it.statement.seal.height >= height)
+}

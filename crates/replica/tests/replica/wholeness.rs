@@ -1,0 +1,105 @@
+//! W15: when a validator may call its history whole.
+
+use std::time::Duration;
+
+use tidewater_lab_disk::MemoryDisk;
+use tidewater_storage::Options;
+
+use crate::history::{BLOCKS, History};
+use crate::repair::HARMS;
+use crate::rig::Rig;
+
+#[test]
+fn w15_a_turn_counts_no_copy_that_lacks_an_object_whatever_the_cache_holds() {
+    let history = History::new();
+    let mut rig = Rig::aged(&history);
+    let (objects, sound) = (rig.objects(), rig.objects().objects.lock().clone());
+    objects.warm_cache();
+    for (number, harm) in (0..rig.cuts().len() - 1).zip(HARMS.iter().cycle()) {
+        assert!((0..30).any(|_| rig.stays() && rig.files("chunk-0").len() == 1));
+        harm(&objects, &rig.chunk_name(number));
+        assert!(!rig.stays(), "chunk {number}");
+        objects.objects.lock().clone_from(&sound);
+    }
+}
+
+#[test]
+fn w15_nor_is_it_whole_after_a_start_or_ten_minutes_later() {
+    let history = History::new();
+    for (harm, is_restarted) in HARMS.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let mut rig = Rig::aged(&history);
+        harm(&rig.objects(), &rig.chunk_name(0));
+        rig.now += Duration::from_secs(600);
+        if is_restarted {
+            rig = rig.after_power_loss(0);
+            assert!(!rig.is_whole());
+        }
+        (0..3).for_each(|_| rig.tend());
+        assert!(!rig.is_whole());
+    }
+}
+
+#[test]
+fn w15_nor_from_the_moment_that_a_read_of_the_write_log_has_failed() {
+    let history = History::new();
+    let options = Options { cache_bytes: 0, ..Options::tiny() };
+    let mut rig = Rig::open_with(&history, MemoryDisk::new(0), options);
+    rig.run_sealed_to(3);
+    rig.disk.tamper(&rig.files("segment-")[0], |bytes| bytes.fill(0)).unwrap();
+    assert!(rig.is_whole());
+    assert_eq!(rig.reader().batch(history.batches_of(&history.blocks[0])[0].digest()), None);
+    assert!(!rig.is_whole() && !rig.stays());
+}
+
+#[test]
+fn w15_nor_while_its_archive_cannot_be_listed() {
+    let history = History::new();
+    let mut rig = Rig::aged(&history);
+    rig.objects().faults.lock().is_unreachable = true;
+    assert!(!rig.stays() && !rig.is_whole());
+    rig.objects().faults.lock().is_unreachable = false;
+    assert!((0..5).any(|_| rig.stays()) && rig.asked.is_empty());
+}
+
+#[test]
+fn w15_a_peer_that_keeps_asking_has_reviews_run_for_a_part_of_the_time() {
+    let history = History::new();
+    let mut rig = Rig::aged(&history);
+    let busy_steps = (1..=1_000).filter(|&step| {
+        rig.reader().want_review(step);
+        rig.repairer.step(rig.now + Duration::from_millis(100 * step)).unwrap()
+    });
+    assert!((100..=300).contains(&busy_steps.count()));
+}
+
+#[test]
+fn w15_the_scrub_finds_within_its_age_what_nobody_reads_and_a_restart_remembers_it() {
+    let history = History::new();
+    let options = Options { max_scrub_age: Duration::from_secs(3), ..Options::tiny() };
+    for number in [0, 9] {
+        let aged = Rig::aged(&history);
+        let mut rig = Rig::open_archiving(&history, aged.disk, options.clone(), aged.objects);
+        rig.run_sealed_to(BLOCKS);
+        rig.objects().warm_cache();
+        HARMS[2](&rig.objects(), &rig.chunk_name(number));
+        assert!(rig.is_whole());
+
+        let mut scrubber = rig.replica.keeper.scrubber(1);
+        (0..300).for_each(|step| _ = scrubber.step(Duration::from_millis(10 * step)).unwrap());
+        assert!(!rig.is_whole());
+        rig.tend();
+        assert!(rig.after_power_loss(0).tally.lacking_blocks() > 1, "before any review");
+    }
+}
+
+#[test]
+fn w10_the_scrub_has_the_archived_copy_of_a_local_chunk_replaced_too() {
+    let history = History::new();
+    let mut rig = Rig::aged(&history);
+    let sound = rig.objects().objects.lock().clone();
+    HARMS[2](&rig.objects(), &rig.files("chunk-0")[0]);
+    let mut scrubber = rig.replica.keeper.scrubber(1);
+    (0..100).for_each(|second| _ = scrubber.step(Duration::from_secs(second)).unwrap());
+    (0..3).for_each(|_| rig.tend());
+    assert!(*rig.objects().objects.lock() == sound);
+}
