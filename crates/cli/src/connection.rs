@@ -29,7 +29,7 @@ pub struct GenesisFile {
 }
 
 impl GenesisFile {
-    fn path(&self) -> &Path {
+    pub fn path(&self) -> &Path {
         self.genesis.as_deref().unwrap_or(Path::new("localnet/genesis.json"))
     }
 

@@ -8,7 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use serde::Serialize;
 use serde_json::json;
-use tidewater_client::ReadError;
+use tidewater_client::{OutboxError, ReadError};
 use tidewater_protocol::{Outcome, Timestamp};
 
 /// The last moment that RFC 3339 can name.
@@ -80,7 +80,10 @@ impl Output {
             _ if self.json => note(format_args!("{}\n", json!({ "error": message }))),
             _ => note(format_args!("error: {message}\n")),
         }
-        Ending::Error
+        match error.downcast_ref() {
+            Some(OutboxError::Unchecked(_)) => Ending::Unknown,
+            _ => Ending::Error,
+        }
     }
 }
 

@@ -10,8 +10,8 @@ use tokio::sync::watch;
 use crate::driver::{self, Orders};
 use crate::roster::Directory;
 use crate::{
-    ClientConfig, Completions, ConfigError, Counters, Failure, Network, ReadError, Refusal, Route,
-    Submission, SubmitError, Submitter, Validator, pipeline,
+    ClientConfig, Completions, ConfigError, Counters, Failure, FullId, Network, ReadError, Refusal,
+    Route, Submission, SubmitError, Submitter, Validator, pipeline,
 };
 
 /// A connection to a whole network. Clones share everything, including what
@@ -66,7 +66,11 @@ impl Client {
     /// Submitting the same transfer again, at any time and from any process,
     /// is safe and gives the same outcome.
     pub async fn submit(&self, transfer: Transfer) -> Result<Verified<Receipt>, SubmitError> {
-        let id = transfer.id();
+        let id = FullId::from(&transfer);
+        // The caller may stop waiting, and ask by the bare id.
+        if transfer.network() == self.network().committee().network() {
+            self.network().sent_ids.add(id.id);
+        }
         let (submitter, mut completions) = pipeline::open(self.clone(), 1);
         let submission = Submission { transfer: transfer.clone(), route: Route::Any, tag: 0 };
         submitter.submit(vec![submission]).await;

@@ -10,6 +10,7 @@ use tokio::time::MissedTickBehavior;
 
 use crate::connection::Connection;
 use crate::dispatch::{Dispatcher, Order, Outgoing, Slot, Start, TICK, rearrange};
+use crate::full_id::SentIds;
 use crate::link::{self, Answers, News, NewsSender};
 use crate::roster::{Directory, Roster};
 use crate::{Completion, Counters, Failure};
@@ -20,10 +21,15 @@ const QUEUED_MESSAGES: usize = 256;
 pub(crate) struct Waiter {
     pub tag: u64,
     pub completions: mpsc::Sender<Completion>,
+    /// Where to note the id if it gets no receipt. A transfer of another network has none.
+    pub sent_ids: Option<Arc<SentIds>>,
 }
 
 impl Waiter {
     pub fn complete(self, id: TransferId, result: Result<Verified<Receipt>, Failure>, at: Instant) {
+        if let (Some(sent_ids), Err(_)) = (&self.sent_ids, &result) {
+            sent_ids.add(id);
+        }
         // This fails only if nobody listens any more.
         let _ = self.completions.try_send(Completion { tag: self.tag, id, result, at });
     }

@@ -15,6 +15,7 @@ use tidewater_protocol::{
     Height, Inclusion, ProvenResults, Receipt, ReceiptError, Timestamp, TransferId, Verified,
 };
 
+use crate::full_id::SentIds;
 use crate::ledger_clock::LedgerClock;
 use crate::refresh::Refreshes;
 use crate::{ConfigError, Forgery, ReadError, SavedHandovers};
@@ -51,6 +52,7 @@ pub struct Network {
     seated: Mutex<Seated>,
     pub(crate) refreshes: Refreshes,
     pub(crate) clock: LedgerClock,
+    pub(crate) sent_ids: Arc<SentIds>,
 }
 
 /// The committees that clients have seated, each as the handovers up to it.
@@ -110,6 +112,7 @@ impl Network {
             newest_height: AtomicU64::default(),
             forgery: OnceLock::new(),
             seated: Mutex::default(),
+            sent_ids: Arc::default(),
             refreshes: Refreshes::default(),
             clock: LedgerClock::default(),
         })

@@ -27,7 +27,7 @@ impl Client {
     pub(crate) async fn deadline(&self) -> Timestamp {
         // In this order, since asking for the time may bring news of a lower limit (G14).
         let now = self.now().await;
-        now + self.network().committee().parameters().max_deadline_ahead() / 2
+        (now + self.network().committee().parameters().max_deadline_ahead() / 2).not_claiming()
     }
 
     /// A payment whose legs all apply, or none. It asks the validators who must sign: each debited

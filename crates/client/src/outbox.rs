@@ -1,26 +1,34 @@
-//! Pays each reference at most once, however often the caller crashes and repeats itself.
+//! Pays each reference at most once, however often the caller crashes and repeats itself, and even
+//! if the folder is lost, restored or has a rival.
 //!
 //! An order is on disk before anyone signs it, and a repeat takes that order up again. A new one
-//! takes its place only when f+1 validators have signed that it expired. Threads and processes may
-//! share a folder, also with the other SDKs and the command line (docs/formats.md).
+//! takes its place only when f+1 validators have signed that it expired. What other folders have
+//! paid is on the wallets' statements, which are read before anything is signed. What they pay after
+//! that, the ledger lets nobody pay again (E22). Threads and processes may share a folder, also with
+//! the other SDKs and the command line (docs/formats.md).
 
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use tidewater_protocol::{
-    Action, NetworkId, Order, Receipt, Transfer, TransferError, TransferId, Verified, WalletId,
+    Action, NetworkId, Order, Outcome, Receipt, Timestamp, Transfer, TransferError, TransferId,
+    Verified, WalletId,
 };
 
-use crate::{Client, Resolution, SubmitError, sync_name, unsigned};
+use crate::debits::{Debits, Need};
+use crate::{Client, ReadError, Resolution, SubmitError, sync_name};
 
-/// A folder of the orders that have been made, by reference.
+/// A folder of the orders that have been made, by reference. Keep one for all your payments: clones
+/// share what has been read of the statements.
 #[derive(Clone)]
 pub struct Outbox {
     client: Client,
     folder: PathBuf,
+    debits: Arc<Debits>,
 }
 
 /// What an outbox holds under a reference. Only a settled transfer has its signatures.
@@ -31,7 +39,7 @@ pub enum Stored {
     New(Transfer),
     /// The same order from an earlier call. It may still take effect.
     Open(Transfer),
-    /// The same order from an earlier call, with its receipt.
+    /// The same order from an earlier call or another outbox, with its receipt.
     Settled(Transfer, Verified<Receipt>),
 }
 
@@ -55,15 +63,20 @@ pub enum OutboxError {
     /// A signer gave back another order than it was given.
     #[error("a signer returned another order than it was given")]
     Swapped,
+    /// A statement could not be read, so the reference may have been paid. Call again.
+    #[error("cannot learn whether this reference has been paid; try again with the same reference")]
+    Unchecked(#[from] ReadError),
     /// The folder cannot be used.
     #[error("cannot keep the order in {}", .0.display())]
     Disk(PathBuf, #[source] io::Error),
 }
 
 impl Outbox {
-    /// The folder is made when it is first needed. Back it up as you would your books.
+    /// The folder is made when it is first needed. Without it, only the references that were paid
+    /// in the last 35 days are known, and no rejected ones.
     pub fn new(client: Client, folder: impl Into<PathBuf>) -> Self {
-        Self { client, folder: folder.into() }
+        let folder = folder.into();
+        Self { debits: Debits::new(client.clone(), folder.clone()).into(), client, folder }
     }
 
     /// Whether `path` is named like a file of an outbox. To replace one is to pay its reference again.
@@ -84,14 +97,18 @@ impl Outbox {
         &self,
         order: &Order,
         sign: impl AsyncFn(&Transfer) -> Result<Transfer, E>,
-    ) -> Result<(Transfer, Result<Verified<Receipt>, SubmitError>), E> {
-        let lifetime = self.lifetime_of(order).await;
+    ) -> Result<Submitted, E> {
+        let (lifetime, mut may_renew) = (self.lifetime_of(order).await, true);
         loop {
-            let (stored, is_new) = match self.store_for(order, lifetime).await? {
-                Stored::Settled(transfer, receipt) => return Ok((transfer, Ok(receipt))),
-                Stored::Open(transfer) => (transfer, false),
-                Stored::New(transfer) => (transfer, true),
+            let (fresh, filed) = self.file(order, lifetime).await?;
+            let (began, held) = (Instant::now(), filed.clone().into_transfer());
+            let (stored, is_new) = match self.check(&fresh, filed, lifetime).await {
+                Ok(Stored::Open(transfer)) => (transfer, false),
+                Ok(Stored::New(transfer)) => (transfer, true),
+                ending => return ended(held, ending),
             };
+            // A first reading of a long statement can use up an order's time.
+            let was_delayed = began.elapsed() > (lifetime / 2).max(Duration::from_secs(1));
             // If a key was replaced meanwhile, the stored order cannot be signed, and must run out.
             let (result, transfer) = if stored.signers().eq(order.signers.iter().copied()) {
                 let signed = sign(&stored).await?;
@@ -100,17 +117,67 @@ impl Outbox {
                 }
                 (self.client.submit(signed.clone()).await, signed)
             } else {
-                (self.client.resolve(stored.id()).await, stored)
+                (self.client.resolve(&stored).await, stored)
             };
-            if is_new || !matches!(result, Err(SubmitError::Expired(_))) {
-                return Ok((transfer, result));
+            match result {
+                Ok(receipt) => {
+                    let settled = Stored::Settled(transfer, receipt);
+                    return ended(held, self.check(&fresh, settled, lifetime).await);
+                }
+                Err(SubmitError::Expired(_)) if !is_new => {}
+                Err(SubmitError::Expired(_)) if was_delayed && may_renew => may_renew = false,
+                Err(error) => return Ok((transfer, Err(error))),
             }
         }
     }
 
-    /// The order to sign under this reference, for parties that sign and submit by themselves.
+    /// The order to sign under this reference, for parties that sign and submit by themselves. If it
+    /// is then rejected as a duplicate, call this again for the receipt of the one that was paid.
     pub async fn store(&self, order: &Order) -> Result<Stored, OutboxError> {
-        self.store_for(order, self.lifetime_of(order).await).await
+        let lifetime = self.lifetime_of(order).await;
+        let (fresh, filed) = self.file(order, lifetime).await?;
+        self.check(&fresh, filed, lifetime).await
+    }
+
+    /// Puts in the place of what this folder holds any transfer that has paid the reference.
+    async fn check(
+        &self,
+        wanted: &Transfer,
+        filed: Stored,
+        lifetime: Duration,
+    ) -> Result<Stored, OutboxError> {
+        let need = match &filed {
+            Stored::Settled(_, receipt) if receipt.entry().outcome == Outcome::Applied => None,
+            // "Rejected" tells the caller to pay anew, so it must hold for every folder.
+            Stored::Settled(..) => Some(Need::After(Instant::now())),
+            Stored::New(open) | Stored::Open(open) => Some(Need::Until(open.deadline())),
+        };
+        let paid = match need {
+            Some(need) => self.find_paid(wanted, need, lifetime).await?,
+            None => None,
+        };
+        let stored = paid.unwrap_or(filed);
+        let (Stored::New(held) | Stored::Open(held) | Stored::Settled(held, _)) = &stored;
+        if is_same(held, wanted) { Ok(stored) } else { Err(OutboxError::ReferenceInUse(held.id())) }
+    }
+
+    async fn find_paid(
+        &self,
+        wanted: &Transfer,
+        need: Need,
+        lifetime: Duration,
+    ) -> Result<Option<Stored>, OutboxError> {
+        let patience = lifetime + self.client.directory().config.resolve_timeout;
+        for wallet in BTreeSet::from_iter(wanted.legs().map(|leg| leg.from)) {
+            let finding = self.debits.find(wallet, wanted.reference(), need, patience);
+            if let Some(id) = Box::pin(finding).await? {
+                let Resolution::Settled(transfer, receipt) = self.client.lookup(id).await? else {
+                    return Err(ReadError::Unconfirmed.into());
+                };
+                return Ok(Some(Stored::Settled(transfer, receipt)));
+            }
+        }
+        Ok(None)
     }
 
     /// No more than the network allows. The order may have been dated by a later time than this
@@ -122,52 +189,86 @@ impl Outbox {
 
     /// Files the order under each of its wallets. All writers go through those in the same order, so
     /// an order that is found under one is under the earlier ones too, and can be taken up.
-    async fn store_for(&self, order: &Order, lifetime: Duration) -> Result<Stored, OutboxError> {
+    ///
+    /// It gives the order as it would be made now, and the one that holds the reference in this folder.
+    async fn file(
+        &self,
+        order: &Order,
+        lifetime: Duration,
+    ) -> Result<(Transfer, Stored), OutboxError> {
         // Only a network's own validators can say what has expired on it.
         if order.network != self.client.network().committee().network() {
             return Err(TransferError::WrongNetwork.into());
         }
-        let deadline = self.client.now().await + lifetime;
-        let fresh = unsigned(&Order { deadline, ..order.clone() })?;
+        let fresh = claiming(order, self.client.now().await + lifetime)?;
         let mut chosen = fresh.clone();
         for wallet in wallets_of(order) {
             let name = format!("{}-{wallet}-{}", order.network, order.reference);
-            match self.store_under(&name, chosen).await? {
-                Stored::New(transfer) | Stored::Open(transfer) => chosen = transfer,
-                settled => return Ok(settled),
+            match self.file_under(&name, chosen).await? {
+                Stored::New(held) | Stored::Open(held) if is_same(&held, &fresh) => chosen = held,
+                other => return Ok((fresh, other)),
             }
         }
-        Ok(if chosen == fresh { Stored::New(chosen) } else { Stored::Open(chosen) })
+        let filed = if chosen == fresh { Stored::New(chosen) } else { Stored::Open(chosen) };
+        Ok((fresh, filed))
     }
 
-    async fn store_under(&self, name: &str, wanted: Transfer) -> Result<Stored, OutboxError> {
+    async fn file_under(&self, name: &str, wanted: Transfer) -> Result<Stored, OutboxError> {
         let path = |attempt: u32| self.folder.join(format!("{name}.{attempt}"));
         let mut attempt = 0;
         loop {
             while path(attempt + 1).exists() {
                 attempt += 1;
             }
-            let stored = self.store_if_absent(path(attempt), wanted.clone()).await?;
+            let new = wanted.clone();
+            let stored = on_disk(path(attempt), move |path| write_if_absent(path, &new)).await?;
             if stored == wanted {
                 return Ok(Stored::New(stored));
             }
-            let is_same = stored.action() == wanted.action() && stored.memo() == wanted.memo();
-            match self.client.lookup(stored.id()).await {
+            match self.client.lookup(&stored).await {
                 Ok(Resolution::Expired(_)) => attempt += 1,
-                _ if !is_same => return Err(OutboxError::ReferenceInUse(stored.id())),
                 Ok(Resolution::Settled(sent, receipt)) => {
                     return Ok(Stored::Settled(sent, receipt));
                 }
-                Ok(Resolution::Pending) | Err(_) => return Ok(Stored::Open(stored)),
+                _ => return Ok(Stored::Open(stored)),
             }
         }
     }
+}
 
-    async fn store_if_absent(&self, path: PathBuf, new: Transfer) -> Result<Transfer, OutboxError> {
-        let writing = tokio::task::spawn_blocking(move || write_if_absent(&path, &new));
-        let written = writing.await.unwrap_or_else(|error| Err(error.into()));
-        written.map_err(|error| OutboxError::Disk(self.folder.clone(), error))
+type Submitted = (Transfer, Result<Verified<Receipt>, SubmitError>);
+
+/// What [`Outbox::submit`] says once there is nothing more to sign.
+fn ended<E: From<OutboxError>>(
+    held: Transfer,
+    ending: Result<Stored, OutboxError>,
+) -> Result<Submitted, E> {
+    match ending {
+        Ok(Stored::Settled(transfer, receipt)) => Ok((transfer, Ok(receipt))),
+        Ok(_) | Err(OutboxError::Unchecked(_)) => {
+            Ok((held.clone(), Err(SubmitError::Unknown(held.id()))))
+        }
+        Err(error) => Err(error.into()),
     }
+}
+
+/// In the layout and with the deadline by which a payment claims its reference.
+fn claiming(order: &Order, latest: Timestamp) -> Result<Transfer, TransferError> {
+    Order { deadline: latest.claiming(), ..order.clone() }.unsigned()
+}
+
+fn is_same(one: &Transfer, other: &Transfer) -> bool {
+    one.action() == other.action() && one.memo() == other.memo()
+}
+
+/// Works on a file, on a thread that may block.
+pub(crate) async fn on_disk<T: Send + 'static>(
+    path: PathBuf,
+    work: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
+) -> Result<T, OutboxError> {
+    let folder = path.parent().expect("it is a file in the outbox").to_owned();
+    let done = tokio::task::spawn_blocking(move || work(&path)).await;
+    done.unwrap_or_else(|error| Err(error.into())).map_err(|error| OutboxError::Disk(folder, error))
 }
 
 /// The addresses for which the order uses up its reference: those debited, and the first signer.

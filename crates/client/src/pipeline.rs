@@ -115,7 +115,9 @@ impl Submitter {
         (now, ledger_time): (Instant, Timestamp),
     ) -> Option<Order<Waiter>> {
         let (id, committee) = (transfer.id(), &roster.committee);
-        let waiter = Waiter { tag, completions: self.completions.clone() };
+        let is_ours = transfer.network() == committee.network();
+        let sent_ids = is_ours.then(|| self.client.network().sent_ids.clone());
+        let waiter = Waiter { tag, completions: self.completions.clone(), sent_ids };
         let slot = |validator| roster.slot_of(validator);
         let start = match route {
             Route::Any => Start::Prefer(None),

@@ -218,7 +218,9 @@ fn config(
     let endpoint = |one| extras::endpoint(layout, governance_key(layout, one).id(), &address(one));
     let newcomers = layout.everyone().skip(layout.validators());
     let seeds = newcomers.filter_map(|one| endpoint(one).url).collect();
-    ClientConfig { seeds, ..ClientConfig::new(preferred.map(endpoint).collect()) }
+    // The load must not wait for a network that falls behind.
+    let max_in_flight = 1_000_000;
+    ClientConfig { seeds, max_in_flight, ..ClientConfig::new(preferred.map(endpoint).collect()) }
 }
 
 pub(crate) fn client(layout: &Layout, config: ClientConfig) -> Result<Client> {

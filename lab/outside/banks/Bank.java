@@ -52,7 +52,7 @@ public class Bank {
       case "pay" -> receipt(pay(client, subject, Address.parse(question.get("payee").asText())));
       case "submit" -> receipt(client.submit(Transfer.parse(question.get("bytes").asText())));
       case "lookup" -> {
-        var record = client.lookup(new TransferId(Bytes.fromHex(subject)));
+        var record = client.lookup(TransferId.parse(subject + "@" + client.genesis().network()));
         yield record.isPresent() ? receipt(record.get().receipt()) : Map.of("status", "unknown");
       }
       case "balance" -> {

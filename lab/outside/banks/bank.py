@@ -29,7 +29,7 @@ def answer(client, question):
         case "submit":
             return receipt(client.submit(tidewater.Transfer.parse(question["bytes"])))
         case "lookup":
-            record = client.lookup(bytes.fromhex(subject))
+            record = client.lookup(f"{subject}@{client.genesis.network.hex()}")
             return receipt(record.receipt) if record else {"status": "unknown"}
         case "balance":
             it = client.balance(subject, "USD")

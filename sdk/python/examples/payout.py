@@ -40,6 +40,8 @@ def read(payouts_csv: str, sender: str, currency: Currency) -> list[Payout]:
                     raise ValueError(f"an earlier row has the reference {payout.name}")
         except (ValueError, csv.Error) as error:
             raise ValueError(f"{payouts_csv}, line {rows.line_num}: {error}") from error
+    if not payouts:
+        raise ValueError(f"{payouts_csv} has no rows")
     return list(payouts.values())
 
 

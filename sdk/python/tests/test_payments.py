@@ -1,28 +1,33 @@
 """Payments of several legs, the control of a wallet, statements and idempotency."""
 
 import json
+import pickle
 import secrets
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
+from types import SimpleNamespace
 
 import pytest
 from conftest import ROOT, Localnet, signed
 
 from tidewater import (
     Consent,
+    Expired,
     Leg,
     Order,
     Outbox,
     Outcome,
+    Party,
     Receipt,
     RecoveryKey,
     ReferenceInUse,
     Refused,
     SigningKey,
     Transfer,
+    UnknownOutcome,
     Wallet,
     reference,
 )
@@ -217,6 +222,32 @@ def test_a_transfer_of_another_network_is_not_called_expired(localnet: Localnet)
     with pytest.raises(Refused, match="wrong_network"):
         Outbox(client, folder).submit(order, lambda _: pytest.fail("a second order is signed"))
     assert not list(folder.glob(f"*-{order.reference.hex()}.*")), "it has taken the reference"
+
+
+def test_nor_is_an_id_that_may_be_another_networks(localnet: Localnet) -> None:
+    client = localnet.client()
+    own = signed(client, localnet.alice, localnet.bob, 1, -60)
+    foreign = replace(own.order, network=bytes(16)).signed_by().id
+    ids: list[bytes | str] = [foreign, foreign.full(), bytes(foreign), foreign.hex()]
+    for id, error in zip(ids, [Refused, Refused, UnknownOutcome, UnknownOutcome], strict=True):
+        assert client.lookup(id) is None
+        with pytest.raises(error, match="another"):
+            client.resolve(id)
+    for id in (own.id, own.id.full(), pickle.loads(pickle.dumps(own.id))):
+        with pytest.raises(Expired):
+            client.resolve(id)
+
+
+def test_a_key_in_a_security_module_can_give_every_order(localnet: Localnet) -> None:
+    client, bob = localnet.client(), localnet.bob.address
+    wallets = localnet.alice, localnet.wallet("issuer"), Wallet(bytes(range(32)))
+    alice, issuer, new = (SimpleNamespace(key=it.key, sign=it.sign) for it in wallets)
+    change = client.change(alice, "USD", SigningKey(new.key))
+    assert client.submit(change.signed_by(alice, new)).applied
+    payment = client.order(Party(alice.key, new.key), bob, "USD", 1)
+    assert client.submit(payment.signed_by(new)).applied
+    assert client.submit(client.order(issuer, bob, "USD", 1).signed_by(issuer)).applied
+    assert client.submit(client.freeze(issuer, bob, "USD").signed_by(issuer)).applied
 
 
 def test_a_reference_that_was_read_as_latin_1_or_windows_1252_is_refused() -> None:

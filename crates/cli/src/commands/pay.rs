@@ -5,14 +5,13 @@ use std::path::PathBuf;
 use anyhow::ensure;
 use clap::Args;
 use tidewater_api::json;
-use tidewater_client::unsigned;
 use tidewater_protocol::{Action, Currency, Leg, Transfer, WalletId};
 
 use super::payment::Source;
 use super::receipt::Keep;
 use super::terms::{self, Terms};
 use crate::connection::Connection;
-use crate::output::{Ending, Output};
+use crate::output::{self, Ending, Output};
 use crate::{files, wallet_file};
 
 #[derive(Args)]
@@ -63,13 +62,14 @@ impl Send {
                 terms::settle(&client, self.connection.genesis(), outbox, &order, sign).await?;
             return self.keep.conclude(verdict, &client, output);
         }
-        let transfer = match outbox {
-            Some(outbox) => outbox.store(&order).await?.into_transfer(),
-            None => unsigned(&order)?,
-        };
-        let described = json::Transfer::from(&sign(&transfer)?);
+        let (transfer, verdict) = terms::prepare(self.connection.genesis(), outbox, &order).await?;
+        // Whoever submits a settled transfer gets its receipt, so a script can simply run again.
+        let signed = if verdict.is_some() { transfer } else { sign(&transfer)? };
+        let described = json::Transfer::from(&signed);
         output.show(&described, &described.bytes)?;
-        Ok(Ending::Success)
+        let Some(verdict) = verdict else { return Ok(Ending::Success) };
+        output::note(format_args!("{}\n", verdict.text(&client.network().committee())));
+        Ok(verdict.ending())
     }
 }
 

@@ -5,15 +5,17 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
-use serde_json::json;
+use serde::Serialize;
+use serde_json::{Value, json};
 use tidewater_api::json;
-use tidewater_client::{Client, Resolution, unsigned};
+use tidewater_client::{Client, FullId, Resolution};
 use tidewater_protocol::{Leg, Signatory, Transfer, TransferId};
 
 use super::terms::{self, Terms};
+use super::verdict::Verdict;
 use crate::connection::Connection;
 use crate::output::{self, Ending, Output};
-use crate::{describe, files, wallet_file};
+use crate::{describe, files, sent_ids, wallet_file};
 
 /// People need most of the time that genesis allows. The rest is for clocks that differ.
 const SHARE_OF_LONGEST_LIFETIME: f64 = 0.95;
@@ -38,7 +40,7 @@ pub enum Payment {
 impl Payment {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
         match self {
-            Self::Draft(draft) => draft.run(output).await,
+            Self::Draft(draft) => return draft.run(output).await,
             Self::Sign(sign) => sign.run(output).await,
             Self::Show { source, connection } => {
                 show(&source.read()?, &connection.client().await?, output).await
@@ -87,19 +89,43 @@ pub struct Draft {
 }
 
 impl Draft {
-    async fn run(self, output: Output) -> anyhow::Result<()> {
+    async fn run(self, output: Output) -> anyhow::Result<Ending> {
         let client = self.connection.client().await?;
         let legs = self.leg.as_chunks().0.iter().map(|words| parse_leg(words, &client));
         let mut order = client.draft(legs.collect::<Result<_, _>>()?).await?;
         let longest = client.network().committee().parameters().max_deadline_ahead();
         order.deadline = client.now().await + longest.mul_f64(SHARE_OF_LONGEST_LIFETIME);
         let order = self.terms.apply(order, &client).await?;
-        let transfer = match self.terms.outbox(&client, &self.connection) {
-            Some(outbox) => outbox.store(&order).await?.into_transfer(),
-            None => unsigned(&order)?,
+        let outbox = self.terms.outbox(&client, &self.connection);
+        let (transfer, verdict) = terms::prepare(self.connection.genesis(), outbox, &order).await?;
+        let Some(verdict) = verdict else {
+            pass_on(&transfer, self.out.as_deref(), &client, output).await?;
+            return Ok(Ending::Success);
         };
-        pass_on(&transfer, self.out.as_deref(), &client, output).await
+        // A script that runs again goes on to sign and submit it, which gives the same receipt.
+        let committee = client.network().committee();
+        match &self.out {
+            Some(path) => write(&transfer, path, &client).await?,
+            None if output.json => {}
+            None => {
+                output::note(format_args!("{}\n\n", verdict.text(&committee)));
+                output.say(hex::encode(transfer.bytes()))?;
+                return Ok(verdict.ending());
+            }
+        }
+        let shown = Settled { draft: described(&transfer), verdict: &verdict };
+        output.show(&json!(shown), verdict.text(&committee))?;
+        Ok(verdict.ending())
     }
+}
+
+/// A draft whose reference has an outcome already.
+#[derive(Serialize)]
+struct Settled<'a> {
+    #[serde(flatten)]
+    draft: Value,
+    #[serde(flatten)]
+    verdict: &'a Verdict,
 }
 
 fn parse_leg([from, to, amount, code]: &[String; 4], client: &Client) -> anyhow::Result<Leg> {
@@ -139,6 +165,7 @@ impl Sign {
             let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
             ensure!(["y", "yes"].contains(&answer.trim().to_lowercase().as_str()), "not signed");
         }
+        sent_ids::note(self.connection.genesis(), &transfer);
         pass_on(&key.cosign(&transfer)?, self.source.file(), &client, output).await
     }
 }
@@ -150,22 +177,23 @@ async fn pass_on(
     client: &Client,
     output: Output,
 ) -> anyhow::Result<()> {
-    let digits = hex::encode(transfer.bytes());
     match file {
-        Some(path) => {
-            let spare = spare_draft(path, transfer, client).await;
-            let is_spare = |id| id == transfer.id() || Some(id) == spare;
-            let is_draft = |text: &str| parse(text).is_ok_and(|old| is_spare(old.id()));
-            files::replace(path, &format!("{digits}\n"), is_draft)?;
-        }
+        Some(path) => write(transfer, path, client).await?,
         None if output.json => {}
         None => {
             let summary = summary(transfer, client).await;
             output::note(format_args!("{summary}\n\n"));
-            return output.say(digits);
+            return output.say(hex::encode(transfer.bytes()));
         }
     }
     show(transfer, client, output).await
+}
+
+async fn write(transfer: &Transfer, path: &Path, client: &Client) -> anyhow::Result<()> {
+    let spare = spare_draft(path, transfer, client).await;
+    let is_spare = |id| id == transfer.id() || Some(id) == spare;
+    let is_draft = |text: &str| parse(text).is_ok_and(|old| is_spare(old.id()));
+    files::replace(path, &format!("{}\n", hex::encode(transfer.bytes())), is_draft)
 }
 
 /// The other draft in this file, if nobody has signed it or its outcome is final. Until then the file
@@ -174,23 +202,25 @@ async fn spare_draft(path: &Path, new: &Transfer, client: &Client) -> Option<Tra
     let digits = path.is_file().then(|| files::read(path).ok())??;
     let old = Transfer::parse(hex::decode(digits.trim()).ok()?.into()).ok();
     let old = old.filter(|old| old.id() != new.id())?;
-    // Our validators call another network's transfer expired, even a paid one.
-    let is_ours = old.network() == new.network();
+    let is_final = |it| matches!(it, Resolution::Settled(..) | Resolution::Expired(_));
     let is_spare = old.missing_signers().count() == old.signers().count()
-        || is_ours
-            && client.lookup(old.id()).await.is_ok_and(|it| !matches!(it, Resolution::Pending));
+        || client.lookup(&old).await.is_ok_and(is_final);
     is_spare.then(|| old.id())
 }
 
 async fn show(transfer: &Transfer, client: &Client, output: Output) -> anyhow::Result<()> {
+    output.show(&described(transfer), summary(transfer, client).await)
+}
+
+fn described(transfer: &Transfer) -> Value {
     let mut value = json!(json::Transfer::from(transfer));
     let unsigned = transfer.signatures().filter(|(by, it)| !is_signed(transfer, *by, it));
     value["missing"] = unsigned.map(|(signer, _)| json!(signer)).collect();
-    output.show(&value, summary(transfer, client).await)
+    value
 }
 
 async fn summary(transfer: &Transfer, client: &Client) -> String {
-    let mut rows = vec![["transfer".into(), transfer.id().to_string()]];
+    let mut rows = vec![["transfer".into(), FullId::from(transfer).to_string()]];
     rows.extend(describe::terms(&client.network().committee(), transfer));
     let (deadline, now) = (transfer.deadline(), client.now().await);
     let left = deadline.since(now).as_secs();

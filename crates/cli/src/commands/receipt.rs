@@ -6,20 +6,21 @@ use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tidewater_client::{Client, Resolution, SavedHandovers, SubmitError};
-use tidewater_protocol::{ReceiptError, TransferId};
+use tidewater_client::{Client, FullId, Resolution, SavedHandovers, SubmitError};
+use tidewater_protocol::{Genesis, ReceiptError};
 
 use super::verdict::Verdict;
 use crate::connection::{Chain, Connection};
-use crate::files;
 use crate::output::{self, Ending, Output};
+use crate::{files, sent_ids};
 
 #[derive(Subcommand)]
 pub enum Receipt {
     /// Ask what became of a transfer.
     Get {
-        /// The transfer's id.
-        id: TransferId,
+        /// The transfer's id, as ID@NETWORK. A bare id is called expired only if this command has
+        /// handled the transfer, with this genesis file.
+        id: FullId,
         /// Wait until the answer is final.
         #[arg(long)]
         wait: bool,
@@ -36,7 +37,7 @@ pub enum Receipt {
         file: PathBuf,
         /// The transfer that it must be about.
         #[arg(long)]
-        id: Option<TransferId>,
+        id: Option<FullId>,
         #[command(flatten)]
         chain: Chain,
     },
@@ -56,8 +57,12 @@ impl Receipt {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
         match self {
             Self::Get { id, wait, keep, connection } => {
-                let client = connection.client().await?;
-                keep.conclude(get(id, wait, &client).await?, &client, output)
+                let (genesis, client) = connection.open().await?;
+                let id = sent_ids::complete(connection.genesis(), id);
+                match get(id, wait, &client).await? {
+                    Some(verdict) => keep.conclude(verdict, &client, output),
+                    None => absent(&genesis, output),
+                }
             }
             Self::Verify { file, id, chain } => verify(&file, id, &chain, output),
             Self::Renew { file, connection } => renew(&file, &connection, output).await,
@@ -77,13 +82,13 @@ struct Saved<V> {
 /// The handovers that this machine has kept come first. The file's own can only add later ones.
 fn verify(
     file: &Path,
-    id: Option<TransferId>,
+    id: Option<FullId>,
     options: &Chain,
     output: Output,
 ) -> anyhow::Result<Ending> {
     let (genesis, network) = match options.open() {
         Err(_) if let Some(genesis) = options.genesis.read_format_2() => {
-            return super::upgrade::verify_format_2(&genesis, file, id, output);
+            return super::upgrade::verify_format_2(&genesis, file, id.map(|it| it.id), output);
         }
         opened => opened?,
     };
@@ -98,7 +103,9 @@ fn verify(
          `tidewater status` fetches them"
     );
     let followed = followed.map_err(|why| anyhow::anyhow!("one of its handovers is false: {why}"));
+    let id = id.map(|id| sent_ids::complete(options.genesis.path(), id));
     match followed.and_then(|()| verdict.verify(id, &epochs)) {
+        Ok(verdict) if verdict.is_only_absent() => absent(&genesis, output),
         Ok(verdict) => verdict.show(epochs.newest(), output),
         Err(why) if matches!(why.downcast_ref(), Some(ReceiptError::NeedsRenewal(_))) => {
             Err(why.context("cannot verify it"))
@@ -115,12 +122,14 @@ async fn renew(file: &Path, connection: &Connection, output: Output) -> anyhow::
     let saved: Saved<Verdict> = files::read_json(file, "a receipt")?;
     let (id, entry) = saved.verdict.claim().context("the file holds no proof")?;
     let client = connection.client().await?;
-    let verdict = get(id, false, &client).await?;
-    ensure!(
-        verdict.claim() == Some((id, entry)),
-        "this network does not confirm the outcome in the file, which is left as it is; \
-         check --genesis, and ask with `tidewater receipt get {id}`"
-    );
+    let full_id = FullId { id, network: saved.verdict.network() };
+    let verdict = get(sent_ids::complete(connection.genesis(), full_id), false, &client).await?;
+    let Some(verdict) = verdict.filter(|it| it.claim() == Some((id, entry))) else {
+        anyhow::bail!(
+            "this network does not confirm the outcome in the file, which is left as it is; \
+             check --genesis, and ask with `tidewater receipt get {full_id}`"
+        );
+    };
     save(&verdict, file, &client)?;
     verdict.show(&client.network().committee(), output)
 }
@@ -130,15 +139,32 @@ fn save(verdict: &Verdict, file: &Path, client: &Client) -> anyhow::Result<()> {
     files::replace(file, &(serde_json::to_string_pretty(&saved)? + "\n"), is_receipt)
 }
 
-async fn get(id: TransferId, wait: bool, client: &Client) -> anyhow::Result<Verdict> {
-    if wait && let Err(error) = client.resolve(id).await {
-        return Ok(Verdict::new(id, None, Err(error)));
-    }
-    Ok(match client.lookup(id).await? {
-        Resolution::Settled(transfer, receipt) => Verdict::new(id, Some(&transfer), Ok(receipt)),
-        Resolution::Expired(proof) => Verdict::new(id, None, Err(SubmitError::Expired(proof))),
-        Resolution::Pending => Verdict::new(id, None, Err(SubmitError::Unknown(id))),
+/// `None` if it is absent from this network, and may be another's.
+async fn get(id: FullId, wait: bool, client: &Client) -> anyhow::Result<Option<Verdict>> {
+    let failure = if wait { client.resolve(id).await.err() } else { None };
+    let failed = |error| Some(Verdict::new(id, None, Err(error)));
+    Ok(match (client.lookup(id).await, failure) {
+        (Ok(Resolution::Settled(sent, receipt)), _) => {
+            Some(Verdict::new(id, Some(&sent), Ok(receipt)))
+        }
+        (Ok(Resolution::Absent), _) => None,
+        (Ok(Resolution::Expired(proof)), _) => failed(SubmitError::Expired(proof)),
+        (_, Some(error)) => failed(error),
+        (Ok(Resolution::Pending), None) => failed(SubmitError::Unknown(id.id)),
+        (Err(error), None) => return Err(error.into()),
     })
+}
+
+fn absent(genesis: &Genesis, output: Output) -> anyhow::Result<Ending> {
+    let message = format!(
+        "it is not in the log of the network \"{}\", but it may have been paid on another. Do not pay \
+         it again: ask by its full id, ID@NETWORK, or submit the saved transfer, with the genesis for \
+         which it was signed",
+        genesis.name
+    );
+    let value = json!({ "status": "absent", "message": message });
+    output.show(&value, format!("outcome  not known: {message}"))?;
+    Ok(Ending::Unknown)
 }
 
 #[derive(Args)]

@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use tidewater_client::{Client, Outbox, unsigned};
+use tidewater_client::{Client, FullId, Outbox, Stored, unsigned};
 use tidewater_protocol::{
     Currency, CurrencyRules, Order, Reference, Transfer, TransferError, WalletKey,
 };
 
 use super::verdict::Verdict;
 use crate::connection::Connection;
-use crate::output;
+use crate::{output, sent_ids};
 
 /// After this long without an answer, the user is told what is going on.
 const QUIET_WAIT: Duration = Duration::from_secs(3);
@@ -34,7 +34,8 @@ impl OutboxFolder {
 #[derive(Args)]
 pub struct Terms {
     /// Your own name for the payment, such as INV-42 or a UETR. Each is paid at most once: run the
-    /// same command again after any doubt [default: a random one].
+    /// same command again after any doubt. Without the outbox that paid it, that holds for 35 days
+    /// [default: a random one].
     #[arg(long, value_name = "TEXT")]
     #[arg(value_parser = |text: &str| Reference::from_text(text).ok_or(BAD_REFERENCE))]
     reference: Option<Reference>,
@@ -92,6 +93,28 @@ pub fn sign(transfer: &Transfer, keys: &[&WalletKey]) -> anyhow::Result<Transfer
     Ok(keys.iter().try_fold(transfer.clone(), |transfer, key| key.cosign(&transfer))?)
 }
 
+/// The transfer to pass on, with its outcome if the reference has one already.
+pub async fn prepare(
+    genesis: &Path,
+    outbox: Option<Outbox>,
+    order: &Order,
+) -> anyhow::Result<(Transfer, Option<Verdict>)> {
+    let stored = match outbox {
+        Some(outbox) => outbox.store(order).await?,
+        None => Stored::New(unsigned(order)?),
+    };
+    Ok(match stored {
+        Stored::Settled(sent, receipt) => {
+            let verdict = Verdict::new((&sent).into(), Some(&sent), Ok(receipt));
+            (sent, Some(verdict))
+        }
+        Stored::New(open) | Stored::Open(open) => {
+            sent_ids::note(genesis, &open);
+            (open, None)
+        }
+    })
+}
+
 /// Signs an order and sends it, through the outbox if there is one.
 pub async fn settle(
     client: &Client,
@@ -104,13 +127,15 @@ pub async fn settle(
         return Ok(submit(client, genesis, sign(&unsigned(order)?)?).await);
     };
     let advice = "run the same command again".into();
-    let (transfer, result) = explaining(advice, outbox.submit(order, async |it| sign(it))).await?;
-    Ok(Verdict::new(transfer.id(), Some(&transfer), result))
+    let sign = async |transfer: &Transfer| sign(transfer).inspect(|it| sent_ids::note(genesis, it));
+    let (transfer, result) = explaining(advice, outbox.submit(order, sign)).await?;
+    Ok(Verdict::new((&transfer).into(), Some(&transfer), result))
 }
 
-/// The advice names `genesis`, since any other network would call that id expired.
+/// The advice names `genesis`, since no other network can tell the outcome.
 pub async fn submit(client: &Client, genesis: &Path, transfer: Transfer) -> Verdict {
-    let (id, genesis) = (transfer.id(), genesis.display());
+    sent_ids::note(genesis, &transfer);
+    let (id, genesis) = (FullId::from(&transfer), genesis.display());
     let advice = format!("learn the outcome with `tidewater receipt get --genesis {genesis} {id}`");
     Verdict::new(id, Some(&transfer), explaining(advice, client.submit(transfer.clone())).await)
 }

@@ -3,9 +3,10 @@
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 use tidewater_api::json::{self, Status};
-use tidewater_client::{Answer, SavedHandovers, SubmitError};
+use tidewater_client::{Answer, FullId, SavedHandovers, SubmitError};
 use tidewater_protocol::{
-    Committee, Confirmed, Epoch, Epochs, Expired, LogEntry, Receipt, Transfer, TransferId, Verified,
+    Committee, Confirmed, Epoch, Epochs, Expired, LogEntry, NetworkId, Outcome, Receipt, Rejection,
+    Transfer, TransferId, Verified,
 };
 
 use crate::describe;
@@ -19,14 +20,19 @@ pub struct Verdict {
     answer: json::Answer,
     #[serde(skip_serializing_if = "Option::is_none")]
     expired: Option<Confirmed<Expired>>,
+    /// What to ask by, for as long as there is no receipt.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    full_id: Option<String>,
 }
 
 impl Verdict {
     pub fn new(
-        id: TransferId,
+        full_id: FullId,
         transfer: Option<&Transfer>,
         result: Result<Verified<Receipt>, SubmitError>,
     ) -> Self {
+        let id = full_id.id;
+        let full_id = (result.is_err() && full_id.network.is_some()).then(|| full_id.to_string());
         let (mut answer, expired) = match result {
             Ok(receipt) => (Answer::Settled(receipt.into_inner()).into(), None),
             Err(SubmitError::Refused(refusal)) => (Answer::refused(id, refusal).into(), None),
@@ -36,17 +42,23 @@ impl Verdict {
             }
         };
         answer.transfer = transfer.map(Into::into);
-        Self { answer, expired }
+        Self { answer, expired, full_id }
     }
 
     /// Rebuilds the verdict from its proof and its transfer's bytes alone, and
     /// fails if the file claimed anything else.
-    pub fn verify(self, expected: Option<TransferId>, epochs: &Epochs) -> anyhow::Result<Self> {
+    pub fn verify(mut self, expected: Option<FullId>, epochs: &Epochs) -> anyhow::Result<Self> {
+        let named: Option<FullId> = self.full_id.take().map(|it| it.parse()).transpose()?;
         let claimed = serde_json::to_value(&self)?;
         let transfer = self.answer.transfer.as_ref().map(parse_transfer).transpose()?;
-        let Some(id) = expected.or(transfer.as_ref().map(Transfer::id)).or(self.answer.id) else {
+        let names =
+            [expected, transfer.as_ref().map(Into::into), self.answer.id.map(Into::into), named];
+        let Some(&FullId { id, .. }) = names.iter().flatten().next() else {
             anyhow::bail!("it names no transfer");
         };
+        let networks = Vec::from_iter(names.iter().flatten().filter_map(|it| it.network));
+        let ours = epochs.newest().network();
+        ensure!(networks.iter().all(|it| *it == ours), "it is about a transfer of another network");
         let result = match (self.answer.receipt, self.expired) {
             (Some(receipt), _) => Ok(epochs.verify_saved(id, receipt)?),
             (None, Some(proof)) if proof.statement.id == id => {
@@ -58,19 +70,41 @@ impl Verdict {
             (None, _) => anyhow::bail!("it holds no proof about {id}"),
         };
         ensure!(transfer.as_ref().is_none_or(|it| it.id() == id), "it shows another transfer");
-        let proven = Self::new(id, transfer.as_ref(), result);
+        ensure!(named.is_none_or(|it| it.id == id), "it names another transfer");
+        let full_id = FullId { id, network: networks.first().copied() };
+        let mut proven = Self::new(full_id, transfer.as_ref(), result);
+        let full_id = proven.full_id.take();
         ensure!(serde_json::to_value(&proven)? == claimed, "it claims more than its proof shows");
-        Ok(proven)
+        Ok(Self { full_id, ..proven })
     }
 
     pub fn ending(&self) -> Ending {
+        let outcome = self.answer.receipt.as_ref().map(|receipt| receipt.entry().outcome);
+        let is_duplicate = matches!(
+            outcome,
+            Some(Outcome::Rejected { reason: Rejection::DuplicateReference, .. })
+        );
         match self.answer.status {
+            // A script would pay anew under another reference after "rejected".
+            _ if is_duplicate => Ending::Unknown,
             Status::Applied => Ending::Success,
             Status::Rejected => Ending::Rejected,
             Status::Expired => Ending::Expired,
             Status::Refused => Ending::Refused,
             Status::Pending | Status::Behind => Ending::Unknown,
         }
+    }
+
+    /// The network for which its transfer was signed, if it says.
+    pub fn network(&self) -> Option<NetworkId> {
+        let transfer = self.answer.transfer.as_ref().and_then(|it| parse_transfer(it).ok());
+        let named = || self.full_id.as_ref()?.parse::<FullId>().ok()?.network;
+        transfer.map(|it| it.network()).or_else(named)
+    }
+
+    /// Whether its proof of expiry may be about another network's transfer.
+    pub fn is_only_absent(&self) -> bool {
+        self.expired.is_some() && self.full_id.is_none()
     }
 
     /// The epoch of those who signed its proof, if it has one.
@@ -104,7 +138,8 @@ impl Verdict {
 
     pub fn text(&self, committee: &Committee) -> String {
         let mut table = vec![["outcome".into(), self.headline()]];
-        table.extend(self.answer.id.map(|id| ["transfer".into(), id.to_string()]));
+        let id = self.full_id.clone().or(self.answer.id.map(|id| id.to_string()));
+        table.extend(id.map(|id| ["transfer".into(), id]));
         let transfer = self.answer.transfer.as_ref().and_then(|it| parse_transfer(it).ok());
         table.extend(transfer.iter().flat_map(|transfer| describe::terms(committee, transfer)));
         let mut rows = Vec::new();

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use tidewater_protocol::{Balance, Currency, Height, Timestamp, WalletId};
+use tidewater_protocol::{Balance, Currency, Height, Position, Timestamp, WalletId};
 use tidewater_rpc::{BalanceQuery, LogRecord, StatementQuery};
 
 use super::accounts::confirm_balance;
@@ -37,7 +37,7 @@ impl From<Balance> for Checkpoint {
 }
 
 #[derive(Clone, Copy)]
-enum Start {
+pub(crate) enum Start {
     Since(Timestamp),
     After(Checkpoint),
 }
@@ -56,7 +56,7 @@ impl Client {
         if period.start > period.end.min(proven_until(&latest)) {
             return Err(ReadError::EmptyPeriod);
         }
-        let records = self.history(Start::Since(period.start), latest).await?;
+        let records = self.history(Start::Since(period.start), latest, Some).await?;
         Ok(AccountStatement::new(self.currency(currency).await?, latest, &records, period))
     }
 
@@ -71,32 +71,44 @@ impl Client {
         Ok(WalletFollower { client: self.clone(), wallet, currency, checkpoint })
     }
 
-    /// Oldest first.
-    async fn history(&self, start: Start, closing: Balance) -> Result<Vec<LogRecord>, ReadError> {
+    /// What `keep` takes of each record, oldest first.
+    pub(crate) async fn history<T>(
+        &self,
+        start: Start,
+        closing: Balance,
+        keep: impl Fn(LogRecord) -> Option<T> + Copy,
+    ) -> Result<Vec<T>, ReadError> {
         let read = |roster: Arc<Roster>| async move {
             let verified = AtomicU32::new(0);
-            let walk = |validator| history_from(&roster, validator, start, closing, &verified);
+            let walk =
+                |validator| history_from(&roster, validator, start, closing, keep, &verified);
             race(self.directory(), &roster, &verified, walk).await
         };
         self.in_newest_epoch(read).await
     }
 }
 
-async fn history_from(
+async fn history_from<T>(
     roster: &Roster,
     validator: &Validator,
     start: Start,
     closing: Balance,
+    keep: impl Fn(LogRecord) -> Option<T>,
     verified: &AtomicU32,
-) -> Result<Vec<LogRecord>, ReadError> {
-    let (mut records, older) = walk(validator, start, closing, verified).await?;
-    records.reverse();
+) -> Result<Vec<T>, ReadError> {
+    let (mut kept, mut count, mut oldest) = (Vec::new(), 0, None::<(Position, Height)>);
+    let take = |record: LogRecord| {
+        (count, oldest) = (count + 1, Some((record.position, record.height)));
+        kept.extend(keep(record));
+    };
+    let older = walk(validator, start, closing, take, verified).await?;
+    kept.reverse();
     let opening = match (start, older) {
         (Start::After(checkpoint), _) => checkpoint,
         (Start::Since(_), None) => Checkpoint::default(),
         (Start::Since(since), height) => {
             let (wallet, currency) = (closing.wallet, closing.currency);
-            let next = records.first().map(|record| record.position);
+            let next = oldest.map(|(position, _)| position);
             let query =
                 BalanceQuery { wallet, currency, height, next, signed: true, challenge: None };
             let opening = confirm_balance(roster, query).await?.statement;
@@ -104,22 +116,23 @@ async fn history_from(
             opening.into()
         }
     };
-    let are_after = records.iter().all(|record| record.height > opening.height);
-    let are_all = closing.count.checked_sub(opening.count) == Some(records.len() as u64);
+    let are_after = oldest.is_none_or(|(_, height)| height > opening.height);
+    let are_all = closing.count.checked_sub(opening.count) == Some(count);
     expect(are_after && are_all, "a transfer was left out")?;
-    Ok(records)
+    Ok(kept)
 }
 
-/// The records between `start` and `closing`, newest first, and the height of the next older one.
+/// Takes the records between `start` and `closing`, newest first, and gives the height of the next older one.
 /// [`Validator::statement`] has checked that they are true, distinct and this account's.
 async fn walk(
     validator: &Validator,
     start: Start,
     closing: Balance,
+    mut take: impl FnMut(LogRecord),
     verified: &AtomicU32,
-) -> Result<(Vec<LogRecord>, Option<Height>), ReadError> {
+) -> Result<Option<Height>, ReadError> {
     let newest = StatementQuery::newest(closing.wallet, closing.currency, PAGE_RECORDS);
-    let (mut query, mut records) = (StatementQuery { proofs: true, ..newest }, Vec::new());
+    let mut query = StatementQuery { proofs: true, ..newest };
     loop {
         let page = with_retries(move || validator.statement(query)).await?;
         verified.fetch_add(page.records.len() as u32, Relaxed);
@@ -129,13 +142,13 @@ async fn walk(
                 Start::After(checkpoint) => record.height <= checkpoint.height,
             };
             if is_too_old {
-                return Ok((records, Some(record.height)));
+                return Ok(Some(record.height));
             }
-            records.push(record);
+            take(record);
         }
         query.cursor = page.next_cursor;
         if query.cursor.is_none() {
-            return Ok((records, None));
+            return Ok(None);
         }
     }
 }
@@ -178,7 +191,7 @@ impl WalletFollower {
         if latest.count <= self.checkpoint.count {
             return Ok(None);
         }
-        let records = self.client.history(Start::After(self.checkpoint), latest).await?;
+        let records = self.client.history(Start::After(self.checkpoint), latest, Some).await?;
         self.checkpoint = latest.into();
         Ok(Some((records, latest)))
     }

@@ -13,15 +13,16 @@ use std::time::Duration;
 
 use tidewater_protocol::{
     Committee, Confirmed, Expired, Position, Receipt, SignerSet, Statement, Tally, Transfer,
-    TransferId, Verified,
+    TransferError, TransferId, Verified,
 };
 use tidewater_rpc::{LogQuery, LogRecord, Lookup};
 
 pub use self::follower::Follower;
 use self::hedged::HedgedRead;
+pub(crate) use self::history::Start;
 pub use self::history::{Checkpoint, WalletFollower};
 use crate::roster::Roster;
-use crate::{Client, ReadError, SubmitError};
+use crate::{Client, FullId, ReadError, SubmitError};
 
 const RESOLVE_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -33,24 +34,46 @@ pub enum Resolution {
     Settled(Transfer, Verified<Receipt>),
     /// Final: it never took effect and never will.
     Expired(Verified<Confirmed<Expired>>),
+    /// It is not in this network's log, and never will be. But it is not known to be this network's,
+    /// so it may have been paid on another. Ask by its [`FullId`], on its own network.
+    Absent,
     /// Nothing is certain yet.
     Pending,
 }
 
 impl Client {
-    /// Asks once what became of a transfer.
-    pub async fn lookup(&self, id: TransferId) -> Result<Resolution, ReadError> {
-        self.in_newest_epoch(|roster| look_up(roster, id)).await
+    /// Asks once what became of a transfer. Give it the transfer or its [`FullId`]: a bare id is
+    /// called expired only if this client has lately sent that transfer.
+    pub async fn lookup(&self, id: impl Into<FullId>) -> Result<Resolution, ReadError> {
+        let full @ FullId { id, network } = id.into();
+        if self.is_foreign(full) {
+            return Ok(Resolution::Absent);
+        }
+        let is_ours = network.is_some() || self.network().sent_ids.contains(id);
+        Ok(match self.in_newest_epoch(|roster| look_up(roster, id)).await? {
+            Resolution::Expired(_) if !is_ours => Resolution::Absent,
+            resolution => resolution,
+        })
     }
 
-    /// Waits for a transfer's final outcome, without sending it. This is what
-    /// to call after a timeout or a crash if only the id was saved.
-    pub async fn resolve(&self, id: TransferId) -> Result<Verified<Receipt>, SubmitError> {
+    fn is_foreign(&self, id: FullId) -> bool {
+        id.network.is_some_and(|network| network != self.network().committee().network())
+    }
+
+    /// Waits for a transfer's final outcome, without sending it. This is what to call after a timeout
+    /// or a crash if only its [`FullId`] was saved. A bare id that is [absent](Resolution::Absent)
+    /// stays unknown.
+    pub async fn resolve(&self, id: impl Into<FullId>) -> Result<Verified<Receipt>, SubmitError> {
+        let full @ FullId { id, .. } = id.into();
+        if self.is_foreign(full) {
+            return Err(SubmitError::Refused(TransferError::WrongNetwork.into()));
+        }
         let asking = async {
             loop {
-                match self.lookup(id).await {
+                match self.lookup(full).await {
                     Ok(Resolution::Settled(_, receipt)) => return Ok(receipt),
                     Ok(Resolution::Expired(proof)) => return Err(SubmitError::Expired(proof)),
+                    Ok(Resolution::Absent) => return Err(SubmitError::Unknown(id)),
                     Ok(Resolution::Pending) | Err(_) => tokio::time::sleep(RESOLVE_INTERVAL).await,
                 }
             }

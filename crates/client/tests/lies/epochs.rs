@@ -137,7 +137,7 @@ async fn shares_of_an_ended_epoch_do_not_prove_an_expiry() {
                 .serving(looked_up(Lookup::Expired(EpochShare { epoch: committee.epoch(), share })))
         };
         let client = story.client([0, 1, 2, 3].map(expired)).await;
-        let proven = match client.lookup(id).await {
+        let proven = match client.lookup(&story.transfer).await {
             Ok(Resolution::Expired(proof)) => Some(proof.epoch),
             _ => None,
         };

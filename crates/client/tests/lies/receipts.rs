@@ -4,8 +4,8 @@ use std::time::{Duration, SystemTime};
 
 use futures_util::StreamExt;
 use tidewater_client::{
-    Answer, Client, LogQuery, LogRecord, Lookup, Network, Outbox, OutboxError, Reason, Resolution,
-    Route, StatementPage, StatementQuery, Submission, SubmitError,
+    Answer, Client, FullId, LogQuery, LogRecord, Lookup, Network, Outbox, OutboxError, Reason,
+    Resolution, Route, StatementPage, StatementQuery, Submission, SubmitError,
 };
 use tidewater_protocol::{
     Currency, Expired, Outcome, Position, Receipt, Rejection, Signature, Timestamp, TransferError,
@@ -15,6 +15,7 @@ use tidewater_rpc::proto;
 use tidewater_testkit::TestNetwork;
 
 use crate::script::{Script, client_of, is_believed, payment, record, share};
+use crate::time::telling_on;
 
 const REJECTED: Outcome = Outcome::Rejected { reason: Rejection::InsufficientFunds, leg: 0 };
 
@@ -150,10 +151,11 @@ async fn a_transfer_has_expired_only_when_f_plus_one_validators_sign_that() {
         ([expired(0, id), telling(&other), pending()], "pending"),
         ([expired(0, id), pending(), telling(&settled)], "settled"),
     ] {
-        let found = match client_of(&keys, scripts).await.lookup(id).await.unwrap() {
+        let found = match client_of(&keys, scripts).await.lookup(&settled.transfer).await.unwrap() {
             Resolution::Expired(proof) => proof.check(&keys.committee).map(|()| "expired").unwrap(),
             Resolution::Settled(..) => "settled",
             Resolution::Pending => "pending",
+            Resolution::Absent => "absent",
         };
         assert_eq!(found, expected);
     }
@@ -240,9 +242,28 @@ async fn a_transfer_of_another_network_is_not_called_expired() {
 }
 
 #[tokio::test]
+async fn nor_is_an_id_that_may_be_another_networks() {
+    let keys = TestNetwork::new(4);
+    let client = client_of(&keys, calling_all_expired()).await;
+    let foreign = TestNetwork::new(5).transfer(0, 1, 5);
+    for id in [FullId::from(&foreign), foreign.id().into()] {
+        let id: FullId = id.to_string().parse().unwrap();
+        assert!(matches!(client.lookup(id).await, Ok(Resolution::Absent)));
+        assert!(!matches!(client.resolve(id).await, Ok(_) | Err(SubmitError::Expired(_))));
+    }
+    let own = keys.sign(0, &TransferOrder { deadline: Timestamp(1), ..keys.order(1, 5) });
+    assert!(matches!(client.resolve(&own).await, Err(SubmitError::Expired(_))));
+    let (submitter, mut completions) = client.pipeline();
+    submitter.submit(vec![Submission { transfer: own, route: Route::Any, tag: 0 }]).await;
+    let sent = completions.next().await.unwrap()[0].id;
+    assert!(matches!(client.resolve(sent).await, Err(SubmitError::Expired(_))));
+}
+
+#[tokio::test]
 async fn nor_does_an_outbox_free_its_reference() {
     let (keys, folder) = (TestNetwork::new(5), tempfile::tempdir().unwrap());
-    let own = client_of(&keys, [Script::default()]).await;
+    let now = SystemTime::now().into();
+    let own = client_of(&keys, (0..5).map(|at| telling_on(keys.clone(), at, now, now))).await;
     let other = client_of(&TestNetwork::new(4), calling_all_expired()).await;
     let usual = keys.transfer(0, 1, 5);
     let order = own.order_for(usual.signers().collect(), usual.action().unwrap()).await;

@@ -14,7 +14,16 @@ const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// The validator `signer`, whose status shows one time, and whose balances show another.
 fn telling(signer: u16, in_status: Timestamp, timestamp: Timestamp) -> Script {
-    let keys = std::sync::Arc::new(TestNetwork::new(4));
+    telling_on(TestNetwork::new(4), signer, in_status, timestamp)
+}
+
+pub fn telling_on(
+    keys: TestNetwork,
+    signer: u16,
+    in_status: Timestamp,
+    timestamp: Timestamp,
+) -> Script {
+    let keys = std::sync::Arc::new(keys);
     let status = NodeStatus { executed_timestamp: in_status, ..status(&keys, 7) };
     let answer = move |request: proto::GetBalanceRequest| {
         let BalanceQuery { wallet, currency, signed, .. } = request.try_into().unwrap();

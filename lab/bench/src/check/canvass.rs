@@ -7,7 +7,7 @@ use anyhow::Result;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use tidewater_checker::{Ending, Record, Submission};
-use tidewater_client::{Client, Resolution, SubmitError};
+use tidewater_client::{Client, FullId, Resolution, SubmitError};
 use tokio::time::timeout;
 
 use crate::consequences::is_malicious;
@@ -48,7 +48,7 @@ pub(super) async fn canvass(
 /// Gives up at the first that stays unknown, since each of the others might take as long.
 pub(super) async fn resolve(client: &Client, sent: &[Submission]) -> Vec<Submission> {
     let resolve = async |sent: &Submission| {
-        let ending = match client.resolve(sent.id).await {
+        let ending = match client.resolve(full_id(client, sent)).await {
             Ok(receipt) => Ending::from(receipt.entry()),
             Err(SubmitError::Expired(_)) => Ending::Expired,
             Err(_) => Ending::Unanswered,
@@ -60,9 +60,13 @@ pub(super) async fn resolve(client: &Client, sent: &[Submission]) -> Vec<Submiss
     outcomes.take_while(|it| std::future::ready(it.ending != Ending::Unanswered)).collect().await
 }
 
+fn full_id(client: &Client, sent: &Submission) -> FullId {
+    FullId { id: sent.id, network: Some(client.network().committee().network()) }
+}
+
 async fn ask(client: &Client, sent: &Submission) -> Record {
     let mut record = Record::default();
-    let ending = match client.lookup(sent.id).await {
+    let ending = match client.lookup(full_id(client, sent)).await {
         Ok(Resolution::Settled(transfer, receipt)) => {
             if let Some(leg) = transfer.legs().last()
                 && let Ok(confirmed) = client.confirmed_balance(leg.from, leg.currency).await
@@ -73,7 +77,7 @@ async fn ask(client: &Client, sent: &Submission) -> Record {
             Ending::from(receipt.entry())
         }
         Ok(Resolution::Expired(_)) => Ending::Expired,
-        Ok(Resolution::Pending) | Err(_) => return record,
+        Ok(Resolution::Pending | Resolution::Absent) | Err(_) => return record,
     };
     record.submissions.push(Submission { ending, ..*sent });
     record

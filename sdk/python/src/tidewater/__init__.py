@@ -28,7 +28,7 @@ from .genesis import Genesis
 from .outbox import Outbox
 from .proofs import Balance, Outcome, Receipt, Record, Settings
 from .statement import Line, Statement
-from .transfer import Order, Party, Signer, Transfer, reference
+from .transfer import Order, Party, Signer, Transfer, TransferId, reference
 from .wallet import Wallet
 
 __all__ = [
@@ -66,6 +66,7 @@ __all__ = [
     "Statement",
     "TidewaterError",
     "Transfer",
+    "TransferId",
     "Unavailable",
     "UnknownOutcome",
     "Wallet",

@@ -5,6 +5,8 @@ its receipt, must be all of them (docs/api.md).
 """
 
 from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Generic, TypeVar
 
 from ._accounts import Accounts
 from ._pace import Race
@@ -12,52 +14,67 @@ from .endpoint import Connection
 from .errors import InvalidProof
 from .proofs import Balance, Receipt, Record
 
+T = TypeVar("T")
 
-class History:
-    def __init__(self, accounts: Accounts, closing: Balance) -> None:
-        self._accounts, self._closing = accounts, closing
+
+@dataclass
+class _Walk(Generic[T]):
+    kept: list[T] = field(default_factory=list)
+    """Newest first."""
+    count: int = 0
+    oldest: Receipt | None = None
+    older: Receipt | None = None
+    """That of the next record, if there is any."""
+
+
+class History(Generic[T]):
+    """It gives what `keep` takes of each record."""
+
+    def __init__(
+        self, accounts: Accounts, closing: Balance, keep: Callable[[Record], T | None]
+    ) -> None:
+        self._accounts, self._closing, self._keep = accounts, closing, keep
         self._account = closing.wallet, closing.currency
 
-    def since(self, since_us: int) -> list[Record]:
+    def since(self, since_us: int) -> list[T]:
         """Those from a time on, oldest first."""
 
-        def ask(connection: Connection, race: Race) -> list[Record]:
-            records, older = self._walk(connection, race, lambda it: it.timestamp_us < since_us)
-            if older is None:
-                return self._complete(records, 0, 0)
-            more = f"&next={records[-1].receipt.position}" if records else ""
-            opening = self._accounts.confirm(Balance, *self._account, older.height, more)
+        def ask(connection: Connection, race: Race) -> list[T]:
+            walk = self._walk(connection, race, lambda it: it.timestamp_us < since_us)
+            if walk.older is None:
+                return self._complete(walk, 0, 0)
+            more = f"&next={walk.oldest.position}" if walk.oldest else ""
+            opening = self._accounts.confirm(Balance, *self._account, walk.older.height, more)
             if opening.timestamp_us >= since_us:
                 raise InvalidProof("the opening balance is too new")
-            return self._complete(records, opening.height, opening.count)
+            return self._complete(walk, opening.height, opening.count)
 
         return self._from_anyone(ask)
 
-    def after(self, height: int, count: int) -> list[Record]:
+    def after(self, height: int, count: int) -> list[T]:
         """Those after an earlier confirmed balance, oldest first."""
 
-        def ask(connection: Connection, race: Race) -> list[Record]:
-            records, _ = self._walk(connection, race, lambda it: it.height <= height)
-            return self._complete(records, height, count)
+        def ask(connection: Connection, race: Race) -> list[T]:
+            walk = self._walk(connection, race, lambda it: it.height <= height)
+            return self._complete(walk, height, count)
 
         return self._from_anyone(ask)
 
-    def _from_anyone(self, ask: Callable[[Connection, Race], list[Record]]) -> list[Record]:
+    def _from_anyone(self, ask: Callable[[Connection, Race], list[T]]) -> list[T]:
         roster = self._accounts.roster
         return roster.in_newest_epoch(lambda _: Race(roster).run(ask))
 
-    def _complete(self, records: list[Record], height: int, count: int) -> list[Record]:
-        are_after = all(record.receipt.height > height for record in records)
-        if not are_after or len(records) != self._closing.count - count:
+    def _complete(self, walk: _Walk[T], height: int, count: int) -> list[T]:
+        are_after = walk.oldest is None or walk.oldest.height > height
+        if not are_after or walk.count != self._closing.count - count:
             raise InvalidProof("a transfer was left out")
-        return records[::-1]
+        return walk.kept[::-1]
 
     def _walk(
         self, connection: Connection, race: Race, is_too_old: Callable[[Receipt], bool]
-    ) -> tuple[list[Record], Receipt | None]:
-        """Newest first, and the receipt of the next older one, if there is any."""
+    ) -> _Walk[T]:
         path = self._accounts.path(*self._account) + "statement?proofs=true"
-        records: list[Record] = []
+        walk = _Walk[T]()
         newer, cursor = 1 << 64, ""
         while True:
             page = connection.call_patiently(path + cursor)
@@ -71,10 +88,13 @@ class History:
                 newer = receipt.position
                 if receipt.height <= self._closing.height:
                     if is_too_old(receipt):
-                        return records, receipt
-                    records.append(record)
+                        walk.older = receipt
+                        return walk
+                    walk.count, walk.oldest = walk.count + 1, receipt
+                    if (kept := self._keep(record)) is not None:
+                        walk.kept.append(kept)
             if page["next"] is None:
-                return records, None
+                return walk
             if not page["records"]:
                 raise InvalidProof("a page is empty, and not the last")
             cursor = f"&cursor={page['next']:d}"

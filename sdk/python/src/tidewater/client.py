@@ -2,18 +2,18 @@
 
 import time
 from collections.abc import Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from datetime import datetime
 from functools import partial
 
 from ._accounts import Accounts
 from ._address import canonical
-from ._codec import sized, untrusted
+from ._codec import untrusted
 from ._history import History
 from ._pace import Pace
 from ._roster import Roster
-from ._submission import GROUP_SIZE, Submission
+from ._submission import Submission
+from ._window import send_all
 from .actions import Action, Change, Freeze, Leg, Pay, RecoveryKey, Setting, SigningKey
 from .committee import Committee
 from .configuration import Currency
@@ -33,11 +33,13 @@ from .errors import (
 from .genesis import Genesis
 from .proofs import Balance, Receipt, Record, Settings, expired_statement
 from .statement import Statement, microseconds
-from .transfer import Order, Party, Signer, Transfer, deadline_s
-from .wallet import Wallet
+from .transfer import CLAIMING_US, Order, Party, Signer, Transfer, TransferId, deadline_s
 
-_GROUPS_AT_ONCE = 8
 _POLL_S = 0.2
+_ABSENT = (
+    "it is not in this network's log, but it may have been paid on another;"
+    " ask by its full id, ID@NETWORK, before signing anew"
+)
 
 
 class Client:
@@ -45,7 +47,8 @@ class Client:
 
     The orders that it makes have a random reference, no memo, and a deadline half as far ahead as
     is allowed. Use `dataclasses.replace` to change them before signing. Wallets are given as
-    addresses, and amounts in minor units: `Currency.parse` reads decimals.
+    addresses, and amounts in minor units: `Currency.parse` reads decimals. Who gives an order is a
+    `Wallet`, a `Signer` that is its wallet's first key, or a `Party`.
     """
 
     def __init__(
@@ -94,10 +97,11 @@ class Client:
         """
         return int(self._accounts.now_s() * 1e6)
 
-    def order(self, wallet: Wallet, payee: str, currency: str, amount: int) -> Order:
+    def order(self, wallet: Signer | Party, payee: str, currency: str, amount: int) -> Order:
         """A payment of one leg, which only the sender signs."""
-        leg = Leg(wallet.address, payee, self.currency(currency).code, amount)
-        return self._order([wallet.party], Pay((leg,)))
+        party = _party_of(wallet)
+        leg = Leg(party.wallet, payee, self.currency(currency).code, amount)
+        return self._order([party], Pay((leg,)))
 
     def draft(self, legs: Sequence[Leg]) -> Order:
         """A payment whose legs all apply, or none.
@@ -112,25 +116,27 @@ class Client:
         signing = [it for it in parties if it.wallet in debited or it.consent]
         return self._order([Party(it.wallet, it.signing_key) for it in signing], pay)
 
-    def change(self, owner: Wallet, currency: str, setting: Setting) -> Order:
+    def change(self, owner: Signer | Party, currency: str, setting: Setting) -> Order:
         """An order that changes a setting of a wallet. A new key must sign it as well.
 
         `owner` holds the signing key or the recovery key. A wallet's first change locks a reserve
         in its account in `currency`.
         """
-        self.read_as(owner)
-        now, signers = self.settings(owner.address, currency), [owner.party]
-        sequence = now.recovery_sequence if owner.key == now.recovery_key else now.sequence
+        party = _party_of(owner)
+        now, signers = self.settings(party.wallet, currency), [party]
+        sequence = now.recovery_sequence if party.key == now.recovery_key else now.sequence
         if isinstance(setting, SigningKey | RecoveryKey):
-            signers.append(Party(owner.address, setting.key))
-        return self._order(signers, Change(owner.address, currency, sequence, setting))
+            signers.append(Party(party.wallet, setting.key))
+        return self._order(signers, Change(party.wallet, currency, sequence, setting))
 
-    def freeze(self, issuer: Wallet, wallet: str, currency: str, frozen: bool = True) -> Order:
+    def freeze(
+        self, issuer: Signer | Party, wallet: str, currency: str, frozen: bool = True
+    ) -> Order:
         """An order by which a currency's issuer freezes or thaws an account."""
         self.read_as(issuer)
         now = self.settings(wallet, currency)
         action = Freeze(now.wallet, currency, now.freeze_sequence, frozen)
-        return self._order([issuer.party], action)
+        return self._order([_party_of(issuer)], action)
 
     def submit(self, transfer: Transfer) -> Receipt:
         """Returns the verified receipt, which says whether it was *applied or rejected*.
@@ -139,28 +145,33 @@ class Client:
         the same outcome. Raises `Expired`, `Refused` or `UnknownOutcome`. To be safe across
         crashes, use an `Outbox`.
         """
-        return _unwrap(self.submit_many([transfer])[0])
+        return _unwrap(self._submit([transfer])[0])
 
     def submit_many(self, transfers: Iterable[Transfer]) -> list[Receipt | NoReceipt]:
-        """Like `submit` for each, in order, but errors are returned: one harms no other."""
-        given = list(transfers)
-        groups = [given[at : at + GROUP_SIZE] for at in range(0, len(given), GROUP_SIZE)]
-        with ThreadPoolExecutor(_GROUPS_AT_ONCE) as threads:
-            return [result for group in threads.map(self._submit, groups) for result in group]
+        """Like `submit` for each, in order, but errors are returned: one harms no other.
 
-    def resolve(self, id: bytes) -> Receipt:
-        """Waits for a transfer's outcome without sending it. Raises as `submit` does."""
-        return _unwrap(self._resolve(id, time.time()))
-
-    def lookup(self, id: bytes) -> Record | None:
-        """Asks once: the transfer and its receipt, or `None` if nothing is certain yet.
-
-        Raises `Expired` once f+1 validators have signed that, and `Unavailable`.
+        It takes transfers only as fast as they are sent, so a generator that signs them may be of
+        any length. If the iterable raises, the error's `results` are those of what it had given.
         """
-        answer = self._roster.in_newest_epoch(partial(self._look_up, sized(id, 32)))
+        return send_all(transfers, self._submit)
+
+    def resolve(self, id: bytes | str) -> Receipt:
+        """Waits for a transfer's outcome without sending it. Raises as `submit` does.
+
+        Give it `transfer.id` or `transfer.id.full()`. A bare id is never called expired.
+        """
+        return _unwrap(self._resolve(TransferId.of(id), time.time()))
+
+    def lookup(self, id: bytes | str) -> Record | None:
+        """Asks once: the transfer and its receipt, or `None` if nothing is certain.
+
+        Raises `Unavailable`, and `Expired` once f+1 validators have signed that of an id that names
+        their network.
+        """
+        answer = self._find(TransferId.of(id))
         if isinstance(answer, Expired):
             raise answer
-        return answer
+        return answer if isinstance(answer, Record) else None
 
     def balance(self, wallet: str, currency: str) -> Balance:
         """Signed by f+1 validators, and no older than any receipt that anybody holds."""
@@ -184,7 +195,7 @@ class Client:
         until_us = min(until_us, microseconds(until)) if until else until_us
         if since_us > until_us:
             raise ValueError("the period begins after its end, or in the future")
-        records = History(self._accounts, latest).since(since_us)
+        records = History(self._accounts, latest, _whole).since(since_us)
         return Statement.of(self.currency(currency), latest, records, since_us, until_us)
 
     def follow_wallet(
@@ -198,7 +209,7 @@ class Client:
         while True:
             with suppress(Unavailable):
                 if (latest := self.balance(wallet, currency)).count > count:
-                    yield History(self._accounts, latest).after(height, count), latest
+                    yield History(self._accounts, latest, _whole).after(height, count), latest
                     height, count = latest.height, latest.count
             time.sleep(_POLL_S)
 
@@ -234,11 +245,11 @@ class Client:
                 self._roster.check_denials(denials)
 
     def _order(self, signers: list[Party], action: Action) -> Order:
-        now_us = self.now_us()
+        deadline_us = self.now_us() + int(self.epochs.newest.max_deadline_ahead_s / 2 * 1e6)
         self.epochs.check_saved()
         return Order(
             network=self.genesis.network,
-            deadline_us=now_us + int(self.epochs.newest.max_deadline_ahead_s / 2 * 1e6),
+            deadline_us=deadline_us - (deadline_us % 10**6 == CLAIMING_US),
             signers=tuple(signers),
             action=action,
         )
@@ -266,21 +277,27 @@ class Client:
 
         return [result(it) for it in group]
 
-    def _resolve(self, id: bytes, since: float) -> Receipt | NoReceipt:
+    def _resolve(self, id: TransferId, since: float) -> Receipt | NoReceipt:
         lead_s = self._roster.clock.estimate_s() - time.time()
         deadline = min(deadline_s(id) - lead_s, since + self.epochs.newest.max_deadline_ahead_s)
         while time.time() < max(deadline, since) + self._resolve_timeout_s:
             try:
-                if record := self.lookup(id):
-                    return record.receipt
-            except Expired as expired:
-                return expired
+                if found := self._find(id):
+                    return found.receipt if isinstance(found, Record) else found
             except (Forgery, HandoversNotSaved):
                 break
             except Unavailable:
                 pass
             time.sleep(_POLL_S)
         return UnknownOutcome(id)
+
+    def _find(self, id: TransferId) -> Record | NoReceipt | None:
+        """Validators sign "expired" for any id that is not in their log, even another network's."""
+        if id.network not in (None, self.genesis.network):
+            return Refused(id, "wrong_network")
+        found = self._roster.in_newest_epoch(partial(self._look_up, id))
+        is_only_absent = isinstance(found, Expired) and id.network is None
+        return UnknownOutcome(id, _ABSENT) if is_only_absent else found
 
     def _look_up(self, id: bytes, committee: Committee) -> Record | Expired | None:
         signatures: dict[int, bytes] = {}
@@ -322,6 +339,16 @@ def _noting(denials: list[Denied]) -> Iterator[None]:
         denials.append(denial)
     except TidewaterError:
         pass
+
+
+def _party_of(who: Signer | Party) -> Party:
+    if isinstance(who, Party):
+        return who
+    return getattr(who, "party", Party(who.key, who.key))
+
+
+def _whole(record: Record) -> Record:
+    return record
 
 
 def _unwrap(result: Receipt | NoReceipt) -> Receipt:

@@ -85,7 +85,7 @@ class Refused(NoReceipt):
 
 
 class ReferenceInUse(NoReceipt):
-    """An `Outbox` holds this other transfer under the same reference. Nothing was sent."""
+    """This other transfer holds the same reference. Nothing more was paid."""
 
     def __init__(self, id: bytes) -> None:
         super().__init__(id, "it has the same reference, and other contents")
@@ -94,5 +94,7 @@ class ReferenceInUse(NoReceipt):
 class UnknownOutcome(NoReceipt):
     """It may have taken effect. Do not sign anew: submit or resolve it again."""
 
-    def __init__(self, id: bytes) -> None:
-        super().__init__(id, "the outcome is not known yet; ask again before signing anew")
+    def __init__(
+        self, id: bytes, why: str = "the outcome is not known yet; ask again before signing anew"
+    ) -> None:
+        super().__init__(id, why)

@@ -1,28 +1,51 @@
-"""Pays each reference at most once, however often the caller crashes and repeats itself.
+"""Pays each reference at most once, across crashes, even if the folder is lost or has a rival.
 
 An order is on disk before anyone signs it, and a repeat takes that order up again. A new one takes
-its place only when f+1 validators have signed that it expired. Threads and processes may share a
-folder, also with the other SDKs and the command line (docs/formats.md).
+its place only when f+1 validators have signed that it expired. What other folders have paid is on
+the wallets' statements, which are read before anything is signed. What they pay after that, the
+ledger lets nobody pay again (E22). Threads and processes may share a folder, also with the other
+SDKs and the command line (docs/formats.md).
 """
 
 import os
 import tempfile
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
+from typing import NamedTuple
 
+from ._debits import Debits, Need
 from .client import Client
-from .errors import Expired, ReferenceInUse, Refused, Unavailable
+from .errors import Expired, ReferenceInUse, Refused, Unavailable, UnknownOutcome
 from .proofs import Receipt
-from .transfer import Order, Transfer
+from .transfer import Order, Transfer, claiming
 
 Sign = Callable[[Transfer], Transfer]
 
 
+class _Held(NamedTuple):
+    """The order that holds a reference."""
+
+    transfer: Transfer
+    receipt: Receipt | None = None
+
+    def is_same(self, wanted: Order) -> bool:
+        order = self.transfer.order
+        return (order.action, order.memo) == (wanted.action, wanted.memo)
+
+
 class Outbox:
+    """Keep one for all your payments, which then share its readings of the statements.
+
+    Without its folder, it knows the references that were paid in the last 35 days, and no rejected
+    ones.
+    """
+
     def __init__(self, client: Client, folder: str | os.PathLike[str]) -> None:
         self._client, self._folder = client, Path(folder).absolute()
+        self._debits: dict[str, Debits] = {}
 
     def submit(self, order: Order, sign: Sign) -> Receipt:
         """Submits the order, or returns the receipt that its reference already has.
@@ -39,44 +62,76 @@ class Outbox:
         # deadline holds the reference until it has passed.
         left_us = order.deadline_us - self._client.now_us()
         lifetime_us = min(left_us, int(self._client.epochs.newest.max_deadline_ahead_s * 1e6))
+        patience_s, may_renew = lifetime_us / 1e6 + self._client._resolve_timeout_s, True
         while True:
-            fresh = replace(order, deadline_us=self._client.now_us() + lifetime_us).signed_by()
-            stored: Transfer | Receipt = fresh
-            # All writers go through the wallets in the same order. So an order that is found
-            # under one is under the earlier ones too, and can be taken up.
-            for wallet in _wallets_of(fresh.order):
-                if isinstance(stored, Transfer):
-                    stored = self._store_under(wallet, stored)
-            if isinstance(stored, Receipt):
-                return stored
-            if stored.id == fresh.id:
-                return self._send(stored, sign)
+            fresh = claiming(replace(order, deadline_us=self._client.now_us() + lifetime_us))
+            filed, began = self._file(fresh), time.monotonic()
+            stored, receipt = self._check(fresh.order, filed, patience_s)
+            if receipt:
+                return receipt
+            # A first reading of a long statement can use up an order's time.
+            was_delayed = time.monotonic() - began > max(lifetime_us / 2e6, 1)
             # If a key was replaced meanwhile, the stored order cannot be signed, and must run out.
             can_sign = stored.order.signers == fresh.order.signers
-            with suppress(Expired):
-                return self._send(stored, sign) if can_sign else self._client.resolve(stored.id)
+            try:
+                receipt = self._send(stored, sign) if can_sign else self._client.resolve(stored.id)
+            except Expired:
+                if stored.id == fresh.id:
+                    if not (was_delayed and may_renew):
+                        raise
+                    may_renew = False
+                continue
+            return self._check(fresh.order, _Held(stored, receipt), patience_s).receipt or receipt
 
-    def _store_under(self, wallet: str, wanted: Transfer) -> Transfer | Receipt:
-        """The order that holds the reference for this wallet, or its receipt if it has one."""
+    def _file(self, fresh: Transfer) -> _Held:
+        """The order that holds the reference in this folder.
+
+        All writers go through the wallets in the same order. So an order that is found under one is
+        under the earlier ones too, and can be taken up.
+        """
+        held = _Held(fresh)
+        for wallet in _wallets_of(fresh.order):
+            if not held.receipt and held.is_same(fresh.order):
+                held = self._file_under(wallet, held.transfer)
+        return held
+
+    def _file_under(self, wallet: str, wanted: Transfer) -> _Held:
         order, attempt = wanted.order, 0
         name = f"{order.network.hex()}-{wallet}-{order.reference.hex()}"
         while (self._folder / f"{name}.{attempt + 1}").exists():
             attempt += 1
         while True:
             stored = self._store_if_absent(self._folder / f"{name}.{attempt}", wanted)
-            if stored.id == wanted.id:
-                return stored
-            with suppress(Expired):
-                return self._take_up(stored, order)
-            attempt += 1
+            try:
+                settled = None if stored.id == wanted.id else self._client.lookup(stored.id)
+                return _Held(stored, settled.receipt if settled else None)
+            except Unavailable:
+                return _Held(stored)
+            except Expired:
+                attempt += 1
 
-    def _take_up(self, stored: Transfer, wanted: Order) -> Transfer | Receipt:
-        settled, first = None, stored.order
-        with suppress(Unavailable):
-            settled = self._client.lookup(stored.id)
-        if (first.action, first.memo) != (wanted.action, wanted.memo):
-            raise ReferenceInUse(stored.id)
-        return settled.receipt if settled else stored
+    def _check(self, wanted: Order, held: _Held, patience_s: float) -> _Held:
+        """Puts in the place of what this folder holds any transfer that has paid the reference."""
+        if not (held.receipt and held.receipt.applied):
+            # "Rejected" tells the caller to pay anew, so it must hold for every folder.
+            until_deadline = Need(held.transfer.order.deadline_us)
+            need = Need(after=time.monotonic()) if held.receipt else until_deadline
+            try:
+                held = self._find_paid(wanted, need, patience_s) or held
+            except Unavailable as error:
+                raise UnknownOutcome(held.transfer.id) from error
+        if not held.is_same(wanted):
+            raise ReferenceInUse(held.transfer.id)
+        return held
+
+    def _find_paid(self, wanted: Order, need: Need, patience_s: float) -> _Held | None:
+        for wallet in sorted({leg.sender for leg in wanted.legs}):
+            debits = self._debits.setdefault(wallet, Debits(self._client, self._folder, wallet))
+            if id := debits.find(wanted.reference, need, patience_s):
+                if not (record := self._client.lookup(id)):
+                    raise Unavailable(f"no validator shows the transfer {id.hex()}")
+                return _Held(record.transfer, record.receipt)
+        return None
 
     def _send(self, stored: Transfer, sign: Sign) -> Receipt:
         if (signed := sign(stored)).id != stored.id:

@@ -4,7 +4,7 @@ import re
 import secrets
 import unicodedata
 import uuid
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from hashlib import sha256
 from typing import NamedTuple, Protocol, Self
 
@@ -19,6 +19,8 @@ MAX_MEMO_BYTES = 4096
 
 _PLAIN_TAG, _ORDER_TAG = b"\x11T", b"\x11O"
 _SIGNATURE_BYTES = 64
+# A payment whose deadline has this fraction of a second claims its reference (E22).
+CLAIMING_US = 999_983
 _UUID = r"[0-9a-f]{32}|[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}"
 # A space is allowed only between other characters. U+FFFD stands for one that decoding has lost.
 _INVISIBLE = (
@@ -37,6 +39,32 @@ class Signer(Protocol):
 
     def sign(self, message: bytes) -> bytes:
         """A plain RFC 8032 signature: no prehash, and no context."""
+
+
+class TransferId(bytes):
+    """A transfer's 32-byte id, which also knows the network that it was signed for.
+
+    Only its own network can call a transfer expired, so keep `full()` in order to ask later.
+    """
+
+    network: bytes | None
+
+    def __new__(cls, id: bytes, network: bytes | None = None) -> Self:
+        self = super().__new__(cls, sized(id, 32))
+        self.network = network
+        return self
+
+    @classmethod
+    def of(cls, id: bytes | str) -> Self:
+        """From `full()`, or from a bare id as bytes or in hexadecimal."""
+        if not isinstance(id, str):
+            return id if isinstance(id, cls) else cls(id)
+        bare, at, network = id.partition("@")
+        return cls(bytes.fromhex(bare), sized(bytes.fromhex(network), 16) if at else None)
+
+    def full(self) -> str:
+        """`ID@NETWORK`, in hexadecimal."""
+        return f"{self.hex()}@{self.network.hex()}" if self.network else self.hex()
 
 
 class Party(NamedTuple):
@@ -67,15 +95,19 @@ class Order:
 
     def signed_by(self, *signers: Signer) -> "Transfer":
         """With the signatures of these keys. Any others can be added to the result later."""
-        blanks = bytes(_SIGNATURE_BYTES * len(self.signers))
-        return Transfer(self._head() + self.memo + blanks).signed_by(*signers)
+        is_plain = len(self.legs) == 1 and self.signers == _first_key_of(self.legs[0])
+        return self._unsigned(is_plain).signed_by(*signers)
 
-    def _head(self) -> bytes:
+    def _unsigned(self, is_plain: bool) -> "Transfer":
+        blanks = bytes(_SIGNATURE_BYTES * len(self.signers))
+        return Transfer(self._head(is_plain) + self.memo + blanks)
+
+    def _head(self, is_plain: bool) -> bytes:
         if len(self.memo) > MAX_MEMO_BYTES:
             raise ValueError(f"the memo is longer than {MAX_MEMO_BYTES} bytes")
         network = sized(self.network, 16)
         terms = sized(self.reference, 16) + uint(self.deadline_us, 8) + uint(len(self.memo), 2)
-        if len(self.legs) == 1 and self.signers == _first_key_of(self.legs[0]):
+        if is_plain:
             return _PLAIN_TAG + network + self.legs[0].encode() + terms
         action = self.action.encode()
         signers = b"".join(address_bytes(it) for party in self.signers for it in party)
@@ -93,7 +125,8 @@ class Transfer:
     def __init__(self, data: bytes) -> None:
         self.data, self.order = data, _decode(Reader(data))
         self._signed = data[: len(data) - _SIGNATURE_BYTES * len(self.order.signers)]
-        self.id: bytes = self.order.deadline_us.to_bytes(8) + sha256(self._signed).digest()[:24]
+        id = self.order.deadline_us.to_bytes(8) + sha256(self._signed).digest()[:24]
+        self.id = TransferId(id, self.order.network)
         """The same before and after signing."""
 
     @classmethod
@@ -128,6 +161,12 @@ class Transfer:
 
     def __repr__(self) -> str:
         return f"Transfer({self.id.hex()})"
+
+
+def claiming(order: Order) -> Transfer:
+    """Unsigned, in the layout and with the deadline by which a payment claims its reference."""
+    excess_us = (order.deadline_us - CLAIMING_US) % 10**6
+    return replace(order, deadline_us=max(order.deadline_us - excess_us, 0))._unsigned(False)
 
 
 def reference(text: str) -> bytes:

@@ -10,15 +10,6 @@ use super::*;
 const LIFETIME_MS: u64 = 90_000;
 
 impl Council {
-    fn with_claims() -> Self {
-        let mut it = Self::of(4);
-        if it.state().configuration().version < 2 {
-            it.amend(&[Change::RaiseVersion(2)]).unwrap();
-            it.all_ready();
-        }
-        it
-    }
-
     /// Each of `payers` pays wallet 9.
     fn claiming(&self, payers: &[u64], amount: u64, reference: u8) -> Transfer {
         self.payment(payers, amount, reference, self.deadline().claiming())
@@ -39,7 +30,7 @@ impl Council {
 
 #[test]
 fn e22_a_claim_holds_for_each_debited_wallet_until_its_end() {
-    let mut it = Council::with_claims();
+    let mut it = Council::of(4);
     it.claim(&[0, 1], 7).unwrap();
     let end_ms = it.now_ms + LIFETIME_MS;
     assert_eq!(it.claim(&[0], 7), Err(DuplicateReference));
@@ -50,8 +41,17 @@ fn e22_a_claim_holds_for_each_debited_wallet_until_its_end() {
 }
 
 #[test]
+fn e22_the_history_of_version_1_has_no_claims() {
+    let mut network = TestNetwork::with_real_keys(4);
+    network.genesis.version = 1;
+    network.committee = network.genesis.committee().unwrap();
+    let mut it = Council { books: Books::on(network.clone()), network, now_ms: 0 };
+    assert_eq!([it.claim(&[0], 7), it.claim(&[0], 7)], [Ok(()); 2]);
+}
+
+#[test]
 fn e22_other_transfers_neither_make_claims_nor_meet_them() {
-    let mut it = Council::with_claims();
+    let mut it = Council::of(4);
     assert_eq!(it.execute(it.claiming(&[0], u64::MAX, 7)), Err(InsufficientFunds));
     for amount in [1, 2] {
         it.execute(it.payment(&[0], amount, 7, it.deadline())).unwrap();
@@ -64,7 +64,7 @@ fn e22_other_transfers_neither_make_claims_nor_meet_them() {
 
 #[test]
 fn e22_a_claim_outlasts_what_an_outbox_counted_on_before_the_limit_was_lowered() {
-    let mut it = Council::with_claims();
+    let mut it = Council::of(4);
     let parameters = it.state().configuration().parameters.clone();
     let lower = Parameters { max_deadline_ahead_ms: 20_000, ..parameters };
     it.amend(&[Change::SetParameters(lower)]).unwrap();
@@ -112,8 +112,7 @@ fn e22_claims_survive_rival_blocks_and_snapshots_and_the_independent_replay_agre
         }));
     }
     let applied = entries.iter().filter(|it| it.outcome == Outcome::Applied).count();
-    let has_claims = calm.state().configuration().version >= 2;
-    assert_eq!((100..350).contains(&applied), has_claims, "{applied} of 450 were applied");
+    assert!((100..350).contains(&applied), "{applied} of 450 were applied");
     let (network, logs) =
         (genesis.network, [Log { validator: 0, entries, must_be_complete: true }]);
     let record = Record::default();

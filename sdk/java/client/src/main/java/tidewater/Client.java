@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import tidewater.Order.Party;
 
 /**
@@ -165,8 +166,8 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * As {@link #submit}, for thousands of transfers a second. It waits only while 50,000 are under
-   * way. The future fails with a {@link NoReceiptException}.
+   * As {@link #submit}, for thousands of transfers a second. It waits while about 14,000 are under
+   * way, so sign each just before you give it. The future fails with a {@link NoReceiptException}.
    */
   public CompletableFuture<Receipt> submitAsync(Transfer transfer) throws InterruptedException {
     // Our validators would sign that it has expired, although its own may have applied it.
@@ -220,12 +221,20 @@ public final class Client implements AutoCloseable {
     threads.shutdownNow();
   }
 
-  History history(Balance closing) {
-    return new History(roster, reads, closing);
+  History<LogRecord> history(Balance closing) {
+    return history(closing, Optional::of);
+  }
+
+  <T> History<T> history(Balance closing, Function<LogRecord, Optional<T>> keep) {
+    return new History<>(roster, reads, closing, keep);
+  }
+
+  Duration resolveTimeout() {
+    return reads.resolveTimeout;
   }
 
   private Order order(List<Party> signers, Action action) {
-    Instant deadline = now().plus(maxDeadlineAhead().dividedBy(2));
+    Instant deadline = Layout.notClaiming(now().plus(maxDeadlineAhead().dividedBy(2)));
     roster.epochs.checkSaved();
     Bytes network = genesis().network();
     return new Order(network, Reference.random(), deadline, Bytes.EMPTY, signers, action);

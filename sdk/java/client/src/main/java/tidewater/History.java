@@ -7,72 +7,79 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
  * An account's transfers up to a confirmed balance, proven complete.
  *
  * <p>Two confirmed balances say how many transfers lie between them. So many distinct ones, each
- * with its receipt, must be all of them (docs/api.md).
+ * with its receipt, must be all of them (docs/api.md). It gives what {@code keep} takes of each.
  */
-final class History {
+final class History<T> {
   private final Roster roster;
   private final Reads reads;
   private final Balance closing;
+  private final Function<LogRecord, Optional<T>> keep;
 
-  /** Newest first, and the receipt of the next older one, if there is any. */
-  private record Walk(List<LogRecord> records, Receipt older) {}
+  private final class Walk {
+    /** Newest first. */
+    final List<T> kept = new ArrayList<>();
+    long count;
+    Receipt oldest;
+    /** That of the next record, if there is any. */
+    Receipt older;
+  }
 
-  History(Roster roster, Reads reads, Balance closing) {
+  History(Roster roster, Reads reads, Balance closing, Function<LogRecord, Optional<T>> keep) {
     this.roster = roster;
     this.reads = reads;
     this.closing = closing;
+    this.keep = keep;
   }
 
   /** Those from {@code since} on, oldest first. */
-  List<LogRecord> since(Instant since) throws InterruptedException {
+  List<T> since(Instant since) throws InterruptedException {
     return fromAnyone(
         (connection, race) -> {
           Walk walk = walk(connection, race, receipt -> receipt.time().isBefore(since));
           if (walk.older == null) {
-            return complete(walk.records, 0, 0);
+            return complete(walk, 0, 0);
           }
-          String more = "";
-          if (!walk.records.isEmpty()) {
-            more = "&next=" + walk.records.get(walk.records.size() - 1).receipt().position();
-          }
+          String more = walk.oldest == null ? "" : "&next=" + walk.oldest.position();
           long height = walk.older.height();
           Balance opening = reads.balanceAt(closing.wallet(), closing.currency(), height, more);
           unless(opening.time().isBefore(since), "the opening balance is too new");
-          return complete(walk.records, opening.height(), opening.count());
+          return complete(walk, opening.height(), opening.count());
         });
   }
 
   /** Those after an earlier confirmed balance, oldest first. */
-  List<LogRecord> after(long height, long count) throws InterruptedException {
+  List<T> after(long height, long count) throws InterruptedException {
     return fromAnyone(
         (connection, race) ->
-            complete(walk(connection, race, it -> it.height() <= height).records, height, count));
+            complete(walk(connection, race, it -> it.height() <= height), height, count));
   }
 
-  private List<LogRecord> fromAnyone(Race.Question<List<LogRecord>> question)
+  private List<T> fromAnyone(Race.Question<List<T>> question)
       throws InterruptedException {
     return roster.inNewestEpoch(committee -> new Race(roster).run(question));
   }
 
-  private List<LogRecord> complete(List<LogRecord> records, long height, long count) {
+  private List<T> complete(Walk walk, long height, long count) {
     unless(
-        records.size() == closing.count() - count
-            && records.stream().allMatch(record -> record.receipt().height() > height),
+        walk.count == closing.count() - count
+            && (walk.oldest == null || walk.oldest.height() > height),
         "a transfer was left out");
-    Collections.reverse(records);
-    return records;
+    Collections.reverse(walk.kept);
+    return walk.kept;
   }
 
   private Walk walk(Connection connection, Race race, Predicate<Receipt> isTooOld)
       throws InterruptedException {
     String path = reads.account(closing.wallet(), closing.currency()) + "statement?proofs=true";
-    var records = new ArrayList<LogRecord>();
+    var walk = new Walk();
     long newer = Long.MAX_VALUE;
     for (String cursor = ""; ; ) {
       JsonNode page = connection.getPatiently(path + cursor);
@@ -84,12 +91,15 @@ final class History {
         if (receipt.height() > closing.height()) {
           continue;
         } else if (isTooOld.test(receipt)) {
-          return new Walk(records, receipt);
+          walk.older = receipt;
+          return walk;
         }
-        records.add(record);
+        walk.count++;
+        walk.oldest = receipt;
+        keep.apply(record).ifPresent(walk.kept::add);
       }
       if (page.path("next").isNull()) {
-        return new Walk(records, null);
+        return walk;
       }
       unless(!page.path("records").isEmpty(), "a page is empty, and not the last");
       cursor = "&cursor=" + Json.number(page.path("next"));

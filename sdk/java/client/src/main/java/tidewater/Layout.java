@@ -1,6 +1,7 @@
 package tidewater;
 
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import tidewater.Order.Party;
@@ -11,6 +12,8 @@ final class Layout {
 
   private static final Bytes PLAIN_TAG = Bytes.fromHex("1154");
   private static final Bytes ORDER_TAG = Bytes.fromHex("114f");
+  /** A payment whose deadline has this fraction of a second claims its reference (E22). */
+  private static final int CLAIMING_NANOS = 999_983_000;
   private static final int PAY = 0;
   private static final int CHANGE = 1;
   private static final int FREEZE = 2;
@@ -24,7 +27,23 @@ final class Layout {
   static Bytes encode(Order order) {
     List<Leg> legs = order.action().legs();
     boolean isPlain = legs.size() == 1 && order.signers().equals(firstKeyOf(legs.get(0)));
-    Encoder out = isPlain ? plain(order, legs.get(0)) : general(order);
+    return finish(isPlain ? plain(order, legs.get(0)) : general(order), order);
+  }
+
+  /** Unsigned, in the layout and with the deadline by which a payment claims its reference. */
+  static Transfer claiming(Order order) {
+    Instant deadline = order.deadline().minusNanos(CLAIMING_NANOS).truncatedTo(ChronoUnit.SECONDS);
+    Order claiming = order.withDeadline(deadline.plusNanos(CLAIMING_NANOS));
+    return new Transfer(claiming, finish(general(claiming), claiming));
+  }
+
+  /** The latest deadline up to this time with which it does not. */
+  static Instant notClaiming(Instant time) {
+    Instant deadline = time.truncatedTo(ChronoUnit.MICROS);
+    return deadline.minus(deadline.getNano() == CLAIMING_NANOS ? 1 : 0, ChronoUnit.MICROS);
+  }
+
+  private static Bytes finish(Encoder out, Order order) {
     var blanks = new Bytes(new byte[SIGNATURE_SIZE * order.signers().size()]);
     return out.bytes(order.memo()).bytes(blanks).finish();
   }

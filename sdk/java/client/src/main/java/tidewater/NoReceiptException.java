@@ -58,7 +58,7 @@ public abstract sealed class NoReceiptException extends Exception {
     }
   }
 
-  /** An {@link Outbox} holds this other transfer under the same reference. Nothing was sent. */
+  /** This other transfer holds the same reference. Nothing more was paid. */
   public static final class ReferenceInUse extends NoReceiptException {
     ReferenceInUse(TransferId id) {
       super(id, "it has the same reference, and other contents");
@@ -68,7 +68,11 @@ public abstract sealed class NoReceiptException extends Exception {
   /** It may have taken effect. Do not sign anew: submit or resolve it again. */
   public static final class Unknown extends NoReceiptException {
     Unknown(TransferId id) {
-      super(id, "the outcome is not known yet; ask again before signing anew");
+      this(id, "the outcome is not known yet; ask again before signing anew");
+    }
+
+    Unknown(TransferId id, String why) {
+      super(id, why);
     }
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -11,24 +12,37 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 
 /**
- * Pays each reference at most once, however often the caller crashes and repeats itself.
+ * Pays each reference at most once, across crashes, even if the folder is lost or has a rival.
  *
  * <p>An order is on disk before anyone signs it, and a repeat takes that order up again. A new one
- * takes its place only when f+1 validators have signed that it expired. Threads and processes may
- * share a folder, also with the other SDKs and the command line (docs/formats.md).
+ * takes its place only when f+1 validators have signed that it expired. What other folders have
+ * paid is on the wallets' statements, which are read before anything is signed. What they pay after
+ * that, the ledger lets nobody pay again (E22). Without its folder, an outbox knows the references
+ * that were paid in the last 35 days, and no rejected ones.
+ *
+ * <p>Keep one for all your payments, which then share its readings. Threads and processes may share
+ * a folder, also with the other SDKs and the command line (docs/formats.md).
  */
 public final class Outbox {
   private final Client client;
   private final Path folder;
+  private final Map<Address, Debits> debits = new ConcurrentHashMap<>();
 
   /** The order that holds a reference for one wallet. */
-  private record Held(Transfer transfer, Optional<Receipt> receipt) {}
+  private record Held(Transfer transfer, Optional<Receipt> receipt) {
+    boolean isSame(Order wanted) {
+      Order order = transfer.order();
+      return order.action().equals(wanted.action()) && order.memo().equals(wanted.memo());
+    }
+  }
 
   public Outbox(Client client, Path folder) {
     this.client = client;
@@ -49,28 +63,95 @@ public final class Outbox {
       throw new NoReceiptException.Refused(order.signedBy().id(), "wrong_network");
     }
     Duration lifetime = lifetimeOf(order);
-    while (true) {
-      Transfer fresh = order.withDeadline(client.now().plus(lifetime)).signedBy();
-      Transfer stored = fresh;
-      // All writers go through the wallets in the same order. So an order that is found under one
-      // is under the earlier ones too, and can be taken up.
-      for (Address wallet : walletsOf(order)) {
-        Held held = storeUnder(wallet, stored);
-        if (held.receipt.isPresent()) {
-          return held.receipt.get();
-        }
-        stored = held.transfer;
+    Duration patience = lifetime.plus(client.resolveTimeout());
+    for (boolean mayRenew = true; ; ) {
+      Transfer fresh = Layout.claiming(order.withDeadline(client.now().plus(lifetime)));
+      Held filed = file(fresh);
+      long beganNanos = System.nanoTime();
+      Held held = check(order, filed, patience);
+      if (held.receipt.isPresent()) {
+        return held.receipt.get();
       }
-      if (stored.id().equals(fresh.id())) {
-        return send(stored, sign);
-      }
+      // A first reading of a long statement can use up an order's time.
+      long readingMs = Duration.ofNanos(System.nanoTime() - beganNanos).toMillis();
+      boolean wasDelayed = readingMs > Math.max(lifetime.toMillis() / 2, 1000);
+      Transfer stored = held.transfer;
       try {
         // If a key was replaced meanwhile, the stored order cannot be signed, and must run out.
         boolean canSign = stored.order().signers().equals(order.signers());
-        return canSign ? send(stored, sign) : client.resolve(stored.id());
+        Receipt receipt = canSign ? send(stored, sign) : client.resolve(stored.id());
+        return check(order, new Held(stored, Optional.of(receipt)), patience).receipt.orElseThrow();
       } catch (NoReceiptException.Expired neverTookEffect) {
-        // The next attempt takes its place.
+        if (stored.id().equals(fresh.id())) {
+          if (!wasDelayed || !mayRenew) {
+            throw neverTookEffect;
+          }
+          mayRenew = false;
+        }
       }
+    }
+  }
+
+  /**
+   * The order that holds the reference in this folder. All writers go through the wallets in the same
+   * order. So an order that is found under one is under the earlier ones too, and can be taken up.
+   */
+  private Held file(Transfer fresh) throws IOException, InterruptedException {
+    var held = new Held(fresh, Optional.empty());
+    for (Address wallet : walletsOf(fresh.order())) {
+      if (held.receipt.isEmpty() && held.isSame(fresh.order())) {
+        held = fileUnder(wallet, held.transfer);
+      }
+    }
+    return held;
+  }
+
+  /** Puts in the place of what this folder holds any transfer that has paid the reference. */
+  private Held check(Order wanted, Held filed, Duration patience)
+      throws NoReceiptException, IOException, InterruptedException {
+    Held held;
+    try {
+      boolean isApplied = filed.receipt.filter(Receipt::isApplied).isPresent();
+      held = isApplied ? filed : findPaid(wanted, filed, patience).orElse(filed);
+    } catch (UnavailableException error) {
+      String why = "cannot learn whether its reference has been paid: " + error.getMessage();
+      throw new NoReceiptException.Unknown(filed.transfer.id(), why);
+    }
+    if (!held.isSame(wanted)) {
+      throw new NoReceiptException.ReferenceInUse(held.transfer.id());
+    }
+    return held;
+  }
+
+  private Optional<Held> findPaid(Order wanted, Held filed, Duration patience)
+      throws IOException, InterruptedException {
+    for (Address wallet : wanted.action().legs().stream().map(Leg::from).distinct().toList()) {
+      Debits known = debitsOf(wallet);
+      // "Rejected" tells the caller to pay anew, so it must hold for every folder.
+      Optional<Bytes> id =
+          filed.receipt.isPresent()
+              ? known.findNow(wanted.reference(), patience)
+              : known.findFor(wanted.reference(), filed.transfer.order().deadline(), patience);
+      if (id.isPresent()) {
+        return Optional.of(fetch(id.get()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Debits debitsOf(Address wallet) {
+    return debits.computeIfAbsent(wallet, it -> new Debits(client, folder, it));
+  }
+
+  private Held fetch(Bytes paid) throws InterruptedException {
+    try {
+      LogRecord record = client.lookup(new TransferId(paid)).orElse(null);
+      if (record == null) {
+        throw new UnavailableException("no validator shows the transfer " + paid);
+      }
+      return new Held(record.transfer(), Optional.of(record.receipt()));
+    } catch (NoReceiptException.Expired impossible) {
+      throw new AssertionError("a bare id is never called expired", impossible);
     }
   }
 
@@ -85,11 +166,21 @@ public final class Outbox {
   }
 
   /**
-   * The latest order under a reference, without signatures. {@link Client#resolve} its id.
+   * The transfer by which the wallet has paid a reference, through any folder, or else this folder's
+   * latest order under it. {@link Client#resolve} its id. This reads the wallet's statements.
    *
    * @param wallet any that the order debits, or its first signer
    */
   public Optional<Transfer> find(Address wallet, Reference reference) throws IOException {
+    try {
+      Optional<Bytes> paid = debitsOf(wallet).findNow(reference, Duration.ZERO);
+      if (paid.isPresent()) {
+        return Optional.of(fetch(paid.get()).transfer);
+      }
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
     Path path = path(wallet, reference, latestAttempt(wallet, reference));
     return exists(path) ? Optional.of(read(path)) : Optional.empty();
   }
@@ -102,33 +193,20 @@ public final class Outbox {
     return wallets;
   }
 
-  private Held storeUnder(Address wallet, Transfer wanted)
-      throws NoReceiptException, IOException, InterruptedException {
+  private Held fileUnder(Address wallet, Transfer wanted) throws IOException, InterruptedException {
     Reference reference = wanted.order().reference();
     for (int attempt = latestAttempt(wallet, reference); ; attempt++) {
       Transfer stored = storeIfAbsent(path(wallet, reference, attempt), wanted);
       try {
         boolean isOurs = stored.id().equals(wanted.id());
-        return isOurs ? new Held(stored, Optional.empty()) : takeUp(stored, wanted.order());
+        Optional<LogRecord> settled = isOurs ? Optional.empty() : client.lookup(stored.id());
+        return new Held(stored, settled.map(LogRecord::receipt));
+      } catch (UnavailableException tooFewAnswers) {
+        return new Held(stored, Optional.empty());
       } catch (NoReceiptException.Expired neverTookEffect) {
         // The next attempt takes its place.
       }
     }
-  }
-
-  private Held takeUp(Transfer stored, Order wanted)
-      throws NoReceiptException, InterruptedException {
-    Optional<LogRecord> settled;
-    try {
-      settled = client.lookup(stored.id());
-    } catch (UnavailableException tooFewAnswers) {
-      settled = Optional.empty();
-    }
-    Order first = stored.order();
-    if (!first.action().equals(wanted.action()) || !first.memo().equals(wanted.memo())) {
-      throw new NoReceiptException.ReferenceInUse(stored.id());
-    }
-    return new Held(stored, settled.map(LogRecord::receipt));
   }
 
   private Receipt send(Transfer stored, UnaryOperator<Transfer> sign)

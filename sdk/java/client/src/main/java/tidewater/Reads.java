@@ -16,12 +16,15 @@ import java.util.function.Function;
 final class Reads {
   private static final int EXPIRED = 7;
   private static final int LATEST_HEIGHT = 17;
+  private static final String ABSENT =
+      "it is not in this network's log, but it may have been paid on another;"
+          + " ask by its full id, ID@NETWORK, before signing anew";
   private static final long POLL_MS = 200;
   private static final Duration MAX_AGE = Duration.ofSeconds(20);
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final Roster roster;
-  private final Duration resolveTimeout;
+  final Duration resolveTimeout;
 
   /** One member's verified record, or its signature on "expired", or neither for "pending". */
   private record Word(Address member, LogRecord record, Bytes expired) {}
@@ -53,17 +56,25 @@ final class Reads {
 
   Optional<LogRecord> lookup(TransferId id)
       throws NoReceiptException.Expired, InterruptedException {
-    Found found =
-        roster.inNewestEpoch(
-            committee -> {
-              try (var words = roster.canvass(1, connection -> askAbout(id, connection))) {
-                return find(id, words, committee);
-              }
-            });
-    if (found.expired != null) {
+    Found found = isForeign(id) ? new Found(null, null) : find(id);
+    if (found.expired != null && id.network().isPresent()) {
       throw found.expired;
     }
     return Optional.ofNullable(found.record);
+  }
+
+  /** Validators sign "expired" for any id that is not in their log, even another network's. */
+  private boolean isForeign(TransferId id) {
+    return id.network().filter(it -> !it.equals(roster.epochs.genesis().network())).isPresent();
+  }
+
+  private Found find(TransferId id) throws InterruptedException {
+    return roster.inNewestEpoch(
+        committee -> {
+          try (var words = roster.canvass(1, connection -> askAbout(id, connection))) {
+            return find(id, words, committee);
+          }
+        });
   }
 
   private Found find(TransferId id, Canvass<Word> words, Committee committee)
@@ -87,14 +98,19 @@ final class Reads {
 
   /** Asks until the answer is final, or the timeout has passed after the deadline and since. */
   Receipt resolve(TransferId id, Instant since) throws NoReceiptException, InterruptedException {
+    if (isForeign(id)) {
+      throw new NoReceiptException.Refused(id, "wrong_network");
+    }
     Instant latest = since.plus(roster.epochs.newest().maxDeadlineAhead());
     Instant deadline = Instant.now().plus(Duration.between(roster.clock.estimate(), id.deadline()));
     Instant due = Collections.max(List.of(since, Collections.min(List.of(deadline, latest))));
     while (Instant.now().isBefore(due.plus(resolveTimeout))) {
       try {
-        Optional<LogRecord> record = lookup(id);
-        if (record.isPresent()) {
-          return record.get().receipt();
+        Found found = find(id);
+        if (found.record != null) {
+          return found.record.receipt();
+        } else if (found.expired != null) {
+          throw id.network().isPresent() ? found.expired : new NoReceiptException.Unknown(id, ABSENT);
         }
       } catch (UnavailableException tooFewAnswers) {
         // They may be back in a moment.

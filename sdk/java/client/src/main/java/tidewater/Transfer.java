@@ -21,7 +21,7 @@ public final class Transfer {
     this.order = order;
     this.bytes = bytes;
     this.signedBytes = bytes.first(bytes.size() - Layout.SIGNATURE_SIZE * order.signers().size());
-    this.id = TransferId.of(order.deadline(), signedBytes);
+    this.id = TransferId.of(order, signedBytes);
   }
 
   public static Transfer of(Bytes bytes) {

@@ -161,7 +161,7 @@ class PaymentsTest extends NetworkTest {
 
   /** It may have been paid there, and the caller has taken the wrong genesis file. */
   @Test
-  void aTransferOfAnotherNetworkIsNotCalledExpired() {
+  void aTransferOfAnotherNetworkIsNotCalledExpired() throws Exception {
     Order it = aliceToBob(1).order();
     Bytes other = Bytes.of(new byte[Order.NETWORK_SIZE]);
     Instant past = Instant.now().minusSeconds(60);
@@ -169,6 +169,14 @@ class PaymentsTest extends NetworkTest {
     Transfer transfer = order.signedBy(alice.signer());
     var refused = assertThrows(NoReceiptException.Refused.class, () -> client.submit(transfer));
     assertEquals("wrong_network", refused.reason());
+
+    var full = TransferId.parse(transfer.id().full());
+    var bare = new TransferId(full.bytes());
+    assertThrows(NoReceiptException.Refused.class, () -> client.resolve(full));
+    assertThrows(NoReceiptException.Unknown.class, () -> client.resolve(bare));
+    assertTrue(client.lookup(full).isEmpty() && client.lookup(bare).isEmpty());
+    var own = TransferId.parse(it.withDeadline(past).signedBy().id().full());
+    assertThrows(NoReceiptException.Expired.class, () -> client.resolve(own));
 
     var outbox = new Outbox(client, folder.resolve("outbox"));
     refused =

@@ -1,0 +1,129 @@
+//! A reference is paid once, whatever becomes of the folder that remembers it.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tidewater_client::{Client, Outbox, OutboxError, Stored, unsigned};
+use tidewater_protocol::{
+    Action, Currency, Leg, Order, Outcome, Reference, Signatory, Transfer, TransferId,
+};
+use tokio::sync::Barrier;
+
+use crate::harness::{ALICE, BOB, Folder};
+
+const PROVIDER: &str = "localnet/wallets/provider.key";
+const BOBS_BALANCE: u64 = 100_002_500;
+
+async fn order(folder: &Folder, client: &Client, reference: &str, amount: u64) -> Order {
+    let [from, to] = [ALICE, BOB].map(|name| folder.wallet(name).id());
+    let action = Action::Pay { legs: vec![Leg { from, to, currency: Currency::USD, amount }] };
+    let order = client.order_for(vec![Signatory::first_key_of(from)], action).await;
+    Order { reference: Reference::from_text(reference).unwrap(), ..order }
+}
+
+#[test]
+fn a_reference_is_paid_once_after_its_outbox_is_restored_or_lost() {
+    let folder = Folder::new();
+    let _network = folder.localnet(4);
+    std::fs::create_dir(folder.path("backup")).unwrap();
+    for file in folder.path("localnet/outbox").read_dir().unwrap().map(Result::unwrap) {
+        std::fs::copy(file.path(), folder.path("backup").join(file.file_name())).unwrap();
+    }
+    let send = format!("--json send --from {ALICE} --to {BOB} --reference INV-42 --amount");
+    let paid = folder.run(&format!("{send} 1 --valid-for 50s")).json(0);
+    for outbox in ["backup", "new"] {
+        folder.run(&format!("{send} 2 --outbox {outbox}")).assert_fails_with("other contents");
+        assert_eq!(folder.run(&format!("{send} 1 --outbox {outbox}")).json(0)["id"], paid["id"]);
+    }
+    // So it was the statement that stopped them, and not a claim, which would soon have ended.
+    let later = folder.run(&format!("--json send --from {ALICE} --to {BOB} --amount 1")).json(0);
+    assert_eq!(later["receipt"]["inclusion"]["entry"]["position"], 2);
+}
+
+#[test]
+fn a_lost_outbox_knows_every_debited_wallet_in_every_currency() {
+    let folder = Folder::new();
+    let _network = folder.localnet(1);
+    let pesos = format!("send --from {PROVIDER} --to {ALICE} --amount 50 --currency MXN");
+    folder.run(&format!("--json {pesos} --reference R")).json(0);
+    let legs = format!("--leg {ALICE} {BOB} 1 USD --leg {PROVIDER} {BOB} 1 USD");
+    let draft = folder.run(&format!("payment draft {legs} --reference R --outbox one"));
+    draft.assert_fails_with("other contents");
+    let payee = format!("--json send --from {ALICE} --to {BOB} --amount 1");
+    folder.run(&format!("{payee} --reference R --outbox two")).json(0);
+}
+
+#[tokio::test]
+async fn outboxes_that_sign_at_once_all_get_the_winners_receipt_or_an_error() {
+    let folder = Folder::new();
+    let _network = folder.localnet(4);
+    let (client, key, all_signing) = (folder.client(), folder.wallet(ALICE), Barrier::new(3));
+    let pay = async |rival: u64, reference, amount| -> Result<TransferId, OutboxError> {
+        let mut order = order(&folder, &client, reference, amount).await;
+        order.deadline = order.deadline + Duration::from_secs(5 * rival);
+        let sign = async |transfer: &Transfer| {
+            all_signing.wait().await;
+            key.cosign(transfer).map_err(OutboxError::from)
+        };
+        let outbox = Outbox::new(client.clone(), folder.path(rival.to_string()));
+        let receipt = outbox.submit(&order, sign).await?.1.unwrap();
+        assert_eq!(receipt.entry().outcome, Outcome::Applied);
+        Ok(receipt.entry().id)
+    };
+    let same = join_all([0, 1, 2].map(|rival| pay(rival, "SAME", 1))).await;
+    let ids = Vec::from_iter(same.into_iter().map(Result::unwrap));
+    assert_eq!(ids, [ids[0]; 3]);
+    folder.assert_balance(BOB, BOBS_BALANCE + 1);
+
+    let differing = join_all([0, 1, 2].map(|rival| pay(rival, "OTHER", 1 + rival))).await;
+    let [&winner] = Vec::from_iter(differing.iter().flatten())[..] else { panic!("{differing:?}") };
+    let mut errors = differing.into_iter().filter_map(Result::err);
+    assert!(errors.all(|it| matches!(it, OutboxError::ReferenceInUse(id) if id == winner)));
+}
+
+#[test]
+fn an_order_in_flight_is_not_paid_after_another_outbox_has_paid_its_reference() {
+    let folder = Folder::new();
+    let _network = folder.localnet(1);
+    let send = format!("--json send --from {ALICE} --to {BOB} --reference INV-42 --amount 1");
+    folder.write("in-flight", folder.run(&format!("{send} --sign-only --valid-for 55s")).output);
+    let paid = folder.run(&format!("{send} --outbox new")).json(0);
+    let late = folder.run("--json submit in-flight").json(6);
+    assert_eq!(late["receipt"]["inclusion"]["entry"]["outcome"]["rejected"], "duplicate_reference");
+    assert_eq!(folder.run(&send).json(0)["id"], paid["id"]);
+    folder.assert_balance(BOB, BOBS_BALANCE + 100);
+}
+
+/// Version 1 stored plain transfers, which claim nothing.
+#[tokio::test]
+async fn an_order_that_claims_nothing_is_taken_up_and_is_found_without_its_outbox() {
+    let folder = Folder::new();
+    let _network = folder.localnet(1);
+    let (client, key) = (folder.client(), folder.wallet(ALICE));
+    let order = order(&folder, &client, "OLD", 1).await;
+    let old = unsigned(&order).unwrap();
+    let name = format!("localnet/outbox/{}-{}-{}.0", order.network, key.id(), order.reference);
+    folder.write(&name, hex::encode(old.bytes()));
+    let store = async |name| Outbox::new(client.clone(), folder.path(name)).store(&order).await;
+    assert!(matches!(store("localnet/outbox").await, Ok(Stored::Open(it)) if it == old));
+    client.submit(key.cosign(&old).unwrap()).await.unwrap();
+    assert!(matches!(store("new").await, Ok(Stored::Settled(it, _)) if it.id() == old.id()));
+}
+
+#[test]
+fn a_draft_under_a_reference_that_has_an_outcome_shows_that_outcome() {
+    let folder = Folder::new();
+    let _network = folder.localnet(1);
+    for (amount, code, outcome) in [(1, 0, "applied"), (9_000_000, 3, "rejected")] {
+        let send = format!("send --from {ALICE} --to {BOB} --amount {amount} --reference {amount}");
+        let draft = format!("payment draft --leg {ALICE} {BOB} {amount} USD --reference {amount}");
+        let id = folder.run(&format!("--json {send}")).json(code)["id"].take();
+        let shown = folder.run(&format!("--json {draft}")).json(code);
+        assert!(shown["id"] == id && shown["status"] == outcome, "{shown}");
+        for command in [format!("{draft} --out draft"), draft, format!("{send} --sign-only")] {
+            let finished = folder.run(&command);
+            assert_eq!(finished.code, code);
+            assert!((finished.output + &finished.errors).contains(outcome), "{command}");
+        }
+    }
+}

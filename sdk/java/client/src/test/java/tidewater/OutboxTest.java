@@ -1,0 +1,85 @@
+package tidewater;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+
+/** A reference is paid once, whatever becomes of the folder that remembers it. */
+class OutboxTest extends NetworkTest {
+  private static final UnaryOperator<Transfer> NEVER = it -> fail("a second order is signed");
+
+  /** Each order gets an earlier deadline than the last, so that no two are one transfer. */
+  private int seconds = 60;
+
+  private Receipt pay(String outbox, String name, Amount amount, UnaryOperator<Transfer> sign)
+      throws Exception {
+    seconds -= 8;
+    Order order = client.order(alice, bob.address(), amount).withReference(Reference.of(name));
+    order = order.withDeadline(client.now().plusSeconds(seconds));
+    return new Outbox(client, folder.resolve(outbox)).submit(order, sign);
+  }
+
+  private UnaryOperator<Transfer> signingAfter(Executable meanwhile) {
+    return it -> {
+      assertDoesNotThrow(meanwhile);
+      return it.signedBy(alice.signer());
+    };
+  }
+
+  @Test
+  void aReferenceIsPaidOnceAfterItsOutboxIsRestoredOrLost() throws Exception {
+    String send = "send --from localnet/wallets/alice.key --to " + bob.address() + " --amount 0.07";
+    network.run((send + " --reference INV-41 --outbox backup").split(" "));
+    TransferId paid = pay("lost", "INV-42", cents(7), signingAfter(() -> {})).id();
+    network.run((send + " --reference INV-42 --outbox read").split(" "));
+    for (String outbox : new String[] {"backup", "new"}) {
+      Executable pesos = () -> pay(outbox, "INV-42", new Amount("MXN", 7), NEVER);
+      assertThrows(NoReceiptException.ReferenceInUse.class, pesos);
+      assertEquals(paid, pay(outbox, "INV-42", cents(7), NEVER).id());
+    }
+
+    String name = client.genesis().network() + "-" + alice.address() + "-debits";
+    Path debits = folder.resolve("read").resolve(name);
+    String before = Files.readString(debits);
+    var outbox = new Outbox(client, debits.getParent());
+    assertEquals(paid, outbox.find(alice.address(), Reference.of("INV-42")).orElseThrow().id());
+    assertEquals(before, Files.readString(debits), "what the command had read was read again");
+  }
+
+  @Test
+  void theLoserOfARaceGetsTheWinnersReceiptOrAnError() throws Exception {
+    var winner = new AtomicReference<Receipt>();
+    Executable same = () -> winner.set(pay("two", "SAME", cents(1), signingAfter(() -> {})));
+    assertEquals(pay("one", "SAME", cents(1), signingAfter(same)).id(), winner.get().id());
+
+    Executable other = () -> winner.set(pay("two", "OTHER", cents(10), signingAfter(() -> {})));
+    Executable loser = () -> pay("one", "OTHER", cents(20), signingAfter(other));
+    var error = assertThrows(NoReceiptException.ReferenceInUse.class, loser);
+    assertEquals(winner.get().id(), error.id());
+    assertEquals(BOBS_BALANCE + 11, balance(bob, "USD"));
+  }
+
+  @Test
+  void anOrderInFlightFromALostOutboxIsTheOnlyOnePaid() throws Exception {
+    var inFlight = new AtomicReference<Transfer>();
+    UnaryOperator<Transfer> crash =
+        it -> {
+          inFlight.set(it.signedBy(alice.signer()));
+          throw new CancellationException();
+        };
+    assertThrows(CancellationException.class, () -> pay("lost", "R", cents(7), crash));
+    Executable arrival = () -> assertTrue(client.submit(inFlight.get()).isApplied());
+    assertEquals(inFlight.get().id(), pay("new", "R", cents(7), signingAfter(arrival)).id());
+    assertEquals(BOBS_BALANCE + 7, balance(bob, "USD"));
+  }
+}

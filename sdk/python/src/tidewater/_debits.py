@@ -1,0 +1,150 @@
+"""The references that a wallet has paid, from its proven statements in every currency.
+
+What is paid after a reading is claimed in the ledger (E22). So one reading serves every order whose
+deadline comes before such a claim can end.
+"""
+
+import math
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from hashlib import sha256
+from pathlib import Path
+from typing import NamedTuple, Self
+
+from ._codec import Reader, sequence, uint
+from ._history import History
+from .client import Client
+from .errors import Unavailable
+from .proofs import Record
+
+# How far back an outbox reads a statement that it has never read.
+_HORIZON_US = 35 * 86_400 * 10**6
+# A claim outlasts the limit on deadlines by this much.
+_CLAIM_MARGIN_S = 30
+_RETRY_S = 0.25
+
+
+class Need(NamedTuple):
+    """Which reading will do."""
+
+    deadline_us: int = 0
+    """Every later claim must hold until then."""
+    after: float = -math.inf
+    """It must have begun after this monotonic time."""
+
+
+class _Stretch(NamedTuple):
+    """The debits of one account between two of its balances. It is one line of the file."""
+
+    currency: str
+    after: int
+    """The height of the cursor that it continues, or 0 if it begins at the horizon."""
+    end: tuple[int, int]
+    """A height and a count."""
+    debits: list[bytes]
+    """Each is a reference and an id."""
+
+    def line(self) -> bytes:
+        """It begins with a line feed, which ends any torn line before it."""
+        numbers = b"".join(uint(it, 8) for it in (self.after, *self.end))
+        data = self.currency.encode() + numbers + sequence(self.debits)
+        return b"\n" + (sha256(data).digest() + data).hex().encode()
+
+    @classmethod
+    def parse(cls, line: bytes) -> Self:
+        reader = Reader(bytes.fromhex(line.decode()))
+        if reader.take(32) != sha256(reader.rest).digest():
+            raise ValueError("the line is damaged")
+        currency, after, end = reader.currency(), reader.uint(8), (reader.uint(8), reader.uint(8))
+        debits = [reader.rest[48 * at : 48 * at + 48] for at in range(reader.uint(4))]
+        return cls(currency, after, end, debits)
+
+
+class Debits:
+    def __init__(self, client: Client, folder: Path, wallet: str) -> None:
+        self._client, self._wallet = client, wallet
+        self._path = folder / f"{client.genesis.network.hex()}-{wallet}-debits"
+        self._lock = threading.Lock()
+        self._paid: dict[bytes, bytes] = {}
+        self._cursors: dict[str, tuple[int, int]] = {}
+        self._is_loaded = False
+        self._met = Need(deadline_us=-1)
+        self._failed_at, self._failure = -math.inf, ""
+
+    def find(self, reference: bytes, need: Need, patience_s: float) -> bytes | None:
+        """The id of the first transfer by which the wallet has paid the reference."""
+        began = time.monotonic()
+        while True:
+            asked = time.monotonic()
+            try:
+                with self._lock:
+                    self._meet(need, asked)
+                    return self._paid.get(reference)
+            except Unavailable:
+                if time.monotonic() - began >= patience_s:
+                    raise
+            time.sleep(_RETRY_S)
+
+    def _meet(self, need: Need, asked: float) -> None:
+        if need.deadline_us <= self._met.deadline_us and need.after <= self._met.after:
+            return
+        # Those who have waited for one reading share its failure too.
+        if self._failed_at > asked:
+            raise Unavailable(self._failure)
+        try:
+            self._catch_up()
+        except Unavailable as error:
+            self._failed_at, self._failure = time.monotonic(), str(error)
+            raise
+        if need.deadline_us > self._met.deadline_us:
+            raise Unavailable("the deadline is too far ahead of the ledger's time")
+
+    def _catch_up(self) -> None:
+        if not self._is_loaded:
+            self._load()
+        committee = None
+        # A new epoch may have another currency, or shorter claims.
+        while committee is not self._client.epochs.newest:
+            began, committee = time.monotonic(), self._client.epochs.newest
+            with ThreadPoolExecutor() as threads:
+                accounts = list(threads.map(self._read, committee.currencies))
+            for stretch in filter(None, (stretch for _, stretch in accounts)):
+                with self._path.open("ab") as file:
+                    file.write(stretch.line())
+                self._add(stretch)
+            lifetime_us = int((committee.max_deadline_ahead_s + _CLAIM_MARGIN_S) * 1e6)
+        self._met = Need(min((time_us for time_us, _ in accounts), default=0) + lifetime_us, began)
+
+    def _read(self, currency: str) -> tuple[int, _Stretch | None]:
+        """The time of the account's latest balance, and what it has paid since the cursor."""
+        closing = self._client.balance(self._wallet, currency)
+        height, count = self._cursors.get(currency, (0, 0))
+        if closing.count == count:
+            return closing.timestamp_us, None
+        history = History(self._client._accounts, closing, self._debit)
+        horizon_us = closing.timestamp_us - _HORIZON_US
+        debits = history.after(height, count) if height else history.since(horizon_us)
+        end = closing.height, closing.count
+        return closing.timestamp_us, _Stretch(currency, height, end, debits)
+
+    def _debit(self, record: Record) -> bytes | None:
+        order = record.transfer.order
+        is_debit = any(leg.sender == self._wallet for leg in order.legs)
+        return order.reference + record.transfer.id if is_debit else None
+
+    def _load(self) -> None:
+        """A line that is torn or lost costs only a longer reading, so the file is never synced."""
+        with suppress(FileNotFoundError), self._path.open("rb") as file:
+            for line in file:
+                with suppress(ValueError):
+                    self._add(_Stretch.parse(line))
+        self._is_loaded = True
+
+    def _add(self, stretch: _Stretch) -> None:
+        reached, _ = self._cursors.get(stretch.currency, (0, 0))
+        if stretch.after <= reached < stretch.end[0]:
+            for debit in stretch.debits:
+                self._paid.setdefault(debit[:16], debit[16:])
+            self._cursors[stretch.currency] = stretch.end

@@ -1,0 +1,68 @@
+"""Takes transfers from an iterable only as fast as they can be sent.
+
+A transfer's time runs from when it is made, so neither a long iterable nor a slow one may keep a
+transfer waiting.
+"""
+
+import threading
+import time
+from collections.abc import Callable, Iterable
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
+from queue import Empty, Queue
+from typing import TypeVar
+
+from ._submission import GROUP_SIZE
+from .transfer import Transfer
+
+T = TypeVar("T")
+
+_GROUPS_AT_ONCE = 8
+# A group that is not full by then is sent as it is.
+_GATHER_S = 0.25
+
+
+def send_all(transfers: Iterable[Transfer], send: Callable[[list[Transfer]], list[T]]) -> list[T]:
+    """If the iterable raises, what it gave is sent, and the error gets those `results`."""
+    waiting: Queue[Transfer | None] = Queue(GROUP_SIZE)
+    room, groups = threading.Semaphore(_GROUPS_AT_ONCE), list[Future[list[T]]]()
+
+    def dispatch() -> None:
+        is_last = False
+        while not is_last:
+            room.acquire()
+            group, is_last = _gather(waiting)
+            if group:
+                groups.append(threads.submit(send, group))
+                groups[-1].add_done_callback(lambda _: room.release())
+
+    def finish() -> list[T]:
+        waiting.put(None)
+        dispatcher.result()
+        return [result for group in groups for result in group.result()]
+
+    with ThreadPoolExecutor(_GROUPS_AT_ONCE + 1) as threads:
+        dispatcher = threads.submit(dispatch)
+        try:
+            for transfer in transfers:
+                if not isinstance(transfer, Transfer):
+                    raise TypeError(f"expected a signed Transfer, not {type(transfer).__name__}")
+                waiting.put(transfer)
+        except BaseException as error:
+            results = vars(error)["results"] = finish()
+            error.add_note(f"the first {len(results)} transfers were sent: see its `results`")
+            raise
+        return finish()
+
+
+def _gather(waiting: Queue[Transfer | None]) -> tuple[list[Transfer], bool]:
+    """The next group, and whether it is the last."""
+    group: list[Transfer] = []
+    transfer, due = waiting.get(), time.monotonic() + _GATHER_S
+    with suppress(Empty):
+        while transfer is not None:
+            group.append(transfer)
+            if len(group) == GROUP_SIZE:
+                break
+            transfer = waiting.get(timeout=max(due - time.monotonic(), 0))
+    return group, transfer is None
