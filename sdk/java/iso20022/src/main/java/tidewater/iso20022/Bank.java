@@ -1,16 +1,22 @@
 package tidewater.iso20022;
 
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.function.Predicate;
 import tidewater.Address;
 import tidewater.Amount;
 import tidewater.Bytes;
 import tidewater.Client;
+import tidewater.Currency;
 import tidewater.Leg;
+import tidewater.LogRecord;
 import tidewater.NoReceiptException;
+import tidewater.Order;
 import tidewater.Outbox;
 import tidewater.Reference;
 import tidewater.Transfer;
@@ -22,33 +28,47 @@ import tidewater.Wallet;
  * The debtor's bank. It pays the provider in one currency, and the provider pays the creditor's
  * bank in the other, in one payment: both legs apply, or neither does.
  *
- * <p>The UETR is the payment's reference, so the outbox pays it at most once.
+ * <p>The UETR is the payment's reference, so the outbox pays it at most once. Nothing is rejected
+ * until the ledger has shown that it was not paid.
+ *
+ * @param vetoes a rival of {@code outbox}, for each {@link Veto}
+ * @param bic this bank's, if it pays only for its own debtors
  */
 record Bank(
     Client client,
     Outbox outbox,
+    Outbox vetoes,
     Rejections rejections,
     Wallet wallet,
+    Optional<String> bic,
     Provider provider,
     Map<String, Address> banks,
     Memo memos) {
+  private static final String WAS_REJECTED = "it was rejected before, and needs a new UETR";
+  private static final Status REJECTED_BEFORE = Status.rejected(Status.NARRATIVE, WAS_REJECTED);
   private static final Status UETR_IN_USE =
       Status.rejected("AM05", "this UETR was used for another payment");
-  private static final Status REJECTED_BEFORE =
-      Status.rejected(Status.NARRATIVE, "it was rejected before, and needs a new UETR");
+  private static final Status TOO_LATE = Status.rejected("TM01", "its time to settle has passed");
 
   Status settle(Part transaction) throws InterruptedException {
     try {
       new Pairing(rejections.folder(), rejections.network(), wallet.address(), memos).check();
       Instruction instruction;
+      Conditions conditions;
       try {
         instruction = Instruction.of(transaction);
+        conditions = Conditions.of(transaction, instruction);
       } catch (IllegalArgumentException error) {
         return refuse(transaction, error.getMessage());
       }
-      return settle(instruction);
+      Status status = pay(instruction, conditions);
+      return status.isRejected() ? rejectForGood(instruction, status) : status;
     } catch (IOException error) {
       return Status.pending("the outbox cannot be used: " + error.getMessage());
+    } catch (NoReceiptException | UnavailableException | Provider.Declined doubt) {
+      // A provider that declines holds our signature, and can still submit. If a payment expires,
+      // the next run makes a new one at the new rate.
+      return Status.pending(doubt.getMessage());
     }
   }
 
@@ -57,125 +77,166 @@ record Bank(
    * settings. "Invalid" would then tell the debtor to pay again, and "settled" is true only if this
    * is that payment.
    */
-  private Status refuse(Part transaction, String why) throws IOException, InterruptedException {
+  private Status refuse(Part transaction, String why)
+      throws NoReceiptException, IOException, InterruptedException {
     List<String> uetrs = Instruction.uetrsOf(transaction);
     for (String uetr : uetrs) {
-      Optional<Transfer> earlier = outbox.find(wallet.address(), Reference.of(uetr));
-      if (earlier.isPresent()) {
-        Bytes memo = earlier.get().order().memo();
-        boolean isSame = uetrs.size() == 1 && memos.agreesWith(transaction, uetr, memo);
-        return isSame ? outcomeOf(earlier.get()) : UETR_IN_USE;
+      Optional<Transfer> holder = holderOf(uetr);
+      if (holder.isPresent()) {
+        return judge(holder.get(), it -> uetrs.size() == 1 && memos.agreesWith(transaction, uetr, it));
       }
     }
     return Status.rejected(Status.NARRATIVE, why);
   }
 
-  private Status settle(Instruction instruction) throws IOException, InterruptedException {
-    Reference reference = Reference.of(instruction.uetr());
-    Optional<Transfer> earlier = outbox.find(wallet.address(), reference);
-    Bytes memo = earlier.map(it -> it.order().memo()).orElse(memos.of(instruction));
-    if (!memos.isOf(instruction, memo)) {
-      return rejectForGood(instruction, UETR_IN_USE);
+  /** A rejection that this gives is not final yet. */
+  private Status pay(Instruction instruction, Conditions conditions)
+      throws NoReceiptException, IOException, InterruptedException {
+    boolean wasRejected = wasRejected(instruction);
+    Instant now = Instant.now();
+    if (now.isAfter(conditions.latest())) {
+      return TOO_LATE;
+    } else if (now.isBefore(conditions.earliest()) && !wasRejected) {
+      Optional<Transfer> holder = holderOf(instruction.uetr());
+      return holder.isPresent()
+          ? judge(holder.get(), instruction)
+          : Status.pending("it is not due until " + conditions.earliest() + "; give it again then");
     }
-    boolean wasRejected = rejections.mayHold(memos.of(instruction));
     List<Leg> legs;
     try {
-      legs = legs(instruction);
+      legs = legs(instruction, conditions);
     } catch (IllegalArgumentException error) {
-      return rejectForGood(instruction, Status.rejected(Status.NARRATIVE, error.getMessage()));
+      return Status.rejected(Status.NARRATIVE, error.getMessage());
     }
     if (wasRejected) {
-      return rejectForGood(instruction, REJECTED_BEFORE);
+      return REJECTED_BEFORE;
     }
+    Order order = client.draft(legs).withReference(Reference.of(instruction.uetr()));
+    Duration left = Duration.between(Instant.now(), conditions.latest());
+    Duration lifetime = left.compareTo(provider.quoteLife()) < 0 ? left : provider.quoteLife();
+    order = order.withMemo(memos.of(instruction)).withDeadline(client.now().plus(lifetime));
     try {
-      var order = client.draft(legs).withReference(reference).withMemo(memo);
-      order = order.withDeadline(client.now().plus(provider.quoteLife()));
-      return Status.of(outbox.submit(order, it -> collectSignatures(instruction, it)));
+      return Status.of(outbox.submit(order, it -> collectSignatures(instruction, conditions, it)));
     } catch (NoReceiptException.ReferenceInUse conflict) {
       return afterConflict(instruction, conflict.id());
-    } catch (CancellationException rejectedMeanwhile) {
-      return rejectForGood(instruction, REJECTED_BEFORE);
-    } catch (NoReceiptException | UnavailableException | Provider.Declined doubt) {
-      // A provider that declines holds our signature, and can still submit.
-      return Status.pending(doubt.getMessage());
+    } catch (CancellationException stopped) {
+      return wasRejected(instruction) ? REJECTED_BEFORE : Status.pending("its time is running out");
     }
   }
 
   /**
-   * For a reason that another gateway may not see, as one with other settings. That one may have
-   * signed it just now. So this notes the rejection and then looks for an order, and a signer does
-   * the reverse.
+   * For a reason that another gateway may not see, as one with other settings. One that shares this
+   * outbox may have signed it just now. So this notes the rejection and then looks for an order, and a
+   * signer does the reverse. Against all others, the ledger decides between the payment and a veto.
    */
   private Status rejectForGood(Instruction instruction, Status rejection)
-      throws IOException, InterruptedException {
+      throws NoReceiptException, IOException, InterruptedException {
     rejections.add(memos.of(instruction));
-    Optional<Transfer> stored = outbox.find(wallet.address(), Reference.of(instruction.uetr()));
-    if (stored.isEmpty()) {
-      return rejection;
-    } else if (!memos.isOf(instruction, stored.get().order().memo())) {
-      return UETR_IN_USE;
+    Optional<Transfer> holder = holderOf(instruction.uetr());
+    Status status = judgeOr(rejection, holder, instruction);
+    boolean isAnothers = holder.filter(it -> !memos.isOf(instruction, it.order().memo())).isPresent();
+    if (!status.isRejected()) {
+      return status;
+    } else if (isAnothers) {
+      // A veto has kept only the code of the reason.
+      return status.reason().equals(rejection.reason()) ? rejection : status;
     }
+    Order veto =
+        client
+            .order(wallet, wallet.address(), new Amount(provider.buys().code(), 1))
+            .withReference(Reference.of(instruction.uetr()))
+            .withMemo(new Veto(status.reason(), memos.of(instruction)).memo());
     try {
-      return Status.of(client.resolve(stored.get().id()));
+      vetoes.submit(veto, it -> it.signedBy(wallet.signer()));
+      return status;
+    } catch (NoReceiptException.ReferenceInUse lostTheRace) {
+      return judgeOr(status, holderOf(instruction.uetr()), instruction);
+    }
+  }
+
+  /** It is this payment at an earlier rate, unless another has taken the UETR. */
+  private Status afterConflict(Instruction instruction, TransferId id)
+      throws NoReceiptException, IOException, InterruptedException {
+    Optional<LogRecord> paid = client.lookup(id).filter(it -> it.receipt().isApplied());
+    Optional<Transfer> holder =
+        paid.isPresent() ? paid.map(LogRecord::transfer) : holderOf(instruction.uetr());
+    if (holder.filter(it -> it.id().equals(id)).isPresent()) {
+      return judge(holder.get(), instruction);
+    }
+    // A kill has left it under the provider alone. Once it has expired, a repeat would be paid.
+    // Or it is another bank's payment, which would not be in the way of another provider.
+    return client.resolve(id).isApplied() ? afterConflict(instruction, id) : UETR_IN_USE;
+  }
+
+  private Optional<Transfer> holderOf(String uetr) throws IOException {
+    return outbox.find(wallet.address(), Reference.of(uetr));
+  }
+
+  private Status judgeOr(Status otherwise, Optional<Transfer> holder, Instruction instruction)
+      throws NoReceiptException, InterruptedException {
+    try {
+      return holder.isPresent() ? judge(holder.get(), instruction) : otherwise;
     } catch (NoReceiptException.Expired neverTookEffect) {
-      return rejection;
-    } catch (NoReceiptException doubt) {
-      return Status.pending(doubt.getMessage());
+      return otherwise;
     }
   }
 
-  /** It is this payment at an earlier rate, unless another gateway has just taken the UETR. */
-  private Status afterConflict(Instruction instruction, TransferId holder)
-      throws IOException, InterruptedException {
-    Reference reference = Reference.of(instruction.uetr());
-    Optional<Transfer> stored = outbox.find(wallet.address(), reference);
-    if (stored.isEmpty()) {
-      // A kill has left it under the provider alone. Once it has expired, a repeat would be paid.
-      try {
-        client.resolve(holder);
-      } catch (NoReceiptException doubt) {
-        return Status.pending(doubt.getMessage());
-      }
-      // Or it is another bank's payment, which would not be in the way of another provider.
-      return rejectForGood(instruction, UETR_IN_USE);
-    }
-    boolean isSame = memos.isOf(instruction, stored.get().order().memo());
-    return isSame ? outcomeOf(stored.get()) : rejectForGood(instruction, UETR_IN_USE);
+  private Status judge(Transfer holder, Instruction instruction)
+      throws NoReceiptException, InterruptedException {
+    return judge(holder, memo -> memos.isOf(instruction, memo));
   }
 
-  private List<Leg> legs(Instruction it) throws InterruptedException {
-    Address creditor = banks.get(it.creditorBic());
-    if (creditor == null) {
-      throw new IllegalArgumentException("no wallet is known for " + it.creditorBic());
+  /** The status of a transaction whose UETR this transfer holds. */
+  private Status judge(Transfer holder, Predicate<Bytes> isItsMemo)
+      throws NoReceiptException, InterruptedException {
+    Order order = holder.order();
+    Optional<Veto> veto = Veto.of(order).filter(it -> isItsMemo.test(it.terms()));
+    if (veto.isPresent()) {
+      return Status.rejected(veto.get().reason(), WAS_REJECTED);
+    } else if (isItsMemo.test(order.memo())) {
+      return Status.of(client.resolve(holder.id()));
     }
+    boolean mayBeIt = Memo.showsASalt(order) && !memos.hasMade(order);
+    return mayBeIt && client.resolve(holder.id()).isApplied()
+        ? Status.pending("this UETR was paid with another salt; put that back in the settings")
+        : UETR_IN_USE;
+  }
+
+  private boolean wasRejected(Instruction instruction) {
+    return memos.allOf(instruction).stream().anyMatch(rejections::mayHold);
+  }
+
+  private List<Leg> legs(Instruction it, Conditions conditions) throws InterruptedException {
+    Part.check(bic.stream().allMatch(conditions.debtorBic()::equals), "DbtrAgt is not this bank");
+    Address creditor = banks.get(Bic.of(it.creditorBic()));
+    Part.check(creditor != null, "no wallet is known for " + it.creditorBic());
     Amount paid = client.currency(it.currency()).amount(it.amount());
-    Amount bought = provider.quote(paid, it.creditorCurrency());
-    if (bought.minorUnits().signum() == 0) {
-      throw new IllegalArgumentException("the amount is too small");
+    boolean isExchange = !it.currency().equals(it.creditorCurrency());
+    Amount bought = isExchange ? provider.quote(paid, it.creditorCurrency()) : paid;
+    Part.check(bought.minorUnits().signum() > 0, "the amount is too small");
+    Currency credited = client.currency(it.creditorCurrency());
+    conditions.checkExchange(it.amount(), credited.decimal(bought.minorUnits()));
+    if (!isExchange) {
+      return List.of(new Leg(wallet.address(), creditor, paid));
     }
     return List.of(
         new Leg(wallet.address(), provider.address(), paid),
         new Leg(provider.address(), creditor, bought));
   }
 
-  private Transfer collectSignatures(Instruction instruction, Transfer unsigned) {
-    if (rejections.mayHold(memos.of(instruction))) {
+  private Transfer collectSignatures(Instruction it, Conditions conditions, Transfer unsigned) {
+    // The outbox dates an order anew when an earlier one has expired.
+    Duration lifetime = Duration.between(client.now(), unsigned.order().deadline());
+    if (wasRejected(it) || Instant.now().plus(lifetime).isAfter(conditions.latest())) {
       throw new CancellationException();
     }
-    Reference uetr = unsigned.order().reference();
-    String ours = unsigned.signedBy(wallet.signer()).toString();
-    System.err.println(uetr + " signed by the bank");
-    Transfer complete = Transfer.parse(provider.cosign(ours));
-    System.err.println(uetr + " signed by the provider");
-    return complete;
-  }
-
-  /** If it expires, the next run makes a new payment at the new rate. */
-  private Status outcomeOf(Transfer earlier) throws InterruptedException {
-    try {
-      return Status.of(client.resolve(earlier.id()));
-    } catch (NoReceiptException doubt) {
-      return Status.pending(doubt.getMessage());
+    Transfer ours = unsigned.signedBy(wallet.signer());
+    System.err.println(it.uetr() + " signed by the bank");
+    if (unsigned.order().action().legs().size() == 1) {
+      return ours;
     }
+    Transfer complete = Transfer.parse(provider.cosign(ours.toString()));
+    System.err.println(it.uetr() + " signed by the provider");
+    return complete;
   }
 }

@@ -6,6 +6,7 @@ import com.prowidesoftware.swift.model.mx.dic.FIToFIPaymentStatusReportV10;
 import com.prowidesoftware.swift.model.mx.dic.GroupHeader91;
 import com.prowidesoftware.swift.model.mx.dic.OriginalGroupHeader17;
 import java.io.IOException;
+import java.io.StringReader;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.stream.Collectors;
 import tidewater.Address;
@@ -48,10 +50,17 @@ public final class Gateway {
     try {
       message = Message.read(Path.of(arguments[1]));
     } catch (IllegalArgumentException error) {
-      exit(arguments[1] + " is not a valid pacs.008.001.08: " + error.getMessage());
+      exit(arguments[1] + " is not a pacs.008.001.08 that can be paid: " + error.getMessage());
       return;
     }
-    List<Status> statuses = settle(open(Path.of(arguments[0])), message.transactions());
+    Bank bank;
+    try {
+      bank = open(Path.of(arguments[0]));
+    } catch (IllegalArgumentException | IOException error) {
+      exit("the settings in " + arguments[0] + " cannot be used: " + error);
+      return;
+    }
+    List<Status> statuses = settle(bank, message.transactions());
     var report = report(message.id());
     for (int index = 0; index < statuses.size(); index++) {
       Status status = statuses.get(index);
@@ -106,24 +115,30 @@ public final class Gateway {
 
   private static Bank open(Path settingsFile) throws IOException, InterruptedException {
     var settings = new Properties();
-    try (var reader = Files.newBufferedReader(settingsFile)) {
-      settings.load(reader);
-    }
+    // Some editors put a byte order mark in front.
+    settings.load(new StringReader(Files.readString(settingsFile).replaceFirst("^\ufeff", "")));
     var client = new Client(Genesis.load(Path.of(get(settings, "genesis"))));
+    String quoteSeconds = get(settings, "provider.quote_seconds", "[0-9]{1,9}", "15");
     var provider =
         new Provider(
             Wallet.load(Path.of(get(settings, "provider.key"))),
             client.currency(get(settings, "provider.buys")),
             client.currency(get(settings, "provider.sells")),
-            new BigDecimal(get(settings, "provider.rate")),
-            Duration.ofSeconds(Long.parseLong(get(settings, "provider.quote_seconds"))),
+            new BigDecimal(get(settings, "provider.rate", "[0-9]*\\.?[0-9]+", "17.05")),
+            Duration.ofSeconds(Long.parseLong(quoteSeconds)),
             client::now);
     Path folder = Path.of(get(settings, "outbox"));
     var outbox = new Outbox(client, folder);
     var rejections = new Rejections(folder, client.genesis().network());
     var wallet = Wallet.load(Path.of(get(settings, "key")));
     var memos = new Memo(get(settings, "salt"));
-    return new Bank(client, outbox, rejections, wallet, provider, banks(settings), memos);
+    var vetoes = new Outbox(client, folder.resolve("vetoes"));
+    var bic =
+        Optional.of("bic")
+            .filter(settings::containsKey)
+            .map(name -> Bic.of(get(settings, name, Bic.PATTERN, "BANKUS33XXX")));
+    var banks = banks(settings);
+    return new Bank(client, outbox, vetoes, rejections, wallet, bic, provider, banks, memos);
   }
 
   private static Map<String, Address> banks(Properties settings) throws IOException {
@@ -133,7 +148,12 @@ public final class Gateway {
         String value = get(settings, name);
         boolean isFile = Files.exists(Path.of(value));
         Address address = isFile ? Wallet.load(Path.of(value)).address() : Address.parse(value);
-        banks.put(name.substring(BANK_PREFIX.length()), address);
+        String bic = Bic.of(name.substring(BANK_PREFIX.length()));
+        if (!bic.matches(Bic.PATTERN)) {
+          exit("the setting " + name + " does not end in a BIC");
+        } else if (!banks.computeIfAbsent(bic, it -> address).equals(address)) {
+          exit("the settings give two wallets for " + bic);
+        }
       }
     }
     return banks;
@@ -144,6 +164,14 @@ public final class Gateway {
       exit("the setting " + name + " is missing");
     }
     return settings.getProperty(name).strip();
+  }
+
+  private static String get(Properties settings, String name, String pattern, String example) {
+    String value = get(settings, name);
+    if (!value.matches(pattern)) {
+      exit("the setting " + name + " is " + value + ", and must be written like " + example);
+    }
+    return value;
   }
 
   private static void exit(String message) {

@@ -3,6 +3,7 @@ package tidewater.iso20022;
 import static tidewater.iso20022.Part.check;
 
 import java.math.BigDecimal;
+import java.text.Normalizer;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -13,7 +14,7 @@ import java.util.stream.Stream;
  *
  * @param uetr in its one spelling: small letters, and no white space
  * @param people the names and the account numbers, which must stay off the ledger
- * @param purpose the debtor's own words for what is paid: the end-to-end id, and the remittance
+ * @param purpose what is paid, and for whom: the end-to-end id, and then the {@link #details}
  */
 record Instruction(
     String uetr,
@@ -28,42 +29,31 @@ record Instruction(
 
   private static final Pattern ANY_UUID = Pattern.compile("(\\p{XDigit}-?){31}\\p{XDigit}");
   private static final String NAME = "(?s).{1,140}";
+  private static final String IBAN = "[A-Z]{2}[0-9]{2}[a-zA-Z0-9]{1,30}";
   private static final String CURRENCY = "[A-Z]{3}";
-  private static final String BIC = "[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{2}([A-Z0-9]{3})?";
-  /** The schema's CreditTransferTransaction39. */
-  private static final List<String> FIELDS =
-      List.of(
-          """
-          PmtId PmtTpInf IntrBkSttlmAmt IntrBkSttlmDt SttlmPrty SttlmTmIndctn SttlmTmReq AccptncDtTm
-          PoolgAdjstmntDt InstdAmt XchgRate ChrgBr ChrgsInf PrvsInstgAgt1 PrvsInstgAgt1Acct
-          PrvsInstgAgt2 PrvsInstgAgt2Acct PrvsInstgAgt3 PrvsInstgAgt3Acct InstgAgt InstdAgt
-          IntrmyAgt1 IntrmyAgt1Acct IntrmyAgt2 IntrmyAgt2Acct IntrmyAgt3 IntrmyAgt3Acct UltmtDbtr
-          InitgPty Dbtr DbtrAcct DbtrAgt DbtrAgtAcct CdtrAgt CdtrAgtAcct Cdtr CdtrAcct UltmtCdtr
-          InstrForCdtrAgt InstrForNxtAgt Purp RgltryRptg Tax RltdRmtInf RmtInf SplmtryData"""
-              .split("\\s+"));
 
   /** Throws IllegalArgumentException if a field is missing, is there twice, or is malformed. */
   static Instruction of(Part it) {
-    it.checkSequence(FIELDS);
+    Fields.check(it);
     String endToEndId = it.text("PmtId/EndToEndId", END_TO_END_ID);
     it.text("ChrgBr", "DEBT|CRED|SHAR|SLEV");
     it.one("DbtrAgt/FinInstnId");
     String uetr = spelling(it.text("PmtId/UETR", "(?s).*"));
     check(uetr.matches(UETR), "PmtId/UETR is not a UUID of version 4");
-    String currency = it.one("IntrBkSttlmAmt").element().getAttribute("Ccy");
+    String currency = it.one("IntrBkSttlmAmt").currency();
     check(currency.matches(CURRENCY), "IntrBkSttlmAmt/@Ccy is malformed");
     return new Instruction(
         uetr,
         it.decimal("IntrBkSttlmAmt", 5),
         currency,
-        it.text("CdtrAgt/FinInstnId/BICFI", BIC),
+        it.text("CdtrAgt/FinInstnId/BICFI", Bic.PATTERN),
         it.text("CdtrAcct/Ccy", CURRENCY),
         List.of(
             it.text("Dbtr/Nm", NAME),
             number(it, "DbtrAcct/Id/"),
             it.text("Cdtr/Nm", NAME),
             number(it, "CdtrAcct/Id/")),
-        List.of(endToEndId, remittance(it)));
+        Stream.concat(Stream.of(endToEndId), details(it)).toList());
   }
 
   /** Every UUID that a transaction gives as its UETR, however malformed the rest may be. */
@@ -85,19 +75,57 @@ record Instruction(
   /** For each term and purpose, every value that a transaction gives, however malformed. */
   static List<List<String>> termsOf(Part it) {
     List<Part> amounts = it.all("IntrBkSttlmAmt");
-    return Stream.of(
+    var terms =
+        Stream.of(
             amounts.stream().map(Part::number),
-            amounts.stream().map(amount -> amount.element().getAttribute("Ccy")),
+            amounts.stream().map(Part::currency),
             texts(it, "CdtrAgt/FinInstnId/BICFI"),
             texts(it, "CdtrAcct/Ccy"),
             texts(it, "Dbtr/Nm"),
             texts(it, "DbtrAcct/Id/IBAN", "DbtrAcct/Id/Othr/Id"),
             texts(it, "Cdtr/Nm"),
             texts(it, "CdtrAcct/Id/IBAN", "CdtrAcct/Id/Othr/Id"),
-            texts(it, "PmtId/EndToEndId"),
-            Stream.of(remittance(it)))
+            texts(it, "PmtId/EndToEndId"));
+    return Stream.concat(terms, details(it).map(Stream::of))
         .map(values -> values.filter(value -> !value.isBlank()).toList())
         .toList();
+  }
+
+  /** The same, with another spelling of its BIC. */
+  Instruction withBic(String bic) {
+    return new Instruction(uetr, amount, currency, bic, creditorCurrency, people, purpose);
+  }
+
+  /** The same, with each of its terms in one spelling. */
+  Instruction normalized() {
+    var names = people.stream().map(Instruction::normalized).toList();
+    var words = purpose.stream().map(Instruction::composed).toList();
+    String bic = Bic.of(creditorBic);
+    return new Instruction(uetr, amount, currency, bic, creditorCurrency, names, words);
+  }
+
+  /** Composed, without white space around it, and in capitals if it has the form of an IBAN. */
+  static String normalized(String term) {
+    String text = composed(term);
+    return text.matches(IBAN) ? text.toUpperCase(Locale.ROOT) : text;
+  }
+
+  private static String composed(String term) {
+    return Normalizer.normalize(term, Normalizer.Form.NFC).strip();
+  }
+
+  /** The remittance, the ultimate debtor and creditor, and the instructed amount. */
+  private static Stream<String> details(Part it) {
+    var amounts = it.all("InstdAmt").stream().map(sum -> sum.number() + " " + sum.currency());
+    String instructed = String.join("\n", amounts.toList());
+    return Stream.of(remittance(it), party(it, "UltmtDbtr/"), party(it, "UltmtCdtr/"), instructed);
+  }
+
+  private static String party(Part it, String role) {
+    var paths = Stream.of("Nm", "Id/OrgId/LEI", "Id/OrgId/Othr/Id", "Id/PrvtId/Othr/Id");
+    var names = paths.flatMap(path -> texts(it, role + path)).map(String::strip);
+    var bics = texts(it, role + "Id/OrgId/AnyBIC").map(Bic::of);
+    return String.join("\n", Stream.concat(names, bics).toList());
   }
 
   /** The free text, and the numbers of the invoices. */
@@ -117,7 +145,7 @@ record Instruction(
   private static String number(Part it, String id) {
     check(it.has(id + "IBAN") != it.has(id + "Othr"), id + " must hold either IBAN or Othr");
     return it.has(id + "IBAN")
-        ? it.text(id + "IBAN", "[A-Z]{2}[0-9]{2}[a-zA-Z0-9]{1,30}")
+        ? it.text(id + "IBAN", IBAN)
         : it.text(id + "Othr/Id", "(?s).{1,34}");
   }
 }

@@ -22,8 +22,26 @@ import tidewater.Order;
 record Memo(String salt) {
   private static final int HASH_BYTES = 32;
   private static final int TAG_BYTES = 4;
+  private static final int BIC_PLACE = 2;
+  /** The sizes of memos with 0, 8, 10 and 13 short hashes. Each begins like the one before. */
+  private static final List<Integer> SIZES = List.of(32, 64, 72, 84);
 
   Bytes of(Instruction it) {
+    return asSpelt(it.normalized());
+  }
+
+  /** Those that a stored order or rejection may have: earlier ones kept the message's spelling. */
+  List<Bytes> allOf(Instruction it) {
+    return Stream.of(it.normalized(), it)
+        .flatMap(spelt -> Bic.spellings(it.creditorBic()).map(spelt::withBic))
+        .map(spelt -> asSpelt(spelt).toArray())
+        .flatMap(memo -> SIZES.stream().map(size -> Arrays.copyOf(memo, size)))
+        .map(Bytes::of)
+        .distinct()
+        .toList();
+  }
+
+  private Bytes asSpelt(Instruction it) {
     List<String> tagged = Stream.concat(it.terms().stream(), it.purpose().stream()).toList();
     var memo = ByteBuffer.allocate(HASH_BYTES + TAG_BYTES * tagged.size());
     memo.put(hash(it.uetr(), it.terms()));
@@ -41,9 +59,10 @@ record Memo(String salt) {
   /** Whether the order looks like a gateway's, with a short hash of the currency that it pays. */
   static boolean showsASalt(Order order) {
     int size = order.memo().size();
-    return order.action().legs().size() == 2
+    return !order.action().legs().isEmpty()
         && order.reference().toString().matches(Instruction.UETR)
-        && (size == HASH_BYTES + 8 * TAG_BYTES || size == HASH_BYTES + 10 * TAG_BYTES);
+        && size > HASH_BYTES
+        && SIZES.contains(size);
   }
 
   /** For an order that {@link #showsASalt}: whether it is this one. The currency is term 1. */
@@ -55,19 +74,28 @@ record Memo(String salt) {
   /** An outbox may hold one with fewer short hashes, or one made from a UETR in capitals. */
   boolean isOf(Instruction it, Bytes memo) {
     String capitals = it.uetr().toUpperCase(Locale.ROOT);
-    return (memo.size() >= HASH_BYTES && holds(of(it), 0, memo.toArray()))
-        || (!capitals.equals(it.uetr()) && holds(memo, 0, hash(capitals, it.terms())));
+    return allOf(it).contains(memo)
+        || (!capitals.equals(it.uetr())
+            && Bic.spellings(it.creditorBic())
+                .anyMatch(bic -> holds(memo, 0, hash(capitals, it.withBic(bic).terms()))));
   }
 
   /** Whether each term that the transaction gives, however often, is that of the payment. */
   boolean agreesWith(Part transaction, String uetr, Bytes memo) {
     List<List<String>> given = Instruction.termsOf(transaction);
-    return IntStream.range(0, given.size())
-        .allMatch(
-            place ->
-                given.get(place).stream()
-                    .map(term -> tag(uetr, place, term))
-                    .allMatch(tag -> holds(memo, HASH_BYTES + TAG_BYTES * place, tag)));
+    // An earlier memo says nothing of the terms that came after it.
+    int tags = (memo.size() - HASH_BYTES) / TAG_BYTES;
+    return tags > 0
+        && SIZES.contains(memo.size())
+        && IntStream.range(0, tags)
+            .allMatch(at -> given.get(at).stream().allMatch(term -> hasTag(memo, uetr, at, term)));
+  }
+
+  private boolean hasTag(Bytes memo, String uetr, int place, String term) {
+    var spellings =
+        place == BIC_PLACE ? Bic.spellings(term) : Stream.of(term, Instruction.normalized(term));
+    int from = HASH_BYTES + TAG_BYTES * place;
+    return spellings.anyMatch(spelling -> holds(memo, from, tag(uetr, place, spelling)));
   }
 
   private static boolean holds(Bytes memo, int from, byte[] part) {

@@ -9,19 +9,34 @@ import org.w3c.dom.Node;
 /**
  * An element of a pacs.008, read strictly. Prowide's parser validates nothing: of two amounts it
  * takes the second. Here whatever breaks the schema in a field that is read is an
- * IllegalArgumentException. Paths are names with "/" between them.
+ * IllegalArgumentException. Paths are names with "/" between them, all in its own namespace.
  */
 record Part(Element element) {
-  static final String NAMESPACE = "urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08";
   private static final int MAX_DIGITS = 18;
   private static final String DECIMAL = "\\s*\\+?([0-9]{1,40}(\\.[0-9]{0,40})?|\\.[0-9]{1,40})\\s*";
+
+  String name() {
+    return element.getLocalName();
+  }
+
+  String namespace() {
+    return String.valueOf(element.getNamespaceURI());
+  }
+
+  Part parent() {
+    return new Part((Element) element.getParentNode());
+  }
+
+  /** That of an amount. */
+  String currency() {
+    return element.getAttribute("Ccy");
+  }
 
   List<Part> all(String path) {
     String[] names = path.split("/", 2);
     var found = new ArrayList<Part>();
     for (Part child : children()) {
-      Element it = child.element;
-      if (names[0].equals(it.getLocalName()) && NAMESPACE.equals(it.getNamespaceURI())) {
+      if (names[0].equals(child.name()) && namespace().equals(child.namespace())) {
         found.addAll(names.length == 1 ? List.of(child) : child.all(names[1]));
       }
     }
@@ -77,10 +92,11 @@ record Part(Element element) {
   void checkSequence(List<String> names) {
     int place = 0;
     for (Part child : children()) {
-      String name = child.element.getLocalName();
+      String name = child.name();
       check(
-          names.indexOf(name) >= place && NAMESPACE.equals(child.element.getNamespaceURI()),
-          name + " is out of place in " + element.getLocalName());
+          names.contains(name) && namespace().equals(child.namespace()),
+          name + " in " + name() + " is not supported");
+      check(names.indexOf(name) >= place, name + " is out of place in " + name());
       place = names.indexOf(name);
     }
   }
@@ -95,7 +111,7 @@ record Part(Element element) {
     return new BigDecimal(decimal.strip()).stripTrailingZeros();
   }
 
-  private List<Part> children() {
+  List<Part> children() {
     var children = new ArrayList<Part>();
     for (Node node = element.getFirstChild(); node != null; node = node.getNextSibling()) {
       if (node instanceof Element child) {

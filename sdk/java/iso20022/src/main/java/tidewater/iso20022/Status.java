@@ -17,6 +17,7 @@ record Status(String code, String reason, String detail) {
       case APPLIED -> new Status("ACSC", NARRATIVE, detail);
       case INSUFFICIENT_FUNDS -> rejected(receipt.leg() == 0 ? "AM04" : "ED05", detail);
       case BELOW_RESERVE -> rejected("AM06", detail);
+      case DUPLICATE_REFERENCE -> pending("another gateway has just used this UETR");
       case FROZEN -> rejected("AC06", detail);
       default -> rejected("ED05", receipt.outcome() + ", " + detail);
     };
@@ -36,9 +37,13 @@ record Status(String code, String reason, String detail) {
     return code.equals("PDNG");
   }
 
+  boolean isRejected() {
+    return code.equals("RJCT");
+  }
+
   /** It says that nothing was paid under the UETR. */
   boolean isInvalid() {
-    return code.equals("RJCT") && reason.equals(NARRATIVE);
+    return isRejected() && reason.equals(NARRATIVE);
   }
 
   /** It repeats only those of the transaction's names that the schema of a pacs.002 allows. */

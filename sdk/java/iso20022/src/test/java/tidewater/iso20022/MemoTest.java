@@ -31,6 +31,17 @@ class MemoTest {
   }
 
   @Test
+  void aMemoThatWasMadeFromAShortBicMatchesBothSpellings() {
+    Bytes stored =
+        Bytes.fromHex(
+            "ca2940884718af9eed91e217e903adaf1af2f765c12fe75bfde806bd3f5cee4f"
+                + "9717a18a48990dc53fe9be56de4dc8ed838cfb2704f8de0400c167167e4d99ad7790fa344cd495a9");
+    Instruction invoice = invoice(UETR, "INV-42", BigDecimal.ONE);
+    assertTrue(memos.isOf(invoice, stored) && memos.isOf(invoice.withBic("BANKMXMMXXX"), stored));
+    assertFalse(memos.isOf(invoice.withBic("BANKMXMM001"), stored));
+  }
+
+  @Test
   void anOlderMemoIsStillRecognizedByItsTerms() {
     for (String spelling : List.of(UETR, UETR.toUpperCase(Locale.ROOT), DIGITS_ONLY)) {
       byte[] whole = memos.of(invoice(spelling, "INV-42", BigDecimal.ONE)).toArray();

@@ -1,0 +1,22 @@
+package tidewater.iso20022;
+
+import java.util.stream.Stream;
+
+/** A BIC of eight characters names the same office as those eight with {@code XXX} after them. */
+final class Bic {
+  static final String PATTERN = "[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{2}([A-Z0-9]{3})?";
+
+  private static final String MAIN_OFFICE = "XXX";
+  private static final int SHORT_LENGTH = 8;
+
+  private Bic() {}
+
+  /** Its one spelling, which has eleven characters. */
+  static String of(String bic) {
+    return bic.length() == SHORT_LENGTH ? bic + MAIN_OFFICE : bic;
+  }
+
+  static Stream<String> spellings(String bic) {
+    return Stream.of(of(bic), of(bic).replaceFirst("^(.{8})" + MAIN_OFFICE + "$", "$1")).distinct();
+  }
+}
