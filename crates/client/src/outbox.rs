@@ -220,9 +220,10 @@ impl Outbox {
             while path(attempt + 1).exists() {
                 attempt += 1;
             }
-            let new = wanted.clone();
+            // A repeat within a second makes the very same order, which may have its outcome.
+            let (new, is_repeat) = (wanted.clone(), path(attempt).exists());
             let stored = on_disk(path(attempt), move |path| write_if_absent(path, &new)).await?;
-            if stored == wanted {
+            if stored == wanted && !is_repeat {
                 return Ok(Stored::New(stored));
             }
             match self.client.lookup(&stored).await {

@@ -91,8 +91,11 @@ async fn nothing_that_an_impostor_says_is_believed() {
     let transfer = alice.sign(&order).unwrap();
     let receipt = client.submit(transfer.clone()).await.unwrap();
     assert_eq!(client.counters().refusals, 1, "the impostor called it invalid");
-    assert_eq!(client.log(Position(0), 1).await.unwrap()[0].transfer.plain_leg().unwrap().to, bob);
-    assert_eq!(client.follow(Position(0)).next().await[0].transfer.plain_leg().unwrap().to, bob);
+    assert_eq!(
+        client.log(Position(0), 1).await.unwrap()[0].transfer.legs().next().unwrap().to,
+        bob
+    );
+    assert_eq!(client.follow(Position(0)).next().await[0].transfer.legs().next().unwrap().to, bob);
     assert!(client.confirmed_balance(bob, Currency::USD).await.unwrap().statement.amount > 0);
     assert_eq!(client.resolve(transfer.id()).await.unwrap().inclusion, receipt.inclusion);
 

@@ -101,9 +101,13 @@ class Outbox:
         while (self._folder / f"{name}.{attempt + 1}").exists():
             attempt += 1
         while True:
-            stored = self._store_if_absent(self._folder / f"{name}.{attempt}", wanted)
+            # A repeat within a second makes the very same order, which may have its outcome.
+            is_repeat = (path := self._folder / f"{name}.{attempt}").exists()
+            stored = self._store_if_absent(path, wanted)
+            if stored.id == wanted.id and not is_repeat:
+                return _Held(stored)
             try:
-                settled = None if stored.id == wanted.id else self._client.lookup(stored.id)
+                settled = self._client.lookup(stored.id)
                 return _Held(stored, settled.receipt if settled else None)
             except Unavailable:
                 return _Held(stored)

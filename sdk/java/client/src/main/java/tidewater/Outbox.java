@@ -196,9 +196,11 @@ public final class Outbox {
   private Held fileUnder(Address wallet, Transfer wanted) throws IOException, InterruptedException {
     Reference reference = wanted.order().reference();
     for (int attempt = latestAttempt(wallet, reference); ; attempt++) {
+      // A repeat within a second makes the very same order, which may have its outcome.
+      boolean isRepeat = exists(path(wallet, reference, attempt));
       Transfer stored = storeIfAbsent(path(wallet, reference, attempt), wanted);
       try {
-        boolean isOurs = stored.id().equals(wanted.id());
+        boolean isOurs = stored.id().equals(wanted.id()) && !isRepeat;
         Optional<LogRecord> settled = isOurs ? Optional.empty() : client.lookup(stored.id());
         return new Held(stored, settled.map(LogRecord::receipt));
       } catch (UnavailableException tooFewAnswers) {

@@ -83,7 +83,8 @@ record Bank(
     for (String uetr : uetrs) {
       Optional<Transfer> holder = holderOf(uetr);
       if (holder.isPresent()) {
-        return judge(holder.get(), it -> uetrs.size() == 1 && memos.agreesWith(transaction, uetr, it));
+        boolean isClear = uetrs.size() == 1;
+        return judge(holder.get(), it -> isClear && memos.agreesWith(transaction, uetr, it));
       }
     }
     return Status.rejected(Status.NARRATIVE, why);
