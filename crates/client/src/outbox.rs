@@ -65,10 +65,22 @@ pub enum OutboxError {
     Swapped,
     /// A statement could not be read, so the reference may have been paid. Call again.
     #[error("cannot learn whether this reference has been paid; try again with the same reference")]
-    Unchecked(#[from] ReadError),
+    Unchecked(#[source] ReadError),
+    /// The client may not read a debited wallet. See [`Client::read_as`].
+    #[error("an outbox must read the statements of each wallet that it debits: {0}")]
+    Forbidden(String),
     /// The folder cannot be used.
     #[error("cannot keep the order in {}", .0.display())]
     Disk(PathBuf, #[source] io::Error),
+}
+
+impl From<ReadError> for OutboxError {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::Forbidden(why) => Self::Forbidden(why),
+            error => Self::Unchecked(error),
+        }
+    }
 }
 
 impl Outbox {

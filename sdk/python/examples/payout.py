@@ -67,6 +67,7 @@ def pay(client: Client, outbox: Outbox, wallet: Wallet, payout: Payout) -> str:
 
 def main(genesis_file: str, key_file: str, payouts_csv: str, outbox_folder: str) -> int:
     client, wallet = Client(Genesis.load(genesis_file)), Wallet.load(key_file)
+    client.read_as(wallet)
     try:
         payouts = read(payouts_csv, wallet.address, client.currency(CURRENCY))
     except ValueError as error:

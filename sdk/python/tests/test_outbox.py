@@ -10,7 +10,7 @@ from unittest import mock
 import pytest
 from conftest import Localnet, signed
 
-from tidewater import Order, Outbox, Receipt, ReferenceInUse, Transfer, reference
+from tidewater import Forbidden, Order, Outbox, Receipt, ReferenceInUse, Transfer, reference
 from tidewater._debits import Debits
 from tidewater._history import History
 
@@ -96,3 +96,13 @@ def test_payments_share_a_reading_and_a_slow_one_makes_none_expire(localnet: Loc
             order = invoice(localnet, name, 1, 5)
             assert outbox.submit(order, lambda it: it.signed_by(localnet.alice)).applied
     assert reading.call_count == 1
+
+
+@pytest.mark.parametrize("localnet", ["--private"], indirect=True)
+def test_an_outbox_reads_with_the_key_that_gave_the_order(localnet: Localnet) -> None:
+    client, alice = localnet.client(), localnet.alice
+    order = client.order(alice, localnet.bob.address, "USD", 7)
+    with pytest.raises(Forbidden):
+        Outbox(localnet.client(), localnet.folder / "keyless").submit(order, never)
+    paid = Outbox(client, localnet.folder / "lost").submit(order, lambda it: it.signed_by(alice))
+    assert Outbox(client, localnet.folder / "new").submit(order, never) == paid

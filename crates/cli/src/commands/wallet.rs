@@ -261,6 +261,7 @@ impl Open {
         let mut order =
             client.order_for(vec![funder.signatory()], Action::Pay { legs: vec![leg] }).await;
         order.reference = Reference::from_text(&format!("open {}", leg.to)).expect("it has text");
+        client.read_as(funder.wallet, &funder.key);
         let outbox = self.folder.open(client, &self.connection);
         let sign = |transfer: &_| terms::sign(transfer, &[&funder.key]);
         terms::settle(client, self.connection.genesis(), Some(outbox), &order, sign).await

@@ -127,3 +127,14 @@ fn a_draft_under_a_reference_that_has_an_outcome_shows_that_outcome() {
         }
     }
 }
+
+#[test]
+fn an_outbox_signs_nothing_for_a_wallet_that_it_may_not_read() {
+    let folder = Folder::new();
+    let _network = folder.localnet_with("--private");
+    folder.run(&format!("--json wallet open dave.key --from {ALICE} --amount 5")).json(0);
+    folder.run(&format!("--json wallet replace-key --key {ALICE} --new new.key")).json(0);
+    let send =
+        |key| folder.run(&format!("--json send --from {key} --to {BOB} --amount 1 --reference R"));
+    send(ALICE).assert_fails_with("must read the statements");
+}

@@ -73,14 +73,14 @@ class Client:
         self._roster = Roster(self.epochs, endpoints, only_listed, seeds, authority)
         self._accounts = Accounts(self._roster)
         self._resolve_timeout_s = resolve_timeout_s
+        self._signers: dict[Party, Signer] = {}
 
     def read_as(self, signer: Signer, wallet: str | None = None) -> None:
         """From now on, reads a wallet's data with its own signing key or recovery key.
 
         Name the `wallet` if `signer` is neither a `Wallet` nor its wallet's first key.
         """
-        own = signer.address if isinstance(signer, Wallet) else signer.key
-        self._roster.passes.add_signer(canonical(wallet or own), signer)
+        self._roster.passes.add_signer(canonical(wallet or _party_of(signer).wallet), signer)
 
     def show_pass(self, text: str) -> None:
         """From now on, shows what `tidewater pass` printed with every read that it covers."""
@@ -99,7 +99,7 @@ class Client:
 
     def order(self, wallet: Signer | Party, payee: str, currency: str, amount: int) -> Order:
         """A payment of one leg, which only the sender signs."""
-        party = _party_of(wallet)
+        party = self._meet(wallet)
         leg = Leg(party.wallet, payee, self.currency(currency).code, amount)
         return self._order([party], Pay((leg,)))
 
@@ -122,7 +122,8 @@ class Client:
         `owner` holds the signing key or the recovery key. A wallet's first change locks a reserve
         in its account in `currency`.
         """
-        party = _party_of(owner)
+        party = self._meet(owner)
+        self._read_for(party)
         now, signers = self.settings(party.wallet, currency), [party]
         sequence = now.recovery_sequence if party.key == now.recovery_key else now.sequence
         if isinstance(setting, SigningKey | RecoveryKey):
@@ -133,10 +134,11 @@ class Client:
         self, issuer: Signer | Party, wallet: str, currency: str, frozen: bool = True
     ) -> Order:
         """An order by which a currency's issuer freezes or thaws an account."""
-        self.read_as(issuer)
+        party = self._meet(issuer)
+        self._read_for(party)
         now = self.settings(wallet, currency)
         action = Freeze(now.wallet, currency, now.freeze_sequence, frozen)
-        return self._order([_party_of(issuer)], action)
+        return self._order([party], action)
 
     def submit(self, transfer: Transfer) -> Receipt:
         """Returns the verified receipt, which says whether it was *applied or rejected*.
@@ -244,6 +246,17 @@ class Client:
             if position == start and not any(it.endpoint.token for it in self._roster.line()):
                 self._roster.check_denials(denials)
 
+    def _meet(self, who: Signer | Party) -> Party:
+        if isinstance(who, Party):
+            return who
+        self._signers[party := _party_of(who)] = who
+        return party
+
+    def _read_for(self, party: Party) -> None:
+        """Reads the party's wallet with its key, if an order was made with that."""
+        if signer := self._signers.get(party):
+            self.read_as(signer, party.wallet)
+
     def _order(self, signers: list[Party], action: Action) -> Order:
         deadline_us = self.now_us() + int(self.epochs.newest.max_deadline_ahead_s / 2 * 1e6)
         self.epochs.check_saved()
@@ -341,10 +354,8 @@ def _noting(denials: list[Denied]) -> Iterator[None]:
         pass
 
 
-def _party_of(who: Signer | Party) -> Party:
-    if isinstance(who, Party):
-        return who
-    return getattr(who, "party", Party(who.key, who.key))
+def _party_of(signer: Signer) -> Party:
+    return getattr(signer, "party", Party(signer.key, signer.key))
 
 
 def _whole(record: Record) -> Record:

@@ -54,10 +54,13 @@ class Outbox:
         hold a complete copy, so the payment has not failed until it has expired.
 
         Raises as `Client.submit` does, or `ReferenceInUse` if the reference names other contents.
+        Raises `Forbidden` if the client may not read a debited wallet.
         """
         # Only a network's own validators can say what has expired on it.
         if order.network != self._client.genesis.network:
             raise Refused(order.signed_by().id, "wrong_network")
+        for party in order.signers:
+            self._client._read_for(party)
         # The order may have been dated by a later time than this client knows (K7), and a stored
         # deadline holds the reference until it has passed.
         left_us = order.deadline_us - self._client.now_us()

@@ -6,8 +6,10 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -23,6 +25,7 @@ import tidewater.Order.Party;
  */
 public final class Client implements AutoCloseable {
   private final ExecutorService threads = Executors.newCachedThreadPool(Client::daemon);
+  private final Map<Party, Wallet> payers = new ConcurrentHashMap<>();
   private final Epochs epochs;
   private final Roster roster;
   private final Reads reads;
@@ -96,6 +99,7 @@ public final class Client implements AutoCloseable {
 
   /** A payment of one leg, which only the sender signs. */
   public Order order(Wallet from, Address to, Amount amount) {
+    payers.put(from.party(), from);
     var pay = new Action.Pay(List.of(new Leg(from.address(), to, amount)));
     return order(List.of(from.party()), pay);
   }
@@ -227,6 +231,11 @@ public final class Client implements AutoCloseable {
 
   <T> History<T> history(Balance closing, Function<LogRecord, Optional<T>> keep) {
     return new History<>(roster, reads, closing, keep);
+  }
+
+  /** Reads the party's wallet with its key, if a payment was ordered with that. */
+  void readFor(Party party) {
+    Optional.ofNullable(payers.get(party)).ifPresent(this::readAs);
   }
 
   Duration resolveTimeout() {

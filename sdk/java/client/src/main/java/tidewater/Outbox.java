@@ -55,6 +55,7 @@ public final class Outbox {
    * @param sign adds every signature, also those of other parties. If it throws, a party may still
    *     hold a complete copy: {@link #find} tells when the payment is certain to have failed.
    * @throws NoReceiptException as {@link Client#submit}, or if the reference names other contents
+   * @throws ForbiddenException if the client may not read a debited wallet
    */
   public Receipt submit(Order order, UnaryOperator<Transfer> sign)
       throws NoReceiptException, IOException, InterruptedException {
@@ -62,6 +63,7 @@ public final class Outbox {
     if (!order.network().equals(client.genesis().network())) {
       throw new NoReceiptException.Refused(order.signedBy().id(), "wrong_network");
     }
+    order.signers().forEach(client::readFor);
     Duration lifetime = lifetimeOf(order);
     Duration patience = lifetime.plus(client.resolveTimeout());
     for (boolean mayRenew = true; ; ) {

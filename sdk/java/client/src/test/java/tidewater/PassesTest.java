@@ -23,6 +23,11 @@ class PassesTest {
       Follower follower = client.follow(alice.address(), "USD", new Follower.Checkpoint(0, 0));
       assertThrows(ForbiddenException.class, follower::next);
 
+      Wallet carol = localnet.wallet("carol");
+      Order hers = client.order(carol, bob, new Amount("USD", 1));
+      var outbox = new Outbox(client, folder.resolve("outbox"));
+      assertTrue(outbox.submit(hers, it -> it.signedBy(carol.signer())).isApplied());
+
       client.readAs(alice);
       assertTrue(follower.next().stream().anyMatch(it -> it.transfer().id().equals(transfer.id())));
       Wallet issuer = localnet.wallet("issuer");

@@ -13,6 +13,7 @@ import tidewater.Amount;
 import tidewater.Bytes;
 import tidewater.Client;
 import tidewater.Currency;
+import tidewater.ForbiddenException;
 import tidewater.Leg;
 import tidewater.LogRecord;
 import tidewater.NoReceiptException;
@@ -65,6 +66,8 @@ record Bank(
       return status.isRejected() ? rejectForGood(instruction, status) : status;
     } catch (IOException error) {
       return Status.pending("the outbox cannot be used: " + error.getMessage());
+    } catch (ForbiddenException error) {
+      return Status.pending("put a member's pass in the setting pass: " + error.getMessage());
     } catch (NoReceiptException | UnavailableException | Provider.Declined doubt) {
       // A provider that declines holds our signature, and can still submit. If a payment expires,
       // the next run makes a new one at the new rate.

@@ -131,6 +131,10 @@ public final class Gateway {
     var outbox = new Outbox(client, folder);
     var rejections = new Rejections(folder, client.genesis().network());
     var wallet = Wallet.load(Path.of(get(settings, "key")));
+    client.readAs(wallet);
+    if (settings.containsKey("pass")) {
+      client.showPass(get(settings, "pass"));
+    }
     var memos = new Memo(get(settings, "salt"));
     var vetoes = new Outbox(client, folder.resolve("vetoes"));
     var bic =
