@@ -10,6 +10,8 @@ tests:
         values: 1x20 0x20
       - series: tidewater_ready
         values: 1x20 0x20
+      - series: tidewater_signer_up
+        values: 1x20 0x20
       - series: tidewater_commit_age_seconds
         values: 1x20 60+60x20
       - series: tidewater_quorum_size
@@ -77,6 +79,7 @@ tests:
         exp_samples:
           - { labels: '{alertname="TidewaterDown"}', value: 1 }
           - { labels: '{alertname="TidewaterNotReady"}', value: 1 }
+          - { labels: '{alertname="TidewaterSignerAway"}', value: 1 }
           - { labels: '{alertname="TidewaterNoCommits"}', value: 1 }
           - { labels: '{alertname="TidewaterQuorumAtRisk"}', value: 1 }
           - { labels: '{alertname="TidewaterHistoryAtRisk"}', value: 1 }

@@ -16,6 +16,13 @@ groups:
         annotations:
           summary: "The validator refuses transfers."
 
+      - alert: TidewaterSignerAway
+        expr: tidewater_signer_up == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The signer does not sign, so the validator does not vote."
+
       - alert: TidewaterNoCommits
         expr: tidewater_commit_age_seconds > 15
         for: 30s

@@ -154,7 +154,7 @@ class Faults:
         self.network.kill([node])
         self.replace_disk(node, with_backup=False)
         self.network.mount_empty_archive(node)
-        (self.network.home(node) / "validator.mark").unlink(missing_ok=True)
+        (self.network.folder / f"signer-{node}" / "signer.mark").unlink()
         self.network.start([node])
         await asyncio.gather(self.expect_receipts(), self.expect_whole(node))
 

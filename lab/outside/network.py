@@ -26,6 +26,7 @@ admin.listen = "127.0.0.1:{admin}"
 archive = {{ segment_kib = 2048, local_segments = 4 }}
 snapshots = {{ interval_mb = 16, join_lead_s = 8 }}
 resources.cores = 2
+signer.folder = "../signer-{node}"
 peers.listen = "127.0.0.1:{peers}"
 """
 
@@ -68,13 +69,16 @@ class Network:
         """The options by which a firm describes itself."""
         return (
             f"--name v{node:02} --region local --dir validator-{node} "
+            "--signer-address replaced.invalid:7403 "
             f"--peer-address 127.0.0.1:{self.port(node, PEERS)} "
             f"--client-url http://127.0.0.1:{self.port(node, API)}"
         )
 
     def configure(self, node):
         ports = {"api": API, "peers": PEERS, "admin": ADMIN}
-        settings = SETTINGS.format(**{name: self.port(node, it) for name, it in ports.items()})
+        settings = SETTINGS.format(
+            node=node, **{name: self.port(node, it) for name, it in ports.items()}
+        )
         if node < self.founders:
             for peer in range(self.founders):
                 settings += (
@@ -84,6 +88,7 @@ class Network:
             seeds = [f"127.0.0.1:{self.port(peer, PEERS)}" for peer in self.members]
             settings += f"peers.seeds = {json.dumps(seeds)}\n"
         (self.home(node) / "node.toml").write_text(settings)
+        (self.home(node) / "signer").rename(self.folder / f"signer-{node}")
         self.mount_empty_archive(node)
 
     def mount_empty_archive(self, node):

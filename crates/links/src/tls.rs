@@ -118,7 +118,7 @@ impl Connector {
 fn explain(error: io::Error) -> io::Error {
     match error.get_ref().and_then(|cause| cause.downcast_ref()) {
         Some(Error::AlertReceived(AlertDescription::AccessDenied)) => {
-            io::Error::other("the validator there has another key, or another genesis")
+            io::Error::new(error.kind(), "the validator there has another key, or another genesis")
         }
         _ => error,
     }

@@ -94,6 +94,10 @@ impl Parts {
 
     /// Erases the voting keys that handovers have retired, and says whether the signer has none left.
     pub(crate) fn erase_retired_keys(&self, seat: &Seat) -> bool {
+        // A chain that the mark does not vouch for may be forged.
+        if !self.signer.standing().contact.anchor().is_some_and(|it| it.is_in(&seat.epochs)) {
+            return false;
+        }
         if let Err(error) = self.identity.keyring.erase(|key| seat.has_retired(key)) {
             tracing::error!(%error, "cannot erase a retired voting key; destroy that file");
         }

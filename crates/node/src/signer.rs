@@ -102,10 +102,9 @@ impl Signer {
 
     /// Has the keys erased that handovers have retired, and says whether none is left. It blocks.
     pub(crate) fn erase_retired(&self, seat: &Seat) -> bool {
-        let Standing { contact, mut voters, .. } = self.standing();
+        let mut voters = self.standing().voters;
         voters.retain(|&key| seat.has_retired(key));
-        contact != Contact::Unheard
-            && (voters.is_empty() || self.ask(seat, Queue::Votes, Request::Erase(voters)).is_some())
+        voters.is_empty() || self.ask(seat, Queue::Votes, Request::Erase(voters)).is_some()
     }
 
     fn ask(&self, seat: &Seat, queue: Queue, request: Request) -> Option<Reply> {

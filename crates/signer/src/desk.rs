@@ -75,7 +75,7 @@ impl Desk {
                         marks.set(network, raised);
                         message = entry.pledge.map(|pledge| pledge.message(network, entry.epoch));
                     }
-                    Err(reason) => tracing::info!(%reason, "refused to sign"),
+                    Err(reason) => tracing::warn!(%reason, "refused to sign"),
                 }
             }
             allowed.push((marks.get(network), message));

@@ -50,6 +50,15 @@ pub struct Caller {
 
 impl Caller {
     async fn call(&self, address: &str, request: &Request) -> io::Result<(Line, Reply)> {
+        self.try_call(address, request).await.map_err(|error| {
+            io::Error::other(match error.kind() {
+                io::ErrorKind::InvalidData => format!("{address} is not the signer of these keys"),
+                _ => format!("{address}: {error}"),
+            })
+        })
+    }
+
+    async fn try_call(&self, address: &str, request: &Request) -> io::Result<(Line, Reply)> {
         let mut line = LineEnd::new(PURPOSE, &self.link_seed)?.call(address, self.signer).await?;
         let mut bytes = Vec::new();
         put_frame(&self.network, &mut bytes);

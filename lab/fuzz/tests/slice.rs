@@ -74,3 +74,8 @@ fn documents() {
 fn disk() {
     fuzz("disk", 5_000);
 }
+
+#[test]
+fn signer() {
+    fuzz("signer", 2_000);
+}

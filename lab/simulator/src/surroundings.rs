@@ -158,6 +158,11 @@ impl<'a> Surroundings<'a> {
         is_late.then(|| 10_000 << self.random.random_range(0..9))
     }
 
+    pub fn is_signer_away(&self, validator: ValidatorIndex) -> bool {
+        let mut outages = self.scenario.wide.iter().flat_map(|wide| &wide.signer_outages);
+        outages.any(|(who, seconds)| who.contains(&validator.0) && self.is_within(seconds))
+    }
+
     pub fn is_archive_down(&self, validator: ValidatorIndex) -> bool {
         let mut outages = self.scenario.wide.iter().flat_map(|wide| &wide.archive_outages);
         outages.any(|(who, seconds)| who.contains(&validator.0) && self.is_within(seconds))

@@ -149,3 +149,6 @@ impl Mark {
         Ok(Self { loss: self.loss.filter(|_| !entry.is_current), epoch, anchor, reach, rules })
     }
 }
+
+#[cfg(test)]
+mod tests;

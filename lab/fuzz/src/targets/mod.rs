@@ -8,6 +8,7 @@ mod orders;
 mod peer;
 mod proofs;
 mod signatures;
+mod signer;
 
 /// One way into the system.
 #[derive(Clone, Copy)]
@@ -21,7 +22,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 8] = [
+pub const TARGETS: [Target; 9] = [
     Target { name: "peer", examples: peer::examples, run: peer::run },
     Target { name: "proofs", examples: proofs::examples, run: proofs::run },
     Target { name: "signatures", examples: signatures::examples, run: signatures::run },
@@ -30,4 +31,5 @@ pub const TARGETS: [Target; 8] = [
     Target { name: "client-port", examples: client_port::examples, run: client_port::run },
     Target { name: "documents", examples: documents::examples, run: documents::run },
     Target { name: "disk", examples: disk::examples, run: disk::run },
+    Target { name: "signer", examples: signer::examples, run: signer::run },
 ];

@@ -94,6 +94,7 @@ fn is_sound(host: &Host, clock_window: &RangeInclusive<i64>, world: &Surrounding
     host.awake().is_some_and(|process| clock_window.contains(&process.clock_error_us(world.now())))
         && world.watch.is_honest(validator)
         && !waits_for_archive
+        && !world.is_signer_away(validator)
         && host.signer.mark().loss.is_none()
         && !condition.is_disk_limited
         && condition.loss <= MOST_LOSS

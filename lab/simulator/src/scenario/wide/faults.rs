@@ -211,6 +211,19 @@ impl Scenario {
         self.limit_rate(10.0);
     }
 
+    pub(super) fn add_signer_outages(&mut self, draw: &mut Draw) {
+        for _ in 0..draw.random.random_range(1..=5) {
+            let everyone = (0..self.hosts() as u16).collect();
+            let who = if draw.random.random() { everyone } else { draw.some(draw.validators) };
+            let moments = self.faults.faults.iter().map(|it| it.at_s);
+            let at_s = moments.choose(&mut draw.random).unwrap_or(1.0)
+                + draw.random.random_range(0.0..3.0);
+            let end_s = at_s + pick(&[0.01, 0.2, 1.0, 6.0], &mut draw.random);
+            self.wide_mut().signer_outages.push((who, at_s..end_s));
+            self.last_until(end_s);
+        }
+    }
+
     pub(super) fn add_archive_outages(&mut self, draw: &mut Draw) {
         for _ in 0..draw.random.random_range(1..=3) {
             let everyone = (0..self.hosts() as u16).collect();

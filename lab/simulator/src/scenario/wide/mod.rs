@@ -35,6 +35,8 @@ pub(crate) struct Wide {
     pub rotting_segments: Vec<u16>,
     /// Whose archives are out of reach, in which seconds of the load.
     pub archive_outages: Vec<(Vec<u16>, Range<f64>)>,
+    /// The same for signers.
+    pub signer_outages: Vec<(Vec<u16>, Range<f64>)>,
     /// The seconds of the load in which threads run late, and reads or the power fail without warning.
     pub trouble_s: Range<f64>,
 }

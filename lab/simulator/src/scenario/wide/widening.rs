@@ -103,6 +103,8 @@ widenings! {
     Idle = "idle", 8;
     /// The load goes on for 30 s more, and every sound member must then serve its own clients.
     Tail = "tail", 12;
+    /// Some signers, or all, are away for up to 6 s. With amnesia and deeper losses, they lose their marks.
+    SignerOutages = "signer-outages", 20;
 }
 
 impl Widening {
@@ -159,6 +161,7 @@ impl Widening {
             LongJoinLead => scenario.use_long_join_lead(draw),
             Idle => scenario.idle(draw),
             Tail => scenario.prepare_tail(),
+            SignerOutages => scenario.add_signer_outages(draw),
             // The run itself asks for these.
             ManyChanges | Moves | OddAmendments | MixedFiles | SuddenPowerLoss | LateThreads
             | FailingReads | Scrub => {}

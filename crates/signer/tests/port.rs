@@ -1,0 +1,111 @@
+//! Who gets what from a signer's port.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use tempfile::TempDir;
+use tidewater_ordering::{Entry, Ticket, Timeout};
+use tidewater_protocol::{CommitVote, Epoch, LinkKey, Rank, Round, Vote, WalletKey};
+use tidewater_signer::{Caller, Keys, Marks, Reply, Request, Server, call_once};
+use tidewater_testkit::TestNetwork;
+
+const OWN: u8 = 1;
+
+fn link_key(seed: u8) -> LinkKey {
+    WalletKey::from_seed(&[seed; 32]).id().into()
+}
+
+struct Signer {
+    server: Server,
+    network: TestNetwork,
+    folder: TempDir,
+}
+
+impl Signer {
+    fn start() -> Self {
+        let (folder, mut keys) = (tempfile::tempdir().unwrap(), Keys::new([7; 32]));
+        let home = folder.path().join("signer");
+        keys.add(link_key(OWN), Some([0xab; 32])).unwrap();
+        keys.create(&home).and_then(|()| Marks::create(&home, &keys)).unwrap();
+        let server = Server::open(&home, "127.0.0.1:0".parse().unwrap()).unwrap();
+        Self { server, network: TestNetwork::new(1), folder }
+    }
+
+    fn caller(&self, seed: u8) -> Caller {
+        Caller {
+            network: self.network.committee.network(),
+            link_seed: [seed; 32],
+            signer: link_key(7),
+        }
+    }
+
+    fn ask(&self, seed: u8, request: Request) -> std::io::Result<Reply> {
+        call_once(&self.server.address().to_string(), &self.caller(seed), &request)
+    }
+
+    fn signs(&self, seed: u8, message: Vec<u8>) -> bool {
+        !self.ask(seed, Request::Sign(vec![message])).unwrap().into_signatures().is_empty()
+    }
+
+    fn ticket(&self) -> Vec<u8> {
+        self.network.committee.message(&Ticket(1))
+    }
+}
+
+#[test]
+fn a_stranger_is_told_nothing_and_keeps_the_validator_out_of_nothing() {
+    let signer = Signer::start();
+    let connect = || TcpStream::connect(signer.server.address()).unwrap();
+    assert!(signer.ask(9, Request::Status).is_err());
+
+    let (mut plain, mut answer) = (connect(), Vec::new());
+    plain.write_all(&[1, 0, 0, 0, 0]).unwrap();
+    let _ = plain.read_to_end(&mut answer);
+    assert!(answer.len() <= 7, "that is more than a TLS alert: {answer:?}");
+
+    let _idle = Vec::from_iter((0..300).map(|_| connect()));
+    assert!(signer.signs(OWN, signer.ticket()));
+}
+
+#[test]
+fn a_validator_takes_no_other_signer_for_its_own() {
+    let signer = Signer::start();
+    let caller = Caller { signer: link_key(8), ..signer.caller(OWN) };
+    let error =
+        call_once(&signer.server.address().to_string(), &caller, &Request::Status).unwrap_err();
+    assert!(error.to_string().contains("is not the signer of these keys"), "{error}");
+}
+
+#[test]
+fn s10_no_pledge_is_signed_past_the_mark_and_nothing_for_another_network() {
+    let signer = Signer::start();
+    let committee = &signer.network.committee;
+    for message in [
+        committee.message(&Vote::root(committee)),
+        committee.message(&CommitVote(committee.root())),
+        committee.message(&Timeout { round: Round(1), highest: Rank::default() }),
+        TestNetwork::new(2).committee.message(&Ticket(1)),
+        Vec::new(),
+    ] {
+        assert!(!signer.signs(OWN, message));
+    }
+}
+
+#[test]
+fn a_retired_link_key_can_only_read_the_mark() {
+    let signer = Signer::start();
+    signer.ask(OWN, Request::AddKey(link_key(2))).unwrap();
+    let before = signer.ask(2, Request::Erase(vec![link_key(OWN)])).unwrap();
+    let file = std::fs::read_to_string(signer.folder.path().join("signer").join(Keys::FILE));
+    assert!(!file.unwrap().contains("abababab"));
+
+    assert!(signer.signs(2, signer.ticket()) && !signer.signs(OWN, signer.ticket()));
+    let entry = Entry { epoch: Epoch(9), ..Entry::default() };
+    assert_eq!(signer.ask(OWN, Request::Enter(entry.into())).unwrap(), before);
+    let changes = [
+        Request::AddKey(link_key(3)),
+        Request::Erase(vec![link_key(2)]),
+        Request::AcceptLoss(Default::default()),
+    ];
+    assert!(changes.into_iter().all(|change| signer.ask(OWN, change).is_err()));
+}
