@@ -100,6 +100,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [BBR or CUBIC, and what the hosts' tunnels really cost](congestion-control.md)
 - [The shape of the client API](client-api.md)
 - [Who may read what](passes.md)
+- [The connector's feed](connector-feed.md)
 - [Charging work to whoever asked for it](charging-for-work.md)
 - [Two processes with one key](two-processes-one-key.md)
 - [A Java SDK in plain Java](java-sdk.md)

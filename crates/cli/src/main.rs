@@ -19,8 +19,8 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 
 use crate::commands::{
-    account, audit, credential, evidence, node, pass, pay, payment, read, receipt, replace_archive,
-    signer, upgrade, wallet,
+    account, audit, connect, credential, evidence, node, pass, pay, payment, read, receipt,
+    replace_archive, signer, upgrade, wallet,
 };
 use crate::output::{Ending, Output};
 
@@ -60,6 +60,8 @@ enum Command {
     Statement(account::Statement),
     /// Show a wallet's movements as they happen, until Ctrl-C.
     Follow(account::Follow),
+    /// Run the connector: a verified feed of many wallets' movements, with a JSON API and webhooks.
+    Connect(connect::Connect),
     /// Show the log of transfers, each with its receipt verified.
     Log(read::Log),
     /// Show how far each validator has come.
@@ -118,6 +120,7 @@ fn run(command: Command, output: Output) -> anyhow::Result<Ending> {
         Command::Balance(account) => block_on(account.show_balance(output)),
         Command::Follow(command) => block_on(command.run(output)),
         Command::Statement(command) => block_on(command.run(output)),
+        Command::Connect(command) => command.run(output),
         Command::Log(command) => block_on(command.run(output)),
         Command::Status(command) => block_on(command.run(output)),
         Command::Receipt(command) => block_on(command.run(output)),

@@ -2,6 +2,7 @@
 
 pub mod account;
 pub mod audit;
+pub mod connect;
 pub mod credential;
 pub mod evidence;
 pub mod node;

@@ -1,0 +1,79 @@
+//! `tidewater connect`.
+
+use std::net::SocketAddr;
+
+use anyhow::{Context, ensure};
+use clap::Args;
+use serde_json::json;
+use tidewater_connector::{Connector, Store, Webhook};
+use tidewater_protocol::Position;
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::connection::Connection;
+use crate::output::{Ending, Output};
+
+/// A shorter token could be guessed.
+const MIN_TOKEN_BYTES: usize = 16;
+
+#[derive(Args)]
+pub struct Connect {
+    /// The bearer token that your own systems must show, of at least 16 characters.
+    #[arg(long, env = "TIDEWATER_API_TOKEN", value_name = "TOKEN", hide_env_values = true)]
+    api_token: String,
+    /// A sqlite: or postgres: URL. Several connectors may share a PostgreSQL database.
+    #[arg(long, env = "TIDEWATER_DATABASE", value_name = "URL", hide_env_values = true)]
+    #[arg(default_value = "sqlite:connector.db?mode=rwc")]
+    database: String,
+    /// Where the API listens.
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7500")]
+    listen: SocketAddr,
+    /// Listen beyond loopback. The API has no TLS, so a proxy or a private network must protect it.
+    #[arg(long)]
+    allow_plaintext: bool,
+    /// The position in the log at which a new database's feed begins.
+    #[arg(long, value_name = "POSITION", default_value_t = 0)]
+    from: u64,
+    /// A URL to which the movements are posted.
+    #[arg(long, value_name = "URL", requires = "webhook_secret")]
+    webhook: Option<String>,
+    /// The secret that signs those calls: at least 24 bytes, in base64.
+    #[arg(long, env = "TIDEWATER_WEBHOOK_SECRET", value_name = "SECRET", hide_env_values = true)]
+    webhook_secret: Option<String>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Connect {
+    #[tokio::main]
+    pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
+        let Self { api_token: token, listen, .. } = self;
+        ensure!(token.len() >= MIN_TOKEN_BYTES, "--api-token must have at least 16 characters");
+        ensure!(
+            listen.ip().is_loopback() || self.allow_plaintext,
+            "the API would listen on {listen} without TLS; add --allow-plaintext if a proxy protects it"
+        );
+        let webhook = self.webhook.zip(self.webhook_secret);
+        let webhook = webhook.map(|(url, secret)| Webhook::new(&url, &secret)).transpose()?;
+        tracing_subscriber::fmt()
+            .with_env_filter("warn")
+            .with_writer(std::io::stderr)
+            .with_ansi(false)
+            .init();
+        // SQLite makes its files itself, and they hold payments.
+        rustix::process::umask(0o077.into());
+
+        let (genesis, client) = self.connection.open().await?;
+        let store = Store::open(&self.database, genesis.network(), Position(self.from)).await?;
+        let port = TcpListener::bind(listen)
+            .await
+            .with_context(|| format!("cannot listen on {listen}"))?;
+        let mut terminate = signal(SignalKind::terminate())?;
+        let url = format!("http://{}", port.local_addr()?);
+        output.show(&json!({ "url": url }), format!("Serving {url}/v1/openapi.json"))?;
+        tokio::select! {
+            stopped = Connector { client, store, token, webhook }.run(port) => Err(stopped.into()),
+            _ = terminate.recv() => Ok(Ending::Success),
+        }
+    }
+}

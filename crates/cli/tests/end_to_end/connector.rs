@@ -1,0 +1,158 @@
+//! `tidewater connect`, on both databases.
+
+use std::collections::BTreeSet;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+use std::sync::{Arc, Mutex};
+
+use axum::http::{HeaderMap, StatusCode};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use hmac::{Hmac, KeyInit, Mac};
+use serde_json::{Value, json};
+use tidewater_protocol::Currency;
+use tokio::runtime::Runtime;
+
+use crate::harness::{ALICE, BOB, Folder, Process, curl, eventually};
+use crate::postgres::Postgres;
+
+const TOKEN: &str = "a-token-for-the-tests";
+const SECRET: [u8; 32] = [7; 32];
+
+struct Connector {
+    _process: Process,
+    url: String,
+}
+
+impl Connector {
+    fn start(folder: &Folder, options: &str) -> Self {
+        let arguments =
+            format!("--json connect --api-token {TOKEN} --listen 127.0.0.1:0 {options}");
+        let mut process =
+            Process(folder.command(&arguments).stdout(Stdio::piped()).spawn().unwrap());
+        let line = BufReader::new(process.0.stdout.take().unwrap()).lines().next();
+        let welcome: Value = serde_json::from_str(&line.expect("it starts").unwrap()).unwrap();
+        Self { _process: process, url: welcome["url"].as_str().unwrap().into() }
+    }
+
+    fn call(&self, path: &str, body: Option<Value>) -> (u16, Value) {
+        let options = ["--oauth2-bearer", TOKEN, "--header", "content-type: application/json"];
+        curl(&format!("{}/v1/{path}", self.url), &options, body.map(|it| it.to_string()).as_deref())
+    }
+
+    fn movements(&self, query: &str) -> Vec<Value> {
+        self.call(&format!("movements?{query}"), None).1["movements"].as_array().unwrap().clone()
+    }
+}
+
+/// A webhook that fails every other call. It gives its URL, and the amounts that it has taken.
+fn flaky_webhook(runtime: &Runtime) -> (String, Arc<Mutex<BTreeSet<String>>>) {
+    let (taken, fails) = (Arc::<Mutex<BTreeSet<_>>>::default(), Arc::new(Mutex::new(false)));
+    let amounts = taken.clone();
+    let take = async move |head: HeaderMap, body: String| {
+        let header = |name: &str| head[format!("webhook-{name}")].to_str().unwrap().to_owned();
+        let signed = format!("{}.{}.{body}", header("id"), header("timestamp"));
+        let code = Hmac::<sha2::Sha256>::new_from_slice(&SECRET).unwrap().chain_update(signed);
+        let signature = format!("v1,{}", BASE64_STANDARD.encode(code.finalize().into_bytes()));
+        let mut fails = fails.lock().unwrap();
+        *fails = !*fails;
+        if *fails || header("signature") != signature {
+            return StatusCode::INTERNAL_SERVER_ERROR;
+        }
+        let page: Value = serde_json::from_str(&body).unwrap();
+        amounts.lock().unwrap().extend(amounts_of(page["movements"].as_array().unwrap()));
+        StatusCode::NO_CONTENT
+    };
+    let port = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let url = format!("http://{}", port.local_addr().unwrap());
+    runtime.spawn(axum::serve(port, axum::routing::post(take)).into_future());
+    (url, taken)
+}
+
+fn amounts_of(movements: &[Value]) -> Vec<String> {
+    movements.iter().map(|it| it["amount"].as_str().unwrap().into()).collect()
+}
+
+fn files_each_credit_once_across_kills(database: &str, copies: usize) {
+    let (folder, runtime) = (Folder::new(), Runtime::new().unwrap());
+    let _localnet = folder.localnet(1);
+    let (webhook, delivered) = flaky_webhook(&runtime);
+    let secret = BASE64_STANDARD.encode(SECRET);
+    let options =
+        format!("--database {database} --from 1 --webhook {webhook} --webhook-secret {secret}");
+    let mut connectors: Vec<_> = (0..copies).map(|_| Connector::start(&folder, &options)).collect();
+    let (alice, bob) = (folder.wallet(ALICE), folder.wallet(BOB).id());
+    assert_eq!(connectors[0].call("watched", Some(json!({ "wallets": [bob, bob] }))).0, 200);
+
+    let client = runtime.block_on(async { folder.client() });
+    let paying = runtime.spawn(async move {
+        for cents in 100..200 {
+            let order = client.order(bob, Currency::USD, cents).await;
+            client.submit(alice.sign(&order).unwrap()).await.unwrap();
+        }
+    });
+    while !paying.is_finished() {
+        std::thread::sleep(std::time::Duration::from_millis(rand::random_range(0..80)));
+        connectors.remove(0);
+        connectors.push(Connector::start(&folder, &options));
+    }
+    runtime.block_on(paying).unwrap();
+
+    let paid: Vec<_> = (0..100).map(|cents| format!("1.{cents:02}")).collect();
+    eventually("all are delivered", || delivered.lock().unwrap().iter().eq(&paid));
+    assert_eq!(amounts_of(&connectors[0].movements("")), paid);
+    assert_eq!(amounts_of(&connectors[0].movements(&format!("after=98&wallet={bob}"))), paid[98..]);
+}
+
+#[test]
+fn one_connector_on_sqlite_files_each_credit_once_across_kills() {
+    files_each_credit_once_across_kills("sqlite:feed.db?mode=rwc", 1);
+}
+
+#[test]
+fn so_do_two_at_once_on_postgresql() {
+    files_each_credit_once_across_kills(&Postgres::start().url, 2);
+}
+
+#[test]
+fn it_finds_a_reference_leaves_out_rejections_and_refuses_what_is_wrong() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet_with("--validators 1 --private");
+    let command = format!("connect --api-token {TOKEN} --listen 127.0.0.1:0");
+    folder.run(&command).assert_fails_with("takes a pass");
+    let pass = folder.run("pass --member localnet/validator-0/governance.key").output;
+    let connector = Connector::start(&folder, &format!("--from 1 --pass {pass}"));
+    let (alice, bob) = (folder.wallet(ALICE).id(), folder.wallet(BOB).id());
+    eventually("the first payment has passed", || {
+        connector.call("status", None).1["next_position"] != 0
+    });
+    connector.call("watched", Some(json!({ "wallets": [alice, bob] })));
+
+    let send = format!("send --from {ALICE} --to {BOB}");
+    assert_ne!(folder.run(&format!("{send} --amount 9000000000")).code, 0);
+    let reference = "PAYROLL-2027-01-EMPLOYEE-000123";
+    assert_eq!(
+        folder.run(&format!("{send} --amount 2.5 --reference {reference} --memo ');--")).code,
+        0
+    );
+    eventually("it is filed", || !connector.movements("").is_empty());
+    let found = connector.movements(&format!("reference={reference}"));
+    assert_eq!(found, connector.movements(""));
+    let fields = |it: &Value| {
+        json!([it["side"], it["wallet"], it["counterparty"], it["amount"], it["memo"]])
+    };
+    assert_eq!(
+        Value::from_iter(found.iter().map(fields)),
+        json!([["debit", alice, bob, "2.50", "');--"], ["credit", bob, alice, "2.50", "');--"]])
+    );
+    assert!(connector.movements("reference=another").is_empty());
+
+    assert_eq!(curl(&format!("{}/v1/movements", connector.url), &[], None).0, 401);
+    assert_eq!(connector.call("movements?walet=1", None).0, 400);
+    assert_eq!(connector.call("watched", Some(json!({ "wallets": ["tw1"] }))).0, 422);
+    let other = Folder::new();
+    let _other_localnet = other.localnet(1);
+    let ours = folder.path("connector.db");
+    other
+        .run(&format!("{command} --database sqlite:{}", ours.display()))
+        .assert_fails_with("another network");
+}

@@ -1,0 +1,61 @@
+//! A real PostgreSQL server, as a process of its own.
+
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
+
+use tempfile::TempDir;
+
+use crate::harness::{Process, eventually, free_ports, signal};
+
+/// PostgreSQL refuses to run as root.
+const NOBODY: u32 = 65534;
+
+pub struct Postgres {
+    pub url: String,
+    server: Process,
+    _folder: TempDir,
+}
+
+impl Postgres {
+    pub fn start() -> Self {
+        let programs = Command::new("pg_config").arg("--bindir").output();
+        let programs =
+            String::from_utf8(programs.expect("these tests need PostgreSQL").stdout).unwrap();
+        let (folder, port) = (tempfile::tempdir().unwrap(), free_ports());
+        let user =
+            Some(rustix::process::geteuid().as_raw()).filter(|&it| it != 0).unwrap_or(NOBODY);
+        std::os::unix::fs::chown(&folder, Some(user), None).unwrap();
+        let command = |program: &str, arguments: &str| {
+            let mut command = Command::new(format!("{}/{program}", programs.trim()));
+            command
+                .args(arguments.split(' '))
+                .current_dir(&folder)
+                .env_clear()
+                .uid(user)
+                .stdout(Stdio::null());
+            command
+        };
+        assert!(
+            command("initdb", "-D data -U bank -A trust -E UTF8 --no-sync")
+                .status()
+                .unwrap()
+                .success()
+        );
+        let address = format!("-h 127.0.0.1 -p {port}");
+        let mut server =
+            command("postgres", &format!("-D data {address} --unix_socket_directories="));
+        let server = Process(server.stderr(Stdio::null()).spawn().unwrap());
+        eventually("PostgreSQL is up", || {
+            command("pg_isready", &address).status().unwrap().success()
+        });
+        Self { url: format!("postgres://bank@127.0.0.1:{port}/postgres"), server, _folder: folder }
+    }
+}
+
+impl Drop for Postgres {
+    /// A kill would leave its shared memory behind.
+    fn drop(&mut self) {
+        signal("QUIT", self.server.0.id().into());
+        _ = self.server.0.wait();
+    }
+}

@@ -1,0 +1,65 @@
+//! The service that a bank runs beside its own systems, so that those need no SDK.
+//!
+//! It follows the log, verifies every record, and files each movement of a watched wallet exactly
+//! once. All of its state is in one database, so it may be killed at any moment, and several copies
+//! may share a PostgreSQL database.
+
+mod api;
+mod feed;
+mod movement;
+mod store;
+mod webhook;
+
+use std::time::Duration;
+
+use tidewater_client::{Client, ReadError};
+use tokio::net::TcpListener;
+use tokio::sync::Notify;
+
+pub use store::{Store, StoreError};
+pub use webhook::{Webhook, WebhookError};
+
+/// The pause before the database or a webhook is tried again.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Why a connector has stopped.
+#[derive(Debug, thiserror::Error)]
+pub enum Stopped {
+    /// The validators want a member's pass, or another one.
+    #[error("cannot follow the log: {0}")]
+    Forbidden(ReadError),
+    /// Its port has failed.
+    #[error("cannot serve the API: {0}")]
+    Port(std::io::Error),
+}
+
+/// A connector that is ready to run.
+pub struct Connector {
+    /// Its way to the validators.
+    pub client: Client,
+    /// Its database.
+    pub store: Store,
+    /// The bearer token that its own callers must show.
+    pub token: String,
+    /// Where it sends the movements.
+    pub webhook: Option<Webhook>,
+}
+
+impl Connector {
+    /// Serves until it cannot go on. It outlasts failures of the database and of the webhook.
+    pub async fn run(self, port: TcpListener) -> Stopped {
+        let (store, filed) = (&self.store, &Notify::new());
+        let routes = api::routes(store.clone(), &self.token);
+        let delivering = async {
+            match &self.webhook {
+                Some(webhook) => webhook.deliver(store, filed).await,
+                None => std::future::pending().await,
+            }
+        };
+        tokio::select! {
+            error = feed::follow(&self.client, store, filed) => Stopped::Forbidden(error),
+            Err(error) = axum::serve(port, routes) => Stopped::Port(error),
+            never = delivering => match never {},
+        }
+    }
+}
