@@ -93,11 +93,11 @@ groups:
           summary: "This validator does not hold the whole history."
 
       - alert: TidewaterArchiveFailing
-        expr: increase(tidewater_archive_failures_total[5m]) > 0
-        for: 10m
+        expr: increase(tidewater_archive_failures_total[10m]) > 0
+        for: 15m
         labels: { severity: ticket }
         annotations:
-          summary: "Old segments cannot be moved to the archive."
+          summary: "History cannot be copied to the archive, or read back from it."
 
       - alert: TidewaterSlowReceipts
         expr: |

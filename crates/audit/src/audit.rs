@@ -11,7 +11,8 @@ use tidewater_protocol::{
 };
 
 use crate::batches::CheckedBatches;
-use crate::chain::Chain;
+use crate::chain::{Chain, Fetched};
+use crate::cuts::OpenCut;
 use crate::{AuditError, Finding, Source};
 
 /// What has been checked and found sound.
@@ -31,10 +32,10 @@ pub struct Summary {
     pub applied: u64,
     /// Those that are in the log and changed nothing.
     pub rejected: u64,
-    /// Blocks whose signed results are the ones that replay gave.
+    /// Blocks whose signed or sealed results are the ones that replay gave.
     pub results_confirmed: u64,
-    /// Blocks with entries for which the source has no signed results to compare. A validator
-    /// gathers those when they are first asked for, so this is no flaw.
+    /// Blocks with entries for which the source has no signed results, and whose sealed cut the
+    /// audit has not finished. This is no flaw.
     pub results_unsigned: u64,
 }
 
@@ -42,6 +43,7 @@ pub struct Summary {
 pub struct Audit {
     chain: Chain,
     ledger: Ledger,
+    cut: OpenCut,
     /// The batches ordered so far that are still in force, by expiry.
     ordered: BTreeSet<(Timestamp, BatchDigest)>,
     summary: Summary,
@@ -64,6 +66,7 @@ impl Audit {
         Self {
             ledger: Ledger::new(&committee, opening),
             chain: Chain::new(committee),
+            cut: OpenCut::default(),
             ordered: BTreeSet::new(),
             summary,
         }
@@ -97,7 +100,8 @@ impl Audit {
         last: Height,
         on_block: &mut dyn FnMut(&Summary),
     ) -> Result<(), Finding> {
-        let (blocks, results) = self.chain.fetch(source, self.summary.height.next())?;
+        let Fetched { blocks, cut, results } =
+            self.chain.fetch(source, self.summary.height.next())?;
         let committee = self.chain.committee.clone();
         let blocks = &blocks[..blocks.len().min((last.0 - self.summary.height.0) as usize)];
         let certificates: Vec<_> = blocks.iter().flat_map(|block| block.certificates()).collect();
@@ -110,12 +114,15 @@ impl Audit {
             if signed.is_some_and(|signed| signed != *executed.results()) {
                 return Err(Finding::Results);
             }
+            let sealed_blocks = self.cut.add(&self.ledger, signed.is_some(), cut.as_ref())?;
             let has_ended = match self.chain.pass(block.height(), self.ledger.head_handover()) {
                 // A validator executes an epoch's last block a moment before it has the handover.
                 Err(Finding::MissingHandover(_)) if block.height() == last => false,
                 passed => passed?,
             };
             self.summary.add(block, &executed, signed.is_some());
+            self.summary.results_confirmed += sealed_blocks;
+            self.summary.results_unsigned -= sealed_blocks;
             self.summary.epoch = self.chain.committee.epoch();
             on_block(&self.summary);
             // Ordering runs ahead. What it committed beyond the last block is not in the log.

@@ -1,12 +1,12 @@
-//! What proves blocks final: a commit in the open epoch, and the handover in one that has ended.
+//! What proves blocks final: a commit or a seal in the open epoch, and the handover in one that has ended.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rayon::prelude::*;
 use tidewater_protocol::{
-    Block, BlockDigest, BlockResults, CertifiedResults, Commit, CommitCertificate, Committee,
-    Digest, Epochs, Handover, Height, SignatureError,
+    Block, BlockDigest, BlockResults, CertifiedResults, CertifiedSeal, Commit, Committee, Cut,
+    Digest, Epochs, Handover, Height, SealedCut, SignatureError,
 };
 
 use crate::{Finding, Source, Stretch};
@@ -20,25 +20,44 @@ pub(crate) struct Chain {
     /// The hashes of handovers that must be among them, until they have been found.
     pub trusted: Vec<Digest>,
     pub committee: Arc<Committee>,
+    /// The last seal that was verified.
+    seal: Option<CertifiedSeal>,
+    /// The newest block that is proven final, and that the last stretch claims to lead to.
+    anchor: Option<(Height, BlockDigest)>,
+}
+
+/// A stretch whose proofs have been verified.
+pub(crate) struct Fetched {
+    pub blocks: Vec<Arc<Block>>,
+    pub cut: Option<Cut>,
+    pub results: SignedResults,
 }
 
 impl Chain {
     pub fn new(committee: Arc<Committee>) -> Self {
-        Self { epochs: Epochs::new(committee.clone()), trusted: Vec::new(), committee }
+        let epochs = Epochs::new(committee.clone());
+        Self { epochs, trusted: Vec::new(), committee, seal: None, anchor: None }
     }
 
-    /// Blocks from `first` on, and their signed results. If they come without a commit, they are
-    /// proven only once their hashes have led to the handover.
-    pub fn fetch(
-        &mut self,
-        source: &mut dyn Source,
-        first: Height,
-    ) -> Result<(Vec<Arc<Block>>, SignedResults), Finding> {
+    /// Blocks from `first` on. If they come without a commit, they are proven only once their hashes
+    /// have led to one, to a sealed cut's end or to the handover.
+    pub fn fetch(&mut self, source: &mut dyn Source, first: Height) -> Result<Fetched, Finding> {
         let stretch = source.stretch(first).map_err(Finding::Unreadable)?;
-        let Stretch { blocks, proof, results } = stretch.ok_or(Finding::MissingBlock)?;
+        let Stretch { blocks, proof, sealed, results } =
+            stretch.filter(|it| !it.blocks.is_empty()).ok_or(Finding::MissingBlock)?;
         // The source may have begun another epoch since we last asked.
         self.follow(source)?;
-        Ok((self.proven(blocks, proof)?, self.check_results(&results)))
+        let cut = sealed.map(|sealed| self.check_seal(sealed)).transpose()?;
+        self.anchor = cut.map(|cut| (cut.last_height, cut.last_block));
+        let blocks = match proof {
+            Some(proof) => {
+                let commit = Commit { blocks, proof }.verify(&self.committee)?.into_inner();
+                self.anchor = Some((commit.tip().height, commit.tip().digest));
+                commit.blocks
+            }
+            None => blocks,
+        };
+        Ok(Fetched { blocks, cut, results: self.check_results(&results) })
     }
 
     /// Compares the source's handover with the one that replay gave for the block at `height`,
@@ -56,19 +75,29 @@ impl Chain {
         }
     }
 
-    /// For an audit that stops at `head`: follows the hashes alone from there to the handover, if
-    /// its epoch has ended. The trusted hash vouches for every handover up to its own.
+    /// For an audit that stops at `head`: follows the hashes alone from there to the next proof. In an
+    /// epoch that has ended, only the handover is one. The trusted hash vouches for every handover up
+    /// to its own.
     pub fn prove(&mut self, source: &mut dyn Source, head: &BlockResults) -> Result<(), Finding> {
         if !self.trusted.is_empty() {
             self.follow(source)?;
         }
-        let Some(ending) = self.ending().filter(|_| head.height > self.committee.root().height)
-        else {
-            return Ok(());
-        };
-        let tip = descendant_at(source, (head.height, head.block), ending.last.height)?;
-        let is_last = tip == (ending.last.height, ending.last.block);
-        if is_last { Ok(()) } else { Err(Finding::Handover(ending.epoch)) }
+        let mut tip = (head.height, head.block);
+        while head.height > self.committee.root().height {
+            if let Some(Handover { last, epoch, .. }) = self.ending() {
+                let is_last = descendant_at(source, tip, last.height)? == (last.height, last.block);
+                return if is_last { Ok(()) } else { Err(Finding::Handover(*epoch)) };
+            }
+            if let Some(anchor) = self.anchor.filter(|anchor| anchor.0 >= tip.0) {
+                let is_final = descendant_at(source, tip, anchor.0)? == anchor;
+                return if is_final { Ok(()) } else { Err(Finding::Fork) };
+            }
+            let blocks = self.fetch(source, tip.0.next())?.blocks;
+            if self.anchor.is_none_or(|anchor| anchor.0 < tip.0) && self.ending().is_none() {
+                tip = blocks.iter().try_fold(tip, child_of)?;
+            }
+        }
+        Ok(())
     }
 
     /// Verifies whatever handovers the source has that are new to us. They must reach the trusted ones.
@@ -90,18 +119,19 @@ impl Chain {
         self.epochs.handovers_after(self.committee.epoch()).first().map(|it| &it.statement)
     }
 
-    fn proven(
-        &self,
-        blocks: Vec<Arc<Block>>,
-        proof: Option<CommitCertificate>,
-    ) -> Result<Vec<Arc<Block>>, Finding> {
-        match proof {
-            Some(proof) => {
-                Ok(Commit { blocks, proof }.verify(&self.committee)?.into_inner().blocks)
-            }
-            None if self.ending().is_some() && !blocks.is_empty() => Ok(blocks),
-            None => Err(Finding::MissingBlock),
+    /// Retired keys must not seal what came after them.
+    fn check_seal(&mut self, sealed: SealedCut) -> Result<Cut, Finding> {
+        let (epoch, invalid) =
+            (sealed.seal.statement.epoch, Finding::Seal(SignatureError::Invalid));
+        if epoch < self.committee.epoch() || !sealed.is_covered() {
+            return Err(invalid);
         }
+        if self.seal.as_ref() != Some(&sealed.seal) {
+            let signers = self.epochs.committee(epoch).ok_or(invalid)?;
+            sealed.seal.check(&signers).map_err(Finding::Seal)?;
+            self.seal = Some(sealed.seal);
+        }
+        Ok(sealed.cut)
     }
 
     /// A block's results may have been signed again by any later committee.
@@ -129,12 +159,16 @@ fn descendant_at(
     while tip.0 < last {
         let stretch = source.stretch(tip.0.next()).map_err(Finding::Unreadable)?;
         let blocks = stretch.map(|it| it.blocks).filter(|blocks| !blocks.is_empty());
-        for block in blocks.ok_or(Finding::MissingBlock)?.iter().take((last.0 - tip.0.0) as usize) {
-            if (block.height(), block.header().parent) != (tip.0.next(), tip.1) {
-                return Err(Finding::Fork);
-            }
-            tip = (block.height(), block.digest());
-        }
+        let count = (last.0 - tip.0.0) as usize;
+        tip = blocks.ok_or(Finding::MissingBlock)?.iter().take(count).try_fold(tip, child_of)?;
     }
     Ok(tip)
+}
+
+fn child_of(
+    parent: (Height, BlockDigest),
+    block: &Arc<Block>,
+) -> Result<(Height, BlockDigest), Finding> {
+    let is_child = (block.height(), block.header().parent) == (parent.0.next(), parent.1);
+    if is_child { Ok((block.height(), block.digest())) } else { Err(Finding::Fork) }
 }

@@ -43,6 +43,9 @@ pub enum Finding {
     /// Nothing proves that the block is final.
     #[error("the block is not proven final: {0}")]
     Unproven(#[from] CommitError),
+    /// The seal is not a quorum's, or does not cover the cut.
+    #[error("the seal of the block's cut is bad: {0}")]
+    Seal(SignatureError),
     /// The block does not extend the one before it.
     #[error("the block is not the child of the block before it")]
     Fork,

@@ -5,12 +5,14 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use tidewater_audit::{Audit, AuditError, Finding, Source, SourceError, Stretch, Summary};
+use tidewater_audit::{
+    Audit, AuditError, DataFolder, Finding, Source, SourceError, Stretch, Summary,
+};
 use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::{
     Action, Basis, Batch, BatchDigest, BatchError, Block, BlockResults, CertifiedHandover, Commit,
-    CommitVote, Currency, Epoch, Height, LogEntry, MerkleTree, Outcome, Position, Timestamp,
-    Transfer, TransferError, ValidatorIndex,
+    CommitVote, Currency, Cut, CutRanges, Epoch, Height, LogEntry, MerkleTree, Outcome, Position,
+    SealedCut, Timestamp, Transfer, TransferError, ValidatorIndex, codec,
 };
 use tidewater_storage::{Identity, Options, Store};
 use tidewater_testkit::{OPENING_BALANCE, START, TestNetwork};
@@ -68,12 +70,12 @@ impl History {
         (block, results)
     }
 
-    fn audit_commit(mut self, commit: &Commit) -> Result<Summary, AuditError> {
+    fn audit_commit(self, commit: &Commit) -> Result<Summary, AuditError> {
         self.store.put_commit(commit).unwrap();
-        self.store.put_execution(Height(2), Vec::new()).unwrap();
-        let last = self.store.height().unwrap();
+        let mut folder = DataFolder::new(self.store, None);
+        let last = folder.height().unwrap();
         Audit::new(NETWORK.committee.clone(), &NETWORK.opening_balances).run(
-            &mut self.store,
+            &mut folder,
             last,
             |_| {},
         )
@@ -151,27 +153,27 @@ fn a_block_must_extend_the_one_before_it() {
         history.audit_commit(&NETWORK.commit(&[NETWORK.block(rival.reference(), at(2), &[])]));
     assert!(matches!(error.unwrap_err().finding, Finding::Unproven(_)));
 
-    let mut history = History::new();
+    let history = History::new();
     history
         .store
         .put_commit(&NETWORK.commit(&[NETWORK.block(rival.reference(), at(2), &[])]))
         .unwrap();
     let audit = Audit::new(NETWORK.committee.clone(), &NETWORK.opening_balances);
-    let error = audit.run(&mut BlockByBlock(&mut history.store), Height(2), |_| {}).unwrap_err();
+    let error = audit.run(&mut BlockByBlock(history.store), Height(2), |_| {}).unwrap_err();
     assert!(matches!(error, AuditError { height: Height(2), finding: Finding::Fork }));
 }
 
 /// Gives each block with its own proof, as a liar would who has two forks to join.
-struct BlockByBlock<'a>(&'a mut Store);
+struct BlockByBlock(Store);
 
-impl Source for BlockByBlock<'_> {
+impl Source for BlockByBlock {
     fn height(&mut self) -> Result<Height, SourceError> {
-        self.0.height()
+        Ok(Height(2))
     }
 
     fn stretch(&mut self, first: Height) -> Result<Option<Stretch>, SourceError> {
         let (blocks, proof) = self.0.final_blocks_from(first, 0)?;
-        Ok(Some(Stretch { blocks, proof, results: vec![] }))
+        Ok(Some(Stretch { blocks, proof, ..Stretch::default() }))
     }
 
     fn handovers(&mut self, _: Epoch) -> Result<Vec<CertifiedHandover>, SourceError> {
@@ -179,7 +181,7 @@ impl Source for BlockByBlock<'_> {
     }
 
     fn batches(&mut self, digests: &[BatchDigest]) -> Result<Vec<Batch>, SourceError> {
-        self.0.batches(digests)
+        Ok(Vec::from_iter(self.0.batch(digests[0])?))
     }
 }
 
@@ -217,6 +219,9 @@ fn a_transfer_must_be_signed_by_its_sender() {
 fn a_batch_that_is_missing_or_damaged_fails_the_audit() {
     let history = History::new();
     let block = NETWORK.block(history.first.reference(), at(2), &[batch(&[7])]);
+    // These show that it had the batch, and was not merely about to fetch it.
+    let vote = History::new().sound_second().1.vote(Basis::Committed, Epoch(0));
+    history.store.put_results(&NETWORK.certify(vote)).unwrap();
     assert!(matches!(history.finding(block), Finding::MissingBatch(_)));
 
     let history = History::new();
@@ -247,11 +252,60 @@ fn every_signature_of_a_payment_is_checked_and_authority_is_replayed() {
 /// As when the newest segments are missing from a backup.
 #[test]
 fn a_folder_whose_log_ends_below_its_snapshot_is_incomplete() {
-    let History { mut store, .. } = History::new();
-    store.put_execution(Height(1), Vec::new()).unwrap();
+    let History { store, .. } = History::new();
     store.write_snapshot(Height(2)).unwrap().finish().unwrap();
     let audit = Audit::new(NETWORK.committee.clone(), &NETWORK.opening_balances);
+    let mut store = DataFolder::new(store, None);
     let last = store.height().unwrap();
     let error = audit.run(&mut store, last, |_| {}).unwrap_err();
     assert!(matches!(error.finding, Finding::MissingBlock) && error.height == Height(2));
+}
+
+/// Gives its blocks as a chunk does, without a commit.
+struct Unproven(BlockByBlock, Option<SealedCut>);
+
+impl Source for Unproven {
+    fn height(&mut self) -> Result<Height, SourceError> {
+        self.0.height()
+    }
+
+    fn stretch(&mut self, first: Height) -> Result<Option<Stretch>, SourceError> {
+        Ok(self.0.stretch(first)?.map(|it| Stretch { proof: None, sealed: self.1.clone(), ..it }))
+    }
+
+    fn handovers(&mut self, after: Epoch) -> Result<Vec<CertifiedHandover>, SourceError> {
+        self.0.handovers(after)
+    }
+
+    fn batches(&mut self, digests: &[BatchDigest]) -> Result<Vec<Batch>, SourceError> {
+        self.0.batches(digests)
+    }
+}
+
+#[test]
+fn blocks_without_a_commit_must_lead_to_a_cut_that_a_quorum_has_sealed() {
+    let history = History::new();
+    let (block, _) = history.sound_second();
+    history.store.put_commit(&NETWORK.commit(std::slice::from_ref(&block))).unwrap();
+    let blank: Cut = codec::decode(&[0; Cut::SIZE_BYTES]).unwrap();
+    let cut = Cut { last_height: Height(2), last_block: block.digest(), ..blank };
+    let other = Cut { last_block: history.first.digest(), ..cut };
+    let sealed = |cut: Cut, signers: u16| {
+        let vote = CutRanges::default().push(&cut).vote(Epoch(0));
+        let seal = NETWORK.signed_by(vote, (0..signers).map(ValidatorIndex));
+        SealedCut { cut, path: Default::default(), seal }
+    };
+    let audit = |sealed, last| {
+        let mut source = Unproven(BlockByBlock(history.store.clone()), sealed);
+        let audit = Audit::new(NETWORK.committee.clone(), &NETWORK.opening_balances);
+        audit.run(&mut source, Height(last), |_| {}).map_err(|error| error.finding)
+    };
+    audit(Some(sealed(cut, 3)), 1).unwrap();
+    assert!(matches!(audit(Some(sealed(cut, 3)), 2), Err(Finding::Results)));
+    assert!(matches!(audit(None, 1), Err(Finding::MissingBlock)));
+    assert!(matches!(audit(None, 2), Err(Finding::MissingBlock)));
+    assert!(matches!(audit(Some(sealed(other, 3)), 1), Err(Finding::Fork)));
+    for forged in [sealed(cut, 2), SealedCut { cut, ..sealed(other, 3) }] {
+        assert!(matches!(audit(Some(forged), 1), Err(Finding::Seal(_))));
+    }
 }

@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
-use tidewater_protocol::{Digest, Epoch};
+use tidewater_protocol::{Digest, Epoch, Height};
 
 use crate::FileError;
 
@@ -75,6 +75,12 @@ pub enum NodeError {
          trusted_handovers to a file that holds every handover"
     )]
     EndedEpoch(Epoch),
+    /// [`accept_loss`](crate::accept_loss) would give up blocks that the archive should hold.
+    #[error(
+        "this validator's history reaches block {0}, but a chunk of it cannot be read. Mend the \
+         archive, or copy the chunks from another member's"
+    )]
+    UnreadableHistory(Height),
     /// One of our own invariants broke.
     #[error("the {0} thread panicked; this is a bug")]
     Panicked(&'static str),

@@ -17,12 +17,17 @@ pub(crate) fn blocks(
     from: Height,
 ) -> Result<BlockPage, Unavailable> {
     let executed = reader.head().height;
-    let logged = store.final_blocks_from(from, BLOCK_PAGE_BYTES);
-    let (mut blocks, mut proof) = match logged {
-        Ok(page) if !page.0.is_empty() => page,
-        _ if let Ok(blocks) = reader.chunked_blocks(from, BLOCK_PAGE_BYTES) => (blocks, None),
-        _ => logged.map_err(unreadable)?,
-    };
+    let table = reader.history().table();
+    if let Some(cut) = table.by_height(from).map_err(unreadable)? {
+        let sealed = table.sealed(cut, store.newest_seal()).map_err(unreadable)?;
+        if sealed.is_some() || !matches!(store.block(from), Ok(Some(_))) {
+            let blocks = reader.chunked_blocks(from, BLOCK_PAGE_BYTES).map_err(unreadable)?;
+            let results = reader.results_of(&blocks).map_err(unreadable)?;
+            return Ok(BlockPage { blocks, proof: None, sealed, results });
+        }
+    }
+    let (mut blocks, mut proof) =
+        store.final_blocks_from(from, BLOCK_PAGE_BYTES).map_err(unreadable)?;
     if proof.is_some() && blocks.last().is_some_and(|last| last.height() > executed) {
         blocks.retain(|block| block.height() <= executed);
         while let Some(last) = blocks.last() {
@@ -40,25 +45,17 @@ pub(crate) fn blocks(
     if blocks.is_empty() {
         return Err(Unavailable::Behind);
     }
-    Ok(BlockPage { results: reader.results_of(&blocks).map_err(unreadable)?, blocks, proof })
+    Ok(BlockPage {
+        results: reader.results_of(&blocks).map_err(unreadable)?,
+        blocks,
+        proof,
+        sealed: None,
+    })
 }
 
 pub(crate) fn batches(reader: &Reader, digests: &[BatchDigest]) -> Result<Vec<Batch>, Unavailable> {
-    let (mut page, mut size_bytes) = (Vec::new(), 0);
-    for digest in digests {
-        match reader.batch(*digest) {
-            Some(batch) => {
-                size_bytes += batch.payload().len();
-                page.push(batch);
-            }
-            None if !page.is_empty() => break,
-            None => return Err(Unavailable::Behind),
-        }
-        if size_bytes >= BATCH_PAGE_BYTES {
-            break;
-        }
-    }
-    Ok(page)
+    let page = reader.batch_page(digests, BATCH_PAGE_BYTES).map_err(unreadable)?;
+    if page.is_empty() && !digests.is_empty() { Err(Unavailable::Behind) } else { Ok(page) }
 }
 
 /// The details name files and servers, which only the operator may know.

@@ -13,6 +13,7 @@
 
 mod admin;
 mod admission;
+mod archiving;
 mod backend;
 mod clock;
 mod console;

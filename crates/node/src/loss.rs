@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use tidewater_protocol::{Digest, Epoch, Epochs};
+use tidewater_protocol::{Digest, Epoch, Epochs, Height};
+use tidewater_replica::Replica;
 use tidewater_signer::{Reply, Request};
 use tidewater_storage::Folder;
 use tidewater_validator::{Anchor, Mark};
 
+use crate::archiving::Archiving;
 use crate::node::open_store;
 use crate::setup::{Custody, Identity};
 use crate::{NodeConfig, NodeError};
@@ -18,6 +20,7 @@ use crate::{NodeConfig, NodeError};
 /// folder must be in that epoch, and the mark in no later one. If the mark is lost, only that hash
 /// keeps this from reviving an epoch that has ended. Returns the epoch.
 pub fn accept_loss(config: &NodeConfig, newest: Digest) -> Result<Epoch, NodeError> {
+    rebuild(config)?;
     accept_loss_if(config, newest, |_, _| true)
 }
 
@@ -59,4 +62,18 @@ fn accept_loss_if(
         return Err(tidewater_storage::Error::Forked(seat.committee.root().height).into());
     }
     Ok(epoch)
+}
+
+/// What the archive holds is not lost, even if it cannot be read just now.
+fn rebuild(config: &NodeConfig) -> Result<(), NodeError> {
+    let (identity, opening) = &Identity::read(config)?;
+    let store = &open_store(Arc::new(Folder::open(&config.data)?), identity, config, 0)?;
+    let archiving = Archiving::open(&config.archive, identity, store)?;
+    archiving.take_up()?;
+    let Some(cut) = archiving.history.table().newest() else { return Ok(()) };
+    let Replica { restored, .. } =
+        Replica::open(store.clone(), archiving.history, identity.founders.clone(), opening)?;
+    let mut unexecuted = (restored.executed_height.0 + 1..=cut.last_height.0).map(Height);
+    let gap = unexecuted.find(|height| !matches!(store.block(*height), Ok(Some(_))));
+    gap.map_or(Ok(()), |_| Err(NodeError::UnreadableHistory(cut.last_height)))
 }

@@ -2,19 +2,20 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
 use tidewater_admission::Admission;
 use tidewater_api::{Backend, SpareCpu};
 use tidewater_protocol::Epochs;
-use tidewater_replica::{Cutter, History, Keeper, LogWriter, Replica, VoteWriter};
+use tidewater_replica::{Cutter, Keeper, LogWriter, Replica, VoteWriter};
 use tidewater_storage::{Disk, Folder, Options, Store};
 use tidewater_validator::{Contact, Status};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
 use crate::admission::AdmissionDriver;
+use crate::archiving::Archiving;
 use crate::backend::NodeBackend;
 use crate::clock::Clock;
 use crate::evidence::EvidenceLocker;
@@ -57,21 +58,20 @@ impl Node {
         hooks: Hooks,
         before_joining: impl FnOnce() -> std::io::Result<T>,
     ) -> Result<(Self, T), NodeError> {
-        let (identity, opening_balances) = Identity::read(config)?;
+        let (identity, opening) = Identity::read(config)?;
         let founding = identity.seat_in(Epochs::new(identity.founders.clone()));
         // The folder's lock comes before the ports, because it tells a second process more.
         let folder = Arc::new(Folder::open(&config.data)?);
         let disk = (hooks.disk)(folder, &founding.committee, founding.me());
         let custody = Custody::open(config, identity.keyring.first())?;
-        let memory = plan_memory(&disk, &identity, config, opening_balances.iter().len())?;
-        let cores = config.resources.planned_cores().ceil() as usize;
-        let runtime = client_runtime(cores).map_err(NodeError::System)?;
+        let memory = plan_memory(&disk, &identity, config, opening.iter().len())?;
+        let runtime = client_runtime(config).map_err(NodeError::System)?;
         let ports = runtime.block_on(Ports::bind(config, &memory.sizes))?;
 
         let store = open_store(disk.clone(), &identity, config, memory.sizes.cache_bytes)?;
-        let history = History::beside(&store, None);
+        let archiving = Archiving::open(&config.archive, &identity, &store)?.taken_up()?;
         let Replica { mut restored, votes, writer, executor, reader, cutter, keeper } =
-            Replica::open(store.clone(), history, founding.committee, &opening_balances)?;
+            Replica::open(store.clone(), archiving.history.clone(), founding.committee, &opening)?;
         let seat = Arc::new(identity.seat_in(reader.epochs()));
         let (committee, me) = (seat.committee.clone(), seat.me());
         let guests = guests_of(&seat, &reader).len();
@@ -118,6 +118,7 @@ impl Node {
             turn,
             queries,
             store,
+            archiving,
         });
         parts.update_roster()?;
 
@@ -147,8 +148,11 @@ impl Node {
         drop(self.admin_runtime);
         self.parts.turn.on_stop()?;
         self.parts.erase_retired_keys(&self.parts.seat());
-        // Nothing depends on this, but it spares the next start some signing and fetching.
-        match self.parts.store.sync() {
+        let (synced, archiving) = (self.parts.store.sync(), self.parts.archiving.clone());
+        // Clients and peers should turn elsewhere at once.
+        drop((self.runtime, self.parts));
+        archiving.finish();
+        match synced {
             Err(error) if error.is_fatal() => Err(error.into()),
             _ => Ok(()),
         }
@@ -178,8 +182,7 @@ fn plan_memory(
     accounts: usize,
 ) -> Result<MemoryPlan, NodeError> {
     let secret = identity.keyring.first().storage_secret();
-    if let Some(newest) = Store::newest_handover(disk.clone(), folder_identity(identity), &secret)?
-    {
+    if let Some(newest) = Store::newest_handover(disk.clone(), identity.of_folder(), &secret)? {
         return Ok(MemoryPlan::fit(config, &newest.statement.configuration, accounts));
     }
     let founding = identity.founders.configuration();
@@ -188,11 +191,6 @@ fn plan_memory(
         memory.check(founding)?;
     }
     Ok(memory)
-}
-
-pub(crate) fn folder_identity(identity: &Identity) -> tidewater_storage::Identity {
-    let (network, owner) = (identity.founders.network(), identity.keyring.first().owner());
-    tidewater_storage::Identity { network, owner }
 }
 
 fn validator_settings(config: &NodeConfig) -> tidewater_validator::Config {
@@ -222,6 +220,11 @@ fn spawn_disk_threads(
     let tally = keeper.tally();
     group.spawn("tally", |parts| threads::tally(parts, tally))?;
     group.spawn_at(Priority::Background, "keeper", |parts| threads::keep(parts, keeper))?;
+    for began in [Instant::now(); tidewater_archive::PARALLEL_FILES] {
+        group.spawn_at(Priority::Background, "archive", move |parts| {
+            threads::archive(parts, began)
+        })?;
+    }
     let cores = config.resources.planned_cores();
     group.spawn("serve", move |parts| threads::serve(parts, cores))?;
     Ok(())
@@ -243,7 +246,8 @@ fn spawn_workers(
     Ok(())
 }
 
-fn client_runtime(cores: usize) -> std::io::Result<Runtime> {
+fn client_runtime(config: &NodeConfig) -> std::io::Result<Runtime> {
+    let cores = config.resources.planned_cores().ceil() as usize;
     let (api_threads, started) = ((cores / 4).clamp(1, 4), AtomicUsize::new(0));
     let name = move || if started.fetch_add(1, Relaxed) < api_threads { "api" } else { "read" };
     Builder::new_multi_thread()
@@ -267,7 +271,7 @@ pub(crate) fn open_store(
     let secret = keys.storage_secret();
     let max_scrub_age = Duration::from_secs(config.scrub.max_age_s.get().into());
     let options = Options { cache_bytes, secret, max_scrub_age, ..config.archive.store_options() };
-    let store = Store::open(disk, folder_identity(identity), options)?;
+    let store = Store::open(disk, identity.of_folder(), options)?;
     tracing::info!(recovery = ?store.recovery(), "opened the data folder");
     if let Some(path) = &config.trusted_handovers {
         store_trusted_handovers(path, identity, &store)?;

@@ -11,6 +11,7 @@ use tidewater_validator::HistoryStatus;
 use tokio::sync::watch;
 
 use crate::admission::AdmissionDriver;
+use crate::archiving::Archiving;
 use crate::clock::Clock;
 use crate::evidence::EvidenceLocker;
 use crate::mailboxes::Mailboxes;
@@ -50,6 +51,7 @@ pub(crate) struct Parts {
     pub(crate) turn: TurnFile,
     pub(crate) queries: Queries,
     pub(crate) store: Store,
+    pub archiving: Arc<Archiving>,
 }
 
 impl Parts {

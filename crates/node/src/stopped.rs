@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use tidewater_protocol::{Committee, OpeningBalances};
-use tidewater_replica::{History, Replica};
+use tidewater_replica::Replica;
 use tidewater_storage::disk::Objects;
 use tidewater_storage::{Disk, Store};
 
-use crate::node::{folder_identity, open_store};
+use crate::archiving::Archiving;
+use crate::node::open_store;
 use crate::setup::Identity;
 use crate::{NodeConfig, NodeError, ValidatorKeys};
 
@@ -43,7 +44,7 @@ impl<'a> Stopped<'a> {
     /// The protocol version of the newest epoch on `disk`. This changes nothing.
     pub fn version_in(&self, disk: Arc<dyn Disk>) -> Result<u32, NodeError> {
         let secret = self.identity.keyring.first().storage_secret();
-        let newest = Store::newest_handover(disk, folder_identity(&self.identity), &secret)?;
+        let newest = Store::newest_handover(disk, self.identity.of_folder(), &secret)?;
         Ok(newest.map_or(self.identity.genesis.version, |it| it.statement.configuration.version))
     }
 
@@ -51,7 +52,7 @@ impl<'a> Stopped<'a> {
     pub fn open_replica(&self, disk: Arc<dyn Disk>) -> Result<Replica, NodeError> {
         const CACHE_BYTES: usize = 64 << 20;
         let store = open_store(disk, &self.identity, self.config, CACHE_BYTES)?;
-        let history = History::beside(&store, None);
+        let history = Archiving::open(&self.config.archive, &self.identity, &store)?.history;
         Ok(Replica::open(store, history, self.founders().clone(), &self.opening)?)
     }
 }

@@ -41,6 +41,7 @@ mod peer_picker;
 mod receipt;
 mod reference;
 mod routing;
+mod sealed_cut;
 mod signing;
 mod time;
 mod transfer;
@@ -83,6 +84,7 @@ pub use receipt::{
     Basis, BlockResults, CertifiedResults, Inclusion, LogEntry, Receipt, ReceiptError, ResultsVote,
 };
 pub use routing::{Lane, Recipients};
+pub use sealed_cut::SealedCut;
 pub use signing::{
     Certified, Claim, Kind, ProductionVerifier, Share, Signature, SignatureError, Signed, Signer,
     SignerSet, Statement, Tally, Threshold, ValidatorKey, ValidatorPublicKey, Verified, Verifier,

@@ -130,13 +130,15 @@ impl Shared {
         digest: BatchDigest,
         look_in: impl Fn(Cut) -> Result<Option<Batch>, ReadError>,
     ) -> Option<Batch> {
-        self.found(self.store.batch(digest)).or_else(|| {
-            let table = self.history.table();
-            let first = self.found(table.by_time(digest.expiry() - self.longest_lifetime()));
-            let cuts = std::iter::successors(first, |cut| self.found(table.get(cut.number.next())));
-            cuts.take_while(|cut| cut.first_timestamp <= digest.expiry())
-                .find_map(|cut| look_in(cut).ok()?)
-        })
+        self.found(self.store.batch(digest))
+            .or_else(|| self.cuts_that_may_hold(digest).find_map(|cut| look_in(cut).ok()?))
+    }
+
+    pub fn cuts_that_may_hold(&self, digest: BatchDigest) -> impl Iterator<Item = Cut> {
+        let table = self.history.table();
+        let first = self.found(table.by_time(digest.expiry() - self.longest_lifetime()));
+        let cuts = std::iter::successors(first, |cut| self.found(table.get(cut.number.next())));
+        cuts.take_while(move |cut| cut.first_timestamp <= digest.expiry())
     }
 
     /// Of a batch, in any epoch.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
     Balance, Block, CertifiedResults, CommitCertificate, Currency, Digest, Epoch, EpochShare,
-    Height, NetworkId, Outcome, Position, Receipt, Round, Settings, Timestamp, Transfer,
+    Height, NetworkId, Outcome, Position, Receipt, Round, SealedCut, Settings, Timestamp, Transfer,
     TransferId, ValidatorIndex, WalletId,
 };
 
@@ -213,9 +213,11 @@ pub struct StatementPage {
 pub struct BlockPage {
     /// Consecutive blocks.
     pub blocks: Vec<Arc<Block>>,
-    /// Proof that the last is final. In an epoch that has ended there is none, and the blocks'
-    /// hashes lead to its handover instead.
+    /// Proof that the last is final. Without one, the blocks' hashes lead to the end of their sealed
+    /// cut, or to their epoch's handover.
     pub proof: Option<CommitCertificate>,
+    /// The cut that they lie in, if it is sealed.
+    pub sealed: Option<SealedCut>,
     /// For those of the blocks whose results the validator has signatures on.
     pub results: Vec<CertifiedResults>,
 }

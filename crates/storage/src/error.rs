@@ -95,7 +95,7 @@ pub enum Error {
     #[error(
         "the data folder forks the network's log at or below height {0}, so more than f validators \
          have lied or been rolled back. Tell the other members, and keep a copy of the folder and \
-         its archive: they may hold receipts that are void. Then empty the folder, and start again"
+         its archive: they may hold receipts that are void. Then empty both, and start again"
     )]
     Forked(Height),
 }

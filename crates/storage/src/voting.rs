@@ -116,6 +116,15 @@ impl VotingLog {
 }
 
 impl VotingHistory {
+    /// Changes nothing, so the log may be written meanwhile.
+    pub(crate) fn peek(volume: &Volume) -> Result<Self, Error> {
+        let mut history = Self::default();
+        for number in volume.list_numbered(FILE_PREFIX)? {
+            volume.open(&file_name(number))?.iter().try_for_each(|it| history.read(it, false))?;
+        }
+        Ok(history)
+    }
+
     fn read(&mut self, file: &RecordFile, is_last: bool) -> Result<(), Error> {
         let bytes =
             if is_last { file.read_up_to_a_tear() } else { file.read_all_but_bad_sectors() }?;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewater_dissemination as dissemination;
 use tidewater_ordering as ordering;
-use tidewater_protocol::{Now, Uptime, ValidatorIndex};
+use tidewater_protocol::{Commit, Now, Uptime, ValidatorIndex, Verified};
 
 use crate::{Action, HistoryStatus, Input, Readiness, Tip};
 
@@ -19,6 +19,11 @@ pub trait Machine: Send {
 
     /// A view for operators. It is too costly to ask for after every input.
     fn status(&self) -> Status;
+
+    /// For a driver that stops: the commits that may not be on the disk yet, oldest first.
+    fn unsynced_commits(&self) -> Vec<Verified<Commit>> {
+        Vec::new()
+    }
 }
 
 /// The settings that validators need not agree on. The defaults suit any committee.

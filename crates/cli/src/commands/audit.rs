@@ -8,11 +8,16 @@ use anyhow::{Context, ensure};
 use clap::Args;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
-use tidewater_audit::{self as audit, AuditError, Finding, Source, SourceError, Stretch, Summary};
+use tidewater_archive::ArchiveConfig;
+use tidewater_audit::{
+    self as audit, ArchivedHistory, AuditError, DataFolder, Finding, Source, SourceError, Stretch,
+    Summary,
+};
 use tidewater_client::{BlockPage, ReadError, Validator};
+use tidewater_history::Archive;
 use tidewater_node::NodeConfig;
 use tidewater_protocol::{
-    Batch, BatchDigest, CertifiedHandover, Epoch, Genesis, Height, OpeningBalances,
+    Batch, BatchDigest, CertifiedHandover, Epoch, Genesis, Height, NetworkId, OpeningBalances,
 };
 use tidewater_storage::{Folder, Identity, Options, Store};
 use tokio::runtime::Runtime;
@@ -22,6 +27,7 @@ use crate::files;
 use crate::output::{Ending, Output};
 
 const BAR: &str = "{wide_bar} block {human_pos} of {human_len}, {msg} transfers, {eta} left";
+const INCOMPLETE: &str = "the audit is incomplete";
 /// A validator that is busy, or limits strangers, is waited for this long for each answer.
 const RETRIES: usize = 120;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -37,6 +43,10 @@ pub struct Audit {
     #[arg(long, value_name = "FILE", conflicts_with_all = ["data", "opening_balances"])]
     #[arg(conflicts_with_all = REMOTE)]
     config: Option<PathBuf>,
+    /// Audit this archive alone: a folder, or s3://bucket/prefix with the `AWS_` variables.
+    #[arg(long, value_name = "LOCATION", conflicts_with_all = ["data", "config"])]
+    #[arg(conflicts_with_all = REMOTE)]
+    archive: Option<String>,
     /// The opening balances that genesis names. By default, the file beside genesis.
     #[arg(long, value_name = "FILE")]
     opening_balances: Option<PathBuf>,
@@ -81,16 +91,21 @@ impl Audit {
                 "{} is of another network than --genesis",
                 path.display()
             );
-            let store = open_store(&config.data, &genesis, config.archive.store_options())?;
-            return Ok((genesis, config.opening_balances, Box::new(store)));
+            let folder = open_folder(&config.data, &genesis, Some(&config.archive))?;
+            return Ok((genesis, config.opening_balances, Box::new(folder)));
         }
         let beside_genesis =
             self.connection.chain.genesis.beside(&NodeConfig::default().opening_balances);
         let opening_path = self.opening_balances.clone().unwrap_or(beside_genesis);
         if let Some(folder) = &self.data {
             let genesis = self.connection.chain.genesis.read()?;
-            let store = open_store(folder, &genesis, Options::default())?;
-            return Ok((genesis, opening_path, Box::new(store)));
+            let folder = open_folder(folder, &genesis, None)?;
+            return Ok((genesis, opening_path, Box::new(folder)));
+        }
+        if let Some(location) = &self.archive {
+            let genesis = self.connection.chain.genesis.read()?;
+            let history = ArchivedHistory::open(find_archive(location, genesis.network())?);
+            return Ok((genesis, opening_path, Box::new(history.context(INCOMPLETE)?)));
         }
         let runtime = Runtime::new()?;
         let (genesis, client) = runtime.block_on(self.connection.open())?;
@@ -99,14 +114,37 @@ impl Audit {
     }
 }
 
-fn open_store(path: &Path, genesis: &Genesis, options: Options) -> anyhow::Result<Store> {
+/// `location` is a validator's own folder, or the one above it.
+fn find_archive(location: &str, network: NetworkId) -> anyhow::Result<Archive> {
+    let path = location.trim_end_matches('/');
+    let (above, last) = path.rsplit_once('/').unwrap_or((".", path));
+    let is_own = last.starts_with(&format!("{network}-"));
+    let root = if is_own { format!("{above}/") } else { location.into() };
+    let objects = ArchiveConfig { location: root, ..ArchiveConfig::default() }.objects()?;
+    let found = Archive::find(&objects, network)?.into_iter().filter(|it| !is_own || it.0 == last);
+    let (names, mut archives): (Vec<_>, Vec<_>) = found.unzip();
+    ensure!(
+        names.len() < 2,
+        "{location} holds several archives, so add one of: {}",
+        names.join(", ")
+    );
+    archives.pop().with_context(|| format!("{location} holds no archive of network {network}"))
+}
+
+fn open_folder(
+    path: &Path,
+    genesis: &Genesis,
+    archive: Option<&ArchiveConfig>,
+) -> anyhow::Result<DataFolder> {
     ensure!(path.is_dir(), "there is no folder {}", path.display());
     let folder = Folder::open_to_read(path)?;
     let owner = Identity::of(&folder)?
         .with_context(|| format!("{} is not a data folder", path.display()))?;
     let identity = Identity { network: genesis.network(), ..owner };
-    let store = Store::open(Arc::new(folder), identity, Options { cache_bytes: 0, ..options })?;
-    Ok(store)
+    let store =
+        Store::open(Arc::new(folder), identity, Options { cache_bytes: 0, ..Options::default() })?;
+    let objects = archive.map(ArchiveConfig::objects).transpose()?;
+    Ok(DataFolder::new(store, objects.map(|it| Archive::new(it, identity, Default::default()))))
 }
 
 fn report(outcome: Result<Summary, AuditError>, output: Output) -> anyhow::Result<Ending> {
@@ -122,7 +160,7 @@ fn report(outcome: Result<Summary, AuditError>, output: Output) -> anyhow::Resul
             | Finding::MissingHandover(_)
             | Finding::MissingTrustedHandover
     ) {
-        return Err(anyhow::Error::new(error).context("the audit is incomplete"));
+        return Err(anyhow::Error::new(error).context(INCOMPLETE));
     }
     let value =
         json!({ "status": "forged", "height": error.height, "message": error.finding.to_string() });
@@ -171,9 +209,9 @@ impl Source for Remote {
     }
 
     fn stretch(&mut self, first: Height) -> Result<Option<Stretch>, SourceError> {
-        let BlockPage { blocks, proof, results } =
+        let BlockPage { blocks, proof, sealed, results } =
             self.with_retries(async || self.validator.blocks(first).await)?;
-        Ok(Some(Stretch { blocks, proof, results }))
+        Ok(Some(Stretch { blocks, proof, sealed, results }))
     }
 
     fn handovers(&mut self, after: Epoch) -> Result<Vec<CertifiedHandover>, SourceError> {

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use clap::Args;
 use serde_json::json;
+use tidewater_archive::MARKER;
 use tidewater_node::NodeConfig;
 use tidewater_storage::{Folder, Identity};
 
@@ -19,11 +20,16 @@ pub struct ReplaceArchive {
 
 impl ReplaceArchive {
     pub fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let data = NodeConfig::read(&self.config)?.data;
+        let NodeConfig { data, archive, .. } = NodeConfig::read(&self.config)?;
         ensure!(data.is_dir(), "there is no folder {}", data.display());
         let folder = Folder::open(&data)?;
         Identity::of(&folder)?
             .with_context(|| format!("{} is not a data folder", data.display()))?;
+        ensure!(
+            archive.mark_if_allowed()?,
+            "check that the new archive's disk is mounted, and create the file {}/{MARKER}",
+            archive.location
+        );
         let text = "At its next start the validator uses the archive that it finds. It checks all \
                     history, and fetches from its peers what is lacking.";
         output.show(&json!({ "status": "replaced" }), text).map(|()| Ending::Success)

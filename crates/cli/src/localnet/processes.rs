@@ -4,12 +4,16 @@
 use std::fs::OpenOptions;
 use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
+use std::time::Duration;
 
 use anyhow::Context;
 use futures_util::future::select_all;
+use rustix::process::{Pid, Signal, kill_process};
 use tidewater_node::Network;
 use tidewater_protocol::ValidatorIndex;
 use tokio::process::{Child, ChildStdin, Command};
+
+const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Process {
     pub config: PathBuf,
@@ -39,10 +43,16 @@ impl Processes {
         Ok((self.0.remove(place), status?))
     }
 
-    /// Returns once every validator is gone. They need no warning: a validator
-    /// promises nothing that is not already on its disk.
+    /// Returns once every validator is gone. Each first adds its last blocks to its archive.
     pub async fn stop(self) {
+        let ids = self.0.iter().filter_map(|it| Pid::from_raw(it.child.id()?.cast_signed()));
+        // One that the user has paused could not act on the first signal.
+        ids.for_each(|id| {
+            [Signal::TERM, Signal::CONT].into_iter().for_each(|it| _ = kill_process(id, it))
+        });
+        let deadline = tokio::time::Instant::now() + STOP_TIMEOUT;
         for mut process in self.0 {
+            let _ = tokio::time::timeout_at(deadline, process.child.wait()).await;
             let _ = process.child.kill().await;
         }
     }

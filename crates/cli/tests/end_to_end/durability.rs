@@ -47,11 +47,11 @@ fn w1_every_start_syncs_the_names_of_its_data_folder_and_its_archive() {
     let settings = folder.read(path).replace(r#"data = "data""#, r#"data = "fast/disk/data""#);
     folder.write(path, settings.replace(r#"= "archive""#, r#"= "slow/disk/archive""#));
     // As an operator would make them, or a start that was killed before it could sync.
-    for made in ["fast/disk/data", "slow/disk/archive/objects"] {
+    for made in ["fast/disk/data", "slow/disk/archive"] {
         std::fs::create_dir_all(folder.path("localnet/validator-0").join(made)).unwrap();
     }
     let _node = traced(&folder, &format!("node --exit-with-stdin --config {path}"));
-    for above in ["/fast", "/fast/disk", "/slow", "/slow/disk", "/archive/objects"] {
+    for above in ["/fast", "/fast/disk", "/slow", "/slow/disk", "/disk/archive"] {
         eventually(above, || is_synced_after(&folder, "", above));
     }
 }
@@ -83,14 +83,14 @@ fn the_folders_above_a_wallets_key_and_an_outbox_are_synced() {
 }
 
 #[test]
-fn w11_an_archive_is_replaced_only_while_its_validator_is_stopped() {
+fn an_archive_is_replaced_only_while_its_validator_is_stopped() {
     let folder = Folder::new();
     let localnet = folder.localnet(1);
-    let stamped = folder.path("localnet/validator-0/data/stamped");
-    eventually("the archive is stamped", || stamped.exists());
+    let marker = folder.path("localnet/validator-0/archive/tidewater-archive");
     let replace = || folder.run("replace-archive --config localnet/validator-0/node.toml");
     replace().assert_fails_with("another process is using");
     drop(localnet);
     eventually("the validator has stopped", || replace().code == 0);
-    assert!(!stamped.exists());
+    std::fs::remove_dir_all(marker.parent().unwrap()).unwrap();
+    assert!(replace().code == 0 && marker.exists());
 }

@@ -86,20 +86,16 @@ impl Copier {
         Ok(())
     }
 
-    /// Adds an ending. It never replaces one, and one without votes never comes before one with them.
-    pub fn ending(&self, with_votes: bool) -> Result<(), Failure> {
-        let mut ending = Ending::of(&self.store, self.history.table())?;
+    /// Adds an ending. It never replaces one, and only a stop adds a second for the same block.
+    pub fn ending(&self, is_stopping: bool) -> Result<(), Failure> {
+        let ending = Ending::of(&self.store, self.history.table())?;
         let start = format!("{ENDINGS}/{:010}-{:020}-", self.store.epoch().0, ending.height.0);
         let number_of = |(_, name): (_, String)| name.strip_prefix(&start)?.parse::<u32>().ok();
         let last = self.archive.endings()?.into_iter().find_map(number_of);
         let name = |number: u64| format!("{start}{number:010}");
-        if !with_votes && last.is_some_and(|it| self.archive.check_items(&name(it.into())).is_ok())
+        if !is_stopping && last.is_some_and(|it| self.archive.check_items(&name(it.into())).is_ok())
         {
             return Ok(());
-        }
-        if with_votes {
-            let votes = self.store.open_voting_log()?.1.entries.into_iter();
-            ending.add(Item::Votes(votes.map(|it| (it.epoch, it.keep_until, it.body)).collect()));
         }
         self.replace(&name(last.map_or(0, |it| u64::from(it) + 1)), ending.items(&self.store))
     }

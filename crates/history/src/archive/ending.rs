@@ -3,8 +3,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidewater_protocol::{BatchDigest, Block, CertifiedSeal, Cut, CutNumber, Height};
-use tidewater_storage::{Error, Store};
+use tidewater_ordering::VotingRecord;
+use tidewater_protocol::{
+    BatchDigest, Block, CertifiedSeal, Commit, Cut, CutNumber, Height, codec,
+};
+use tidewater_storage::{Error, Store, VotingEntry};
 
 use super::{GROUP_CUTS, Item};
 use crate::Table;
@@ -18,7 +21,7 @@ pub(super) fn cuts_up_to(table: &Table, last: CutNumber) -> Result<Vec<Cut>, Err
     (last.0 / GROUP_CUTS * GROUP_CUTS..=last.0).map(get).collect()
 }
 
-/// A seal, the cuts that lead to its root, and the commit from which ordering can go on after it.
+/// A seal, the cuts that lead to its root, and what ordering needs to go on after it.
 pub(super) fn seal_items(
     store: &Store,
     table: &Table,
@@ -27,14 +30,40 @@ pub(super) fn seal_items(
     let sealed = seal.statement.seal;
     let mut items = vec![Item::Seal(seal), Item::Cuts(cuts_up_to(table, sealed.cut)?)];
     if sealed.height > store.root_height() {
-        let commit = store.commit_from(sealed.height, 0)?.ok_or_else(|| lacks("a commit"))?;
+        let (commit, votes) =
+            match store.votes()?.into_iter().find_map(|it| foothold(store, sealed.height, it)) {
+                Some((commit, vote)) => (commit, vec![vote]),
+                None => {
+                    (store.commit_from(sealed.height, 0)?.ok_or_else(|| lacks("a commit"))?, vec![])
+                }
+            };
         let beyond: Vec<_> = named_in(&commit.blocks[1..]).collect();
         items.push(Item::Blocks(commit.blocks, Some(commit.proof)));
         for digest in beyond {
             items.push(Item::Batch(store.batch(digest)?.ok_or_else(|| lacks("a batch"))?));
         }
+        items.push(votes_item(votes));
     }
     Ok(items)
+}
+
+/// A leader can extend a block only with its QC, which nothing but a voting record holds. If this one's
+/// is for a commit at `first` or above, returns the blocks from there, and the record without its own.
+fn foothold(store: &Store, first: Height, entry: VotingEntry) -> Option<(Commit, VotingEntry)> {
+    let record: VotingRecord = codec::decode(&entry.body).ok()?;
+    let certified = record.sync_info.certified.as_ref()?.statement.block;
+    if certified.height < first || record.sync_info.committed_rank() > certified.rank() {
+        return None;
+    }
+    let proof =
+        store.commit_proof(certified.height).ok()?.filter(|it| it.statement.0 == certified)?;
+    let blocks = (first.0..=certified.height.0).map(|height| store.block(Height(height)).ok()?);
+    let body = codec::encode(&VotingRecord { block: None, ..record });
+    Some((Commit { blocks: blocks.collect::<Option<_>>()?, proof }, VotingEntry { body, ..entry }))
+}
+
+fn votes_item(votes: Vec<VotingEntry>) -> Item {
+    Item::Votes(votes.into_iter().map(|it| (it.epoch, it.keep_until, it.body)).collect())
 }
 
 /// All that the write log holds beyond the newest seal.
@@ -75,6 +104,11 @@ impl Ending {
             results.into_iter().for_each(|results| ending.add(Item::Results(results)));
         }
 
+        let mut votes = store.votes()?;
+        let newest = votes.pop();
+        votes.retain(|entry| entry.keep_until > ending.height);
+        votes.extend(newest);
+
         // We may have signed for these, and a block that we voted for may name them.
         let in_force = store.uncommitted_batches(&[], time)?.headers;
         let oldest = in_force.iter().map(|header| header.not_before).min().unwrap_or(time);
@@ -83,10 +117,11 @@ impl Ending {
         let recent: Vec<_> = back.take_while(|block| block.timestamp() >= oldest).collect();
         named_in(&recent).for_each(|digest| _ = open.remove(&digest));
         ending.entries.extend(open.into_iter().map(Entry::Batch));
+        ending.add(votes_item(votes));
         Ok(ending)
     }
 
-    pub fn add(&mut self, item: Item) {
+    fn add(&mut self, item: Item) {
         self.entries.push(Entry::Item(item.into()));
     }
 

@@ -54,20 +54,20 @@ impl Archive {
         Self { objects, prefix: Self::prefix_of(identity) + "/", secret, doubts: Mutex::default() }
     }
 
-    /// For an auditor: the one archive of `network` in `objects`, which may be its own folder too.
-    pub fn find(objects: Arc<dyn Objects>, network: NetworkId) -> Result<Self, Error> {
-        let (prefix, secret, doubts) = Default::default();
-        let root = Self { objects, prefix, secret, doubts };
-        let mut names: Vec<_> = root.list("")?.into_iter().map(|it| it.name).collect();
-        if [CHUNKS, ENDINGS].iter().any(|folder| names.contains(&format!("{folder}/"))) {
-            return Ok(root);
-        }
-        names.retain(|name| name.starts_with(&format!("{network}-")));
-        match &names[..] {
-            [prefix] => Ok(Self { prefix: prefix.clone(), ..root }),
-            [] => Err(Error::Unavailable(format!("there is no archive of network {network}"))),
-            _ => Err(Error::Unavailable(format!("name one of its archives: {}", names.join(", ")))),
-        }
+    /// For an auditor: the archives of `network` in `objects`, each with the name of its folder.
+    pub fn find(
+        objects: &Arc<dyn Objects>,
+        network: NetworkId,
+    ) -> Result<Vec<(String, Self)>, Error> {
+        let under = |prefix| Self {
+            objects: objects.clone(),
+            prefix,
+            secret: [0; 32],
+            doubts: Mutex::default(),
+        };
+        let names = under(String::new()).list("")?.into_iter().map(|it| it.name);
+        let ours = names.filter(|name| name.starts_with(&format!("{network}-")));
+        Ok(ours.filter_map(|name| Some((name.strip_suffix('/')?.into(), under(name)))).collect())
     }
 
     /// Makes every call that is waiting, and every later one, fail at once.

@@ -15,8 +15,8 @@ use borsh::BorshDeserialize;
 use lru::LruCache;
 use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::{
-    Cut, CutNumber, CutRanges, Digest, Height, MerklePath, Peaks, Position, RangeNode, Seal,
-    Timestamp, codec,
+    CertifiedSeal, Cut, CutNumber, CutRanges, Digest, Height, MerklePath, Peaks, Position,
+    RangeNode, Seal, SealedCut, Timestamp, codec,
 };
 use tidewater_storage::Error;
 use tidewater_storage::disk::Caching;
@@ -176,6 +176,22 @@ impl Table {
         let peaks = |tree| Peaks::read(number.0 + 1, |node| self.node(&tail, tree, node));
         let ranges = CutRanges { history: peaks(Tree::History)?, results: peaks(Tree::Results)? };
         Ok(Some(ranges.seal(&cut)))
+    }
+
+    /// The proof that `seal` covers `cut`, if it does and the table reaches it.
+    pub fn sealed(
+        &self,
+        cut: Cut,
+        seal: Option<CertifiedSeal>,
+    ) -> Result<Option<SealedCut>, Error> {
+        let covers =
+            |it: &CertifiedSeal| (cut.number.0..self.count()).contains(&it.statement.seal.cut.0);
+        let Some(seal) = seal.filter(covers) else { return Ok(None) };
+        Ok(Some(SealedCut {
+            cut,
+            path: self.history_path(cut.number, seal.statement.seal.cut)?,
+            seal,
+        }))
     }
 
     /// The path from the leaf of cut `number` to the history root in the seal of cut `sealed`.

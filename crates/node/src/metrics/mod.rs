@@ -117,8 +117,8 @@ impl Metrics {
             "peer_committed_bytes", self.committed_bytes, "Committed payload, by its author";
             "peer_committed_blocks", self.proposed_blocks, "Committed blocks, by their proposer";
             "repairs", self.repairs, "Times that something on the disk was damaged or missing";
-            "archived_segments", self.archived_segments, "Segments moved to the archive";
-            "archive_failures", self.archive_failures, "Failed tries at moving a segment there";
+            "archived_segments", self.archived_segments, "Chunks copied to the archive";
+            "archive_failures", self.archive_failures, "Failed tries at storing or checking an object there";
         }
         // A series that began at its first refusals would hide them from `rate`, and so from alerts.
         self.refused.get_or_create(&[("reason", "busy")]).inc_by(0);

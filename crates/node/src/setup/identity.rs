@@ -31,6 +31,12 @@ pub(crate) struct Seat {
 }
 
 impl Identity {
+    /// What tells its data folder and its archive from any other.
+    pub(crate) fn of_folder(&self) -> tidewater_storage::Identity {
+        let (network, owner) = (self.founders.network(), self.keyring.first().owner());
+        tidewater_storage::Identity { network, owner }
+    }
+
     /// Reads all the files that `config` names, and changes none.
     pub(crate) fn read(config: &NodeConfig) -> Result<(Self, OpeningBalances), FileError> {
         let genesis = parse_file(&config.genesis, Genesis::from_json)?;

@@ -103,6 +103,17 @@ impl<'a> Core<'a> {
     }
 
     pub(crate) fn run(mut self) -> Result<(), Stop> {
+        let ending = self.serve();
+        if matches!(ending, Err(Stop::Asked)) {
+            // A client may hold a receipt for the very last block, so it must reach the archive.
+            for commit in self.machine.unsynced_commits() {
+                self.parts.store.put_commit(&commit)?;
+            }
+        }
+        ending
+    }
+
+    fn serve(&mut self) -> Result<(), Stop> {
         self.step(Input::Tick, None);
         let mut arrivals = Vec::new();
         loop {

@@ -84,6 +84,7 @@ impl ThreadGroup {
 impl Drop for ThreadGroup {
     fn drop(&mut self) {
         self.parts.mailboxes.close();
+        self.parts.archiving.interrupt();
         self.threads.drain(..).for_each(|thread| _ = thread.join());
     }
 }

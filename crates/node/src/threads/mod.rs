@@ -12,6 +12,7 @@
 //!                 └───────────────────────────────────────────────┘
 //! ```
 
+mod archive;
 mod core;
 mod disk;
 mod gathering;
@@ -24,6 +25,7 @@ mod serve;
 mod too_old;
 mod workers;
 
+pub(crate) use self::archive::archive;
 pub(crate) use self::core::{Core, Machines};
 pub(crate) use self::disk::{
     cut, execute, keep, persist_votes, prepare, repair, scrub, tally, write_log,

@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
+use borsh::BorshSerialize;
+use tidewater_history::{Caching, Chunk, FileId};
 use tidewater_protocol::{Batch, BatchDigest, Block, CertifiedResults, Height, codec};
 use tidewater_storage::Error;
 
-use super::{ReadError, Reader};
+use super::Reader;
 
 impl Reader {
     /// A batch, from the write log or from its chunk.
@@ -14,24 +16,40 @@ impl Reader {
         shared.find_batch(digest, |cut| shared.in_chunk(Ok(Some(cut)), |it| it.batch(digest)))
     }
 
-    /// Blocks from `first` on, out of one chunk: about `budget_bytes` of them, and at least one.
+    /// Blocks from `first` on, out of one chunk: about `budget_bytes` of them, and at least one. An
+    /// audit must find what the disk has lost, so they are read past the cache.
     pub fn chunked_blocks(
         &self,
         first: Height,
         budget_bytes: usize,
-    ) -> Result<Vec<Arc<Block>>, ReadError> {
-        self.shared.in_chunk(self.shared.history.table().by_height(first), |chunk| {
-            let (mut blocks, mut size_bytes) = (Vec::new(), 0);
-            for height in (first.0..=chunk.heights().end().0).map(Height) {
-                let block = chunk.block(height)?;
-                size_bytes += codec::encoded_size(&block);
-                if size_bytes > budget_bytes && !blocks.is_empty() {
-                    break;
-                }
-                blocks.push(block);
-            }
-            Ok(blocks)
+    ) -> Result<Vec<Arc<Block>>, Error> {
+        let Some(cut) = self.shared.history.table().by_height(first)? else {
+            return Ok(Vec::new());
+        };
+        self.shared.history.read(FileId::chunk(&cut), Caching::Bypassed, |chunk| {
+            let heights = (first.0..=cut.last_height.0).map(Height);
+            page_of(heights.map(|height| chunk.block(height).map(Some)), budget_bytes)
         })
+    }
+
+    /// The first few of these batches, from their chunk as above, or else from the write log.
+    pub fn batch_page(
+        &self,
+        digests: &[BatchDigest],
+        budget_bytes: usize,
+    ) -> Result<Vec<Batch>, Error> {
+        let (shared, mut outcome) = (&self.shared, Ok(Vec::new()));
+        for cut in digests.iter().take(1).flat_map(|first| shared.cuts_that_may_hold(*first)) {
+            let read =
+                |chunk: &Chunk| page_of(digests.iter().map(|it| chunk.batch(*it)), budget_bytes);
+            match shared.history.read(FileId::chunk(&cut), Caching::Bypassed, read) {
+                Ok(page) if page.is_empty() => {}
+                Ok(page) => return Ok(page),
+                Err(error) => outcome = Err(error),
+            }
+        }
+        let logged = page_of(digests.iter().map(|it| shared.store.batch(*it)), budget_bytes)?;
+        if logged.is_empty() { outcome } else { Ok(logged) }
     }
 
     /// The signed results of those of `blocks` that have any intact, by whichever committee.
@@ -39,4 +57,23 @@ impl Reader {
         let stored = blocks.iter().map(|block| self.shared.stored_signatures(block.height()));
         stored.filter_map(Result::transpose).collect()
     }
+}
+
+/// Up to the first that cannot be had. That is an error only for the very first.
+fn page_of<T: BorshSerialize>(
+    reads: impl Iterator<Item = Result<Option<T>, Error>>,
+    budget_bytes: usize,
+) -> Result<Vec<T>, Error> {
+    let (mut page, mut size_bytes) = (Vec::new(), 0);
+    for read in reads {
+        let Some(item) = (if page.is_empty() { read? } else { read.unwrap_or(None) }) else {
+            break;
+        };
+        size_bytes += codec::encoded_size(&item);
+        page.push(item);
+        if size_bytes >= budget_bytes {
+            break;
+        }
+    }
+    Ok(page)
 }

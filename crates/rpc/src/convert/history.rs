@@ -8,7 +8,8 @@ use crate::{BlockPage, proto};
 impl From<BlockPage> for proto::GetBlocksResponse {
     fn from(page: BlockPage) -> Self {
         let results = page.results.iter().map(Into::into).collect();
-        Self { commit: codec::encode(&(page.blocks, page.proof)).into(), results }
+        let sealed_cut = page.sealed.map(|it| codec::encode(&it)).unwrap_or_default().into();
+        Self { commit: codec::encode(&(page.blocks, page.proof)).into(), results, sealed_cut }
     }
 }
 
@@ -17,9 +18,11 @@ impl TryFrom<proto::GetBlocksResponse> for BlockPage {
 
     fn try_from(message: proto::GetBlocksResponse) -> Result<Self, Malformed> {
         let (blocks, proof) = codec::decode(&message.commit).map_err(|_| Malformed("commit"))?;
+        let sealed = (!message.sealed_cut.is_empty()).then(|| codec::decode(&message.sealed_cut));
         Ok(Self {
             blocks,
             proof,
+            sealed: sealed.transpose().map_err(|_| Malformed("sealed cut"))?,
             results: message
                 .results
                 .into_iter()

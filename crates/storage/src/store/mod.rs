@@ -23,8 +23,8 @@ use crate::log::Log;
 use crate::record::{Key, Record};
 use crate::volume::Volume;
 use crate::{
-    Disk, Error, Identity, Options, Recovery, SnapshotReader, SnapshotWriter, VotingHistory,
-    VotingLog, snapshot,
+    Disk, Error, Identity, Options, Recovery, SnapshotReader, SnapshotWriter, VotingEntry,
+    VotingHistory, VotingLog, snapshot,
 };
 
 /// A disk is short of space when less than this many times its reserve is free.
@@ -103,6 +103,11 @@ impl Store {
     /// Opens the voting log, which must be done only once, and returns what it holds.
     pub fn open_voting_log(&self) -> Result<(VotingLog, VotingHistory), Error> {
         VotingLog::open(self.log.volume().clone(), self.log.options().voting_file_bytes)
+    }
+
+    /// What the voting log holds now, oldest first.
+    pub fn votes(&self) -> Result<Vec<VotingEntry>, Error> {
+        Ok(VotingHistory::peek(self.log.volume())?.entries)
     }
 
     /// Makes all that is staged durable. After [`Error::Full`] it is still staged.

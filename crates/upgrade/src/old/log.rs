@@ -153,7 +153,7 @@ impl Source for OldLog {
     }
 
     fn stretch(&mut self, first: Height) -> Result<Option<Stretch>, SourceError> {
-        let mut stretch = Stretch { blocks: Vec::new(), proof: None, results: Vec::new() };
+        let mut stretch = Stretch::default();
         while stretch.blocks.len() < AUDITED_AT_ONCE
             && let next = first + stretch.blocks.len() as u64
             && self.epochs.epoch_at(next) == self.epochs.epoch_at(first)

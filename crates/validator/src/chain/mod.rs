@@ -144,6 +144,14 @@ impl Chain {
         self.unwritten.is_empty()
     }
 
+    pub fn unsynced_commits(&self) -> Vec<Verified<Commit>> {
+        let commits = self.unwritten.iter().filter_map(|it| match &it.write {
+            Write::Commit(commit) => Some(commit.clone()),
+            _ => None,
+        });
+        commits.collect()
+    }
+
     pub fn is_refused(&self) -> bool {
         self.is_refused
     }

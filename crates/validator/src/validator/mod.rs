@@ -13,7 +13,7 @@ use std::sync::Arc;
 use tidewater_dissemination::{self as dissemination, Admission, Dissemination};
 use tidewater_ordering::{self as ordering, Ordering};
 use tidewater_protocol::{
-    Committee, Digest, Height, Now, Recipients, Transfer, Uptime, ValidatorIndex, Verified,
+    Commit, Committee, Digest, Height, Now, Recipients, Transfer, Uptime, ValidatorIndex, Verified,
 };
 
 use crate::chain::{Chain, EarlyCommits};
@@ -100,6 +100,10 @@ impl Machine for Validator {
             .min(self.vitals.next_wake())
             .min(self.read_index.next_wake())
             .min(self.handover.next_wake())
+    }
+
+    fn unsynced_commits(&self) -> Vec<Verified<Commit>> {
+        self.chain.unsynced_commits()
     }
 
     fn status(&self) -> Status {

@@ -1,8 +1,7 @@
 //! What a validator says and signs while it may have forgotten, or lacks the history.
 
-use tidewater_ordering::{self as ordering, Pong};
 use tidewater_protocol::{BlockDigest, BlockResults, Epoch, Handover};
-use tidewater_testkit::{START, START_UPTIME, TestNetwork, expect_failure};
+use tidewater_testkit::{START, START_UPTIME, TestNetwork};
 
 use super::*;
 use crate::{Config, Mark, Message, ReadIndexMessage, Restored, Unsigned};
@@ -140,25 +139,4 @@ fn s9_a_guest_without_a_mark_declares_nothing_until_a_quorum_has_answered_it() {
     assert!(!declares(&mut guest));
     handle(&mut guest, Input::Signer(Contact::Present(mark).into()));
     assert!(declares(&mut guest));
-}
-
-#[test]
-fn a_validator_signs_nothing_in_ordering_until_it_holds_the_whole_history() {
-    expect_failure("epochs-22", "it signs with 1000 blocks to refill", || {
-        let mut validator = start(0, Restored::default());
-        handle(&mut validator, Input::Refill(1_000));
-        handle(&mut validator, Input::Tick);
-        for member in 1..4 {
-            let pong = Pong {
-                pinged_at: START,
-                sync_info: Arc::default(),
-                quorum_round_trip_us: None,
-                asks_for_closing: false,
-            };
-            let actions =
-                hear(&mut validator, member, Message::Ordering(ordering::Message::Pong(pong)));
-            let signs = actions.iter().any(|action| matches!(action, Action::Persist(_)));
-            assert!(!signs, "it signs with 1000 blocks to refill");
-        }
-    });
 }

@@ -34,6 +34,7 @@ pub fn examples() -> Vec<Vec<u8>> {
     let blocks = BlockPage {
         proof: Some(NETWORK.commit(std::slice::from_ref(&block)).into_inner().proof),
         blocks: vec![block],
+        sealed: None,
         results: Vec::from_iter(receipt.results.signed()),
     };
     vec![

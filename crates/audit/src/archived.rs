@@ -1,0 +1,124 @@
+//! The history in an archive alone.
+
+use std::collections::BTreeMap;
+
+use tidewater_history::{Archive, Caching, Error, GROUP_CUTS, Item};
+use tidewater_protocol::{
+    Batch, BatchDigest, CertifiedHandover, CertifiedSeal, Cut, Epoch, Height, MerkleTree, SealedCut,
+};
+
+use crate::chunks::OpenChunk;
+use crate::{Source, SourceError, Stretch};
+
+/// An archive's chunks up to its newest seal, and then its furthest ending.
+pub struct ArchivedHistory {
+    archive: Archive,
+    handovers: Vec<CertifiedHandover>,
+    cuts: Vec<Cut>,
+    /// With the tree over the cuts that it covers.
+    seal: Option<(CertifiedSeal, MerkleTree)>,
+    ending: Vec<Stretch>,
+    batches: BTreeMap<BatchDigest, Batch>,
+    chunk: OpenChunk,
+}
+
+impl ArchivedHistory {
+    /// Reads all but the chunks.
+    pub fn open(archive: Archive) -> Result<Self, Error> {
+        let handovers = (1..).map_while(|epoch| archive.handover(Epoch(epoch)).transpose());
+        let handovers = handovers.collect::<Result<_, _>>()?;
+        // Listed first, so that a running validator's next seal makes it old and not early.
+        let ending_name = archive.endings()?.into_iter().next();
+        let seal_name = archive.seals()?.next().transpose()?;
+        let (cuts, seal, ending, batches, chunk) = Default::default();
+        let mut history = Self { archive, handovers, cuts, seal, ending, batches, chunk };
+        seal_name.iter().try_for_each(|(_, name)| history.read(name))?;
+        let ending_name = ending_name.filter(|(height, _)| *height >= history.chunked_height());
+        ending_name.iter().try_for_each(|(_, name)| history.read(name))?;
+        Ok(history)
+    }
+
+    fn read(&mut self, name: &str) -> Result<(), Error> {
+        let mut seal = None;
+        self.ending.clear();
+        for item in self.archive.items(name) {
+            match item? {
+                Item::Seal(read) => seal = Some(read),
+                Item::Cuts(newest) => self.add_cuts(newest)?,
+                Item::Blocks(blocks, proof) => {
+                    self.ending.push(Stretch { blocks, proof, ..Stretch::default() });
+                }
+                Item::Batch(batch) => _ = self.batches.insert(batch.digest(), batch),
+                Item::Results(results) => {
+                    self.ending.last_mut().ok_or(Error::damaged(name, 0))?.results.push(results);
+                }
+                Item::Handover(_) | Item::Votes(_) | Item::Record(_) => {}
+            }
+        }
+        if let Some(seal) = seal {
+            let covered = self.cuts.get(..=seal.statement.seal.cut.0 as usize);
+            let leaves = covered.ok_or(Error::damaged(name, 0))?.iter().map(Cut::leaf).collect();
+            self.seal = Some((seal, MerkleTree::new(leaves)));
+        }
+        Ok(())
+    }
+
+    /// Adds the cuts up to the last of `newest`, but only each in its own place.
+    fn add_cuts(&mut self, newest: Vec<Cut>) -> Result<(), Error> {
+        let groups = self.cuts.len() as u64 / GROUP_CUTS
+            ..newest.first().map_or(0, |it| it.number.0) / GROUP_CUTS;
+        for cuts in groups.map(|group| self.archive.cuts(group)).chain([Ok(newest)]) {
+            for cut in cuts? {
+                if cut.number.0 == self.cuts.len() as u64 {
+                    self.cuts.push(cut);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn chunked_height(&self) -> Height {
+        self.cuts.last().map_or(Height(0), |cut| cut.last_height)
+    }
+}
+
+impl Source for ArchivedHistory {
+    /// A validator that was behind at its stop had blocks whose batches it had yet to fetch.
+    fn height(&mut self) -> Result<Height, SourceError> {
+        let chunked = self.chunked_height();
+        let blocks =
+            self.ending.iter().flat_map(|it| &it.blocks).filter(|it| it.height() > chunked);
+        let complete = blocks.take_while(|block| {
+            block.certificates().iter().all(|it| self.batches.contains_key(&it.statement.digest()))
+        });
+        Ok(complete.last().map_or(chunked, |block| block.height()))
+    }
+
+    fn stretch(&mut self, first: Height) -> Result<Option<Stretch>, SourceError> {
+        let cut = self.cuts.get(self.cuts.partition_point(|cut| cut.last_height < first));
+        let Some(&cut) = cut else {
+            let holds = |it: &&Stretch| it.blocks.last().is_some_and(|last| last.height() >= first);
+            return Ok(self.ending.iter().find(holds).cloned().map(|mut stretch| {
+                stretch.blocks.retain(|block| block.height() >= first);
+                stretch
+            }));
+        };
+        let covering = self.seal.as_ref().filter(|(seal, _)| cut.number <= seal.statement.seal.cut);
+        let sealed = covering.map(|(seal, tree)| SealedCut {
+            cut,
+            path: tree.path(cut.number.0 as usize),
+            seal: seal.clone(),
+        });
+        let copies = |id| Ok(vec![self.archive.pages(id, Caching::Bypassed)]);
+        Ok(Some(self.chunk.stretch((&cut, sealed), first, copies)?))
+    }
+
+    fn handovers(&mut self, after: Epoch) -> Result<Vec<CertifiedHandover>, SourceError> {
+        Ok(self.handovers.get(after.0 as usize..).unwrap_or_default().to_vec())
+    }
+
+    fn batches(&mut self, digests: &[BatchDigest]) -> Result<Vec<Batch>, SourceError> {
+        let Some(first) = digests.first() else { return Ok(Vec::new()) };
+        Ok(Vec::from_iter(self.chunk.batch(*first)?.or_else(|| self.batches.get(first).cloned())))
+    }
+}

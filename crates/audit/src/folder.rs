@@ -1,0 +1,95 @@
+//! The history in a data folder.
+
+use tidewater_history::{Archive, Caching, FileId, GROUP_CUTS, Pages, Shelf, Table};
+use tidewater_protocol::{Batch, BatchDigest, CertifiedHandover, Epoch, Height};
+use tidewater_storage::{Error, Store};
+
+use crate::chunks::OpenChunk;
+use crate::{Source, SourceError, Stretch};
+
+/// How much of the write log is read at a time.
+const STRETCH_BYTES: usize = 1 << 20;
+
+/// A stopped validator's chunks and write log.
+pub struct DataFolder {
+    store: Store,
+    shelf: Shelf,
+    table: Table,
+    archive: Option<Archive>,
+    chunk: OpenChunk,
+}
+
+impl DataFolder {
+    /// With an archive, the copies of chunks that are there are read too.
+    pub fn new(store: Store, archive: Option<Archive>) -> Self {
+        let shelf = Shelf::new(store.disk(), 0);
+        Self {
+            store,
+            table: Table::open(shelf.clone()),
+            shelf,
+            archive,
+            chunk: OpenChunk::default(),
+        }
+    }
+}
+
+fn copies(shelf: &Shelf, archive: Option<&Archive>, id: FileId) -> Result<Vec<Pages>, Error> {
+    let local = shelf.pages(id, Caching::Bypassed);
+    let Some(archive) = archive else { return Ok(vec![local]) };
+    let archived = archive.pages(id, Caching::Bypassed);
+    if !shelf.has(id) {
+        return Ok(vec![archived]);
+    }
+    let is_listed =
+        archive.list_chunks(id.number.0 / GROUP_CUTS)?.iter().any(|it| it.hash == id.hash);
+    Ok(if is_listed { vec![local, archived] } else { vec![local] })
+}
+
+impl Source for DataFolder {
+    /// Batches are fetched after their commit, so only an executed block is sure to have them. A cut,
+    /// a snapshot or signed results show that a block was executed.
+    fn height(&mut self) -> Result<Height, SourceError> {
+        let store = &self.store;
+        let cut = self.table.newest().map(|cut| cut.last_height);
+        let mut reached = cut.max(store.snapshots()?.pop()).unwrap_or_default();
+        let committed = store.last_commit()?.map_or(Height(0), |commit| commit.tip().height);
+        for height in (reached.0 + 1..=committed.max(store.root_height()).0).map(Height) {
+            let Some(block) = store.block(height)? else { continue };
+            let mut digests = block.certificates().iter().map(|it| it.statement.digest());
+            let is_complete = digests.all(|digest| store.has_batch(digest).unwrap_or(true));
+            if (is_complete && height == reached.next())
+                || matches!(store.results(height), Ok(Some(_)))
+            {
+                reached = height;
+            }
+        }
+        Ok(reached)
+    }
+
+    fn stretch(&mut self, first: Height) -> Result<Option<Stretch>, SourceError> {
+        let Self { store, shelf, table, archive, chunk } = self;
+        if let Some(cut) = table.by_height(first)? {
+            let sealed = table.sealed(cut, store.newest_seal())?;
+            if sealed.is_some() || store.block(first)?.is_none() {
+                let copies = |id| copies(shelf, archive.as_ref(), id);
+                return Ok(Some(chunk.stretch((&cut, sealed), first, copies)?));
+            }
+        }
+        let (blocks, proof) = store.final_blocks_from(first, STRETCH_BYTES)?;
+        let results = store.results_of(&blocks)?;
+        Ok((!blocks.is_empty()).then_some(Stretch { blocks, proof, sealed: None, results }))
+    }
+
+    fn handovers(&mut self, after: Epoch) -> Result<Vec<CertifiedHandover>, SourceError> {
+        let all = if after < self.store.epoch() { self.store.handovers() } else { Vec::new() };
+        Ok(all.into_iter().filter(|it| it.statement.epoch > after).collect())
+    }
+
+    fn batches(&mut self, digests: &[BatchDigest]) -> Result<Vec<Batch>, SourceError> {
+        let Some(&first) = digests.first() else { return Ok(Vec::new()) };
+        Ok(match self.chunk.batch(first)? {
+            Some(batch) => vec![batch],
+            None => Vec::from_iter(self.store.batch(first)?),
+        })
+    }
+}

@@ -1,0 +1,31 @@
+//! The threads that fill the archive. One connection to an object store is too slow.
+
+use std::time::{Duration, Instant};
+
+use tidewater_history::Work;
+
+use super::Stop;
+use crate::parts::Parts;
+
+const IDLE_REST: Duration = Duration::from_millis(500);
+
+/// All of them count their time from `began`.
+pub(crate) fn archive(parts: &Parts, began: Instant) -> Result<(), Stop> {
+    let Parts { mailboxes, metrics, archiving, .. } = parts;
+    loop {
+        match archiving.archiver.step(began.elapsed()) {
+            Ok(Work::None) => mailboxes.rest(IDLE_REST)?,
+            Ok(work) => {
+                metrics.archived_segments.inc_by((work == Work::Copied).into());
+                mailboxes.rest(Duration::ZERO)?;
+            }
+            Err(error) if error.is_fatal() => return Err(error.into()),
+            Err(error) => {
+                // Stopping cuts a request short, and that is no failure of the archive.
+                mailboxes.rest(Duration::ZERO)?;
+                metrics.archive_failures.inc();
+                tracing::warn!(%error, "cannot archive; the chunks that are local stay there");
+            }
+        }
+    }
+}

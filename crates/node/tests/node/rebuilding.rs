@@ -1,0 +1,158 @@
+//! Every data folder is lost, and the archives are all that is left (A3).
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use tidewater_client::Lookup;
+use tidewater_node::{Hooks, accept_loss};
+use tidewater_protocol::{AddedParameter, LogEntry, Parameters, Position, TransferOrder};
+
+use crate::harness::{Testnet, now, payer, wait_until};
+
+/// Every few payments make a cut, and every few cuts an archived checkpoint.
+fn network(size: usize) -> Testnet {
+    let parameters = Parameters::for_committee_of(size).with(AddedParameter::CutBytes, 1 << 20);
+    let mut testnet = Testnet::write_with(size, parameters);
+    testnet.start_the_rest();
+    testnet
+}
+
+fn pay(testnet: &Testnet, index: usize, count: usize) -> Vec<LogEntry> {
+    let order = |_| TransferOrder { memo: vec![7; 4_000], ..testnet.order() };
+    let transfers: Vec<_> = (0..count).map(|it| payer().sign(&order(it)).unwrap()).collect();
+    let mut entries = Err(tidewater_client::Reason::Behind);
+    wait_until("they are paid", || {
+        entries =
+            testnet.submit(index, &transfers).into_iter().map(|it| Ok(*it?.entry())).collect();
+        entries.is_ok()
+    });
+    entries.unwrap()
+}
+
+fn in_archive(testnet: &Testnet, index: usize, folder: &str) -> PathBuf {
+    let inside = fs::read_dir(&testnet.configs[index].archive.location).unwrap();
+    inside.map(|it| it.unwrap().path()).find(|it| it.is_dir()).unwrap().join(folder)
+}
+
+fn pay_until_all_have(testnet: &Testnet, folder: &str) -> Vec<LogEntry> {
+    let mut paid = Vec::new();
+    wait_until(folder, || {
+        paid.extend(pay(testnet, 0, 60));
+        (0..testnet.configs.len()).all(|index| in_archive(testnet, index, folder).exists())
+    });
+    paid
+}
+
+fn stop_and_wipe_all(testnet: &mut Testnet) {
+    std::thread::scope(|scope| {
+        for node in testnet.nodes.iter_mut().filter_map(Option::take) {
+            scope.spawn(|| node.run_until(async {}).unwrap());
+        }
+    });
+    testnet.configs.iter().for_each(|config| fs::remove_dir_all(&config.data).unwrap());
+}
+
+fn accept(testnet: &Testnet, index: usize) -> Result<(), String> {
+    let hash = testnet.genesis.committee().unwrap().genesis_hash();
+    accept_loss(&testnet.configs[index], hash).map(drop).map_err(|error| error.to_string())
+}
+
+/// The next position shows that the network goes on from the true end.
+fn assert_all_have(testnet: &Testnet, paid: &[LogEntry]) {
+    for index in 0..testnet.configs.len() {
+        testnet.ask(index, async |validator| {
+            for entry in paid.iter().rev().step_by(20) {
+                let mut found = validator.transfer(entry.id).await;
+                for _ in 0..600 {
+                    if matches!(found, Ok(Lookup::Settled(..) | Lookup::Expired(..))) {
+                        break;
+                    }
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                    found = validator.transfer(entry.id).await;
+                }
+                assert!(
+                    matches!(&found, Ok(Lookup::Settled(_, it)) if it.entry() == entry),
+                    "{found:?}"
+                );
+            }
+        });
+    }
+    assert_eq!(pay(testnet, 0, 1)[0].position, Position(paid.len() as u64));
+}
+
+#[test]
+fn a3_all_are_wiped_at_once_just_after_a_receipt_and_go_on_unaided() {
+    for size in [1, 4] {
+        let mut testnet = network(size);
+        let mut paid = pay(&testnet, 0, 1);
+        for folder in ["endings", "checkpoints"] {
+            stop_and_wipe_all(&mut testnet);
+            testnet.start_the_rest();
+            paid.extend(pay_until_all_have(&testnet, folder));
+        }
+        stop_and_wipe_all(&mut testnet);
+        testnet.start_the_rest();
+        assert_all_have(&testnet, &paid);
+    }
+}
+
+#[test]
+fn a3_all_are_wiped_in_turn_and_nobody_waits_until_the_last_is_whole() {
+    let mut testnet = network(4);
+    let mut paid = pay_until_all_have(&testnet, "seals");
+    for index in 0..4 {
+        paid.extend(pay(&testnet, index, 60));
+        testnet.stop(index);
+        fs::remove_dir_all(&testnet.configs[index].data).unwrap();
+        testnet.start(index, Hooks::default());
+    }
+    testnet.start_the_rest();
+    assert_all_have(&testnet, &paid);
+}
+
+#[test]
+fn a3_with_the_ends_cut_off_nobody_votes_or_says_expired_unasked() {
+    let mut testnet = network(4);
+    let sealed = pay_until_all_have(&testnet, "seals")[0];
+    let deadline = now() + Duration::from_secs(4);
+    let last = payer().sign(&TransferOrder { deadline, ..testnet.order() }).unwrap();
+    testnet.pay(0, &last).unwrap();
+    stop_and_wipe_all(&mut testnet);
+    for index in 0..4 {
+        fs::remove_dir_all(in_archive(&testnet, index, "endings")).unwrap();
+        testnet.start(index, Hooks::default());
+    }
+    while now() < deadline + Duration::from_secs(3) {
+        for index in 0..4 {
+            assert_eq!(testnet.admin(index, "/ready").0, 503);
+            let found = testnet.ask(index, async |it| it.transfer(last.id()).await);
+            assert!(!matches!(found, Ok(Lookup::Expired(..))));
+        }
+        std::thread::sleep(Duration::from_millis(200));
+    }
+    for index in 0..4 {
+        assert!(testnet.admin(index, "/ready").1.starts_with("forgot"));
+        testnet.stop(index);
+        accept(&testnet, index).unwrap();
+    }
+    testnet.start_the_rest();
+    assert!(pay(&testnet, 0, 1)[0].position > sealed.position);
+}
+
+#[test]
+fn a3_a_loss_cannot_be_accepted_while_the_archive_holds_more_than_can_be_read() {
+    let mut testnet = network(1);
+    let paid = pay_until_all_have(&testnet, "seals");
+    stop_and_wipe_all(&mut testnet);
+    _ = fs::remove_dir_all(in_archive(&testnet, 0, "checkpoints"));
+    let chunks = in_archive(&testnet, 0, "chunks");
+    let rename = |from: &Path, to: &Path| fs::rename(from, to).unwrap();
+    rename(&chunks, &chunks.with_extension("away"));
+    assert!(accept(&testnet, 0).unwrap_err().contains("cannot be read"));
+
+    rename(&chunks.with_extension("away"), &chunks);
+    accept(&testnet, 0).unwrap();
+    testnet.start_the_rest();
+    assert_all_have(&testnet, &paid);
+}

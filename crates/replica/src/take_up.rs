@@ -1,0 +1,244 @@
+//! Filling a data folder from the validator's own archive, without any peer (A3).
+//!
+//! Nothing is executed here. Afterwards the folder is like the one that was lost, without its local
+//! chunks and its newest checkpoints, so a start replays from the archive. Each step can be repeated,
+//! and the votes come last, so that a start which is cut short goes on at the next.
+//!
+//! An archive cannot show that nothing followed it. Only the mark can tell that (S7).
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tidewater_history::{Archive, GROUP_CUTS, Item, Items, Table};
+use tidewater_protocol::{
+    Batch, Block, BlockDigest, CertifiedSeal, Commit, CommitCertificate, Committee, Cut, CutRanges,
+    Digest, Epochs, Height, codec,
+};
+use tidewater_storage::{Error, Store, VotingEntry};
+
+use crate::snapshot::Trailer;
+
+/// How many seals or checkpoints are tried, if the newest are spoiled.
+const MOST_TRIES: usize = 16;
+/// Batches are synced in groups of this size.
+const GROUP_BYTES: usize = 8 << 20;
+
+/// Adds to a folder that has no vote what its archive holds beyond it, verified from `founders`.
+/// What is spoiled is passed over. An archive that cannot be read is [`Error::Unavailable`].
+pub fn take_up(
+    store: &Store,
+    table: &Table,
+    archive: &Archive,
+    founders: Arc<Committee>,
+) -> Result<(), Error> {
+    if !store.votes()?.is_empty() {
+        return Ok(());
+    }
+    let endings = archive.endings()?;
+    let mut epochs = Epochs::assume(founders, store.handovers());
+    while let Some(Some(handover)) = unless_spoiled(archive.handover(store.epoch().next()))?
+        && epochs.extend(handover.clone()).is_ok()
+    {
+        store.put_handover(&handover)?;
+    }
+    let mut folder = Folder { store, table, archive, epochs, votes: Vec::new() };
+    for seal in archive.seals()?.take(MOST_TRIES) {
+        let (cut, name) = seal?;
+        let is_known = store.newest_seal().is_some_and(|it| it.statement.seal.cut >= cut);
+        if is_known || unless_spoiled(folder.take_seal(&name))?.is_some() {
+            break;
+        }
+    }
+    let reached = folder.last_cut().0.max(store.snapshots()?.pop().unwrap_or_default());
+    for (_, name) in endings.iter().take_while(|(height, _)| *height >= reached) {
+        if unless_spoiled(folder.take_log(archive.items(name)))?.is_some() {
+            tracing::info!(ending = name, "took up the archive");
+            break;
+        }
+    }
+    store.sync()?;
+    if folder.votes.is_empty() { Ok(()) } else { store.open_voting_log()?.0.append(folder.votes) }
+}
+
+fn unless_spoiled<T>(outcome: Result<T, Error>) -> Result<Option<T>, Error> {
+    match outcome {
+        Err(error @ Error::Damaged { .. }) => {
+            tracing::error!(%error, "passing over an object in the archive");
+            Ok(None)
+        }
+        outcome => outcome.map(Some),
+    }
+}
+
+struct Folder<'a> {
+    store: &'a Store,
+    table: &'a Table,
+    archive: &'a Archive,
+    epochs: Epochs,
+    /// From the last object that had any.
+    votes: Vec<VotingEntry>,
+}
+
+impl Folder<'_> {
+    fn last_cut(&self) -> (Height, BlockDigest) {
+        let root = self.epochs.first().root();
+        self.table.newest().map_or((root.height, root.digest), |it| (it.last_height, it.last_block))
+    }
+
+    /// The table may not fit in memory. So it is read twice: to verify it, and to store it.
+    fn take_seal(&mut self, name: &str) -> Result<(), Error> {
+        let (mut items, spoiled) = (self.archive.items(name), || Error::damaged(name, 0));
+        let (Some(Item::Seal(seal)), Some(Item::Cuts(newest))) =
+            (items.next().transpose()?, items.next().transpose()?)
+        else {
+            return Err(spoiled());
+        };
+        let hashes = self.verify_table(&seal, &newest)?.ok_or_else(spoiled)?;
+        for (group, hash) in (0..).zip(hashes) {
+            let cuts = Some(self.archive.cuts(group)?).filter(|cuts| hash_of(cuts) == hash);
+            self.table.append(cuts.ok_or_else(spoiled)?)?;
+        }
+        self.table.append(newest)?;
+        for checkpoint in self.archive.checkpoints()?.take(MOST_TRIES) {
+            let (number, name) = checkpoint?;
+            if let Some(cut) = self.table.get(number)?
+                && unless_spoiled(self.take_checkpoint(&cut, &name))?.is_some()
+            {
+                break;
+            }
+        }
+        unless_spoiled(self.take_log(items))?;
+        self.store.sync()?;
+        self.store.put_seal(&seal)
+    }
+
+    /// The hash of each full group of cuts, if they and `newest` are what a quorum has sealed.
+    fn verify_table(
+        &self,
+        seal: &CertifiedSeal,
+        newest: &[Cut],
+    ) -> Result<Option<Vec<Digest>>, Error> {
+        let signers = self.epochs.committee(seal.statement.epoch);
+        if signers.is_none_or(|signers| seal.check(&signers).is_err()) {
+            return Ok(None);
+        }
+        let (mut ranges, mut hashes) = (CutRanges::default(), Vec::new());
+        for group in 0..seal.statement.seal.cut.0 / GROUP_CUTS {
+            let cuts = self.archive.cuts(group)?;
+            cuts.iter().for_each(|cut| _ = ranges.history.push(cut.leaf()));
+            hashes.push(hash_of(&cuts));
+        }
+        newest.iter().for_each(|cut| _ = ranges.history.push(cut.leaf()));
+        Ok((ranges.history.root() == seal.statement.seal.history_root).then_some(hashes))
+    }
+
+    fn take_checkpoint(&self, cut: &Cut, name: &str) -> Result<(), Error> {
+        if self.store.snapshots()?.pop() >= Some(cut.last_height) {
+            return Ok(());
+        }
+        let (mut items, spoiled) = (self.archive.items(name), || Error::damaged(name, 0));
+        let mut next = || match items.next().transpose()? {
+            Some(Item::Record(bytes)) => Ok(bytes),
+            _ => Err(spoiled()),
+        };
+        let trailer: Trailer = codec::decode(&next()?).map_err(|_| spoiled())?;
+        let manifest = &trailer.description.manifest;
+        if manifest.offer().manifest != cut.checkpoint || manifest.head.height != cut.last_height {
+            return Err(spoiled());
+        }
+        let mut file = self.store.write_snapshot(cut.last_height)?;
+        for hash in &manifest.pieces {
+            file.write_chunk(
+                Some(next()?).filter(|it| Digest::blake3(it) == *hash).ok_or_else(spoiled)?,
+            )?;
+        }
+        file.write_chunk(codec::encode(&Trailer { own_past: None, ..trailer }))?;
+        file.finish()
+    }
+
+    /// Stores the blocks that follow the last cut, as far as they are proven. What no quorum has signed
+    /// is taken only from an object that this validator wrote.
+    fn take_log(&mut self, mut items: Items) -> Result<(), Error> {
+        let (mut tip, mut unproven) = (self.last_cut(), Vec::new());
+        let (mut named, mut batches) = (BTreeSet::new(), Batches::default());
+        while let Some(item) = items.next() {
+            if !matches!(item, Ok(Item::Batch(_) | Item::Results(_))) {
+                batches.write(self.store)?;
+            }
+            match item? {
+                Item::Blocks(blocks, proof) => {
+                    let certificates = blocks.iter().flat_map(|block| block.certificates());
+                    named.extend(certificates.map(|it| it.statement.digest()));
+                    if !self.take_blocks(&mut tip, &mut unproven, blocks, proof)? {
+                        return Err(Error::damaged(
+                            &format!("the archive after block {}", tip.0),
+                            0,
+                        ));
+                    }
+                }
+                Item::Batch(batch) if items.is_own() || named.contains(&batch.digest()) => {
+                    batches.add(batch, self.store)?;
+                }
+                Item::Results(results) if items.is_own() => self.store.put_results(&results)?,
+                Item::Votes(votes) if items.is_own() && !votes.is_empty() => {
+                    let entry = |(epoch, keep_until, body)| VotingEntry { epoch, keep_until, body };
+                    self.votes = votes.into_iter().map(entry).collect();
+                }
+                _ => {}
+            }
+        }
+        batches.write(self.store)
+    }
+
+    /// Says whether they are in the log. Blocks of an ended epoch wait until they reach its handover.
+    fn take_blocks(
+        &self,
+        tip: &mut (Height, BlockDigest),
+        unproven: &mut Vec<Arc<Block>>,
+        blocks: Vec<Arc<Block>>,
+        proof: Option<CommitCertificate>,
+    ) -> Result<bool, Error> {
+        let (root, first) = (self.epochs.newest().root(), tip.0);
+        for block in blocks.into_iter().filter(|block| block.height() >= first) {
+            let own = (block.height(), block.digest());
+            if own != *tip && (block.height(), block.header().parent) != (tip.0.next(), tip.1) {
+                return Ok(false);
+            }
+            *tip = own;
+            unproven.push(block);
+            if own == (root.height, root.digest) {
+                self.store.put_blocks(&std::mem::take(unproven))?;
+            }
+        }
+        let Some(proof) = proof.filter(|_| tip.0 > root.height && !unproven.is_empty()) else {
+            return Ok(true);
+        };
+        match (Commit { blocks: std::mem::take(unproven), proof }).verify(self.epochs.newest()) {
+            Ok(commit) => self.store.put_commit(&commit).map(|()| true),
+            Err(_) => Ok(false),
+        }
+    }
+}
+
+fn hash_of(cuts: &[Cut]) -> Digest {
+    Digest::blake3(&codec::encode(cuts))
+}
+
+#[derive(Default)]
+struct Batches {
+    unwritten: Vec<Batch>,
+    size_bytes: usize,
+}
+
+impl Batches {
+    fn add(&mut self, batch: Batch, store: &Store) -> Result<(), Error> {
+        self.size_bytes += batch.payload().len();
+        self.unwritten.push(batch);
+        if self.size_bytes < GROUP_BYTES { Ok(()) } else { self.write(store) }
+    }
+
+    fn write(&mut self, store: &Store) -> Result<(), Error> {
+        let Self { unwritten, .. } = std::mem::take(self);
+        if unwritten.is_empty() { Ok(()) } else { store.write_batches(&unwritten) }
+    }
+}
