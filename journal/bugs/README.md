@@ -39,7 +39,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [epochs-6, limits-27: validators declared themselves ready for parameters with which they could not start again](epochs-6-ready-without-the-memory.md)
 - [epochs-7: two of four members that announced new addresses halted the network](epochs-7-new-addresses-halt.md)
 - [epochs-8: members that moved to clean machines together left acked blocks on no member's disk](epochs-8-moves-lose-the-last-blocks.md)
-- [epochs-9: retired keys can still sign for their own epoch (open)](epochs-9-retired-keys.md)
+- [epochs-9: retired keys can still sign for their own epoch](epochs-9-retired-keys.md)
 - [epochs-10: an amendment counted a clean machine as holding the whole history](epochs-10-clean-machine-counted-as-whole.md)
 - [epochs-11: G13 kept a thief in his seat while other members refilled](epochs-11-moves-wait-for-refills.md)
 - [epochs-12: at the longest intervals, a few elections that liars win break P6](epochs-12-slow-elections.md)
@@ -105,7 +105,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [answers-5: after a handover a validator withheld receipts from clients that waited for them](answers-5-receipts-withheld.md)
 - [answers-6: `GetBlocks` gave two different blocks for one height](answers-6-blocks-beyond-last.md)
 - [answers-9: a validator that restarted told clients that it could not read its data](answers-9-stop-blamed-on-disk.md)
-- [answers-11: old receipts starved when the cores were full (mended in part)](answers-11-old-receipts-starve.md)
+- [answers-11: old receipts starved when the cores were full](answers-11-old-receipts-starve.md)
 - [answers-20: a validator that had not noticed its lag called the repeat of an acked transfer "pending"](answers-20-pending-for-a-repeat.md)
 - [answers-21: a test forbade an answer that is true, and would have failed now and then](answers-21-test-forbids-a-true-pending.md)
 - [answers-22: with `"wait_ms": 0`, a transfer that had not been checked yet was called "pending"](answers-22-pending-before-it-was-taken.md)

@@ -1,4 +1,4 @@
-# answers-11: old receipts starved when the cores were full (mended in part)
+# answers-11: old receipts starved when the cores were full
 
 **How it showed.** `scripts/independent-check` [failed three times](../../results/promise-runs.md) on slow reads of receipts from before a handover. In two of those runs, 35 and 8 statements took over 15 s.
 In the last, the validators' threads waited for a core 26 times as long as they ran. Payments went on, and no answer was wrong. Four runs with less load beside them passed.
@@ -22,3 +22,5 @@ Tests: `h8_old_entries_without_proofs_need_no_new_signatures` and, on real nodes
 
 **What is left.** A statement with proofs needs a new certificate for each block that it touches, up to 200 for a page, and each takes a signature from every member. More CPU for those would come out of payments.
 A real remedy is one certificate for many blocks, which changes what a receipt is. We did not try it. `h8_an_old_statement_with_proofs_needs_no_new_certificate_for_each_block` is expected to fail. It shows that count, and not the time.
+
+**Ended** by [a new design](../seals-and-old-receipts.md).

@@ -1,4 +1,4 @@
-# epochs-9: retired keys can still sign for their own epoch (open)
+# epochs-9: retired keys can still sign for their own epoch
 
 **How it shows.** A quorum of one past epoch's keys signs a second handover. Whoever starts from genesis cannot tell it from the true one. The test is
 `a_handover_that_retired_keys_have_forged_is_refused_by_whoever_starts_from_genesis`, and [the threat model](../../docs/threat-model.md#retired-keys) says who is safe.
@@ -10,3 +10,5 @@ the package cannot write to its folder, and operators are told to keep a copy of
 
 **A client that hears the true chain only later** does not notice. We looked for a small rule again, and built none. To compare old epochs on one validator's or seed's word lets retired keys stop every client.
 To do so only when f+1 members of the client's own committee disagree with it would be safe, and would pass the test. But the forger chooses that committee and its URLs, so it would stop no real attack.
+
+**Ended** by [a new design](../seals-and-old-receipts.md).

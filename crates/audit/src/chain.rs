@@ -134,7 +134,7 @@ impl Chain {
         Ok(sealed.cut)
     }
 
-    /// A block's results may have been signed again by any later committee.
+    /// In version 1, a block's results may have been signed again by any later committee.
     fn check_results(&self, results: &[CertifiedResults]) -> SignedResults {
         let mut committees =
             BTreeMap::from([(self.committee.epoch(), Some(self.committee.clone()))]);

@@ -75,7 +75,7 @@ pub struct Cut {
     pub chunk: Digest,
     /// The size of its chunk.
     pub chunk_size_bytes: u64,
-    /// The hash of the checkpoint after its last block.
+    /// The hash of the newest checkpoint, which is its own or an earlier cut's.
     pub checkpoint: Digest,
 }
 
@@ -133,7 +133,7 @@ pub struct Seal {
     pub cut: CutNumber,
     /// The height of that cut's last block.
     pub height: Height,
-    /// The hash of that cut's checkpoint.
+    /// The checkpoint that this cut names.
     pub checkpoint: Digest,
     /// The root of [`CutRanges::history`].
     pub history_root: Digest,

@@ -42,7 +42,7 @@ final class Anchor {
     } else {
       holder = Json.exactly(5, certified.at("/anchor/seal"));
       unless(committee.hasSeals(), "version 1 has no seals");
-      signers = committee.checkCertificate(seal(holder, committee), certified, committee.quorum());
+      signers = committee.checkSeal(seal(holder, committee), certified);
       anchor.set("seal", holder);
     }
     unless(

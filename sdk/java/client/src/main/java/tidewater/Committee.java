@@ -42,6 +42,9 @@ final class Committee {
   private final Duration maxDeadlineAhead;
   private final List<Slot> verified = Stream.generate(Slot::new).limit(REMEMBERED_RESULTS).toList();
 
+  /** The statement, the signers and the signature of the seal that was verified last. */
+  private volatile List<?> sealed = List.of();
+
   private static final class Slot {
     Bytes statement;
     JsonNode certified;
@@ -137,10 +140,26 @@ final class Committee {
 
   /** Checks the {@code signers} and the {@code signature} that come with a statement. */
   Set<Long> checkCertificate(Bytes statement, JsonNode certified, int requiredSigners) {
-    Set<Long> signers = new TreeSet<>();
-    Json.list(certified.path("signers")).forEach(signer -> signers.add(Json.number(signer)));
+    Set<Long> signers = signersOf(certified);
     InvalidProofException.unless(signers.size() >= requiredSigners, "too few validators signed");
     check(statement, signers, Json.bytes(certified.path("signature"), SIGNATURE_SIZE));
+    return signers;
+  }
+
+  /** Checks a seal once, for all the old blocks that lie under it. */
+  Set<Long> checkSeal(Bytes statement, JsonNode certified) {
+    Set<Long> signers = signersOf(certified);
+    List<?> seal = List.of(statement, signers, Json.bytes(certified.path("signature")));
+    if (!seal.equals(sealed)) {
+      checkCertificate(statement, certified, quorum());
+      sealed = seal;
+    }
+    return signers;
+  }
+
+  private static Set<Long> signersOf(JsonNode certified) {
+    Set<Long> signers = new TreeSet<>();
+    Json.list(certified.path("signers")).forEach(signer -> signers.add(Json.number(signer)));
     return signers;
   }
 
