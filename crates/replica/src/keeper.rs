@@ -15,12 +15,13 @@ pub struct Keeper {
     shared: Arc<Shared>,
     recent: RecentBlocks,
     trimmer: Trimmer,
+    is_stranded: bool,
 }
 
 impl Keeper {
-    pub(crate) fn new(shared: Arc<Shared>) -> Self {
+    pub(crate) fn new(shared: Arc<Shared>, is_stranded: bool) -> Self {
         let trimmer = Trimmer::new(shared.executed_height());
-        Self { shared, recent: RecentBlocks::default(), trimmer }
+        Self { shared, recent: RecentBlocks::default(), trimmer, is_stranded }
     }
 
     /// Does one step. Call it about ten times a second, and again at once while it returns `true`.
@@ -42,7 +43,7 @@ impl Keeper {
     /// A worker that says whether history is whole, even in the middle of a step. It needs a thread
     /// of its own.
     pub fn tally(&self) -> Tally {
-        Tally::new(self.shared.clone())
+        Tally::new(self.shared.clone(), self.is_stranded)
     }
 
     /// The repair loop. There must be one, on a thread of its own.

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewater_protocol::Height;
 use tidewater_validator::{Input, Missing};
 
 use crate::shared::Shared;
@@ -16,11 +17,14 @@ pub struct Tally {
     /// What the validator was last told.
     told_blocks: Option<u64>,
     told_turn: u64,
+    /// Where the start has left execution, if it could not replay the chunks that follow.
+    stranded_at: Option<Height>,
 }
 
 impl Tally {
-    pub(crate) fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, told_blocks: None, told_turn: 0 }
+    pub(crate) fn new(shared: Arc<Shared>, is_stranded: bool) -> Self {
+        let stranded_at = is_stranded.then(|| shared.executed_height());
+        Self { shared, told_blocks: None, told_turn: 0, stranded_at }
     }
 
     /// What the validator must be told, in this order. Call it about ten times a second. It waits
@@ -37,6 +41,10 @@ impl Tally {
         if std::mem::replace(&mut self.told_turn, met.turn) != met.turn {
             news.push(Input::Reviewed(met.turn));
         }
+        let is_freed = |height: &mut Height| {
+            blocks == 0 && *height == self.shared.executed_height() && !self.shared.store.is_full()
+        };
+        news.extend(self.stranded_at.take_if(is_freed).map(|_| Input::Replayable));
         news
     }
 

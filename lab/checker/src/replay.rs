@@ -139,8 +139,8 @@ impl Replay {
             self.honoured_until = claimed.last.timestamp + (2 * former - limit);
         }
         // The root covers empty blocks too, which a log of entries does not show.
-let rooted = |handover| Handover { results_root: claimed.results_root, ..handover };
-was_due && self.governance.handover().map(rooted).as_ref() == Some(claimed)
+        let rooted = |handover| Handover { results_root: claimed.results_root, ..handover };
+        was_due && self.governance.handover().map(rooted).as_ref() == Some(claimed)
     }
 
     fn govern(

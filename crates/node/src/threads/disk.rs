@@ -81,11 +81,11 @@ pub(crate) fn execute(parts: &Parts, ready: Receiver<Ready>) -> Result<(), Stop>
 
 pub(crate) fn cut(parts: &Parts, mut cutter: Cutter) -> Result<(), Stop> {
     loop {
-        let has_more = cutter.step()?;
+        let rest = if cutter.step()? { Duration::ZERO } else { cutter.rest() };
         if let Some(seal) = cutter.take_seal() {
             parts.mailboxes.tell_core(Input::Cut(seal));
         }
-        parts.mailboxes.rest(if has_more { Duration::ZERO } else { UPKEEP_INTERVAL })?;
+        parts.mailboxes.rest(rest)?;
     }
 }
 

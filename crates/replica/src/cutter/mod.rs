@@ -8,6 +8,7 @@ mod chunking;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_history::Tail;
 use tidewater_protocol::{Block, Cut, CutNumber, Digest, Seal};
@@ -72,6 +73,17 @@ impl Cutter {
     /// The seal of the cut that the last step has synced, if any. The validator must be told.
     pub fn take_seal(&mut self) -> Option<Seal> {
         std::mem::take(&mut self.has_new_cut).then(|| self.shared.newest_seal())?
+    }
+
+    /// How long to rest after a step that had nothing to do. Ask before [`Self::take_seal`]. Around
+    /// a cut it is short: a validator that is catching up reaches the next one at once.
+    pub fn rest(&self) -> Duration {
+        let is_pacing = self.taking.is_some() && !self.shared.uncut.read().is_awaited;
+        Duration::from_millis(if self.has_new_cut || (self.is_cut_due() && !is_pacing) {
+            5
+        } else {
+            100
+        })
     }
 
     /// Whether any cut is due and not finished.

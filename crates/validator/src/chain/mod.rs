@@ -275,6 +275,11 @@ impl Chain {
         }
     }
 
+    /// Execution may have been waiting for this cut.
+    pub fn on_cut(&mut self) {
+        self.paused_until = None;
+    }
+
     pub fn next_wake(&self) -> Uptime {
         self.paused_until.unwrap_or(Uptime::NEVER)
     }

@@ -163,7 +163,11 @@ impl Validator {
             Input::Written(written) => self.on_written(now, &written, actions),
             Input::Loaded(loaded) => self.on_loaded(now, loaded, actions),
             Input::Execution(execution) => self.on_execution(now, execution, actions),
-            Input::Cut(seal) => self.seals.on_cut(now, seal, actions),
+            Input::Cut(seal) => {
+                self.chain.on_cut();
+                self.seals.on_cut(now, seal, actions);
+            }
+            Input::Replayable => actions.push(Action::Restart),
             Input::Missing(missing) => self.on_missing(now, missing, actions),
             Input::Refill(blocks_left) => self.wholeness.on_refill(blocks_left),
             Input::Reviewed(ticket) => self.wholeness.on_reviewed(now, ticket),

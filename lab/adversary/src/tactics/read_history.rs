@@ -9,7 +9,7 @@ use rand::RngExt;
 use tidewater_dissemination::Message::{Fetch, Push};
 use tidewater_protocol::{BatchHeader, Height, ValidatorIndex};
 use tidewater_scenario::FaultKind;
-use tidewater_validator::{CatchUpMessage, Machine, Message, ResultsMessage};
+use tidewater_validator::{CatchUpMessage, HistoryMessage, Machine, Message, ResultsMessage};
 
 use super::{Heed, Tactic};
 use crate::liar::Liar;
@@ -22,6 +22,8 @@ const BATCHES_PER_REQUEST: usize = 16;
 pub struct ReadHistory {
     /// The first batches that it saw, which grow old as the run goes on.
     old_batches: Vec<BatchHeader>,
+    /// The last that anybody has asked it for.
+    part_request: Option<Message>,
 }
 
 impl Tactic for ReadHistory {
@@ -30,6 +32,9 @@ impl Tactic for ReadHistory {
             && self.old_batches.len() < BATCHES_PER_REQUEST
         {
             self.old_batches.push(*batch.header());
+        }
+        if let Message::History(HistoryMessage::PartWanted(_)) = message {
+            self.part_request = Some(message.clone());
         }
         Heed::Pass
     }
@@ -42,7 +47,7 @@ impl Tactic for ReadHistory {
             CatchUpMessage::Request(old()).into(),
             Message::Dissemination(Fetch(self.old_batches.clone())),
         ];
-        for request in requests {
+        for request in requests.into_iter().chain(self.part_request.clone()) {
             liar.send(liar.everyone(), request);
             liar.count(FaultKind::ReadHistory, "requests for old data");
         }
