@@ -2,6 +2,8 @@
 
 import copy
 import json
+import time
+from dataclasses import replace
 from typing import Any
 
 import pytest
@@ -17,7 +19,9 @@ from tidewater import (
     Outcome,
     Pay,
     Receipt,
+    Record,
     Settings,
+    Statement,
     Transfer,
     Wallet,
     address,
@@ -96,6 +100,25 @@ def test_no_field_of_a_receipt_can_be_replaced_with_junk() -> None:
                     Receipt.verify(proof, bytes.fromhex(id), GENESIS)
             holder[key] = genuine
     assert Receipt.verify(proof, bytes.fromhex(id), GENESIS)
+
+
+def test_a_period_is_several_stretches_of_the_log_once_dates_have_gone_back() -> None:
+    vector, usd, records = VECTORS["dates"], GENESIS.committee.currencies["USD"], []
+    signed = vector["balance"]["certified"]["statement"]
+    balance = Balance.read(signed["wallet"], "USD", signed)
+    assert GENESIS.committee.message(balance.statement()).hex() == vector["balance"]["message"]
+    for line in vector["records"]:
+        transfer = Transfer(bytes.fromhex(line["transfer"]["bytes"]))
+        saved = Receipt.verify(line["receipt"], transfer.id, GENESIS).proof
+        records.append(Record(transfer, Receipt.verify(saved, transfer.id, GENESIS)))
+    assert records[2].receipt.date_us == balance.date_us == signed["date"]
+    for period in vector["periods"]:
+        statement = Statement.of(usd, balance, records, period["since"], period["until"])
+        shown = json.loads(statement.to_json())
+        assert [line["position"] for line in shown["lines"]] == period["positions"]
+        assert (shown["opening"], shown["closing"]) == (period["opening"], period["closing"])
+    in_the_future = replace(balance, timestamp_us=2**60)
+    assert Statement.of(usd, in_the_future, [], 0, 2**59).until_us <= time.time_ns() // 1000
 
 
 def test_expired_balance_and_settings_statements() -> None:

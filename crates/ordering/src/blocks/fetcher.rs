@@ -69,7 +69,7 @@ impl BlockFetcher {
         self.wanted.retain(|&block, _| {
             let Some(fed) = self.feeds.take(block, view.now, out) else { return true };
             chain.insert(&fed);
-            out.wake_after(Duration::ZERO);
+            out.wake_after(Duration::from_micros(1));
             false
         });
         if self.asked.take_if(|(block, _)| !self.wanted.contains_key(block)).is_some() {

@@ -3,6 +3,7 @@
 //! meant, run this test with `UPDATE_VECTORS=1` and revise `docs/formats.md`.
 
 mod anchors;
+mod dates;
 mod governance;
 mod handovers;
 mod payments;
@@ -163,6 +164,7 @@ fn forgeries(committee: &Committee, good: &Receipt, another: &Receipt) -> Vec<Va
         forge("position changed", &|it| it.inclusion.entry.position.0 += 1),
         forge("sides swapped", &|it| it.inclusion.path.left_sides ^= 1),
         forge("height changed", &|it| it.results.statement.results.height.0 += 1),
+        forge("a date added", &|it| it.results.statement.results.date = Some(Timestamp(1))),
         forge("only f+1 commit voters", &|it| {
             it.results =
                 certify(committee, results.vote(Basis::CommitVoted, Epoch(0)), &[1, 3]).into();
@@ -221,6 +223,7 @@ fn vectors() -> Value {
         "governance": governance::entries(&committee),
         "epochs": handovers::vectors(&committee, &receipts[0]),
         "anchors": anchors::vectors(&committee, &receipts[0]),
+        "dates": dates::vectors(&committee),
         "outcomes": payments::outcomes(),
         "addresses": payments::addresses(),
         "bad_addresses": payments::bad_addresses(),

@@ -39,6 +39,13 @@ def exactly(count: int, fields: Json) -> Json:
     return fields
 
 
+def times(timestamp_us: int, date_us: int) -> bytes:
+    """A block's timestamp alone, or if its date differs, a marker and then both."""
+    if date_us == timestamp_us:
+        return uint(timestamp_us, 8)
+    return b"\xff" * 8 + uint(timestamp_us, 8) + uint(date_us, 8)
+
+
 def text(value: str) -> bytes:
     encoded = value.encode()
     return uint(len(encoded), 4) + encoded

@@ -32,7 +32,7 @@ from .errors import (
 )
 from .genesis import Genesis
 from .proofs import Balance, Receipt, Record, Settings, expired_statement
-from .statement import Statement, microseconds
+from .statement import FOREVER_US, Statement, microseconds, proven_until_us
 from .transfer import CLAIMING_US, Order, Party, Signer, Transfer, TransferId, deadline_s
 
 _POLL_S = 0.2
@@ -192,10 +192,9 @@ class Client:
     ) -> Statement:
         """Every movement from `since` to just before `until` or now, proven complete."""
         latest = self.balance(wallet, currency)
-        # Blocks' times rise strictly, so the next block is at least a microsecond later.
-        since_us, until_us = microseconds(since) if since else 0, latest.timestamp_us + 1
-        until_us = min(until_us, microseconds(until)) if until else until_us
-        if since_us > until_us:
+        since_us = microseconds(since) if since else 0
+        until_us = microseconds(until) if until else FOREVER_US
+        if since_us > min(until_us, proven_until_us(latest)):
             raise ValueError("the period begins after its end, or in the future")
         records = History(self._accounts, latest, _whole).since(since_us)
         return Statement.of(self.currency(currency), latest, records, since_us, until_us)

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from decimal import Decimal
 
 from ._address import address_bytes
-from ._codec import Json, amount, currency, exactly, sequence, text, uint, unhex
+from ._codec import Json, amount, currency, exactly, sequence, text, times, uint, unhex
 
 # Announces what version 2 has put in front of a format of version 1.
 ADDITION = bytes(4)
@@ -91,11 +91,20 @@ def encode_members(document: Json) -> bytes:
     return sequence(members)
 
 
+def date_of(block: Json) -> int:
+    """A block has a `date` only if that is before its timestamp."""
+    date_us: int = block.get("date", block["timestamp"])
+    uint(date_us, 8)
+    if "date" in block and date_us >= block["timestamp"]:
+        raise ValueError("a date must be before its timestamp")
+    return date_us
+
+
 def encode_results(results: Json) -> bytes:
     return (
         uint(results["height"], 8)
         + unhex(results["block"], 32)
-        + uint(results["timestamp"], 8)
+        + times(results["timestamp"], date_of(results))
         + uint(results["first_position"], 8)
         + uint(results["entry_count"], 4)
         + unhex(results["root"], 32)

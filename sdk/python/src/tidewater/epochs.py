@@ -261,7 +261,7 @@ def handover_statement(handover: Json) -> bytes:
         _HANDOVER
         + (ADDITION + unhex(handover["results_root"], 32) if has_root else b"")
         + uint(handover["epoch"], 4)
-        + encode_results(exactly(6, handover["last"]))
+        + encode_results(exactly(6 + ("date" in handover["last"]), handover["last"]))
         + encode_rules(configuration)
         + encode_members(configuration)
     )

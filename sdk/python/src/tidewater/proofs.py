@@ -7,9 +7,9 @@ from typing import Self
 
 from ._address import address_bytes, canonical
 from ._anchors import check_anchor, is_under_handover, root_from, verified_path
-from ._codec import Json, amount, currency, flag, uint, unhex, untrusted
+from ._codec import Json, amount, currency, flag, times, uint, unhex, untrusted
 from .committee import Committee
-from .configuration import encode_results
+from .configuration import date_of, encode_results
 from .epochs import Chain, Epochs
 from .errors import InvalidProof, NeedsRenewal
 from .genesis import Genesis
@@ -18,7 +18,7 @@ from .transfer import Transfer
 _RESULTS, _EXPIRED, _BALANCE, _SETTINGS = b"\x06", b"\x07", b"\x08", b"\x10"
 _LEAF = b"\x00"
 _BASES = {"committed": b"\x00", "commit_voted": b"\x01"}
-_RESULTS_FIELDS = "height block timestamp first_position entry_count root basis epoch"
+_RESULTS_FIELDS = "height block timestamp date first_position entry_count root basis epoch"
 _CODES_PER_LEG = 32
 
 
@@ -56,10 +56,16 @@ class Receipt:
     """For a rejection, the first leg that failed, counted from 0."""
     height: int
     timestamp_us: int
+    """The ledger's time, which judges deadlines. To show people, use `date_us`."""
     epoch: int = field(compare=False)
     """The epoch in which this proof was given."""
     proof: Json = field(repr=False, compare=False)
     """The receipt as JSON, with its handovers, to store or to show to anyone who has genesis."""
+
+    @property
+    def date_us(self) -> int:
+        """When it took effect, by the validators' clocks."""
+        return date_of(self.proof["results"]["statement"])
 
     @property
     def applied(self) -> bool:
@@ -152,14 +158,23 @@ class Balance:
     """How many applied transfers have had a leg from or to the account."""
     height: int
     timestamp_us: int
+    lead_us: int = 0
+    """How far the ledger's time was ahead of the date."""
+
+    @property
+    def date_us(self) -> int:
+        """When that block was made, by the validators' clocks."""
+        return self.timestamp_us - self.lead_us
 
     @classmethod
     def read(cls, wallet: str, currency: str, answer: Json) -> Self:
-        numbers = answer["count"], answer["height"], answer["timestamp"]
+        lead_us = answer["timestamp"] - date_of(answer)
+        numbers = answer["count"], answer["height"], answer["timestamp"], lead_us
         return cls(wallet, currency, amount(answer["amount"]), *numbers)
 
     def statement(self) -> bytes:
-        numbers = _u64s(self.amount, self.count, self.height, self.timestamp_us)
+        numbers = _u64s(self.amount, self.count, self.height)
+        numbers += times(self.timestamp_us, self.date_us)
         return _BALANCE + address_bytes(self.wallet) + currency(self.currency) + numbers
 
 
@@ -254,7 +269,9 @@ def _verified_part(inclusion: Json, certified: Json) -> Json:
             "path": verified_path(path),
         },
         "results": {
-            "statement": {name: results[name] for name in _RESULTS_FIELDS.split()},
+            "statement": {
+                name: results[name] for name in _RESULTS_FIELDS.split() if name in results
+            },
             "signers": sorted(set(certified["signers"])),
             "signature": certified["signature"],
         },

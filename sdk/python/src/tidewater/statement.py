@@ -4,6 +4,7 @@ import csv
 import io
 import json
 import re
+import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
@@ -14,6 +15,8 @@ from .proofs import Balance, Record
 from .transfer import reference_text
 
 _COLUMNS = ["time", "position", "id", "reference", "counterparty", "amount", "balance", "memo"]
+_MOST_AHEAD_US = 20_000_000
+FOREVER_US = 2**64
 _EPOCH, _MICROSECOND = datetime(1970, 1, 1, tzinfo=UTC), timedelta(microseconds=1)
 
 
@@ -41,7 +44,7 @@ class Statement:
     opening: int
     closing: int
     lines: list[Line]
-    """Oldest first."""
+    """In the order of the log."""
 
     @classmethod
     def of(
@@ -52,15 +55,21 @@ class Statement:
         since_us: int,
         until_us: int,
     ) -> Self:
-        """From all the `records` that lie between `since_us` and the `latest` balance."""
+        """From all the `records` up to the `latest` balance with a timestamp from `since_us` on.
+
+        Dates can go back, so the period may be several stretches of the log. The balances count
+        every movement by its date, and so one period's closing is the next one's opening.
+        """
+        records = [record for record in records if record.receipt.date_us >= since_us]
         sides = list(_sides(records, latest.wallet, currency.code))
         weight = 0 if latest.wallet == currency.issuer else 1
         balance = opening = latest.amount - weight * sum(amount for _, _, amount in sides)
         lines = []
         for record, counterparty, amount in sides:
-            if record.receipt.timestamp_us < until_us:
+            if record.receipt.date_us < until_us:
                 balance += weight * amount
                 lines.append(Line(record, counterparty, amount, balance))
+        until_us = min(until_us, max(since_us, proven_until_us(latest)))
         return cls(latest.wallet, currency, since_us, until_us, opening, balance, lines)
 
     def to_json(self) -> str:
@@ -92,7 +101,7 @@ class Statement:
     def _row(self, line: Line) -> dict[str, str | int]:
         receipt, order = line.record.receipt, line.record.transfer.order
         return {
-            "time": _date(receipt.timestamp_us),
+            "time": _date(receipt.date_us),
             "position": receipt.position,
             "id": receipt.id.hex(),
             "reference": reference_text(order.reference),
@@ -101,6 +110,16 @@ class Statement:
             "balance": self.currency.format(line.balance),
             "memo": _memo_text(order.memo),
         }
+
+
+def proven_until_us(latest: Balance) -> int:
+    """Later blocks are dated from here on.
+
+    Dates rise, unless the validators' clocks are ahead and are set back. So a date that this
+    machine has yet to reach closes no period.
+    """
+    now_us = time.time_ns() // 1000
+    return now_us if latest.date_us > now_us + _MOST_AHEAD_US else latest.date_us + 1
 
 
 def microseconds(time: datetime) -> int:

@@ -8,9 +8,17 @@ import java.time.Instant;
  * What an account held after the block at {@code height}, reserves included.
  *
  * @param count how many applied transfers have had a leg from or to the account
+ * @param time the ledger's time in that block
+ * @param date when that block was made, by the validators' clocks
  */
 public record Balance(
-    Address wallet, String currency, BigInteger minorUnits, long count, long height, Instant time) {
+    Address wallet,
+    String currency,
+    BigInteger minorUnits,
+    long count,
+    long height,
+    Instant time,
+    Instant date) {
   private static final int KIND = 8;
 
   static Balance read(Address wallet, String currency, JsonNode answer) {
@@ -20,12 +28,13 @@ public record Balance(
         Json.amount(answer.path("amount")),
         Json.number(answer.path("count")),
         Json.number(answer.path("height")),
-        Json.time(answer.path("timestamp")));
+        Json.time(answer.path("timestamp")),
+        Json.date(answer));
   }
 
   Bytes statement() {
     var out = new Encoder().uint(KIND, 1).address(wallet).currency(currency);
     out.uint(minorUnits.longValue(), 8).uint(count, 8);
-    return out.uint(height, 8).uint(Micros.of(time), 8).finish();
+    return out.uint(height, 8).times(time, date).finish();
   }
 }

@@ -75,7 +75,7 @@ record Chain(List<Committee> committees, List<JsonNode> handovers, List<Bytes> h
       out.uint(0, 4).bytes(Json.bytes(handover.get("results_root"), Merkle.HASH_SIZE));
     }
     return out.uint(Json.epoch(handover), 4)
-        .bytes(Receipt.encodeResults(Json.exactly(6, handover.path("last"))))
+        .bytes(encodeLast(handover.path("last")))
         .bytes(Configuration.encodeRules(configuration))
         .bytes(Configuration.encodeMembers(configuration))
         .finish();
@@ -101,5 +101,9 @@ record Chain(List<Committee> committees, List<JsonNode> handovers, List<Bytes> h
     var named = new Encoder().text("tidewater handover").bytes(ending.network());
     Bytes previous = hashes.isEmpty() ? Bytes.of(new byte[32]) : hashes.get(hashes.size() - 1);
     hashes.add(named.bytes(previous).bytes(encoded).finish().sha256());
+  }
+
+  private static Bytes encodeLast(JsonNode last) {
+    return Receipt.encodeResults(Json.exactly(last.has("date") ? 7 : 6, last));
   }
 }

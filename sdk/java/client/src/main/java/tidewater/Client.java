@@ -207,7 +207,7 @@ public final class Client implements AutoCloseable {
   public Statement statement(Address wallet, String currency, Instant since, Instant until)
       throws InterruptedException {
     Balance latest = balance(wallet, currency);
-    if (since.isAfter(until) || since.isAfter(latest.time())) {
+    if (since.isAfter(until) || since.isAfter(Statement.provenUntil(latest))) {
       throw new IllegalArgumentException("the period begins after its end, or in the future");
     }
     List<LogRecord> records = history(latest).since(since);

@@ -23,7 +23,8 @@ final class Committee {
   static final int KEY_SIZE = 96;
 
   private static final String[] RESULTS_FIELDS = {
-    "height", "block", "timestamp", "first_position", "entry_count", "root", "basis", "epoch"
+    "height", "block", "timestamp", "date",
+    "first_position", "entry_count", "root", "basis", "epoch"
   };
   /** A member may have corrected a mistake or two before it moves. */
   private static final int FORMER_URLS = 3;

@@ -3,6 +3,7 @@ package tidewater;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
+import java.time.Instant;
 
 /** Writes the pieces of Borsh that a client needs (docs/formats.md). */
 final class Encoder {
@@ -17,6 +18,13 @@ final class Encoder {
       out.write((int) (value >>> (8 * index)));
     }
     return this;
+  }
+
+  /** A block's timestamp alone, or if its date differs, a marker and then both. */
+  Encoder times(Instant timestamp, Instant date) {
+    return date.equals(timestamp)
+        ? uint(Micros.of(timestamp), 8)
+        : uint(-1, 8).uint(Micros.of(timestamp), 8).uint(Micros.of(date), 8);
   }
 
   Encoder bytes(Bytes value) {

@@ -46,6 +46,14 @@ final class Json {
     return Micros.instant(number(node));
   }
 
+  /** A block has a {@code date} only if that is before its timestamp. */
+  static Instant date(JsonNode block) {
+    Instant timestamp = time(block.path("timestamp"));
+    Instant date = block.has("date") ? time(block.get("date")) : timestamp;
+    expect(!block.has("date") || date.isBefore(timestamp), "a date before its timestamp");
+    return date;
+  }
+
   static String text(JsonNode node) {
     expect(node.isTextual(), "text");
     // Half a surrogate pair would be signed as "?", and saved as what no other SDK can read.
@@ -68,7 +76,9 @@ final class Json {
   static ObjectNode only(JsonNode object, String... fields) {
     ObjectNode copy = MAPPER.createObjectNode();
     for (String field : fields) {
-      copy.set(field, object.get(field));
+      if (object.has(field)) {
+        copy.set(field, object.get(field));
+      }
     }
     return copy;
   }

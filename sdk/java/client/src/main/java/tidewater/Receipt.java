@@ -117,6 +117,12 @@ public final class Receipt {
     return Json.number(results.path("statement").path("height"));
   }
 
+  /** When it took effect, by the validators' clocks. */
+  public Instant date() {
+    return Json.date(results.path("statement"));
+  }
+
+  /** The ledger's time, which judges deadlines. To show people, use {@link #date}. */
   public Instant time() {
     return Json.time(results.path("statement").path("timestamp"));
   }
@@ -156,7 +162,7 @@ public final class Receipt {
     return new Encoder()
         .uint(Json.number(block.path("height")), 8)
         .bytes(Json.bytes(block.path("block"), HASH_SIZE))
-        .uint(Json.number(block.path("timestamp")), 8)
+        .times(Json.time(block.path("timestamp")), Json.date(block))
         .uint(Json.number(block.path("first_position")), 8)
         .uint(Json.unsigned(block.path("entry_count"), 32).longValue(), 4)
         .bytes(Json.bytes(block.path("root"), HASH_SIZE))

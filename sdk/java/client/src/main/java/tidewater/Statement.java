@@ -2,9 +2,11 @@ package tidewater;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +17,7 @@ import java.util.stream.Collectors;
  * An issuer's balance in its own currency always reads 0.
  *
  * @param until no later than the newest block that the proof covers
- * @param lines oldest first
+ * @param lines in the order of the log
  */
 public record Statement(
     Address wallet,
@@ -27,6 +29,7 @@ public record Statement(
     List<Line> lines) {
   private static final DateTimeFormatter DATE =
       new DateTimeFormatterBuilder().appendInstant(6).toFormatter();
+  private static final Duration MOST_AHEAD = Duration.ofSeconds(20);
   private static final List<String> COLUMNS =
       List.of("time", "position", "id", "reference", "counterparty", "amount", "balance", "memo");
 
@@ -36,7 +39,7 @@ public record Statement(
       Receipt receipt = record.receipt();
       Order order = record.transfer().order();
       return List.of(
-          DATE.format(receipt.time()),
+          DATE.format(receipt.date()),
           Long.toString(receipt.position()),
           receipt.id().toString(),
           order.reference().toString(),
@@ -47,23 +50,39 @@ public record Statement(
     }
   }
 
-  /** From all the {@code records} that lie between {@code since} and the {@code latest} balance. */
+  /**
+   * Later blocks are dated from here on. Dates rise, unless the validators' clocks are ahead and
+   * are set back. So a date that this machine has yet to reach closes no period.
+   */
+  static Instant provenUntil(Balance latest) {
+    Instant now = Instant.now().truncatedTo(ChronoUnit.MICROS);
+    return latest.date().isAfter(now.plus(MOST_AHEAD)) ? now : latest.date().plusNanos(1000);
+  }
+
+  /**
+   * From all the {@code records} up to the {@code latest} balance with a timestamp from {@code
+   * since} on. Dates can go back, so the period may be several stretches of the log. The balances
+   * count every movement by its date, and so one period's closing is the next one's opening.
+   */
   static Statement of(
       Currency currency, Balance latest, List<LogRecord> records, Instant since, Instant until) {
     Address wallet = latest.wallet();
     BigDecimal balance = currency.decimal(latest.minorUnits());
     BigDecimal weight = wallet.equals(currency.issuer()) ? BigDecimal.ZERO : BigDecimal.ONE;
-    List<Line> all = records.stream().flatMap(it -> sides(it, wallet, currency).stream()).toList();
+    List<Line> all =
+        records.stream()
+            .filter(it -> !it.receipt().date().isBefore(since))
+            .flatMap(it -> sides(it, wallet, currency).stream())
+            .toList();
     for (Line line : all) {
       balance = balance.subtract(line.amount.multiply(weight));
     }
     BigDecimal opening = balance;
-    // Blocks' times rise strictly, so the next block is at least a microsecond later.
-    Instant proven = latest.time().plusNanos(1000);
+    Instant proven = provenUntil(latest);
     Instant end = until.isBefore(proven) ? until : proven;
     var lines = new ArrayList<Line>();
     for (Line line : all) {
-      if (line.record.receipt().time().isBefore(end)) {
+      if (line.record.receipt().date().isBefore(until)) {
         balance = balance.add(line.amount.multiply(weight));
         lines.add(new Line(line.record, line.counterparty, line.amount, balance));
       }

@@ -171,6 +171,31 @@ class VectorsTest {
   }
 
   @Test
+  void aPeriodIsSeveralStretchesOfTheLogOnceDatesHaveGoneBack() {
+    JsonNode vector = vectors.get("dates");
+    JsonNode signed = vector.at("/balance/certified/statement");
+    Balance balance = Balance.read(Json.address(signed.get("wallet")), "USD", signed);
+    assertEquals(
+        bytes(vector.get("balance"), "message"), genesis.committee().message(balance.statement()));
+    var records = new ArrayList<LogRecord>();
+    for (JsonNode line : vector.get("records")) {
+      Transfer transfer = Transfer.of(bytes(line.get("transfer"), "bytes"));
+      String saved = verify(line.get("receipt")).toJson();
+      records.add(new LogRecord(transfer, Receipt.verify(saved, transfer.id(), genesis)));
+    }
+    assertEquals(Json.time(signed.get("date")), records.get(2).receipt().date());
+    var usd = new Currency("USD", 2, null, BigInteger.ONE);
+    for (JsonNode period : vector.get("periods")) {
+      var since = Json.time(period.get("since"));
+      var statement = Statement.of(usd, balance, records, since, Json.time(period.get("until")));
+      var positions = statement.lines().stream().map(it -> it.record().receipt().position());
+      assertEquals(period.get("positions").toString(), ("" + positions.toList()).replace(" ", ""));
+      assertEquals(text(period, "opening"), statement.opening().toPlainString());
+      assertEquals(text(period, "closing"), statement.closing().toPlainString());
+    }
+  }
+
+  @Test
   void addresses() {
     for (JsonNode vector : vectors.get("addresses")) {
       var address = new Address(bytes(vector, "key"));
