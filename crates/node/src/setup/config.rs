@@ -30,7 +30,7 @@ pub struct NodeConfig {
     /// A file of handovers that the operator has checked, to start from instead of from genesis.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub trusted_handovers: Option<PathBuf>,
-    /// Today, after the whole network was down for more than a day (T4).
+    /// Today, after the whole network was down for more than a day (T3).
     #[serde(skip_serializing_if = "Option::is_none")]
     pub confirmed_date: Option<Date>,
     /// The signer that has the voting key, unless that is in the key file.

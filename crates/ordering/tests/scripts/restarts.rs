@@ -126,7 +126,7 @@ fn s6_an_answer_to_a_ping_from_before_the_start_does_not_count() {
     assert_eq!(network.node(restarted).disk.records.len(), records);
 }
 
-/// A process that goes on from an old block (T4) passes through the times of earlier processes.
+/// A process that goes on from an old block (T3) passes through the times of earlier processes.
 #[test]
 fn s6_nor_does_an_answer_to_an_earlier_process_whose_time_was_later() {
     let mut network = Network::local(4);

@@ -156,8 +156,8 @@ impl Scenario {
     pub(super) fn add_clock_jump(&mut self, draw: &mut Draw) {
         let sizes_ms = [2e4, 1e5, HOUR_MS, 2.0 * DAY_MS, 365.0 * DAY_MS];
         let amount = pick(&sizes_ms, &mut draw.random) * pick(&[-1.0, 1.0], &mut draw.random);
-        // A quorum that is less than a day ahead can stop payments. That is the known issue
-        // outages-1, which has tests of its own.
+        // A quorum that is less than a day ahead is followed, and the ledger then stays ahead for
+        // longer than a run lasts. `tests/clocks.rs` has those cases.
         let who = if (0.0..DAY_MS).contains(&amount) || draw.random.random() {
             draw.any_f()
         } else {
