@@ -18,6 +18,8 @@ mod member;
 mod network;
 mod old;
 mod replay;
+#[cfg(test)]
+mod tests;
 
 pub use error::Error;
 pub use member::{Conversion, Unfinished, convert, prepare_first_start, prepare_start};

@@ -1,7 +1,7 @@
 //! This build must read the data folders and receipts of every release (`docs/compatibility.md`).
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use serde_json::{Value, json};
@@ -20,30 +20,35 @@ fn releases() -> Vec<PathBuf> {
     releases
 }
 
-/// Starts the unpacked validator on free ports, and gives its client URL once it is ready.
-fn start(folder: &Folder) -> (Process, String) {
+/// Starts the unpacked validator on free ports, and gives its client URL once `/ready` has this status.
+fn start(folder: &Folder, status: u16) -> (Process, String) {
     let (old, port) = (NodeConfig::read(&folder.path(CONFIG)).unwrap(), free_ports());
     let mut settings = folder.read(CONFIG);
     for (new, old) in (port..).zip([old.api.listen, old.peers.listen, old.admin.listen]) {
         settings = settings.replace(&old.to_string(), &format!("localhost:{new}"));
     }
     folder.write(CONFIG, settings.replace("localhost:", "127.0.0.1:"));
-    let run_until = |status: u16| {
-        let mut command =
-            folder.command(&format!("node --exit-with-stdin --confirm-date --config {CONFIG}"));
-        let log = fs::File::options().create(true).append(true).open(folder.path("node.log"));
-        let mut node = Process(command.stdin(Stdio::piped()).stderr(log.unwrap()).spawn().unwrap());
-        eventually(&format!("/ready answers {status}"), || {
-            assert!(node.0.try_wait().unwrap().is_none(), "{}", folder.read("node.log"));
-            curl(&format!("http://127.0.0.1:{}/ready", port + 2), &[], None).0 == status
-        });
-        node
-    };
-    let governance_key = folder.wallet("localnet/validator-0/governance.key");
-    end_old_protocol(std::slice::from_ref(&old), &[governance_key], &mut drop).unwrap();
-    prepare_first_start(&old, &mut drop).unwrap();
-    let node = run_until(200);
+    let mut command =
+        folder.command(&format!("node --exit-with-stdin --confirm-date --config {CONFIG}"));
+    let log = fs::File::options().create(true).append(true).open(folder.path("node.log"));
+    let mut node = Process(command.stdin(Stdio::piped()).stderr(log.unwrap()).spawn().unwrap());
+    eventually(&format!("/ready answers {status}"), || {
+        assert!(node.0.try_wait().unwrap().is_none(), "{}", folder.read("node.log"));
+        curl(&format!("http://127.0.0.1:{}/ready", port + 2), &[], None).0 == status
+    });
     (node, format!("http://127.0.0.1:{port}"))
+}
+
+fn assert_holds_old_entries(folder: &Folder, release: &Path, url: &str) {
+    let entries = fs::read(release.join("entries.json")).unwrap();
+    for old in serde_json::from_slice::<[Value; 2]>(&entries).unwrap() {
+        let id = old["entry"]["id"].as_str().unwrap();
+        let new = folder
+            .run(&format!("--json receipt get {id} --wait --validator 0 --url {url}"))
+            .json(0);
+        assert_eq!(new["transfer"]["bytes"], old["transfer"]["bytes"]);
+        assert_eq!(new["receipt"]["inclusion"]["entry"], old["entry"]);
+    }
 }
 
 #[test]
@@ -52,18 +57,21 @@ fn a_validator_carries_on_from_the_data_folder_of_every_release() {
         let (folder, mut tar) = (Folder::new(), Command::new("tar"));
         tar.args(["--no-same-owner", "-xzf"]).arg(release.join("network.tar.gz"));
         assert!(tar.current_dir(folder.path("")).status().unwrap().success());
-        let (_node, url) = start(&folder);
+        // Before the handover it never votes, but it reads.
+        let (too_early, url) = start(&folder, 503);
+        assert_holds_old_entries(&folder, &release, &url);
+        drop(too_early);
+
+        let config = NodeConfig::read(&folder.path(CONFIG)).unwrap();
+        let governance_key = folder.wallet("localnet/validator-0/governance.key");
+        end_old_protocol(std::slice::from_ref(&config), &[governance_key], &mut drop).unwrap();
+        prepare_first_start(&config, &mut drop).unwrap();
+        let (_node, url) = start(&folder, 200);
         let ask = |command: &str| {
             folder.run(&format!("--json {command} --validator 0 --url {url}")).json(0)
         };
 
-        let entries = fs::read(release.join("entries.json")).unwrap();
-        let entries: [Value; 2] = serde_json::from_slice(&entries).unwrap();
-        for old in entries {
-            let new = ask(&format!("receipt get {} --wait", old["entry"]["id"].as_str().unwrap()));
-            assert_eq!(new["transfer"]["bytes"], old["transfer"]["bytes"]);
-            assert_eq!(new["receipt"]["inclusion"]["entry"], old["entry"]);
-        }
+        assert_holds_old_entries(&folder, &release, &url);
         let balance = |of: &str| ask(&format!("balance {of}"))["statement"]["amount"].take();
         assert_eq!(balance(BOB), "100003550");
         assert_eq!(balance("localnet/wallets/maria.key --currency MXN"), "42750");
@@ -72,7 +80,11 @@ fn a_validator_carries_on_from_the_data_folder_of_every_release() {
         ask("audit");
         // A validator would carry on without a snapshot that it cannot read.
         let log = folder.read("node.log");
-        assert!(!log.contains("passing over a snapshot") && !log.contains("damage"), "{log}");
+        assert!(
+            !log.contains("passing over a snapshot")
+                && !log.replace("damaged_places: 0", "").contains("damage"),
+            "{log}"
+        );
     }
 }
 

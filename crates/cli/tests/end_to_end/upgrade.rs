@@ -7,6 +7,8 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use serde_json::Value;
+use tidewater_node::{ValidatorKeys, set_up_signer};
+use tidewater_protocol::Digest;
 
 use crate::harness::{ALICE, Folder, Process, curl, eventually};
 
@@ -165,21 +167,28 @@ fn another_validators_folder_is_refused_untouched() {
     assert!(!home(&folder, 0, "data/upgrade").exists());
 }
 
-/// To unpack the marks is to restore them from a backup, so the operators must vouch for them.
-fn accept_loss(folder: &Folder, members: std::ops::Range<usize>) {
-    let handover = upgrade(folder, 0, 0)["handover"].as_str().unwrap().to_owned();
-    for config in members.map(config) {
-        folder.run(&format!("--json accept-loss {config} --newest-handover {handover}")).json(0);
-    }
+/// Unpacking has made the mark a copy. This makes it one from a file system that has no times of
+/// creation, which is believed like one that never moved.
+fn forget_creation_of_mark(folder: &Folder, member: usize) {
+    let path = home(folder, member, "validator.mark");
+    let slot = fs::read(&path).unwrap();
+    let fields: [u8; 61] = [&slot[32..40], &[0], &slot[49..101]].concat().try_into().unwrap();
+    let secret =
+        ValidatorKeys::read(&home(folder, member, "validator.key")).unwrap().storage_secret();
+    fs::write(path, [&Digest::of("mark 3", &(secret, fields)).0[..], &fields].concat()).unwrap();
 }
 
+/// The quorum is one member with its old mark, one with a new signer too, and one whose mark is a copy.
 #[test]
 fn a_halted_network_carries_on_with_a_member_that_has_a_gap_and_one_that_missed_the_end() {
     let (_turn, folder) = (take_turn(6800), unpack(HALTED));
     let before = files(&home(&folder, 0, "data"));
     assert!(spoil(&home(&folder, 2, "data"), |kind, _| kind == 1) > 0);
     assert!(upgrade(&folder, 2, 1)["gap"].is_u64());
-    accept_loss(&folder, 0..3);
+    (0..2).for_each(|member| forget_creation_of_mark(&folder, member));
+    set_up_signer(&home(&folder, 1, "node.toml"), &folder.path("signer"), None).unwrap();
+    let handover = upgrade(&folder, 0, 0)["handover"].as_str().unwrap().to_owned();
+    folder.run(&format!("--json accept-loss {} --newest-handover {handover}", config(2))).json(0);
     let mut nodes: Vec<_> = (0..4).map(|member| start(&folder, member)).collect();
     (0..4).for_each(|member| wait_for("whole", member));
     assert_carries_on(&folder);

@@ -1,0 +1,88 @@
+//! Faults during the conversion of a folder that the real old build wrote.
+
+use std::process::Command;
+use std::sync::Arc;
+
+use tempfile::TempDir;
+use tidewater_lab_disk::MemoryDisk;
+use tidewater_node::NodeConfig;
+use tidewater_protocol::Seal;
+use tidewater_storage::Options;
+
+use crate::member::Member;
+use crate::old::OldMark;
+use crate::replay::Replay;
+use crate::{Error, OldLog};
+
+fn unpack() -> (TempDir, NodeConfig) {
+    let sample = concat!(env!("CARGO_MANIFEST_DIR"), "/../../samples/old/0ee91255-halted.tar.xz");
+    let (folder, mut tar) = (tempfile::tempdir().unwrap(), Command::new("tar"));
+    assert!(
+        tar.args(["--no-same-owner", "-xf", sample])
+            .current_dir(&folder)
+            .status()
+            .unwrap()
+            .success()
+    );
+    let config = NodeConfig::read(&folder.path().join("localnet/validator-0/node.toml")).unwrap();
+    (folder, config)
+}
+
+/// Converts onto each disk that it is given, and says which seal a start from that disk would sign.
+fn converter(config: &NodeConfig) -> impl FnMut(&MemoryDisk) -> Result<Option<Seal>, Error> {
+    let member = Member::open(config).unwrap().unwrap();
+    let (files, founders) = ([member.old_files().unwrap()], member.node.founders().clone());
+    let mut log = OldLog::open(&files, founders, &config.data.join("index"), &mut drop).unwrap();
+    move |disk| {
+        let open = || member.node.open_replica(Arc::new(disk.clone()));
+        Replay::new(open()?.0, None, &mut log, &mut drop)?.run()?;
+        Ok(open()?.0.restored.newest_cut)
+    }
+}
+
+#[test]
+fn after_a_power_loss_at_any_write_the_next_run_ends_with_the_same_seal() {
+    let (_folder, config) = unpack();
+    let mut convert = converter(&config);
+    let seal = convert(&MemoryDisk::new(0)).unwrap().expect("the last block ends a cut");
+    for operations in 0.. {
+        let disk = MemoryDisk::new(operations);
+        disk.fail_after(Some(operations));
+        let has_finished = convert(&disk).is_ok();
+        disk.power_loss(operations);
+        assert_eq!(convert(&disk).unwrap(), Some(seal), "after {operations} operations");
+        if has_finished {
+            return assert!(operations > 20);
+        }
+    }
+}
+
+#[test]
+fn a_full_disk_is_reported_and_the_next_run_ends_with_the_same_seal() {
+    let (_folder, config) = unpack();
+    let (mut convert, roomy) = (converter(&config), MemoryDisk::new(0));
+    let (seal, mut refusals) = (convert(&roomy).unwrap(), 0);
+    for part in 0..=40 {
+        let disk = MemoryDisk::new(part);
+        disk.set_capacity(Some(
+            Options::default().reserve_bytes + roomy.written_bytes() * part / 40,
+        ));
+        match convert(&disk) {
+            Err(Error::Full) => refusals += 1,
+            converted => assert_eq!(converted.unwrap(), seal),
+        }
+        disk.set_capacity(None);
+        assert_eq!(convert(&disk).unwrap(), seal);
+    }
+    assert!(refusals > 10);
+}
+
+#[test]
+fn a_mark_that_was_copied_is_read_but_not_believed() {
+    let (_folder, config) = unpack();
+    let (member, path) = (Member::open(&config).unwrap().unwrap(), config.mark_path());
+    assert!(OldMark::read(&path, &[0; 32]).unwrap().is_none());
+    let mark = OldMark::read(&path, &member.node.keys()[0].storage_secret()).unwrap().unwrap();
+    let can_tell = path.metadata().unwrap().created().is_ok();
+    assert_eq!(mark.is_intact_in(member.folder.network), !can_tell);
+}
