@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tidewater_history::Archiver;
 use tidewater_protocol::{Committee, OpeningBalances};
 use tidewater_replica::Replica;
 use tidewater_storage::disk::Objects;
@@ -49,10 +50,11 @@ impl<'a> Stopped<'a> {
     }
 
     /// Recovers its replica from `disk`, which need not be the folder that its settings name.
-    pub fn open_replica(&self, disk: Arc<dyn Disk>) -> Result<Replica, NodeError> {
+    pub fn open_replica(&self, disk: Arc<dyn Disk>) -> Result<(Replica, Archiver), NodeError> {
         const CACHE_BYTES: usize = 64 << 20;
         let store = open_store(disk, &self.identity, self.config, CACHE_BYTES)?;
-        let history = Archiving::open(&self.config.archive, &self.identity, &store)?.history;
-        Ok(Replica::open(store, history, self.founders().clone(), &self.opening)?)
+        let Archiving { history, archiver, .. } =
+            Archiving::open(&self.config.archive, &self.identity, &store)?;
+        Ok((Replica::open(store, history, self.founders().clone(), &self.opening)?, archiver))
     }
 }

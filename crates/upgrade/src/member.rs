@@ -1,6 +1,5 @@
 //! The upgrade of one member's data folder.
 
-use std::path::Path;
 use std::sync::Arc;
 
 use tidewater_node::{NodeConfig, Stopped};
@@ -67,15 +66,6 @@ impl<'a> Member<'a> {
         Ok((self.folder.clone(), Some(self.node.objects()?)))
     }
 
-    pub fn replay_into<'b>(
-        &self,
-        folder: &Path,
-        log: &'b mut OldLog,
-        progress: &'b mut dyn FnMut(Progress),
-    ) -> Result<Replay<'b>, Error> {
-        Replay::new(self.node.open_replica(Arc::new(Folder::open(folder)?))?, log, progress)
-    }
-
     /// An intact old mark shows that these keys have signed nothing in the new protocol. All members
     /// start it together, so they could not learn that from one another (S8).
     fn carry_mark_over(&self, converted: &NodeConfig, epochs: &Epochs) -> Result<(), Error> {
@@ -98,11 +88,12 @@ impl<'a> Member<'a> {
         progress: &mut dyn FnMut(Progress),
     ) -> Result<Conversion, Error> {
         // Its lock tells a second process more than that of the index would.
-        drop(Folder::open(layout.new_folder())?);
+        let disk = Arc::new(Folder::open(layout.new_folder())?);
         let founders = self.node.founders().clone();
         let mut log =
             OldLog::open(&[(self.folder.clone(), archive)], founders, &layout.index(), progress)?;
-        let mut replay = self.replay_into(&layout.new_folder(), &mut log, progress)?;
+        let (replica, archiver) = self.node.open_replica(disk)?;
+        let mut replay = Replay::new(replica, Some(archiver), &mut log, progress)?;
         replay.run()?;
         let (height, epochs) = (replay.head().height, replay.epochs());
         Ok(Conversion { height, epochs, governance: replay.governance(), gap: replay.gap() })

@@ -9,6 +9,7 @@ use tidewater_storage::Folder;
 use crate::ending::Keys;
 use crate::layout::Layout;
 use crate::member::{Member, OLD_VERSION, has_ended};
+use crate::replay::Replay;
 use crate::{Error, OldLog, Progress};
 
 /// Ends the old protocol of a stopped network, unless it has ended. Every old folder then has a
@@ -45,7 +46,9 @@ pub fn end_old_protocol(
     let keys = Keys { validators, governance: governance_keys };
     for member in &members {
         let trial = Layout::of(&member.config.data)?.fresh_trial()?;
-        let mut replay = member.replay_into(&trial, &mut log, progress)?;
+        // Nothing goes to the archive before the trial counts.
+        let (replica, _) = member.node.open_replica(Arc::new(Folder::open(trial)?))?;
+        let mut replay = Replay::new(replica, None, &mut log, progress)?;
         replay.run()?;
         keys.end_log(&mut replay, &folders)?;
     }

@@ -2,7 +2,9 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Instant;
 
+use tidewater_history::{Archiver, Work};
 use tidewater_protocol::{
     Batch, Block, BlockResults, CertifiedResults, Commit, Epochs, Governance, Handover, Height,
     Verified,
@@ -40,6 +42,8 @@ struct Due {
 
 pub(crate) struct Replay<'a> {
     replica: Replica,
+    /// A long history does not fit in the data folder.
+    archiver: Option<(Archiver, Instant)>,
     log: &'a mut OldLog,
     progress: &'a mut dyn FnMut(Progress),
     writes: Vec<Write>,
@@ -52,12 +56,15 @@ pub(crate) struct Replay<'a> {
 impl<'a> Replay<'a> {
     pub fn new(
         mut replica: Replica,
+        archiver: Option<Archiver>,
         log: &'a mut OldLog,
         progress: &'a mut dyn FnMut(Progress),
     ) -> Result<Self, Error> {
         let (handover, epochs) = (replica.restored.handover.take(), log.epochs().clone());
         let (writes, size_bytes, due) = Default::default();
-        let mut replay = Self { replica, log, progress, writes, size_bytes, due, handover };
+        let archiver = archiver.map(|archiver| (archiver, Instant::now()));
+        let mut replay =
+            Self { replica, archiver, log, progress, writes, size_bytes, due, handover };
         replay.enter(&epochs).map(|()| replay)
     }
 
@@ -91,6 +98,8 @@ impl<'a> Replay<'a> {
 
     /// Replays the final blocks that follow the head, as far as the old log has them.
     pub fn run(&mut self) -> Result<(), Error> {
+        // If the last run has filled the disk, this makes room.
+        self.tend()?;
         let mut next = self.head().height.next();
         while self.unsigned_handover().is_none()
             && let Some((blocks, proof)) = self.log.final_blocks(next)?
@@ -198,6 +207,12 @@ impl<'a> Replay<'a> {
         let cutter = &mut self.replica.cutter;
         let mut has_worked = cutter.is_cut_due() & cutter.finish_due_cuts()?;
         while self.replica.keeper.step()? {
+            has_worked = true;
+        }
+        // If the archive fails, the chunks stay here, and the validator copies them later.
+        while let Some((archiver, began)) = &self.archiver
+            && archiver.step(began.elapsed()).is_ok_and(|work| work != Work::None)
+        {
             has_worked = true;
         }
         Ok(has_worked)

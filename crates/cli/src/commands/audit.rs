@@ -20,6 +20,7 @@ use tidewater_protocol::{
     Batch, BatchDigest, CertifiedHandover, Epoch, Genesis, Height, NetworkId, OpeningBalances,
 };
 use tidewater_storage::{Folder, Identity, Options, Store};
+use tidewater_upgrade::{OldFolder, OldLog};
 use tokio::runtime::Runtime;
 
 use crate::connection::Connection;
@@ -92,7 +93,7 @@ impl Audit {
                 path.display()
             );
             let folder = open_folder(&config.data, &genesis, Some(&config.archive))?;
-            return Ok((genesis, config.opening_balances, Box::new(folder)));
+            return Ok((genesis, config.opening_balances, folder));
         }
         let beside_genesis =
             self.connection.chain.genesis.beside(&NodeConfig::default().opening_balances);
@@ -100,7 +101,7 @@ impl Audit {
         if let Some(folder) = &self.data {
             let genesis = self.connection.chain.genesis.read()?;
             let folder = open_folder(folder, &genesis, None)?;
-            return Ok((genesis, opening_path, Box::new(folder)));
+            return Ok((genesis, opening_path, folder));
         }
         if let Some(location) = &self.archive {
             let genesis = self.connection.chain.genesis.read()?;
@@ -135,16 +136,23 @@ fn open_folder(
     path: &Path,
     genesis: &Genesis,
     archive: Option<&ArchiveConfig>,
-) -> anyhow::Result<DataFolder> {
+) -> anyhow::Result<Box<dyn Source>> {
     ensure!(path.is_dir(), "there is no folder {}", path.display());
     let folder = Folder::open_to_read(path)?;
+    let objects = archive.map(ArchiveConfig::objects).transpose()?;
+    if let Some(old) = OldFolder::open(path)? {
+        // The index stays open after its name is gone.
+        let index = tempfile::NamedTempFile::new()?;
+        let log = OldLog::open(&[(old, objects)], genesis.committee()?, index.path(), &mut drop);
+        return Ok(Box::new(log.context(INCOMPLETE)?));
+    }
     let owner = Identity::of(&folder)?
         .with_context(|| format!("{} is not a data folder", path.display()))?;
     let identity = Identity { network: genesis.network(), ..owner };
     let store =
         Store::open(Arc::new(folder), identity, Options { cache_bytes: 0, ..Options::default() })?;
-    let objects = archive.map(ArchiveConfig::objects).transpose()?;
-    Ok(DataFolder::new(store, objects.map(|it| Archive::new(it, identity, Default::default()))))
+    let archive = objects.map(|it| Archive::new(it, identity, Default::default()));
+    Ok(Box::new(DataFolder::new(store, archive)))
 }
 
 fn report(outcome: Result<Summary, AuditError>, output: Output) -> anyhow::Result<Ending> {
