@@ -39,9 +39,12 @@ fn start(folder: &Folder, status: u16) -> (Process, String) {
     (node, format!("http://127.0.0.1:{port}"))
 }
 
+fn old_entries(release: &Path) -> [Value; 2] {
+    serde_json::from_slice(&fs::read(release.join("entries.json")).unwrap()).unwrap()
+}
+
 fn assert_holds_old_entries(folder: &Folder, release: &Path, url: &str) {
-    let entries = fs::read(release.join("entries.json")).unwrap();
-    for old in serde_json::from_slice::<[Value; 2]>(&entries).unwrap() {
+    for old in old_entries(release) {
         let id = old["entry"]["id"].as_str().unwrap();
         let new = folder
             .run(&format!("--json receipt get {id} --wait --validator 0 --url {url}"))
@@ -59,7 +62,11 @@ fn a_validator_carries_on_from_the_data_folder_of_every_release() {
         assert!(tar.current_dir(folder.path("")).status().unwrap().success());
         // Before the handover it never votes, but it reads.
         let (too_early, url) = start(&folder, 503);
-        assert_holds_old_entries(&folder, &release, &url);
+        let [_, last] = old_entries(&release);
+        let page = format!("{url}/v1/transfers/{}", last["entry"]["id"].as_str().unwrap());
+        eventually("it serves the last receipt", || {
+            curl(&page, &[], None).1["receipt"]["inclusion"]["entry"] == last["entry"]
+        });
         drop(too_early);
 
         let config = NodeConfig::read(&folder.path(CONFIG)).unwrap();

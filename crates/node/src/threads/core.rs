@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_protocol::{Block, Epoch, Lane, Now, Uptime};
+use tidewater_protocol::{Block, Epoch, Lane, Now, Uptime, ValidatorIndex};
 use tidewater_replica::Error;
 use tidewater_validator::{
     Action, Carryover, Config, Contact, Event, Execution, Input, Machine, Restored, Validator,
@@ -12,6 +12,7 @@ use tidewater_validator::{
 };
 use tokio::sync::watch;
 
+use super::too_old::Mute;
 use super::{Stop, TooOld, peers};
 use crate::mailboxes::{Arrival, Hold};
 use crate::metrics::{Stage, Tracer};
@@ -43,15 +44,19 @@ impl Machines {
         now: Now,
     ) -> Box<dyn Machine> {
         let committee = &seat.committee;
-        if let Some(too_old) = TooOld::for_epoch(committee, self.newest_version) {
-            tracing::error!("{too_old}");
-            return Box::new(too_old);
-        }
         let settings =
             Config { dissemination: memory.sizes.dissemination, ..self.settings.clone() };
         let handover_hashes = seat.epochs.hashes().collect();
         let restored = Restored { signer: self.signer, handover_hashes, ..restored };
-        let validator = Validator::new(committee.clone(), seat.me(), settings, restored, now);
+        let make = |me| Validator::new(committee.clone(), me, settings, restored, now);
+        if let Some(too_old) = TooOld::for_epoch(committee, self.newest_version) {
+            tracing::error!("{too_old}");
+            return match too_old {
+                TooOld::Build { .. } => Box::new(too_old),
+                TooOld::Network(_) => Box::new(Mute(make(ValidatorIndex(committee.size() as u16)))),
+            };
+        }
+        let validator = make(seat.me());
         if !seat.is_member() {
             let epoch = committee.epoch();
             tracing::warn!(%epoch, "the committee does not name this validator's keys; it follows without a vote, if it is invited");

@@ -3,7 +3,7 @@
 //! The process stays up for its links: it may be the only one that holds the handover (H9).
 
 use tidewater_protocol::{Committee, Epoch, Now, Uptime};
-use tidewater_validator::{Action, Event, Input, Machine, Refusal, Status};
+use tidewater_validator::{Action, Event, Input, Machine, Refusal, Status, Validator};
 
 /// Refuses transfers, and does nothing else.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -46,5 +46,26 @@ impl Machine for TooOld {
 
     fn status(&self) -> Status {
         Status::default()
+    }
+}
+
+/// A follower that neither hears nor tells its peers anything, for an epoch of version 1. It executes
+/// its own log, so that clients can read it, and enters the next epoch when a greeting brings that.
+pub(crate) struct Mute(pub Validator);
+
+impl Machine for Mute {
+    fn handle(&mut self, now: Now, input: Input, actions: &mut Vec<Action>) {
+        if !matches!(input, Input::Message { .. }) {
+            self.0.handle(now, input, actions);
+            actions.retain(|action| !matches!(action, Action::Send { .. }));
+        }
+    }
+
+    fn next_wake(&self) -> Uptime {
+        self.0.next_wake()
+    }
+
+    fn status(&self) -> Status {
+        self.0.status()
     }
 }
