@@ -103,7 +103,7 @@ class Network:
 
     def spawn(self, name: Any, arguments: str) -> None:
         with (self.folder / f"{name}.log").open("a") as log:
-            self.processes[name] = subprocess.Popen([self.program, *arguments.split()], cwd=self.folder, stderr=log)
+            self.processes[name] = subprocess.Popen([self.program, *arguments.split()], cwd=self.folder, stdout=log, stderr=log)
 
     def start(self, *members: int) -> None:
         for member in members:

@@ -162,8 +162,9 @@ impl<'a> Replay<'a> {
         if is_full { self.flush() } else { Ok(()) }
     }
 
+    /// The second round stores the last signatures.
     fn finish(&mut self) -> Result<(), Error> {
-        self.flush().and_then(|()| self.write())
+        self.flush().and_then(|()| self.flush())
     }
 
     /// Old signatures are stored only once replay has confirmed them, so they go with the next group.
