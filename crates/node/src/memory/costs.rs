@@ -97,8 +97,8 @@ pub(super) fn recent_transfers_bytes(configuration: &Configuration, honoured: Du
 
 fn batches_bytes(sizes: &Sizes, configuration: &Configuration) -> u64 {
     let (config, parameters) = (&sizes.dissemination, &configuration.parameters);
-    // On top of the cache, a sixteenth is read ahead in the archive, and a quarter prepared ahead.
-    sizes.cache_bytes as u64 * 21 / 16
+    // On top of the cache, a quarter is prepared ahead.
+    sizes.cache_bytes as u64 * 5 / 4
         + PER_TRANSFER_FACTOR * config.most_authored_bytes(parameters)
         + config.most_received_bytes(parameters)
 }

@@ -90,9 +90,9 @@ pub struct AdminConfig {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ScrubConfig {
-    /// History counts as whole only if all of it has been read or written within this time.
+    /// All history is read at least once in this time.
     pub max_age_s: NonZeroU32,
-    /// How many threads read it while one is too slow for that.
+    /// How many threads share that work.
     pub readers: NonZeroU8,
 }
 

@@ -4,12 +4,15 @@ use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use tidewater_client::Lookup;
 use tidewater_lab_disk::{Controls, FaultyDisk};
 use tidewater_node::Hooks;
-use tidewater_protocol::Transfer;
+use tidewater_protocol::{Recipients, Transfer};
+use tidewater_validator::{Action, HistoryMessage, Message};
 
+use crate::faults::editing;
 use crate::harness::{Testnet, wait_until};
 
 fn hooks(controls: &Controls) -> Hooks {
@@ -48,15 +51,17 @@ fn c7_a_validator_whose_disk_refuses_commits_is_no_copy() {
 #[test]
 fn w10_damage_that_an_auditor_meets_is_repaired() {
     let mut testnet = Testnet::write_with_small_cuts(4);
+    testnet.configs[3].archive.segment_kib = 4;
     testnet.start_the_rest();
     let early = testnet.transfer();
     let paid_at = testnet.pay(3, &early).unwrap().results.statement.results.height;
     let data = testnet.configs[3].data.clone();
+    let segment = files(&data, "segment-").pop().unwrap();
     let passed = data.join(format!("snapshot-{:020}", paid_at.0));
     wait_until("no start would read it", || {
         _ = testnet.pay(3, &testnet.transfer());
         let snapshots = files(&data, "snapshot-");
-        snapshots.len() > 1 && snapshots[0] > passed
+        snapshots.len() > 1 && snapshots[0] > passed && files(&data, "segment-")[0] > segment
     });
     let page = testnet.ask(3, async |it| it.blocks(paid_at).await.unwrap());
     let named = page.blocks[0].certificates().iter();
@@ -66,29 +71,35 @@ fn w10_damage_that_an_auditor_meets_is_repaired() {
     testnet.stop(3);
     testnet.start_the_rest();
     wait_until("its start has read what it reads", || testnet.admin(3, "/whole").0 == 200);
-    let segment = files(&data, "segment-").remove(0);
-    let (mut bytes, wanted) = (fs::read(&segment).unwrap(), early.bytes());
+    let holds_it = |path: &PathBuf| {
+        fs::read(path).unwrap().windows(early.bytes().len()).any(|it| it == &early.bytes()[..])
+    };
+    let chunk = files(&data, "chunk-0").into_iter().find(holds_it).unwrap();
+    let (mut bytes, wanted) = (fs::read(&chunk).unwrap(), early.bytes());
+    let sound = bytes.clone();
     // A stalled author may have handed it off, so that two batches hold it.
     while let Some(at) = bytes.windows(wanted.len()).position(|it| it == &wanted[..]) {
         bytes[at + 20] ^= 1;
     }
-    fs::File::options().write(true).open(&segment).unwrap().write_all(&bytes).unwrap();
+    fs::File::options().write(true).open(&chunk).unwrap().write_all(&bytes).unwrap();
     let read_one = |one| testnet.ask(3, async |it| it.batches(one).await).map(drop);
     let read = || digests.chunks(1).try_for_each(read_one);
-    assert!(read().unwrap_err().to_string().contains("damaged"));
-    wait_until("it is repaired", || read().is_ok());
+    wait_until("its peers' copies serve", || read().is_ok());
+    wait_until("it is repaired", || fs::read(&chunk).is_ok_and(|it| it == sound));
 }
 
-/// A validator without peers, which has archived the segment with this transfer and has stopped.
+/// A validator without peers, which has archived the chunk with this transfer and has stopped.
 fn alone_with_an_archive() -> (Testnet, Transfer, PathBuf) {
-    let mut testnet = Testnet::write(1);
+    let mut testnet = Testnet::write_with_small_cuts(1);
     (testnet.configs[0].archive.segment_kib, testnet.configs[0].archive.local_segments) = (4, 1);
     testnet.start_the_rest();
     let (early, data) = (testnet.transfer(), testnet.configs[0].data.clone());
     testnet.pay(0, &early).unwrap();
     let newest = files(&data, "segment-").pop().unwrap();
     wait_until("it is archived", || {
-        testnet.pay(0, &testnet.transfer()).is_ok() && !newest.exists()
+        testnet.pay(0, &testnet.transfer()).is_ok()
+            && !newest.exists()
+            && files(&data, "chunk-0").len() == 1
     });
     testnet.stop(0);
     let archive = PathBuf::from(&testnet.configs[0].archive.location);
@@ -139,7 +150,44 @@ fn w15_a_running_validator_finds_a_lost_object_that_nobody_asks_for() {
     testnet.start_the_rest();
     wait_until("it is whole", || testnet.admin(0, "/whole").0 == 200);
 
-    let folder = files(&archive, "").into_iter().find(|path| path.is_dir()).unwrap();
-    fs::remove_file(files(&folder, "segment-").remove(0)).unwrap();
-    wait_until("it has noted that", || !files(&testnet.configs[0].data, "damage-").is_empty());
+    fs::remove_file(oldest_object(&archive)).unwrap();
+    wait_until("it has found that", || testnet.admin(0, "/whole").0 == 503);
+}
+
+fn oldest_object(archive: &Path) -> PathBuf {
+    let folder = files(archive, "").into_iter().find(|path| path.join("chunks").is_dir()).unwrap();
+    files(&files(&folder.join("chunks"), "")[0], "chunk-").remove(0)
+}
+
+#[test]
+fn w15_the_next_turn_does_not_count_a_copy_that_has_lost_one_old_object() {
+    static MAY_FETCH: AtomicBool = AtomicBool::new(false);
+    let mut testnet = Testnet::write_with_small_cuts(4);
+    (testnet.configs[3].archive.segment_kib, testnet.configs[3].archive.local_segments) = (4, 1);
+    testnet.start(
+        3,
+        editing(|action, _, _| {
+            if let Action::Send { to, message: Message::History(HistoryMessage::PartWanted(_)) } =
+                action
+                && !MAY_FETCH.load(Relaxed)
+            {
+                *to = Recipients::Some(Vec::new());
+            }
+        }),
+    );
+    testnet.start_the_rest();
+    let (data, archive) =
+        (&testnet.configs[3].data, Path::new(&testnet.configs[3].archive.location));
+    wait_until("its first chunks are only in the archive", || {
+        _ = testnet.pay(0, &testnet.transfer());
+        files(data, "chunk-0").first().is_some_and(|it| *it > data.join("chunk-000000000002"))
+    });
+    wait_until("all are whole", || testnet.metric(0, "tidewater_whole_members") == Some(4.0));
+
+    let object = oldest_object(archive);
+    fs::remove_file(&object).unwrap();
+    assert!((0..3).all(|_| testnet.admin(0, "/safe-to-stop").0 == 503));
+    MAY_FETCH.store(true, Relaxed);
+    wait_until("the copy counts again", || testnet.admin(0, "/safe-to-stop").0 == 200);
+    wait_until("the object is replaced", || object.exists());
 }

@@ -120,9 +120,9 @@ impl Joiner {
         if let Some(least) = self.least_lag.as_mut().filter(|least| lag + NOTABLE_GAIN <= least.0) {
             *least = (lag, now);
         }
-        let is_far_behind = self.least_lag.is_none() && lag >= self.lead;
+        let is_far_behind = lag >= self.lead;
         let stands_still = self.polled_at == self.executed.height && lag >= STALL;
-        if !self.is_caught_up && (is_far_behind || stands_still) {
+        if !self.is_caught_up && self.least_lag.is_none() && (is_far_behind || stands_still) {
             self.polled.extend(peers.resolve(self.me, self.committee.size()));
             actions.push(Action::send(peers, HistoryMessage::Request(HistoryRequest::Offers)));
         }
@@ -161,7 +161,7 @@ impl Joiner {
     /// The snapshots that f+1 peers vouch for and that are worth joining from, oldest first.
     fn vouched(&self) -> impl Iterator<Item = Offer> {
         let leads = |offer: &Offer| offer.timestamp >= self.executed.timestamp + self.lead;
-        self.ahead().filter(move |it| self.is_stalled || (self.least_lag.is_none() && leads(it)))
+        self.ahead().filter(move |it| self.is_stalled || leads(it))
     }
 
     fn ahead(&self) -> impl Iterator<Item = Offer> {

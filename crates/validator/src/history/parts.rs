@@ -151,3 +151,91 @@ impl PartFetcher {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use tidewater_history::{FileId, FileKind};
+    use tidewater_protocol::Recipients;
+    use tidewater_testkit::{START_UPTIME, TestNetwork};
+
+    use super::*;
+    use crate::Message;
+
+    /// `None` is silence, and `Some(None)` a refusal. Otherwise it says whether the bytes are right.
+    type Answer = Option<Option<bool>>;
+
+    fn part(number: u64) -> Part {
+        let (kind, size_bytes) = (FileKind::Chunk, 256 << 20);
+        let file =
+            FileId { kind, number: Default::default(), hash: Default::default(), size_bytes };
+        Part::of(file, number << 20, Part::MAX_BYTES)
+    }
+
+    /// Fetches 256 parts through a window of 16, and counts the round trips of 100 ms.
+    fn trips(size: usize, answer: impl Fn(ValidatorIndex) -> Answer) -> u32 {
+        let mut fetcher = PartFetcher::new(&TestNetwork::new(size).committee, ValidatorIndex(0));
+        let (mut lacking, mut actions) = (BTreeSet::from_iter(0..256), Vec::new());
+        for trip in 0..2_000 {
+            let Some(&first) = lacking.first() else { return trip };
+            let now = START_UPTIME + Duration::from_millis(100) * trip;
+            for action in std::mem::take(&mut actions) {
+                let Action::Send {
+                    to: Recipients::One(peer),
+                    message: Message::History(HistoryMessage::PartWanted(part)),
+                } = action
+                else {
+                    continue;
+                };
+                let Some(is_sound) = answer(peer) else { continue };
+                fetcher.on_answer(
+                    now,
+                    peer,
+                    (part, is_sound.map(|_| Excerpt::default())),
+                    &mut actions,
+                );
+                if let Some(is_sound) = is_sound {
+                    fetcher.on_checked(now, peer, (part, is_sound), &mut actions);
+                    lacking.retain(|number| !is_sound || *number != part.offset >> 20);
+                }
+            }
+            fetcher.tick(now, &mut actions);
+            lacking
+                .range(..first + 16)
+                .for_each(|&it| fetcher.on_missing(now, part(it), &mut actions));
+        }
+        panic!("{} parts never came", lacking.len())
+    }
+
+    #[test]
+    fn w10_a_file_comes_although_a_third_of_the_peers_stall_lie_or_refuse() {
+        for (size, fault) in [4, 100]
+            .into_iter()
+            .flat_map(|it| [None, Some(None), Some(Some(false))].map(|fault| (it, fault)))
+        {
+            let answer = |peer: ValidatorIndex| {
+                if peer.as_usize() <= size / 3 { fault } else { Some(Some(true)) }
+            };
+            let trips = trips(size, answer);
+            assert!(trips < 250, "{trips} trips among {size} with {fault:?}");
+        }
+    }
+
+    #[test]
+    fn w10_and_although_only_one_peer_has_it() {
+        assert!(trips(7, |peer| Some((peer.0 == 5).then_some(true))) < 600);
+    }
+
+    #[test]
+    fn an_answer_is_checked_only_if_it_was_asked_for_and_only_once() {
+        let mut fetcher = PartFetcher::new(&TestNetwork::new(4).committee, ValidatorIndex(0));
+        let mut actions = Vec::new();
+        fetcher.on_missing(START_UPTIME, part(0), &mut actions);
+        for (peer, number) in (1..4).cycle().zip([0, 1].repeat(6)) {
+            let answer = (part(number), Some(Excerpt::default()));
+            fetcher.on_answer(START_UPTIME, ValidatorIndex(peer), answer, &mut actions);
+        }
+        assert_eq!(actions.iter().filter(|it| matches!(it, Action::Read(_))).count(), 1);
+    }
+}

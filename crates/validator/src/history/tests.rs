@@ -259,3 +259,13 @@ fn a_join_begins_anew_after_a_full_disk_and_after_the_peers_fall_silent() {
     script.disk_is_full = false;
     script.run_for(2).assert_joined(&network);
 }
+
+#[test]
+fn e14_a_validator_that_stands_still_below_a_snapshot_joins_whatever_its_lead() {
+    let network = TestNetwork::new(4);
+    let mut script = Script::new(&network, [(); 3].map(|()| honest(&network)));
+    script.joiner.observe(Tip { timestamp: START - LEAD / 4, ..Tip::default() }, false);
+    let script = script.run_for(4);
+    assert!(script.written.is_empty(), "catching up gets its chance");
+    script.run_for(4).assert_joined(&network);
+}

@@ -141,6 +141,22 @@ mod tests {
     }
 
     #[test]
+    fn w15_attempts_share_their_reviews_only_while_those_are_all_that_they_wait_for() {
+        let (mut turn, mut now) = (Turn::default(), START_UPTIME);
+        let mut has_new_reviews = |reviewing: u16| {
+            let mut actions = Vec::new();
+            now = now + LONGEST_ATTEMPT;
+            turn.advance(now, 3, &mut Vec::new());
+            turn.on_wanted(now);
+            turn.advance(now, 3, &mut actions);
+            (1..=reviewing).for_each(|peer| turn.on_reviewing(ValidatorIndex(peer), now));
+            let fresh = HistoryMessage::TurnWanted { attempt: now, first: now }.into();
+            matches!(&actions[0], Action::Send { message, .. } if *message == fresh)
+        };
+        assert_eq!([3, 3, 2, 3].map(&mut has_new_reviews), [true, false, false, true]);
+    }
+
+    #[test]
     fn c10_a_turn_takes_a_quorums_answers_to_this_very_attempt() {
         let mut turn = Turn::default();
         turn.on_wanted(START_UPTIME);

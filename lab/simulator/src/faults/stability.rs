@@ -3,14 +3,13 @@
 //! It is stable while a quorum of sound validators can all talk to each other. A validator counts
 //! as sound from the very moment that it is started or thawed, however far behind it is. During a
 //! handover, it takes a quorum of both committees. Only one that has lost its mark is not sound
-//! until it has a new one (S8), nor a damaged one that has yet to rejoin while its archive is down.
+//! until it has a new one (S8).
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use tidewater_checker::Outage;
 use tidewater_protocol::Timestamp;
-use tidewater_validator::Readiness;
 
 use crate::event::HostId;
 use crate::host::Host;
@@ -87,13 +86,8 @@ fn has_quorum(side: &[HostId], hosts: &[Host], world: &Surroundings<'_>) -> bool
 
 fn is_sound(host: &Host, clock_window: &RangeInclusive<i64>, world: &Surroundings<'_>) -> bool {
     let (condition, validator) = (host.condition, host.id.validator);
-    // A start that meets damage falls back on an older snapshot, whose blocks may be archived.
-    let waits_for_archive = world.watch.is_forgetful(validator)
-        && world.is_archive_down(validator)
-        && host.awake().is_some_and(|process| process.readiness == Readiness::Starting);
     host.awake().is_some_and(|process| clock_window.contains(&process.clock_error_us(world.now())))
         && world.watch.is_honest(validator)
-        && !waits_for_archive
         && !world.is_signer_away(validator)
         && host.signer.mark().loss.is_none()
         && !condition.is_disk_limited
