@@ -27,6 +27,11 @@ pub trait Remote: Send + Sync {
     /// The chunks that it lists among the [`GROUP_CUTS`](crate::GROUP_CUTS) cuts of a group.
     fn list(&self, group: u64) -> Result<BTreeSet<FileId>, Error>;
 
+    /// Whether this is the place that its operator has marked, and not a bare mount point.
+    fn is_marked(&self) -> bool {
+        true
+    }
+
     /// Says that a reader could not use its copy of a chunk.
     fn doubt(&self, _id: FileId) {}
 }

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use tidewater_history::FileId;
-use tidewater_protocol::{BlockResults, Height};
+use tidewater_protocol::{BlockResults, CutNumber, Height};
 use tidewater_storage::{Error, TrimPoint};
 
 use crate::doubts::Cause;
@@ -22,6 +22,8 @@ pub(crate) struct Trimmer {
     read_back: Height,
     /// A chunk that did not read back from the shelf, and that repair has been given.
     awaited: Option<FileId>,
+    /// The next cut, as of the last look at the data folder that found nothing new.
+    listed_at: Option<CutNumber>,
     /// The newest checkpoint that has been read.
     checked: Height,
     /// Up to three that were sound, oldest first.
@@ -74,9 +76,16 @@ impl Trimmer {
     }
 
     fn read_back_a_checkpoint(&mut self, shared: &Shared) -> Result<bool, Error> {
+        let next_cut = Some(shared.uncut.read().next_cut);
+        if self.listed_at == next_cut {
+            return Ok(false);
+        }
         let unchecked = self.checked.next()..=shared.executed_height();
         let next = shared.store.snapshots()?.into_iter().find(|it| unchecked.contains(it));
-        let Some(height) = next else { return Ok(false) };
+        let Some(height) = next else {
+            self.listed_at = next_cut;
+            return Ok(false);
+        };
         self.checked = height;
         let file = shared.found(shared.store.snapshot(height)).filter(|it| it.check().is_ok());
         let Some(description) = file.and_then(|file| snapshot::description(&file)) else {

@@ -194,6 +194,10 @@ impl Remote for Archive {
         self.list_chunks(group)
     }
 
+    fn is_marked(&self) -> bool {
+        self.pinned().is_ok()
+    }
+
     fn doubt(&self, id: FileId) {
         let mut doubts = self.doubts.lock();
         if doubts.len() < MAX_DOUBTS {

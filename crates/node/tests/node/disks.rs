@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use tidewater_client::Lookup;
 use tidewater_lab_disk::{Controls, FaultyDisk};
-use tidewater_node::Hooks;
+use tidewater_node::{Hooks, NodeError};
 use tidewater_protocol::{Recipients, Transfer};
 use tidewater_validator::{Action, HistoryMessage, Message};
 
@@ -107,7 +107,8 @@ fn alone_with_an_archive() -> (Testnet, Transfer, PathBuf) {
 }
 
 fn mount(archive: &Path) {
-    fs::remove_dir(archive).expect("nothing lies under the mount point");
+    // Whatever was copied under the mount point is hidden from now on.
+    fs::rename(archive, archive.with_extension("hidden")).unwrap();
     fs::rename(archive.with_extension("volume"), archive).unwrap();
 }
 
@@ -138,7 +139,9 @@ fn w5_a_lone_validator_without_a_snapshot_replays_its_archive_once_that_is_there
     });
 
     mount(&archive);
-    testnet.wait_for_readiness(0, "ready");
+    let ending = testnet.nodes[0].take().unwrap().run_until(std::future::pending());
+    assert!(matches!(ending, Err(NodeError::Restart)));
+    testnet.start_the_rest();
     testnet.pay(0, &testnet.transfer()).unwrap();
     wait_until("it can be read", || is_settled(&testnet, 0, &early));
 }

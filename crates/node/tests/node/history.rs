@@ -49,6 +49,7 @@ fn wiped_and_given_a_snapshot() -> (Testnet, Transfer) {
         testnet.metric(0, "tidewater_whole_members") == Some(3.0)
     });
     fs::remove_dir_all(&testnet.configs[3].data).unwrap();
+    fs::remove_dir_all(&testnet.configs[3].archive.location).unwrap();
     testnet.start(3, editing(hold_the_catch_up));
     let ending = testnet.nodes[3].take().unwrap().run_until(std::future::pending());
     assert!(matches!(ending, Err(NodeError::Restart)));

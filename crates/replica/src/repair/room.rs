@@ -29,14 +29,17 @@ impl Room {
         if store.require_room_for_bulk(id.size_bytes).is_err() {
             return false;
         }
-        if history.archive().is_none() || self.unarchived.contains(&id) {
+        let Some(archive) = history.archive() else { return true };
+        if self.unarchived.contains(&id) {
             return true;
         }
         let most_bytes = store.available_bytes().unwrap_or(0) / SHARE_OF_FREE_SPACE;
         while self.unarchived_bytes > most_bytes {
             let is_settled = |id: &&FileId| !doubts.contains(**id);
             let Some(&fetched) = self.unarchived.iter().find(is_settled) else { return false };
-            if check(history, fetched, Place::Archive, Depth::Probe(0)) != Verdict::Sound {
+            if !archive.is_marked()
+                || check(history, fetched, Place::Archive, Depth::Probe(0)) != Verdict::Sound
+            {
                 return false;
             }
             self.release(fetched);

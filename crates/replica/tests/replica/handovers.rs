@@ -378,3 +378,16 @@ fn p6_a_start_builds_one_committee_however_many_handovers_there_have_been() {
     let replica = Replica::open(store, chunks, founders.into(), &network.opening_balances).unwrap();
     assert_eq!((replica.reader.epochs().newest().epoch(), built.load(SeqCst)), (Epoch(20), 1));
 }
+
+#[test]
+fn w15_a_handover_that_is_left_only_in_memory_is_saved_again_by_a_review() {
+    let (history, name) = (history(), "handover-0000000001");
+    for is_gone in [true, false] {
+        let (mut rig, handover) = at_the_end(&history);
+        enter(&mut rig, &handover);
+        let lost = if is_gone { rig.disk.remove(name) } else { rig.disk.tamper(name, Vec::clear) };
+        lost.and_then(|()| rig.disk.sync_names()).unwrap();
+        assert!(rig.stays());
+        assert_eq!(rig.after_power_loss(0).store.epoch(), Epoch(1));
+    }
+}

@@ -1,14 +1,16 @@
 //! W10 and W16: whatever is lost comes back, from wherever an intact part of it is.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_lab_disk::{MemoryDisk, MemoryObjects};
 use tidewater_protocol::Height;
 use tidewater_storage::{Disk, Options};
+use tidewater_testkit::{START, TestNetwork};
 use tidewater_validator::{Missing, Write};
 
 use crate::history::{BLOCKS, History};
-use crate::joining::join;
+use crate::joining::{join, snapshot_of};
 use crate::rig::Rig;
 
 pub const HARMS: [fn(&MemoryObjects, &str); 3] = [
@@ -114,18 +116,21 @@ fn w16_old_history_is_read_from_peers_while_the_archive_is_down_and_needs_no_roo
 #[test]
 fn w16_history_is_fetched_for_a_missing_archive_but_does_not_fill_the_disk() {
     let history = History::new();
-    let [mut rig, peer] = [(); 2].map(|()| Rig::aged(&history));
-    let room_bytes = 3 * rig.store.options().reserve_bytes;
-    rig.disk.set_capacity(Some(rig.disk.used_bytes() + room_bytes));
-    rig.objects().objects.lock().clear();
-    rig.objects().faults.lock().is_full = true;
-    assert!(!rig.stays() && (0..60).all(|_| rig.supply(&peer)));
-    assert!((2..9).contains(&rig.files("chunk-0").len()));
-    assert!(rig.store.available_bytes().unwrap() > room_bytes * 3 / 4);
+    for is_unmounted in [false, true] {
+        let [mut rig, peer] = [(); 2].map(|()| Rig::aged(&history));
+        let room_bytes = 3 * rig.store.options().reserve_bytes;
+        rig.disk.set_capacity(Some(rig.disk.used_bytes() + room_bytes));
+        rig.objects().objects.lock().clear();
+        rig.objects().faults.lock().is_full = !is_unmounted;
+        rig.objects().faults.lock().unmounted = vec![is_unmounted; 100_000].into();
+        assert!(!rig.stays() && (0..60).all(|_| rig.supply(&peer)));
+        assert!((2..9).contains(&rig.files("chunk-0").len()));
+        assert!(rig.store.available_bytes().unwrap() > room_bytes * 3 / 4);
 
-    rig.disk.set_capacity(None);
-    rig.mend(&peer);
-    rig.assert_stands_alone();
+        rig.disk.set_capacity(None);
+        rig.mend(&peer);
+        rig.assert_stands_alone();
+    }
 }
 
 #[test]
@@ -203,4 +208,31 @@ fn w10_power_may_fail_at_any_write_of_a_refill() {
     rig.run_to(BLOCKS);
     rig.mend(&peer);
     rig.assert_stands_alone();
+}
+
+#[test]
+fn w10_a_joiner_fetches_the_sheets_of_the_table_and_a_lost_one_again() {
+    let network = TestNetwork::with_cuts(4, 1);
+    let mut history = History { network, blocks: Vec::new(), ..History::new() };
+    for number in 1..=1_040 {
+        let parent =
+            history.blocks.last().map_or(history.network.committee.root(), |it| it.reference());
+        history.blocks.push(history.network.block(
+            parent,
+            START + Duration::from_secs(number),
+            &[],
+        ));
+    }
+    let (peer, mut rig) = (Rig::at(&history, 1_040), Rig::at(&history, 0));
+    assert!(rig.write(snapshot_of(&peer).1));
+    let mut rig = rig.after_power_loss(0);
+    rig.run_to(1_040);
+    rig.mend(&peer);
+    rig.assert_has_cuts_of(&peer);
+
+    rig.disk.remove(&rig.files("sheet-")[0]).unwrap();
+    assert!(!rig.stays());
+    rig.now += Duration::from_secs(600);
+    rig.mend(&peer);
+    assert_eq!(rig.files("sheet-"), peer.files("sheet-"));
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::{Batch, Height, ValidatorIndex};
-use tidewater_storage::Options;
+use tidewater_storage::{Disk, Options};
 use tidewater_testkit::START;
 use tidewater_validator::{Loaded, Read, Write};
 
@@ -58,7 +58,12 @@ fn w12_an_uncommitted_batch_stays_while_it_is_in_force_and_holds_up_no_trimming(
         Batch::seal(ValidatorIndex(1), START, expiry, &history.late[..1])
     });
     assert!(rig.write([Write::Batch(expired.clone()), Write::Batch(in_force.clone())]));
-    rig.run_sealed_to(BLOCKS);
+    rig.run_to(BLOCKS);
+    rig.seal();
+    // Commits are refused by then.
+    rig.disk.set_capacity(Some(rig.disk.used_bytes() + rig.store.options().reserve_bytes / 2));
+    rig.tend();
+    rig.disk.sync_names().unwrap();
 
     let rig = rig.after_power_loss(0);
     assert!(first_block(&rig) > Height(60));

@@ -74,13 +74,17 @@ impl Log {
     ///
     /// After [`Error::Full`] what was staged still is, and none of `records` is stored.
     pub fn write(&self, records: &[Record]) -> Result<(), Error> {
+        self.append(records, false)
+    }
+
+    fn append(&self, records: &[Record], frees_space: bool) -> Result<(), Error> {
         let mut slot = self.writer.lock();
         let staged = self.state.read().staged.clone();
         let group: Vec<&Record> = staged.iter().map(Arc::as_ref).chain(records).collect();
         if group.is_empty() {
             return Ok(());
         }
-        self.require_room(&group)?;
+        self.require_room(&group, frees_space)?;
         let writer = match slot.take() {
             Some(writer) => slot.insert(writer),
             None => slot.insert(self.create_open_segment()?),
@@ -98,9 +102,10 @@ impl Log {
         Ok(())
     }
 
-    /// Releases are let into the votes' reserve, because they are how a full disk gets room.
-    fn require_room(&self, group: &[&Record]) -> Result<(), Error> {
-        let frees_space = group.iter().any(|record| record.key.kind == Kind::Release);
+    /// Releases and trimming are let into the votes' reserve, because they are how a disk gets room.
+    fn require_room(&self, group: &[&Record], frees_space: bool) -> Result<(), Error> {
+        let frees_space =
+            frees_space || group.iter().any(|record| record.key.kind == Kind::Release);
         let reserve_bytes = self.options.reserve_bytes / if frees_space { 4 } else { 2 };
         let group_bytes: usize = group.iter().map(|record| record.size_bytes()).sum();
         self.volume.require_space(reserve_bytes + group_bytes as u64)

@@ -52,7 +52,7 @@ impl Log {
             }
         }
         if !copies.is_empty() {
-            self.write(&copies)?;
+            self.append(&copies, true)?;
         }
         proof.and_then(|(key, at)| self.read(key, at).ok()).map(keep_proof);
         self.state.write().index.remove_segment(oldest);

@@ -82,7 +82,7 @@ impl Joiner {
 
     /// Follows the validator's progress. Catching up the ordinary way ends any attempt to join.
     pub fn observe(&mut self, executed: Tip, is_caught_up: bool) {
-        if executed.height > self.executed.height {
+        if executed.timestamp > self.executed.timestamp {
             (self.stalled_since, self.is_stalled) = (None, false);
         }
         (self.executed, self.is_caught_up) = (executed, is_caught_up);

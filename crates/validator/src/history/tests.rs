@@ -240,9 +240,12 @@ fn f_vouchers_are_not_enough_however_often_they_say_it() {
 fn a_validator_that_is_not_far_behind_executes_its_way_there() {
     let network = TestNetwork::new(4);
     let mut script = Script::new(&network, [(); 3].map(|()| honest(&network)));
-    let timestamp = START - LEAD + Duration::from_micros(1);
-    script.joiner.observe(Tip { height: Height(0), timestamp }, false);
-    assert_eq!(script.run_for(30).written, []);
+    for step in 1..=15 {
+        let timestamp = START - LEAD + Duration::from_micros(step);
+        script.joiner.observe(Tip { height: Height(0), timestamp }, false);
+        script = script.run_for(2);
+    }
+    assert!(script.written.is_empty());
 }
 
 #[test]
