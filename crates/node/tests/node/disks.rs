@@ -116,6 +116,7 @@ fn mount(archive: &Path) {
 fn w11_a_validator_that_starts_before_its_archive_is_mounted_works_and_hides_nothing() {
     let (mut testnet, early, archive) = alone_with_an_archive();
     fs::rename(&archive, archive.with_extension("volume")).unwrap();
+    fs::create_dir(&archive).unwrap();
     testnet.start_the_rest();
     wait_until("it has tried to archive", || {
         testnet.pay(0, &testnet.transfer()).unwrap();
@@ -133,6 +134,7 @@ fn w5_a_lone_validator_without_a_snapshot_replays_its_archive_once_that_is_there
     let (mut testnet, early, archive) = alone_with_an_archive();
     files(&testnet.configs[0].data, "snapshot-").iter().for_each(|it| fs::remove_file(it).unwrap());
     fs::rename(&archive, archive.with_extension("volume")).unwrap();
+    fs::create_dir(&archive).unwrap();
     testnet.start(0, Hooks::default());
     wait_until("it has missed it", || {
         testnet.metric(0, "tidewater_archive_failures_total") > Some(0.0)
