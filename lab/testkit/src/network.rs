@@ -148,6 +148,13 @@ impl TestNetwork {
         Self::build(Keys::Real, size, DEFAULT_WALLETS, Parameters::for_committee_of(size))
     }
 
+    /// The same network, founded with another version of the protocol. Its id differs.
+    pub fn founded_with_version(mut self, version: u32) -> Self {
+        self.genesis.version = version;
+        self.committee = self.keys.committee(&self.genesis);
+        self
+    }
+
     /// Gives `liars` keys that add up to zero: 1, 2, 3 and so on, and minus their sum. Each liar
     /// knows its own secret, so genesis accepts them. One liar alone keeps its key.
     pub fn with_cancelling_keys(mut self, liars: &[u16]) -> Self {

@@ -5,7 +5,7 @@ import json
 from pathlib import Path
 
 import pytest
-from conftest import ROOT
+from conftest import ROOT, Localnet
 
 from tidewater import (
     Client,
@@ -77,3 +77,19 @@ def test_handovers_are_kept_by_default_and_nothing_is_believed_until_then(tmp_pa
     assert Client(Genesis.load(source)).epochs.newest.epoch == 2
     saved = RECEIPTS["signed"] | {"handovers": HANDOVERS[:1]}
     assert Receipt.verify(saved, ID, Genesis.load(source)).applied
+
+
+def test_a_saved_receipt_is_renewed_once_and_then_outlasts_handovers(localnet: Localnet) -> None:
+    client, alice = localnet.client(), localnet.alice
+    saved = client.submit(client.order(alice, localnet.bob.address, "USD", 1).signed_by(alice))
+    localnet.amend("--set", "cut_interval_ms=10000")
+    later = localnet.client()
+    renewed = later.resolve(saved.id)
+    with pytest.raises(NeedsRenewal):
+        Receipt.verify(saved.proof, saved.id, later.epochs)
+    assert Receipt.verify(saved.proof, saved.id, localnet.genesis) == renewed
+
+    localnet.amend("--set", "cut_weight=30000")
+    last = localnet.client()
+    assert last.resolve(saved.id).epoch == 2
+    assert Receipt.verify(renewed.proof, saved.id, last.epochs) == saved

@@ -196,7 +196,8 @@ fn recovery_if_winners_carry_junk(mut network: Network, count: usize) -> Duratio
 /// Splitting the vote wastes up to 1.35 s.
 #[test]
 fn l4_a_winner_that_carries_only_junk_wastes_no_more_time_than_one_that_splits_the_vote() {
-    let keys = TestNetwork::with(40, 1, Parameters::for_committee_of(40));
+    // The lots follow from the network's id. With this one, no liar wins twice.
+    let keys = TestNetwork::with(40, 1, Parameters::for_committee_of(40)).founded_with_version(1);
     let network = || Network::unstarted(keys.clone()).started();
     let [first, last] = [1, 6].map(|liars| recovery_if_winners_carry_junk(network(), liars));
     let each = (last - first) / 5;

@@ -8,7 +8,9 @@ use tidewater_dissemination::Message::Served;
 use tidewater_ordering::Message::Blocks;
 use tidewater_protocol::{Batch, BatchHeader, Block, Commit};
 use tidewater_scenario::FaultKind::{self, SwapData as KIND};
-use tidewater_validator::{CatchUpMessage, HistoryMessage, HistoryReply, Message, ResultsMessage};
+use tidewater_validator::{
+    CatchUpMessage, HistoryMessage, HistoryReply, Message, ResultsMessage, SealMessage,
+};
 
 use super::withhold::hoard;
 use super::{Outgoing, Tactic};
@@ -36,6 +38,10 @@ impl Tactic for SwapData {
                     certificate.statement.results.root.0[0] ^= 1;
                     liar.count(KIND, "results swapped");
                 }
+            }
+            Message::Seal(SealMessage::Sealed(certified)) => {
+                certified.statement.seal.history_root.0[0] ^= 1;
+                liar.count(KIND, "seals swapped");
             }
             Message::History(HistoryMessage::Part(_, Some(excerpt))) => {
                 excerpt.0.choose_mut(&mut liar.random).into_iter().for_each(|byte| *byte ^= 1);

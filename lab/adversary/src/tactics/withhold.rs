@@ -4,7 +4,7 @@ use tidewater_dissemination::Message::{Fetch, Offer, Push};
 use tidewater_ordering as ordering;
 use tidewater_protocol::ValidatorIndex;
 use tidewater_scenario::FaultKind;
-use tidewater_validator::{CatchUpMessage, HistoryMessage, Message, ResultsMessage};
+use tidewater_validator::{CatchUpMessage, HistoryMessage, Message, ResultsMessage, SealMessage};
 
 use super::{Heed, Outgoing, Tactic};
 use crate::liar::Liar;
@@ -26,6 +26,7 @@ impl Tactic for Withhold {
                 )
                 | Message::History(HistoryMessage::Request(_))
                 | Message::Results(ResultsMessage::Request(_))
+                | Message::Seal(SealMessage::Request(_))
         );
         if !is_request || liar.colludes_with(from) {
             return Heed::Pass;
