@@ -7,8 +7,9 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use serde_json::Value;
-use tidewater_node::{ValidatorKeys, set_up_signer};
+use tidewater_node::{NodeConfig, ValidatorKeys, set_up_signer};
 use tidewater_protocol::Digest;
+use tidewater_testkit::S3Server;
 
 use crate::harness::{ALICE, Folder, Process, curl, eventually};
 
@@ -160,6 +161,26 @@ fn a_conversion_reports_a_gap_while_the_archive_is_away_and_carries_on_once_it_i
 }
 
 #[test]
+fn an_old_archive_is_read_from_a_bucket_too() {
+    let (folder, root) = (unpack(HALTED), tempfile::tempdir().unwrap());
+    let (server, path) = (S3Server::start(root.path()), home(&folder, 1, "node.toml"));
+    let mut settings = NodeConfig::read(&path).unwrap();
+    let old =
+        PathBuf::from(std::mem::replace(&mut settings.archive.location, "s3://bucket/old".into()));
+    folder.write("s3.key", S3Server::CREDENTIALS);
+    settings.archive.credentials = Some(folder.path("s3.key"));
+    settings.archive.endpoint = server.endpoint();
+    settings.write(&path).unwrap();
+    let objects = settings.archive.objects().unwrap();
+    for prefix in fs::read_dir(&old).unwrap().flatten().filter(|it| it.path().is_dir()) {
+        for (name, bytes) in files(&prefix.path()) {
+            objects.put(&format!("{}/{name}", prefix.file_name().display()), &mut &*bytes).unwrap();
+        }
+    }
+    assert_eq!(upgrade(&folder, 1, 0), upgrade(&folder, 0, 0));
+}
+
+#[test]
 fn another_validators_folder_is_refused_untouched() {
     let folder = unpack(HALTED);
     fs::copy(home(&folder, 1, "validator.key"), home(&folder, 0, "validator.key")).unwrap();
@@ -179,6 +200,7 @@ fn forget_creation_of_mark(folder: &Folder, member: usize) {
 }
 
 /// The quorum is one member with its old mark, one with a new signer too, and one whose mark is a copy.
+/// That one restarts itself when it joins, so without a signer it would forget again (S8).
 #[test]
 fn a_halted_network_carries_on_with_a_member_that_has_a_gap_and_one_that_missed_the_end() {
     let (_turn, folder) = (take_turn(6800), unpack(HALTED));
@@ -186,7 +208,10 @@ fn a_halted_network_carries_on_with_a_member_that_has_a_gap_and_one_that_missed_
     assert!(spoil(&home(&folder, 2, "data"), |kind, _| kind == 1) > 0);
     assert!(upgrade(&folder, 2, 1)["gap"].is_u64());
     (0..2).for_each(|member| forget_creation_of_mark(&folder, member));
-    set_up_signer(&home(&folder, 1, "node.toml"), &folder.path("signer"), None).unwrap();
+    for member in [1, 2] {
+        let signer = folder.path(format!("signer-{member}"));
+        set_up_signer(&home(&folder, member, "node.toml"), &signer, None).unwrap();
+    }
     let handover = upgrade(&folder, 0, 0)["handover"].as_str().unwrap().to_owned();
     folder.run(&format!("--json accept-loss {} --newest-handover {handover}", config(2))).json(0);
     let mut nodes: Vec<_> = (0..4).map(|member| start(&folder, member)).collect();
