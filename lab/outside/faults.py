@@ -319,7 +319,7 @@ class Faults:
 
     async def read_back(self):
         self.record("effects", counts={"partition": self.network.relays.held.value})
-        archived = list(self.network.folder.glob("validator-*/archive/*/segment-*"))
+        archived = list(self.network.folder.glob("validator-*/archive/*/chunks/*/chunk-*"))
         self.record("effects", counts={"archiving": len(archived)})
         self.network.kill(self.everyone)
         self.network.start(self.everyone)

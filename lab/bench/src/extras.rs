@@ -35,7 +35,7 @@ pub enum Extra {
     Follower,
     /// A client reads a page of a statement every second
     Statements,
-    /// Each segment moves to an archive folder as soon as it is closed
+    /// Each chunk leaves the data folder as soon as it is archived
     Archive,
 }
 

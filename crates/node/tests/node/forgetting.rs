@@ -46,9 +46,8 @@ fn s7_a_network_that_is_restored_as_a_whole_waits_until_its_operator_accepts_the
 #[test]
 fn s8_a_validator_on_a_new_machine_waits_for_a_quorum_of_the_others_and_then_has_a_mark_again() {
     let mut testnet = Testnet::running(4);
-    let config = testnet.configs[3].clone();
     [2, 3].into_iter().for_each(|index| testnet.stop(index));
-    fs::remove_dir_all(&config.data).unwrap();
+    testnet.wipe(3);
     fs::remove_file(testnet.mark_path(3)).unwrap();
     for _ in 0..2 {
         testnet.start(3, Hooks::default());

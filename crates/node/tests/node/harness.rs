@@ -130,6 +130,12 @@ impl Testnet {
         self.nodes[index].take().unwrap().run_until(async {}).unwrap();
     }
 
+    /// Takes a stopped node's data folder, and the archive that it could be rebuilt from.
+    pub fn wipe(&self, index: usize) {
+        std::fs::remove_dir_all(&self.configs[index].data).unwrap();
+        std::fs::remove_dir_all(&self.configs[index].archive.location).unwrap();
+    }
+
     pub fn wait_for_readiness(&self, index: usize, readiness: &str) {
         wait_until(readiness, || self.admin(index, "/ready").1.trim() == readiness);
     }

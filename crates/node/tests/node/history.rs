@@ -1,6 +1,5 @@
 //! What an operator sees while a wiped validator refills its history.
 
-use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
@@ -48,8 +47,7 @@ fn wiped_and_given_a_snapshot() -> (Testnet, Transfer) {
     wait_until("a member that is down does not count", || {
         testnet.metric(0, "tidewater_whole_members") == Some(3.0)
     });
-    fs::remove_dir_all(&testnet.configs[3].data).unwrap();
-    fs::remove_dir_all(&testnet.configs[3].archive.location).unwrap();
+    testnet.wipe(3);
     testnet.start(3, editing(hold_the_catch_up));
     let ending = testnet.nodes[3].take().unwrap().run_until(std::future::pending());
     assert!(matches!(ending, Err(NodeError::Restart)));
@@ -137,7 +135,7 @@ fn c10_of_operators_who_ask_at_once_only_as_many_get_a_turn_as_leave_a_whole_quo
     assert_eq!(testnet.admin(others[0], "/safe-to-stop").0, 503, "nor one that asks alone");
 
     testnet.stop(first);
-    fs::remove_dir_all(&testnet.configs[first].data).unwrap();
+    testnet.wipe(first);
     testnet.start_the_rest();
     wait_until("it is the next one's turn", || ask_all(&testnet, &others).len() == 1);
     assert_eq!(testnet.admin(first, "/whole").0, 200);

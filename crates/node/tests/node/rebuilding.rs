@@ -44,7 +44,7 @@ fn pay_until_all_have(testnet: &Testnet, folder: &str) -> Vec<LogEntry> {
     paid
 }
 
-fn stop_and_wipe_all(testnet: &mut Testnet) {
+pub fn stop_and_wipe_all(testnet: &mut Testnet) {
     std::thread::scope(|scope| {
         for node in testnet.nodes.iter_mut().filter_map(Option::take) {
             scope.spawn(|| node.run_until(async {}).unwrap());
