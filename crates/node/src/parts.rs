@@ -94,16 +94,18 @@ impl Parts {
         Ok(())
     }
 
-    /// Erases the voting keys that handovers have retired, and says whether the signer has none left.
-    pub(crate) fn erase_retired_keys(&self, seat: &Seat) -> bool {
+    /// Erases the voting keys that handovers have retired.
+    pub(crate) fn erase_retired_keys(&self, seat: &Seat) {
         // A chain that the mark does not vouch for may be forged.
         if !self.signer.standing().contact.anchor().is_some_and(|it| it.is_in(&seat.epochs)) {
-            return false;
+            return;
         }
-        if let Err(error) = self.identity.keyring.erase(|key| seat.has_retired(key)) {
+        if let Err(error) =
+            self.identity.keyring.erase(seat.committee.epoch(), |key| seat.has_retired(key))
+        {
             tracing::error!(%error, "cannot erase a retired voting key; destroy that file");
         }
-        self.signer.erase_retired(seat)
+        self.signer.erase_retired(seat);
     }
 
     /// Who holds the whole history. A peer that is out of reach does not count, whatever it said.

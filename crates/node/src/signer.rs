@@ -100,11 +100,15 @@ impl Signer {
         })
     }
 
-    /// Has the keys erased that handovers have retired, and says whether none is left. It blocks.
-    pub(crate) fn erase_retired(&self, seat: &Seat) -> bool {
+    /// Has the keys erased that handovers have retired. It blocks.
+    pub(crate) fn erase_retired(&self, seat: &Seat) {
         let mut voters = self.standing().voters;
-        voters.retain(|&key| seat.has_retired(key));
-        voters.is_empty() || self.ask(seat, Queue::Votes, Request::Erase(voters)).is_some()
+        // A retired key may ask for nothing.
+        let may_ask = voters.contains(&seat.keys.link_key());
+        voters.retain(|&key| may_ask && seat.has_retired(key));
+        if !voters.is_empty() {
+            self.ask(seat, Queue::Votes, Request::Erase(voters));
+        }
     }
 
     fn ask(&self, seat: &Seat, queue: Queue, request: Request) -> Option<Reply> {

@@ -96,7 +96,10 @@ impl Desk {
             Request::AddKey(validator) => {
                 self.keys.write().add(*validator, Some(rand::random()))?
             }
-            Request::Erase(retired) => self.keys.write().erase(retired)?,
+            // A failure would close the connection, and cost the votes of the next key.
+            Request::Erase(retired) => self.keys.write().erase(retired).unwrap_or_else(|error| {
+                tracing::error!(%error, "cannot erase a retired voting key; mend that, and restart");
+            }),
             Request::AcceptLoss(anchor) => self.marks.lock().accept_loss(network, *anchor),
             _ => unreachable!("it changes nothing"),
         }

@@ -101,12 +101,14 @@ impl Keys {
         self.replace(grants)
     }
 
+    /// They are out of use even if this fails. The next start finds them, and is asked again.
     pub(crate) fn erase(&mut self, retired: &[LinkKey]) -> io::Result<()> {
         let erase = |&Grant { validator, signing_seed }| Grant {
             validator,
             signing_seed: signing_seed.filter(|_| !retired.contains(&validator)),
         };
-        self.replace(self.grants.iter().map(erase).collect())
+        self.grants = self.grants.iter().map(erase).collect();
+        self.replace(self.grants.clone())
     }
 
     /// The old file is overwritten afterwards, so that no erased key stays in its blocks.

@@ -109,3 +109,13 @@ fn a_retired_link_key_can_only_read_the_mark() {
     ];
     assert!(changes.into_iter().all(|change| signer.ask(OWN, change).is_err()));
 }
+
+#[test]
+fn a_key_file_that_cannot_be_rewritten_does_not_stop_the_next_key() {
+    let signer = Signer::start();
+    signer.ask(OWN, Request::AddKey(link_key(2))).unwrap();
+    std::fs::create_dir(signer.folder.path().join("signer/signer.key.new")).unwrap();
+    signer.ask(2, Request::Erase(vec![link_key(OWN)])).unwrap();
+    assert!(signer.signs(2, signer.ticket()) && !signer.signs(OWN, signer.ticket()));
+    assert!(signer.ask(2, Request::AddKey(link_key(3))).is_err(), "a restart would lose that key");
+}

@@ -1,7 +1,7 @@
 //! Validators that come back with old or empty disks, across handovers (S7, S8).
 
 use tidewater_scenario::{Fault, FaultKind, FaultPlan, MarkFate, Who};
-use tidewater_simulator::{Run, Scenario, run_seeds, simulate};
+use tidewater_simulator::{Run, Scenario, Widening, run_seeds, simulate};
 
 const OLD_QUORUM: &str = include_str!("../plans/old-quorum-forks.toml");
 
@@ -79,4 +79,14 @@ fn disks_of_any_age_and_lost_marks_break_no_promise() {
     let scenarios: Vec<_> = drawn.filter(has_losses).take(24).collect();
     let summary = run_seeds(0..24, |index| simulate(&scenarios[index as usize], None), |_| {});
     assert_eq!(summary.failed_runs, 0, "{:#?}", summary.violations);
+}
+
+#[test]
+fn signers_that_come_and_go_break_no_promise_even_without_their_marks() {
+    use Widening::{Amnesia, DeeperLosses, Handovers, SignerOutages};
+    for widenings in [&[SignerOutages][..], &[SignerOutages, Amnesia, DeeperLosses, Handovers]] {
+        let scenario = |seed| Scenario::widened(4, seed, widenings.iter().copied().collect());
+        let summary = run_seeds(0..12, |seed| simulate(&scenario(seed), None), |_| {});
+        assert_eq!(summary.failed_runs, 0, "{:#?}", summary.violations);
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{Epoch, Governance, GovernanceEntry};
+use tidewater_protocol::{Governance, GovernanceEntry};
 use tidewater_validator::Input;
 
 use super::Stop;
@@ -17,7 +17,6 @@ const DECLARATION_LIFETIME: Duration = Duration::from_secs(30);
 
 pub(crate) fn tend_membership(parts: &Parts) -> Result<(), Stop> {
     let (mut declare_at, mut was_member) = (parts.clock.now().uptime, parts.seat().is_member());
-    let mut erased_before = Epoch(0);
     loop {
         parts.mailboxes.rest(INTERVAL)?;
         parts.update_roster().map_err(Stop::Failed)?;
@@ -26,9 +25,7 @@ pub(crate) fn tend_membership(parts: &Parts) -> Result<(), Stop> {
         {
             declare_at = now + DECLARATION_GAP;
         }
-        if erased_before < seat.committee.epoch() && parts.erase_retired_keys(&seat) {
-            erased_before = seat.committee.epoch();
-        }
+        parts.erase_retired_keys(&seat);
         let has_new_block = reader.head().height > seat.committee.root().height;
         if was_member && !seat.is_member() && has_new_block {
             tracing::warn!(
