@@ -49,3 +49,4 @@ We built none of these. Each fell to an argument.
 - We first let voters check only that a date is near their own. A liar could then set it back by seconds, into a period that a statement had just closed. So dates must rise, unless the parent's is further ahead than a liar can put it.
 - The median led a validator back to before its own jump, by reports that were a second old. A unit test found it. A jump now clears the reports.
 - The median alone lets liars keep two groups apart, by telling each that it is right. A final block now pulls back whoever is far ahead of it.
+- We thought that the SDKs needed no change to their clocks. With real processes, a `send` that began while a bare quorum was still recovering took 31 s. It could not read the ledger's time, fell back on its own, and signed a transfer that had expired already. The SDKs now repeat that reading for 10 s.

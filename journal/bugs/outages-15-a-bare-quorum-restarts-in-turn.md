@@ -32,3 +32,5 @@ Expected to fail: `t7_nor_for_one_that_comes_back_without_its_note`.
 
 **Review.** It found [outages-17](outages-17-a-note-from-another-machine.md), which changed both when time is added and how many pings spare a validator.
 The model of the bare quorum has the same outage as before, and asks for more. By reading: a note moves no block's date back, and "expired" is still signed by block time alone.
+
+**Since then.** No validator restarts itself, and the note is gone: see [three clocks](../three-clocks.md).

@@ -3,7 +3,6 @@
 //! Block time never goes back, so after a quorum's clocks were ahead, a deadline by the true time has
 //! passed already. One validator's word only makes the client ask. It takes f+1 signatures to move it.
 
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
@@ -15,6 +14,10 @@ use crate::Client;
 const HARMLESS_LEAD: Duration = Duration::from_secs(1);
 /// So a liar's hints cost no more than one read in this time.
 const LEAST_GAP: Duration = Duration::from_secs(2);
+/// A deadline by our own clock is of no use if the ledger is this far ahead.
+const GRAVE_LEAD: Duration = Duration::from_secs(30);
+/// So a reading that fails is then repeated for this long, in which a network recovers (P6).
+const PATIENCE: Duration = Duration::from_secs(10);
 /// The most that a deadline adds to a signed time: half of the longest time between refreshes (K3).
 const MOST_GUESSED: Duration = Duration::from_secs(30);
 
@@ -22,7 +25,8 @@ const MOST_GUESSED: Duration = Duration::from_secs(30);
 pub(crate) struct LedgerClock {
     /// A block time that f+1 members have signed, and when we got it.
     signed: Mutex<Option<(Timestamp, Instant)>>,
-    is_in_doubt: AtomicBool,
+    /// The greatest lead that has been suggested since the last reading.
+    hinted_lead: Mutex<Duration>,
     /// When the last reading ended. Held during the next.
     read_at: tokio::sync::Mutex<Option<Instant>>,
 }
@@ -48,9 +52,9 @@ impl LedgerClock {
     /// One validator says that the ledger has come this far. That is only a reason to ask. So is an
     /// estimate that is ahead of our clock, which an outage may have made wrong.
     pub fn hint(&self, time: Timestamp) {
-        if time.max(self.estimate()).since(SystemTime::now().into()) > HARMLESS_LEAD {
-            self.is_in_doubt.store(true, Ordering::Relaxed);
-        }
+        let lead = time.max(self.estimate()).since(SystemTime::now().into());
+        let mut greatest = self.hinted_lead.lock();
+        *greatest = lead.max(*greatest);
     }
 }
 
@@ -61,13 +65,17 @@ impl Client {
         self.directory().stay_current().await;
         let clock = &self.network().clock;
         let mut read_at = clock.read_at.lock().await;
-        if clock.is_in_doubt.load(Ordering::Relaxed)
-            && read_at.is_none_or(|at| at.elapsed() >= LEAST_GAP)
-        {
-            if let Some(time) = Box::pin(self.block_time()).await {
+        let lead = *clock.hinted_lead.lock();
+        if lead > HARMLESS_LEAD && read_at.is_none_or(|at| at.elapsed() >= LEAST_GAP) {
+            let (began, mut signed) = (Instant::now(), Box::pin(self.block_time()).await);
+            while signed.is_none() && lead > GRAVE_LEAD && began.elapsed() < PATIENCE {
+                tokio::time::sleep(LEAST_GAP / 4).await;
+                signed = Box::pin(self.block_time()).await;
+            }
+            if let Some(time) = signed {
                 *clock.signed.lock() = Some((time, Instant::now()));
             }
-            clock.is_in_doubt.store(false, Ordering::Relaxed);
+            *clock.hinted_lead.lock() = Duration::ZERO;
             *read_at = Some(Instant::now());
         }
         clock.for_a_deadline()
@@ -107,6 +115,6 @@ mod tests {
         let now = Timestamp::from(SystemTime::now());
         let clock = after_an_outage(now - HOUR);
         clock.hint(now);
-        assert!(clock.is_in_doubt.load(Ordering::Relaxed));
+        assert!(*clock.hinted_lead.lock() > HARMLESS_LEAD);
     }
 }

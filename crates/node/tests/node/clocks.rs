@@ -304,8 +304,8 @@ fn p6_a_bare_quorum_pays_again_when_a_member_returns_while_the_ledger_is_ahead()
     passed.set_ahead(Duration::from_secs(400));
     // Its monotonic clock begins anew, as after a reboot.
     testnet.start(0, passed.hooks());
+    // The client begins before the network can tell it the ledger's time.
     let started_at = Instant::now();
-    assert_ready_within_ten_seconds(&testnet);
     assert!(pay_with_sdk(&testnet).is_some() && started_at.elapsed() < Duration::from_secs(10));
 }
 

@@ -13,6 +13,10 @@ final class LedgerClock {
   private static final Duration HARMLESS_LEAD = Duration.ofSeconds(1);
   /** So a liar's hints cost no more than one read in this time. */
   private static final Duration LEAST_GAP = Duration.ofSeconds(2);
+  /** A deadline by our own clock is of no use if the ledger is this far ahead. */
+  private static final Duration GRAVE_LEAD = Duration.ofSeconds(30);
+  /** So a reading that fails is then repeated for this long, in which a network recovers (P6). */
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
   /** The most that a deadline adds to a signed time: half of the longest time between refreshes. */
   private static final Duration MOST_GUESSED = Duration.ofSeconds(30);
 
@@ -28,6 +32,7 @@ final class LedgerClock {
   private final Lock turn = new ReentrantLock();
   private volatile Signed signed;
   private volatile boolean isInDoubt;
+  private volatile boolean isGrave;
   private long nextReadAtNanos;
 
   LedgerClock(InstantSource own, LongSupplier nanos) {
@@ -59,6 +64,9 @@ final class LedgerClock {
     if (time.isAfter(harmless) || estimate().isAfter(harmless)) {
       isInDoubt = true;
     }
+    if (time.isAfter(own.instant().plus(GRAVE_LEAD))) {
+      isGrave = true;
+    }
   }
 
   /**
@@ -69,11 +77,8 @@ final class LedgerClock {
     turn.lockInterruptibly();
     try {
       if (isInDoubt && nanos.getAsLong() - nextReadAtNanos >= 0) {
-        try {
-          signed = new Signed(reading.signedTime(), nanos.getAsLong());
-        } catch (TidewaterException unconfirmed) {
-          // The next hint brings another try.
-        }
+        read(reading);
+        isGrave = false;
         isInDoubt = false;
         nextReadAtNanos = nanos.getAsLong() + LEAST_GAP.toNanos();
       }
@@ -81,5 +86,20 @@ final class LedgerClock {
       turn.unlock();
     }
     return guess(MOST_GUESSED.toNanos());
+  }
+
+  private void read(Reading reading) throws InterruptedException {
+    long beganAtNanos = System.nanoTime();
+    while (true) {
+      try {
+        signed = new Signed(reading.signedTime(), nanos.getAsLong());
+        return;
+      } catch (TidewaterException unconfirmed) {
+        if (!isGrave || System.nanoTime() - beganAtNanos >= PATIENCE.toNanos()) {
+          return; // The next hint brings another try.
+        }
+        Thread.sleep(LEAST_GAP.toMillis() / 4);
+      }
+    }
   }
 }
