@@ -114,7 +114,8 @@ impl<W> Dispatcher<W> {
     fn go_on_after(&mut self, refuser: Slot, id: TransferId, reason: Reason, now: Instant) {
         let one_honest = self.one_honest();
         let Some(flight) = self.flights.get_mut(&id) else { return };
-        if !reason.is_about_timing() {
+        // The ledger's time can jump past a deadline (T3), and that transfer must not hold up others.
+        if !reason.is_temporary() {
             flight.objections.push((refuser, Some(reason)));
         }
         let is_too_late = reason == Reason::DeadlinePassed && flight.deadline <= now;
@@ -122,7 +123,7 @@ impl<W> Dispatcher<W> {
             self.fail(id, now);
         } else if flight.may_be_elsewhere() && flight.deadline <= now {
             self.parked.push(id);
-        } else if reason.is_about_timing() {
+        } else if reason.is_temporary() {
             self.backlog.hold(id, flight.deadline);
         } else {
             self.place(id, now);

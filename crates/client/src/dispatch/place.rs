@@ -122,7 +122,7 @@ impl<W> Dispatcher<W> {
         if let Some(Sending { slot, .. }) = flight.current.take() {
             flight.note_tried(slot);
             // An invalid transfer must hear f+1 objections, and each is sought at random anyway.
-            if flight.refusal.is_none_or(|refusal| refusal.reason.is_about_timing()) {
+            if flight.refusal.is_none_or(|refusal| refusal.reason.is_temporary()) {
                 flight.hedging.end_attempt(self.laps.number);
             }
             flight.copied |= may_yet_succeed;

@@ -109,6 +109,10 @@ impl Timekeeper {
         let passed = uptime.since(self.now.uptime);
         let is_steady = wall.gap(self.wall + passed) <= self.tolerance;
         self.believed = self.believed + passed;
+        // Only a final block can keep the ledger ahead of the clocks.
+        if (self.newest.0..ledger - self.tolerance).contains(&wall) {
+            ledger = wall;
+        }
 
         let is_near = wall.gap(ledger) <= self.tolerance;
         let is_shared = is_near || self.peers.share_clock(uptime, wall, self.tolerance);

@@ -287,6 +287,14 @@ fn t3_a_validator_that_was_alone_in_the_future_returns_with_its_clock() {
 }
 
 #[test]
+fn t3_a_jump_that_no_block_has_followed_is_undone_with_the_clocks() {
+    let mut rig = Rig::new(4);
+    rig.start(0..2, 100);
+    rig.run(2).set_clocks(0..2, 0).start(2..3, 0);
+    assert_eq!((rig.run(1).errors(0), rig.spread()), ((0, 0), Duration::ZERO));
+}
+
+#[test]
 fn t3_old_blocks_do_not_set_back_a_validator_that_is_catching_up() {
     let mut rig = Rig::started(4, -HOUR);
     let before = rig.run(1200).errors(0);

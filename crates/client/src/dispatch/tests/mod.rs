@@ -272,6 +272,16 @@ fn one_liar_with_the_last_word_cannot_call_a_transfer_invalid() {
     assert!(world.endings.values().all(|ending| *ending == Err(Failure::Unanswered)));
 }
 
+#[test]
+fn t3_a_transfer_whose_deadline_the_ledger_has_jumped_past_is_not_sent_again_and_again() {
+    let mut world = World::new(4, 0);
+    world.conduct.fill(Conduct::Refuses(Reason::DeadlinePassed.into()));
+    world.submit(0);
+    world.drain();
+    assert_eq!(world.endings[&0], Err(Failure::Refused(Reason::DeadlinePassed.into())));
+    assert_eq!(world.sendings.len(), 2);
+}
+
 /// The honest validator's clock runs ahead, or it has not seen the sender's first credit yet.
 #[test]
 fn liars_cannot_borrow_an_honest_refusal_for_another_reason() {
