@@ -115,6 +115,7 @@ impl Connection {
         if self.network.has_reached(epoch) {
             return Ok(());
         }
+        self.network.check_sound()?;
         let turn = self.network.refreshes.fetching.lock();
         let _turn = tokio::time::timeout(FETCH_HEDGE_DELAY, turn).await;
         let fetching = tokio::time::timeout(FETCH_TIMEOUT, Box::pin(self.fetch(epoch)));

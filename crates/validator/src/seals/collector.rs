@@ -70,7 +70,10 @@ impl Collector {
     /// The cut with this seal is synced.
     pub fn on_cut(&mut self, now: Uptime, seal: Seal, actions: &mut Vec<Action>) {
         if seal.cut < self.first_unsealed() {
-            return;
+            // After a restart, a sealed cut may be made again.
+            let sealed = self.sealed.as_ref().map(|it| it.statement.seal);
+            let differs = sealed.is_some_and(|it| it.cut == seal.cut && it != seal);
+            return actions.extend(differs.then_some(Action::Forked(seal.height)));
         }
         insert_in_window(&mut self.unsealed, seal.cut, seal);
         self.request_at = self.request_at.min(now + REQUEST_INTERVAL);

@@ -198,6 +198,16 @@ fn z4_a_validator_whose_cut_differs_stops_and_its_share_is_evidence() {
 }
 
 #[test]
+fn z4_so_does_one_that_makes_a_sealed_cut_again_with_other_results() {
+    let mut script = Script::new();
+    script.cut(&[0, 1, 2], seal(0));
+    script.restart_all();
+    script.cut(&[0], seal(0));
+    script.cut(&[1], Seal { results_root: Digest::default(), ..seal(0) });
+    assert_eq!(script.stopped, [1]);
+}
+
+#[test]
 fn a_liars_bad_signatures_cost_one_check_and_stop_nobody() {
     for sends_certificates in [false, true] {
         let mut script = Script::new();
