@@ -46,17 +46,18 @@ We built none of these. Each fell to an argument.
 
 ## Wrong guesses
 
-- We first let voters check only that a date is near their own. A liar could then set it back by seconds, into a period that a statement had just closed. So dates must rise, unless the parent's is further ahead than a liar can put it.
+- We first meant voters to check only that a date is near their own. A liar could then set it back by seconds, into a period that a statement had just closed. So dates must rise, unless the parent's is further ahead than a liar can put it.
 - The median led a validator back to before its own jump, by reports that were a second old. A unit test found it. A jump now clears the reports.
 - The median alone lets liars keep two groups apart, by telling each that it is right. A final block now pulls back whoever is far ahead of it.
-- We thought that the SDKs needed no change to their clocks. With real processes, a `send` that began while a bare quorum was still recovering took 31 s. It could not read the ledger's time, fell back on its own, and signed a transfer that had expired already. The SDKs now repeat that reading for 10 s.
+- We thought that the SDKs needed no change to their clocks. With real processes, a `send` that began while a bare quorum was still recovering took 31 s. It could not read the ledger's time, fell back on its own, and signed a transfer that had expired already. The SDKs now repeat that reading for 10 s, and the same run takes 2.3 s.
 
 ## What the simulator found
 
-Its wide seeds never put a quorum's clocks less than a day ahead. For a hunt we made every seed do so, by 5 s to an hour, among its other faults. Over 50 of 600 seeds failed, for three reasons:
+Its wide seeds never put a quorum's clocks less than a day ahead. For a hunt we made every seed do so, by 5 s to an hour, among its other faults. 50 of the first 520 seeds failed. We read twelve, and found three reasons:
 
 - Two validators started with clocks 100 s ahead, and made no block. With right clocks, their median kept them ahead, and they refused the third's blocks. Now only a final block can keep the ledger ahead of the clocks.
 - The Rust SDK kept sending transfers whose deadlines the ledger had jumped past, most urgent first, and newer ones waited 40 s behind them. Now f+1 answers of `deadline_passed` end a transfer.
 - The load had ended, and only transfers that the jump had expired were still waiting. The checker takes that for a gap in receipts. We lengthened the hunt's load to 45 s.
 
 After those three changes, 2 of 520 failed, both for the last reason.
+Then 2,350 fresh seeds of the usual kinds passed: 1,500 drawn and 700 with `--wide clock-jumps` on four validators, and 150 with handovers as well on seven. The longest gap was 7.7 s.
