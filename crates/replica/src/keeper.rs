@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tidewater_protocol::Height;
 use tidewater_storage::Error;
 use tidewater_validator::Missing;
 
@@ -15,13 +16,13 @@ pub struct Keeper {
     shared: Arc<Shared>,
     recent: RecentBlocks,
     trimmer: Trimmer,
-    is_stranded: bool,
+    unreplayed: Option<Height>,
 }
 
 impl Keeper {
-    pub(crate) fn new(shared: Arc<Shared>, is_stranded: bool) -> Self {
+    pub(crate) fn new(shared: Arc<Shared>, unreplayed: Option<Height>) -> Self {
         let trimmer = Trimmer::new(shared.executed_height());
-        Self { shared, recent: RecentBlocks::default(), trimmer, is_stranded }
+        Self { shared, recent: RecentBlocks::default(), trimmer, unreplayed }
     }
 
     /// Does one step. Call it about ten times a second, and again at once while it returns `true`.
@@ -43,7 +44,7 @@ impl Keeper {
     /// A worker that says whether history is whole, even in the middle of a step. It needs a thread
     /// of its own.
     pub fn tally(&self) -> Tally {
-        Tally::new(self.shared.clone(), self.is_stranded)
+        Tally::new(self.shared.clone(), self.unreplayed)
     }
 
     /// The repair loop. There must be one, on a thread of its own.

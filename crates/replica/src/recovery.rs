@@ -68,13 +68,13 @@ impl Replica {
         if let Some(anchor) = &anchor {
             unless_fatal(store_if_lacking(&store, anchor))?;
         }
-        let mut is_stranded = false;
+        let mut unreplayed = None;
         if let Some((goal, its_anchor)) = replay::goal(&shared) {
             if replay::run(&shared, &mut executor, &mut cutter, goal)? {
                 anchor = its_anchor;
             } else {
                 // Ordering could not start from the middle, where no block has a proof.
-                is_stranded = true;
+                unreplayed = Some(goal);
                 drop((shared, executor, cutter));
                 (shared, executor, cutter, anchor) = load()?;
             }
@@ -105,7 +105,7 @@ impl Replica {
             executor,
             reader: Reader::new(shared.clone()),
             cutter,
-            keeper: Keeper::new(shared, is_stranded),
+            keeper: Keeper::new(shared, unreplayed),
         })
     }
 }

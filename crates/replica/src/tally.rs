@@ -17,14 +17,13 @@ pub struct Tally {
     /// What the validator was last told.
     told_blocks: Option<u64>,
     told_turn: u64,
-    /// Where the start has left execution, if it could not replay the chunks that follow.
-    stranded_at: Option<Height>,
+    /// The block up to which the start had to replay chunks, if it could not.
+    unreplayed: Option<Height>,
 }
 
 impl Tally {
-    pub(crate) fn new(shared: Arc<Shared>, is_stranded: bool) -> Self {
-        let stranded_at = is_stranded.then(|| shared.executed_height());
-        Self { shared, told_blocks: None, told_turn: 0, stranded_at }
+    pub(crate) fn new(shared: Arc<Shared>, unreplayed: Option<Height>) -> Self {
+        Self { shared, told_blocks: None, told_turn: 0, unreplayed }
     }
 
     /// What the validator must be told, in this order. Call it about ten times a second. It waits
@@ -42,9 +41,9 @@ impl Tally {
             news.push(Input::Reviewed(met.turn));
         }
         let is_freed = |height: &mut Height| {
-            blocks == 0 && *height == self.shared.executed_height() && !self.shared.store.is_full()
+            blocks == 0 && *height > self.shared.executed_height() && !self.shared.store.is_full()
         };
-        news.extend(self.stranded_at.take_if(is_freed).map(|_| Input::Replayable));
+        news.extend(self.unreplayed.take_if(is_freed).map(|_| Input::Replayable));
         news
     }
 
