@@ -31,7 +31,7 @@ have left 96 bits against collisions. The second index entry for each batch, by 
 
 The first entry had rejected key ranges because "one repair makes a segment's range useless". That is
 true of one range. We keep eight for each kind, split at the widest gaps, and the benchmark writes a
-repair of a random old record every 13 minutes to check it. [The figures](../docs/storage.md#a-ledger-that-is-ten-years-old)
+repair of a random old record every 13 minutes to check it. The figures
 are in the docs.
 
 **What we missed at first.** With the index done, finding the block of a position was still a bisection

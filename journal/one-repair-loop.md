@@ -41,6 +41,13 @@ fresh together. If it is long, an object that is deleted between two requests is
 - **That trimming could put an archived chunk in doubt like any other.** After a start, "whole" then flickered once for each such chunk. That doubt now counts only once a check has failed.
 - **That a fetched chunk stops counting against the disk once the archive has it.** A bare mount point takes objects too, on the same disk. It must also carry the marker.
 - **That trimming needs no room.** It copies the batches that are still in force, and commits fill the disk up to just the limit that refused those copies.
+- **That a ratio of two peaks shows growth.** The simulator's glut compared the peak of held bytes in two halves of a run, with a limit of 1.5. Over ten seeds that ratio ran from 0.75 to 1.63, with small cuts
+  or large ones, and seed 0 now gave 1.55. The limit now applies to the means, which show steady growth sooner, and the peaks may differ by a factor of two.
+
+## The two runs again
+
+With the archived chunks zeroed under the loop device and `max_age_s` at 60, `/whole` said 503 within 15 s, and still did after a restart. With three of four archives lost, each of those validators
+said that it was not whole until its archive was replaced. The fourth then got its turn, was wiped with its archive, and became whole again.
 
 ## What is left
 

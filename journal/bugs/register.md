@@ -976,7 +976,7 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
 - **Cause:** the need to check for lost records was kept only in memory. Three more faults had the same effect. The check skipped all blocks
   below the gap of a join. A segment that was lost whole started no check. And a loss in an old segment was looked for only among the newest blocks.
 - **Found by:** at f11a3f6, `sim --validators 6 --seeds 433 --handovers 100`, and the rest by reading. `cargo test -p tidewater-replica w10` has the tests.
-- **Fix:** a file notes where damage was found, until the check has ended and its repairs are synced (W10 in [storage.md](../../docs/storage.md#torn-or-damaged)).
+- **Fix:** a file notes where damage was found, until the check has ended and its repairs are synced (W10 in storage.md).
 
 ## A validator that forgot a heavy batch was muted as a flooder
 

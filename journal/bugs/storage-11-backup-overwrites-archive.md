@@ -4,7 +4,7 @@
 
 **The cause.** A folder and its backups share a salt, and so the names of their objects. The older one filled the same segment numbers with other bytes, and put them in place of the originals.
 
-**The fix** is rule W13 in [storage](../../docs/storage.md#after-a-restore). A folder reads a name before it puts. If other bytes are there, it takes the next version of the name, and saves that
+**The fix** is rule W13 in storage. A folder reads a name before it puts. If other bytes are there, it takes the next version of the name, and saves that
 before the local file goes. The catalog carries the versions, so a wiped validator can take up the archive of a restored one.
 
 The catalog had a sibling of the bug. A folder took any catalog with its salt for its own, and could bring back another backup's index for a run that it had lost. It now believes a listed run only
