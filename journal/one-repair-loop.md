@@ -16,12 +16,12 @@ With chunks that are the same everywhere and are named by a table, "what do I la
 | Keep the sorted runs, without their archived part | Not built. A record that a run leaves out looks unwritten, so the notes of damage, the watermark and the `short` files all have to stay. |
 | An index in memory, built by reading the whole log at each start | Chosen. Every start finds all damage again, so nothing about it has to be remembered. |
 
-The price is a longer start: the log holds two checkpoints' worth of traffic, up to about 2 GB at the target rate. We have not measured that start at that rate.
+The price is a longer start: at the target rate the log holds the traffic since the last checkpoint, a little over 1 GB. We have not measured that start at that rate.
 
 ## A peer behind the trimmed log
 
 Chunks hold no commit proofs, since those differ between validators. The first plan was that such a peer joins from a checkpoint. But at the target rate the log reaches back only
-10 to 25 s, so an ordinary restart would end in a second one. Trimming therefore keeps each segment's last proof in memory, and blocks come from their chunks.
+3 to 15 s, so an ordinary restart would end in a second one. Trimming therefore keeps each segment's last proof in memory, and blocks come from their chunks.
 Joining is left for when that fails, and is started by execution standing still, whatever the lead.
 
 ## Reading while the archive is down

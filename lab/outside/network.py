@@ -107,11 +107,7 @@ class Network:
         entries = " ".join(f"validator-{node}/entry.json" for node in self.members)
         await self.must(f"genesis assemble --charter charter.toml {entries}")
         self.describe_to_lab()
-        # Frequent cuts, so that a short run archives, trims, and joins from a checkpoint.
-        genesis = json.loads((self.folder / "genesis.json").read_text())
-        genesis["parameters"]["cut_interval_ms"] = 10_000
-        (self.folder / "genesis.json").write_text(json.dumps(genesis))
-        return genesis
+        return json.loads((self.folder / "genesis.json").read_text())
 
     def describe_to_lab(self):
         """Lets `tidewater-lab validator` run our validators, for the lies and the power cuts."""

@@ -14,6 +14,9 @@ use crate::doubts::Cause;
 use crate::shared::Shared;
 use crate::{repair, snapshot};
 
+/// A start reads the whole log, so a longer one keeps nothing to fall back on. Local chunks serve then.
+const LONG_LOG_BYTES: u64 = 512 << 20;
+
 #[derive(Default)]
 pub(crate) struct Trimmer {
     /// The block that this process has started from.
@@ -38,7 +41,8 @@ impl Trimmer {
 
     pub fn step(&mut self, shared: &Shared) -> Result<bool, Error> {
         let has_read = self.read_back_a_chunk(shared) | self.read_back_a_checkpoint(shared)?;
-        let spared = usize::from(!shared.store.is_short_of_space());
+        let log_bytes = shared.store.segments().len() as u64 * shared.store.options().segment_bytes;
+        let spared = usize::from(log_bytes <= LONG_LOG_BYTES && !shared.store.is_short_of_space());
         let unread = shared.store.first_block_from(self.read_back.next());
         let is_ready = |point: &mut TrimPoint| {
             unread.is_none_or(|it| it > point.height()) && is_sealed(shared, point.height())

@@ -111,7 +111,7 @@ impl Repairer {
             let download = &mut self.downloads[index];
             let (id, spare_parts) = (download.file(), WINDOW_PARTS.saturating_sub(used_parts));
             match unless_fatal(download.step(history, spare_parts, now))? {
-                Some(Progress::Done) => {
+                Some(Progress::Done) if reads_back(history, id) => {
                     history.archive().iter().for_each(|archive| archive.doubt(id));
                     doubts.dispel(id);
                 }
@@ -123,8 +123,11 @@ impl Repairer {
                     (index, has_advanced) = (index + 1, true);
                     continue;
                 }
-                Some(Progress::Idle(_)) | None => {
-                    tracing::warn!(file = id.name(), "no peer supplies a file, or it has no room");
+                Some(Progress::Idle(_) | Progress::Done) | None => {
+                    tracing::warn!(
+                        file = id.name(),
+                        "no peer supplies a file, or the disk fails it"
+                    );
                     self.room.release(id);
                     self.retry_at.insert(id, now + GIVE_WAY_AFTER);
                 }

@@ -236,3 +236,33 @@ fn w10_a_joiner_fetches_the_sheets_of_the_table_and_a_lost_one_again() {
     rig.mend(&peer);
     assert_eq!(rig.files("sheet-"), peer.files("sheet-"));
 }
+
+#[test]
+fn w10_a_large_chunk_comes_in_parts_and_only_those_that_are_damaged() {
+    let mut history = History::sparse(40);
+    let weight = history.blocks[0].certificates()[0].statement.weight;
+    history.network = TestNetwork::with_cuts(4, 30 * u64::from(weight));
+    for old in std::mem::take(&mut history.blocks) {
+        let parent =
+            history.blocks.last().map_or(history.network.committee.root(), |it| it.reference());
+        history.blocks.push(history.network.block(
+            parent,
+            old.timestamp(),
+            &history.batches_of(&old),
+        ));
+    }
+    let [mut rig, peer] = [(); 2].map(|()| Rig::at(&history, 40));
+    assert!(rig.cuts()[0].chunk_size_bytes > 17 << 20, "it is larger than the window");
+    rig.disk.remove(&rig.chunk_name(0)).unwrap();
+    assert!(!rig.stays());
+    rig.mend(&peer);
+
+    rig.asked.clear();
+    rig.disk.tamper(&rig.chunk_name(0), |bytes| bytes[3 << 20] ^= 1).unwrap();
+    rig.now += Duration::from_secs(600);
+    assert!(!rig.stays());
+    rig.mend(&peer);
+    rig.asked.dedup();
+    assert_eq!(rig.asked.len(), 1);
+    rig.assert_has_cuts_of(&peer);
+}

@@ -83,6 +83,9 @@ impl Joiner {
     /// Follows the validator's progress. Catching up the ordinary way ends any attempt to join.
     pub fn observe(&mut self, executed: Tip, is_caught_up: bool) {
         if executed.timestamp > self.executed.timestamp {
+            // It was only slow, and a restart would make that worse.
+            let is_near = |it: &mut Download| it.offer().timestamp < executed.timestamp + self.lead;
+            self.download.take_if(|download| self.is_stalled && is_near(download));
             (self.stalled_since, self.is_stalled) = (None, false);
         }
         (self.executed, self.is_caught_up) = (executed, is_caught_up);
