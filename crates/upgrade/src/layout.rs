@@ -72,7 +72,7 @@ impl<'a> Layout<'a> {
         } else if !self.is_switching() {
             fs::create_dir(&leaving).in_file(&leaving)?;
         } else if !old.exists() {
-            if !move_all(self.0, &leaving, Path::is_file)? {
+            if !move_all(self.0, &leaving, is_replaced)? {
                 let copy = leaving.join(IDENTITY);
                 fs::copy(self.0.join(IDENTITY), &copy).in_file(&copy)?;
                 sync(&copy).and_then(|()| sync(&leaving))?;
@@ -85,6 +85,12 @@ impl<'a> Layout<'a> {
         }
         sync(self.0).map(|()| true)
     }
+}
+
+/// Evidence of lies stays where it is, since nothing can make it again.
+fn is_replaced(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default();
+    path.is_file() && !name.as_encoded_bytes().starts_with(b"evidence-")
 }
 
 /// Durably moves what is chosen, but never the identity. Says whether there was any.
@@ -124,6 +130,7 @@ mod tests {
             names.iter().for_each(|name| fs::write(data.join(place).join(name), text).unwrap());
         }
         fs::write(data.join(INDEX), "").unwrap();
+        fs::write(data.join("evidence-epoch-0"), "kept").unwrap();
         fs::create_dir(data.join("lost+found")).unwrap();
 
         let read =
@@ -134,6 +141,7 @@ mod tests {
         for name in names {
             assert_eq!([read("", name), read(OLD, name)], ["new", "old"]);
         }
-        assert_eq!(data.read_dir().unwrap().count(), names.len() + 2);
+        assert_eq!(read("", "evidence-epoch-0"), "kept");
+        assert_eq!(data.read_dir().unwrap().count(), names.len() + 3);
     }
 }

@@ -107,7 +107,11 @@ pub fn convert(
     progress: &mut dyn FnMut(Progress),
 ) -> Result<Option<Conversion>, Error> {
     let Some(member) = Member::open(config)? else { return Ok(None) };
-    member.convert(&Layout::of(&config.data)?, Some(member.node.objects()?), progress).map(Some)
+    let layout = Layout::of(&config.data)?;
+    if layout.is_switching() {
+        return prepare_start(&mut config.clone(), progress).map(|_| None);
+    }
+    member.convert(&layout, Some(member.node.objects()?), progress).map(Some)
 }
 
 /// A validator that runs on a conversion which is not finished.

@@ -60,6 +60,7 @@ impl<'a> Replay<'a> {
         log: &'a mut OldLog,
         progress: &'a mut dyn FnMut(Progress),
     ) -> Result<Self, Error> {
+        log.learn(replica.reader.epochs());
         let (handover, epochs) = (replica.restored.handover.take(), log.epochs().clone());
         let (writes, size_bytes, due) = Default::default();
         let archiver = archiver.map(|archiver| (archiver, Instant::now()));

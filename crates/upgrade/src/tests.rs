@@ -1,12 +1,14 @@
 //! Faults during the conversion of a folder that the real old build wrote.
 
+use std::fs;
 use std::process::Command;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tempfile::TempDir;
 use tidewater_lab_disk::MemoryDisk;
 use tidewater_node::NodeConfig;
-use tidewater_protocol::Seal;
+use tidewater_protocol::{Block, BlockHeader, Certified, Commit, CommitVote, Epoch, Seal};
 use tidewater_storage::Options;
 
 use crate::member::Member;
@@ -85,4 +87,36 @@ fn a_mark_that_was_copied_is_read_but_not_believed() {
     let mark = OldMark::read(&path, &member.node.keys()[0].storage_secret()).unwrap().unwrap();
     let can_tell = path.metadata().unwrap().created().is_ok();
     assert_eq!(mark.is_intact_in(member.folder.network), !can_tell);
+}
+
+#[test]
+fn h1_a_block_that_was_committed_beyond_the_last_is_ignored_wherever_the_handover_is() {
+    let (folder, config) = unpack();
+    let member = Member::open(&config).unwrap().unwrap();
+    let open = || {
+        let (files, index) = ([member.old_files().unwrap()], folder.path().join("index"));
+        OldLog::open(&files, member.node.founders().clone(), &index, &mut drop).unwrap()
+    };
+    let last = open().epochs().newest().root().height;
+    let (handover, away) = (config.data.join("handover-0000000002"), folder.path().join("away"));
+    fs::rename(&handover, &away).unwrap();
+
+    let (blocks, proof) = open().final_blocks(last).unwrap().unwrap();
+    let header = BlockHeader {
+        height: last.next(),
+        parent: blocks[0].digest(),
+        timestamp: blocks[0].timestamp() + Duration::from_millis(1),
+        ..*blocks[0].header()
+    };
+    let beyond = Arc::new(Block::new(header, Vec::new()));
+    let proof = Certified { statement: CommitVote(beyond.reference()), ..proof.unwrap() };
+    member.folder.add_commit(&Commit { blocks: vec![beyond], proof }, Epoch(1));
+    assert!(open().final_blocks(last.next()).unwrap().is_some());
+
+    let converted = || crate::convert(&config, &mut drop).unwrap().unwrap().height;
+    assert_eq!(converted(), last, "nowhere");
+    fs::rename(&away, &handover).unwrap();
+    assert_eq!(converted(), last, "in the old folder");
+    fs::remove_file(&handover).unwrap();
+    assert_eq!(converted(), last, "only in the new folder, as if peers had sent it");
 }

@@ -77,6 +77,13 @@ impl OldLog {
         &self.epochs
     }
 
+    /// Takes later handovers too. Without them, blocks beyond an epoch's last would pass for final.
+    pub(crate) fn learn(&mut self, epochs: Epochs) {
+        if epochs.newest().epoch() > self.epochs.newest().epoch() {
+            self.epochs = epochs;
+        }
+    }
+
     /// The last block that the old program is known to have executed. All up to it should be here.
     pub(crate) fn executed(&self) -> Height {
         self.executed

@@ -149,3 +149,24 @@ impl FileKey {
         self.scan(file).0.into_iter().find_map(|record| record.body)
     }
 }
+
+#[cfg(test)]
+impl super::OldFolder {
+    /// Writes a commit of one block to a new segment, as the old program would have.
+    pub(crate) fn add_commit(&self, commit: &tidewater_protocol::Commit, epoch: Epoch) {
+        use tidewater_protocol::codec::encode;
+
+        let name = format!("segment-{:010}", self.numbered("segment-").unwrap().pop().unwrap() + 1);
+        let (key, mut file) = (self.key.of_file(&name), Vec::new());
+        for (kind, body) in
+            [(Kind::Block, encode(&commit.blocks[0])), (Kind::CommitProof, encode(&commit.proof))]
+        {
+            let place = Key::in_epoch(kind, commit.tip().height, epoch).0;
+            let fields = encode(&(place, true, 0u16, body.len() as u32, key.checksum(&body)));
+            let checksum =
+                key.checksum(&[&fields[..], &(file.len() as u64).to_le_bytes()].concat());
+            file.extend([&fields[..], &checksum, &body].concat());
+        }
+        std::fs::write(self.path.join(name), file).unwrap();
+    }
+}
