@@ -66,7 +66,7 @@ pub struct Approved<D> {
     pub document: D,
     /// Ascending by key, and each key once.
     pub approvals: Vec<Approval>,
-    /// The document as it was signed, if that was in its [early](crate::early) layout.
+    /// The document as it was signed, if that was in its early layout.
     #[borsh(skip)]
     #[serde(skip)]
     pub(crate) early_bytes: Option<Box<[u8]>>,
