@@ -26,6 +26,8 @@ MUST_BE_SEEN = [
     "receipts of basis committed",
     "receipts of basis commit_voted",
     "receipts signed in epoch 3",
+    "receipts under a seal",
+    "receipts under a handover",
     "false receipts from liars",
     "proofs of lies",
     "payments undone at a later leg",

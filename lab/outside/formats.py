@@ -156,8 +156,13 @@ def network_id(genesis):
     return sha256(data)[:16]
 
 
+def time_bytes(it):
+    timestamp = u64(it["timestamp"])
+    return b"\xff" * 8 + timestamp + u64(it["date"]) if "date" in it else timestamp
+
+
 def block_bytes(it):
-    data = u64(it["height"]) + unhex(it["block"]) + u64(it["timestamp"])
+    data = u64(it["height"]) + unhex(it["block"]) + time_bytes(it)
     return data + u64(it["first_position"]) + u32(it["entry_count"]) + unhex(it["root"])
 
 
@@ -178,8 +183,8 @@ def seal_bytes(it, epoch):
 
 
 def balance_bytes(it):
-    numbers = int(it["amount"]), it["count"], it["height"], it["timestamp"]
-    return key_of(it["wallet"]) + it["currency"].encode() + struct.pack("<4Q", *numbers)
+    numbers = struct.pack("<3Q", int(it["amount"]), it["count"], it["height"])
+    return key_of(it["wallet"]) + it["currency"].encode() + numbers + time_bytes(it)
 
 
 def settings_bytes(it):

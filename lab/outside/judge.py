@@ -100,17 +100,17 @@ class Judge:
 
     def are_proven(self, results, claim):
         """By their own signatures, by a seal's, or by the handover that began their epoch."""
-        epoch, needs_quorum = (
-            results["statement"]["epoch"],
-            results["statement"]["basis"] != "committed",
-        )
+        epoch = results["statement"]["epoch"]
+        needs_quorum = results["statement"]["basis"] != "committed"
         if "anchor" in results:
             root, seal = formats.anchored_root_of(results), results["anchor"].get("seal")
+            self.seen[f"receipts under a {'seal' if seal else 'handover'}"] += 1
+            if needs_quorum or (seal and root != seal["results_root"]):
+                return False
             if not seal:
                 began = [it["statement"] for it in self.chain if it["statement"]["epoch"] == epoch]
-                return [root] == [it.get("results_root") for it in began] and not results["signers"]
-            if root != seal["results_root"]:
-                return False
+                is_unsigned = not results["signers"] and results["signature"] == "00" * 96
+                return is_unsigned and [root] == [it.get("results_root") for it in began]
             needs_quorum = True
         return VERIFIED[claim] and len(claim[0]) >= self.threshold(epoch, needs_quorum)
 

@@ -17,14 +17,15 @@ from relay import Relays
 
 API, PEERS, ADMIN = range(3)
 
-# Small segments and frequent snapshots, so that a short run archives, and joins from a snapshot.
+# Small segments and frequent cuts, so that a short run archives, and joins from a checkpoint.
+CUTS = {"cut_weight": 30_000, "cut_interval_ms": 10_000}
 SETTINGS = """
 genesis = "../genesis.json"
 opening_balances = "../opening-balances.bin"
 api.listen = "127.0.0.1:{api}"
 admin.listen = "127.0.0.1:{admin}"
 archive = {{ segment_kib = 2048, local_segments = 4 }}
-snapshots = {{ interval_mb = 16, join_lead_s = 8 }}
+snapshots = {{ join_lead_s = 8 }}
 resources.cores = 2
 signer.folder = "../signer-{node}"
 peers.listen = "127.0.0.1:{peers}"
@@ -105,6 +106,13 @@ class Network:
             await self.must(f"genesis join --network outside {self.identity(node)}")
             self.configure(node)
         entries = " ".join(f"validator-{node}/entry.json" for node in self.members)
+        await self.must(f"genesis assemble --charter charter.toml {entries}")
+        # A charter must give all parameters or none.
+        parameters = json.loads((self.folder / "genesis.json").read_text())["parameters"] | CUTS
+        table = "".join(f"{name} = {value}\n" for name, value in parameters.items())
+        (self.folder / "charter.toml").write_text(f"{charter}\n[parameters]\n{table}")
+        for name in ["genesis.json", "opening-balances.bin"]:
+            (self.folder / name).unlink()
         await self.must(f"genesis assemble --charter charter.toml {entries}")
         self.describe_to_lab()
         return json.loads((self.folder / "genesis.json").read_text())
