@@ -3,11 +3,12 @@
 //! That happens when snapshots were damaged, or the folder was rebuilt from an archive. The validator
 //! could not be given those blocks, because chunks hold no proofs of commit.
 
+use tidewater_history::{Caching, FileId, History, Place};
 use tidewater_protocol::{Commit, Height};
 use tidewater_storage::Error;
 use tidewater_validator::Execution;
 
-use crate::shared::Shared;
+use crate::shared::{Shared, unless_fatal};
 use crate::{Cutter, Executor};
 
 /// The block to replay to, if the write log cannot lead there, and what ordering then starts from.
@@ -34,7 +35,13 @@ pub(crate) fn run(
 ) -> Result<bool, Error> {
     let first = shared.executed_height().next();
     tracing::info!(from = first.0, to = goal.0, "executing blocks again from their chunks");
+    let mut fetched = None;
     for height in (first.0..=goal.0).map(Height) {
+        let cut = shared.found(shared.history.table().by_height(height));
+        if let Some(cut) = cut.filter(|cut| cut.first_height == height) {
+            fetched.into_iter().try_for_each(|id| shared.history.shelf().remove(id))?;
+            fetched = fetch(&shared.history, FileId::chunk(&cut))?;
+        }
         let execution = shared.block(height).ok().map(|block| executor.execute(block));
         let is_done = matches!(execution.transpose()?, Some(Some(Execution::Done(_))));
         if !is_done || (cutter.is_cut_due() && !cutter.finish_due_cuts()?) {
@@ -43,4 +50,15 @@ pub(crate) fn run(
         }
     }
     Ok(true)
+}
+
+/// Copies an archived chunk to the shelf, if it is not there and fits. Otherwise each block and batch
+/// would take several requests, each with a client's short timeout.
+fn fetch(history: &History, id: FileId) -> Result<Option<FileId>, Error> {
+    match history.pages(id, Place::Archive, Caching::Bypassed) {
+        Some(pages) if !history.shelf().has(id) => {
+            unless_fatal(history.shelf().copy_from(&pages).map(|()| id))
+        }
+        _ => Ok(None),
+    }
 }

@@ -242,7 +242,7 @@ impl Archiver {
             Task::Table(group) => copier.table(group)?,
             Task::Seal => {
                 let (cut, items) = self.plan.lock().seal.clone().expect("it came with its task");
-                copier.replace(&numbered(SEALS, cut), items.into_iter().map(Ok))?;
+                copier.seal(&numbered(SEALS, cut), items)?;
             }
             Task::Checkpoint => {
                 let number = self.plan.lock().checkpoint.expect("it came with its task");

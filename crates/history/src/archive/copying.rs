@@ -62,6 +62,17 @@ impl Copier {
         self.archive.check_items(name).or_else(|_| self.replace(name, items.into_iter().map(Ok)))
     }
 
+    /// A seal that is there stays. One that is read again after a start can be far larger, because the
+    /// voting record nearest to its cut has gone.
+    pub fn seal(&self, name: &str, items: Vec<Item>) -> Result<(), Failure> {
+        match (self.archive.items(name).next(), &items[0]) {
+            (Some(Ok(Item::Seal(old))), Item::Seal(new)) if old.statement == new.statement => {
+                self.object(name, items)
+            }
+            _ => self.replace(name, items.into_iter().map(Ok)),
+        }
+    }
+
     /// After `accept-loss` a number can be used again, so an object of that name is not enough.
     pub fn table(&self, group: u64) -> Result<(), Failure> {
         let cuts = cuts_up_to(self.history.table(), CutNumber((group + 1) * GROUP_CUTS - 1))?;
@@ -100,7 +111,7 @@ impl Copier {
         self.replace(&name(last.map_or(0, |it| u64::from(it) + 1)), ending.items(&self.store))
     }
 
-    pub fn replace(
+    fn replace(
         &self,
         name: &str,
         items: impl IntoIterator<Item = Result<Item, Error>>,

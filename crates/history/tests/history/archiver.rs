@@ -110,11 +110,7 @@ fn a1_a_chunk_is_copied_at_its_cut_and_stays_until_its_room_is_needed() {
     let puts = validator.objects.requests.lock().puts;
     validator.run(&validator.archiver(2 * chunks[0].size_bytes), 1);
     assert_eq!(chunks.map(|id| validator.is_local(id)), [false, false, false, true, true]);
-    assert_eq!(
-        validator.objects.requests.lock().puts,
-        puts + 1,
-        "a start stores only the seal again"
-    );
+    assert_eq!(validator.objects.requests.lock().puts, puts, "a start stores nothing again");
     validator.history.read(chunks[0], Caching::Allowed, Chunk::check).unwrap();
 }
 
