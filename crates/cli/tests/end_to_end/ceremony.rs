@@ -1,10 +1,12 @@
 //! Four firms found a network.
 
 use std::os::unix::fs::PermissionsExt;
+use std::process::{Command, Stdio};
 
 use tidewater_node::{NodeConfig, SignerConfig};
 
-use crate::harness::{Folder, eventually, free_ports};
+use crate::harness::{Folder, Process, eventually, free_ports};
+use crate::signers::wait_for;
 
 const FIRMS: [&str; 4] = ["north", "east", "south", "west"];
 
@@ -69,6 +71,42 @@ fn every_firm_assembles_the_same_genesis_and_the_network_runs() {
     let mint = format!("--json send --from issuer.key --to holder.key --amount 0.05 {network}");
     folder.run(&mint).json(0);
     folder.assert_balance(&format!("holder.key {network}"), 100_000_005);
+}
+
+#[test]
+fn a_rehearsal_on_loopback_needs_no_signer_and_a_restored_folder_does_not_fork() {
+    let folder = Folder::new();
+    prepare(&folder);
+    let port = free_ports();
+    let [peers, api, admin] = [0, 1, 2].map(|step| format!("127.0.0.1:{}", port + step));
+    for (firm, peers) in [("near", &*peers), ("far", "validator.invalid:7401")] {
+        let names = format!("--network kelpline --name {firm} --region here --dir {firm}");
+        let addresses = format!("--peer-address {peers} --client-url http://{api}");
+        folder.run(&format!("--json genesis join {names} {addresses}")).json(0);
+        folder.run(&assemble(firm, &[firm])).json(0);
+    }
+    folder.run("node --config far/node.toml").assert_fails_with("set signer.address");
+
+    let settings = folder.read("near/node.toml").replace("127.0.0.1:7400", &api);
+    folder.write("near/node.toml", settings.replace("127.0.0.1:7402", &admin));
+    let mut copy = Command::new("cp");
+    assert!(
+        copy.arg("-a").args(["near", "copy"].map(|it| folder.path(it))).status().unwrap().success()
+    );
+    let start = |firm: &str| {
+        let mut node = folder.command(&format!("node --exit-with-stdin --config {firm}/node.toml"));
+        node.env("HOME", folder.path("home")).env("RUST_LOG", "error");
+        Process(node.stdin(Stdio::piped()).spawn().unwrap())
+    };
+    let mint =
+        "--json send --from issuer.key --to holder.key --amount 1 --genesis near/genesis.json";
+    for _ in 0..2 {
+        let _node = start("near");
+        wait_for(&folder, "near/node.toml", "ready");
+        folder.run(mint).json(0);
+    }
+    let _restored = start("copy");
+    wait_for(&folder, "copy/node.toml", "forgot");
 }
 
 #[test]

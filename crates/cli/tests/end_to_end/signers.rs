@@ -24,7 +24,7 @@ fn with_signers_apart(folder: &Folder, size: usize) -> Vec<String> {
     (0..size).zip(free_ports()..).map(give_address).collect()
 }
 
-fn wait_for(folder: &Folder, settings: &str, readiness: &str) {
+pub fn wait_for(folder: &Folder, settings: &str, readiness: &str) {
     let admin = NodeConfig::read(&folder.path(settings)).unwrap().admin.listen;
     eventually(readiness, || {
         let mut curl = Command::new("curl");

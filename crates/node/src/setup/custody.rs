@@ -10,7 +10,7 @@ use tidewater_protocol::{Applicant, Digest, Member, NetworkId};
 use tidewater_signer::{Caller, Desk, Keys, Marks, Reply, Request, Server, call_once};
 
 use super::files::{FileError, InFile};
-use super::{NodeConfig, SignerConfig, ValidatorKeys, keyring};
+use super::{NodeConfig, SignerConfig, ValidatorKeys, keyring, rehearsal};
 use crate::NodeError;
 
 const ANY_LOCAL_PORT: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
@@ -31,7 +31,13 @@ impl Custody {
     /// Checks that the settings fit the key file, and runs the signer if that falls to this process.
     pub fn open(config: &NodeConfig, keys: &ValidatorKeys) -> Result<Self, NodeError> {
         let misfit = |problem| Err(FileError::new(&config.keys, problem).into());
-        let place = match (&config.signer, keys.has_signer()) {
+        let setting = match (&config.signer, keys.signer) {
+            (None, Some(signer)) => {
+                rehearsal::signer_folder(config, signer)?.map(SignerConfig::Folder)
+            }
+            (setting, _) => setting.clone(),
+        };
+        let place = match (&setting, keys.has_signer()) {
             (Some(SignerConfig::Address(address)), true) => Place::Remote(address.clone()),
             (Some(SignerConfig::Folder(folder)), true) => {
                 Place::Folder(folder.clone(), host(folder).map_err(NodeError::Signer)?.into())

@@ -8,6 +8,7 @@ mod identity;
 mod keyring;
 mod keys;
 mod network;
+mod rehearsal;
 mod trust;
 
 pub use config::{

@@ -1,0 +1,45 @@
+//! Signers for a ceremony that is rehearsed on one machine, where they have no other to move to.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::{env, fs};
+
+use tidewater_protocol::{Genesis, LinkKey, Member};
+use tidewater_signer::{Keys, Marks};
+
+use super::NodeConfig;
+use super::files::{FileError, InFile, parse_file};
+
+/// Where the signer's folder is, unless a founder is beyond loopback or the operator has moved it.
+///
+/// The first call takes it out of the validator's folder, so that no restore of that brings an old
+/// mark back.
+pub(super) fn signer_folder(
+    config: &NodeConfig,
+    signer: LinkKey,
+) -> Result<Option<PathBuf>, FileError> {
+    let founders = parse_file(&config.genesis, Genesis::from_json)?.validators;
+    let Some(home) = env::home_dir().filter(|_| founders.iter().all(is_on_loopback)) else {
+        return Ok(None);
+    };
+    let made = config.keys.with_file_name("signer");
+    let kept = home.join(format!(".local/state/tidewater/signer-{}", hex::encode(signer.0)));
+    if made.exists() && !kept.exists() {
+        // A rename cannot cross file systems. A move that is cut short leaves a lost mark.
+        Keys::read(&made).and_then(|keys| keys.create(&kept)).in_file(&kept)?;
+        fs::copy(made.join(Marks::FILE), kept.join(Marks::FILE)).in_file(&made)?;
+        fs::remove_dir_all(&made).in_file(&made)?;
+    }
+    Ok(kept.exists().then_some(kept).inspect(|kept| {
+        tracing::warn!(
+            folder = %kept.display(),
+            "this network is on loopback, so the validator has moved its signer, and runs it. A real \
+             network needs `tidewater signer` on another machine, and signer.address",
+        );
+    }))
+}
+
+fn is_on_loopback(Member { peer_address: address, .. }: &Member) -> bool {
+    address.starts_with("localhost:")
+        || address.parse().is_ok_and(|address: SocketAddr| address.ip().is_loopback())
+}
