@@ -96,6 +96,10 @@ impl Parts {
 
     /// Erases the voting keys that handovers have retired.
     pub(crate) fn erase_retired_keys(&self, seat: &Seat) {
+        // The former release may run again, and cannot read a file whose key is erased.
+        if !seat.committee.configuration().has_seals() {
+            return;
+        }
         // A chain that the mark does not vouch for may be forged.
         if !self.signer.standing().contact.anchor().is_some_and(|it| it.is_in(&seat.epochs)) {
             return;

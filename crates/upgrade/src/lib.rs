@@ -22,7 +22,9 @@ mod replay;
 mod tests;
 
 pub use error::Error;
-pub use member::{Conversion, Unfinished, convert, prepare_first_start, prepare_start};
+pub use member::{
+    Conversion, Unfinished, convert, may_need_old_program, prepare_first_start, prepare_start,
+};
 pub use network::end_old_protocol;
 pub use old::{OldFolder, OldLog};
 pub use replay::Gap;

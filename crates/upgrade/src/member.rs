@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use tidewater_node::{NodeConfig, Stopped};
-use tidewater_protocol::{Epochs, Governance, Height};
+use tidewater_node::{Hooks, NodeConfig, Stopped};
+use tidewater_protocol::{Epochs, Governance, Height, Now, Uptime};
 use tidewater_storage::disk::Objects;
 use tidewater_storage::{self as storage, Folder};
+use tidewater_validator::{Action, Input, Machine, Status};
 
 use crate::error::In;
 use crate::layout::Layout;
@@ -114,12 +115,46 @@ pub fn convert(
     member.convert(&layout, Some(member.node.objects()?), progress).map(Some)
 }
 
+/// Whether the data folder is old, and does not show that the old protocol has ended.
+pub fn may_need_old_program(config: &NodeConfig) -> Result<bool, Error> {
+    let Some(Member { folder, node, .. }) = Member::open(config)? else { return Ok(false) };
+    Ok(!has_ended(&OldLog::epochs_of([&folder], node.founders().clone())?))
+}
+
 /// A validator that runs on a conversion which is not finished.
 pub struct Unfinished {
     /// How far it had come at the start.
     pub conversion: Conversion,
     /// Keeps the old program off the old files.
     _lock: Folder,
+}
+
+impl Unfinished {
+    /// What it must run with. If it lacks the handover, it starts again once peers have sent that,
+    /// because only a start carries the old mark over, and nothing may be signed before.
+    pub fn hooks(&self) -> Hooks {
+        if self.conversion.has_handover() {
+            return Hooks::default();
+        }
+        // The node wraps no machine of the old protocol.
+        Hooks { machine: Box::new(|_, _, _| Box::new(Restarting)), ..Hooks::default() }
+    }
+}
+
+struct Restarting;
+
+impl Machine for Restarting {
+    fn handle(&mut self, _: Now, _: Input, actions: &mut Vec<Action>) {
+        actions.push(Action::Restart);
+    }
+
+    fn next_wake(&self) -> Uptime {
+        Uptime::NEVER
+    }
+
+    fn status(&self) -> Status {
+        Status::default()
+    }
 }
 
 /// Converts the rest of an old folder, and puts the new files in its place.
@@ -157,10 +192,9 @@ fn finish(
             converted => converted,
         }?;
         let mut beside = NodeConfig { data: layout.new_folder(), ..given.clone() };
-        let founders = member.node.founders().clone();
         if is_first_start && conversion.has_handover() {
             begin_mark(&beside, &conversion.epochs)?;
-        } else if has_ended(&OldLog::epochs_of([&member.folder], founders)?) {
+        } else if conversion.has_handover() {
             member.carry_mark_over(&beside, &conversion.epochs)?;
         } else {
             // The old program may need its mark again.

@@ -33,8 +33,9 @@ impl Node {
         if self.exit_with_stdin {
             exit_with_stdin();
         }
-        let _old_files = super::upgrade::before_start(&mut config)?;
-        tidewater_node::run(&config, Hooks::default())?;
+        let unfinished = super::upgrade::before_start(&mut config)?;
+        let hooks = unfinished.as_ref().map_or_else(Hooks::default, |it| it.hooks());
+        tidewater_node::run(&config, hooks)?;
         Ok(Ending::Success)
     }
 }

@@ -5,6 +5,8 @@ use std::path::PathBuf;
 
 use clap::{Args, Subcommand};
 use serde_json::json;
+use tidewater_node::NodeConfig;
+use tidewater_upgrade::may_need_old_program;
 
 use super::node::exit_with_stdin;
 use crate::output::{Ending, Output};
@@ -46,12 +48,21 @@ enum Command {
         /// The folder to make.
         #[arg(long, default_value = FOLDER)]
         dir: PathBuf,
+        /// The network has handed over to protocol version 2, although this validator missed that.
+        #[arg(long)]
+        missed_handover: bool,
     },
 }
 
 impl Signer {
     pub fn run(self, output: Output) -> anyhow::Result<Ending> {
-        if let Some(Command::SetUp { config, address, dir }) = self.command {
+        if let Some(Command::SetUp { config, address, dir, missed_handover }) = self.command {
+            anyhow::ensure!(
+                missed_handover || !may_need_old_program(&NodeConfig::read(&config)?)?,
+                "this validator is still in protocol version 1. Only the old program votes in that, \
+                 and it cannot use a signer, so upgrade the network first. If the others have handed \
+                 over without this validator, add --missed-handover"
+            );
             tidewater_node::set_up_signer(&config, &dir, Some(&address))?;
             output.show(&json!({ "signer": dir }), format!("{}  {ADVICE}", dir.display()))?;
             return Ok(Ending::Success);

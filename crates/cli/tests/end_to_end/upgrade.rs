@@ -4,7 +4,7 @@ use std::fs;
 use std::net::{Ipv4Addr, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use serde_json::Value;
 use tidewater_node::{NodeConfig, ValidatorKeys, set_up_signer};
@@ -223,6 +223,49 @@ fn a_halted_network_carries_on_with_a_member_that_has_a_gap_and_one_that_missed_
     let _restarted = start(&folder, 3);
     wait_for("whole", 3);
     assert!(home(&folder, 3, "data/before-upgrade").exists());
+}
+
+/// Member 2 has forgotten, at the latest when it restarts to join. It needs all three others (S8).
+#[test]
+fn a_member_that_missed_the_end_keeps_its_mark_and_lets_in_one_with_a_gap_and_no_signer() {
+    let (_turn, folder) = (take_turn(6800), unpack(HALTED));
+    assert!(spoil(&home(&folder, 2, "data"), |kind, _| kind == 1) > 0);
+    for member in [0, 1, 3] {
+        forget_creation_of_mark(&folder, member);
+    }
+    set_up_signer(&home(&folder, 3, "node.toml"), &folder.path("signer-3"), None).unwrap();
+    let _nodes = [0, 1, 2, 3].map(|member| start(&folder, member));
+    for page in ["ready", "whole"] {
+        (0..4).for_each(|member| wait_for(page, member));
+    }
+    assert_carries_on(&folder);
+    assert!(fs::read(home(&folder, 3, "validator.mark")).unwrap().is_empty());
+}
+
+#[test]
+fn an_old_mark_is_not_believed_in_a_copy_nor_in_an_image_of_two_days_ago() {
+    let (_turn, folder) = (take_turn(6800), unpack(HALTED));
+    forget_creation_of_mark(&folder, 0);
+    let taken_at = SystemTime::now() - Duration::from_secs(2 * 24 * 3600);
+    fs::File::open(home(&folder, 0, "validator.mark")).unwrap().set_modified(taken_at).unwrap();
+    for member in 0..2 {
+        let (_node, settings) = (start(&folder, member), home(&folder, member, "node.toml"));
+        crate::signers::wait_for(&folder, settings.to_str().unwrap(), "forgot");
+    }
+}
+
+#[test]
+fn no_signer_takes_the_voting_key_while_the_old_program_may_need_it() {
+    let folder = unpack(HALTED);
+    let set_up = |member: usize, options: &str| {
+        let place = format!("--address 127.0.0.1:6819 --dir signer-{member}");
+        folder.run(&format!("--json signer set-up {} {place} {options}", config(member)))
+    };
+    let before = files(&home(&folder, 3, ""));
+    set_up(3, "").assert_fails_with("upgrade the network first");
+    assert!(files(&home(&folder, 3, "")) == before);
+    set_up(3, "--missed-handover").json(0);
+    set_up(0, "").json(0);
 }
 
 #[test]
