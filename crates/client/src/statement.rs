@@ -9,6 +9,8 @@ use tidewater_rpc::LogRecord;
 
 /// How far a signed time may be from this machine's, and still count as the present.
 pub(crate) const MAX_AGE: Duration = Duration::from_secs(20);
+/// Dates go back only from one that is 6 s or more ahead of the validators' clocks (T2).
+const MOST_AHEAD: Duration = Duration::from_secs(5);
 
 /// Every movement of one account in a period, proven complete. Amounts are in minor units, and an
 /// issuer's balance in its own currency always reads 0. It serializes to the documented JSON.
@@ -26,6 +28,9 @@ pub struct AccountStatement {
     pub closing: i128,
     /// In the order of the log.
     pub lines: Vec<StatementLine>,
+    /// Final already and asked for, but dated after the period because a clock was wrong. The
+    /// statement that covers their dates will have them as lines.
+    pub post_dated: Vec<StatementLine>,
 }
 
 /// One side of one leg.
@@ -50,6 +55,8 @@ struct Document {
     opening: String,
     closing: String,
     lines: Vec<Row>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    post_dated: Vec<Row>,
 }
 
 #[derive(Default, Serialize)]
@@ -88,7 +95,7 @@ impl AccountStatement {
             }
         }
         let period = period.start..period.end.min(proven_until(&latest).max(period.start));
-        Self { wallet, rules, period, opening, closing: balance, lines }
+        Self { wallet, rules, period, opening, closing: balance, lines, post_dated: Vec::new() }
     }
 
     /// One of its amounts as people read it, such as `-25.00`.
@@ -109,15 +116,15 @@ impl AccountStatement {
         let closing = balance_row(self.period.end, self.closing, "closing balance");
         let mut writer =
             csv::WriterBuilder::new().terminator(csv::Terminator::CRLF).from_writer(Vec::new());
-        for row in [opening].into_iter().chain(self.rows()).chain([closing]) {
+        for row in [opening].into_iter().chain(self.rows(&self.lines)).chain([closing]) {
             let row = Row { reference: harmless(row.reference), memo: harmless(row.memo), ..row };
             writer.serialize(row).expect("a row is plain data");
         }
         String::from_utf8(writer.into_inner().expect("it writes to memory")).expect("it is text")
     }
 
-    fn rows(&self) -> impl Iterator<Item = Row> {
-        self.lines.iter().map(|StatementLine { record, counterparty, amount, balance }| Row {
+    fn rows(&self, lines: &[StatementLine]) -> impl Iterator<Item = Row> {
+        lines.iter().map(|StatementLine { record, counterparty, amount, balance }| Row {
             time: date(record.date()),
             position: Some(record.position.0),
             id: Some(record.transfer.id()),
@@ -139,7 +146,8 @@ impl Serialize for AccountStatement {
             until: date(self.period.end),
             opening: self.decimal(self.opening),
             closing: self.decimal(self.closing),
-            lines: self.rows().collect(),
+            lines: self.rows(&self.lines).collect(),
+            post_dated: self.rows(&self.post_dated).collect(),
         };
         document.serialize(serializer)
     }
@@ -149,7 +157,8 @@ impl Serialize for AccountStatement {
 /// set back. So a date that this machine has yet to reach closes no period.
 pub(crate) fn proven_until(latest: &Balance) -> Timestamp {
     let now = Timestamp::from(SystemTime::now());
-    if latest.date() > now + MAX_AGE { now } else { latest.date() + Duration::from_micros(1) }
+    let is_ahead = latest.date() > now + MOST_AHEAD;
+    if is_ahead { now - MOST_AHEAD } else { latest.date() + Duration::from_micros(1) }
 }
 
 /// Each debit and credit of the account, with its counterparty.

@@ -80,8 +80,8 @@ def main(genesis_file: str, key_file: str, payouts_csv: str, outbox_folder: str)
     print("outcomes:", dict(Counter(outcomes)))
 
     # The statement is proven complete, so a second payment could not hide.
-    paid = defaultdict(list)
-    for line in client.statement(wallet.address, CURRENCY).lines:
+    paid, statement = defaultdict(list), client.statement(wallet.address, CURRENCY)
+    for line in statement.lines + statement.post_dated:
         if line.amount < 0:
             paid[line.record.transfer.order.reference].append((line.counterparty, -line.amount))
     is_done = all(outcome == "APPLIED" for outcome in outcomes) and all(

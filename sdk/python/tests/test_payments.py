@@ -273,3 +273,17 @@ def test_a_reference_with_a_lost_or_a_rare_invisible_character_is_refused() -> N
     for text in (lost, "INV\ufff9", "INV\U0001bca0", "INV\U0001d173"):
         with pytest.raises(ValueError, match="invisible"):
             reference(text)
+
+
+def test_chained_statements_repeat_no_payment_that_was_dated_ahead(
+    localnet: Localnet, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    client, bob = localnet.client(), localnet.bob.address
+    slow = SimpleNamespace(time_ns=lambda: time.time_ns() - 3600 * 10**9)
+    with monkeypatch.context() as patch:
+        patch.setattr("tidewater.statement.time", slow)
+        first = json.loads(client.statement(bob, "USD").to_json())
+    since = datetime.fromisoformat(first["until"])
+    second = json.loads(client.statement(bob, "USD", since).to_json())
+    assert (first["lines"], first["closing"]) == ([], second["opening"])
+    assert first["post_dated"] == second["lines"] != []

@@ -77,8 +77,13 @@ impl Statement {
         rows.push(balance(statement.period.start, statement.opening, "opening balance"));
         rows.extend(statement.lines.iter().map(|line| row(&statement, line)));
         rows.push(balance(statement.period.end, statement.closing, "closing balance"));
-        let table = output::table(&rows);
-        output.show(&statement, format!("{table}\n\nIn {currency}. Proven complete."))?;
+        let mut text = format!("{}\n\nIn {currency}. Proven complete.", output::table(&rows));
+        if !statement.post_dated.is_empty() {
+            let rows = Vec::from_iter(statement.post_dated.iter().map(|it| row(&statement, it)));
+            text += "\n\nFinal already, but dated after this period because a clock was wrong:\n";
+            text += &output::table(&rows);
+        }
+        output.show(&statement, text)?;
         Ok(Ending::Success)
     }
 }

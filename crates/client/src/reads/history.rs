@@ -52,12 +52,15 @@ impl Client {
         until: Option<Timestamp>,
     ) -> Result<AccountStatement, ReadError> {
         let latest = self.confirmed_balance(wallet, currency).await?.statement;
-        let period = since.unwrap_or(Timestamp(0))..until.unwrap_or(Timestamp::NEVER);
-        if period.start > period.end.min(proven_until(&latest)) {
+        let (since, until) = (since.unwrap_or(Timestamp(0)), until.unwrap_or(Timestamp::NEVER));
+        let end = until.min(proven_until(&latest));
+        if since > end {
             return Err(ReadError::EmptyPeriod);
         }
-        let records = self.history(Start::Since(period.start), latest, Some).await?;
-        Ok(AccountStatement::new(self.currency(currency).await?, latest, &records, period))
+        let records = self.history(Start::Since(since), latest, Some).await?;
+        let rules = self.currency(currency).await?;
+        let of = |period| AccountStatement::new(rules, latest, &records, period);
+        Ok(AccountStatement { post_dated: of(end..until).lines, ..of(since..end) })
     }
 
     /// Follows one account from a checkpoint on, without reading the log.

@@ -149,6 +149,20 @@ async fn a_statement_with_a_transfer_left_out_is_refused() {
     }
 }
 
+/// Once those clocks are set right, the next block has the true date.
+#[tokio::test]
+async fn t2_clocks_that_are_seconds_ahead_close_no_period_that_is_not_over() {
+    let (keys, began) = (TestNetwork::new(4), Timestamp::from(SystemTime::now()));
+    let records = (0..PAID_UNTIL).rev().map(|position| payment(&keys, position)).collect();
+    let page = proto::GetStatementResponse::from(StatementPage { records, next_cursor: None });
+    let ahead = began + Duration::from_secs(20);
+    let script =
+        |index| validator(&keys, (index, 10), ahead, |_| {}).always("GetStatement", page.clone());
+    let client = client_of(&keys, [0, 1].map(script)).await;
+    let statement = client.statement(keys.wallet(1), Currency::USD, None, None).await.unwrap();
+    assert!(statement.period.end < SystemTime::now().into());
+}
+
 #[tokio::test]
 async fn following_a_wallet_resumes_right_after_its_checkpoint() {
     let (keys, now) = (TestNetwork::new(4), SystemTime::now().into());

@@ -270,7 +270,6 @@ fn t2_receipts_balances_and_statements_have_the_true_date_once_the_clocks_are_ri
         (Some(began), Some(began + HOUR), vec![&before, &after], 0),
         (None, paid_at, vec![&before], 0),
         (paid_at, Some(began + HOUR), vec![&after], 1),
-        (None, None, vec![&before, &misdated, &after], 0),
     ] {
         let statement = statement(since, until);
         assert!(statement.lines.iter().map(|it| &it.record.transfer).eq(expected.iter().copied()));
@@ -283,6 +282,16 @@ fn t2_receipts_balances_and_statements_have_the_true_date_once_the_clocks_are_ri
         };
         let page = testnet.ask(0, async |it| it.statement(query).await).unwrap();
         assert!(page.records.iter().rev().map(|it| &it.transfer).eq(expected));
+    }
+
+    // Each statement begins where the one before has ended, and none repeats a line.
+    let first = statement(None, None);
+    let second = statement(Some(first.period.end), None);
+    assert!(first.lines.iter().map(|it| &it.record.transfer).eq([&before, &after]));
+    assert_eq!((second.opening, second.lines.len()), (first.closing, 0));
+    for statement in [first, second] {
+        let post_dated = statement.post_dated.iter().map(|it| (&it.record.transfer, it.balance));
+        assert!(post_dated.eq([(&misdated, i128::from(FUNDS) - 3)]));
     }
 }
 

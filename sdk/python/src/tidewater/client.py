@@ -3,6 +3,7 @@
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from dataclasses import replace
 from datetime import datetime
 from functools import partial
 
@@ -194,10 +195,11 @@ class Client:
         latest = self.balance(wallet, currency)
         since_us = microseconds(since) if since else 0
         until_us = microseconds(until) if until else FOREVER_US
-        if since_us > min(until_us, proven_until_us(latest)):
+        if since_us > (end_us := min(until_us, proven_until_us(latest))):
             raise ValueError("the period begins after its end, or in the future")
         records = History(self._accounts, latest, _whole).since(since_us)
-        return Statement.of(self.currency(currency), latest, records, since_us, until_us)
+        of = partial(Statement.of, self.currency(currency), latest, records)
+        return replace(of(since_us, end_us), post_dated=of(end_us, until_us).lines)
 
     def follow_wallet(
         self, wallet: str, currency: str, after: Balance | None = None

@@ -6,7 +6,7 @@ import json
 import re
 import time
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
 from typing import Self
 
@@ -15,7 +15,8 @@ from .proofs import Balance, Record
 from .transfer import reference_text
 
 _COLUMNS = ["time", "position", "id", "reference", "counterparty", "amount", "balance", "memo"]
-_MOST_AHEAD_US = 20_000_000
+# Dates go back only from one that is 6 s or more ahead of the validators' clocks.
+_MOST_AHEAD_US = 5_000_000
 FOREVER_US = 2**64
 _EPOCH, _MICROSECOND = datetime(1970, 1, 1, tzinfo=UTC), timedelta(microseconds=1)
 
@@ -45,6 +46,8 @@ class Statement:
     closing: int
     lines: list[Line]
     """In the order of the log."""
+    post_dated: list[Line] = field(default_factory=list)
+    """Final already and asked for, but dated after the period because a clock was wrong."""
 
     @classmethod
     def of(
@@ -83,6 +86,7 @@ class Statement:
                 "closing": self.currency.format(self.closing),
                 "lines": [self._row(line) for line in self.lines],
             }
+            | ({"post_dated": list(map(self._row, self.post_dated))} if self.post_dated else {})
         )
 
     def to_csv(self) -> str:
@@ -119,7 +123,8 @@ def proven_until_us(latest: Balance) -> int:
     machine has yet to reach closes no period.
     """
     now_us = time.time_ns() // 1000
-    return now_us if latest.date_us > now_us + _MOST_AHEAD_US else latest.date_us + 1
+    is_ahead = latest.date_us > now_us + _MOST_AHEAD_US
+    return now_us - _MOST_AHEAD_US if is_ahead else latest.date_us + 1
 
 
 def microseconds(time: datetime) -> int:

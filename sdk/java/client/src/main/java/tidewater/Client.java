@@ -27,6 +27,7 @@ public final class Client implements AutoCloseable {
   private final ExecutorService threads = Executors.newCachedThreadPool(Client::daemon);
   private final Map<Party, Wallet> payers = new ConcurrentHashMap<>();
   private final Epochs epochs;
+  private final InstantSource clock;
   private final Roster roster;
   private final Reads reads;
   private final Pipeline pipeline;
@@ -43,6 +44,7 @@ public final class Client implements AutoCloseable {
 
   Client(Epochs epochs, Options options, InstantSource clock) {
     this.epochs = epochs;
+    this.clock = clock;
     this.roster = new Roster(epochs, options, threads, new LedgerClock(clock, System::nanoTime));
     this.reads = new Reads(roster, options.resolveTimeout());
     this.pipeline = new Pipeline(roster, reads);
@@ -207,11 +209,15 @@ public final class Client implements AutoCloseable {
   public Statement statement(Address wallet, String currency, Instant since, Instant until)
       throws InterruptedException {
     Balance latest = balance(wallet, currency);
-    if (since.isAfter(until) || since.isAfter(Statement.provenUntil(latest))) {
+    Instant proven = Statement.provenUntil(latest, clock);
+    Instant end = until.isBefore(proven) ? until : proven;
+    if (since.isAfter(end)) {
       throw new IllegalArgumentException("the period begins after its end, or in the future");
     }
     List<LogRecord> records = history(latest).since(since);
-    return Statement.of(currency(currency), latest, records, since, until);
+    Currency rules = currency(currency);
+    return Statement.of(rules, latest, records, since, end)
+        .withPostDated(Statement.of(rules, latest, records, end, until).lines());
   }
 
   /** Follows one account from a checkpoint on. */

@@ -1,9 +1,11 @@
 package tidewater;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.temporal.ChronoUnit;
@@ -18,6 +20,7 @@ import java.util.stream.Collectors;
  *
  * @param until no later than the newest block that the proof covers
  * @param lines in the order of the log
+ * @param postDated final already and asked for, but dated after the period because a clock was wrong
  */
 public record Statement(
     Address wallet,
@@ -26,10 +29,12 @@ public record Statement(
     Instant until,
     BigDecimal opening,
     BigDecimal closing,
-    List<Line> lines) {
+    List<Line> lines,
+    List<Line> postDated) {
   private static final DateTimeFormatter DATE =
       new DateTimeFormatterBuilder().appendInstant(6).toFormatter();
-  private static final Duration MOST_AHEAD = Duration.ofSeconds(20);
+  /** Dates go back only from one that is 6 s or more ahead of the validators' clocks. */
+  private static final Duration MOST_AHEAD = Duration.ofSeconds(5);
   private static final List<String> COLUMNS =
       List.of("time", "position", "id", "reference", "counterparty", "amount", "balance", "memo");
 
@@ -54,9 +59,10 @@ public record Statement(
    * Later blocks are dated from here on. Dates rise, unless the validators' clocks are ahead and
    * are set back. So a date that this machine has yet to reach closes no period.
    */
-  static Instant provenUntil(Balance latest) {
-    Instant now = Instant.now().truncatedTo(ChronoUnit.MICROS);
-    return latest.date().isAfter(now.plus(MOST_AHEAD)) ? now : latest.date().plusNanos(1000);
+  static Instant provenUntil(Balance latest, InstantSource clock) {
+    Instant now = clock.instant().truncatedTo(ChronoUnit.MICROS);
+    boolean isAhead = latest.date().isAfter(now.plus(MOST_AHEAD));
+    return isAhead ? now.minus(MOST_AHEAD) : latest.date().plusNanos(1000);
   }
 
   /**
@@ -78,8 +84,6 @@ public record Statement(
       balance = balance.subtract(line.amount.multiply(weight));
     }
     BigDecimal opening = balance;
-    Instant proven = provenUntil(latest);
-    Instant end = until.isBefore(proven) ? until : proven;
     var lines = new ArrayList<Line>();
     for (Line line : all) {
       if (line.record.receipt().date().isBefore(until)) {
@@ -87,7 +91,12 @@ public record Statement(
         lines.add(new Line(line.record, line.counterparty, line.amount, balance));
       }
     }
-    return new Statement(wallet, currency, since, end, opening, balance, List.copyOf(lines));
+    return new Statement(
+        wallet, currency, since, until, opening, balance, List.copyOf(lines), List.of());
+  }
+
+  Statement withPostDated(List<Line> later) {
+    return new Statement(wallet, currency, since, until, opening, closing, lines, later);
   }
 
   private static List<Line> sides(LogRecord record, Address wallet, Currency currency) {
@@ -110,14 +119,20 @@ public record Statement(
     json.put("wallet", wallet.toString()).put("currency", currency.code());
     json.put("since", DATE.format(since)).put("until", DATE.format(until));
     json.put("opening", opening.toPlainString()).put("closing", closing.toPlainString());
-    var array = json.putArray("lines");
+    addAll(json.putArray("lines"), lines);
+    if (!postDated.isEmpty()) {
+      addAll(json.putArray("post_dated"), postDated);
+    }
+    return json.toString();
+  }
+
+  private static void addAll(ArrayNode array, List<Line> lines) {
     for (Line line : lines) {
       var object = array.addObject();
       List<String> cells = line.cells();
       COLUMNS.forEach(column -> object.put(column, cells.get(COLUMNS.indexOf(column))));
       object.put("position", line.record.receipt().position());
     }
-    return json.toString();
   }
 
   /** In the form of docs/formats.md: the first and the last row hold the two balances. */

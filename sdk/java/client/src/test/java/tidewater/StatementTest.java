@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,20 @@ class StatementTest extends NetworkTest {
     assertEquals(
         Json.MAPPER.readTree(network.run((command + " --json").split(" "))),
         Json.MAPPER.readTree(statement.toJson()));
+  }
+
+  @Test
+  void chainedStatementsRepeatNoPaymentThatWasDatedAhead() throws Exception {
+    InstantSource slow = () -> Instant.now().minusSeconds(3600);
+    try (var late = new Client(new Epochs(network.genesis), Options.DEFAULT, slow)) {
+      Statement first = late.statement(bob.address(), "USD", Instant.EPOCH, Instant.MAX);
+      Statement second = client.statement(bob.address(), "USD", first.until(), Instant.MAX);
+      assertEquals(List.of(List.of(), List.of("25.00")), List.of(amounts(first), amounts(second)));
+      assertEquals(first.closing(), second.opening());
+      assertEquals(
+          Json.MAPPER.readTree(first.toJson()).get("post_dated"),
+          Json.MAPPER.readTree(second.toJson()).get("lines"));
+    }
   }
 
   @Test
