@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use tidewater_client::{Client, ClientConfig, Endpoint, Network, SavedHandovers, Trust};
+use tidewater_client::{Client, ClientConfig, Endpoint, Network, Trust};
 use tidewater_protocol::{Digest, Genesis, Pass, PublicKey, ValidatorIndex};
 use tidewater_upgrade::format_2;
 
@@ -66,7 +66,8 @@ impl GenesisFile {
 pub struct Chain {
     #[command(flatten)]
     pub genesis: GenesisFile,
-    /// The file that keeps the handovers since genesis. By default, one beside the genesis file.
+    /// The file that keeps the handovers since genesis. By default, one beside the genesis file, or
+    /// in ~/.local/state/tidewater if that folder is read-only.
     #[arg(long, env = "TIDEWATER_HANDOVERS", value_name = "FILE")]
     handovers: Option<PathBuf>,
     /// Accept only a chain of handovers that includes the one with this hash.
@@ -75,9 +76,8 @@ pub struct Chain {
 }
 
 impl Chain {
-    pub fn trust(&self, genesis: &Genesis) -> Trust {
-        let beside = self.genesis.beside(&SavedHandovers::file_name(genesis.network()));
-        Trust { file: self.handovers.clone().or(Some(beside)), handover: self.trust_handover }
+    pub fn trust(&self) -> Trust {
+        Trust { file: self.handovers.clone(), handover: self.trust_handover }
     }
 
     /// The hashes that the user has vouched for: the trusted one, and the last in a named file.
@@ -90,7 +90,10 @@ impl Chain {
     /// Genesis and the saved handovers. This asks no validator.
     pub fn open(&self) -> anyhow::Result<(Genesis, Arc<Network>)> {
         let genesis = self.genesis.read()?;
-        let network = Network::trusting(genesis.committee()?, self.trust(&genesis))?;
+        let network = match self.handovers {
+            Some(_) => Network::trusting(genesis.committee()?, self.trust())?,
+            None => Network::beside(&genesis, Some(self.genesis.path()), self.trust_handover)?,
+        };
         Ok((genesis, network))
     }
 }

@@ -29,6 +29,7 @@ impl Client {
     /// Makes a client on the current Tokio runtime. It connects to nobody yet, unless `network`
     /// has learned of an epoch that its other clients have yet to compare (K6).
     pub fn new(network: Arc<Network>, config: ClientConfig) -> Result<Self, ConfigError> {
+        network.check_can_save()?;
         let config = ClientConfig { max_in_flight: config.max_in_flight.max(1), ..config };
         let directory = Directory::new(network, config)?;
         let (orders, counters) = driver::start(directory.clone());

@@ -21,6 +21,9 @@ pub enum ConfigError {
     /// There is no default place for the handovers.
     #[error("this user has no home folder; name a file for the handovers with `Network::trusting`")]
     NoHome,
+    /// The next handover could not be kept (K5).
+    #[error("cannot keep the handovers in {}: {}; name another file with `Network::trusting`, or `--handovers` for the command", .0.display(), .1)]
+    CannotSave(PathBuf, std::io::ErrorKind),
     /// A URL, its token or its certificate authority cannot be used.
     #[error("the endpoint {0} is unusable: {1}")]
     Address(String, String),

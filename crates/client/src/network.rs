@@ -18,6 +18,7 @@ use tidewater_protocol::{
 use crate::full_id::SentIds;
 use crate::ledger_clock::LedgerClock;
 use crate::refresh::Refreshes;
+use crate::saved_handovers::empty_scratch_beside;
 use crate::{ConfigError, Forgery, ReadError, SavedHandovers};
 
 const REMEMBERED_BLOCKS: u64 = 512;
@@ -74,10 +75,19 @@ impl Network {
     /// Checks `genesis`, every validator's key included. The handovers are kept between runs in
     /// `~/.local/state/tidewater`. [`Self::trusting`] keeps them elsewhere.
     pub fn new(genesis: &Genesis) -> Result<Arc<Self>, ConfigError> {
-        let folder =
-            std::env::home_dir().ok_or(ConfigError::NoHome)?.join(".local/state/tidewater");
-        let file = Some(folder.join(SavedHandovers::file_name(genesis.network())));
-        Self::trusting(genesis.committee()?, Trust { file, handover: None })
+        Self::beside(genesis, None, None)
+    }
+
+    /// The same, but they are kept beside the `path` of genesis if that folder can be written.
+    /// `handover` is as in [`Trust`].
+    pub fn beside(
+        genesis: &Genesis,
+        path: Option<&Path>,
+        handover: Option<Digest>,
+    ) -> Result<Arc<Self>, ConfigError> {
+        let mut files = SavedHandovers::default_files(genesis.network(), path);
+        let file = Some(files.pop().ok_or(ConfigError::NoHome)?);
+        Self::reading(genesis.committee()?, &files, Trust { file, handover })
     }
 
     /// The network of a committee that is already checked. It keeps the handovers in memory only.
@@ -87,8 +97,16 @@ impl Network {
 
     /// Like [`Self::of`], and verifies the handovers that `trust.file` holds.
     pub fn trusting(committee: Arc<Committee>, trust: Trust) -> Result<Arc<Self>, ConfigError> {
+        Self::reading(committee, &[], trust)
+    }
+
+    fn reading(
+        committee: Arc<Committee>,
+        read_only: &[PathBuf],
+        trust: Trust,
+    ) -> Result<Arc<Self>, ConfigError> {
         let mut epochs = Epochs::new(committee);
-        if let Some(path) = &trust.file {
+        for path in read_only.iter().chain(&trust.file) {
             if Forgery::path_beside(path).exists() {
                 return Err(ConfigError::Forgery(Forgery::path_beside(path)));
             }
@@ -116,6 +134,13 @@ impl Network {
             refreshes: Refreshes::default(),
             clock: LedgerClock::default(),
         })
+    }
+
+    /// A client checks this at its start. The first handover may come years later.
+    pub(crate) fn check_can_save(&self) -> Result<(), ConfigError> {
+        let Some(path) = &self.trust.file else { return Ok(()) };
+        let failure = |error: io::Error| ConfigError::CannotSave(path.clone(), error.kind());
+        empty_scratch_beside(path).map(drop).map_err(failure)
     }
 
     /// The validators and the rules of the newest epoch that is known.

@@ -11,6 +11,8 @@ use tidewater_protocol::{
 
 use crate::sync_name;
 
+const STATE_FOLDER: &str = ".local/state/tidewater";
+
 /// Handovers that have not been verified yet.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SavedHandovers {
@@ -21,8 +23,20 @@ pub struct SavedHandovers {
 
 impl SavedHandovers {
     /// The name of a network's file, unless the user gives another.
-    pub fn file_name(network: NetworkId) -> PathBuf {
+    fn file_name(network: NetworkId) -> PathBuf {
         format!("handovers-{network}.json").into()
+    }
+
+    /// Where a network's handovers may be: beside genesis, and if that cannot be written, in the
+    /// user's state folder too. New ones go in the last.
+    pub(crate) fn default_files(network: NetworkId, genesis: Option<&Path>) -> Vec<PathBuf> {
+        let name = Self::file_name(network);
+        let mut files = Vec::from_iter(genesis.map(|it| it.with_file_name(&name)));
+        if !files.iter().any(|it| empty_scratch_beside(it).is_ok()) {
+            let in_state = std::env::home_dir().map(|it| it.join(STATE_FOLDER).join(name));
+            files.extend(in_state.filter(|it| it.try_exists().is_ok()));
+        }
+        files
     }
 
     /// The whole chain.
@@ -128,12 +142,33 @@ impl Forgery {
     }
 }
 
-fn scratch_beside(path: &Path, contents: &impl Serialize) -> io::Result<NamedTempFile> {
+pub(crate) fn empty_scratch_beside(path: &Path) -> io::Result<NamedTempFile> {
     let path = std::path::absolute(path)?;
     let folder = path.parent().unwrap_or(&path);
     std::fs::create_dir_all(folder)?;
-    let mut scratch = NamedTempFile::new_in(folder)?;
+    NamedTempFile::new_in(folder)
+}
+
+fn scratch_beside(path: &Path, contents: &impl Serialize) -> io::Result<NamedTempFile> {
+    let mut scratch = empty_scratch_beside(path)?;
     scratch.write_all(&serde_json::to_vec(contents)?)?;
     scratch.as_file().sync_all()?;
     Ok(scratch)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn k5_the_state_folder_is_used_only_if_that_of_genesis_cannot_be_written() {
+        let (network, folder) = (NetworkId([7; 16]), tempfile::tempdir().unwrap());
+        let folders = |of_genesis: &Path| {
+            let files = SavedHandovers::default_files(network, Some(&of_genesis.join("genesis")));
+            Vec::from_iter(files.iter().map(|it| it.parent().unwrap().to_owned()))
+        };
+        assert_eq!(folders(folder.path()), [folder.path()]);
+        let (blocked, home) = (Path::new("/dev/null"), std::env::home_dir().unwrap());
+        assert_eq!(folders(blocked), [blocked, &home.join(STATE_FOLDER)]);
+    }
 }

@@ -177,7 +177,7 @@ impl Epochs {
     /// Checks a receipt that was saved in any known epoch. Once that epoch has ended, it must lie
     /// under a handover's root, or it [needs renewal](ReceiptError::NeedsRenewal).
     ///
-    /// Epochs of version 1 have no root. Their keys that have leaked since count among their f.
+    /// Handovers of version 1 have no root. Until a later one has, their epochs' signatures count.
     pub fn verify_saved(
         &self,
         id: TransferId,
@@ -196,9 +196,9 @@ impl Epochs {
         Ok(receipt)
     }
 
-    /// Fails if a handover with a results root has ended `epoch`. Its signatures then prove nothing.
+    /// Fails if a handover's results root covers `epoch`. Its signatures then prove nothing.
     pub fn check_signatures_count(&self, epoch: Epoch) -> Result<(), ReceiptError> {
-        let root = self.handovers_after(epoch).first().and_then(|it| it.statement.results_root);
+        let root = self.handovers_after(epoch).last().and_then(|it| it.statement.results_root);
         root.map_or(Ok(()), |_| Err(ReceiptError::NeedsRenewal(epoch)))
     }
 

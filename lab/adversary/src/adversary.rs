@@ -97,7 +97,7 @@ impl Adversary {
 
 impl Machine for Adversary {
     fn handle(&mut self, now: Now, input: Input, actions: &mut Vec<Action>) {
-        (self.liar.now, self.clocks) = (now.ledger, now);
+        (self.liar.now, self.liar.date, self.clocks) = (now.ledger, now.date, now);
         if self.edition != self.liar.plot.edition() {
             self.follow_orders();
         }

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use tidewater_scenario::FaultPlan;
+use tidewater_scenario::{FaultKind, FaultPlan};
 use tidewater_simulator::{Run, Scenario, run_seeds, simulate};
 
 const RECOVERY: Duration = Duration::from_secs(10);
+const MOST_ERROR: Duration = Duration::from_secs(5);
 const CORRECTED_AT_S: u64 = 12;
 
 fn fault(kind: &str, who: &str, at_s: u64, rest: &str) -> String {
@@ -52,5 +53,37 @@ fn t2_payments_resume_with_the_true_date_once_the_clocks_are_right() {
         run
     };
     let summary = run_seeds(0..20, check, |_| {});
+    assert_eq!(summary.failed_runs, 0, "{:#?}", summary.violations);
+}
+
+/// In two runs of three, the liars find the ledger ahead of the clocks.
+#[test]
+fn t2_liars_move_neither_the_date_nor_the_ledgers_time() {
+    let check = |seed| {
+        let (validators, error_s) = ([4, 7][seed as usize % 2], [0, 15, 3_600][seed as usize % 3]);
+        let error = format!("for_s = {}\namount = {}", CORRECTED_AT_S - 2, error_s * 1_000);
+        let liars = format!("next-leaders:{}", validators / 3);
+        let skew = (error_s > 0).then(|| fault("clock-skew", "all", 2, &error));
+        let faults = skew.unwrap_or_default() + &fault("misdate", &liars, 8, "");
+        let mut scenario = Scenario::calm(validators, seed)
+            .with_faults(FaultPlan::parse_for(&faults, validators).unwrap());
+        scenario.workload.seconds = 60.0;
+        let run = simulate(&scenario, None);
+
+        let corrected_at = run.origin + Duration::from_secs(CORRECTED_AT_S);
+        let steps_back = run.chain.windows(2).filter(|pair| pair[1].date() <= pair[0].date());
+        let returns = Vec::from_iter(steps_back.map(|pair| pair[1].date()));
+        assert_eq!(returns.len(), usize::from(error_s > 0), "seed {seed}");
+        assert!(returns.iter().all(|date| *date > corrected_at - MOST_ERROR), "seed {seed}");
+        assert_eq!(run.chain.iter().any(|it| it.header().date.is_some()), error_s > 0);
+        let (last, end) = (run.chain.last().unwrap(), run.origin + run.duration);
+        let lead = Duration::from_secs(error_s).saturating_sub(end.since(corrected_at) / 2);
+        assert!(last.date().gap(end) < MOST_ERROR, "seed {seed}");
+        assert!(last.timestamp().gap(end + lead) < MOST_ERROR, "seed {seed}");
+        run
+    };
+    let summary = run_seeds(0..18, check, |_| {});
+    let deeds = &summary.faults[&FaultKind::Misdate];
+    assert!(deeds["blocks misdated"] > 100 && deeds["false clocks reported"] > 0, "{deeds:?}");
     assert_eq!(summary.failed_runs, 0, "{:#?}", summary.violations);
 }

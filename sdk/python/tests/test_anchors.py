@@ -76,7 +76,30 @@ def test_handovers_are_kept_by_default_and_nothing_is_believed_until_then(tmp_pa
     assert Receipt.answered(RECEIPTS["under a handover"], ID, epochs).applied
     assert Client(Genesis.load(source)).epochs.newest.epoch == 2
     saved = RECEIPTS["signed"] | {"handovers": HANDOVERS[:1]}
-    assert Receipt.verify(saved, ID, Genesis.load(source)).applied
+    assert Receipt.verify(saved, ID, GENESIS).applied
+    with pytest.raises(NeedsRenewal):
+        Receipt.verify(saved, ID, Genesis.load(source))
+
+
+def test_a_client_finds_a_place_for_the_handovers_or_fails_at_its_start(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    source = tmp_path / "genesis.json"
+    source.write_text(json.dumps(ALL["genesis"]))
+    Client(Genesis.load(source)).epochs.adopt(knowing(1).chain)
+    # Permissions would not stop the superuser.
+    monkeypatch.setattr("os.access", lambda path, _: path != tmp_path)
+    monkeypatch.setenv("HOME", str(tmp_path / "home"))
+    for epoch in (1, 2):
+        epochs = Client(Genesis.load(source)).epochs
+        assert epochs.newest.epoch == epoch
+        epochs.adopt(knowing(2).chain)
+    assert len(list(tmp_path.glob("home/.local/state/tidewater/*"))) == 1
+
+    monkeypatch.setenv("HOME", "/dev/null")
+    with pytest.raises(HandoversNotSaved):
+        Client(Genesis.load(source))
+    assert Receipt.verify(RECEIPTS["signed"], ID, Genesis.load(source)).applied
 
 
 def test_a_saved_receipt_is_renewed_once_and_then_outlasts_handovers(localnet: Localnet) -> None:
@@ -87,7 +110,8 @@ def test_a_saved_receipt_is_renewed_once_and_then_outlasts_handovers(localnet: L
     renewed = later.resolve(saved.id)
     with pytest.raises(NeedsRenewal):
         Receipt.verify(saved.proof, saved.id, later.epochs)
-    assert Receipt.verify(saved.proof, saved.id, localnet.genesis) == renewed
+    stranger = Epochs(localnet.genesis, localnet.folder / "none.json")
+    assert Receipt.verify(saved.proof, saved.id, stranger) == renewed
 
     localnet.amend("--set", "cut_weight=30000")
     last = localnet.client()

@@ -270,10 +270,9 @@ def test_transfers_in_flight_are_paid_once_when_the_preferred_validator_leaves(
 
     first, again = receipts[0], client.resolve(receipts[0].id)
     assert (first.epoch, again.epoch) == (0, 1)
+    stranger = Epochs(localnet.genesis, localnet.folder / "none.json")
     for saved in (first, again):
-        assert (
-            Receipt.verify(json.loads(json.dumps(saved.proof)), first.id, localnet.genesis) == first
-        )
+        assert Receipt.verify(json.loads(json.dumps(saved.proof)), first.id, stranger) == first
 
 
 def test_a_new_clients_first_order_is_within_a_limit_that_was_lowered(localnet: Localnet) -> None:

@@ -40,10 +40,10 @@ impl Evidence {
             Proofs::Many(proofs) => proofs,
         };
         anyhow::ensure!(!proofs.is_empty(), "{} holds no evidence", file.display());
-        let (genesis, network) = chain.open()?;
+        let (_, network) = chain.open()?;
         let epochs = network.epochs();
         anyhow::ensure!(
-            chain.trust(&genesis).is_met_by(&epochs),
+            chain.trust().is_met_by(&epochs),
             "the saved handovers do not include the trusted one; `tidewater status` fetches them"
         );
         let mut all_genuine = true;

@@ -95,8 +95,8 @@ fn verify(
     let Saved::<Verdict> { verdict, chain } = files::read_json(file, "a receipt")?;
     let mut epochs = network.epochs();
     let followed = chain.add_to(&mut epochs);
-    let is_reached = verdict.epoch() <= Some(epochs.newest().epoch())
-        && options.trust(&genesis).is_met_by(&epochs);
+    let is_reached =
+        verdict.epoch() <= Some(epochs.newest().epoch()) && options.trust().is_met_by(&epochs);
     ensure!(
         is_reached || followed.is_err(),
         "cannot verify it: the handovers up to its epoch, or up to the trusted one, are missing; \

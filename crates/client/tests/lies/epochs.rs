@@ -633,6 +633,16 @@ async fn k5_nothing_is_believed_until_a_handover_is_saved() {
     assert_eq!(story.network(trust).committee().epoch(), Epoch(1));
 }
 
+#[tokio::test]
+async fn k5_a_client_that_could_not_save_a_handover_fails_at_its_start() {
+    let (story, folder) = (Story::new(), tempfile::tempdir().unwrap());
+    let blocked = folder.path().join("state");
+    let network = story.network(Trust { file: Some(blocked.join("handovers")), handover: None });
+    std::fs::write(blocked, "").unwrap();
+    let client = Client::new(network, ClientConfig::of(&story.keys.genesis));
+    assert!(matches!(client, Err(tidewater_client::ConfigError::CannotSave(..))));
+}
+
 /// The limit fell from 24 s to 10 s long ago, and the validators keep to it.
 #[tokio::test]
 async fn g14_a_new_clients_first_transfer_is_paid_after_the_limit_was_lowered() {

@@ -140,7 +140,11 @@ pub fn vectors(founders: &Arc<Committee>, model: &Receipt) -> Value {
         assert_eq!(verdict, expected, "{name}");
         json!({ "name": name, "known": known, "verdict": verdict, "receipt": receipt })
     };
+    let early = BlockResults { height: Height(7), ..results }.vote(Basis::Committed, Epoch(0));
+    let early = ProvenResults::from(certify(committee(0), early, QUORUM));
     let genuine = [
+        case(("signed in version 1", 0, early.clone()), "valid"),
+        case(("signed in version 1, before a handover with a root", 2, early), "needs_renewal"),
         case(("signed", 1, signed.clone()), "valid"),
         case(("under a seal", 1, sealed.clone()), "valid"),
         case(("under a handover", 2, lasting), "valid"),

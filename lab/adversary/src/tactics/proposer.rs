@@ -137,7 +137,23 @@ impl Proposer {
 
     /// The next block, with the certificates that have waited for `least_wait`, if it reigns.
     pub fn propose(&mut self, liar: &Liar, least_wait: Duration) -> Option<Proposal> {
-        let timestamp = self.next.as_ref()?.0.timestamp.max(liar.now);
+        self.propose_at(liar, liar.now, least_wait)
+    }
+
+    /// The same with every certificate, at these times or as soon after as is valid.
+    pub fn propose_dated(&mut self, liar: &Liar, [time, date]: [Timestamp; 2]) -> Option<Proposal> {
+        let (next, _) = self.next.as_mut()?;
+        next.date = (date < next.timestamp.max(time)).then_some(date);
+        self.propose_at(liar, time, Duration::ZERO)
+    }
+
+    fn propose_at(
+        &mut self,
+        liar: &Liar,
+        time: Timestamp,
+        least_wait: Duration,
+    ) -> Option<Proposal> {
+        let timestamp = self.next.as_ref()?.0.timestamp.max(time);
         let capacity = liar.committee().parameters().max_block_certificates as usize;
         let is_due = |(since, _): &mut (Timestamp, _)| liar.now.since(*since) >= least_wait;
         let certificates = std::iter::from_fn(|| self.waiting.pop_front_if(is_due))

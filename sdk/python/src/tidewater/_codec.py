@@ -41,7 +41,7 @@ def exactly(count: int, fields: Json) -> Json:
 
 def times(timestamp_us: int, date_us: int) -> bytes:
     """A block's timestamp alone, or if its date differs, a marker and then both."""
-    if date_us == timestamp_us:
+    if date_us == timestamp_us != 2**64 - 1:
         return uint(timestamp_us, 8)
     return b"\xff" * 8 + uint(timestamp_us, 8) + uint(date_us, 8)
 

@@ -70,6 +70,7 @@ class Client:
         all. `resolve_timeout_s` is how long past a deadline to keep asking about a transfer.
         """
         self.epochs = network if isinstance(network, Epochs) else Epochs(network)
+        self.epochs.check_can_save()
         self.genesis = self.epochs.genesis
         self._roster = Roster(self.epochs, endpoints, only_listed, seeds, authority)
         self._accounts = Accounts(self._roster)

@@ -109,13 +109,15 @@ class Epochs:
         trusted_handover: bytes | None = None,
     ) -> None:
         """`file` keeps the handovers between runs, and may be shared with the other SDKs.
-        By default it lies beside the file from which `genesis` was loaded.
+        By default it lies beside the file from which `genesis` was loaded, or in
+        `~/.local/state/tidewater` if that folder is read-only.
 
         `trusted_handover` is the hash of a recent handover. Nothing is believed until a chain that
         includes it has been fetched, so the keys that retired before it can forge nothing.
         """
         self.genesis = genesis
-        self._file = Path(file) if file else genesis.handovers_file
+        files = [Path(file)] if file else genesis.handovers_files
+        self._file = files[-1] if files else None
         self._trusted, self._is_saved = trusted_handover, True
         self._lock = threading.Lock()
         self.fetching = threading.Lock()
@@ -123,10 +125,12 @@ class Epochs:
         self.newest_height = 0
         """The greatest height in any answer that has been verified."""
         self._evidence: Json = None
-        if self._file and (kept := _evidence_beside(self._file)).exists():
-            with untrusted(f"evidence in {kept}"):
-                raise Forgery(json.loads(kept.read_bytes()))
-        self.chain = Chain(genesis.committee).extended(self._saved())
+        self.chain = Chain(genesis.committee)
+        for each in files:
+            if (kept := _evidence_beside(each)).exists():
+                with untrusted(f"evidence in {kept}"):
+                    raise Forgery(json.loads(kept.read_bytes()))
+            self.chain = self.chain.extended(_saved(each))
         self._seated: Chain | None = None
         # Oldest first, with the time at which the first client replaced it.
         self._replaced: list[tuple[Chain, float]] = []
@@ -164,14 +168,26 @@ class Epochs:
             with self._lock:
                 self._save_or_raise(self.chain)
 
+    def check_can_save(self) -> None:
+        """A client checks this at its start. The first handover may come years later."""
+        try:
+            if self._file:
+                self._file.parent.mkdir(parents=True, exist_ok=True)
+                tempfile.TemporaryFile(dir=self._file.parent).close()
+        except OSError as error:
+            raise self._not_saved(error) from error
+
     def _save_or_raise(self, chain: Chain) -> None:
         try:
             self._save(chain)
         except (OSError, InvalidProof) as error:
-            self._is_saved, advice = False, "mend that, or name another file with `Epochs`"
-            message = f"cannot save the handovers in {self._file}: {error}; {advice}"
-            raise HandoversNotSaved(message) from error
+            self._is_saved = False
+            raise self._not_saved(error) from error
         self._is_saved = True
+
+    def _not_saved(self, error: Exception) -> HandoversNotSaved:
+        advice = "mend that, or name another file with `Epochs`"
+        return HandoversNotSaved(f"cannot save the handovers in {self._file}: {error}; {advice}")
 
     def has_reached(self, epoch: int) -> bool:
         """Every answer passes through here, so this is where a `Forgery` stops the client."""
@@ -220,16 +236,9 @@ class Epochs:
                 _LOG.error("cannot save the evidence: %s", error)
         return True
 
-    def _saved(self) -> list[Json]:
-        """Raises if the file holds anything else, such as a key, so that is never replaced."""
-        if not self._file or not self._file.exists():
-            return []
-        with untrusted(f"handovers in {self._file}"):
-            return list(exactly(1, json.loads(self._file.read_bytes()))["handovers"])
-
     def _save(self, chain: Chain) -> None:
         """Another process may have saved a longer chain, or a rival one. Neither is replaced."""
-        saved = self._saved()
+        saved = _saved(self._file)
         with untrusted(f"handovers in {self._file}"):
             pairs = zip(saved, chain.handovers, strict=False)
             agrees = all(
@@ -239,6 +248,14 @@ class Epochs:
             self._stop_if_rivals(Chain(self.genesis.committee).extended(saved), chain)
         elif self._file and len(saved) < len(chain.handovers):
             _write(self._file, {"handovers": chain.handovers})
+
+
+def _saved(file: Path | None) -> list[Json]:
+    """Raises if the file holds anything else, such as a key, so that is never replaced."""
+    if not file or not file.exists():
+        return []
+    with untrusted(f"handovers in {file}"):
+        return list(exactly(1, json.loads(file.read_bytes()))["handovers"])
 
 
 def _evidence_beside(file: Path) -> Path:

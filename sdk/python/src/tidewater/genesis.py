@@ -1,6 +1,7 @@
 """The one file that a client must trust."""
 
 import json
+import os
 from hashlib import sha256
 from os import PathLike
 from pathlib import Path
@@ -25,14 +26,18 @@ class Genesis:
         self.members = list(self.committee.urls)
         """The founders' governance keys, in the order of their indices."""
         self.urls = list(self.committee.urls.values())
-        self.handovers_file: Path | None = None
-        """Where clients keep the handovers by default: beside the file of genesis."""
+        self.handovers_files: list[Path] = []
+        """Where clients look for handovers by default. They keep new ones in the last."""
 
     @classmethod
     def load(cls, path: str | PathLike[str]) -> Self:
         genesis = cls(json.loads(Path(path).read_bytes()))
         name = f"handovers-{genesis.network.hex()}.json"
-        genesis.handovers_file = Path(path).absolute().with_name(name)
+        folders = [Path(path).absolute().parent]
+        home = Path(os.path.expanduser("~"))
+        if not os.access(folders[0], os.W_OK) and os.access(home, os.X_OK):
+            folders.append(home / ".local/state/tidewater")
+        genesis.handovers_files = [folder / name for folder in folders]
         return genesis
 
 

@@ -75,19 +75,19 @@ class Receipt:
     def verify(cls, proof: Json, id: bytes, known: Genesis | Epochs) -> Self:
         """Checks that a saved `proof` is the outcome of transfer `id`, or raises `InvalidProof`.
 
-        If `known` has seen its signers hand over, this raises `NeedsRenewal`. Receipts of version 1
-        need none, but keys of their epoch that have leaked since count among its f.
+        A `Genesis` stands for the handovers that its clients have kept. If a known handover with
+        a results root comes after the receipt's signers, this raises `NeedsRenewal`.
         """
-        if isinstance(known, Epochs):
-            known.check_no_forgery()
+        epochs = known if isinstance(known, Epochs) else Epochs(known)
+        epochs.check_no_forgery()
         with untrusted("receipt"):
-            chain = known.chain if isinstance(known, Epochs) else Chain(known.committee)
-            chain = chain.extended(proof.get("handovers", []))
-            if isinstance(known, Epochs) and not known.is_trusted(chain):
+            chain = epochs.chain.extended(proof.get("handovers", []))
+            if not epochs.is_trusted(chain):
                 raise InvalidProof("the handovers do not include the trusted one")
             committee = chain.signers_of(proof["results"]["statement"], id)
             receipt = cls._check(proof, id, committee, chain)
-        is_retired = committee.has_seals and committee is not chain.newest
+        later = chain.handovers[committee.epoch :]
+        is_retired = any("results_root" in it["statement"] for it in later)
         if is_retired and not is_under_handover(proof["results"]):
             raise NeedsRenewal(committee.epoch)
         return receipt

@@ -37,12 +37,13 @@ public final class Client implements AutoCloseable {
     this(new Epochs(genesis), Options.DEFAULT);
   }
 
-  /** Use {@link Epochs#open} to keep the handovers in a file, or to start from a recent one. */
+  /** Use {@link Epochs#open} to keep the handovers elsewhere, or to start from a recent one. */
   public Client(Epochs epochs, Options options) {
     this(epochs, options, InstantSource.system());
   }
 
   Client(Epochs epochs, Options options, InstantSource clock) {
+    epochs.checkCanSave();
     this.epochs = epochs;
     this.clock = clock;
     this.roster = new Roster(epochs, options, threads, new LedgerClock(clock, System::nanoTime));

@@ -39,6 +39,7 @@ public final class Epochs {
   final AtomicLong newestHeight = new AtomicLong();
 
   private final Genesis genesis;
+  private final List<Path> files;
   private final Path file;
   private final Bytes trusted;
   private volatile Chain chain;
@@ -53,9 +54,12 @@ public final class Epochs {
   /** The handovers up to a committee, and when the first client replaced it. */
   private record Replaced(Chain chain, Instant at) {}
 
-  /** Keeps the handovers beside the file from which {@code genesis} was loaded. */
+  /**
+   * Keeps the handovers beside the file from which {@code genesis} was loaded, or in {@code
+   * ~/.local/state/tidewater} if that folder is read-only.
+   */
   public Epochs(Genesis genesis) {
-    this(genesis, genesis.handoversFile(), null);
+    this(genesis, genesis.handoversFiles(), null);
     try {
       load();
     } catch (IOException error) {
@@ -63,14 +67,10 @@ public final class Epochs {
     }
   }
 
-  /** Starts from genesis, and keeps the handovers in memory only. */
-  static Epochs unsaved(Genesis genesis) {
-    return new Epochs(genesis, null, null);
-  }
-
-  private Epochs(Genesis genesis, Path file, Bytes trusted) {
+  private Epochs(Genesis genesis, List<Path> files, Bytes trusted) {
     this.genesis = genesis;
-    this.file = file;
+    this.files = files;
+    this.file = files.isEmpty() ? null : files.get(files.size() - 1);
     this.trusted = trusted;
     this.chain = new Chain(genesis.committee());
   }
@@ -81,16 +81,29 @@ public final class Epochs {
    *     chain that includes it has been fetched, so the keys that retired before can forge nothing.
    */
   public static Epochs open(Genesis genesis, Path file, Bytes trustedHandover) throws IOException {
-    var epochs = new Epochs(genesis, file, trustedHandover);
+    var epochs = new Epochs(genesis, file == null ? List.of() : List.of(file), trustedHandover);
     epochs.load();
     return epochs;
   }
 
   private void load() throws IOException {
-    if (file != null && Files.exists(evidenceFile())) {
-      throw new ForgeryException(Json.parse(Files.readAllBytes(evidenceFile())));
+    for (Path each : files) {
+      if (Files.exists(evidenceBeside(each))) {
+        throw new ForgeryException(Json.parse(Files.readAllBytes(evidenceBeside(each))));
+      }
+      chain = chain.extended(saved(each));
     }
-    chain = chain.extended(saved());
+  }
+
+  /** A client checks this at its start. The first handover may come years later. */
+  void checkCanSave() {
+    try {
+      if (file != null) {
+        Files.delete(scratchBeside(file));
+      }
+    } catch (IOException error) {
+      throw new HandoversNotSavedException(file, error);
+    }
   }
 
   public Genesis genesis() {
@@ -204,8 +217,8 @@ public final class Epochs {
       found.putArray("chains").add(document(one)).add(document(other));
       evidence = found;
       try {
-        if (file != null && !Files.exists(evidenceFile())) {
-          write(evidenceFile(), found);
+        if (file != null && !Files.exists(evidenceBeside(file))) {
+          write(evidenceBeside(file), found);
         }
       } catch (IOException error) {
         LOG.log(Level.ERROR, "cannot save the evidence", error);
@@ -214,12 +227,12 @@ public final class Epochs {
     return true;
   }
 
-  private Path evidenceFile() {
+  private static Path evidenceBeside(Path file) {
     return file.resolveSibling(file.getFileName() + ".forgery");
   }
 
   /** Throws if the file holds anything else, such as a key, so that is never replaced. */
-  private JsonNode saved() throws IOException {
+  private static JsonNode saved(Path file) throws IOException {
     if (file == null || !Files.exists(file)) {
       return Json.MAPPER.createArrayNode();
     }
@@ -228,7 +241,7 @@ public final class Epochs {
 
   /** Another process may have saved a longer chain, or a rival one. Neither is replaced. */
   private void save(Chain longer) throws IOException {
-    JsonNode saved = saved();
+    JsonNode saved = saved(file);
     for (int index = 0; index < Math.min(saved.size(), longer.handovers().size()); index++) {
       Bytes ours = Chain.encode(longer.handovers().get(index).path("statement"));
       if (!Chain.encode(saved.get(index).path("statement")).equals(ours)) {
@@ -247,9 +260,16 @@ public final class Epochs {
     return document;
   }
 
+  private static Path scratchBeside(Path path) throws IOException {
+    Path folder = path.toAbsolutePath().getParent();
+    // Java 17 refuses to "create" a link to a folder.
+    Path made = Files.isDirectory(folder) ? folder : Files.createDirectories(folder);
+    return Files.createTempFile(made, "handovers", null);
+  }
+
   /** Replaces the file at once. */
   private static void write(Path path, JsonNode contents) throws IOException {
-    Path scratch = Files.createTempFile(path.toAbsolutePath().getParent(), "handovers", null);
+    Path scratch = scratchBeside(path);
     Files.writeString(scratch, contents.toString(), WRITE, SYNC);
     Files.move(scratch, path, ATOMIC_MOVE);
   }

@@ -48,9 +48,16 @@ public final class Genesis {
     return founders.map(it -> new Endpoint(it, URI.create(committee.urlOf(it)))).toList();
   }
 
-  /** Where clients keep the handovers by default. Null unless this was loaded from a file. */
-  Path handoversFile() {
-    return source == null ? null : source.resolveSibling("handovers-" + network() + ".json");
+  /** Where clients look for handovers by default. They keep new ones in the last. */
+  List<Path> handoversFiles() {
+    if (source == null) {
+      return List.of();
+    }
+    String name = "handovers-" + network() + ".json";
+    Path beside = source.resolveSibling(name);
+    Path state = Path.of(System.getProperty("user.home"), ".local/state/tidewater", name);
+    boolean needsState = !Files.isWritable(source.getParent()) && state.isAbsolute();
+    return needsState ? List.of(beside, state) : List.of(beside);
   }
 
   Committee committee() {

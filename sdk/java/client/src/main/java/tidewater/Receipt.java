@@ -56,11 +56,11 @@ public final class Receipt {
   /**
    * Checks that {@code json} proves the outcome of the transfer {@code id}. It needs no network.
    *
-   * <p>If its signers are known to have handed over, this throws {@link NeedsRenewalException}.
-   * Receipts of version 1 need no renewal, but leaked keys of their epoch count among its f.
+   * <p>It reads the handovers that clients of {@code genesis} have kept. If one with a results root
+   * comes after the receipt's signers, this throws {@link NeedsRenewalException}.
    */
   public static Receipt verify(String json, TransferId id, Genesis genesis) {
-    return verify(json, id, Epochs.unsaved(genesis));
+    return verify(json, id, new Epochs(genesis));
   }
 
   /** The same, but the handovers that are known come before the receipt's own. */
@@ -72,7 +72,8 @@ public final class Receipt {
     unless(known.isTrusted(chain), "the handovers do not include the trusted one");
     Committee committee = chain.signersOf(proof.at("/results/statement"), id);
     var receipt = new Receipt(proof, id, committee, chain);
-    boolean isRetired = committee.hasSeals() && committee != chain.newest();
+    var later = chain.handovers().stream().skip(committee.epoch());
+    boolean isRetired = later.anyMatch(it -> it.get("statement").has("results_root"));
     if (isRetired && !Anchor.isUnderHandover(receipt.results)) {
       throw new NeedsRenewalException(committee.epoch());
     }

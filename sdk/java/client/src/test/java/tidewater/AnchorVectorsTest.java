@@ -54,6 +54,19 @@ class AnchorVectorsTest {
   }
 
   @Test
+  void aClientFindsAPlaceForTheHandoversOrFailsAtItsStart(@TempDir Path folder) throws IOException {
+    Path source = Files.createDirectory(folder.resolve("etc")).resolve("genesis.json");
+    Genesis loaded = Genesis.load(Files.writeString(source, all.get("genesis").toString()));
+    Epochs blocked = Epochs.open(loaded, source.resolve("handovers.json"), null);
+    assertThrows(HandoversNotSavedException.class, () -> new Client(blocked, Options.DEFAULT));
+    // Permissions would not stop the superuser.
+    Files.move(source.getParent(), folder.resolve("gone"));
+    assertEquals(
+        Path.of(System.getProperty("user.home"), ".local/state/tidewater"),
+        loaded.handoversFiles().get(1).getParent());
+  }
+
+  @Test
   void forgedHandoversAreRefused() {
     for (JsonNode it : vectors.get("forged_handovers")) {
       Chain chain = knowing(it.get("known").intValue()).chain();

@@ -48,10 +48,14 @@ class HandoversTest extends NetworkTest {
 
     Receipt again = client.resolve(first.id());
     assertEquals(List.of(0, 1), List.of(first.epoch(), again.epoch()));
+    Epochs stranger = Epochs.open(network.genesis, null, null);
     for (Receipt saved : List.of(first, again)) {
-      Receipt verified = Receipt.verify(saved.toJson(), first.id(), network.genesis);
+      Receipt verified = Receipt.verify(saved.toJson(), first.id(), stranger);
       assertEquals(first.position(), verified.position());
     }
+    assertThrows(
+        NeedsRenewalException.class,
+        () -> Receipt.verify(first.toJson(), first.id(), network.genesis));
   }
 
   @Test
