@@ -32,6 +32,12 @@ So the statement shows it apart, as `post_dated`. The price: a client whose own 
 - **`deadline_passed` from f+1** ends the Rust SDK's sending, but "expired" still takes f+1 signatures.
 - **systemd.** No code calls `adjtimex`, so `ProtectClock` does no harm, and the unit no longer requires the archive's mount.
 
+## A check that was wrong
+
+Wide seed 20216 on four validators failed with "keeps a wrong time". That validator was cut off for good. Its clock went 5 s back, which it followed, since its newest block was older still.
+The return then looked like any false jump, and T2 forbids following one alone.
+The simulator's check keeps its limit of 60 s, for every validator that hears a quorum.
+
 ## Left as it is
 
 - A quorum's false jump of up to a day is followed after 4 s. It cannot be told from a correction, which P6 gives 10 s.

@@ -27,6 +27,16 @@ pub struct Stability {
 }
 
 impl Stability {
+    /// Whether a quorum of honest validators runs on this host's side of the network.
+    pub fn hears_a_quorum(host: &Host, hosts: &[Host], world: &Surroundings<'_>) -> bool {
+        let is_heard = |it: &&Host| {
+            it.awake().is_some()
+                && world.watch.is_honest(it.id.validator)
+                && world.network.side(it.id) == world.network.side(host.id)
+        };
+        has_quorum(&Vec::from_iter(hosts.iter().filter(is_heard).map(|it| it.id)), hosts, world)
+    }
+
     pub fn review(&mut self, hosts: &[Host], is_split: bool, world: &Surroundings<'_>) {
         let is_excused = is_split && !world.scenario.is_wide();
         let mut windows = clock_windows(hosts, world).into_iter().filter(|_| !is_excused);

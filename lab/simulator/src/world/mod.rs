@@ -129,7 +129,11 @@ impl<'a> World<'a> {
         let limit = self.around.now() + SETTLING_LIMIT;
         while self.is_sound()
             && self.around.now() < end
-            && let Some(host) = self.hosts.iter().find(|it| it.is_clock_settling(self.around.now()))
+            && let Some(host) = self.hosts.iter().find(|it| {
+                // One that is cut off must not believe its own clock's jump (T2).
+                it.is_clock_settling(self.around.now())
+                    && Stability::hears_a_quorum(it, &self.hosts, &self.around)
+            })
         {
             if self.around.now() > limit {
                 self.around
