@@ -3,20 +3,20 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use parking_lot::Mutex;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tidewater_history::{FileId, FileKind, History};
 use tidewater_protocol::Cut;
 use tidewater_storage::{Error, Store};
 
+use crate::rounds::{Bookmark, Rounds};
+
 /// Reviews and the scrub wait while so many files are in doubt.
 const ENOUGH_DOUBTS: usize = 1_024;
-/// How often the scrub's place is saved. A restart reads up to so many chunks again.
-const CUTS_BETWEEN_SAVES: u64 = 16;
 
 /// Why a file is in doubt. The gravest is last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Cause {
-    /// Nothing speaks against the archive's copy, but trimming waits until it has been read.
+    /// Nothing speaks against it, but trimming or the scrub relies on its being read in full.
     Unread,
     Unlisted,
     /// That may have been an outage.
@@ -25,12 +25,25 @@ pub(crate) enum Cause {
     FailedCheck,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Doubt {
+    gravest: Cause,
+    is_unread: bool,
+    blocks: u64,
+}
+
+impl Doubt {
+    /// Whether `cause` is the gravest, and nobody relies on a full read.
+    pub fn is_merely(self, cause: Cause) -> bool {
+        self.gravest == cause && !self.is_unread
+    }
+}
+
 /// For use on any thread. No call waits for the archive.
 pub(crate) struct Doubts(Mutex<State>);
 
 struct State {
-    /// Each with its count of blocks.
-    files: BTreeMap<FileId, (Cause, u64)>,
+    files: BTreeMap<FileId, Doubt>,
     /// A review that begins now would meet these demands, and the last has met those.
     demanded: Demands,
     met: Demands,
@@ -38,7 +51,9 @@ struct State {
     unlisted_blocks: u64,
     /// Whether all history has been held at some time since the start, or the archive is out.
     is_filled: bool,
-    next_scrubbed: u64,
+    /// The size of all chunks at the last review.
+    history_bytes: u64,
+    rounds: Rounds,
     saved: Notes,
 }
 
@@ -53,7 +68,7 @@ pub(crate) struct Demands {
 
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Notes {
-    next_scrubbed: u64,
+    bookmark: Bookmark,
     spoiled: Vec<FileId>,
 }
 
@@ -67,8 +82,10 @@ impl State {
             let cut = history.table().get(id.number).ok().flatten();
             cut.filter(|_| id.kind == FileKind::Chunk).map_or(1, |cut| block_count(&cut))
         };
-        let (gravest, _) = self.files.entry(id).or_insert_with(|| (cause, count()));
-        *gravest = cause.max(*gravest);
+        let new = || Doubt { gravest: cause, is_unread: false, blocks: count() };
+        let doubt = self.files.entry(id).or_insert_with(new);
+        doubt.gravest = cause.max(doubt.gravest);
+        doubt.is_unread |= cause == Cause::Unread;
     }
 }
 
@@ -81,7 +98,8 @@ impl Doubts {
             met: Demands::default(),
             unlisted_blocks: 0,
             is_filled: history.table().count() == 0,
-            next_scrubbed: saved.next_scrubbed,
+            history_bytes: 0,
+            rounds: Rounds::resume(saved.bookmark),
             saved: saved.clone(),
         };
         // The table may have lost its end. Those cuts are then made anew.
@@ -105,7 +123,8 @@ impl Doubts {
     /// A file is lacking indeed. Damage seldom comes alone, so a review follows unless one found it.
     pub fn confirm(&self, id: FileId) {
         let State { files, demanded, .. } = &mut *self.0.lock();
-        if let Some((cause @ (Cause::Unread | Cause::FailedRead), _)) = files.get_mut(&id) {
+        let gravest = files.get_mut(&id).map(|it| &mut it.gravest);
+        if let Some(cause @ (Cause::Unread | Cause::FailedRead)) = gravest {
             *cause = Cause::FailedCheck;
             demanded.urgent += 1;
         }
@@ -115,13 +134,21 @@ impl Doubts {
         self.0.lock().files.remove(&id);
     }
 
+    /// What was raised during the check may be about bytes that it did not read.
+    pub fn dispel_if_still(&self, id: FileId, doubt: Doubt) {
+        let files = &mut self.0.lock().files;
+        if files.get(&id) == Some(&doubt) {
+            files.remove(&id);
+        }
+    }
+
     pub fn contains(&self, id: FileId) -> bool {
         self.0.lock().files.contains_key(&id)
     }
 
     /// Whether a check of the file could tell nothing new.
     pub fn is_suspect(&self, id: FileId) -> bool {
-        self.0.lock().files.get(&id).is_some_and(|(cause, _)| *cause != Cause::Unread)
+        self.0.lock().files.get(&id).is_some_and(|it| it.gravest != Cause::Unread)
     }
 
     pub fn files(&self) -> Vec<FileId> {
@@ -133,8 +160,8 @@ impl Doubts {
     }
 
     /// Sheets come first, because they name chunks. Then the newest, which clients read most.
-    pub fn most_urgent(&self, is_due: impl Fn(&FileId) -> bool) -> Option<(FileId, Cause)> {
-        self.0.lock().files.iter().rfind(|(id, _)| is_due(id)).map(|(&id, &(cause, _))| (id, cause))
+    pub fn most_urgent(&self, is_due: impl Fn(&FileId) -> bool) -> Option<(FileId, Doubt)> {
+        self.0.lock().files.iter().rfind(|(id, _)| is_due(id)).map(|(&id, &doubt)| (id, doubt))
     }
 
     pub fn demand_review(&self) {
@@ -158,11 +185,16 @@ impl Doubts {
     pub fn on_outage(&self) {
         let mut state = self.0.lock();
         state.demanded.urgent += u64::from(state.demanded.urgent == state.met.urgent);
-        state.is_filled |= state.files.values().all(|(cause, _)| *cause != Cause::Unlisted);
+        state.is_filled |= state.files.values().all(|it| it.gravest != Cause::Unlisted);
     }
 
-    pub fn on_reviewed(&self, met: Demands) {
-        self.0.lock().met = met;
+    pub fn on_reviewed(&self, met: Demands, history_bytes: u64) {
+        let mut state = self.0.lock();
+        (state.met, state.history_bytes) = (met, history_bytes);
+    }
+
+    pub fn history_bytes(&self) -> u64 {
+        self.0.lock().history_bytes
     }
 
     /// How many blocks are in files that are in doubt, or that an urgent review has yet to pass.
@@ -170,8 +202,8 @@ impl Doubts {
         let mut state = self.0.lock();
         let is_reviewed = state.met.urgent == state.demanded.urgent;
         let unreviewed = if is_reviewed { 0 } else { state.unlisted_blocks.max(1) };
-        let doubted = state.files.values().filter(|(cause, _)| *cause != Cause::Unread);
-        let blocks = unreviewed + doubted.map(|(_, blocks)| blocks).sum::<u64>();
+        let doubted = state.files.values().filter(|it| it.gravest != Cause::Unread);
+        let blocks = unreviewed + doubted.map(|it| it.blocks).sum::<u64>();
         state.is_filled |= blocks == 0;
         blocks
     }
@@ -180,20 +212,16 @@ impl Doubts {
         self.0.lock().is_filled
     }
 
-    /// The next of `count` cuts to scrub. `None` ends a round.
-    pub fn claim_for_scrub(&self, count: u64) -> Option<u64> {
-        let next = &mut self.0.lock().next_scrubbed;
-        let claimed = Some(*next).filter(|&next| next < count);
-        *next = claimed.map_or(0, |claimed| claimed + 1);
-        claimed
+    pub fn rounds(&self) -> MappedMutexGuard<'_, Rounds> {
+        MutexGuard::map(self.0.lock(), |state| &mut state.rounds)
     }
 
     /// Writes the notes, if they have changed. One thread calls this.
     pub fn save(&self, store: &Store) -> Result<(), Error> {
         let state = self.0.lock();
-        let spoiled = state.files.iter().filter(|(_, (cause, _))| *cause == Cause::FailedCheck);
+        let spoiled = state.files.iter().filter(|(_, it)| it.gravest == Cause::FailedCheck);
         let notes = Notes {
-            next_scrubbed: state.next_scrubbed / CUTS_BETWEEN_SAVES * CUTS_BETWEEN_SAVES,
+            bookmark: state.rounds.bookmark(),
             spoiled: spoiled.map(|(&id, _)| id).collect(),
         };
         if notes != state.saved {

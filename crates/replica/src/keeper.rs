@@ -21,7 +21,7 @@ pub struct Keeper {
 
 impl Keeper {
     pub(crate) fn new(shared: Arc<Shared>, unreplayed: Option<Height>) -> Self {
-        let trimmer = Trimmer::new(shared.executed_height());
+        let trimmer = Trimmer::default();
         Self { shared, recent: RecentBlocks::default(), trimmer, unreplayed }
     }
 

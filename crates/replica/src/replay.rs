@@ -16,12 +16,7 @@ pub(crate) fn goal(shared: &Shared) -> Option<(Height, Option<Commit>)> {
     let (store, last) = (&shared.store, shared.history.table().newest()?.last_height);
     let anchor = shared.anchor(last).or_else(|_| shared.anchor(last.next()));
     let (goal, anchor) = anchor.map_or((store.root_height(), None), |anchor| (last, anchor));
-    let is_in_log = |height| {
-        shared.found(store.block(Height(height))).is_some_and(|block| {
-            let mut digests = block.certificates().iter().map(|it| it.statement.digest());
-            digests.all(|digest| matches!(store.has_batch(digest), Ok(true)))
-        })
-    };
+    let is_in_log = |height| shared.is_in_log(Height(height));
     let is_needed = !(shared.executed_height().next().0..=goal.0).all(is_in_log);
     is_needed.then_some((goal, anchor))
 }

@@ -81,6 +81,14 @@ impl Shared {
         Height(self.durable_height.load(Ordering::Acquire))
     }
 
+    /// Whether the write log holds a block and all its batches.
+    pub fn is_in_log(&self, height: Height) -> bool {
+        self.found(self.store.block(height)).is_some_and(|block| {
+            let mut digests = block.certificates().iter().map(|it| it.statement.digest());
+            digests.all(|digest| matches!(self.store.has_batch(digest), Ok(true)))
+        })
+    }
+
     pub fn report(&self, lost: Missing) {
         let missing = &mut self.trouble.lock().missing;
         if missing.len() < MAX_MISSING && !missing.contains(&lost) {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use tidewater_protocol::Height;
 use tidewater_validator::{Input, Missing};
 
+use crate::repair::is_overdue;
 use crate::shared::Shared;
 
 /// Says how much history is lacking, and which parts peers should be asked for.
@@ -51,7 +52,7 @@ impl Tally {
     pub fn lacking_blocks(&self) -> u64 {
         let Shared { store, history, doubts, mended_damage, own_past, .. } = &*self.shared;
         let is_log_lacking = *mended_damage.lock() != Some(store.damage_count());
-        let is_unsure = is_log_lacking || own_past.lock().is_some();
+        let is_unsure = is_log_lacking || own_past.lock().is_some() || is_overdue(&self.shared);
         doubts.collect(history);
         doubts.lacking_blocks().max(is_unsure.into())
     }

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use tidewater_history::FileId;
-use tidewater_protocol::{BlockResults, CutNumber, Height};
+use tidewater_protocol::{BlockResults, Cut, CutNumber, Height};
 use tidewater_storage::{Error, TrimPoint};
 
 use crate::doubts::Cause;
@@ -19,8 +19,6 @@ const LONG_LOG_BYTES: u64 = 512 << 20;
 
 #[derive(Default)]
 pub(crate) struct Trimmer {
-    /// The block that this process has started from.
-    started_at: Height,
     /// Every block of the write log up to here is in a chunk that has been read back.
     read_back: Height,
     /// A chunk that did not read back from the shelf, and that repair has been given.
@@ -35,10 +33,6 @@ pub(crate) struct Trimmer {
 }
 
 impl Trimmer {
-    pub fn new(started_at: Height) -> Self {
-        Self { started_at, ..Self::default() }
-    }
-
     pub fn step(&mut self, shared: &Shared) -> Result<bool, Error> {
         let has_read = self.read_back_a_chunk(shared) | self.read_back_a_checkpoint(shared)?;
         let log_bytes = shared.store.segments().len() as u64 * shared.store.options().segment_bytes;
@@ -64,9 +58,9 @@ impl Trimmer {
         let id = FileId::chunk(&cut);
         let is_held = if self.awaited == Some(id) {
             // After a join on a full disk, only trimming can make room for the chunk.
-            let may_be_jumped_over = cut.last_height <= self.started_at && !history.shelf().has(id);
+            let has_room = store.require_room_for_bulk(id.size_bytes).is_ok();
             !doubts.contains(id)
-                || (may_be_jumped_over && store.require_room_for_bulk(id.size_bytes).is_err())
+                || !(has_room || history.shelf().has(id) || is_in_log(shared, &cut))
         } else {
             repair::reads_back(history, id)
         };
@@ -103,6 +97,11 @@ impl Trimmer {
         self.candidates.push_back(point_at(shared, &description.manifest.head));
         Ok(true)
     }
+}
+
+/// Whether the write log is a full copy of a cut's blocks and batches. It may be the last.
+fn is_in_log(shared: &Shared, cut: &Cut) -> bool {
+    (cut.first_height.0..=cut.last_height.0).all(|height| shared.is_in_log(Height(height)))
 }
 
 fn point_at(shared: &Shared, head: &BlockResults) -> TrimPoint {

@@ -1,7 +1,7 @@
 //! Writing one chunk while its blocks are still being executed. Their batches are then in the
 //! store's cache, and the disk sees a steady trickle in place of a burst at the cut.
 
-use tidewater_history::{ChunkWriter, Draft, FileId};
+use tidewater_history::{Caching, ChunkWriter, Draft, FileId};
 use tidewater_ledger::{Bucket, Fingerprint};
 use tidewater_protocol::{BlockResults, Cut, CutNumber, Height, Position};
 use tidewater_storage::Error;
@@ -87,7 +87,16 @@ impl Chunking {
         }
         self.unwritten.clear();
         let Stage::Publishing(cut) = &self.stage else { return Ok(Step::Advanced) };
-        self.draft.as_mut().map_or(Ok(()), |draft| draft.publish(FileId::chunk(cut)))?;
+        if let Some(draft) = &mut self.draft {
+            draft.publish(FileId::chunk(cut))?;
+            // A seal says that its signers hold the chunk, and only now can it be made again.
+            if shared.history.shelf().pages(FileId::chunk(cut), Caching::Bypassed).check().is_err()
+            {
+                tracing::warn!(number = self.number.0, "a new chunk does not read back");
+                *self = Self::new(self.number, self.before);
+                return Ok(Step::Waiting);
+            }
+        }
         Ok(Step::Complete(**cut))
     }
 

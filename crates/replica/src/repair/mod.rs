@@ -25,6 +25,7 @@ pub(crate) use self::recent::RecentBlocks;
 use self::review::Reviewer;
 use self::room::Room;
 pub use self::scrub::Scrubber;
+pub(crate) use self::scrub::is_overdue;
 use crate::doubts::Cause;
 use crate::shared::{Shared, unless_fatal};
 
@@ -76,17 +77,17 @@ impl Repairer {
             !self.retry_at.contains_key(id) && self.downloads.iter().all(|it| it.file() != *id)
         };
         let used_parts: usize = self.downloads.iter().map(Download::parts_in_use).sum();
-        let Some((id, cause)) = doubts.most_urgent(is_due).filter(|_| used_parts < WINDOW_PARTS)
+        let Some((id, doubt)) = doubts.most_urgent(is_due).filter(|_| used_parts < WINDOW_PARTS)
         else {
             return false;
         };
-        let depth = if cause == Cause::Unlisted { Depth::Probe(0) } else { Depth::Full };
+        let depth = if doubt.is_merely(Cause::Unlisted) { Depth::Probe(0) } else { Depth::Full };
         match check(history, id, home_of(history, id), depth) {
-            Verdict::Sound => doubts.dispel(id),
+            Verdict::Sound => doubts.dispel_if_still(id, doubt),
             // Clients can make any number of reads fail then. A review stands for them all.
-            Verdict::Outage if cause == Cause::FailedRead => {
+            Verdict::Outage if doubt.is_merely(Cause::FailedRead) => {
                 doubts.demand_review();
-                doubts.dispel(id);
+                doubts.dispel_if_still(id, doubt);
             }
             Verdict::Outage => _ = self.retry_at.insert(id, now + RETRY),
             Verdict::Lacking => {

@@ -38,7 +38,7 @@ struct Review {
     meets: Demands,
     is_for_turn: bool,
     began_at: Duration,
-    /// Later cuts are read back by the trimmer.
+    /// Later cuts are read back by the cutter.
     cut_count: u64,
     history_bytes: u64,
     stage: Stage,
@@ -70,7 +70,7 @@ impl Reviewer {
             // The wait is no work, so it earns no rest.
             (self.retry_at, review.began_at) = (now + RETRY, review.began_at + RETRY);
         } else if let Stage::Done = review.stage {
-            shared.doubts.on_reviewed(review.meets);
+            shared.doubts.on_reviewed(review.meets, review.history_bytes);
             let rest = now.saturating_sub(review.began_at) * REST_FACTOR;
             (self.rested_at, self.current) = (now + rest.min(INTERVAL), None);
         }
@@ -157,10 +157,11 @@ fn list_group(
     Ok(cuts.iter().map(|cut| cut.chunk_size_bytes).sum())
 }
 
-/// Reads the chunk of a cut, unless it is in doubt already, and puts it in doubt if that fails.
+/// Reads the chunk of a cut, and puts it in doubt if that fails. If it is already, repair reads it.
 pub(super) fn read(shared: &Shared, number: u64, depth: Depth) -> Result<FileId, Error> {
     let (Shared { history, doubts, .. }, id) = (shared, FileId::chunk(&cut(shared, number)?));
     if doubts.is_suspect(id) {
+        doubts.raise(history, id, Cause::Unread);
         return Ok(id);
     }
     let place = home_of(history, id);

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_history::Place;
+use tidewater_protocol::CutNumber;
 use tidewater_storage::Error;
 
 use super::check::{Depth, Verdict, check};
@@ -18,6 +19,24 @@ const LEAST_CHUNK_BYTES: u64 = 1 << 20;
 const REST: Duration = Duration::from_secs(60);
 /// A round is paced to take this share of the greatest age, which leaves time for stops and outages.
 const ROUNDS_PER_MAX_AGE: u32 = 3;
+/// Two rounds and the rest between them take this share. Beyond it, the scrub makes no pauses.
+const USUAL_STALENESS: f64 = 0.75;
+/// The greatest age binds a history that can be read within it at this pace: 83 TB in 30 days.
+const DEMANDED_BYTES_PER_S: f64 = 32e6;
+
+/// How long ago any chunk may last have been read or written, as a share of the greatest age.
+fn staleness(shared: &Shared) -> f64 {
+    let Some(first) = shared.found(shared.history.table().get(CutNumber(0))) else { return 0.0 };
+    let read_since = shared.doubts.rounds().read_since().max(first.last_timestamp);
+    let age = shared.head().timestamp.since(read_since);
+    age.div_duration_f64(shared.store.options().max_scrub_age)
+}
+
+/// W15: whether history is small enough to be read within the greatest age, and has not been.
+pub(crate) fn is_overdue(shared: &Shared) -> bool {
+    let most_bytes = shared.store.options().max_scrub_age.as_secs_f64() * DEMANDED_BYTES_PER_S;
+    shared.doubts.history_bytes() as f64 <= most_bytes && staleness(shared) > 1.0
+}
 
 /// One of the readers that share the scrub. Its steps wait for the archive.
 pub struct Scrubber {
@@ -39,14 +58,16 @@ impl Scrubber {
     pub fn step(&mut self, now: Duration) -> Result<bool, Error> {
         let Shared { store, history, doubts, .. } = &*self.shared;
         let round = store.options().max_scrub_age / ROUNDS_PER_MAX_AGE;
-        let next_at = self.next_at.get_or_insert(now + REST.min(round));
-        if now < *next_at || !doubts.has_room() {
+        let rest = REST.min(round / 4);
+        let next_at = self.next_at.get_or_insert(now + rest);
+        let is_in_a_hurry = self.claimed.is_none() && staleness(&self.shared) > USUAL_STALENESS;
+        if (now < *next_at && !is_in_a_hurry) || !doubts.has_room() {
             return Ok(false);
         }
-        let count = history.table().count();
-        self.claimed = self.claimed.or_else(|| doubts.claim_for_scrub(count));
+        let (time, count) = (self.shared.head().timestamp, history.table().count());
+        self.claimed = self.claimed.or_else(|| doubts.rounds().claim(time, count));
         let Some(number) = self.claimed else {
-            *next_at = now + (REST * self.readers).min(round);
+            *next_at = now + rest;
             return Ok(false);
         };
         let Some(id) = unless_fatal(review::read(&self.shared, number, Depth::Full))? else {
@@ -59,6 +80,7 @@ impl Scrubber {
         {
             archive.doubt(id);
         }
+        doubts.rounds().on_read(number);
         let at_leisure = id.size_bytes.max(LEAST_CHUNK_BYTES) as f64 / BYTES_PER_S;
         let pause = Duration::from_secs_f64(at_leisure).min(round.div_f64(count as f64));
         (*next_at, self.claimed) = (now + pause * self.readers, None);

@@ -237,11 +237,10 @@ fn w10_a_joiner_fetches_the_sheets_of_the_table_and_a_lost_one_again() {
     assert_eq!(rig.files("sheet-"), peer.files("sheet-"));
 }
 
-#[test]
-fn w10_a_large_chunk_comes_in_parts_and_only_those_that_are_damaged() {
-    let mut history = History::sparse(40);
+fn with_large_chunks(block_count: u64) -> History {
+    let mut history = History::sparse(block_count);
     let weight = history.blocks[0].certificates()[0].statement.weight;
-    history.network = TestNetwork::with_cuts(4, 30 * u64::from(weight));
+    history.network = TestNetwork::with_cuts(4, block_count * 3 / 4 * u64::from(weight));
     for old in std::mem::take(&mut history.blocks) {
         let parent =
             history.blocks.last().map_or(history.network.committee.root(), |it| it.reference());
@@ -251,6 +250,33 @@ fn w10_a_large_chunk_comes_in_parts_and_only_those_that_are_damaged() {
             &history.batches_of(&old),
         ));
     }
+    history
+}
+
+#[test]
+fn w10_a_chunk_that_is_written_wrongly_is_made_again_without_a_peer() {
+    let history = with_large_chunks(8);
+    let mut rig = Rig::at(&history, 4);
+    rig.disk.tamper("chunk.draft", |bytes| bytes[9] ^= 1).unwrap();
+    rig.run_to(8);
+    assert!(rig.stays() && rig.asked.is_empty());
+    assert_eq!(rig.cuts().len(), 1);
+}
+
+#[test]
+fn w10_damage_that_only_a_peer_meets_is_repaired() {
+    let history = History::new();
+    let [mut rig, peer] = [(); 2].map(|()| Rig::aged(&history));
+    let mut joiner = join(Rig::archiving(&history, Arc::default()), &peer);
+    HARMS[2](&rig.objects(), &rig.chunk_name(3));
+    assert!(rig.is_whole() && (0..9).all(|_| joiner.supply(&rig)) && !rig.is_whole());
+    rig.mend(&peer);
+    joiner.mend(&rig);
+}
+
+#[test]
+fn w10_a_large_chunk_comes_in_parts_and_only_those_that_are_damaged() {
+    let history = with_large_chunks(40);
     let [mut rig, peer] = [(); 2].map(|()| Rig::at(&history, 40));
     assert!(rig.cuts()[0].chunk_size_bytes > 17 << 20, "it is larger than the window");
     rig.disk.remove(&rig.chunk_name(0)).unwrap();

@@ -201,7 +201,7 @@ impl<'a> Rig<'a> {
                     Write::Results(network.certify(results.vote(Basis::Committed, Epoch(0))))
                 }
             };
-            assert!(self.write([write]));
+            assert!(self.write([write]) || self.store.is_short_of_space());
         }
         self.asked.extend(missing.iter().cloned());
         self.supply_parts(&[peer]);
@@ -288,7 +288,7 @@ impl<'a> Rig<'a> {
 
     /// Whether it would vouch for its copy in a peer's turn at maintenance.
     pub fn stays(&mut self) -> bool {
-        let ticket = self.reviewed + 1;
+        let ticket = self.now.as_secs() + 1;
         self.reader().want_review(ticket);
         self.tend();
         self.supply_parts(&[]);

@@ -9,7 +9,7 @@ use tidewater_testkit::START;
 use tidewater_validator::{Loaded, Read, Write};
 
 use crate::history::{BLOCKS, History};
-use crate::joining::snapshot_of;
+use crate::joining::{join, snapshot_of};
 use crate::rig::Rig;
 
 fn first_block(rig: &Rig) -> Height {
@@ -46,6 +46,42 @@ fn w12_nothing_is_trimmed_whose_chunk_or_checkpoint_does_not_read_back() {
 
         rig.mend(&peer);
         assert_eq!(first_block(&rig) > Height(1), prefix != "snapshot-");
+    }
+}
+
+/// Just started, with an empty archive and a write log that was never trimmed.
+fn without_its_first_chunk(history: &History) -> Rig<'_> {
+    let mut rig = Rig::archiving(history, Arc::default());
+    rig.run_to(BLOCKS);
+    rig.seal();
+    rig.store.sync().unwrap();
+    let rig = rig.after_power_loss(0);
+    rig.disk.remove(&rig.chunk_name(0)).unwrap();
+    rig
+}
+
+#[test]
+fn w12_a_read_that_fails_in_an_outage_does_not_pass_for_reading_a_chunk_back() {
+    let history = History::new();
+    let mut rig = without_its_first_chunk(&history);
+    rig.objects().faults.lock().is_unreachable = true;
+    rig.keep();
+    assert!(rig.reader().results_at(Height(1)).is_err());
+    (0..9).for_each(|_| rig.tend());
+    assert_eq!(first_block(&rig), Height(1));
+}
+
+#[test]
+fn w12_a_full_disk_keeps_the_only_copy_of_a_cut_but_not_the_scraps_that_a_join_leaves() {
+    let history = History::new();
+    let mut peer = Rig::at(&history, BLOCKS);
+    peer.seal();
+    let joiner = join(Rig::at(&history, 3), &peer);
+    joiner.store.put_seal(&peer.store.newest_seal().unwrap()).unwrap();
+    for (mut rig, is_trimmed) in [(without_its_first_chunk(&history), false), (joiner, true)] {
+        rig.disk.set_capacity(Some(rig.disk.used_bytes() + rig.store.options().reserve_bytes / 2));
+        (0..9).for_each(|_| rig.keep());
+        assert_eq!(first_block(&rig) > Height(1), is_trimmed);
     }
 }
 

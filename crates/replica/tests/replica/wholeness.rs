@@ -1,9 +1,10 @@
 //! W15: when a validator may call its history whole.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_lab_disk::MemoryDisk;
-use tidewater_storage::Options;
+use tidewater_storage::{Disk, Options};
 
 use crate::history::{BLOCKS, History};
 use crate::repair::HARMS;
@@ -72,6 +73,39 @@ fn w15_a_peer_that_keeps_asking_has_reviews_run_for_a_part_of_the_time() {
     assert!((100..=300).contains(&busy_steps.count()));
 }
 
+fn scrub_for(rig: &Rig, time: Duration) {
+    let mut scrubber = rig.replica.keeper.scrubber(1);
+    (0..300).for_each(|step| _ = scrubber.step(time * step / 300).unwrap());
+}
+
+#[test]
+fn w15_history_that_was_not_read_within_the_greatest_age_is_not_whole_until_it_is() {
+    let history = History::new();
+    let max_scrub_age = Duration::from_secs(30);
+    let options = Options { max_scrub_age, kept_segments: 1, ..Options::tiny() };
+    let mut rig = Rig::open_archiving(&history, MemoryDisk::new(0), options, Some(Arc::default()));
+    rig.run_sealed_to(BLOCKS / 2);
+    assert!(rig.is_whole());
+    rig.run_sealed_to(BLOCKS);
+    assert!(!rig.is_whole());
+
+    let mut scrubber = rig.replica.keeper.scrubber(1);
+    for is_unreachable in [true, false] {
+        rig.objects().faults.lock().is_unreachable = is_unreachable;
+        while scrubber.step(rig.now).unwrap() {}
+        rig.objects().faults.lock().is_unreachable = false;
+        (0..3).for_each(|_| rig.tend());
+        assert_eq!(rig.is_whole(), !is_unreachable, "an outage reads nothing");
+    }
+    for has_notes in [true, false] {
+        rig = rig.after_power_loss(0);
+        rig.run_sealed_to(BLOCKS);
+        assert_eq!(rig.stays(), has_notes);
+        rig.files("repair").iter().for_each(|name| rig.disk.remove(name).unwrap());
+        rig.disk.sync_names().unwrap();
+    }
+}
+
 #[test]
 fn w15_the_scrub_finds_within_its_age_what_nobody_reads_and_a_restart_remembers_it() {
     let history = History::new();
@@ -80,12 +114,12 @@ fn w15_the_scrub_finds_within_its_age_what_nobody_reads_and_a_restart_remembers_
         let aged = Rig::aged(&history);
         let mut rig = Rig::open_archiving(&history, aged.disk, options.clone(), aged.objects);
         rig.run_sealed_to(BLOCKS);
+        scrub_for(&rig, Duration::ZERO);
         rig.objects().warm_cache();
         HARMS[2](&rig.objects(), &rig.chunk_name(number));
         assert!(rig.is_whole());
 
-        let mut scrubber = rig.replica.keeper.scrubber(1);
-        (0..300).for_each(|step| _ = scrubber.step(Duration::from_millis(10 * step)).unwrap());
+        scrub_for(&rig, options.max_scrub_age);
         assert!(!rig.is_whole());
         rig.tend();
         assert!(rig.after_power_loss(0).tally.lacking_blocks() > 1, "before any review");

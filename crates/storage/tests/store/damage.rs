@@ -1,8 +1,10 @@
 //! Damage is reported or repaired, and never read as data.
 
+use std::sync::Arc;
+
 use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::{Height, TransferOrder};
-use tidewater_storage::{Disk, Error};
+use tidewater_storage::{Disk, Error, Store};
 use tidewater_testkit::START;
 
 use crate::fixtures::*;
@@ -111,5 +113,21 @@ fn every_changed_byte_of_a_snapshot_is_noticed() {
         flip(&disk, file, offset);
         assert!(matches!(read_all(), Err(Error::Damaged { .. })), "byte {offset}");
         flip(&disk, file, offset);
+    }
+}
+
+#[test]
+fn a_passing_read_error_at_a_start_loses_no_record() {
+    let disk = MemoryDisk::new(0);
+    let batches = fill(&open(&disk), 22);
+    let image = disk.image();
+    for read in 0.. {
+        disk.restore(&image);
+        disk.fail_one_read(read);
+        _ = Store::open(Arc::new(disk.clone()), IDENTITY, options());
+        if disk.cancel_read_failure() {
+            return assert!(read > 5);
+        }
+        assert_holds(&open(&disk), &batches);
     }
 }

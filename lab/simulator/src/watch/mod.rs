@@ -14,8 +14,8 @@ use std::time::Duration;
 use tidewater_checker::{Promise, Violation};
 use tidewater_ordering as ordering;
 use tidewater_protocol::{
-    Basis, Block, BlockResults, Committee, Epoch, Epochs, Handover, Height, ResultsVote, SignerSet,
-    ValidatorIndex,
+    Basis, Block, BlockResults, Committee, CutMeter, Digest, Epoch, Epochs, Handover, Height,
+    MerkleTree, ResultsVote, SignerSet, ValidatorIndex,
 };
 use tidewater_storage::Store;
 use tidewater_validator::{
@@ -299,7 +299,26 @@ impl Watch {
         let check = ending.check_surplus();
         self.epochs.push(EpochWatch::new(Roster::new(next.into())));
         self.chain.truncate(handover.last.height.0 as usize);
+        if handover.results_root.is_some_and(|root| root != self.results_root()) {
+            return Err(format!("put a wrong results root in handover {}", handover.epoch));
+        }
         check
+    }
+
+    /// Over the whole chain, which must end an epoch. The checker cannot: it sees no empty blocks.
+    fn results_root(&self) -> Digest {
+        let (mut meter, mut leaves, mut roots) = (CutMeter::default(), Vec::new(), Vec::new());
+        for pair in self.epochs.windows(2) {
+            let (committee, last) =
+                (&pair[0].roster.committee, pair[1].roster.committee.root().height);
+            for block in &self.chain[committee.root().height.0 as usize..last.0 as usize] {
+                leaves.push(self.results[&block.height()].leaf());
+                if meter.add(block, committee.parameters(), block.height() == last) {
+                    roots.push(MerkleTree::new(std::mem::take(&mut leaves)).root());
+                }
+            }
+        }
+        MerkleTree::new(roots).root()
     }
 
     /// The length of the longest log that an honest validator has executed.

@@ -64,15 +64,12 @@ pub fn fetched_much_fairly(scenario: &Scenario, run: &Run) -> Vec<Figure> {
 pub fn memory_is_flat(scenario: &Scenario, run: &Run) -> Vec<Figure> {
     let loaded = &run.held_bytes[..run.held_bytes.len().min(scenario.workload.seconds as usize)];
     let peak = |part: &[u64]| part.iter().max().map_or(f64::NAN, |&most| most as f64);
-    let mean = |part: &[u64]| part.iter().sum::<u64>() as f64 / part.len() as f64;
     let (early, late) = loaded.split_at(loaded.len() / 2);
     let (config, parameters) = (&scenario.validator.dissemination, &scenario.parameters);
     let bound_bytes =
         config.most_authored_bytes(parameters) + config.most_received_bytes(parameters);
     vec![
-        // Steady growth shows sooner in the means. One peak is a few batches, so peaks vary by half.
-        Figure("late_over_early_held_bytes", mean(late) / mean(early), 0.0..1.5),
-        Figure("late_over_early_peak_held_bytes", peak(late) / peak(early), 0.0..2.0),
+        Figure("late_over_early_held_bytes", peak(late) / peak(early), 0.0..1.5),
         Figure("held_bytes_over_bound", peak(&run.held_bytes) / bound_bytes as f64, 0.0..1.0),
     ]
 }
