@@ -42,7 +42,7 @@ fresh together. If it is long, an object that is deleted between two requests is
 - **That a fetched chunk stops counting against the disk once the archive has it.** A bare mount point takes objects too, on the same disk. It must also carry the marker.
 - **That trimming needs no room.** It copies the batches that are still in force, and commits fill the disk up to just the limit that refused those copies.
 - **That a ratio of two peaks shows growth.** The simulator's glut compared the peak of held bytes in two halves of a run, with a limit of 1.5. Over ten seeds that ratio ran from 0.75 to 1.63, with small cuts
-  or large ones, and seed 0 now gave 1.55. The limit now applies to the means, which show steady growth sooner, and the peaks may differ by a factor of two.
+  or large ones, and seed 0 now gave 1.55. Raising the limit was wrong too: see [the review](review-of-repair.md#the-gluts-limit).
 
 ## The two runs again
 
@@ -51,5 +51,4 @@ said that it was not whole until its archive was replaced. The fourth then got i
 
 ## What is left
 
-- A chunk that is written wrongly is found before the log is trimmed, but is then fetched from peers and not made again. A validator without peers keeps its log, and cannot read that chunk.
 - A review lists the whole archive. With 32 million chunks that is 32,000 requests, and a turn waits for them.
