@@ -45,6 +45,12 @@ pub enum Error {
     )]
     Diverged(Height),
 
+    #[error(
+        "an earlier conversion has other results for block {0} than the old files have now. Delete \
+         the folder `upgrade` in the data folder, and convert again"
+    )]
+    Abandoned(Height),
+
     #[error("no member's folder or archive holds all of block {0}")]
     Lost(Height),
 

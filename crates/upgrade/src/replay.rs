@@ -60,6 +60,10 @@ impl<'a> Replay<'a> {
         log: &'a mut OldLog,
         progress: &'a mut dyn FnMut(Progress),
     ) -> Result<Self, Error> {
+        let head = replica.reader.head();
+        if log.own_results(head.height)?.is_some_and(|own| own != head) {
+            return Err(Error::Abandoned(head.height));
+        }
         log.learn(replica.reader.epochs());
         let (handover, epochs) = (replica.restored.handover.take(), log.epochs().clone());
         let (writes, size_bytes, due) = Default::default();

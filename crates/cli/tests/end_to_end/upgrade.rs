@@ -282,6 +282,27 @@ fn localnet_keeps_a_payment_whose_block_only_the_voting_logs_hold() {
     assert_carries_on(&folder);
 }
 
+/// As if `localnet` was killed after it had ended the log, and the old program then paid some more.
+#[test]
+fn an_ending_that_the_old_program_has_gone_past_is_refused() {
+    let [earlier, later] = [(); 2].map(|()| unpack("0ee91255-localnet"));
+    let saved: Value = serde_json::from_str(&earlier.read("last.json")).unwrap();
+    let last = saved["receipt"]["results"]["statement"]["height"].as_u64().unwrap();
+    let (mut configs, mut keys) = (Vec::new(), Vec::new());
+    for member in 0..4 {
+        let data = home(&earlier, member, "data");
+        spoil(&data, |kind, height| (3..=6).contains(&kind) && height >= last);
+        for (name, _) in files(&data).iter().filter(|it| it.0.starts_with("votes-")) {
+            fs::remove_file(data.join(name)).unwrap();
+        }
+        configs.push(NodeConfig::read(&home(&earlier, member, "node.toml")).unwrap());
+        keys.push(earlier.wallet(&format!("localnet/validator-{member}/governance.key")));
+    }
+    tidewater_upgrade::end_old_protocol(&configs, &keys, &mut drop).unwrap();
+    fs::rename(home(&earlier, 0, "data/upgrade"), home(&later, 0, "data/upgrade")).unwrap();
+    later.run(&format!("upgrade {}", config(0))).assert_fails_with("an earlier conversion");
+}
+
 #[test]
 fn localnet_refuses_to_drop_a_block_that_every_member_has_lost() {
     let folder = unpack("0ee91255-localnet");
