@@ -2,6 +2,7 @@
 
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use tidewater_node::{NodeConfig, SignerConfig};
 
@@ -106,7 +107,11 @@ fn a_rehearsal_on_loopback_needs_no_signer_and_a_restored_folder_does_not_fork()
         folder.run(mint).json(0);
     }
     let _restored = start("copy");
-    wait_for(&folder, "copy/node.toml", "forgot");
+    // Any validator may say this for a moment, when it first hears from its signer.
+    for pause in [0, 1].map(Duration::from_secs) {
+        std::thread::sleep(pause);
+        wait_for(&folder, "copy/node.toml", "forgot: its data folder is behind");
+    }
 }
 
 #[test]

@@ -250,7 +250,7 @@ fn an_old_mark_is_not_believed_in_a_copy_nor_in_an_image_of_two_days_ago() {
     fs::File::open(home(&folder, 0, "validator.mark")).unwrap().set_modified(taken_at).unwrap();
     for member in 0..2 {
         let (_node, settings) = (start(&folder, member), home(&folder, member, "node.toml"));
-        crate::signers::wait_for(&folder, settings.to_str().unwrap(), "forgot");
+        crate::signers::wait_for(&folder, settings.to_str().unwrap(), "forgot: its mark is lost");
     }
 }
 
