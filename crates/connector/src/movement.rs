@@ -53,6 +53,12 @@ pub(crate) struct Page {
 }
 
 impl Movement {
+    /// Its place among all movements, from 1. That follows from the log alone, so a reader's `after`
+    /// skips nothing in a database that was restored or made anew. A payment has up to eight legs.
+    pub fn number(&self) -> i64 {
+        (self.position.cast_signed() * 8 + i64::from(self.leg)) * 2 + self.side as i64 + 1
+    }
+
     /// Those of a record that concern a watched wallet, each with its reference.
     pub fn all_in(
         record: &LogRecord,

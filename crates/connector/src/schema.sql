@@ -6,9 +6,8 @@ CREATE TABLE IF NOT EXISTS feed (
     network TEXT NOT NULL,
     -- The first position of the log that has not been filed.
     next_position BIGINT NOT NULL,
-    -- The greatest numbers that have been given out.
+    -- The greatest number that a watched wallet has been given.
     last_watched BIGINT NOT NULL DEFAULT 0,
-    last_movement BIGINT NOT NULL DEFAULT 0,
     -- The last movement that the webhook has taken.
     last_delivered BIGINT NOT NULL DEFAULT 0
 );

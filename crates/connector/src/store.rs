@@ -88,8 +88,8 @@ impl Store {
         .bind(count)
         .fetch_one(&mut *change)
         .await?;
-        let rows: Vec<_> = wallets.iter().map(|wallet| [wallet.to_string()]).collect();
-        insert(&mut change, "watched", last - count, &rows).await?;
+        let rows = (last - count + 1..).zip(wallets.iter().map(|wallet| [wallet.to_string()]));
+        insert(&mut change, "watched", &Vec::from_iter(rows)).await?;
         change.commit().await.map(|()| Position(position.cast_unsigned()))
     }
 
@@ -108,22 +108,22 @@ impl Store {
     ) -> sqlx::Result<bool> {
         let row = |(reference, movement): &(Reference, Movement)| {
             let json = serde_json::to_string(movement).expect("it is plain data");
-            [movement.wallet.to_string(), reference.to_string(), json]
+            (movement.number(), [movement.wallet.to_string(), reference.to_string(), json])
         };
         let rows: Vec<_> = movements.iter().map(row).collect();
-        let (mut change, count) = (self.0.begin().await?, rows.len() as i64);
-        let last: Option<i64> = query_scalar(
-            "UPDATE feed SET next_position = $1, last_movement = last_movement + $2
-             WHERE next_position = $3 AND last_watched = $4 RETURNING last_movement",
+        let mut change = self.0.begin().await?;
+        let update = query(
+            "UPDATE feed SET next_position = $1 WHERE next_position = $2 AND last_watched = $3",
         )
         .bind(end.0.cast_signed())
-        .bind(count)
         .bind(cursor.next_position.0.cast_signed())
         .bind(cursor.last_watched)
-        .fetch_optional(&mut *change)
+        .execute(&mut *change)
         .await?;
-        let Some(last) = last else { return change.rollback().await.map(|()| false) };
-        insert(&mut change, "movements", last - count, &rows).await?;
+        if update.rows_affected() == 0 {
+            return change.rollback().await.map(|()| false);
+        }
+        insert(&mut change, "movements", &rows).await?;
         change.commit().await.map(|()| true)
     }
 
@@ -157,12 +157,11 @@ impl Store {
     }
 }
 
-/// Adds rows with the numbers after `last`. Every value is a parameter, and never part of the SQL.
+/// Adds numbered rows. Every value is a parameter, and never part of the SQL.
 async fn insert<const COLUMNS: usize>(
     change: &mut AnyConnection,
     table: &'static str,
-    mut last: i64,
-    rows: &[[String; COLUMNS]],
+    rows: &[(i64, [String; COLUMNS])],
 ) -> sqlx::Result<()> {
     for rows in rows.chunks(ROWS_AT_ONCE) {
         let places: Vec<_> = (1..=rows.len() * (COLUMNS + 1)).map(|it| format!("${it}")).collect();
@@ -170,9 +169,9 @@ async fn insert<const COLUMNS: usize>(
         let text =
             format!("INSERT INTO {table} VALUES ({}) ON CONFLICT DO NOTHING", tuples.join("),("));
         let mut insert = query(AssertSqlSafe(text));
-        for row in rows {
-            last += 1;
-            insert = row.iter().fold(insert.bind(last), |insert, value| insert.bind(value.clone()));
+        for (number, row) in rows {
+            insert =
+                row.iter().fold(insert.bind(*number), |insert, value| insert.bind(value.clone()));
         }
         insert.execute(&mut *change).await?;
     }

@@ -100,7 +100,27 @@ fn files_each_credit_once_across_kills(database: &str, copies: usize) {
     let paid: Vec<_> = (0..100).map(|cents| format!("1.{cents:02}")).collect();
     eventually("all are delivered", || delivered.lock().unwrap().iter().eq(&paid));
     assert_eq!(amounts_of(&connectors[0].movements("")), paid);
-    assert_eq!(amounts_of(&connectors[0].movements(&format!("after=98&wallet={bob}"))), paid[98..]);
+    let after_position_98 = format!("after={}&wallet={bob}", 99 * 16);
+    assert_eq!(amounts_of(&connectors[0].movements(&after_position_98)), paid[98..]);
+}
+
+#[test]
+fn a_readers_cursor_skips_no_credit_when_the_database_is_lost() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let mut after = json!(0);
+    for (database, length, amount) in [("lost", 1, "1.00"), ("new", 2, "2.00")] {
+        let connector =
+            Connector::start(&folder, &format!("--database sqlite:{database}?mode=rwc"));
+        eventually("it has caught up", || {
+            connector.call("status", None).1["next_position"] == length
+        });
+        connector.call("watched", Some(json!({ "wallets": [folder.wallet(BOB).id()] })));
+        folder.run(&format!("--json send --from {ALICE} --to {BOB} --amount {amount}")).json(0);
+        eventually("it is filed", || !connector.movements("").is_empty());
+        assert_eq!(amounts_of(&connector.movements(&format!("after={after}"))), [amount]);
+        after = connector.call("movements", None).1["next"].take();
+    }
 }
 
 #[test]
