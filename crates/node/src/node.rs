@@ -188,7 +188,7 @@ fn plan_memory(
     let founding = identity.founders.configuration();
     let memory = MemoryPlan::fit(config, founding, accounts);
     if config.trusted_handovers.is_none() {
-        memory.check(founding)?;
+        memory.check_start(founding)?;
     }
     Ok(memory)
 }

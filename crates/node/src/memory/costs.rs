@@ -83,16 +83,26 @@ pub(super) fn lingering_bytes(epochs: &Epochs, now: Timestamp) -> u64 {
 pub(super) fn recent_transfers_bytes(configuration: &Configuration, honoured: Duration) -> u64 {
     let (parameters, validators) =
         (&configuration.parameters, configuration.validators.len() as u64);
-    let per_s = validators * parameters.author_rate_bytes_per_s / CAP_BYTES_PER_TRANSFER;
     let remembered_s = parameters.max_deadline_ahead().max(honoured).as_secs() + RECENT_S;
-    let margin = parameters.claim_lifetime() - parameters.max_deadline_ahead();
-    let claimed_s = remembered_s + margin.as_secs() + ENDED_CLAIM_S;
     // Honest authors keep to half of their windows.
     let block_bytes = (validators * parameters.author_window_bytes * 2 / 3)
         .min(u64::from(parameters.max_block_certificates) * u64::from(parameters.max_batch_bytes));
-    per_s * (ID_BYTES * remembered_s + RECENT_BYTES * RECENT_S + CLAIM_BYTES * claimed_s)
+    transfers_per_s(configuration) * (ID_BYTES * remembered_s + RECENT_BYTES * RECENT_S)
+        + claims_bytes(configuration, honoured)
         + ENTRY_BYTES * block_bytes / CAP_BYTES_PER_TRANSFER
         + FRESH_BYTES
+}
+
+/// The part of that which is used only if every transfer claims its reference (E22).
+pub(super) fn claims_bytes(configuration: &Configuration, honoured: Duration) -> u64 {
+    let parameters = &configuration.parameters;
+    let lifetime =
+        parameters.claim_lifetime() + honoured.saturating_sub(parameters.max_deadline_ahead());
+    transfers_per_s(configuration) * CLAIM_BYTES * (lifetime.as_secs() + RECENT_S + ENDED_CLAIM_S)
+}
+
+fn transfers_per_s(Configuration { validators, parameters, .. }: &Configuration) -> u64 {
+    validators.len() as u64 * parameters.author_rate_bytes_per_s / CAP_BYTES_PER_TRANSFER
 }
 
 fn batches_bytes(sizes: &Sizes, configuration: &Configuration) -> u64 {

@@ -9,6 +9,7 @@ mod costs;
 mod sizes;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_protocol::{Configuration, Epochs, Genesis, Timestamp};
 use tidewater_validator::DisseminationConfig;
@@ -43,7 +44,7 @@ struct Needs {
 }
 
 impl MemoryPlan {
-    /// The lowest `resources.memory_mib` with which a validator can start.
+    /// The lowest `resources.memory_mib` that a validator can keep to under any load.
     pub fn least_mib(config: &NodeConfig, genesis: &Genesis, opening_accounts: usize) -> u64 {
         Self::least_mib_in(config, &genesis.configuration(), opening_accounts)
     }
@@ -159,6 +160,14 @@ impl MemoryPlan {
         })
     }
 
+    /// The same, but a setting need not have room for claims: they fill it only if claiming
+    /// payments use up every rate cap. [`Self::for_epoch`] logs the lack.
+    pub(crate) fn check_start(&self, configuration: &Configuration) -> Result<(), NodeError> {
+        let claims_mib = costs::claims_bytes(configuration, Duration::ZERO).div_ceil(MIB);
+        let can_start = self.total_mib() <= self.bound_bytes / MIB + claims_mib;
+        if can_start { Ok(()) } else { self.check(configuration) }
+    }
+
     /// Guests come before generosity, since a change of members waits for them.
     fn best(needs: &Arc<Needs>, guests: usize, kept: Option<DisseminationConfig>) -> Self {
         let has_room = |guests: &usize| Self::with(needs, 0.0, *guests, kept).fits();
@@ -212,8 +221,6 @@ impl Needs {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use tidewater_protocol::Handover;
     use tidewater_testkit::{START, TestNetwork};
 
@@ -332,6 +339,19 @@ mod tests {
             let is_kept = |now| before.for_epoch(&epochs, 0, now).parts[2] == before.parts[2];
             assert_eq!(times.map(is_kept), [true, true, false]);
         }
+    }
+
+    #[test]
+    fn a_setting_without_room_for_claims_still_starts() {
+        let (mut config, configuration) =
+            (NodeConfig::default(), TestNetwork::new(4).genesis.configuration());
+        let least_mib = MemoryPlan::least_mib_in(&config, &configuration, 0);
+        let claims_mib = costs::claims_bytes(&configuration, Duration::ZERO) / MIB;
+        let starts = |lacking_mib| {
+            config.resources.memory_mib = least_mib - lacking_mib;
+            MemoryPlan::fit(&config, &configuration, 0).check_start(&configuration).is_ok()
+        };
+        assert_eq!([claims_mib, claims_mib + 2].map(starts), [true, false]);
     }
 
     /// A list of empty blocks takes 2.33 times its bytes.
