@@ -33,7 +33,7 @@ import tidewater.Wallet;
  * until the ledger has shown that it was not paid.
  *
  * @param vetoes a rival of {@code outbox}, for each {@link Veto}
- * @param bic this bank's, if it pays only for its own debtors
+ * @param bic this bank's, if the settings name it
  */
 record Bank(
     Client client,
@@ -53,7 +53,7 @@ record Bank(
 
   Status settle(Part transaction) throws InterruptedException {
     try {
-      new Pairing(rejections.folder(), rejections.network(), wallet.address(), memos).check();
+      pairing().check();
       Instruction instruction;
       Conditions conditions;
       try {
@@ -67,7 +67,7 @@ record Bank(
     } catch (IOException error) {
       return Status.pending("the outbox cannot be used: " + error.getMessage());
     } catch (ForbiddenException error) {
-      return Status.pending("put a member's pass in the setting pass: " + error.getMessage());
+      return Status.pending("check the settings key and pass: " + error.getMessage());
     } catch (NoReceiptException | UnavailableException | Provider.Declined doubt) {
       // A provider that declines holds our signature, and can still submit. If a payment expires,
       // the next run makes a new one at the new rate.
@@ -114,6 +114,9 @@ record Bank(
     }
     if (wasRejected) {
       return REJECTED_BEFORE;
+    }
+    if (bic.isEmpty() && !pairing().bic(conditions.debtorBic()).equals(conditions.debtorBic())) {
+      return Status.pending("earlier payments had another DbtrAgt; name this bank in the setting bic");
     }
     Order order = client.draft(legs).withReference(Reference.of(instruction.uetr()));
     Duration left = Duration.between(Instant.now(), conditions.latest());
@@ -172,6 +175,10 @@ record Bank(
     return client.resolve(id).isApplied() ? afterConflict(instruction, id) : UETR_IN_USE;
   }
 
+  private Pairing pairing() {
+    return new Pairing(rejections.folder(), rejections.network(), wallet.address(), memos);
+  }
+
   private Optional<Transfer> holderOf(String uetr) throws IOException {
     return outbox.find(wallet.address(), Reference.of(uetr));
   }
@@ -211,7 +218,8 @@ record Bank(
   }
 
   private List<Leg> legs(Instruction it, Conditions conditions) throws InterruptedException {
-    Part.check(bic.stream().allMatch(conditions.debtorBic()::equals), "DbtrAgt is not this bank");
+    boolean mayBeOurs = banks.getOrDefault(conditions.debtorBic(), wallet.address()).equals(wallet.address());
+    Part.check(bic.map(conditions.debtorBic()::equals).orElse(mayBeOurs), "DbtrAgt is not this bank");
     Address creditor = banks.get(Bic.of(it.creditorBic()));
     Part.check(creditor != null, "no wallet is known for " + it.creditorBic());
     Amount paid = client.currency(it.currency()).amount(it.amount());
