@@ -41,7 +41,7 @@ Four validators and the client shared four cores of a busy machine. Old and new 
 | `send --reference` in a tight loop (the new one is a test build) | 74, 71, 78 ms | 178, 249, 236 ms |
 
 The first row ends before a second reading is due. Readings add 0.2 to 0.4 ms for each movement, to 7 or 8 ms for each payment. Each run of the command reads once, which takes three more round trips.
-With pauses between the runs, on new validators, it took 78 to 108 ms, against about 55 ms without a reference. We did not find out why the tight loop is slower.
+With pauses between the runs, on new validators, it took 78 to 108 ms, against about 55 ms without a reference. [A review](review-of-references-and-passes.md) found why the tight loop was slower.
 
 An outbox must read credits too, since only the count of all movements is signed. So it cannot serve a wallet that moves faster than it reads.
 

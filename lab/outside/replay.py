@@ -87,9 +87,12 @@ class Replay:
         return rule(position, transfer.signers, transfer.action) or [0]
 
     def pay_once(self, position, now, transfer):
-        names = [(leg[0], transfer.reference) for leg in transfer.action]
-        for index, name in enumerate(names):
-            if now <= self.claims.get(name, -1):
+        debited, keys = [leg[0] for leg in transfer.action], dict(transfer.signers)
+        payers = set(debited) - {leg[1] for leg in transfer.action if leg[0] != leg[1]}
+        names = [(wallet, transfer.reference) for wallet in payers or debited[:1]]
+        is_signed = all(keys.get(it) == self.get(it).signing_key for it in debited)
+        for index, name in enumerate((wallet, transfer.reference) for wallet in debited):
+            if is_signed and name in names and now <= self.claims.get(name, -1):
                 return codes(index, duplicate_reference=True)
         if failures := self.pay(position, transfer.signers, transfer.action):
             return failures

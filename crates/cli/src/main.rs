@@ -11,7 +11,6 @@ mod files;
 mod governance;
 mod localnet;
 mod output;
-mod sent_ids;
 mod wallet_file;
 
 use std::process::ExitCode;

@@ -68,9 +68,10 @@ impl Client {
     /// is safe and gives the same outcome.
     pub async fn submit(&self, transfer: Transfer) -> Result<Verified<Receipt>, SubmitError> {
         let id = FullId::from(&transfer);
-        // The caller may stop waiting, and ask by the bare id.
+        // The caller may stop waiting or crash, and ask by the bare id.
         if transfer.network() == self.network().committee().network() {
             self.network().sent_ids.add(id.id);
+            self.network().trust.file.iter().for_each(|it| crate::sent_ids::note(it, &transfer));
         }
         let (submitter, mut completions) = pipeline::open(self.clone(), 1);
         let submission = Submission { transfer: transfer.clone(), route: Route::Any, tag: 0 };

@@ -3,16 +3,16 @@
 //! What is paid after a reading is claimed in the ledger (E22). So one reading serves every order
 //! whose deadline comes before such a claim can end.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs::{File, OpenOptions};
 use std::io::{self, BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures_util::future::try_join_all;
 use tidewater_protocol::{
-    Currency, Digest, Height, Reference, Timestamp, TransferId, WalletId, codec,
+    Currency, Digest, Height, Leg, Reference, Timestamp, TransferId, WalletId, codec,
 };
 use tidewater_rpc::LogRecord;
 use tokio::sync::Mutex;
@@ -21,8 +21,10 @@ use crate::outbox::on_disk;
 use crate::reads::Start;
 use crate::{Checkpoint, Client, OutboxError, ReadError};
 
-/// How far back an outbox reads a statement that it has never read.
+/// How long a debit is remembered.
 const HORIZON: Duration = Duration::from_secs(35 * 24 * 3600);
+/// A file of more lines is written anew, without the debits beyond the horizon.
+const MAX_LINES: usize = 1000;
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Which reading will do.
@@ -43,8 +45,9 @@ pub(crate) struct Debits {
 /// What is known of one wallet.
 #[derive(Default)]
 struct Known {
-    /// The first debit under each reference.
-    paid: HashMap<Reference, TransferId>,
+    /// Each account's latest debit under each reference.
+    paid: BTreeMap<Currency, HashMap<Reference, TransferId>>,
+    line_count: usize,
     cursors: HashMap<Currency, Checkpoint>,
     is_loaded: bool,
     /// When the last reading began, and the latest deadline that it serves.
@@ -90,7 +93,7 @@ impl Debits {
                 result.and_then(|()| known.meets(need).then_some(()).ok_or_else(too_early));
             match result {
                 Err(OutboxError::Unchecked(_)) if began.elapsed() < patience => drop(known),
-                result => return result.map(|()| known.paid.get(&reference).copied()),
+                result => return result.map(|()| known.debit_under(reference)),
             }
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
@@ -118,6 +121,10 @@ impl Debits {
             // A new epoch may have another currency, or shorter claims.
             if network.committee().epoch() == committee.epoch() {
                 let oldest = times.into_iter().min().unwrap_or_default();
+                if known.line_count > MAX_LINES {
+                    let text = known.forget_before(horizon(oldest));
+                    on_disk(path, move |path| replace(path, &text)).await?;
+                }
                 known.last_reading =
                     Some((began, oldest + committee.parameters().claim_lifetime()));
                 return Ok(());
@@ -137,9 +144,9 @@ impl Debits {
         if closing.count == count {
             return Ok((closing.timestamp, None));
         }
-        let start = cursor.map_or(Start::Since(closing.timestamp - HORIZON), Start::After);
+        let start = cursor.map_or(Start::Since(horizon(closing.timestamp)), Start::After);
         let debit = |LogRecord { transfer, .. }| {
-            let is_debit = transfer.legs().any(|leg| leg.from == wallet);
+            let is_debit = may_be_payer(wallet, &Vec::from_iter(transfer.legs()));
             is_debit.then(|| (transfer.reference(), transfer.id()))
         };
         let debits = self.client.history(start, closing, debit).await?;
@@ -163,8 +170,24 @@ impl Known {
         let reached = self.cursors.get(&currency).map_or(Height(0), |cursor| cursor.height);
         if (after..end.height).contains(&reached) {
             self.cursors.insert(currency, end);
-            debits.into_iter().for_each(|(name, id)| _ = self.paid.entry(name).or_insert(id));
+            self.paid.entry(currency).or_default().extend(debits);
         }
+        self.line_count += 1;
+    }
+
+    fn debit_under(&self, reference: Reference) -> Option<TransferId> {
+        self.paid.values().find_map(|debits| debits.get(&reference).copied())
+    }
+
+    /// Gives the file that holds the rest, in one line for each account.
+    fn forget_before(&mut self, horizon: Timestamp) -> String {
+        self.line_count = self.paid.len();
+        let lines = self.paid.iter_mut().map(|(&currency, debits)| {
+            debits.retain(|_, id| id.deadline() >= horizon);
+            let (end, debits) = (self.cursors[&currency], debits.clone().into_iter().collect());
+            Stretch { currency, after: Height(0), end, debits }.line()
+        });
+        lines.collect()
     }
 
     fn meets(&self, need: Need) -> bool {
@@ -191,6 +214,17 @@ impl Stretch {
     }
 }
 
+/// Wrong clocks can leave the ledger's time far ahead, and yesterday's payments must not age by that.
+fn horizon(ledger_time: Timestamp) -> Timestamp {
+    ledger_time.min(SystemTime::now().into()) - HORIZON
+}
+
+/// Whether it is a payer in some order of these legs, since a repeat may list them in another.
+fn may_be_payer(wallet: WalletId, legs: &[Leg]) -> bool {
+    let has_source = legs.iter().any(|leg| leg.is_source_in(legs));
+    legs.iter().any(|leg| leg.from == wallet && (leg.is_source_in(legs) || !has_source))
+}
+
 /// The ledger's time has yet to come near enough to a deadline.
 fn too_early() -> OutboxError {
     ReadError::Unconfirmed.into()
@@ -198,6 +232,12 @@ fn too_early() -> OutboxError {
 
 fn append(path: &Path, line: &str) -> io::Result<()> {
     OpenOptions::new().append(true).create(true).open(path)?.write_all(line.as_bytes())
+}
+
+fn replace(path: &Path, text: &str) -> io::Result<()> {
+    let mut scratch = tempfile::NamedTempFile::new_in(path.with_file_name("."))?;
+    scratch.write_all(text.as_bytes())?;
+    Ok(scratch.into_temp_path().persist(path)?)
 }
 
 #[cfg(test)]
@@ -211,12 +251,29 @@ mod tests {
     }
 
     #[test]
+    fn a_file_that_is_written_anew_keeps_its_cursor_and_the_debits_within_the_horizon() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        append(file.path(), &(line(0) + &line(1))).unwrap();
+        let text = Known::load(file.path()).unwrap().forget_before(TransferId([1; 32]).deadline());
+        replace(file.path(), &(text + &line(2))).unwrap();
+        let known = Known::load(file.path()).unwrap();
+        let is_known = |name| known.debit_under(Reference([name; 16])).is_some();
+        assert_eq!(([0, 1, 2].map(is_known), known.line_count), ([false, true, true], 2));
+    }
+
+    #[test]
+    fn a_ledger_whose_time_is_far_ahead_ages_no_payment() {
+        let now = Timestamp::from(SystemTime::now());
+        assert!(horizon(now + 10 * HORIZON) < now - HORIZON / 2);
+    }
+
+    #[test]
     fn the_cursor_never_passes_a_line_that_is_lost_torn_or_altered() {
         let reached = |middle: &str| {
             let file = tempfile::NamedTempFile::new().unwrap();
             append(file.path(), &(line(0) + middle + &line(2))).unwrap();
             let known = Known::load(file.path()).unwrap();
-            (known.cursors[&Currency::USD].count, known.paid.len())
+            (known.cursors[&Currency::USD].count, known.paid[&Currency::USD].len())
         };
         let (torn, altered) = (&line(1)[..99], line(1).replace("010101", "010102"));
         assert_eq!(["", torn, &altered].map(reached), [(1, 1); 3]);

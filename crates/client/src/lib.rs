@@ -46,6 +46,7 @@ mod reads;
 mod refresh;
 mod roster;
 mod saved_handovers;
+pub mod sent_ids;
 mod statement;
 mod validator;
 

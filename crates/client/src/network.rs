@@ -42,7 +42,7 @@ pub struct Trust {
 /// path a microsecond, so each block is verified once, for all who share this.
 #[derive(Debug)]
 pub struct Network {
-    trust: Trust,
+    pub(crate) trust: Trust,
     known: RwLock<Known>,
     /// By height, modulo the length. Only verified results enter.
     verified: Vec<Mutex<Option<ProvenResults>>>,

@@ -32,15 +32,18 @@ impl Client {
 
     /// A payment whose legs all apply, or none. It asks the validators who must sign: each debited
     /// wallet and each credited one that requires consent, with the keys that they have now.
+    /// A wallet that this client has no pass to read is taken to have changed no setting.
     pub async fn draft(&self, legs: Vec<Leg>) -> Result<Order, ReadError> {
         let debited = legs.iter().map(|leg| (leg.from, leg.currency, true));
         let credited = legs.iter().map(|leg| (leg.to, leg.currency, false));
         let mut signers = Vec::<Signatory>::new();
         for (wallet, currency, is_debited) in debited.chain(credited).collect::<Vec<_>>() {
             if signers.iter().all(|signer| signer.wallet != wallet) {
-                let settings = self.confirmed_settings(wallet, currency).await?.statement;
-                let signer = Signatory { wallet, key: settings.signing_key };
-                signers.extend((is_debited || settings.consent).then_some(signer));
+                let (key, consent) = match self.confirmed_settings(wallet, currency).await {
+                    Err(ReadError::Forbidden(_)) if !self.has_pass_for(wallet) => (wallet, false),
+                    read => read.map(|it| (it.statement.signing_key, it.statement.consent))?,
+                };
+                signers.extend((is_debited || consent).then_some(Signatory { wallet, key }));
             }
         }
         Ok(self.order_for(signers, Action::Pay { legs }).await)

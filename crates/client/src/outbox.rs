@@ -66,8 +66,8 @@ pub enum OutboxError {
     /// A statement could not be read, so the reference may have been paid. Call again.
     #[error("cannot learn whether this reference has been paid; try again with the same reference")]
     Unchecked(#[source] ReadError),
-    /// The client may not read a debited wallet. See [`Client::read_as`].
-    #[error("an outbox must read the statements of each wallet that it debits: {0}")]
+    /// The client may not read a payer's wallet. See [`Client::read_as`].
+    #[error("an outbox must read the statements of the wallet that pays: {0}")]
     Forbidden(String),
     /// The folder cannot be used.
     #[error("cannot keep the order in {}", .0.display())]
@@ -180,7 +180,10 @@ impl Outbox {
         lifetime: Duration,
     ) -> Result<Option<Stored>, OutboxError> {
         let patience = lifetime + self.client.directory().config.resolve_timeout;
-        for wallet in BTreeSet::from_iter(wanted.legs().map(|leg| leg.from)) {
+        let legs = Vec::from_iter(wanted.legs());
+        let payers: BTreeSet<_> =
+            legs.iter().filter(|leg| leg.is_payers_in(&legs)).map(|leg| leg.from).collect();
+        for wallet in payers {
             let finding = self.debits.find(wallet, wanted.reference(), need, patience);
             if let Some(id) = Box::pin(finding).await? {
                 let Resolution::Settled(transfer, receipt) = self.client.lookup(id).await? else {
@@ -212,7 +215,7 @@ impl Outbox {
         if order.network != self.client.network().committee().network() {
             return Err(TransferError::WrongNetwork.into());
         }
-        let fresh = claiming(order, self.client.now().await + lifetime)?;
+        let fresh = claiming(order, self.client.now().await + lifetime, lifetime).await?;
         let mut chosen = fresh.clone();
         for wallet in wallets_of(order) {
             let name = format!("{}-{wallet}-{}", order.network, order.reference);
@@ -265,9 +268,19 @@ fn ended<E: From<OutboxError>>(
     }
 }
 
-/// In the layout and with the deadline by which a payment claims its reference.
-fn claiming(order: &Order, latest: Timestamp) -> Result<Transfer, TransferError> {
-    Order { deadline: latest.claiming(), ..order.clone() }.unsigned()
+/// In the layout and with the deadline by which a payment claims its reference. There is one such
+/// deadline in each second, so a short-lived order may have to wait for the next.
+async fn claiming(
+    order: &Order,
+    latest: Timestamp,
+    lifetime: Duration,
+) -> Result<Transfer, TransferError> {
+    let mut deadline = latest.claiming();
+    if latest.since(deadline) > lifetime / 4 {
+        deadline = deadline + Duration::from_secs(1);
+        tokio::time::sleep(deadline.since(latest)).await;
+    }
+    Order { deadline, ..order.clone() }.unsigned()
 }
 
 fn is_same(one: &Transfer, other: &Transfer) -> bool {

@@ -22,6 +22,10 @@ impl Client {
         let source = Source::Key(Box::new(key.clone()));
         self.directory().passes.0.write().insert(Scope::Wallet(wallet), source);
     }
+
+    pub(crate) fn has_pass_for(&self, wallet: WalletId) -> bool {
+        self.directory().passes.covering(&[wallet], self.network().committee().network()).is_some()
+    }
 }
 
 #[derive(Default)]

@@ -149,8 +149,10 @@ impl Ledger {
             Body::Plain(leg) => {
                 entry.pay(&[Signatory::first_key_of(leg.from)], std::slice::from_ref(leg))
             }
+            // Without a wallet's key, nobody may learn which references it has paid.
             &Body::Order { ref signers, claim: Some(reference), .. }
-                if let Some(end) = entry.governance.claim_end(*timestamp) =>
+                if let Some(end) = entry.governance.claim_end(*timestamp)
+                    && entry.may_debit(signers, instruction.legs()) =>
             {
                 let (legs, term) = (instruction.legs(), Term { start: *timestamp, end });
                 self.references.pay_once(reference, legs, term, || entry.pay(signers, legs))

@@ -62,8 +62,8 @@ pub(crate) struct References {
 }
 
 impl References {
-    /// Calls `pay`, unless a debited wallet's claim on `reference` holds at the term's start. If the
-    /// payment is applied, each debited wallet has a claim for that term.
+    /// Calls `pay`, unless a payer's claim on `reference` holds at the term's start. If the payment is
+    /// applied, each payer has a claim for that term.
     pub fn pay_once(
         &mut self,
         reference: Reference,
@@ -71,10 +71,13 @@ impl References {
         term: Term,
         pay: impl FnOnce() -> Outcome,
     ) -> Outcome {
-        let mut fingerprints: SmallVec<[_; 2]> =
-            legs.iter().map(|leg| fingerprint(leg, reference)).collect();
-        if let Some(leg) = fingerprints.iter().position(|it| self.is_claimed(it, term.start)) {
-            return Outcome::Rejected { reason: Rejection::DuplicateReference, leg: leg as u8 };
+        let mut fingerprints = SmallVec::<[_; 2]>::new();
+        for (leg, debit) in (0..).zip(legs).filter(|(_, it)| it.is_payers_in(legs)) {
+            let claim = fingerprint(debit, reference);
+            if self.is_claimed(&claim, term.start) {
+                return Outcome::Rejected { reason: Rejection::DuplicateReference, leg };
+            }
+            fingerprints.push(claim);
         }
         let outcome = pay();
         if outcome == Outcome::Applied {

@@ -60,6 +60,14 @@ impl Entry<'_> {
         Outcome::Applied
     }
 
+    /// Whether the present key of each debited wallet has signed.
+    pub fn may_debit(&self, signers: &[Signatory], legs: &[Leg]) -> bool {
+        legs.iter().all(|leg| {
+            let signer = signers.iter().find(|signer| signer.wallet == leg.from);
+            signer.is_some_and(|&signer| is_signing_key(signer, self.controls.get(&leg.from)))
+        })
+    }
+
     fn move_money(&mut self, signers: &[Signatory], leg: &Leg) -> Result<(), Rejection> {
         let (payer, payee) = (self.controls.get(&leg.from), self.controls.get(&leg.to));
         check_parties(signers, leg, payer, payee)?;

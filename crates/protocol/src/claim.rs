@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::{Governance, Parameters, Timestamp, Transfer};
+use crate::{Governance, Leg, Parameters, Timestamp, Transfer};
 
 const SECOND_MICROSECONDS: u64 = 1_000_000;
 /// A clock of milliseconds never gives this fraction, nor does rounding to the end of a second.
@@ -38,6 +38,20 @@ impl Transfer {
     /// Whether it is a payment that asks to be rejected if another such has lately paid its reference.
     pub fn claims_reference(&self) -> bool {
         self.deadline().is_claiming() && self.plain_leg().is_none() && self.legs().next().is_some()
+    }
+}
+
+impl Leg {
+    /// Whether no other wallet credits its sender in these legs.
+    pub fn is_source_in(&self, legs: &[Self]) -> bool {
+        legs.iter().all(|other| other.to != self.from || other.from == self.from)
+    }
+
+    /// Whether its sender is a payer, to whom the reference belongs: a source, or the first leg's
+    /// sender if there is none. A provider is credited too, so its customers' references never meet.
+    pub fn is_payers_in(&self, legs: &[Self]) -> bool {
+        self.is_source_in(legs)
+            || (self.from == legs[0].from && !legs.iter().any(|leg| leg.is_source_in(legs)))
     }
 }
 

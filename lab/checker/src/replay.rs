@@ -243,14 +243,19 @@ impl Replay {
         reference: Reference,
         now: Timestamp,
     ) -> Result<(), Failure> {
-        for (index, leg) in (0..).zip(legs) {
+        let is_credited = |wallet| legs.iter().any(|leg| leg.to == wallet && leg.from != wallet);
+        let mut payers = Vec::from_iter(legs.iter().map(|leg| leg.from));
+        payers.retain(|&wallet| !is_credited(wallet));
+        payers.extend(payers.is_empty().then_some(legs[0].from));
+        let is_signed = legs.iter().all(|leg| self.is_signed_by(leg.from, signers));
+        for (index, leg) in (0..).zip(legs).filter(|(_, leg)| payers.contains(&leg.from)) {
             let is_claimed = self.claims.get(&(leg.from, reference)).is_some_and(|&end| now <= end);
-            unless_any(index, [(is_claimed, DuplicateReference)])?;
+            unless_any(index, [(is_claimed && is_signed, DuplicateReference)])?;
         }
         self.pay(signers, legs)?;
         let limit = self.governance.configuration().parameters.max_deadline_ahead();
         let end = (now + limit).max(self.honoured_until) + Duration::from_secs(30);
-        self.claims.extend(legs.iter().map(|leg| ((leg.from, reference), end)));
+        self.claims.extend(payers.into_iter().map(|payer| ((payer, reference), end)));
         Ok(())
     }
 

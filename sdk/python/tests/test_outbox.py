@@ -9,8 +9,20 @@ from unittest import mock
 
 import pytest
 from conftest import Localnet, signed
+from expected_failure import expect_failure
 
-from tidewater import Forbidden, Order, Outbox, Receipt, ReferenceInUse, Transfer, reference
+from tidewater import (
+    Expired,
+    Forbidden,
+    Leg,
+    Order,
+    Outbox,
+    Receipt,
+    ReferenceInUse,
+    Transfer,
+    UnknownOutcome,
+    reference,
+)
 from tidewater._debits import Debits
 from tidewater._history import History
 
@@ -106,3 +118,62 @@ def test_an_outbox_reads_with_the_key_that_gave_the_order(localnet: Localnet) ->
         Outbox(localnet.client(), localnet.folder / "keyless").submit(order, never)
     paid = Outbox(client, localnet.folder / "lost").submit(order, lambda it: it.signed_by(alice))
     assert Outbox(client, localnet.folder / "new").submit(order, never) == paid
+
+
+@pytest.mark.parametrize("localnet", ["--private"], indirect=True)
+def test_two_banks_and_their_provider_each_have_their_own_references(localnet: Localnet) -> None:
+    provider, maria = localnet.wallet("provider"), localnet.wallet("maria")
+    pesos = Leg(provider.address, maria.address, "MXN", 5000)
+    for bank in (localnet.alice, localnet.bob, provider):
+        client, dollars = localnet.client(), Leg(bank.address, provider.address, "USD", 300)
+        client.read_as(bank)
+        order = replace(client.draft([dollars, pesos]), reference=reference("R"))
+        outbox = Outbox(client, localnet.folder / bank.address)
+        assert outbox.submit(order, lambda it, bank=bank: it.signed_by(bank, provider)).applied
+
+
+def test_an_order_of_one_second_keeps_most_of_its_life(localnet: Localnet) -> None:
+    client, stop = localnet.client(), mock.Mock(side_effect=InterruptedError)
+    for name in "ABC":
+        order = invoice(localnet, name, 1, 1)
+        with pytest.raises(InterruptedError):
+            Outbox(client, localnet.folder / "outbox").submit(order, stop)
+        assert stop.call_args.args[0].order.deadline_us >= order.deadline_us - 250_000
+        time.sleep(0.3)
+
+
+def test_a_long_file_of_debits_is_cut_back_to_the_horizon(localnet: Localnet) -> None:
+    def pay(name: str) -> Receipt:
+        outbox = Outbox(localnet.client(), localnet.folder / "outbox")
+        for order_file in localnet.folder.glob("outbox/*.0"):
+            order_file.unlink()
+        return outbox.submit(invoice(localnet, name, 1), lambda it: it.signed_by(localnet.alice))
+
+    with mock.patch("tidewater._debits._MAX_LINES", 0):
+        first, _, _ = map(pay, "ABC")
+        debits = next(localnet.folder.glob("outbox/*-debits"))
+        assert pay("A") == first
+        assert debits.read_text().count("\n") == 1 and first.id.hex() in debits.read_text()
+        with mock.patch("tidewater._debits._HORIZON_US", -(10**9)):
+            pay("D")
+    assert first.id.hex() not in debits.read_text()
+
+
+def test_without_an_outbox_a_bare_id_that_was_sent_is_called_expired(localnet: Localnet) -> None:
+    late = signed(localnet.client(), localnet.alice, localnet.bob, 1, -5)
+    with pytest.raises(UnknownOutcome):
+        localnet.client().resolve(late.id.hex())
+    with pytest.raises(Expired):
+        localnet.client().submit(late)
+    with pytest.raises(Expired):
+        localnet.client().resolve(late.id.hex())
+
+
+def test_a_strangers_credits_add_nothing_to_an_outboxs_work(localnet: Localnet) -> None:
+    client, alice = localnet.client(), localnet.alice
+    client.submit_many(signed(client, localnet.bob, alice, 1) for _ in range(200))
+    with mock.patch.object(Debits, "_debit", autospec=True, side_effect=Debits._debit) as verified:
+        outbox = Outbox(client, localnet.folder / "outbox")
+        assert outbox.submit(invoice(localnet, "R", 1), lambda it: it.signed_by(alice)).applied
+    with expect_failure("clients-89", "reads every credit"):
+        assert verified.call_count < 100, "it reads every credit"

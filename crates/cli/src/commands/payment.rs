@@ -8,14 +8,14 @@ use clap::{Args, Subcommand};
 use serde::Serialize;
 use serde_json::{Value, json};
 use tidewater_api::json;
-use tidewater_client::{Client, FullId, Resolution};
+use tidewater_client::{Client, FullId, Resolution, sent_ids};
 use tidewater_protocol::{Leg, Signatory, Transfer, TransferId};
 
 use super::terms::{self, Terms};
 use super::verdict::Verdict;
 use crate::connection::Connection;
 use crate::output::{self, Ending, Output};
-use crate::{describe, files, sent_ids, wallet_file};
+use crate::{describe, files, wallet_file};
 
 /// People need most of the time that genesis allows. The rest is for clocks that differ.
 const SHARE_OF_LONGEST_LIFETIME: f64 = 0.95;

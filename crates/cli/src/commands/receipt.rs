@@ -6,13 +6,13 @@ use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tidewater_client::{Client, FullId, Resolution, SavedHandovers, SubmitError};
+use tidewater_client::{Client, FullId, Resolution, SavedHandovers, SubmitError, sent_ids};
 use tidewater_protocol::{Genesis, ReceiptError};
 
 use super::verdict::Verdict;
 use crate::connection::{Chain, Connection};
+use crate::files;
 use crate::output::{self, Ending, Output};
-use crate::{files, sent_ids};
 
 #[derive(Subcommand)]
 pub enum Receipt {

@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use tidewater_client::{Client, FullId, Outbox, Stored, unsigned};
+use tidewater_client::{Client, FullId, Outbox, Stored, sent_ids, unsigned};
 use tidewater_protocol::{
     Currency, CurrencyRules, Order, Reference, Transfer, TransferError, WalletKey,
 };
 
 use super::verdict::Verdict;
 use crate::connection::Connection;
-use crate::{output, sent_ids};
+use crate::output;
 
 /// After this long without an answer, the user is told what is going on.
 const QUIET_WAIT: Duration = Duration::from_secs(3);
@@ -41,7 +41,7 @@ pub struct Terms {
     reference: Option<Reference>,
     #[command(flatten)]
     folder: OutboxFolder,
-    /// Free text, of up to 4,096 bytes. It is public, and is kept for ever.
+    /// Free text, of up to 4,096 bytes. Every member can read it, and it is kept for ever.
     #[arg(long, default_value = "", hide_default_value = true)]
     memo: String,
     /// How long it can take effect, such as `20s`. Genesis sets the limit, usually a minute.

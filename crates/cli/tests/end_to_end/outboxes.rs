@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use tidewater_client::{Client, Outbox, OutboxError, Stored, unsigned};
+use tidewater_client::{
+    Client, ClientConfig, Network, Outbox, OutboxError, Stored, SubmitError, Trust, unsigned,
+};
 use tidewater_protocol::{
     Action, Currency, Leg, Order, Outcome, Reference, Signatory, Transfer, TransferId,
 };
@@ -137,4 +139,56 @@ fn an_outbox_signs_nothing_for_a_wallet_that_it_may_not_read() {
     let send =
         |key| folder.run(&format!("--json send --from {key} --to {BOB} --amount 1 --reference R"));
     send(ALICE).assert_fails_with("must read the statements");
+}
+
+#[test]
+fn two_banks_use_one_reference_through_a_provider_that_neither_may_read() {
+    let folder = Folder::new();
+    let _network = folder.localnet_with("--private");
+    let provider = folder.wallet(PROVIDER).id();
+    for (name, bank) in [("alice", ALICE), ("bob", BOB)] {
+        let dollars = format!("--leg {bank} {provider} 3 USD");
+        let pesos = format!("--leg {provider} {bank} 50 MXN");
+        let draft = format!("payment draft --reference R --out {name}.draft --outbox");
+        folder.run(&format!("--json {draft} {name} {dollars} {pesos}")).json(0);
+        for key in [bank, PROVIDER] {
+            folder.run(&format!("--json payment sign {name}.draft --key {key}")).json(0);
+        }
+        folder.run(&format!("--json submit {name}.draft")).json(0);
+        let reordered = format!("{draft} {name}-lost --leg {PROVIDER} {bank} 50 MXN {dollars}");
+        folder.run(&reordered).assert_fails_with("other contents");
+    }
+}
+
+#[tokio::test]
+async fn an_order_of_one_second_keeps_most_of_its_life() {
+    let folder = Folder::new();
+    let _network = folder.localnet(1);
+    let client = folder.client();
+    let outbox = Outbox::new(client.clone(), folder.path("outbox"));
+    for name in ["A", "B", "C"] {
+        let (mut order, now) = (order(&folder, &client, name, 1).await, client.now().await);
+        order.deadline = now + Duration::from_secs(1);
+        let stored = outbox.store(&order).await.unwrap().into_transfer();
+        assert!(stored.deadline() >= now + Duration::from_millis(750));
+        tokio::time::sleep(Duration::from_millis(300)).await;
+    }
+}
+
+#[tokio::test]
+async fn without_an_outbox_a_bare_id_that_an_earlier_process_sent_is_called_expired() {
+    let folder = Folder::new();
+    let _network = folder.localnet(1);
+    let genesis = folder.genesis();
+    let restarted = || {
+        let trust = Trust { file: Some(folder.path("handovers.json")), handover: None };
+        let network = Network::trusting(genesis.committee().unwrap(), trust).unwrap();
+        Client::new(network, ClientConfig::of(&genesis)).unwrap()
+    };
+    let mut order = order(&folder, &restarted(), "R", 1).await;
+    order.deadline = restarted().now().await - Duration::from_secs(5);
+    let late = folder.wallet(ALICE).cosign(&unsigned(&order).unwrap()).unwrap();
+    assert!(matches!(restarted().resolve(late.id()).await, Err(SubmitError::Unknown(_))));
+    assert!(matches!(restarted().submit(late.clone()).await, Err(SubmitError::Expired(_))));
+    assert!(matches!(restarted().resolve(late.id()).await, Err(SubmitError::Expired(_))));
 }

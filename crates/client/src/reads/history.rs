@@ -19,6 +19,8 @@ use crate::statement::proven_until;
 use crate::{AccountStatement, Client, ReadError, Validator};
 
 const PAGE_RECORDS: usize = 100;
+/// Room in a first page for the record before the start, and for a few after the closing balance.
+const SPARE_RECORDS: u64 = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The height and the count of a confirmed balance. The default is before an account's first transfer.
@@ -134,7 +136,13 @@ async fn walk(
     mut take: impl FnMut(LogRecord),
     verified: &AtomicU32,
 ) -> Result<Option<Height>, ReadError> {
-    let newest = StatementQuery::newest(closing.wallet, closing.currency, PAGE_RECORDS);
+    // Each record costs a signature check.
+    let due = match start {
+        Start::Since(_) => closing.count,
+        Start::After(checkpoint) => closing.count.saturating_sub(checkpoint.count),
+    };
+    let limit = due.saturating_add(SPARE_RECORDS).min(PAGE_RECORDS as u64) as usize;
+    let newest = StatementQuery::newest(closing.wallet, closing.currency, limit);
     let mut query = StatementQuery { proofs: true, ..newest };
     loop {
         let page = with_retries(move || validator.statement(query)).await?;
@@ -149,7 +157,7 @@ async fn walk(
             }
             take(record);
         }
-        query.cursor = page.next_cursor;
+        (query.cursor, query.limit) = (page.next_cursor, PAGE_RECORDS);
         if query.cursor.is_none() {
             return Ok(None);
         }

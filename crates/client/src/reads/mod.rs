@@ -22,7 +22,7 @@ use self::hedged::HedgedRead;
 pub(crate) use self::history::Start;
 pub use self::history::{Checkpoint, WalletFollower};
 use crate::roster::Roster;
-use crate::{Client, FullId, ReadError, SubmitError};
+use crate::{Client, FullId, ReadError, SubmitError, sent_ids};
 
 const RESOLVE_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -43,15 +43,20 @@ pub enum Resolution {
 
 impl Client {
     /// Asks once what became of a transfer. Give it the transfer or its [`FullId`]: a bare id is
-    /// called expired only if this client has lately sent that transfer.
+    /// called expired only if this client has lately sent that transfer, or it is [noted](sent_ids).
     pub async fn lookup(&self, id: impl Into<FullId>) -> Result<Resolution, ReadError> {
         let full @ FullId { id, network } = id.into();
         if self.is_foreign(full) {
             return Ok(Resolution::Absent);
         }
         let is_ours = network.is_some() || self.network().sent_ids.contains(id);
+        let file = self.network().trust.file.as_deref();
+        let is_noted = || {
+            file.and_then(|it| sent_ids::complete(it, full).network)
+                == Some(self.network().committee().network())
+        };
         Ok(match self.in_newest_epoch(|roster| look_up(roster, id)).await? {
-            Resolution::Expired(_) if !is_ours => Resolution::Absent,
+            Resolution::Expired(_) if !is_ours && !is_noted() => Resolution::Absent,
             resolution => resolution,
         })
     }

@@ -5,8 +5,11 @@ deadline comes before such a claim can end.
 """
 
 import math
+import os
+import tempfile
 import threading
 import time
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from hashlib import sha256
@@ -15,15 +18,33 @@ from typing import NamedTuple, Self
 
 from ._codec import Reader, sequence, uint
 from ._history import History
+from .actions import Leg
 from .client import Client
 from .errors import Unavailable
 from .proofs import Record
+from .transfer import deadline_s
 
-# How far back an outbox reads a statement that it has never read.
+# How long a debit is remembered.
 _HORIZON_US = 35 * 86_400 * 10**6
 # A claim outlasts the limit on deadlines by this much.
 _CLAIM_MARGIN_S = 30
+# A file of more lines is written anew, without the debits beyond the horizon.
+_MAX_LINES = 1000
 _RETRY_S = 0.25
+
+
+def payers(legs: Sequence[Leg]) -> set[str]:
+    """Those to whom the reference belongs. A provider is not one, since it is credited too."""
+    return _sources(legs) or {leg.sender for leg in legs[:1]}
+
+
+def _sources(legs: Sequence[Leg]) -> set[str]:
+    return {leg.sender for leg in legs} - {leg.payee for leg in legs if leg.payee != leg.sender}
+
+
+def _horizon_us(ledger_time_us: int) -> int:
+    """Wrong clocks can leave the ledger's time far ahead, and no payment must age by that."""
+    return min(ledger_time_us, time.time_ns() // 1000) - _HORIZON_US
 
 
 class Need(NamedTuple):
@@ -67,21 +88,23 @@ class Debits:
         self._client, self._wallet = client, wallet
         self._path = folder / f"{client.genesis.network.hex()}-{wallet}-debits"
         self._lock = threading.Lock()
-        self._paid: dict[bytes, bytes] = {}
+        self._paid: dict[str, dict[bytes, bytes]] = {}
+        self._line_count = 0
         self._cursors: dict[str, tuple[int, int]] = {}
         self._is_loaded = False
         self._met = Need(deadline_us=-1)
         self._failed_at, self._failure = -math.inf, ""
 
     def find(self, reference: bytes, need: Need, patience_s: float) -> bytes | None:
-        """The id of the first transfer by which the wallet has paid the reference."""
+        """The id of a transfer by which the wallet has paid the reference."""
         began = time.monotonic()
         while True:
             asked = time.monotonic()
             try:
                 with self._lock:
                     self._meet(need, asked)
-                    return self._paid.get(reference)
+                    ids = (debits.get(reference) for debits in self._paid.values())
+                    return next(filter(None, ids), None)
             except Unavailable:
                 if time.monotonic() - began >= patience_s:
                     raise
@@ -115,7 +138,20 @@ class Debits:
                     file.write(stretch.line())
                 self._add(stretch)
             lifetime_us = int((committee.max_deadline_ahead_s + _CLAIM_MARGIN_S) * 1e6)
-        self._met = Need(min((time_us for time_us, _ in accounts), default=0) + lifetime_us, began)
+        oldest_us = min((time_us for time_us, _ in accounts), default=0)
+        if self._line_count > _MAX_LINES:
+            self._forget_before(_horizon_us(oldest_us) / 1e6)
+        self._met = Need(oldest_us + lifetime_us, began)
+
+    def _forget_before(self, horizon_s: float) -> None:
+        """Writes the file anew, with one line for each account."""
+        with tempfile.NamedTemporaryFile(dir=self._path.parent, prefix=".tmp", delete=False) as new:
+            for currency, debits in self._paid.items():
+                kept = {name: id for name, id in debits.items() if deadline_s(id) >= horizon_s}
+                self._paid[currency], rest = kept, [name + id for name, id in kept.items()]
+                new.write(_Stretch(currency, 0, self._cursors[currency], rest).line())
+        os.replace(new.name, self._path)
+        self._line_count = len(self._paid)
 
     def _read(self, currency: str) -> tuple[int, _Stretch | None]:
         """The time of the account's latest balance, and what it has paid since the cursor."""
@@ -124,14 +160,15 @@ class Debits:
         if closing.count == count:
             return closing.timestamp_us, None
         history = History(self._client._accounts, closing, self._debit)
-        horizon_us = closing.timestamp_us - _HORIZON_US
+        horizon_us = _horizon_us(closing.timestamp_us)
         debits = history.after(height, count) if height else history.since(horizon_us)
         end = closing.height, closing.count
         return closing.timestamp_us, _Stretch(currency, height, end, debits)
 
     def _debit(self, record: Record) -> bytes | None:
         order = record.transfer.order
-        is_debit = any(leg.sender == self._wallet for leg in order.legs)
+        # Without a source, a repeat may list any of the legs first.
+        is_debit = self._wallet in (_sources(order.legs) or {leg.sender for leg in order.legs})
         return order.reference + record.transfer.id if is_debit else None
 
     def _load(self) -> None:
@@ -145,6 +182,7 @@ class Debits:
     def _add(self, stretch: _Stretch) -> None:
         reached, _ = self._cursors.get(stretch.currency, (0, 0))
         if stretch.after <= reached < stretch.end[0]:
-            for debit in stretch.debits:
-                self._paid.setdefault(debit[:16], debit[16:])
+            debits = self._paid.setdefault(stretch.currency, {})
+            debits.update((debit[:16], debit[16:]) for debit in stretch.debits)
             self._cursors[stretch.currency] = stretch.end
+        self._line_count += 1

@@ -38,6 +38,9 @@ class Passes:
             self._held.pop(wallet, None)
         self._signers[wallet] = signer
 
+    def has_one_for(self, wallet: str) -> bool:
+        return any(map(self._newest, (_LEDGER, wallet)))
+
     def covering(self, path: str) -> str | None:
         """The pass for this call. An expired one comes last, so that a refusal names the cause."""
         match re.split("[/?]", path):

@@ -13,6 +13,7 @@ from ._codec import untrusted
 from ._history import History
 from ._pace import Pace
 from ._roster import Roster
+from ._sent_ids import SentIds
 from ._submission import Submission
 from ._window import send_all
 from .actions import Action, Change, Freeze, Leg, Pay, RecoveryKey, Setting, SigningKey
@@ -22,6 +23,7 @@ from .endpoint import Connection, Denied, Endpoint
 from .epochs import Epochs
 from .errors import (
     Expired,
+    Forbidden,
     Forgery,
     HandoversNotSaved,
     InvalidProof,
@@ -75,6 +77,7 @@ class Client:
         self._roster = Roster(self.epochs, endpoints, only_listed, seeds, authority)
         self._accounts = Accounts(self._roster)
         self._resolve_timeout_s = resolve_timeout_s
+        self._sent_ids = SentIds(self.epochs._file)
         self._signers: dict[Party, Signer] = {}
 
     def read_as(self, signer: Signer, wallet: str | None = None) -> None:
@@ -109,14 +112,24 @@ class Client:
         """A payment whose legs all apply, or none.
 
         It asks the validators who must sign: each debited wallet and each credited one that
-        requires consent, with the keys that they have now.
+        requires consent, with the keys that they have now. A wallet that this client has no pass to
+        read is taken to have changed no setting.
         """
         pay, debited = Pay(tuple(legs)), {leg.sender for leg in legs}
         wallets = {leg.sender: leg.currency for leg in legs}
         wallets |= {leg.payee: leg.currency for leg in legs}
-        parties = [self.settings(wallet, currency) for wallet, currency in wallets.items()]
-        signing = [it for it in parties if it.wallet in debited or it.consent]
-        return self._order([Party(it.wallet, it.signing_key) for it in signing], pay)
+        parties = [self._party(wallet, currency) for wallet, currency in wallets.items()]
+        return self._order([it for it, consent in parties if it.wallet in debited or consent], pay)
+
+    def _party(self, wallet: str, currency: str) -> tuple[Party, bool]:
+        """The wallet with its key, and whether it requires consent."""
+        try:
+            settings = self.settings(wallet, currency)
+        except Forbidden:
+            if self._roster.passes.has_one_for(wallet):
+                raise
+            return Party(wallet, wallet), False
+        return Party(wallet, settings.signing_key), settings.consent
 
     def change(self, owner: Signer | Party, currency: str, setting: Setting) -> Order:
         """An order that changes a setting of a wallet. A new key must sign it as well.
@@ -162,7 +175,8 @@ class Client:
     def resolve(self, id: bytes | str) -> Receipt:
         """Waits for a transfer's outcome without sending it. Raises as `submit` does.
 
-        Give it `transfer.id` or `transfer.id.full()`. A bare id is never called expired.
+        Give it `transfer.id` or `transfer.id.full()`. A bare id is called expired only if its
+        transfer was lately sent from here.
         """
         return _unwrap(self._resolve(TransferId.of(id), time.time()))
 
@@ -272,6 +286,7 @@ class Client:
     def _submit(self, group: list[Transfer]) -> list[Receipt | NoReceipt]:
         # Our validators would sign that another network's transfer has expired, even a paid one.
         sent = {it.id: it for it in reversed(group) if it.order.network == self.genesis.network}
+        self._sent_ids.note(sent)
         firsts = [it for it in group if sent.get(it.id) is it]
         results = Submission(firsts, self._accounts).run()
         # The time runs anew after each outcome, or a slow validator could use it up for the rest.
@@ -311,8 +326,10 @@ class Client:
         if id.network not in (None, self.genesis.network):
             return Refused(id, "wrong_network")
         found = self._roster.in_newest_epoch(partial(self._look_up, id))
-        is_only_absent = isinstance(found, Expired) and id.network is None
-        return UnknownOutcome(id, _ABSENT) if is_only_absent else found
+        if isinstance(found, Expired) and id.network is None:
+            is_ours = TransferId(id, self.genesis.network) in self._sent_ids
+            return found if is_ours else UnknownOutcome(id, _ABSENT)
+        return found
 
     def _look_up(self, id: bytes, committee: Committee) -> Record | Expired | None:
         signatures: dict[int, bytes] = {}

@@ -16,7 +16,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import NamedTuple
 
-from ._debits import Debits, Need
+from ._debits import Debits, Need, payers
 from .client import Client
 from .errors import Expired, ReferenceInUse, Refused, Unavailable, UnknownOutcome
 from .proofs import Receipt
@@ -54,7 +54,7 @@ class Outbox:
         hold a complete copy, so the payment has not failed until it has expired.
 
         Raises as `Client.submit` does, or `ReferenceInUse` if the reference names other contents.
-        Raises `Forbidden` if the client may not read a debited wallet.
+        Raises `Forbidden` if the client may not read a payer's wallet.
         """
         # Only a network's own validators can say what has expired on it.
         if order.network != self._client.genesis.network:
@@ -67,7 +67,7 @@ class Outbox:
         lifetime_us = min(left_us, int(self._client.epochs.newest.max_deadline_ahead_s * 1e6))
         patience_s, may_renew = lifetime_us / 1e6 + self._client._resolve_timeout_s, True
         while True:
-            fresh = claiming(replace(order, deadline_us=self._client.now_us() + lifetime_us))
+            fresh = self._date(order, lifetime_us)
             filed, began = self._file(fresh), time.monotonic()
             stored, receipt = self._check(fresh.order, filed, patience_s)
             if receipt:
@@ -85,6 +85,15 @@ class Outbox:
                     may_renew = False
                 continue
             return self._check(fresh.order, _Held(stored, receipt), patience_s).receipt or receipt
+
+    def _date(self, order: Order, lifetime_us: int) -> Transfer:
+        """One deadline in each second claims. A short-lived order may have to wait for the next."""
+        latest_us = self._client.now_us() + lifetime_us
+        fresh = claiming(replace(order, deadline_us=latest_us))
+        if (lost_us := latest_us - fresh.order.deadline_us) <= lifetime_us / 4:
+            return fresh
+        time.sleep(1 - lost_us / 1e6)
+        return claiming(replace(order, deadline_us=latest_us + 10**6))
 
     def _file(self, fresh: Transfer) -> _Held:
         """The order that holds the reference in this folder.
@@ -132,7 +141,7 @@ class Outbox:
         return held
 
     def _find_paid(self, wanted: Order, need: Need, patience_s: float) -> _Held | None:
-        for wallet in sorted({leg.sender for leg in wanted.legs}):
+        for wallet in sorted(payers(wanted.legs)):
             debits = self._debits.setdefault(wallet, Debits(self._client, self._folder, wallet))
             if id := debits.find(wanted.reference, need, patience_s):
                 if not (record := self._client.lookup(id)):

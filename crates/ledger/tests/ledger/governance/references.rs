@@ -41,6 +41,36 @@ fn e22_a_claim_holds_for_each_debited_wallet_until_its_end() {
 }
 
 #[test]
+fn e22_the_customers_of_one_provider_may_use_the_same_reference() {
+    let mut it = Council::of(4);
+    let mut exchange = |bank, payee, amount, reference| {
+        let legs = [(bank, 2), (2, payee)];
+        let legs = legs.map(|(from, to)| it.network.leg(from, to, Currency::USD, amount));
+        let signers = [(bank, bank), (2, 2)];
+        let draft = it.network.draft(&signers, Action::Pay { legs: legs.into() });
+        let (reference, deadline) = (Reference([reference; 16]), it.deadline().claiming());
+        it.execute(it.network.cosign(&signers, &Order { reference, deadline, ..draft }))
+    };
+    let expected = [Ok(()), Ok(()), Err(DuplicateReference)];
+    assert_eq!([exchange(0, 9, 1, 7), exchange(1, 9, 1, 7), exchange(1, 9, 2, 7)], expected);
+    assert_eq!([exchange(0, 0, 1, 8), exchange(1, 1, 1, 8), exchange(1, 1, 2, 8)], expected);
+}
+
+#[test]
+fn e22_a_stranger_cannot_learn_whether_a_wallet_has_paid_a_reference() {
+    let mut it = Council::of(4);
+    it.claim(&[0], 7).unwrap();
+    for reference in [7, 8] {
+        let legs = [1, 0].map(|from| it.network.leg(from, 9, Currency::USD, 1));
+        let signers = [(1, 1), (0, 2)];
+        let draft = it.network.draft(&signers, Action::Pay { legs: legs.into() });
+        let (reference, deadline) = (Reference([reference; 16]), it.deadline().claiming());
+        let probe = it.network.cosign(&signers, &Order { reference, deadline, ..draft });
+        assert_eq!(it.execute(probe), Err(WrongKey));
+    }
+}
+
+#[test]
 fn e22_the_history_of_version_1_has_no_claims() {
     let mut network = TestNetwork::with_real_keys(4);
     network.genesis.version = 1;

@@ -109,26 +109,37 @@ public final class Client implements AutoCloseable {
 
   /**
    * A payment whose legs all apply, or none. It asks the validators who must sign: each debited
-   * wallet and each credited one that requires consent, with the keys that they have now.
+   * wallet and each credited one that requires consent, with the keys that they have now. A wallet
+   * that this client has no pass to read is taken to have changed no setting.
    */
   public Order draft(List<Leg> legs) throws InterruptedException {
     var pay = new Action.Pay(legs);
     var signers = new LinkedHashMap<Address, Party>();
     for (Leg leg : legs) {
       if (!signers.containsKey(leg.from())) {
-        Address key = settings(leg.from(), leg.amount().currency()).signingKey();
+        Address key = visibleSettings(leg.from(), leg).map(Settings::signingKey).orElse(leg.from());
         signers.put(leg.from(), new Party(leg.from(), key));
       }
     }
     for (Leg leg : legs) {
       if (!signers.containsKey(leg.to())) {
-        Settings payee = settings(leg.to(), leg.amount().currency());
-        if (payee.requiresConsent()) {
-          signers.put(leg.to(), new Party(leg.to(), payee.signingKey()));
-        }
+        visibleSettings(leg.to(), leg)
+            .filter(Settings::requiresConsent)
+            .ifPresent(payee -> signers.put(leg.to(), new Party(leg.to(), payee.signingKey())));
       }
     }
     return order(List.copyOf(signers.values()), pay);
+  }
+
+  private Optional<Settings> visibleSettings(Address wallet, Leg leg) throws InterruptedException {
+    try {
+      return Optional.of(settings(wallet, leg.amount().currency()));
+    } catch (ForbiddenException refusal) {
+      if (roster.passes.hasOneFor(wallet)) {
+        throw refusal;
+      }
+      return Optional.empty();
+    }
   }
 
   /**
@@ -182,6 +193,7 @@ public final class Client implements AutoCloseable {
       var refused = new NoReceiptException.Refused(transfer.id(), "wrong_network");
       return CompletableFuture.failedFuture(refused);
     }
+    epochs().sentIds.note(transfer.id());
     return pipeline.submit(transfer);
   }
 

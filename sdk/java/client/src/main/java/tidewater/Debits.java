@@ -1,6 +1,7 @@
 package tidewater;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -25,10 +26,12 @@ import tidewater.Follower.Checkpoint;
  * whose deadline comes before such a claim can end.
  */
 final class Debits {
-  /** How far back an outbox reads a statement that it has never read. */
+  /** How long a debit is remembered. */
   private static final Duration HORIZON = Duration.ofDays(35);
   /** A claim outlasts the limit on deadlines by this much. */
   private static final Duration CLAIM_MARGIN = Duration.ofSeconds(30);
+  /** A file of more lines is written anew, without the debits beyond the horizon. */
+  private static final int MAX_LINES = 1000;
   private static final long RETRY_MS = 250;
   private static final int HASH_SIZE = 32;
 
@@ -36,8 +39,9 @@ final class Debits {
   private final Address wallet;
   private final Path path;
   private final ReentrantLock lock = new ReentrantLock();
-  private final Map<Reference, Bytes> paid = new HashMap<>();
+  private final Map<String, Map<Reference, Debit>> paid = new HashMap<>();
   private final Map<String, Checkpoint> cursors = new HashMap<>();
+  private int lineCount;
   private boolean isLoaded;
   private Instant servesUntil = Instant.MIN;
   private long readingBeganNanos = System.nanoTime();
@@ -86,6 +90,23 @@ final class Debits {
     this.path = folder.resolve(client.genesis().network() + "-" + wallet + "-debits");
   }
 
+  /** Those to whom the reference belongs. A provider is not one, since it is credited too. */
+  static List<Address> payers(List<Leg> legs) {
+    List<Address> sources = sources(legs);
+    return sources.isEmpty() ? legs.stream().limit(1).map(Leg::from).toList() : sources;
+  }
+
+  private static List<Address> sources(List<Leg> legs) {
+    var credited = legs.stream().filter(it -> !it.from().equals(it.to())).map(Leg::to).toList();
+    return legs.stream().map(Leg::from).distinct().filter(it -> !credited.contains(it)).toList();
+  }
+
+  /** Wrong clocks can leave the ledger's time far ahead, and no payment must age by that. */
+  private static Instant horizon(Instant ledgerTime) {
+    Instant now = Instant.now();
+    return (now.isBefore(ledgerTime) ? now : ledgerTime).minus(HORIZON);
+  }
+
   /** The transfer that has paid the reference, unless its claim holds until {@code deadline}. */
   Optional<Bytes> findFor(Reference reference, Instant deadline, Duration patience)
       throws IOException, InterruptedException {
@@ -111,7 +132,8 @@ final class Debits {
         if (!isRead.getAsBoolean()) {
           throw new UnavailableException("the deadline is too far ahead of the ledger's time");
         }
-        return Optional.ofNullable(paid.get(reference));
+        var accounts = paid.values().stream().filter(it -> it.containsKey(reference));
+        return accounts.findFirst().map(it -> it.get(reference).id);
       } catch (UnavailableException error) {
         if (Duration.ofNanos(System.nanoTime() - beganNanos).compareTo(patience) >= 0) {
           throw error;
@@ -152,9 +174,25 @@ final class Debits {
       return false;
     }
     Instant oldest = times.stream().min(Instant::compareTo).orElse(Instant.EPOCH);
+    if (lineCount > MAX_LINES) {
+      forgetBefore(horizon(oldest));
+    }
     servesUntil = oldest.plus(committee.maxDeadlineAhead()).plus(CLAIM_MARGIN);
     readingBeganNanos = beganNanos;
     return true;
+  }
+
+  /** Writes the file anew, with one line for each account. */
+  private void forgetBefore(Instant horizon) throws IOException {
+    var text = new StringBuilder();
+    for (String currency : paid.keySet()) {
+      var debits = paid.get(currency).values();
+      debits.removeIf(it -> new TransferId(it.id).deadline().isBefore(horizon));
+      text.append(new Stretch(currency, 0, cursors.get(currency), List.copyOf(debits)).line());
+    }
+    Path scratch = Files.createTempFile(path.getParent(), ".tmp", "");
+    Files.move(Files.writeString(scratch, text), path, ATOMIC_MOVE);
+    lineCount = paid.size();
   }
 
   /** Files what the account has paid since its cursor, and gives the time of its latest balance. */
@@ -165,7 +203,7 @@ final class Debits {
       History<Debit> history = client.history(closing, this::debit);
       List<Debit> debits =
           cursor.equals(Checkpoint.START)
-              ? history.since(closing.time().minus(HORIZON))
+              ? history.since(horizon(closing.time()))
               : history.after(cursor.height(), cursor.count());
       var stretch = new Stretch(currency, cursor.height(), new Checkpoint(closing), debits);
       Files.createDirectories(path.getParent());
@@ -179,8 +217,12 @@ final class Debits {
 
   private Optional<Debit> debit(LogRecord record) {
     Order order = record.transfer().order();
-    var debited = order.action().legs().stream().filter(leg -> leg.from().equals(wallet)).findAny();
-    return debited.map(leg -> new Debit(order.reference(), record.transfer().id().bytes()));
+    List<Address> sources = sources(order.action().legs());
+    // Without a source, a repeat may list any of the legs first.
+    return order.action().legs().stream()
+        .filter(leg -> leg.from().equals(wallet) && (sources.isEmpty() || sources.contains(wallet)))
+        .findAny()
+        .map(leg -> new Debit(order.reference(), record.transfer().id().bytes()));
   }
 
   /** A line that is torn or lost costs only a longer reading, so the file is never synced. */
@@ -198,8 +240,10 @@ final class Debits {
   private void add(Stretch stretch) {
     long reached = cursors.getOrDefault(stretch.currency, Checkpoint.START).height();
     if (stretch.after <= reached && reached < stretch.end.height()) {
-      stretch.debits.forEach(debit -> paid.putIfAbsent(debit.reference, debit.id));
+      var debits = paid.computeIfAbsent(stretch.currency, it -> new HashMap<>());
+      stretch.debits.forEach(debit -> debits.put(debit.reference, debit));
       cursors.put(stretch.currency, stretch.end);
     }
+    lineCount++;
   }
 }

@@ -41,6 +41,7 @@ public final class Epochs {
   private final Genesis genesis;
   private final List<Path> files;
   private final Path file;
+  final SentIds sentIds;
   private final Bytes trusted;
   private volatile Chain chain;
   private volatile boolean isSaved = true;
@@ -71,6 +72,7 @@ public final class Epochs {
     this.genesis = genesis;
     this.files = files;
     this.file = files.isEmpty() ? null : files.get(files.size() - 1);
+    this.sentIds = new SentIds(file);
     this.trusted = trusted;
     this.chain = new Chain(genesis.committee());
   }

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
@@ -55,7 +56,7 @@ public final class Outbox {
    * @param sign adds every signature, also those of other parties. If it throws, a party may still
    *     hold a complete copy: {@link #find} tells when the payment is certain to have failed.
    * @throws NoReceiptException as {@link Client#submit}, or if the reference names other contents
-   * @throws ForbiddenException if the client may not read a debited wallet
+   * @throws ForbiddenException if the client may not read a payer's wallet
    */
   public Receipt submit(Order order, UnaryOperator<Transfer> sign)
       throws NoReceiptException, IOException, InterruptedException {
@@ -67,7 +68,7 @@ public final class Outbox {
     Duration lifetime = lifetimeOf(order);
     Duration patience = lifetime.plus(client.resolveTimeout());
     for (boolean mayRenew = true; ; ) {
-      Transfer fresh = Layout.claiming(order.withDeadline(client.now().plus(lifetime)));
+      Transfer fresh = date(order, lifetime);
       Held filed = file(fresh);
       long beganNanos = System.nanoTime();
       Held held = check(order, filed, patience);
@@ -92,6 +93,18 @@ public final class Outbox {
         }
       }
     }
+  }
+
+  /** One deadline in each second claims. A short-lived order may have to wait for the next. */
+  private Transfer date(Order order, Duration lifetime) throws InterruptedException {
+    Instant latest = client.now().plus(lifetime);
+    Transfer fresh = Layout.claiming(order.withDeadline(latest));
+    Duration lost = Duration.between(fresh.order().deadline(), latest);
+    if (lost.compareTo(lifetime.dividedBy(4)) <= 0) {
+      return fresh;
+    }
+    Thread.sleep(1000 - lost.toMillis());
+    return Layout.claiming(order.withDeadline(latest.plusSeconds(1)));
   }
 
   /**
@@ -127,7 +140,7 @@ public final class Outbox {
 
   private Optional<Held> findPaid(Order wanted, Held filed, Duration patience)
       throws IOException, InterruptedException {
-    for (Address wallet : wanted.action().legs().stream().map(Leg::from).distinct().toList()) {
+    for (Address wallet : Debits.payers(wanted.action().legs())) {
       Debits known = debitsOf(wallet);
       // "Rejected" tells the caller to pay anew, so it must hold for every folder.
       Optional<Bytes> id =

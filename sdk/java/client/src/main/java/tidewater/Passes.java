@@ -57,6 +57,10 @@ final class Passes {
                 : unsigned);
   }
 
+  boolean hasOneFor(Address wallet) {
+    return byScope.containsKey(LEDGER) || byScope.containsKey(wallet.toString());
+  }
+
   /** The pass for this call, or null. An expired one comes last, so that a refusal names the cause. */
   String covering(String path) {
     String expired = null;

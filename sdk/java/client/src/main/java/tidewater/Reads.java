@@ -57,7 +57,7 @@ final class Reads {
   Optional<LogRecord> lookup(TransferId id)
       throws NoReceiptException.Expired, InterruptedException {
     Found found = isForeign(id) ? new Found(null, null) : find(id);
-    if (found.expired != null && id.network().isPresent()) {
+    if (found.expired != null && isKnownAsOurs(id)) {
       throw found.expired;
     }
     return Optional.ofNullable(found.record);
@@ -66,6 +66,11 @@ final class Reads {
   /** Validators sign "expired" for any id that is not in their log, even another network's. */
   private boolean isForeign(TransferId id) {
     return id.network().filter(it -> !it.equals(roster.epochs.genesis().network())).isPresent();
+  }
+
+  private boolean isKnownAsOurs(TransferId id) {
+    var ours = new TransferId(id.bytes(), Optional.of(roster.epochs.genesis().network()));
+    return id.network().equals(ours.network()) || roster.epochs.sentIds.contains(ours);
   }
 
   private Found find(TransferId id) throws InterruptedException {
@@ -110,7 +115,7 @@ final class Reads {
         if (found.record != null) {
           return found.record.receipt();
         } else if (found.expired != null) {
-          throw id.network().isPresent() ? found.expired : new NoReceiptException.Unknown(id, ABSENT);
+          throw isKnownAsOurs(id) ? found.expired : new NoReceiptException.Unknown(id, ABSENT);
         }
       } catch (UnavailableException tooFewAnswers) {
         // They may be back in a moment.

@@ -19,7 +19,7 @@ public record TransferId(Bytes bytes, Optional<Bytes> network) {
     network.ifPresent(it -> it.sized(Order.NETWORK_SIZE));
   }
 
-  /** A bare id, which is never called expired. */
+  /** A bare id, which is called expired only if its transfer was lately sent from here. */
   public TransferId(Bytes bytes) {
     this(bytes, Optional.empty());
   }

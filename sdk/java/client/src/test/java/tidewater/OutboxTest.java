@@ -57,6 +57,29 @@ class OutboxTest extends NetworkTest {
   }
 
   @Test
+  void anOrderOfOneSecondKeepsMostOfItsLife() throws Exception {
+    for (int count = 0; count < 3; count++, Thread.sleep(300)) {
+      Order order = client.order(alice, bob.address(), cents(1)).withDeadline(client.now().plusSeconds(1));
+      UnaryOperator<Transfer> stop =
+          it -> {
+            assertTrue(it.order().deadline().isAfter(order.deadline().minusMillis(251)));
+            throw new CancellationException();
+          };
+      assertThrows(CancellationException.class, () -> new Outbox(client, folder).submit(order, stop));
+    }
+  }
+
+  @Test
+  void withoutAnOutboxABareIdThatWasSentFromHereIsCalledExpired() throws Exception {
+    Order order = client.order(alice, bob.address(), cents(1));
+    Transfer late = order.withDeadline(client.now().minusSeconds(5)).signedBy(alice.signer());
+    var bare = new TransferId(late.id().bytes());
+    assertThrows(NoReceiptException.Unknown.class, () -> client.resolve(bare));
+    assertThrows(NoReceiptException.Expired.class, () -> client.submit(late));
+    assertThrows(NoReceiptException.Expired.class, () -> network.client().resolve(bare));
+  }
+
+  @Test
   void theLoserOfARaceGetsTheWinnersReceiptOrAnError() throws Exception {
     var winner = new AtomicReference<Receipt>();
     Executable same = () -> winner.set(pay("two", "SAME", cents(1), signingAfter(() -> {})));

@@ -6,11 +6,29 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.math.BigInteger;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Reads on a network whose validators want passes. */
 class PassesTest {
+  @Test
+  void twoBanksUseOneReferenceThroughAProviderThatNeitherMayRead(@TempDir Path folder) throws Exception {
+    try (var localnet = new Localnet(folder, "--private")) {
+      Wallet provider = localnet.wallet("provider");
+      var pesos = new Leg(provider.address(), localnet.wallet("maria").address(), new Amount("MXN", 5000));
+      for (String name : List.of("alice", "bob")) {
+        Client client = localnet.client();
+        Wallet bank = localnet.wallet(name);
+        client.readAs(bank);
+        var dollars = new Leg(bank.address(), provider.address(), new Amount("USD", 300));
+        Order order = client.draft(List.of(dollars, pesos)).withReference(Reference.of("R"));
+        var outbox = new Outbox(client, folder.resolve(name));
+        assertTrue(outbox.submit(order, it -> it.signedBy(bank.signer()).signedBy(provider.signer())).isApplied());
+      }
+    }
+  }
+
   @Test
   void aStrangerPaysAndReadsOnlyWhatItsKeyOrItsPassOpens(@TempDir Path folder) throws Exception {
     try (var localnet = new Localnet(folder, "--private")) {
