@@ -285,7 +285,8 @@ fn a_retired_key_and_one_liar_cannot_forge_a_receipt() {
     let id = folder.wallet(ALICE).sign(&later).unwrap().id();
     let proof =
         Confirmed { epoch: Epoch(0), certified: by_two_founders(&folder, &keys, Expired { id }) };
-    let saved = json!({ "id": id, "status": "expired", "expired": proof });
+    let full_id = format!("{id}@{}", later.network);
+    let saved = json!({ "id": id, "full_id": full_id, "status": "expired", "expired": proof });
     folder.write("expired.json", saved.to_string());
     let verify = |known| folder.run(&format!("receipt verify expired.json --handovers {known}"));
     assert_eq!((verify("none.json").code, verify("after.json").code), (4, 7));
