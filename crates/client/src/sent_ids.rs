@@ -24,6 +24,7 @@ pub fn note(beside: &Path, transfer: &Transfer) {
 
 fn append(beside: &Path, id: FullId) -> io::Result<()> {
     let [new, old] = FILES.map(|name| beside.with_file_name(name));
+    new.parent().map_or(Ok(()), fs::create_dir_all)?;
     // Whoever has an id can read its transfer.
     let mut file = OpenOptions::new().append(true).create(true).mode(0o600).open(&new)?;
     file.write_all(format!("{id}\n").as_bytes())?;

@@ -24,7 +24,8 @@ record SentIds(Path beside) {
     if (beside == null) {
       return;
     }
-    File file = beside.resolveSibling(FILE).toFile();
+    File file = beside.resolveSibling(FILE).toAbsolutePath().toFile();
+    file.getParentFile().mkdirs();
     try (var out = new FileOutputStream(file, true)) {
       long size = file.length();
       // Whoever has an id can read its transfer.
