@@ -153,6 +153,9 @@ fn every_procedure_in_the_guide_works() {
     assert_eq!(operator.state()["amendment"], Value::Null);
     operator.assert_pays_in_epoch(10);
 
+    folder.run("--json receipt verify first.json --handovers none.json").json(0);
+    folder.run("receipt verify first.json").assert_fails_with("receipt renew");
+    folder.run("--json receipt renew first.json").json(0);
     folder.run("--json receipt verify first.json").json(0);
     // Both the clean machine and the newcomer hold every epoch, though neither saw the first.
     for validator in [2, 3] {
