@@ -9,6 +9,7 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_checker::Promise;
+use tidewater_ordering::Ticket;
 use tidewater_protocol::{
     Committee, Epoch, Epochs, Lane, Recipients, Signer, Timestamp, ValidatorIndex, codec,
 };
@@ -89,17 +90,32 @@ pub struct Surroundings<'a> {
     trace: Option<&'a Trace>,
 }
 
-impl<'a> Surroundings<'a> {
-    pub fn new(scenario: &'a Scenario, trace: Option<&'a Trace>) -> Self {
-        let size = scenario.validators;
-        let wallets = u64::from(scenario.workload.wallets) + clients::FUNDED_WALLETS;
-        let mut keys = TestNetwork::with(size, wallets, scenario.parameters.clone());
-        if let Some(fault) = scenario.faults.faults.iter().find(|it| it.kind == CancelKeys) {
-            keys = keys.with_cancelling_keys(&fault.who.resolve(size, scenario.seed, &[]));
+impl Scenario {
+    fn keys(&self) -> TestNetwork {
+        let size = self.validators;
+        let wallets = u64::from(self.workload.wallets) + clients::FUNDED_WALLETS;
+        let mut keys = TestNetwork::with(size, wallets, self.parameters.clone());
+        if let Some(fault) = self.faults.faults.iter().find(|it| it.kind == CancelKeys) {
+            keys = keys.with_cancelling_keys(&fault.who.resolve(size, self.seed, &[]));
         }
         // Tickets are signatures on the network's name, so each run needs a name of its own.
-        keys.genesis.name = format!("run {}", scenario.seed);
+        keys.genesis.name = format!("run {}", self.seed);
         keys.committee = Meter::new(size).committee(&keys.genesis);
+        keys
+    }
+
+    /// The founder with the lowest lot in a draw (L5).
+    pub fn winner_of(&self, draw: u64) -> u16 {
+        let keys = self.keys();
+        let lot =
+            |it| Ticket::lot(&keys.signer(it).share(&keys.committee, &Ticket(draw)).signature);
+        keys.committee.members().min_by_key(|&it| lot(it)).expect("there is a founder").0
+    }
+}
+
+impl<'a> Surroundings<'a> {
+    pub fn new(scenario: &'a Scenario, trace: Option<&'a Trace>) -> Self {
+        let keys = scenario.keys();
         let hosts = scenario.hosts();
         let (placement, meter) = (scenario.wan.place(hosts), Meter::new(hosts));
         Self {

@@ -1,10 +1,11 @@
 //! A slice of the campaign in `docs/simulator.md`, and proof that the simulator itself works.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use tidewater_checker::Promise;
 use tidewater_protocol::Parameters;
-use tidewater_scenario::{FaultKind, FaultPlan};
+use tidewater_scenario::{FaultKind, FaultPlan, Who};
 use tidewater_simulator::{Run, Scenario, Situation, Summary, Trace, run_seeds, simulate};
 use tidewater_testkit::expect_failure;
 
@@ -223,13 +224,37 @@ fn no_attack_on_elections_and_no_outage_makes_recovery_slow() {
     }
 }
 
-/// One of the seven is patient. About one seed in a thousand breaks P6 in this way.
+/// An outage whose liars are the winners of seven draws, from that with which a rehearsal ends.
+fn outage_with_lucky_liars(seed: u64) -> Run {
+    let situation = Situation::named("backoff").unwrap();
+    let mut scenario = situation.scenario(31, seed);
+    let mut harmless = scenario.clone();
+    harmless.faults.faults.retain(|it| it.kind != FaultKind::SplitVotes);
+    let rehearsal = situation.simulate(&harmless, None);
+    assert!(rehearsal.violations.is_empty(), "the outage alone breaks a promise");
+
+    let first = rehearsal.chain.last().unwrap().header().draw;
+    let mut liars = BTreeSet::from_iter((first..first + 7).map(|draw| scenario.winner_of(draw)));
+    let mut others = (0..).filter(|&it| it != scenario.winner_of(first + 7));
+    while liars.len() < 10 {
+        liars.extend(others.next());
+    }
+    let cut_off = (0..31).rfind(|it| !liars.contains(it));
+    for fault in &mut scenario.faults.faults {
+        fault.who = Who::Listed(match fault.kind {
+            FaultKind::Partition => Vec::from_iter(cut_off),
+            _ => Vec::from_iter(liars.clone()),
+        });
+    }
+    situation.simulate(&scenario, None)
+}
+
+/// One of the seven is patient. The outage ends with the rehearsal's draw in about one seed of four.
 #[test]
 fn p6_holds_after_an_outage_even_if_liars_win_seven_elections_in_a_row() {
-    let situation = Situation::named("backoff").unwrap();
-    expect_failure("ordering-6", "no new receipt for 11.", || {
-        passing(9_000_017..9_000_018, |seed| {
-            situation.simulate(&situation.scenario(31, seed), None)
-        });
+    expect_failure("ordering-6", "no new receipt for 1", || {
+        for first in (0..64).step_by(4) {
+            passing(first..first + 4, outage_with_lucky_liars);
+        }
     });
 }
