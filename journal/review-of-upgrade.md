@@ -29,7 +29,7 @@ The real old program founded a network of four by its ceremony, with the package
 Each conversion was killed three times or more, and each first start seven times. The member that missed the end was needed for the quorum.
 All 48,800 receipts, the balances, a statement and the audits held, also after the old files were deleted. One archive passed an audit alone.
 
-`localnet` was killed at seven steps, and the old program was run in between. Five resumed with every receipt. The two inside the signer's set-up stopped at its half-made folder.
+`localnet` was killed at seven steps, and the old program was run in between. Five resumed with every receipt. The two inside the signer's set-up stopped at its half-made folder, which [is mended](review-of-the-signer.md).
 
 | of `0ee91255`, against this build | result |
 |---|---|

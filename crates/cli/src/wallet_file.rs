@@ -1,6 +1,5 @@
 //! A wallet's key file.
 
-use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -51,8 +50,7 @@ pub fn read_or_create(path: &Path, wallet: Option<WalletId>) -> anyhow::Result<K
 
 pub fn read(path: &Path) -> anyhow::Result<KeyFile> {
     let (text, name) = (files::read(path)?, path.display());
-    let is_private = path.metadata()?.permissions().mode() & 0o077 == 0;
-    ensure!(is_private, "other users have access to {name}; `chmod 600` it");
+    tidewater_signer::check_private(path).with_context(|| name.to_string())?;
     // The parser's own message might quote the secret.
     let file = serde_json::from_str::<WalletFile>(&text).ok();
     let WalletFile { wallet, seed } =

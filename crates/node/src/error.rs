@@ -75,6 +75,12 @@ pub enum NodeError {
          trusted_handovers to a file that holds every handover"
     )]
     EndedEpoch(Epoch),
+    /// [`accept_loss`](crate::accept_loss) lacks the consent of the signer's operator.
+    #[error(
+        "the signer still has its mark. On its machine, stop it, run `tidewater signer \
+         give-up-mark`, and start it. Then run this again"
+    )]
+    MarkStands,
     /// [`accept_loss`](crate::accept_loss) would give up blocks that the archive should hold.
     #[error(
         "this validator's history reaches block {0}, but a chunk of it cannot be read. Mend the \

@@ -56,12 +56,19 @@ fn accept_loss_if(
         return Err(NodeError::OtherHandover(epoch, held));
     }
     let anchor = Anchor::of(&seat.epochs);
-    if !mark.anchor.is_in(&seat.epochs)
-        || mark_after(Request::AcceptLoss(anchor))? != Mark::entering(anchor)
-    {
+    if !mark.anchor.is_in(&seat.epochs) {
         return Err(tidewater_storage::Error::Forked(seat.committee.root().height).into());
     }
-    Ok(epoch)
+    // A local mark's acceptance is used up by reading it.
+    let is_done = seat.keys.has_signer() && mark == Mark::entering(anchor);
+    if !is_done && mark.loss.is_none() {
+        custody.give_up_mark()?;
+    }
+    let mark = match mark_after(Request::Status)? {
+        Mark { loss: Some(loss), .. } => mark_after(Request::AcceptLoss(loss, anchor))?,
+        standing => standing,
+    };
+    (mark == Mark::entering(anchor)).then_some(epoch).ok_or(NodeError::MarkStands)
 }
 
 /// What the archive holds is not lost, even if it cannot be read just now.

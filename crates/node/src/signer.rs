@@ -102,12 +102,10 @@ impl Signer {
 
     /// Has the keys erased that handovers have retired. It blocks.
     pub(crate) fn erase_retired(&self, seat: &Seat) {
-        let mut voters = self.standing().voters;
-        // A retired key may ask for nothing.
-        let may_ask = voters.contains(&seat.keys.link_key());
-        voters.retain(|&key| may_ask && seat.has_retired(key));
-        if !voters.is_empty() {
-            self.ask(seat, Queue::Votes, Request::Erase(voters));
+        for retirement in
+            self.standing().voters.into_iter().filter_map(|key| seat.retirement_of(key))
+        {
+            self.ask(seat, Queue::Votes, Request::Erase(retirement.into()));
         }
     }
 

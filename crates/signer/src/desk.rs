@@ -45,6 +45,10 @@ impl Desk {
                     replies.extend(self.enter(key, network, run)?);
                 }
                 (Request::Sign(messages), key) => replies.push(sign(key, network, messages)),
+                (Request::Erase(retirement), key) => {
+                    self.erase(&retirement.keys(network));
+                    replies.extend(self.enter(key, network, &[Request::Status])?);
+                }
                 (_, None) => return Err(io::Error::other("a handover has retired these keys")),
                 (Request::Prove(message), Some(key)) => {
                     replies.push(Reply::Proof(key.public_key(), key.prove_possession(message)));
@@ -91,16 +95,28 @@ impl Desk {
         Ok(allowed.into_iter().map(reply).collect())
     }
 
+    /// A failure would close the connection, and cost the votes of the next key.
+    fn erase(&self, retired: &[LinkKey]) {
+        let mut keys = self.keys.write();
+        if !keys.voters().iter().any(|it| retired.contains(it)) {
+            return tracing::warn!("refused to erase: no handover has retired a key that is here");
+        }
+        match keys.erase(retired) {
+            Ok(()) => tracing::info!("erased a retired voting key"),
+            Err(error) => {
+                tracing::error!(%error, "cannot erase a retired voting key; mend that, and restart");
+            }
+        }
+    }
+
     fn change(&self, network: NetworkId, request: &Request) -> io::Result<()> {
         match request {
             Request::AddKey(validator) => {
                 self.keys.write().add(*validator, Some(rand::random()))?
             }
-            // A failure would close the connection, and cost the votes of the next key.
-            Request::Erase(retired) => self.keys.write().erase(retired).unwrap_or_else(|error| {
-                tracing::error!(%error, "cannot erase a retired voting key; mend that, and restart");
-            }),
-            Request::AcceptLoss(anchor) => self.marks.lock().accept_loss(network, *anchor),
+            Request::AcceptLoss(loss, anchor) => {
+                self.marks.lock().accept_loss(network, *loss, *anchor)
+            }
             _ => unreachable!("it changes nothing"),
         }
         tracing::info!(?request, "the validator has asked for a change");

@@ -2,7 +2,26 @@
 
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+
+use rustix::process::{getegid, getgroups};
+
+pub(crate) const MARK_FILE: &str = "signer.mark";
+
+/// Fails unless a key file is for its owner alone, or is root's and lets a group of this process
+/// read it. That is how a container gets its secrets.
+pub fn check_private(path: &Path) -> io::Result<()> {
+    let file = path.metadata()?;
+    let mut groups = getgroups()?.into_iter().chain([getegid()]);
+    let is_lent = file.uid() == 0 && groups.any(|group| group.as_raw() == file.gid());
+    match file.mode() & if is_lent { 0o037 } else { 0o077 } {
+        0 => Ok(()),
+        _ => Err(io::Error::other(
+            "other users have access to it; `chmod 600` it, or give a mounted secret the mode 0440",
+        )),
+    }
+}
 
 /// Puts the file's name in front of an error, and keeps its kind.
 pub(crate) fn blame(path: &Path) -> impl Fn(io::Error) -> io::Error {
@@ -13,4 +32,26 @@ pub(crate) fn blame(path: &Path) -> impl Fn(io::Error) -> io::Error {
 pub(crate) fn sync_name(path: &Path) -> io::Result<()> {
     let folder = path.parent().filter(|it| !it.as_os_str().is_empty());
     File::open(folder.unwrap_or(Path::new(".")))?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    #[test]
+    fn only_root_can_lend_a_key_to_a_group_and_only_for_reading() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let is_root = rustix::process::geteuid().is_root();
+        for (mode, passes) in [(0o600, true), (0o444, false), (0o460, false), (0o440, is_root)] {
+            file.as_file().set_permissions(PermissionsExt::from_mode(mode)).unwrap();
+            assert_eq!(check_private(file.path()).is_ok(), passes, "{mode:o}");
+        }
+        let _ = std::os::unix::fs::chown(file.path(), None, Some(54_321));
+        assert_eq!(
+            check_private(file.path()).is_ok(),
+            is_root && file.path().metadata().unwrap().gid() != 54_321
+        );
+    }
 }

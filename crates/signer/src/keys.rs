@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{Digest, LinkKey, ValidatorKey, WalletKey};
 
-use crate::files::{blame, sync_name};
+use crate::files::{MARK_FILE, blame, check_private, sync_name};
 
 const FORMAT: &str = "tidewater-signer-keys-1";
 /// The most link keys that one signer knows. Retired ones give way to new ones.
@@ -48,9 +48,7 @@ impl Keys {
     pub fn read(folder: &Path) -> io::Result<Self> {
         let path = folder.join(Self::FILE);
         let read = || {
-            if fs::metadata(&path)?.permissions().mode() & 0o077 != 0 {
-                return Err(io::Error::other("other users have access to it; `chmod 600` it"));
-            }
+            check_private(&path)?;
             // The parser's own message might quote a secret.
             let keys = serde_json::from_slice::<Self>(&fs::read(&path)?).ok();
             let keys = keys.filter(|keys| keys.format == FORMAT);
@@ -60,10 +58,16 @@ impl Keys {
         read().map_err(blame(&path))
     }
 
-    /// Makes a signer's folder with these keys. It never uses one that exists.
+    /// Makes a signer's folder with these keys. It never uses one that holds a key file or a mark.
     pub fn create(&self, folder: &Path) -> io::Result<()> {
+        if [Self::FILE, MARK_FILE].iter().any(|name| folder.join(name).exists()) {
+            return Err(io::Error::new(
+                io::ErrorKind::AlreadyExists,
+                "a signer exists there already",
+            ));
+        }
         folder.parent().map_or(Ok(()), fs::create_dir_all)?;
-        DirBuilder::new().mode(0o700).create(folder)?;
+        DirBuilder::new().mode(0o700).recursive(true).create(folder)?;
         self.write(&folder.join(Self::FILE)).and_then(|()| sync_name(folder))
     }
 

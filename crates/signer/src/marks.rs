@@ -9,6 +9,7 @@ use tidewater_ordering::{Anchor, Mark};
 use tidewater_protocol::{NetworkId, Timestamp};
 
 use crate::Keys;
+use crate::files::MARK_FILE;
 use crate::mark_file::MarkFile;
 
 /// Keys serve a second network only if one is founded again.
@@ -46,7 +47,7 @@ pub struct Marks {
 
 impl Marks {
     /// The file's name in a signer's folder.
-    pub const FILE: &str = "signer.mark";
+    pub const FILE: &str = MARK_FILE;
 
     /// Writes into a signer's folder that `keys` have never signed.
     pub fn create(folder: &Path, keys: &Keys) -> io::Result<()> {
@@ -99,11 +100,19 @@ impl Marks {
         marks.truncate(MAX_NETWORKS);
     }
 
-    /// Forgets all that was signed since a handover, unless the mark knows a later or another one.
-    pub(crate) fn accept_loss(&mut self, network: NetworkId, anchor: Anchor) {
+    /// Makes every mark lost (S8). That is always safe, and no request can do it.
+    pub fn give_up(&mut self) -> io::Result<()> {
+        self.loss = rand::random();
+        self.newest = self.newest.lost(self.loss);
+        self.sync()
+    }
+
+    /// Ends this very loss as if nothing had been signed since a handover, unless the mark knows a
+    /// later or another one.
+    pub(crate) fn accept_loss(&mut self, network: NetworkId, loss: u64, anchor: Anchor) {
         let mark = self.get(network);
-        if mark.epoch <= anchor.epoch && (mark.anchor.epoch < anchor.epoch || mark.anchor == anchor)
-        {
+        let fits = mark.anchor.epoch < anchor.epoch || mark.anchor == anchor;
+        if mark.loss == Some(loss) && mark.epoch <= anchor.epoch && fits {
             self.set(network, Mark::entering(anchor));
             self.newest.accepted_at = self.is_local.then(|| SystemTime::now().into());
         }

@@ -13,11 +13,13 @@ use tidewater_protocol::{Epoch, Kind, LinkKey, NetworkId, Signature, ValidatorPu
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::timeout;
 
+use crate::Retirement;
+
 pub(crate) const PURPOSE: [u8; 32] = *b"tidewater signer link, version 1";
 /// Either end gives a connection up that has been silent for so long.
 const LONGEST_SILENCE: Duration = Duration::from_secs(5);
-/// Twice the largest handover.
-const MAX_FRAME_BYTES: usize = 2 << 20;
+/// Room for two of the largest handovers.
+const MAX_FRAME_BYTES: usize = 3 << 20;
 /// The most statements in one request.
 const MAX_STATEMENTS: u32 = 4_096;
 
@@ -34,10 +36,10 @@ pub enum Request {
     AddKey(LinkKey),
     /// Prove possession of the voting key, over these bytes.
     Prove(#[borsh(deserialize_with = "codec::read_bytes")] Vec<u8>),
-    /// Erase the voting keys of these link keys, which a handover has retired.
-    Erase(#[borsh(deserialize_with = "codec::read_list")] Vec<LinkKey>),
-    /// The operator has decided to go on from this handover, whatever was signed since.
-    AcceptLoss(Anchor),
+    /// Erase the voting keys that this handover has retired.
+    Erase(Box<Retirement>),
+    /// The operator has decided to end this loss of the mark, and to go on from this handover.
+    AcceptLoss(u64, Anchor),
 }
 
 /// What a signer answers.

@@ -4,9 +4,9 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use tempfile::TempDir;
-use tidewater_ordering::{Entry, Ticket, Timeout};
+use tidewater_ordering::{Entry, Mark, Ticket, Timeout};
 use tidewater_protocol::{CommitVote, Epoch, LinkKey, Rank, Round, Vote, WalletKey};
-use tidewater_signer::{Caller, Keys, Marks, Reply, Request, Server, call_once};
+use tidewater_signer::{Caller, Keys, Marks, Reply, Request, Retirement, Server, call_once};
 use tidewater_testkit::TestNetwork;
 
 const OWN: u8 = 1;
@@ -28,7 +28,7 @@ impl Signer {
         keys.add(link_key(OWN), Some([0xab; 32])).unwrap();
         keys.create(&home).and_then(|()| Marks::create(&home, &keys)).unwrap();
         let server = Server::open(&home, "127.0.0.1:0".parse().unwrap()).unwrap();
-        Self { server, network: TestNetwork::new(1), folder }
+        Self { server, network: TestNetwork::with_real_keys(4), folder }
     }
 
     fn caller(&self, seed: u8) -> Caller {
@@ -45,6 +45,20 @@ impl Signer {
 
     fn signs(&self, seed: u8, message: Vec<u8>) -> bool {
         !self.ask(seed, Request::Sign(vec![message])).unwrap().into_signatures().is_empty()
+    }
+
+    /// A certified handover, before which the first member had this link key.
+    fn retirement(&self, seed: u8) -> Box<Retirement> {
+        let committee = &self.network.committee;
+        let mut ended = committee.configuration().clone();
+        ended.validators[0].link_key = link_key(seed);
+        let handover = self.network.hand_over(committee, 1, &[1, 2, 3], |_| {});
+        Retirement { ended, handover }.into()
+    }
+
+    fn mark_after(&self, request: Request) -> Mark {
+        let Reply::Status(status, _) = self.ask(OWN, request).unwrap() else { panic!("no mark") };
+        status.mark
     }
 
     fn ticket(&self) -> Vec<u8> {
@@ -95,18 +109,14 @@ fn s10_no_pledge_is_signed_past_the_mark_and_nothing_for_another_network() {
 fn a_retired_link_key_can_only_read_the_mark() {
     let signer = Signer::start();
     signer.ask(OWN, Request::AddKey(link_key(2))).unwrap();
-    let before = signer.ask(2, Request::Erase(vec![link_key(OWN)])).unwrap();
+    let before = signer.ask(2, Request::Erase(signer.retirement(OWN))).unwrap();
     let file = std::fs::read_to_string(signer.folder.path().join("signer").join(Keys::FILE));
     assert!(!file.unwrap().contains("abababab"));
 
     assert!(signer.signs(2, signer.ticket()) && !signer.signs(OWN, signer.ticket()));
     let entry = Entry { epoch: Epoch(9), ..Entry::default() };
     assert_eq!(signer.ask(OWN, Request::Enter(entry.into())).unwrap(), before);
-    let changes = [
-        Request::AddKey(link_key(3)),
-        Request::Erase(vec![link_key(2)]),
-        Request::AcceptLoss(Default::default()),
-    ];
+    let changes = [Request::AddKey(link_key(3)), Request::AcceptLoss(0, Default::default())];
     assert!(changes.into_iter().all(|change| signer.ask(OWN, change).is_err()));
 }
 
@@ -115,7 +125,43 @@ fn a_key_file_that_cannot_be_rewritten_does_not_stop_the_next_key() {
     let signer = Signer::start();
     signer.ask(OWN, Request::AddKey(link_key(2))).unwrap();
     std::fs::create_dir(signer.folder.path().join("signer/signer.key.new")).unwrap();
-    signer.ask(2, Request::Erase(vec![link_key(OWN)])).unwrap();
+    signer.ask(2, Request::Erase(signer.retirement(OWN))).unwrap();
     assert!(signer.signs(2, signer.ticket()) && !signer.signs(OWN, signer.ticket()));
     assert!(signer.ask(2, Request::AddKey(link_key(3))).is_err(), "a restart would lose that key");
+}
+
+#[test]
+fn no_key_is_erased_unless_a_quorum_has_retired_it() {
+    let signer = Signer::start();
+    let [mut altered, mut of_two, mut kept] = [(); 3].map(|()| signer.retirement(OWN));
+    altered.handover.statement.configuration.validators.pop();
+    of_two.handover = signer.network.signed_in(
+        &signer.network.committee,
+        of_two.handover.statement.clone(),
+        0..2,
+    );
+    kept.handover.statement.configuration = kept.ended.clone();
+    kept.handover = signer.network.certify(kept.handover.statement.clone()).into_inner();
+    for retirement in [altered, of_two, kept, signer.retirement(2)] {
+        signer.ask(OWN, Request::Erase(retirement)).unwrap();
+        assert!(signer.signs(OWN, signer.ticket()));
+    }
+    signer.ask(OWN, Request::Erase(signer.retirement(OWN))).unwrap();
+    assert!(!signer.signs(OWN, signer.ticket()));
+}
+
+#[test]
+fn s10_a_validator_resets_no_mark_that_the_signers_operator_has_not_given_up() {
+    let (signer, mut entry) = (Signer::start(), Entry::default());
+    entry.reach.round = Round(5);
+    let accept = |loss| signer.mark_after(Request::AcceptLoss(loss, entry.anchor));
+    let raised = signer.mark_after(Request::Enter(entry.into()));
+    assert_eq!((raised.reach, accept(0)), (entry.reach, raised));
+
+    let [earlier, present] = [(); 2].map(|()| {
+        signer.server.give_up_marks().unwrap();
+        signer.mark_after(Request::Status).loss.unwrap()
+    });
+    assert_eq!(accept(earlier).loss, Some(present));
+    assert_eq!(accept(present), Mark::default());
 }

@@ -103,14 +103,12 @@ impl Firm {
         ensure!(is_url, "--client-url must begin with https:// or http://");
         let mut config = NodeConfig::default();
         config.peers.listen = SocketAddr::from((Ipv4Addr::UNSPECIFIED, port));
-        // A newcomer without a signer is told by the members how things stand. Founders have nobody.
-        let has_signer = seeds.is_empty() || self.signer_address.is_some();
-        let signer = has_signer.then(|| self.dir.join(signer::FOLDER));
+        let signer = self.dir.join(signer::FOLDER);
         config.signer = self.signer_address.map(SignerConfig::Address);
         config.peers.seeds = seeds;
         let paths = [&config.keys, &"node.toml".into(), &file_name.into()];
         let paths = paths.map(|name| self.dir.join(name));
-        for path in paths.iter().chain(&signer) {
+        for path in paths.iter().chain([&signer]) {
             ensure!(!path.exists(), "{} exists already; choose another --dir", path.display());
         }
 
@@ -137,19 +135,15 @@ impl Firm {
         };
         let [keys_path, config_path, entry_path] = &paths;
         config.write(config_path)?;
-        signer.as_ref().map_or(Ok(keys.clone()), |it| keys.entrust_new(it))?.write(keys_path)?;
+        keys.entrust_new(&signer)?.write(keys_path)?;
         files::create_json(entry_path, &sign(member, &keys), files::PUBLIC)?;
         let notes = ["keep secret, and back up", "review", "send to the other members"];
         rows.extend(
             paths.iter().zip(notes).map(|(at, note)| [at.display().to_string(), note.into()]),
         );
-        rows.extend(signer.iter().map(|it| [it.display().to_string(), signer::ADVICE.into()]));
-        match (&signer, &config.signer) {
-            (None, _) => output::note(format_args!("{}\n", signer::WITHOUT_SIGNER)),
-            (_, None) => output::note(format_args!(
-                "Add to node.toml where the signer runs:\n\n[signer]\naddress = \"HOST:7403\"\n"
-            )),
-            _ => {}
+        rows.push([signer.display().to_string(), signer::ADVICE.into()]);
+        if config.signer.is_none() {
+            output::note(format_args!("{}\n", signer::ADD_ADDRESS));
         }
         let value = json!({ "keys": keys_path, "config": config_path, "entry": entry_path, "signer": signer });
         output.show(&value, output::table(&rows))

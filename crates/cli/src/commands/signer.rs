@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use clap::{Args, Subcommand};
 use serde_json::json;
 use tidewater_node::NodeConfig;
+use tidewater_signer::{Keys, Marks};
 use tidewater_upgrade::may_need_old_program;
 
 use super::node::exit_with_stdin;
@@ -15,9 +16,9 @@ use crate::output::{Ending, Output};
 pub const FOLDER: &str = "signer";
 /// What to do with that folder.
 pub const ADVICE: &str = "move to another machine, and run `tidewater signer` there";
-/// What the operator of a new validator is told who names no signer.
-pub const WITHOUT_SIGNER: &str = "warning: without --signer-address, this validator waits for a \
-    quorum of the others after every start. `tidewater signer set-up` gives it a signer later.";
+/// What an operator is told whose settings name no signer.
+pub const ADD_ADDRESS: &str =
+    "Add to node.toml where the signer runs:\n\n[signer]\naddress = \"HOST:7403\"";
 
 #[derive(Args)]
 #[command(args_conflicts_with_subcommands = true)]
@@ -52,10 +53,22 @@ enum Command {
         #[arg(long)]
         missed_handover: bool,
     },
+    /// Make a stopped signer count its mark as lost. Do so after you have had to restore it, and
+    /// before `tidewater accept-loss`.
+    GiveUpMark {
+        /// The signer's folder.
+        #[arg(long, default_value = FOLDER)]
+        dir: PathBuf,
+    },
 }
 
 impl Signer {
     pub fn run(self, output: Output) -> anyhow::Result<Ending> {
+        if let Some(Command::GiveUpMark { dir }) = &self.command {
+            Marks::open(dir, &Keys::read(dir)?)?.give_up()?;
+            output.show(&json!({ "signer": dir }), "The mark is lost now. Start the signer.")?;
+            return Ok(Ending::Success);
+        }
         if let Some(Command::SetUp { config, address, dir, missed_handover }) = self.command {
             anyhow::ensure!(
                 missed_handover || !may_need_old_program(&NodeConfig::read(&config)?)?,

@@ -200,15 +200,14 @@ impl ChangeKeys {
                 }
                 let keys = ValidatorKeys::generate();
                 let folder = match &settings.signer {
-                    Some(SignerConfig::Address(_)) => path.with_file_name(signer::FOLDER),
                     Some(SignerConfig::Folder(folder)) => folder.clone(),
-                    None => {
-                        output::note(format_args!("{}\n", signer::WITHOUT_SIGNER));
-                        return Ok(keys.write(path).map(|()| keys)?);
-                    }
+                    _ => path.with_file_name(signer::FOLDER),
                 };
                 keys.entrust_new(&folder)?.write(path)?;
                 output::note(format_args!("{}  {}\n", folder.display(), signer::ADVICE));
+                if settings.signer.is_none() {
+                    output::note(format_args!("{}\n", signer::ADD_ADDRESS));
+                }
                 Ok(keys)
             }
             None => old.filter(|keys| keys.link_key() == member.link_key).with_context(|| {

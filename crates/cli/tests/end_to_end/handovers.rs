@@ -53,6 +53,7 @@ fn apply(folder: &Folder, name: &str, port: u16) -> (Process, String) {
     }
     let path = format!("{home}/node.toml");
     let settings = folder.read(&path).replace(":7400", &format!(":{port}"));
+    let settings = settings + "\n[signer]\nfolder = \"signer\"\n";
     folder.write(&path, settings.replace(":7402", &format!(":{}", port + 2)));
     (folder.node(&path), url)
 }

@@ -57,7 +57,8 @@ fn all_validators_and_signers_are_killed_and_come_back_in_any_order() {
 #[test]
 fn s10_a_validator_that_wakes_with_an_old_memory_gives_no_second_receipt() {
     let folder = Folder::new();
-    let _signer = folder.signer("localnet/signer-0", &with_signers_apart(&folder, 1)[0]);
+    let address = with_signers_apart(&folder, 1).remove(0);
+    let signer = folder.signer("localnet/signer-0", &address);
     let image = folder.node(&settings(0));
     wait_for(&folder, &settings(0), "ready");
     signal("STOP", image.0.id().into());
@@ -78,18 +79,59 @@ fn s10_a_validator_that_wakes_with_an_old_memory_gives_no_second_receipt() {
     signal("CONT", image.0.id().into());
     assert_ne!(folder.run(&format!("{send} --valid-for 3s")).code, 0);
     wait_for(&folder, &settings(0), "forgot: its data folder is behind its mark");
+
+    drop(image);
+    let hash = folder.genesis().hash();
+    let accept = format!("--json accept-loss --config {} --newest-handover {hash}", settings(0));
+    folder.run(&accept).assert_fails_with("give-up-mark");
+    drop(signer);
+    folder.run("--json signer give-up-mark --dir localnet/signer-0").json(0);
+    let _signer = folder.signer("localnet/signer-0", &address);
+    wait_for_port(&address);
+    folder.run(&accept).json(0);
+}
+
+fn wait_for_port(address: &str) {
+    eventually("the signer listens", || std::net::TcpStream::connect(address).is_ok());
+}
+
+#[test]
+fn a_newcomer_and_a_clean_machine_get_a_signer_unasked() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(4);
+    let firm = "--name east --region here --dir east --peer-address a:1 --client-url http://a";
+    std::fs::create_dir(folder.path("clean")).unwrap();
+    let rescue = "--member validator-2 --new-keys clean/validator.key --out rescue.json";
+    for (home, command) in
+        [("east", format!("apply {firm}")), ("clean", format!("change-keys {rescue}"))]
+    {
+        assert!(folder.run(&format!("governance {command}")).errors.contains("[signer]"));
+        let keys = ValidatorKeys::read(&folder.path(home).join("validator.key")).unwrap();
+        let signers = tidewater_signer::Keys::read(&folder.path(home).join("signer")).unwrap();
+        assert!(keys.voting_key().is_none() && signers.voting_key(keys.link_key()).is_some());
+    }
 }
 
 #[test]
 fn a_validator_without_a_signer_is_given_one_and_keeps_its_other_secrets() {
     let folder = Folder::new();
-    drop(folder.localnet(1));
-    let firm = "--name east --region here --dir east --peer-address a:1 --client-url http://a";
-    assert!(folder.run(&format!("governance apply {firm}")).errors.contains("--signer-address"));
+    std::fs::create_dir(folder.path("east")).unwrap();
+    folder.write("east/node.toml", "");
+    let first = ValidatorKeys::generate();
+    first.write(&folder.path("east/validator.key")).unwrap();
+    first.successor().write(&folder.path("east/validator.key.2")).unwrap();
+    let second = folder.read("east/validator.key.2");
     let read = || ValidatorKeys::read(&folder.path("east/validator.key")).unwrap();
     let (before, set_up) = (read(), "--json signer set-up --config east/node.toml --address");
     folder.run(&format!("{set_up} nowhere")).assert_fails_with("a host and a port");
+    // It is killed once when it has made the folder, and once between the two key files.
+    std::fs::create_dir(folder.path("signer")).unwrap();
     folder.run(&format!("{set_up} signer.invalid:7403")).json(0);
+    folder.write("east/node.toml", "");
+    folder.write("east/validator.key.2", second);
+    folder.run(&format!("{set_up} signer.invalid:7403 --dir again")).assert_fails_with("--dir");
+    folder.run(&format!("{set_up} signer.invalid:7403")).json(0);
+    assert!(ValidatorKeys::read(&folder.path("east/validator.key.2")).unwrap().has_signer());
     assert_ne!(folder.run(&format!("{set_up} signer.invalid:7403 --dir again")).code, 0);
 
     let (after, moved) = (read(), tidewater_signer::Keys::read(&folder.path("signer")).unwrap());

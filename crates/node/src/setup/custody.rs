@@ -81,6 +81,16 @@ impl Custody {
         }
     }
 
+    /// Makes the mark lost, which only the signer's own process can do.
+    pub(crate) fn give_up_mark(&self) -> Result<(), NodeError> {
+        let done = match &self.0 {
+            Place::Remote(_) => None,
+            Place::Folder(_, hosted) => hosted.lock().as_ref().map(Server::give_up_marks),
+            Place::Local(server) => Some(server.give_up_marks()),
+        };
+        done.ok_or(NodeError::MarkStands)?.map_err(NodeError::Signer)
+    }
+
     /// The credentials with which to have the voting key of `keys` sign.
     pub(crate) fn caller(network: NetworkId, keys: &ValidatorKeys) -> Caller {
         let signer = keys.signer.unwrap_or_else(|| local_keys(keys).link_key());
@@ -160,6 +170,7 @@ fn start_local(config: &NodeConfig, keys: &ValidatorKeys) -> Result<Server, Node
 /// Moves a stopped validator's voting keys into `folder`, for a signer whose mark is lost at first.
 ///
 /// The signer is to run at `address`. Without one, as in a test network, the validator runs it.
+/// If this is cut short, the same call finishes it.
 pub fn set_up_signer(
     settings: &Path,
     folder: &Path,
@@ -171,13 +182,27 @@ pub fn set_up_signer(
     }
     let _stopped =
         config.data.exists().then(|| tidewater_storage::Folder::open(&config.data)).transpose()?;
+    keyring::Keyring::read(&config.keys)?;
     let paths = keyring::list(&config.keys);
     let all = paths.iter().map(|path| ValidatorKeys::read(path)).collect::<Result<Vec<_>, _>>()?;
     let open = |path: &Path| File::options().append(true).open(path).in_file(path);
     paths.iter().try_for_each(|path| open(path).map(drop))?;
     let mut file = open(settings)?;
 
-    let signer = ValidatorKeys::entrust(&all, folder)?.link_key();
+    let signer = match Keys::read(folder) {
+        Ok(found) if all.iter().all(|it| it.is_entrusted_to(&found)) => {
+            // The run that made it may have been killed before its syncs.
+            let sync =
+                |path: PathBuf| File::open(&path).and_then(|it| it.sync_all()).in_file(&path);
+            [folder.into(), folder.join("..")].into_iter().try_for_each(sync)?;
+            found.link_key()
+        }
+        _ if all.iter().any(ValidatorKeys::has_signer) => {
+            let problem = "its voting key is in a signer's folder already; name that with --dir";
+            return Err(FileError::new(&config.keys, problem).into());
+        }
+        _ => ValidatorKeys::entrust(&all, folder)?.link_key(),
+    };
     for (keys, path) in all.iter().zip(&paths) {
         keys.without_voting_key(Some(signer)).replace(path)?;
     }

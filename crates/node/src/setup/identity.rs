@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tidewater_protocol::{
     Committee, Configuration, Epoch, Epochs, Genesis, LinkKey, OpeningBalances, ValidatorIndex,
 };
-use tidewater_signer::Caller;
+use tidewater_signer::{Caller, Retirement};
 
 use super::files::{FileError, InFile, parse_file};
 use super::keyring::Keyring;
@@ -78,13 +78,19 @@ impl Seat {
         self.me
     }
 
-    /// Whether an earlier committee named this key, and the present one does not. None will again (G6).
     pub(crate) fn has_retired(&self, key: LinkKey) -> bool {
+        self.retirement_of(key).is_some()
+    }
+
+    /// The handover that took this key's seat, if one did. No later one gives it back (G6).
+    pub(crate) fn retirement_of(&self, key: LinkKey) -> Option<Retirement> {
         let names = |it: &Configuration| it.validators.iter().any(|member| member.link_key == key);
-        let mut handovers = self.epochs.handovers_after(Epoch(0)).iter();
-        !names(self.committee.configuration())
-            && (names(self.epochs.first().configuration())
-                || handovers.any(|it| names(&it.statement.configuration)))
+        let handovers = self.epochs.handovers_after(Epoch(0));
+        let later = handovers.iter().map(|it| &it.statement.configuration);
+        let ended = [self.epochs.first().configuration()].into_iter().chain(later).zip(handovers);
+        (!names(self.committee.configuration())).then_some(())?;
+        let (ended, handover) = ended.filter(|(it, _)| names(it)).last()?;
+        Some(Retirement { ended: ended.clone(), handover: (**handover).clone() })
     }
 
     pub(crate) fn is_member(&self) -> bool {

@@ -2,12 +2,12 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{Configuration, Digest, LinkKey, ValidatorIndex, ValidatorKey, WalletKey};
-use tidewater_signer::{Keys, Marks};
+use tidewater_signer::{Keys, Marks, check_private};
 
 use super::files::{FileError, InFile, parse_file, write_secret};
 
@@ -67,11 +67,9 @@ impl ValidatorKeys {
         Self { storage_secret: Some(Digest(self.storage_secret())), ..next }
     }
 
-    /// Reads a key file, which only its owner may have access to.
+    /// Reads a key file, to which no other user may have access.
     pub fn read(path: &Path) -> Result<Self, FileError> {
-        if fs::metadata(path).in_file(path)?.permissions().mode() & 0o077 != 0 {
-            return Err(FileError::new(path, "other users have access to it; `chmod 600` it"));
-        }
+        check_private(path).in_file(path)?;
         // The parser's own message might quote a secret.
         parse_file(path, |text| {
             let keys = serde_json::from_str::<Self>(text).ok();
@@ -112,6 +110,13 @@ impl ValidatorKeys {
         keys.create(folder).in_file(folder).map(|()| keys)
     }
 
+    /// Whether this file would lose nothing if it left its voting key to that signer.
+    pub(super) fn is_entrusted_to(&self, signer: &Keys) -> bool {
+        let held = signer.voting_key(self.link_key()).map(|it| it.public_key());
+        self.signer.is_none_or(|named| named == signer.link_key())
+            && self.voting_key().is_none_or(|own| Some(own.public_key()) == held)
+    }
+
     pub(super) fn without_voting_key(&self, signer: Option<LinkKey>) -> Self {
         Self {
             format: FORMATS[1].into(),
@@ -123,7 +128,7 @@ impl ValidatorKeys {
         }
     }
 
-    /// Puts these keys in the place of a key file, and keeps its owner.
+    /// Puts these keys in the place of a key file, and keeps who may read it.
     pub(super) fn replace(&self, path: &Path) -> Result<(), FileError> {
         let path = &path.canonicalize().in_file(path)?;
         let (new, old) = (path.with_file_name(".new-keys"), fs::metadata(path).in_file(path)?);
@@ -131,7 +136,12 @@ impl ValidatorKeys {
         self.write(&new)?;
         let replace = || {
             let blank = File::options().write(true).open(path)?;
-            std::os::unix::fs::chown(&new, Some(old.uid()), None)?;
+            std::os::unix::fs::chown(
+                &new,
+                Some(old.uid()),
+                (old.mode() & 0o040 != 0).then_some(old.gid()),
+            )?;
+            fs::set_permissions(&new, old.permissions())?;
             fs::rename(&new, path)?;
             File::open(path.with_file_name("."))?.sync_all()?;
             blank.write_all_at(&vec![0; old.len() as usize], 0).and_then(|()| blank.sync_data())

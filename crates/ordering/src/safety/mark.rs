@@ -138,7 +138,10 @@ impl Mark {
             return Err(Unsafe::Forgotten);
         }
         let extends = entry.known_anchor == self.anchor && anchor.epoch > self.anchor.epoch;
-        if anchor != self.anchor && !extends {
+        // A mark never goes back, so it enters only an epoch that a handover has begun. But see S9.
+        let is_guests = self.loss.is_some() && entry.pledge.is_none();
+        let has_begun = epoch == anchor.epoch || (is_guests && epoch == anchor.epoch.next());
+        if !has_begun || (anchor != self.anchor && !extends) {
             return Err(Unsafe::OtherChain);
         }
         let mut rules = if epoch == self.epoch { self.rules } else { Rules::default() };

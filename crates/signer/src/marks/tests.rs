@@ -1,8 +1,10 @@
 use std::fs::{self, File};
 
 use tempfile::TempDir;
-use tidewater_ordering::{Entry, Pledge, Timeout};
-use tidewater_protocol::{Digest, Epoch, LinkKey, Rank, Round};
+use tidewater_ordering::{Entry, Ground, Pledge, Timeout};
+use tidewater_protocol::{
+    BlockDigest, BlockRef, Digest, Epoch, Height, LinkKey, Rank, Round, Vote,
+};
 use tidewater_testkit::TestNetwork;
 
 use super::*;
@@ -111,7 +113,7 @@ fn s8_an_accepted_loss_vouches_for_one_start_and_only_soon() {
     let folder = Folder::new();
     for (age, counts) in [(ACCEPTANCE_LIFETIME, false), (Duration::ZERO, true)] {
         let mut marks = folder.open_local();
-        marks.accept_loss(network(), at(1).anchor);
+        marks.accept_loss(network(), marks.loss, at(1).anchor);
         marks.newest.accepted_at = marks.newest.accepted_at.map(|at| at - age);
         marks.sync().unwrap();
         drop(marks);
@@ -128,7 +130,7 @@ fn s7_no_loss_is_accepted_in_an_ended_epoch_or_on_another_chain() {
     let mut marks = folder.open();
     raise(&mut marks, at(2).lost(7));
     for anchor in [at(1).anchor, Anchor { hash: Digest([9; 32]), ..at(2).anchor }] {
-        marks.accept_loss(network(), anchor);
+        marks.accept_loss(network(), 7, anchor);
         assert_eq!(marks.get(network()), at(2).lost(7));
     }
 }
@@ -172,4 +174,40 @@ fn s10_nothing_is_signed_or_said_while_the_mark_cannot_be_written() {
     desk.marks.lock().file.file = writable;
     let reply = desk.answer(caller, network(), &enter).unwrap().remove(0);
     assert_eq!(reply.into_signatures().len(), 1);
+}
+
+/// A power cut can undo the copy, which is not synced.
+#[test]
+fn s7_of_two_sound_slots_the_later_counts() {
+    let folder = Folder::new();
+    let [old, new] = [1, 2].map(|epoch| {
+        raise(&mut folder.open(), at(epoch));
+        folder.bytes()
+    });
+    for (first, second) in [(&old, &new), (&new, &old)] {
+        folder.put(&[&first[..4_096], &second[4_096..]].concat());
+        assert_eq!(folder.open().get(network()), at(2));
+    }
+}
+
+/// A release that could not read the last one's marks would make every validator forget at once.
+#[test]
+fn a_slot_keeps_its_format() {
+    let block =
+        |height| BlockRef { round: Round(5), height: Height(height), digest: BlockDigest([6; 32]) };
+    let vote = |height| Vote {
+        block: block(height),
+        closes_round: false,
+        ..Vote::root(&TestNetwork::new(1).committee)
+    };
+    let pledge = Some(Pledge::Vote(vote(8), block(7).digest, Ground::Certified(vote(7))));
+    let entry = Entry { epoch: Epoch(3), anchor: at(3).anchor, pledge, ..Entry::default() };
+    let folder = Folder::new();
+    let mut marks = folder.open();
+    marks.set(NetworkId::deserialize(&mut &[9; 32][..]).unwrap(), at(3).after(&entry).unwrap());
+    marks.sync().unwrap();
+    assert_eq!(
+        Digest::sha256(&folder.bytes()).to_string(),
+        "666804c60b98d3b69cd4bc073de844fca0fedabe6adf3a8fa4da9a18c82f3f8e"
+    );
 }

@@ -90,3 +90,13 @@ fn s8_a_lost_mark_serves_only_a_validator_that_has_set_its_fence_since_this_very
     let renewed = lost.after(&Entry { is_current: true, ..fenced }).unwrap();
     assert_eq!((renewed.loss, renewed.after(&commit_vote())), (None, Err(Unsafe::GivenUp)));
 }
+
+/// A guest's entry can come late, from a twin or an image. It would end the member's votes.
+#[test]
+fn s9_only_a_lost_mark_enters_an_epoch_before_its_handover_and_only_the_next() {
+    let guests = |epoch| Entry { epoch, known_loss: Some(2), is_current: true, ..Entry::default() };
+    let lost = Mark::default().lost(2);
+    assert!(lost.after(&guests(Epoch(1))).is_ok());
+    assert_eq!(lost.after(&guests(Epoch(2))), Err(Unsafe::OtherChain));
+    assert_eq!(Mark::default().after(&guests(Epoch(1))), Err(Unsafe::OtherChain));
+}
