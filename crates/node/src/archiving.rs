@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use tidewater_archive::{ArchiveConfig, PARALLEL_FILES};
 use tidewater_history::{Archive, Archiver, History, Work};
 use tidewater_protocol::Committee;
+use tidewater_replica::{take_up, take_up_all};
 use tidewater_storage::{Error, Store};
 
 use crate::NodeError;
@@ -52,18 +53,13 @@ impl Archiving {
         Ok(Self { history, archiver, archive, for_the_stop, store: store.clone(), founders })
     }
 
-    pub(crate) fn take_up(&self) -> Result<(), Error> {
-        tidewater_replica::take_up(
-            &self.store,
-            self.history.table(),
-            &self.archive,
-            self.founders.clone(),
-        )
+    pub(crate) fn take_up_all(&self) -> Result<(), Error> {
+        take_up_all(&self.store, self.history.table(), &self.archive, self.founders.clone())
     }
 
     /// An archive that is down must not keep a validator from its peers.
     pub(crate) fn taken_up(self) -> Result<Arc<Self>, Error> {
-        match self.take_up() {
+        match take_up(&self.store, self.history.table(), &self.archive, self.founders.clone()) {
             Err(error) if !error.is_fatal() => {
                 tracing::error!(%error, "cannot rebuild from the archive; the next start tries again");
             }

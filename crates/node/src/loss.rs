@@ -76,7 +76,7 @@ fn rebuild(config: &NodeConfig) -> Result<(), NodeError> {
     let (identity, opening) = &Identity::read(config)?;
     let store = &open_store(Arc::new(Folder::open(&config.data)?), identity, config, 0)?;
     let archiving = Archiving::open(&config.archive, identity, store)?;
-    archiving.take_up()?;
+    archiving.take_up_all()?;
     let Some(cut) = archiving.history.table().newest() else { return Ok(()) };
     let Replica { restored, .. } =
         Replica::open(store.clone(), archiving.history, identity.founders.clone(), opening)?;

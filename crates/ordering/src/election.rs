@@ -280,7 +280,8 @@ impl Election {
                 Err(Gap::OnAnotherBranch) => false,
             };
         self.candidates.retain(|it, _| it.proposer != block.header().proposer);
-        self.favourite.take().filter(|_| is_valid)
+        let is_high_enough = parent.rank() >= view.sync_info().committed_rank(); // L9
+        self.favourite.take().filter(|_| is_valid && is_high_enough)
     }
 }
 

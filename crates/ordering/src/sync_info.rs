@@ -45,6 +45,11 @@ impl SyncInfo {
         self.committed.as_ref().map(|proof| proof.statement.0.rank()).unwrap_or_default()
     }
 
+    /// The rank of its final block, if it has no QC as high.
+    pub(crate) fn uncertified_final(&self) -> Option<Rank> {
+        Some(self.committed_rank()).filter(|rank| *rank > self.certified_rank())
+    }
+
     /// Whether its QC is as high as any that its TC reports. An honest validator's
     /// always is, so that whoever holds a TC can also propose after it.
     pub(crate) fn is_coherent(&self) -> bool {

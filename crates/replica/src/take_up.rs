@@ -9,10 +9,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidewater_history::{Archive, GROUP_CUTS, Item, Items, Table};
+use tidewater_history::{Archive, GROUP_CUTS, Item, Table};
 use tidewater_protocol::{
-    Batch, Block, BlockDigest, CertifiedSeal, Commit, CommitCertificate, Committee, Cut, CutRanges,
-    Digest, Epochs, Height, codec,
+    Batch, BatchDigest, Block, BlockDigest, CertifiedSeal, Commit, CommitCertificate, Committee,
+    Cut, CutRanges, Digest, Epochs, Height, Seal, codec,
 };
 use tidewater_storage::{Error, Store, VotingEntry};
 
@@ -23,17 +23,27 @@ const MOST_TRIES: usize = 16;
 /// Batches are synced in groups of this size.
 const GROUP_BYTES: usize = 8 << 20;
 
-/// Adds to a folder that has no vote what its archive holds beyond it, verified from `founders`.
-/// What is spoiled is passed over. An archive that cannot be read is [`Error::Unavailable`].
+/// What a start does: [`take_up_all`], unless the folder has a vote.
 pub fn take_up(
     store: &Store,
     table: &Table,
     archive: &Archive,
     founders: Arc<Committee>,
 ) -> Result<(), Error> {
-    if !store.votes()?.is_empty() {
-        return Ok(());
-    }
+    if store.votes()?.is_empty() { take_up_all(store, table, archive, founders) } else { Ok(()) }
+}
+
+/// Adds to a folder what its archive holds beyond it, verified from `founders`. What is spoiled is
+/// passed over. An archive that cannot be read is [`Error::Unavailable`].
+pub fn take_up_all(
+    store: &Store,
+    table: &Table,
+    archive: &Archive,
+    founders: Arc<Committee>,
+) -> Result<(), Error> {
+    let chunked = table.newest().map_or(Height(0), |cut| cut.last_height);
+    let own_end = store.last_commit()?.map(|it| it.tip().height).max(Some(chunked));
+    let voted_at = if store.votes()?.is_empty() { None } else { own_end };
     let endings = archive.endings()?;
     let mut epochs = Epochs::assume(founders, store.handovers());
     while let Some(Some(handover)) = unless_spoiled(archive.handover(store.epoch().next()))?
@@ -41,7 +51,8 @@ pub fn take_up(
     {
         store.put_handover(&handover)?;
     }
-    let mut folder = Folder { store, table, archive, epochs, votes: Vec::new() };
+    let mut folder =
+        Folder { store, table, archive, epochs, named: BTreeSet::new(), votes: Vec::new() };
     for seal in archive.seals()?.take(MOST_TRIES) {
         let (cut, name) = seal?;
         let is_known = store.newest_seal().is_some_and(|it| it.statement.seal.cut >= cut);
@@ -50,8 +61,10 @@ pub fn take_up(
         }
     }
     let reached = folder.last_cut().0.max(store.snapshots()?.pop().unwrap_or_default());
-    for (_, name) in endings.iter().take_while(|(height, _)| *height >= reached) {
-        if unless_spoiled(folder.take_log(archive.items(name)))?.is_some() {
+    // An ending's votes must not replace newer ones.
+    let is_new = |height: Height| height >= reached && Some(height) > voted_at;
+    for (_, name) in endings.iter().take_while(|(height, _)| is_new(*height)) {
+        if unless_spoiled(folder.take_log(name))?.is_some() {
             tracing::info!(ending = name, "took up the archive");
             break;
         }
@@ -75,6 +88,8 @@ struct Folder<'a> {
     table: &'a Table,
     archive: &'a Archive,
     epochs: Epochs,
+    /// The batches of the blocks that have been proven.
+    named: BTreeSet<BatchDigest>,
     /// From the last object that had any.
     votes: Vec<VotingEntry>,
 }
@@ -102,12 +117,13 @@ impl Folder<'_> {
         for checkpoint in self.archive.checkpoints()?.take(MOST_TRIES) {
             let (number, name) = checkpoint?;
             if let Some(cut) = self.table.get(number)?
+                && cut.last_height <= seal.statement.seal.height
                 && unless_spoiled(self.take_checkpoint(&cut, &name))?.is_some()
             {
                 break;
             }
         }
-        unless_spoiled(self.take_log(items))?;
+        unless_spoiled(self.take_log(name))?;
         self.store.sync()?;
         self.store.put_seal(&seal)
     }
@@ -119,7 +135,10 @@ impl Folder<'_> {
         newest: &[Cut],
     ) -> Result<Option<Vec<Digest>>, Error> {
         let signers = self.epochs.committee(seal.statement.epoch);
-        if signers.is_none_or(|signers| seal.check(&signers).is_err()) {
+        // Retired keys must not seal what came after them.
+        let next = self.epochs.handovers_after(seal.statement.epoch).first();
+        let is_late = next.is_some_and(|it| it.statement.last.height < seal.statement.seal.height);
+        if is_late || signers.is_none_or(|signers| seal.check(&signers).is_err()) {
             return Ok(None);
         }
         let (mut ranges, mut hashes) = (CutRanges::default(), Vec::new());
@@ -129,7 +148,9 @@ impl Folder<'_> {
             hashes.push(hash_of(&cuts));
         }
         newest.iter().for_each(|cut| _ = ranges.history.push(cut.leaf()));
-        Ok((ranges.history.root() == seal.statement.seal.history_root).then_some(hashes))
+        let Seal { history_root, height, .. } = seal.statement.seal;
+        let ends_there = newest.last().is_some_and(|cut| cut.last_height == height);
+        Ok((ends_there && ranges.history.root() == history_root).then_some(hashes))
     }
 
     fn take_checkpoint(&self, cut: &Cut, name: &str) -> Result<(), Error> {
@@ -143,7 +164,9 @@ impl Folder<'_> {
         };
         let trailer: Trailer = codec::decode(&next()?).map_err(|_| spoiled())?;
         let manifest = &trailer.description.manifest;
-        if manifest.offer().manifest != cut.checkpoint || manifest.head.height != cut.last_height {
+        if (manifest.offer().manifest, manifest.head.height) != (cut.checkpoint, cut.last_height)
+            || !trailer.description.is_anchored(self.epochs.newest())
+        {
             return Err(spoiled());
         }
         let mut file = self.store.write_snapshot(cut.last_height)?;
@@ -158,17 +181,16 @@ impl Folder<'_> {
 
     /// Stores the blocks that follow the last cut, as far as they are proven. What no quorum has signed
     /// is taken only from an object that this validator wrote.
-    fn take_log(&mut self, mut items: Items) -> Result<(), Error> {
+    fn take_log(&mut self, name: &str) -> Result<(), Error> {
+        let (mut items, mut unnamed) = (self.archive.items(name), BTreeSet::new());
         let (mut tip, mut unproven) = (self.last_cut(), Vec::new());
-        let (mut named, mut batches) = (BTreeSet::new(), Batches::default());
+        let mut batches = Batches::default();
         while let Some(item) = items.next() {
             if !matches!(item, Ok(Item::Batch(_) | Item::Results(_))) {
                 batches.write(self.store)?;
             }
             match item? {
                 Item::Blocks(blocks, proof) => {
-                    let certificates = blocks.iter().flat_map(|block| block.certificates());
-                    named.extend(certificates.map(|it| it.statement.digest()));
                     if !self.take_blocks(&mut tip, &mut unproven, blocks, proof)? {
                         return Err(Error::damaged(
                             &format!("the archive after block {}", tip.0),
@@ -176,9 +198,10 @@ impl Folder<'_> {
                         ));
                     }
                 }
-                Item::Batch(batch) if items.is_own() || named.contains(&batch.digest()) => {
+                Item::Batch(batch) if items.is_own() || self.named.contains(&batch.digest()) => {
                     batches.add(batch, self.store)?;
                 }
+                Item::Batch(batch) => _ = unnamed.insert(batch.digest()),
                 Item::Results(results) if items.is_own() => self.store.put_results(&results)?,
                 Item::Votes(votes) if items.is_own() && !votes.is_empty() => {
                     let entry = |(epoch, keep_until, body)| VotingEntry { epoch, keep_until, body };
@@ -187,12 +210,24 @@ impl Folder<'_> {
                 _ => {}
             }
         }
+        // In an epoch that has ended, a block's proof comes after its batches.
+        unnamed.retain(|digest| self.named.contains(digest));
+        let mut items = self.archive.items(name);
+        while !unnamed.is_empty()
+            && let Some(item) = items.next()
+        {
+            if let Item::Batch(batch) = item?
+                && unnamed.remove(&batch.digest())
+            {
+                batches.add(batch, self.store)?;
+            }
+        }
         batches.write(self.store)
     }
 
     /// Says whether they are in the log. Blocks of an ended epoch wait until they reach its handover.
     fn take_blocks(
-        &self,
+        &mut self,
         tip: &mut (Height, BlockDigest),
         unproven: &mut Vec<Arc<Block>>,
         blocks: Vec<Arc<Block>>,
@@ -207,16 +242,22 @@ impl Folder<'_> {
             *tip = own;
             unproven.push(block);
             if own == (root.height, root.digest) {
+                self.note_proven(unproven);
                 self.store.put_blocks(&std::mem::take(unproven))?;
             }
         }
         let Some(proof) = proof.filter(|_| tip.0 > root.height && !unproven.is_empty()) else {
             return Ok(true);
         };
-        match (Commit { blocks: std::mem::take(unproven), proof }).verify(self.epochs.newest()) {
-            Ok(commit) => self.store.put_commit(&commit).map(|()| true),
-            Err(_) => Ok(false),
-        }
+        let commit = Commit { blocks: std::mem::take(unproven), proof };
+        let Ok(commit) = commit.verify(self.epochs.newest()) else { return Ok(false) };
+        self.note_proven(&commit.blocks);
+        self.store.put_commit(&commit).map(|()| true)
+    }
+
+    fn note_proven(&mut self, blocks: &[Arc<Block>]) {
+        let certificates = blocks.iter().flat_map(|block| block.certificates());
+        self.named.extend(certificates.map(|it| it.statement.digest()));
     }
 }
 

@@ -3,11 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidewater_ordering::VotingRecord;
-use tidewater_protocol::{
-    BatchDigest, Block, CertifiedSeal, Commit, Cut, CutNumber, Height, codec,
-};
-use tidewater_storage::{Error, Store, VotingEntry};
+use tidewater_protocol::{BatchDigest, Block, CertifiedSeal, Cut, CutNumber, Height};
+use tidewater_storage::{Error, Store};
 
 use super::{GROUP_CUTS, Item};
 use crate::Table;
@@ -21,7 +18,7 @@ pub(super) fn cuts_up_to(table: &Table, last: CutNumber) -> Result<Vec<Cut>, Err
     (last.0 / GROUP_CUTS * GROUP_CUTS..=last.0).map(get).collect()
 }
 
-/// A seal, the cuts that lead to its root, and what ordering needs to go on after it.
+/// A seal, the cuts that lead to its root, and the commit that ordering goes on from.
 pub(super) fn seal_items(
     store: &Store,
     table: &Table,
@@ -30,40 +27,14 @@ pub(super) fn seal_items(
     let sealed = seal.statement.seal;
     let mut items = vec![Item::Seal(seal), Item::Cuts(cuts_up_to(table, sealed.cut)?)];
     if sealed.height > store.root_height() {
-        let (commit, votes) =
-            match store.votes()?.into_iter().find_map(|it| foothold(store, sealed.height, it)) {
-                Some((commit, vote)) => (commit, vec![vote]),
-                None => {
-                    (store.commit_from(sealed.height, 0)?.ok_or_else(|| lacks("a commit"))?, vec![])
-                }
-            };
+        let commit = store.commit_from(sealed.height, 0)?.ok_or_else(|| lacks("a commit"))?;
         let beyond: Vec<_> = named_in(&commit.blocks[1..]).collect();
         items.push(Item::Blocks(commit.blocks, Some(commit.proof)));
         for digest in beyond {
             items.push(Item::Batch(store.batch(digest)?.ok_or_else(|| lacks("a batch"))?));
         }
-        items.push(votes_item(votes));
     }
     Ok(items)
-}
-
-/// A leader can extend a block only with its QC, which nothing but a voting record holds. If this one's
-/// is for a commit at `first` or above, returns the blocks from there, and the record without its own.
-fn foothold(store: &Store, first: Height, entry: VotingEntry) -> Option<(Commit, VotingEntry)> {
-    let record: VotingRecord = codec::decode(&entry.body).ok()?;
-    let certified = record.sync_info.certified.as_ref()?.statement.block;
-    if certified.height < first || record.sync_info.committed_rank() > certified.rank() {
-        return None;
-    }
-    let proof =
-        store.commit_proof(certified.height).ok()?.filter(|it| it.statement.0 == certified)?;
-    let blocks = (first.0..=certified.height.0).map(|height| store.block(Height(height)).ok()?);
-    let body = codec::encode(&VotingRecord { block: None, ..record });
-    Some((Commit { blocks: blocks.collect::<Option<_>>()?, proof }, VotingEntry { body, ..entry }))
-}
-
-fn votes_item(votes: Vec<VotingEntry>) -> Item {
-    Item::Votes(votes.into_iter().map(|it| (it.epoch, it.keep_until, it.body)).collect())
 }
 
 /// All that the write log holds beyond the newest seal.
@@ -117,7 +88,8 @@ impl Ending {
         let recent: Vec<_> = back.take_while(|block| block.timestamp() >= oldest).collect();
         named_in(&recent).for_each(|digest| _ = open.remove(&digest));
         ending.entries.extend(open.into_iter().map(Entry::Batch));
-        ending.add(votes_item(votes));
+        let votes = votes.into_iter().map(|it| (it.epoch, it.keep_until, it.body));
+        ending.add(Item::Votes(votes.collect()));
         Ok(ending)
     }
 

@@ -156,3 +156,71 @@ fn a3_a_loss_cannot_be_accepted_while_the_archive_holds_more_than_can_be_read() 
     testnet.start_the_rest();
     assert_all_have(&testnet, &paid);
 }
+
+/// Oldest first.
+fn seals(testnet: &Testnet, index: usize) -> Vec<PathBuf> {
+    let inside = fs::read_dir(in_archive(testnet, index, "seals/000000000")).into_iter().flatten();
+    let mut seals = Vec::from_iter(inside.map(|it| it.unwrap().path()));
+    seals.sort();
+    seals
+}
+
+/// Nobody then has a vote, so nobody has a QC for the last block.
+#[test]
+fn l9_the_archive_of_a_member_that_is_gone_is_enough_for_the_others() {
+    let mut testnet = network(4);
+    let paid = pay_until_all_have(&testnet, "seals");
+    testnet.stop(0);
+    stop_and_wipe_all(&mut testnet);
+    for index in 1..4 {
+        let own = in_archive(&testnet, index, "");
+        fs::remove_dir_all(&own).unwrap();
+        let mut copy = std::process::Command::new("cp");
+        assert!(
+            copy.arg("-r").args([in_archive(&testnet, 0, ""), own]).status().unwrap().success()
+        );
+        accept(&testnet, index).unwrap();
+        testnet.start(index, Hooks::default());
+    }
+    (1..4).for_each(|index| testnet.wait_for_readiness(index, "ready"));
+    assert_eq!(pay(&testnet, 1, 1)[0].position, Position(paid.len() as u64));
+}
+
+#[test]
+fn l9_after_a_crash_of_all_the_network_goes_on_from_the_furthest_archive() {
+    let mut testnet = network(4);
+    let first = pay(&testnet, 0, 1)[0];
+    wait_until("there are three seals", || {
+        pay(&testnet, 0, 60);
+        (0..4).all(|index| seals(&testnet, index).len() >= 3)
+    });
+    stop_and_wipe_all(&mut testnet);
+    for index in (0..4).rev() {
+        fs::remove_dir_all(in_archive(&testnet, index, "endings")).unwrap();
+        seals(&testnet, index)[index..].iter().for_each(|it| fs::remove_file(it).unwrap());
+        // A join needs a restart, and no process is here to do it.
+        testnet.configs[index].snapshots.join_lead_s = u32::MAX;
+        accept(&testnet, index).unwrap();
+        testnet.start(index, Hooks::default());
+    }
+    testnet.start_the_rest();
+    assert!(pay(&testnet, 0, 1)[0].position > first.position + 500);
+}
+
+#[test]
+fn a3_a_loss_that_is_accepted_on_a_restored_folder_gives_up_nothing_that_is_archived() {
+    let mut testnet = network(1);
+    let (data, backup) = (testnet.configs[0].data.clone(), testnet.folder.path().join("backup"));
+    let mut paid = pay(&testnet, 0, 1);
+    testnet.stop(0);
+    crate::forgetting::copy_folder(&data, &backup);
+    for folder in ["endings", "seals"] {
+        testnet.start_the_rest();
+        paid.extend(pay_until_all_have(&testnet, folder));
+        stop_and_wipe_all(&mut testnet);
+        crate::forgetting::copy_folder(&backup, &data);
+        accept(&testnet, 0).unwrap();
+    }
+    testnet.start_the_rest();
+    assert_eq!(pay(&testnet, 0, 1)[0].position, Position(paid.len() as u64));
+}

@@ -207,6 +207,7 @@ impl Ordering {
         if let Some(handshake) = &mut self.handshake {
             handshake.on_answer(from, &pong.sync_info);
         }
+        self.votes.on_pong(from, &pong.sync_info, &self.view);
         self.on_sync_info(from, pong.sync_info);
     }
 

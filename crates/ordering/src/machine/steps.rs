@@ -50,6 +50,21 @@ impl Ordering {
         if (has_pinged || has_woken) && is_fenced && view.safety.has_forgotten() {
             self.out.send(Recipients::All, Message::Abstention(view.round));
         }
+        if has_pinged && self.votes.reopen_final(&self.view) {
+            self.vote_for_final();
+        }
+    }
+
+    /// L9: nobody can extend the last final block until it has a QC again.
+    fn vote_for_final(&mut self) {
+        let (chain, view) = (self.blocks.chain(), &mut self.view);
+        let last = chain.committed();
+        if last.rank() == view.sync_info().committed_rank()
+            && let Some(block) = chain.get((last.height, last.digest))
+            && let Some(record) = view.safety.vote_for_final(block, view.now)
+        {
+            self.out.push(Action::Persist(record));
+        }
     }
 
     /// L1: brings the round and its leader into line with the certificates.

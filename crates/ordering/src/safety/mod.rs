@@ -195,9 +195,15 @@ impl Safety {
         self.vote_on(ground, &candidate.block, now)
     }
 
+    /// L9: votes for a committed block.
+    pub fn vote_for_final(&mut self, block: &Arc<Block>, now: Uptime) -> Option<VotingRecord> {
+        self.vote_on(Ground::Final, block, now)
+    }
+
     fn vote_on(&mut self, ground: Ground, block: &Arc<Block>, now: Uptime) -> Option<VotingRecord> {
         // S6 counts on a voter's record to prove the round that it voted in.
-        if !self.may_pledge() || block.header().round != self.sync_info.round() {
+        let is_proven = ground == Ground::Final || block.header().round == self.sync_info.round();
+        if !self.may_pledge() || !is_proven {
             return None;
         }
         let vote = block.vote();

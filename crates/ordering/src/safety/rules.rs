@@ -31,6 +31,8 @@ pub enum Ground {
         /// The timeout certificate's round, and the highest rank that it reports.
         timeout: Timeout,
     },
+    /// The block itself has a commit certificate, so it once had a quorum certificate (L9).
+    Final,
 }
 
 /// Why signing would be unsafe.
@@ -76,6 +78,9 @@ impl Rules {
 
     /// S1: votes rise in rank, and those of one round lie on one chain.
     pub fn vote(&mut self, vote: Vote, parent: BlockDigest, ground: Ground) -> Result<(), Unsafe> {
+        if ground == Ground::Final {
+            return self.vote_for_final(vote);
+        }
         let BlockRef { round, height, .. } = vote.block;
         if round <= self.given_up {
             return Err(Unsafe::GivenUp);
@@ -97,6 +102,15 @@ impl Rules {
         Ok(())
     }
 
+    /// L9: this certifies nothing new, so its round may be over. It only must not be a double vote.
+    fn vote_for_final(&mut self, vote: Vote) -> Result<(), Unsafe> {
+        if self.last_vote.is_some_and(|it| it != vote && it.block.rank() >= vote.block.rank()) {
+            return Err(Unsafe::AlreadyVoted);
+        }
+        self.last_vote = Some(vote);
+        Ok(())
+    }
+
     /// The block that `ground` allows a block of `round` to extend.
     fn base(&self, round: Round, ground: Ground) -> Option<BlockRef> {
         let last_in_round = self.last_vote.filter(|last| last.block.round == round);
@@ -112,6 +126,7 @@ impl Rules {
                 let fits = timeout.round.next() == round && parent.block.rank() >= timeout.highest;
                 (fits && may_open(parent)).then_some(parent)?
             }
+            Ground::Final => return None,
         };
         Some(parent.block)
     }

@@ -171,6 +171,10 @@ impl<S: Ballot> Ballots<S> {
         counts.filter_map(move |count| count.vote_of(voter))
     }
 
+    pub fn reopen_above(&mut self, rank: Rank) {
+        self.floor = rank;
+    }
+
     pub fn forget_up_to(&mut self, rank: Rank) {
         self.floor = self.floor.max(rank);
         while let Some(lowest) = self.contests.first_entry().filter(|entry| *entry.key() <= rank) {

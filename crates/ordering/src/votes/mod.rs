@@ -14,7 +14,7 @@ pub(crate) use self::sync_inbox::SyncInbox;
 pub(crate) use self::timeouts::TimeoutCollector;
 use crate::context::{Outbox, View};
 use crate::job::Task;
-use crate::{DoubleVote, Message};
+use crate::{DoubleVote, Message, SyncInfo};
 
 /// Votes of older rounds than this are dropped.
 const KEPT_ROUNDS: u64 = 3;
@@ -26,12 +26,14 @@ pub(crate) struct VoteCollector {
     commit_votes: Ballots<CommitVote>,
     /// Those against whom evidence is being checked, or has been reported.
     accused: SignerSet,
+    /// A final block's rank, and the peers that have shown its proof and no QC as high.
+    lacking: (Rank, SignerSet),
 }
 
 impl VoteCollector {
     pub fn new(committee: &Committee) -> Self {
         let (votes, commit_votes) = (Ballots::new(committee), Ballots::new(committee));
-        Self { votes, commit_votes, accused: SignerSet::default() }
+        Self { votes, commit_votes, accused: SignerSet::default(), lacking: Default::default() }
     }
 
     pub fn on_vote(&mut self, vote: Signed<Vote>, view: &View, out: &mut Outbox) {
@@ -128,11 +130,41 @@ impl VoteCollector {
         votes.chain(self.commit_votes.cast_by(voter).map(Message::CommitVote))
     }
 
+    pub fn on_pong(&mut self, from: ValidatorIndex, shown: &SyncInfo, view: &View) {
+        let rank = view.sync_info().committed_rank();
+        if shown.uncertified_final() == Some(rank) {
+            if self.lacking.0 != rank {
+                self.lacking = (rank, SignerSet::default());
+            }
+            self.lacking.1.insert(from);
+        }
+    }
+
+    /// L9: a quorum has synced the QC of a final block, so it takes `accept-loss` to make this true.
+    fn is_qc_lost(&self, view: &View) -> bool {
+        view.sync_info().uncertified_final().is_some_and(|rank| {
+            let peers = if self.lacking.0 == rank { self.lacking.1.len() } else { 0 };
+            1 + peers >= view.committee.quorum()
+        })
+    }
+
+    /// Takes votes for the last final block again if its QC is lost, and says whether it is.
+    pub fn reopen_final(&mut self, view: &View) -> bool {
+        let Rank { round, height } = view.sync_info().committed_rank();
+        let is_lost = self.is_qc_lost(view);
+        if is_lost {
+            self.votes.reopen_above(Rank { round, height: height - 1 });
+        }
+        is_lost
+    }
+
     /// Drops the votes for blocks that are final, or of rounds long past.
     pub fn forget_settled(&mut self, view: &View) {
         let stale = Rank { round: view.round - KEPT_ROUNDS, height: Height(0) };
         let settled = stale.max(view.sync_info().committed_rank());
-        self.votes.forget_up_to(settled);
+        if !self.is_qc_lost(view) {
+            self.votes.forget_up_to(settled);
+        }
         self.commit_votes.forget_up_to(settled);
     }
 }

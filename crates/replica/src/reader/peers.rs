@@ -118,10 +118,16 @@ impl Reader {
         self.shared.found(read).or_else(|| self.trimmed_commit(from))
     }
 
-    /// Blocks out of their chunks, up to a proof that trimming has kept.
+    /// Blocks out of their chunks, up to a proof that trimming has kept, or else to the write log's
+    /// first. After a rebuild no other is left.
     fn trimmed_commit(&self, from: Height) -> Option<Commit> {
         let store = &self.shared.store;
-        let proof = store.trimmed_proof_from(from).filter(|_| from > store.root_height())?;
+        let in_log = || {
+            let first = store.first_block_from(from).filter(|first| *first > from)?;
+            Some(self.shared.found(store.commit_from(first, 0))?.proof)
+        };
+        let proof = store.trimmed_proof_from(from).or_else(in_log);
+        let proof = proof.filter(|_| from > store.root_height())?;
         let last = Some(proof.statement.0.height).filter(|it| *it < from + MAX_TRIMMED_BLOCKS)?;
         let mut size_bytes = 0;
         let blocks = (from.0..=last.0).map(|height| {

@@ -19,6 +19,7 @@ use tidewater_validator::{Carryover, Missing, SnapshotWrite, VotingRecord, Write
 use crate::history::{BLOCKS, History};
 use crate::joining::{join, snapshot_of};
 use crate::rig::{Rig, open_replica};
+use crate::taking_up::{rebuilt, stop};
 
 const LAST: Height = Height(45);
 
@@ -389,5 +390,28 @@ fn w15_a_handover_that_is_left_only_in_memory_is_saved_again_by_a_review() {
         lost.and_then(|()| rig.disk.sync_names()).unwrap();
         assert!(rig.stays());
         assert_eq!(rig.after_power_loss(0).store.epoch(), Epoch(1));
+    }
+}
+
+#[test]
+fn a3_retired_keys_cannot_seal_an_archive_beyond_their_epoch() {
+    let (history, without_an_end) = (history(), History::new());
+    let (handover, forger) = (at_the_end(&history).1, Rig::aged(&without_an_end));
+    assert!(rebuilt(&forger, None).1 > LAST);
+    assert!(rebuilt(&forger, Some(&handover)).1 <= LAST);
+}
+
+#[test]
+fn a3_a_stop_between_a_handover_and_its_seal_leaves_every_block_and_batch_to_any_member() {
+    let history = history();
+    let (mut rig, handover) = at_the_end(&history);
+    enter(&mut rig, &handover);
+    rig.objects = Some(Arc::default());
+    stop(&rig);
+    let (store, _) = rebuilt(&rig, None);
+    assert_eq!(store.root_height(), LAST);
+    for block in &history.blocks[..LAST.0 as usize] {
+        assert!(store.holds_block(block.height()));
+        assert!(history.batches_of(block).iter().all(|batch| store.holds_batch(batch.digest())));
     }
 }

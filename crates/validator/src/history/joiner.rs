@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Commit, Committee, Height, Now, PeerPicker, Recipients, SignerSet, Uptime, ValidatorIndex,
+    Committee, Height, Now, PeerPicker, Recipients, SignerSet, Uptime, ValidatorIndex,
 };
 
 use super::download::Download;
@@ -200,15 +200,9 @@ impl Joiner {
         }
     }
 
-    fn is_sound(&self, Description { manifest, anchor }: &Description) -> bool {
-        let offer = manifest.offer();
-        let is_proven = |anchor: &Commit| {
-            anchor.blocks.first().is_some_and(|block| block.digest() == manifest.head.block)
-                && anchor.clone().verify(&self.committee).is_ok()
-        };
-        let is_of_ended_epoch = offer.height <= self.committee.root().height;
-        self.vouched().any(|vouched| vouched == offer)
-            && (is_of_ended_epoch || anchor.as_ref().is_some_and(is_proven))
+    fn is_sound(&self, description: &Description) -> bool {
+        let offer = description.manifest.offer();
+        self.vouched().any(|vouched| vouched == offer) && description.is_anchored(&self.committee)
     }
 
     /// Lets the download draw on every peer that offers its snapshot.

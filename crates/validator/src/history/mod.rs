@@ -19,7 +19,9 @@ mod wholeness;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_history::{Excerpt, Part};
-use tidewater_protocol::{BlockResults, Commit, Digest, Height, Timestamp, Uptime, codec};
+use tidewater_protocol::{
+    BlockResults, Commit, Committee, Digest, Height, Timestamp, Uptime, codec,
+};
 
 pub(crate) use joiner::Joiner;
 pub(crate) use parts::PartFetcher;
@@ -116,6 +118,18 @@ pub struct Description {
     /// From its block up to any later one with a proof, for ordering to start from. An epoch that has
     /// ended needs none.
     pub anchor: Option<Commit>,
+}
+
+impl Description {
+    /// Whether ordering could start from it, if `newest` is the newest committee.
+    pub fn is_anchored(&self, newest: &Committee) -> bool {
+        let head = &self.manifest.head;
+        let is_proven = |anchor: &Commit| {
+            anchor.blocks.first().is_some_and(|block| block.digest() == head.block)
+                && anchor.clone().verify(newest).is_ok()
+        };
+        head.height <= newest.root().height || self.anchor.as_ref().is_some_and(is_proven)
+    }
 }
 
 /// One step of writing a peer's snapshot to our disk.
