@@ -78,3 +78,19 @@ fn s3_a_vote_on_an_epochs_root_reports_no_certified_block() {
     rules.vote(block(2, 6), root.block.digest, Recovery { parent: root, timeout }).unwrap();
     assert_eq!(rules.time_out(Round(2)).highest, crate::SyncInfo::default().certified_rank());
 }
+
+#[test]
+fn l9_a_final_block_gets_a_vote_in_any_round_unless_that_could_be_a_double_vote() {
+    let vote = block(2, 6);
+    for (last_vote, expected) in [
+        (None, Ok(())),
+        (Some(block(1, 9)), Ok(())),
+        (Some(vote), Ok(())),
+        (Some(closing(2, 6)), Err(AlreadyVoted)),
+        (Some(block(3, 1)), Err(AlreadyVoted)),
+    ] {
+        let mut rules = Rules { last_vote, given_up: Round(5), ..Rules::default() };
+        assert_eq!(rules.vote(vote, BlockDigest([0; 32]), Ground::Final), expected);
+        assert_eq!(rules.last_vote, if expected.is_ok() { Some(vote) } else { last_vote });
+    }
+}
