@@ -42,9 +42,11 @@ impl Archiving {
         };
         let (archive, for_the_stop) = (connect()?, connect()?);
         let history = History::beside(store, Some(archive.clone()));
-        if history.table().count() == 0
-            && store.newest_seal().is_none()
-            && let Err(error) = config.begin(&Archive::prefix_of(identity))
+        // A converted folder has cuts before its first seal, and those may have left for the archive.
+        let needs_marker = config.needs_marker || history.table().count() > 0;
+        if store.newest_seal().is_none()
+            && let Err(error) = (ArchiveConfig { needs_marker, ..config.clone() })
+                .begin(&Archive::prefix_of(identity))
         {
             tracing::warn!(%error, "starting without the archive");
         }

@@ -181,6 +181,22 @@ fn an_old_archive_is_read_from_a_bucket_too() {
 }
 
 #[test]
+fn a1_a_converted_validator_archives_although_its_operator_never_made_the_marker() {
+    let (_turn, folder) = (take_turn(6800), unpack(HALTED));
+    let (archive, settings) = (home(&folder, 0, "archive"), home(&folder, 0, "node.toml"));
+    upgrade(&folder, 0, 0);
+    fs::remove_dir_all(&archive).unwrap();
+    let by_default = fs::read_to_string(&settings).unwrap().replace("needs_marker = false", "");
+    fs::write(settings, by_default).unwrap();
+    let _node = start(&folder, 0);
+    eventually("a chunk is archived", || {
+        let mut inside = fs::read_dir(&archive).into_iter().flatten();
+        inside.any(|own| own.unwrap().path().join("chunks").exists())
+    });
+    assert!(!archive.join("tidewater-archive").exists());
+}
+
+#[test]
 fn another_validators_folder_is_refused_untouched() {
     let folder = unpack(HALTED);
     fs::copy(home(&folder, 1, "validator.key"), home(&folder, 0, "validator.key")).unwrap();

@@ -19,6 +19,8 @@ use tidewater_storage::disk::{Caching, Objects};
 use super::{Archive, failed};
 
 const STEP_BYTES: usize = 1 << 20;
+/// Far more than any item takes. A spoiled length must not pull a whole checkpoint into memory.
+const MAX_ITEM_BYTES: u32 = 128 << 20;
 
 /// One thing in an object.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -122,6 +124,9 @@ impl Items {
         let (mut header, mut body) = ([0; size_of::<Header>()], Vec::new());
         self.reader.read_exact(&mut header)?;
         let given: Header = codec::decode(&header).map_err(|_| spoiled())?;
+        if given.0 > MAX_ITEM_BYTES {
+            return Err(spoiled());
+        }
         self.reader.by_ref().take(given.0.into()).read_to_end(&mut body)?;
         let computed = self.chain.add(&body);
         if computed.1 != given.1 {

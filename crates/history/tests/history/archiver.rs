@@ -223,3 +223,14 @@ fn every_cut_is_in_the_newest_seal_or_in_a_full_group() {
         chunks
     );
 }
+
+#[test]
+fn an_item_with_a_spoiled_length_is_refused_without_reading_on() {
+    let (validator, [_]) = Validator::with_cuts();
+    validator.run(&validator.archiver(0), 1);
+    let (_, name) = validator.archive.seals().unwrap().next().unwrap().unwrap();
+    validator.objects.tamper(&name, |bytes| *bytes = vec![0xff; 4 << 20]);
+    let before = validator.objects.requests.lock().gets;
+    assert!(validator.archive.items(&name).next().unwrap().is_err());
+    assert_eq!(validator.objects.requests.lock().gets, before + 1);
+}
