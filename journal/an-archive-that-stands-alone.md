@@ -26,6 +26,7 @@ copies: handovers, the table, a seal, a checkpoint and the ending. The votes go 
 records hold those. A whole ending beside each seal would add a second or two of traffic to a cut of three seconds, at the peak. So a seal carries the first voting record whose QC is for a
 commit at or above the cut, with the blocks up to there. In one run that was 9.9 MB beside a chunk of 202 MB, which is more than we expected. After a rebuild the same seal was stored again with 124 MB,
 since only the newest record was left. A sound seal now stays. A validator that has no such record, as a guest has not, stores the seal without one.
+[A review](review-of-the-archive.md) found that this could halt the network, and replaced the record with rule L9.
 
 **What we got wrong: replay can read as clients do.** From a bucket, on starved cores, 300 blocks of 6.5 MB took 21 to 30 s, and one validator of seven gave up. Replay now fetches each chunk whole. We have not timed that.
 
