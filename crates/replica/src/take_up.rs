@@ -191,12 +191,8 @@ impl Folder<'_> {
             }
             match item? {
                 Item::Blocks(blocks, proof) => {
-                    if !self.take_blocks(&mut tip, &mut unproven, blocks, proof)? {
-                        return Err(Error::damaged(
-                            &format!("the archive after block {}", tip.0),
-                            0,
-                        ));
-                    }
+                    let is_sound = self.take_blocks(&mut tip, &mut unproven, blocks, proof)?;
+                    is_sound.then_some(()).ok_or_else(|| Error::damaged(name, 0))?;
                 }
                 Item::Batch(batch) if items.is_own() || self.named.contains(&batch.digest()) => {
                     batches.add(batch, self.store)?;
