@@ -57,7 +57,9 @@ fn execute(ledger: &mut Ledger, block: &Block, batches: &[Batch], spent: &mut Sp
         position = position + batch.entries().len() as u64;
         executed.push(batch);
     }
-    timed(&mut spent.sealing, || ledger.runs_sealed_by(block));
+    timed(&mut spent.sealing, || {
+        ledger.sealed_by(block).into_iter().flat_map(|ids| ids.sorted()).count()
+    });
     ledger.finish_block(*ExecutedBlock::new(block, first_position, executed).results());
     ledger.finalize();
 }

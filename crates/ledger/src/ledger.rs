@@ -17,7 +17,7 @@ use crate::references::{References, Term};
 use crate::rules::Entry;
 use crate::seen::SeenIds;
 use crate::undo_log::{Lengths, Movement, UndoLog};
-use crate::{Bucket, IdRun, Instruction, Line, Link, Opening, SealedIds};
+use crate::{Bucket, Instruction, Line, Link, Opening, SealedIds};
 
 /// For how long, in block time, balances can be asked for at an earlier height. A client needs
 /// that long to put one question to f+1 validators.
@@ -180,11 +180,6 @@ impl Ledger {
     pub fn sealed_by(&self, block: &Block) -> Vec<SealedIds> {
         let begun = self.recent.at(block.height()).expect("the block has begun");
         self.seen.sealed(Bucket::at(begun.parent.timestamp)..Bucket::at(block.timestamp()))
-    }
-
-    /// The runs of [those buckets](Self::sealed_by).
-    pub fn runs_sealed_by(&self, block: &Block) -> Vec<IdRun> {
-        self.sealed_by(block).iter().map(SealedIds::run).collect()
     }
 
     /// Ends the begun block. It stays tentative until [`Self::finalize`].

@@ -38,5 +38,5 @@ pub use ledger::Ledger;
 pub use line::{Line, Link, Opening};
 pub use reads::Sighting;
 pub use results::{ExecutedBatch, ExecutedBlock};
-pub use seen::{Bucket, Fingerprint, IdRun, SealedIds, fingerprint};
+pub use seen::{Bucket, Fingerprint, SealedIds, fingerprint};
 pub use snapshot::{Capture, Chunk, ChunkError};

@@ -20,7 +20,7 @@ pub enum Sighting {
     NotYet,
     /// It is not in the log, and its deadline has passed.
     Never,
-    /// Its bucket has left memory. The bucket's [`IdRun`](crate::IdRun) knows.
+    /// Its bucket has left the ledger. The cut that sealed the bucket knows.
     Archived(Bucket),
 }
 

@@ -46,15 +46,6 @@ impl Bucket {
     }
 }
 
-/// Every id in the log whose deadline lies in one sealed bucket.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct IdRun {
-    /// Which bucket.
-    pub bucket: Bucket,
-    /// Ascending by fingerprint.
-    pub entries: Vec<(Fingerprint, Position)>,
-}
-
 pub(crate) type SeenId = (Fingerprint, Position);
 
 impl Key for Fingerprint {
@@ -93,14 +84,7 @@ impl SealedIds {
         self.ids.find(fingerprint, |_| true).map(|row| self.ids[row].1)
     }
 
-    /// Its run.
-    pub fn run(&self) -> IdRun {
-        let mut entries: Vec<SeenId> = (0..self.count()).map(|row| self.ids[row]).collect();
-        entries.sort_unstable_by_key(|(fingerprint, _)| u128::from_be_bytes(*fingerprint));
-        IdRun { bucket: self.bucket, entries }
-    }
-
-    /// The entries of its run, for a third of the memory.
+    /// Its ids, ascending by fingerprint. Sorting takes a third of their memory.
     pub fn sorted(self) -> impl Iterator<Item = (Fingerprint, Position)> + Send {
         let prefix = |row| (u128::from_be_bytes(self.ids[row].0) >> 96) as u32;
         let mut order: Vec<_> = (0..self.count()).map(|row| (prefix(row), row)).collect();

@@ -83,14 +83,9 @@ impl Capture {
         &self.head
     }
 
-    /// Whether more chunks can be read, which ends with [`Ledger::give_up_pin`].
-    pub fn is_pinned(&self, ledger: &Ledger) -> bool {
-        ledger.pinned == Some(self.head.height)
-    }
-
     /// The next chunk of the ledger that was pinned, until there are no more.
     pub fn next_chunk(&mut self, ledger: &Ledger) -> Option<Chunk> {
-        assert!(self.is_pinned(ledger), "the ledger is pinned for this capture");
+        assert_eq!(ledger.pinned, Some(self.head.height), "the ledger is pinned for this capture");
         self.next_governance()
             .or_else(|| self.next_accounts(ledger))
             .or_else(|| self.next_controls(ledger))
@@ -174,11 +169,6 @@ impl Ledger {
     /// Ends a snapshot, whether or not it was read to its end.
     pub fn unpin(&mut self, capture: &Capture) {
         self.pinned.take_if(|height| *height == capture.head.height);
-    }
-
-    /// Ends whichever snapshot is being read, so that another can begin.
-    pub fn give_up_pin(&mut self) {
-        self.pinned = None;
     }
 
     /// Moves the ledger forward to `head`, given every chunk of that block's snapshot in order.

@@ -23,7 +23,6 @@ pub enum Kind {
     Block = 3,
     CommitProof = 4,
     Results = 5,
-    Execution = 6,
     RepairNotes = 8,
     Vote = 9,
     SnapshotChunk = 11,

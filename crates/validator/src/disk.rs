@@ -269,8 +269,6 @@ pub enum Missing {
     Batch(Certificate),
     /// The commit that holds the block at this height.
     Commit(Height),
-    /// The block of an ended epoch that has this height and this name.
-    Block(Height, BlockDigest),
     /// This epoch's signatures on an executed block's results.
     Signatures(BlockResults),
 }

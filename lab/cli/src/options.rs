@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::{Args, value_parser};
 use tidewater_bench::{Layout, Load, Report, Shard};
-use tidewater_protocol::Parameters;
+use tidewater_protocol::{AddedParameter, Parameters};
 use tidewater_scenario::{Banks, Burst, FaultPlan, HotSpot, Wan, Waves, Workload};
 
 use crate::Verdict;
@@ -50,6 +50,9 @@ pub struct IntervalOptions {
     /// The least time between blocks
     #[arg(long, value_name = "MS", value_parser = value_parser!(u32).range(1..=2_000))]
     block_interval_ms: Option<u32>,
+    /// The longest time between two cuts of the log
+    #[arg(long, value_name = "MS", value_parser = value_parser!(u64).range(1..=480_000))]
+    cut_interval_ms: Option<u64>,
 }
 
 impl IntervalOptions {
@@ -57,6 +60,9 @@ impl IntervalOptions {
         let Parameters { batch_interval_ms, block_interval_ms, .. } = parameters;
         *batch_interval_ms = self.batch_interval_ms.unwrap_or(*batch_interval_ms);
         *block_interval_ms = self.block_interval_ms.unwrap_or(*block_interval_ms);
+        if let Some(interval_ms) = self.cut_interval_ms {
+            *parameters = parameters.clone().with(AddedParameter::CutIntervalMs, interval_ms);
+        }
     }
 }
 

@@ -399,12 +399,11 @@ fn a_wiped_validator_joins_from_a_snapshot_and_ends_with_the_whole_log() {
     lab.write("faults.toml", "[[fault]]\nkind = 'wipe'\nwho = [3]\nat_s = 12\nfor_s = 0.5");
     let port = Site::on_loopback(4).unwrap()[0].first_port;
     let network = format!("--hosts 127.0.0.1,127.0.0.1 --first-port {port} --validators 4");
-    let options = format!("{network} --wallets 1000 --faults faults.toml");
+    let options = format!("{network} --wallets 1000 --faults faults.toml --cut-interval-ms 300");
     assert_eq!(hosts.step("prepare", &options), fine);
     for validator in 0..4 {
         let file = format!("host{}/validator-{validator}/node.toml", validator / 2);
         let settings = std::fs::read_to_string(lab.path(&file)).unwrap();
-        let settings = settings.replace("interval_mb = 2000", "interval_mb = 8");
         lab.write(&file, &settings.replace("join_lead_s = 60", "join_lead_s = 0"));
     }
     let embargo_files = ["host0", "host1"].map(|host| {

@@ -79,3 +79,8 @@ fn disk() {
 fn signer() {
     fuzz("signer", 2_000);
 }
+
+#[test]
+fn chunk() {
+    fuzz("chunk", 20_000);
+}

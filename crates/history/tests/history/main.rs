@@ -4,3 +4,4 @@ mod archiver;
 mod chunks;
 mod pages;
 mod table;
+mod vectors;

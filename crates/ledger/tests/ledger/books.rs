@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
-use tidewater_ledger::{Chunk, ExecutedBatch, ExecutedBlock, IdRun, Instruction, Ledger, Line};
+use tidewater_ledger::{
+    Bucket, Chunk, ExecutedBatch, ExecutedBlock, Fingerprint, Instruction, Ledger, Line,
+};
 use tidewater_protocol::{
-    Balance, BlockRef, Currency, Height, Order, Reference, Settings, Transfer, TransferOrder, codec,
+    Balance, BlockRef, Currency, Height, Order, Position, Reference, Settings, Transfer,
+    TransferOrder, codec,
 };
 use tidewater_testkit::{START, TestNetwork};
 
@@ -22,7 +25,7 @@ pub struct Books {
     pub ledger: Ledger,
     pub tip: BlockRef,
     /// Every run sealed so far.
-    pub runs: Vec<IdRun>,
+    pub runs: Vec<(Bucket, Vec<(Fingerprint, Position)>)>,
 }
 
 impl Books {
@@ -74,7 +77,8 @@ impl Books {
             executed.push(batch);
             all_lines.extend(lines);
         }
-        self.runs.extend(self.ledger.runs_sealed_by(&block));
+        let sealed = self.ledger.sealed_by(&block).into_iter();
+        self.runs.extend(sealed.map(|ids| (ids.bucket, ids.sorted().collect())));
         let executed = ExecutedBlock::new(&block, first_position, executed);
         self.ledger.finish_block(*executed.results());
         self.tip = block.reference();

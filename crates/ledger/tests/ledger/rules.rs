@@ -204,18 +204,18 @@ fn e10_an_id_is_known_in_memory_until_its_run_has_been_handed_out() {
         let seen = [paid_id, lost.id()].map(|id| books.ledger.sight(&id));
         assert_eq!((books.runs.len(), seen), (runs, sightings), "at {at_ms} ms");
     }
-    assert_eq!(books.runs[0].entries, [(fingerprint(&paid_id), Position(0))]);
+    assert_eq!(books.runs[0].1, [(fingerprint(&paid_id), Position(0))]);
     assert_eq!(bucket.end(), START + Duration::from_secs(2));
 }
 
-/// Storage searches a run by halving it.
+/// A chunk is searched by halving.
 #[test]
 fn e10_a_run_is_in_order_of_fingerprints() {
     let mut books = Books::new();
     let transfers: Vec<_> = (0..20).map(|serial| books.transfer((0, 1, 1), serial, 500)).collect();
     books.execute(0, &[&transfers]);
     books.execute(1_000, &[]);
-    assert!(books.runs[0].entries.len() == 20 && books.runs[0].entries.is_sorted());
+    assert!(books.runs[0].1.len() == 20 && books.runs[0].1.is_sorted());
 }
 
 #[test]

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tidewater_protocol::{
-    CAP_BYTES_PER_TRANSFER, Configuration, Epochs, Handover, Lane, Timestamp,
+    AddedParameter, CAP_BYTES_PER_TRANSFER, Configuration, Epochs, Handover, Lane, Timestamp,
 };
 use tidewater_validator::Message;
 
@@ -31,6 +31,9 @@ const RECENT_S: u64 = 5;
 const ENTRY_BYTES: u64 = 180;
 /// The latest blocks' trees, and what is prepared of the next blocks.
 const FRESH_BYTES: u64 = 128 * MIB;
+/// An id and its outcome, until their cut is finished. Up to five cuts wait for one checkpoint (E13).
+const UNCUT_BYTES: u64 = 45 + 20;
+const UNFINISHED_CUTS: u64 = 5;
 
 /// TLS, and the write in progress.
 const LINK_BYTES: u64 = MIB / 4;
@@ -90,6 +93,7 @@ pub(super) fn recent_transfers_bytes(configuration: &Configuration, honoured: Du
     transfers_per_s(configuration) * (ID_BYTES * remembered_s + RECENT_BYTES * RECENT_S)
         + claims_bytes(configuration, honoured)
         + ENTRY_BYTES * block_bytes / CAP_BYTES_PER_TRANSFER
+        + UNCUT_BYTES * UNFINISHED_CUTS * parameters.get(AddedParameter::CutWeight)
         + FRESH_BYTES
 }
 

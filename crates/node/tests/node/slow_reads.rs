@@ -109,9 +109,9 @@ impl File for Gated<dyn File> {
     }
 }
 
-/// A network whose validator 0 has a transfer on its disk, and limits for strangers.
+/// A network whose validator 0 has transfers in its chunks, and limits for strangers.
 fn with_history(size: usize, strangers: Limits, hooks: Hooks) -> Testnet {
-    let mut testnet = Testnet::write(size);
+    let mut testnet = Testnet::write_with_small_cuts(size);
     testnet.configs[0].api.anonymous = Some(strangers);
     testnet.configs[0].api.clients.push(Credential::new("bank", "secret", Limits::CREDENTIAL));
     testnet.start(0, hooks);
@@ -119,6 +119,12 @@ fn with_history(size: usize, strangers: Limits, hooks: Hooks) -> Testnet {
     for _ in 0..10 {
         testnet.pay(0, &testnet.transfer()).unwrap();
     }
+    let chunk_count = || {
+        let names = testnet.configs[0].data.read_dir().unwrap().map(|it| it.unwrap().file_name());
+        names.filter(|name| name.to_string_lossy().starts_with("chunk-")).count()
+    };
+    let enough = chunk_count() + 3;
+    wait_until("they have left memory", || chunk_count() >= enough);
     testnet
 }
 

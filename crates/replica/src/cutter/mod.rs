@@ -19,7 +19,7 @@ use crate::shared::{Shared, unless_fatal};
 use crate::snapshot::{self, Step, Taking};
 use crate::uncut::DueCut;
 
-/// Writes chunks and checkpoints in short steps. It never waits for the archive or for a peer.
+/// Writes chunks and checkpoints in short steps.
 pub struct Cutter {
     shared: Arc<Shared>,
     /// The table after the last finished cut. The shared table may be further on, after a restart.

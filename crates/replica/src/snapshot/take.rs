@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_history::Tail;
 use tidewater_ledger::Capture;
-use tidewater_protocol::{Block, BlockResults, Cut, Digest, codec};
+use tidewater_protocol::{Block, BlockResults, Cut, Digest, Height, codec};
 use tidewater_storage::{Error, SnapshotWriter, Store};
 use tidewater_validator::{Description, Manifest};
 
@@ -75,14 +75,17 @@ impl Taking {
         let enough = self.manifest.pieces.len() + PIECES_BETWEEN_RESTS;
         let must_hurry = must_hurry(shared, &self.manifest.head);
         while self.manifest.pieces.len() < enough {
-            if self.piece_bytes >= PIECE_BYTES {
-                if shared.store.require_room_for_snapshot(self.piece_bytes as u64).is_err() {
-                    return Ok(Step::Waiting);
-                }
-                self.write_piece()?;
-            } else if let Some(item) = self.next_item(shared, must_hurry) {
+            if self.piece_bytes < PIECE_BYTES
+                && let Some(item) = self.next_item(shared, must_hurry)
+            {
                 self.piece_bytes += codec::encoded_size(&item);
                 self.piece.push(item);
+            } else if shared.store.require_room_for_snapshot(self.piece_bytes as u64).is_err() {
+                // Only this snapshot lets the log be trimmed, so it is worth more than the fallback.
+                keep_newest(&shared.store, 1, self.manifest.head.height - 1)?;
+                return Ok(Step::Waiting);
+            } else if self.piece_bytes >= PIECE_BYTES {
+                self.write_piece()?;
             } else {
                 return cut.map_or(Ok(Step::Waiting), |cut| self.end(shared, tail, cut));
             }
@@ -122,12 +125,16 @@ impl Taking {
         Ok(Step::Complete(Cut { checkpoint: self.manifest.offer().manifest, ..cut }))
     }
 
-    /// Makes the snapshot visible, removes older ones, and returns its size. One at a greater height
-    /// did not load at the start, and must not push out those that would.
+    /// Makes the snapshot visible, removes older ones, and returns its size.
     pub fn publish(self, store: &Store) -> Result<u64, Error> {
         self.writer.finish()?;
-        let heights = store.snapshots()?.into_iter().rev();
-        let mut old = heights.filter(|&it| it <= self.manifest.head.height).skip(SNAPSHOTS_KEPT);
-        old.try_for_each(|height| store.remove_snapshot(height)).map(|()| self.size_bytes)
+        keep_newest(store, SNAPSHOTS_KEPT, self.manifest.head.height).map(|()| self.size_bytes)
     }
+}
+
+/// Removes all but `count` of the snapshots up to `last`. One at a greater height did not load at the
+/// start, and must not push out those that would.
+fn keep_newest(store: &Store, count: usize, last: Height) -> Result<(), Error> {
+    let mut old = store.snapshots()?.into_iter().rev().filter(|&it| it <= last).skip(count);
+    old.try_for_each(|height| store.remove_snapshot(height))
 }

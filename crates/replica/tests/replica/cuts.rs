@@ -99,6 +99,20 @@ fn e13_a_cut_resumes_after_the_disk_has_filled_at_any_write() {
 }
 
 #[test]
+fn e13_a_snapshot_that_finds_no_room_takes_that_of_the_oldest() {
+    let history = History::new();
+    let peer = Rig::at(&history, BLOCKS);
+    let last = peer.store.snapshots().unwrap()[1];
+    let mut rig = Rig::at(&history, last.0 - 1);
+    assert!(rig.store_block(last));
+    rig.execute_and_certify(last);
+    let room_bytes = rig.store.options().reserve_bytes / 2 + 40_000;
+    rig.disk.set_capacity(Some(rig.disk.used_bytes() + room_bytes));
+    assert!(!rig.replica.cutter.finish_due_cuts().unwrap());
+    assert!(rig.replica.cutter.finish_due_cuts().unwrap());
+}
+
+#[test]
 fn e13_batches_leave_room_for_the_next_cut() {
     let history = History::new();
     let mut rig = Rig::at(&history, 50);

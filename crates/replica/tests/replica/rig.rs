@@ -196,7 +196,6 @@ impl<'a> Rig<'a> {
                     Write::Commit(network.commit(&[self.history.block(height)]))
                 }
                 Missing::Part(_) => unreachable!("the tally tells of those"),
-                Missing::Block(height, _) => Write::Blocks(vec![self.history.block(height)]),
                 Missing::Signatures(results) => {
                     Write::Results(network.certify(results.vote(Basis::Committed, Epoch(0))))
                 }

@@ -139,29 +139,6 @@ impl Store {
         results.map(intact).filter_map(Result::transpose).collect()
     }
 
-    /// Stages the ledger's own record of executing the block at `height`.
-    pub fn put_execution(&self, height: Height, bytes: Vec<u8>) -> Result<(), Error> {
-        self.log.stage(Record::new(Key::numbered(Kind::Execution, height.0), bytes))
-    }
-
-    /// The ledger's record for `height`.
-    pub fn execution(&self, height: Height) -> Result<Option<Vec<u8>>, Error> {
-        let record = self.log.get(Key::numbered(Kind::Execution, height.0))?;
-        Ok(record.map(|record| Arc::unwrap_or_clone(record).body))
-    }
-
-    /// Whether the block at `height` and the ledger's record for it were stored. Neither is read.
-    pub fn has_executed(&self, height: Height) -> Result<bool, Error> {
-        let has = |key| self.log.last_key(key..=key).map(|found| found.is_some());
-        Ok(has(self.key_in_log(Kind::Block, height))?
-            && has(Key::numbered(Kind::Execution, height.0))?)
-    }
-
-    /// The greatest height up to `at_most` for which the ledger has a record.
-    pub fn last_execution_height(&self, at_most: Height) -> Result<Option<Height>, Error> {
-        self.last_height(Kind::Execution, at_most)
-    }
-
     fn at<T: BorshDeserialize>(&self, key: Key) -> Result<Option<T>, Error> {
         self.log.get(key)?.map(|record| decode(&record)).transpose()
     }

@@ -59,17 +59,14 @@ fn the_newest_record_wins_wherever_the_older_ones_lie() {
     let disk = MemoryDisk::new(0);
     let store = open(&disk);
     for version in 0..100 {
-        store.put_execution(Height(10), vec![version; 1500]).unwrap();
-        assert_eq!(store.execution(Height(10)).unwrap().unwrap()[0], version, "staged");
+        store.put_blocks(&[block(10, version, 7)]).unwrap();
+        assert_eq!(store.block(Height(10)).unwrap().unwrap().header().draw, version, "staged");
         store.maintain().unwrap();
-        assert_eq!(store.execution(Height(10)).unwrap().unwrap()[0], version, "synced");
+        assert_eq!(store.block(Height(10)).unwrap().unwrap().header().draw, version, "synced");
     }
     settle(&store);
-    store.put_execution(Height(20), vec![]).unwrap();
-    assert_eq!(store.execution(Height(10)).unwrap().unwrap()[0], 99);
-    let last_up_to =
-        |height| store.last_execution_height(Height(height)).unwrap().map(|last| last.0);
-    assert_eq!([9, 10, 19, 25].map(last_up_to), [None, Some(10), Some(10), Some(20)]);
+    store.put_blocks(&[block(20, 0, 0)]).unwrap();
+    assert_eq!(store.block(Height(10)).unwrap().unwrap().header().draw, 99);
 }
 
 #[test]

@@ -46,7 +46,7 @@ fn a_record_inside_a_memo_is_not_taken_for_one() {
     // The forger even has this folder's salt: only the place of its record is wrong.
     let forger = MemoryDisk::new(0);
     let store = open(&forger);
-    store.put_execution(Height(1), b"forged".to_vec()).unwrap();
+    store.put_blocks(&[block(1, 0, 0)]).unwrap();
     store.sync().unwrap();
     let mut memo = Vec::new();
     forger.tamper(FIRST_SEGMENT, |bytes| memo.clone_from(bytes)).unwrap();
@@ -59,7 +59,7 @@ fn a_record_inside_a_memo_is_not_taken_for_one() {
     flip(&disk, FIRST_SEGMENT, 3);
 
     let store = open(&disk);
-    assert_eq!(store.execution(Height(1)).unwrap(), None);
+    assert_eq!(store.block(Height(1)).unwrap(), None);
     assert_holds(&store, &[batch(1)]);
 }
 

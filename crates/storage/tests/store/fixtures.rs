@@ -3,7 +3,9 @@
 use std::sync::{Arc, LazyLock};
 
 use tidewater_lab_disk::MemoryDisk;
-use tidewater_protocol::{Batch, Height, NetworkId, Timestamp, TransferOrder};
+use tidewater_protocol::{
+    Batch, Block, BlockDigest, BlockHeader, BlockRef, Height, NetworkId, Timestamp, TransferOrder,
+};
 use tidewater_storage::{Disk, Identity, Options, Store, VotingEntry};
 use tidewater_testkit::{START, TestNetwork};
 
@@ -37,6 +39,14 @@ pub fn batch(number: u64) -> Batch {
 pub fn batch_with(number: u64, not_before: Timestamp, memo_bytes: usize) -> Batch {
     let order = TransferOrder { memo: vec![0xab; memo_bytes], ..NETWORK.order(1, number + 1) };
     NETWORK.batch(0, not_before, &[NETWORK.sign(0, &order)])
+}
+
+/// A block that `mark` tells from others of its height. Each certificate adds about 200 bytes.
+pub fn block(height: u64, mark: u64, certificates: usize) -> Arc<Block> {
+    let parent = BlockRef { digest: BlockDigest([1; 32]), ..NETWORK.committee.root() };
+    let model = NETWORK.block(parent, START, &vec![batch(0); certificates]);
+    let header = BlockHeader { height: Height(height), draw: mark, ..*model.header() };
+    Arc::new(Block::new(header, model.certificates().to_vec()))
 }
 
 /// Writes batches `0..count`, each with a sync of its own, and keeps up with the upkeep.

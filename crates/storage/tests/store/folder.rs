@@ -107,14 +107,14 @@ fn readers_miss_nothing_while_other_threads_write_and_merge() {
         scope.spawn(|| {
             while let Some(done) = progress() {
                 for number in [done.saturating_sub(1), done / 2].into_iter().filter(|_| done > 0) {
-                    assert!(store.execution(Height(number)).unwrap().is_some());
+                    assert!(store.block(Height(number)).unwrap().is_some());
                     assert_holds(&store, &batches[number as usize..][..1]);
                 }
             }
         });
         for (number, batch) in (0..).zip(batches.chunks(1)) {
             store.write_batches(batch).unwrap();
-            store.put_execution(Height(number), vec![1]).unwrap();
+            store.put_blocks(&[block(number, 0, 0)]).unwrap();
             done.store(number + 1, Ordering::Release);
         }
     });

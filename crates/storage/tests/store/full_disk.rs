@@ -24,7 +24,7 @@ fn batches_are_refused_first_then_the_rest_of_the_log_and_votes_last() {
     assert!(!store.has_batch(batch(batches.len() as u64).digest()).unwrap());
 
     let fits = |height: &u64| {
-        store.put_execution(Height(*height), vec![1; 1000]).unwrap();
+        store.put_blocks(&[block(*height, 0, 4)]).unwrap();
         store.sync().is_ok()
     };
     let refused = (1..).take_while(fits).last().unwrap() + 1;
@@ -35,7 +35,7 @@ fn batches_are_refused_first_then_the_rest_of_the_log_and_votes_last() {
     disk.set_capacity(None);
     store.sync().unwrap();
     disk.power_loss(0);
-    assert!(open(&disk).execution(Height(refused)).unwrap().is_some(), "it had stayed staged");
+    assert!(open(&disk).block(Height(refused)).unwrap().is_some(), "it had stayed staged");
 }
 
 #[test]

@@ -1,14 +1,16 @@
 //! A seeded run of every kind of write, which remembers what the store promised.
 
+use std::sync::Arc;
+
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_protocol::{Batch, BlockRef, Commit, Height};
+use tidewater_protocol::{Batch, Block, BlockRef, Commit, Height};
 use tidewater_storage::{Error, Store, VotingLog};
 use tidewater_testkit::START;
 
-use crate::fixtures::{NETWORK, batch_with, vote};
+use crate::fixtures::{NETWORK, batch_with, block, vote};
 
 /// One thing handed to the log.
 #[derive(Debug)]
@@ -18,7 +20,7 @@ pub enum Item {
     Doomed,
     Release(Batch),
     Commit(Commit),
-    Execution(Height),
+    Block(Height),
 }
 
 impl Item {
@@ -44,13 +46,17 @@ impl Item {
                 assert_eq!(served.as_ref() == Some(commit), is_whole);
                 is_whole
             }
-            Self::Execution(height) => same(store.execution(*height)?, bytes_of(height.0)),
+            Self::Block(height) => same(store.block(*height)?, block_at(*height)),
         }))
     }
 }
 
 fn bytes_of(number: u64) -> Vec<u8> {
     number.to_le_bytes().repeat(number as usize % 40)
+}
+
+fn block_at(Height(height): Height) -> Arc<Block> {
+    block(height, 0, height as usize % 3)
 }
 
 pub struct Script {
@@ -95,8 +101,10 @@ impl Script {
                 store.put_commit(&commit)
             }
             5 | 6 => {
-                self.items.push(Item::Execution(Height(number)));
-                store.put_execution(Height(number), bytes_of(number))
+                // Far above the commits.
+                let height = Height(number + (1 << 32));
+                self.items.push(Item::Block(height));
+                store.put_blocks(&[block_at(height)])
             }
             7 => votes.append(vec![vote(number)]).map(|()| self.votes.push(number)),
             8 => self.snapshot(store, Height(number)),

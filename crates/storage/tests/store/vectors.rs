@@ -27,7 +27,7 @@ fn dump(disk: &MemoryDisk) -> String {
 fn the_files_are_as_the_document_shows_them() {
     let disk = MemoryDisk::new(0).with_alignment(128);
     let store = open(&disk);
-    store.put_execution(Height(5), b"executed".to_vec()).unwrap();
+    store.put_blocks(&[block(5, 0, 0)]).unwrap();
     let mut snapshot = store.write_snapshot(Height(5)).unwrap();
     snapshot.write_chunk(b"wallets".to_vec()).unwrap();
     snapshot.finish().unwrap();

@@ -14,16 +14,14 @@ use tidewater_protocol::{
     ValidatorIndex,
 };
 
-use super::{CatchUpMessage, MAX_DAMAGED, REPLY_TIMEOUT};
-use crate::{Action, Write};
+use super::{CatchUpMessage, REPLY_TIMEOUT};
+use crate::Action;
 
 #[derive(Debug)]
 pub(crate) struct AncestorFetcher {
     picker: PeerPicker,
     /// Blocks that are known to be in the log, and that our chain has yet to reach.
     anchors: BTreeMap<Height, BlockDigest>,
-    /// Blocks that our chain has passed, and that the disk lacks.
-    damaged: BTreeMap<Height, BlockDigest>,
     /// Peers that may each reply once.
     asked: SignerSet,
     next_attempt: Uptime,
@@ -42,17 +40,7 @@ impl AncestorFetcher {
             picker: PeerPicker::new(committee.size(), me),
             next_attempt: if anchors.is_empty() { Uptime::NEVER } else { Uptime(0) },
             anchors,
-            damaged: BTreeMap::new(),
             asked: SignerSet::default(),
-        }
-    }
-
-    pub fn on_damaged(&mut self, now: Uptime, height: Height, digest: BlockDigest) {
-        if self.damaged.len() < MAX_DAMAGED {
-            self.damaged.insert(height, digest);
-        }
-        if self.next_attempt == Uptime::NEVER {
-            self.next_attempt = now;
         }
     }
 
@@ -73,33 +61,24 @@ impl AncestorFetcher {
         actions.push(Action::send(Recipients::Some(peers), request));
     }
 
-    /// From the chain's end to the nearest anchor, or else the highest run of damaged blocks.
+    /// From the chain's end to the nearest anchor.
     fn wanted(&self, committed: Height) -> Option<RangeInclusive<Height>> {
-        if let Some(&nearest) = self.anchors.keys().next() {
-            return Some(committed.next()..=nearest);
-        }
-        let highest = *self.damaged.keys().next_back()?;
-        let run =
-            self.damaged.keys().rev().zip(0..).take_while(|&(&it, depth)| it + depth == highest);
-        Some(*run.last()?.0..=highest)
+        self.anchors.keys().next().map(|&nearest| committed.next()..=nearest)
     }
 
-    /// Repairs what was damaged, and returns the blocks that follow `committed`, oldest first.
+    /// Returns the blocks that follow `committed`, oldest first.
     pub fn on_reply(
         &mut self,
         now: Uptime,
         peer: ValidatorIndex,
         blocks: Vec<Arc<Block>>,
         committed: Height,
-        actions: &mut Vec<Action>,
     ) -> Vec<Arc<Block>> {
         let mut blocks = if self.asked.remove(peer) { self.proven(blocks) } else { Vec::new() };
         let Some(newest) = blocks.last().map(|block| block.height()) else { return blocks };
         self.picker.answered(now, peer);
         self.next_attempt = now;
         if newest <= committed {
-            blocks.retain(|block| self.damaged.remove(&block.height()).is_some());
-            actions.push(Action::Write(Write::Blocks(blocks)));
             return Vec::new();
         }
         blocks.retain(|block| block.height() > committed);
@@ -113,7 +92,7 @@ impl AncestorFetcher {
 
     /// Those of a reply that lead down from a block whose name we know, oldest first.
     fn proven(&self, mut blocks: Vec<Arc<Block>>) -> Vec<Arc<Block>> {
-        let known = |height| self.anchors.get(&height).or(self.damaged.get(&height)).copied();
+        let known = |height| self.anchors.get(&height).copied();
         let mut expected = blocks.first().and_then(|newest| known(newest.height()));
         let is_next =
             |block: &&Arc<Block>| expected.replace(block.header().parent) == Some(block.digest());

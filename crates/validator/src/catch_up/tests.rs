@@ -135,12 +135,8 @@ impl Ancestors {
         else {
             panic!("it asks for nothing");
         };
-        let mut taken =
-            self.fetcher.on_reply(START_UPTIME, peers[0], reply, self.committed, &mut actions);
+        let taken = self.fetcher.on_reply(START_UPTIME, peers[0], reply, self.committed);
         self.committed = taken.last().map_or(self.committed, |block| block.height());
-        if let Some(Action::Write(Write::Blocks(repaired))) = actions.pop() {
-            taken = repaired;
-        }
         (asked.start().0..=asked.end().0, taken.iter().map(|block| block.height().0).collect())
     }
 }
@@ -159,16 +155,6 @@ fn h5_blocks_of_an_ended_epoch_are_taken_only_if_they_lead_to_the_last_and_follo
     ] {
         assert_eq!(script.answer(reply), (asked, taken));
     }
-}
-
-#[test]
-fn h5_damaged_blocks_of_an_ended_epoch_are_written_again() {
-    let mut script = Ancestors::new(5);
-    for block in script.at(&[1, 3, 4]) {
-        script.fetcher.on_damaged(START_UPTIME, block.height(), block.digest());
-    }
-    assert_eq!(script.answer(script.at(&[4, 3, 2])), (3..=4, vec![3, 4]));
-    assert_eq!(script.answer(script.at(&[1])), (1..=1, vec![1]));
 }
 
 /// Our own disk may bring the chain past an epoch's last block, before any peer has answered.

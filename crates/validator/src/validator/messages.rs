@@ -123,7 +123,7 @@ impl Validator {
             }
             Message::CatchUp(CatchUpMessage::Ancestors(blocks)) => {
                 let committed = self.chain.committed().height;
-                let blocks = self.ancestors.on_reply(now, peer, blocks, committed, actions);
+                let blocks = self.ancestors.on_reply(now, peer, blocks, committed);
                 self.on_ended_blocks(&blocks, actions);
             }
             Message::Results(ResultsMessage::Shares(shares)) => {

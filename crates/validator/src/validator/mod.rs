@@ -350,7 +350,6 @@ impl Validator {
             Missing::Commit(height) if height <= self.committee.root().height => {}
             Missing::Commit(height) => self.catch_up.on_damaged(now, height),
             Missing::Part(part) => self.parts.on_missing(now, part, actions),
-            Missing::Block(height, digest) => self.ancestors.on_damaged(now, height, digest),
             Missing::Signatures(results) => {
                 self.results.sign(now, results, actions);
             }

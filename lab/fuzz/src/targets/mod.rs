@@ -1,5 +1,6 @@
 //! What is fuzzed. Each module says what must hold for it.
 
+mod chunk;
 mod client_port;
 mod disk;
 mod documents;
@@ -22,7 +23,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 9] = [
+pub const TARGETS: [Target; 10] = [
     Target { name: "peer", examples: peer::examples, run: peer::run },
     Target { name: "proofs", examples: proofs::examples, run: proofs::run },
     Target { name: "signatures", examples: signatures::examples, run: signatures::run },
@@ -31,5 +32,6 @@ pub const TARGETS: [Target; 9] = [
     Target { name: "client-port", examples: client_port::examples, run: client_port::run },
     Target { name: "documents", examples: documents::examples, run: documents::run },
     Target { name: "disk", examples: disk::examples, run: disk::run },
+    Target { name: "chunk", examples: chunk::examples, run: chunk::run },
     Target { name: "signer", examples: signer::examples, run: signer::run },
 ];
