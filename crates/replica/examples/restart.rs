@@ -26,7 +26,9 @@ const TRANSFERS_PER_BATCH: u32 = 150;
 
 fn open(network: &TestNetwork, folder: &Path) -> Result<(Replica, Store), Error> {
     let identity = Identity { network: network.committee.network(), owner: 0 };
+    let started = Instant::now();
     let store = Store::open(Arc::new(Folder::open(folder)?), identity, Options::default())?;
+    println!("read {} segments in {:.2?}", store.recovery().scanned_segments, started.elapsed());
     let (committee, opening) = (network.committee.clone(), &network.opening_balances);
     Ok((Replica::open(store.clone(), History::beside(&store, None), committee, opening)?, store))
 }
@@ -46,7 +48,9 @@ fn execute(network: &TestNetwork, replica: &mut Replica, block: Prepared) -> Res
     let Some(Execution::Done(executed)) = replica.executor.execute(block)? else {
         panic!("the block is the next, and its batches are stored")
     };
-    if !executed.is_certified {
+    if executed.is_certified {
+        replica.cutter.finish_due_cuts()?;
+    } else {
         replica.writer.write(vec![Write::Results(
             network.certify(executed.results.vote(Basis::Committed, Epoch(0))),
         )])?;

@@ -3,7 +3,7 @@
 
 use tidewater_history::{Caching, ChunkWriter, Draft, FileId};
 use tidewater_ledger::{Bucket, Fingerprint};
-use tidewater_protocol::{BlockResults, Cut, CutNumber, Height, Position};
+use tidewater_protocol::{BlockResults, Cut, CutNumber, Digest, Height, Position};
 use tidewater_storage::Error;
 
 use crate::shared::Shared;
@@ -53,7 +53,11 @@ impl Chunking {
     }
 
     /// About how much more it would write if the cut came now.
-    pub fn owed_bytes(&self, uncut: &Uncut) -> u64 {
+    pub fn owed_bytes(&self, shared: &Shared) -> u64 {
+        if self.number.0 < shared.history.table().count() {
+            return 0;
+        }
+        let uncut = shared.uncut.read();
         let waiting = uncut.blocks.iter().rev().take_while(|it| it.results.height >= self.next.0);
         let certificates = waiting.flat_map(|record| record.block.certificates());
         let newest = uncut.blocks.back().map_or(self.before, |record| record.results);
@@ -70,6 +74,9 @@ impl Chunking {
 
     /// After an error that is not fatal, the next step goes on from the same place.
     pub fn step(&mut self, shared: &Shared) -> Result<Step<Cut>, Error> {
+        if let Some(known) = shared.found(shared.history.table().get(self.number)) {
+            return self.compare_with(known, &shared.uncut.read());
+        }
         while self.unwritten.is_empty()
             && let Stage::Adding(writer) = &mut self.stage
         {
@@ -79,25 +86,35 @@ impl Chunking {
                 return Ok(Step::Waiting);
             }
         }
-        if self.draft.is_none() && self.number.0 >= shared.history.table().count() {
-            self.draft = Some(shared.history.shelf().draft("chunk")?);
-        }
-        if let Some(draft) = self.draft.as_mut().filter(|_| !self.unwritten.is_empty()) {
+        let draft = match &mut self.draft {
+            Some(draft) => draft,
+            None => self.draft.insert(shared.history.shelf().draft("chunk")?),
+        };
+        if !self.unwritten.is_empty() {
             draft.append(&self.unwritten)?;
+            self.unwritten.clear();
         }
-        self.unwritten.clear();
         let Stage::Publishing(cut) = &self.stage else { return Ok(Step::Advanced) };
-        if let Some(draft) = &mut self.draft {
-            draft.publish(FileId::chunk(cut))?;
-            // A seal says that its signers hold the chunk, and only now can it be made again.
-            if shared.history.shelf().pages(FileId::chunk(cut), Caching::Bypassed).check().is_err()
-            {
-                tracing::warn!(number = self.number.0, "a new chunk does not read back");
-                *self = Self::new(self.number, self.before);
-                return Ok(Step::Waiting);
-            }
+        draft.publish(FileId::chunk(cut))?;
+        // A seal says that its signers hold the chunk, and only now can it be made again.
+        if shared.history.shelf().pages(FileId::chunk(cut), Caching::Bypassed).check().is_err() {
+            tracing::warn!(number = self.number.0, "a new chunk does not read back");
+            *self = Self::new(self.number, self.before);
+            return Ok(Step::Waiting);
         }
         Ok(Step::Complete(**cut))
+    }
+
+    /// After a restart. The same results make the same chunk, so its batches need no second read.
+    fn compare_with(&self, known: Cut, uncut: &Uncut) -> Result<Step<Cut>, Error> {
+        let Some(due) = uncut.due.iter().find(|due| due.last.height > self.before.height) else {
+            return Ok(Step::Waiting);
+        };
+        let trees = uncut.trees_up_to(due.last.height).unwrap_or_default();
+        if trees.last().map(|(_, tree)| tree.root()) != Some(known.results) {
+            return Err(Error::Forked(due.last.height));
+        }
+        Ok(Step::Complete(Cut { checkpoint: Digest::default(), ..known }))
     }
 
     /// Adds the next batch, block or ids, or ends the chunk. `None` if it has to wait.

@@ -2,7 +2,7 @@
 //!
 //! None is skipped. A full disk or a lost batch makes the cutter wait where it is, and after a
 //! restart execution brings the same cut due again. A cut that the table has already is only
-//! worked out and compared.
+//! compared.
 
 mod chunking;
 
@@ -64,7 +64,7 @@ impl Cutter {
     /// Does one step. Call it about ten times a second, and again at once while it returns `true`.
     pub fn step(&mut self) -> Result<bool, Error> {
         let is_chunking = unless_fatal(self.step_chunk())? == Some(true);
-        let owed_bytes = self.chunking.owed_bytes(&self.shared.uncut.read());
+        let owed_bytes = self.chunking.owed_bytes(&self.shared);
         self.shared.store.reserve_for_cut(owed_bytes + self.checkpoint_bytes);
         let is_finishing = unless_fatal(self.step_oldest(is_chunking))? == Some(true);
         Ok(is_chunking || is_finishing)

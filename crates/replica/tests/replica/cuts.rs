@@ -6,7 +6,7 @@ use tidewater_history::{Caching, Chunk, FileId};
 use tidewater_lab_disk::MemoryDisk;
 use tidewater_ledger::Bucket;
 use tidewater_protocol::{Height, Transfer};
-use tidewater_replica::{Lookup, ReadError};
+use tidewater_replica::{Error, Lookup, ReadError};
 use tidewater_storage::{Disk, Options, TrimPoint};
 use tidewater_testkit::{START, TestNetwork};
 use tidewater_validator::{Execution, Loaded, Read};
@@ -106,10 +106,12 @@ fn e13_a_snapshot_that_finds_no_room_takes_that_of_the_oldest() {
     let mut rig = Rig::at(&history, last.0 - 1);
     assert!(rig.store_block(last));
     rig.execute_and_certify(last);
-    let room_bytes = rig.store.options().reserve_bytes / 2 + 40_000;
+    let chunk_bytes = peer.cuts()[rig.cuts().len()].chunk_size_bytes;
+    let room_bytes = rig.store.options().reserve_bytes / 2 + chunk_bytes + 20_000;
     rig.disk.set_capacity(Some(rig.disk.used_bytes() + room_bytes));
-    assert!(!rig.replica.cutter.finish_due_cuts().unwrap());
-    assert!(rig.replica.cutter.finish_due_cuts().unwrap());
+    assert!((0..2).any(|_| rig.replica.cutter.finish_due_cuts().unwrap()));
+    let snapshot = rig.disk.open(&format!("snapshot-{:020}", last.0)).unwrap();
+    assert!(snapshot.size_bytes().unwrap() > 20_000, "it would have fitted anyway");
 }
 
 #[test]
@@ -196,6 +198,24 @@ fn e13_a_start_without_any_snapshot_replays_its_chunks_and_needs_no_peer() {
     rig.run_to(BLOCKS);
     assert_eq!(rig.reader().head(), peer.reader().head());
     assert_eq!(rig.store.snapshots().unwrap(), peer.store.snapshots().unwrap()[1..]);
+}
+
+#[test]
+fn e13_a_cut_that_is_executed_again_with_other_results_stops_the_validator() {
+    let (history, mut fork) = (History::new(), History::new());
+    let mut rig = Rig::at(&history, 13);
+    assert!(rig.store_block(Height(14)) && rig.execute(Height(14)).is_some());
+    rig.keep();
+    let last = history.block(Height(14));
+    fork.blocks[13] = fork.network.block(fork.blocks[12].reference(), last.timestamp(), &{
+        let mut batches = history.batches_of(&last);
+        batches.reverse();
+        batches
+    });
+    let mut rig = Rig { history: &fork, ..rig.after_power_loss(0) };
+    (8..=13).for_each(|height| _ = rig.execute(Height(height)));
+    assert!(matches!(rig.execute(Height(14)), Some(Execution::Done(_))));
+    assert!(matches!(rig.replica.cutter.step(), Err(Error::Forked(Height(14)))));
 }
 
 /// Its blocks are four hours apart, so that each second one ends a cut.
