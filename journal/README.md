@@ -31,6 +31,8 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [Three visits to a hundred hosts](holding-the-target.md)
 - [The first target, as measured at 25dc094](the-first-target.md)
 - [Slow hosts: snapshots, priorities and the leader](slow-hosts.md)
+- [What the fixes for the outside review cost together](cost-of-the-fixes.md)
+- [What chunks, early archiving and the signer cost together](cost-of-losing-nothing.md)
 - [Trying what an operator is given](running-it-for-real.md)
 - [Where a newcomer stumbled in the documents](a-newcomer-reads-the-docs.md)
 
@@ -57,7 +59,9 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [Losing a third of the validators at once](a-third-down.md)
 - [An election must wait for its slowest voter](slowest-voter.md)
 - [Three hundred validators that could not elect a leader](three-hundred-validators.md)
-- [A wiped validator never quite stops counting as faulty](wiped-disks.md)
+- [A wiped validator never quite stops counting as faulty](wiped-disks.md), revised by the next entry
+- [A signer outside the validator's disk](signer.md)
+- [Three clocks: uptime, the date and the ledger's time](three-clocks.md)
 
 ## Signatures and CPU
 
@@ -78,12 +82,16 @@ These twelve decisions mattered most. Each is listed again under its subject.
 
 - [The ledger: one thread, no database](ledger.md)
 - [Payments of several legs, wallet control and reserves](payments.md)
-- [One log, and an index of our own](segment-log-and-index.md)
-- [Snapshots, restarts and joining](snapshots-and-joining.md)
-- [Telling an operator when it is safe to touch the next validator](whole-history.md)
-- [Moving old segments to an object store](archive.md)
-- [An index that does not grow old, and an archive that survives a wipe](ageing.md)
-- [Execution records that do not fit in a message](large-records.md)
+- [One log, and an index of our own](segment-log-and-index.md), whose index chunks have replaced
+- [Snapshots, restarts and joining](snapshots-and-joining.md), revised by chunks and the one repair loop
+- [Telling an operator when it is safe to touch the next validator](whole-history.md), revised by the one repair loop
+- [Moving old segments to an object store](archive.md), replaced by the archive that stands alone
+- [An index that does not grow old, and an archive that survives a wipe](ageing.md), replaced by chunks and that archive
+- [Execution records that do not fit in a message](large-records.md), replaced by chunks
+- [Chunks: history that is the same on every validator](chunks.md)
+- [One repair loop, and a write log without an index](one-repair-loop.md)
+- [An archive that stands alone](an-archive-that-stands-alone.md)
+- [A review of trimming, repair and "whole"](review-of-repair.md)
 - [One bound on memory](memory.md)
 - [Huge pages only for the ledger that is loaded at the start](huge-pages.md)
 
@@ -91,8 +99,12 @@ These twelve decisions mattered most. Each is listed again under its subject.
 
 - [Deciding: amendments, key changes and readiness](governance.md)
 - [Handing over: a restart that keeps the ledger and the links](handover.md)
-- [Clients that follow the committee](following-epochs.md)
+- [Clients that follow the committee](following-epochs.md), whose renewal of old receipts the next entry replaced
+- [Seals, old receipts and retired keys](seals-and-old-receipts.md)
+- [A review of time, seals and kept handovers](review-of-time-and-seals.md)
 - [Testing handovers](testing-handovers.md)
+- [Upgrading by replay](upgrade-by-replay.md)
+- [A review of the upgrade](review-of-upgrade.md)
 
 ## Links and clients
 
@@ -104,7 +116,10 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [Charging work to whoever asked for it](charging-for-work.md)
 - [Two processes with one key](two-processes-one-key.md)
 - [A Java SDK in plain Java](java-sdk.md)
-- [Paying each reference once](outbox.md)
+- [Paying each reference once](outbox.md), extended by the next entry
+- [A reference pays once, even without its outbox](references-pay-once.md)
+- [The gateway lists the fields that it takes, and rejects through the ledger](gateway-fields-and-vetoes.md)
+- [A review of references that pay once, of passes, and of the connector](review-of-references-and-passes.md)
 - [Which height a client should trust](recent-balances.md)
 - [Whole addresses, in place of a search by prefix](whole-addresses.md)
 - [When the SDK sends a transfer again](sdk-failover.md)

@@ -121,7 +121,7 @@ Before any run of that code on hosts, with intervals of 160 and 80 ms, a weight 
 | `hosts-liars`, 18 s | 131,000 | 2,361 / 5,241 | missed |
 | `hosts-capacity-third-down`, 15 s | 187,000 | 2,263 / 6,277 | missed |
 
-[The predictions for 300 validators](../docs/simulator.md#growth) are from the same commit, with weights from 4 to 64. In those runs
+The predictions for 300 validators (`git show 0ee91255:docs/simulator.md`) are from the same commit, with weights from 4 to 64. In those runs
 the SDK sent a second copy of most transfers, because a normal wait was longer than it would ever wait.
 
 ## What we guessed wrong
