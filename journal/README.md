@@ -98,8 +98,8 @@ These twelve decisions mattered most. Each is listed again under its subject.
 ## Epochs
 
 - [Deciding: amendments, key changes and readiness](governance.md)
-- [Handing over: a restart that keeps the ledger and the links](handover.md)
-- [Clients that follow the committee](following-epochs.md), whose renewal of old receipts the next entry replaced
+- [Handing over: a restart that keeps the ledger and the links](handover.md), whose signing of old history seals have replaced
+- [Clients that follow the committee](following-epochs.md)
 - [Seals, old receipts and retired keys](seals-and-old-receipts.md)
 - [A review of time, seals and kept handovers](review-of-time-and-seals.md)
 - [Testing handovers](testing-handovers.md)
