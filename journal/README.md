@@ -61,6 +61,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [Three hundred validators that could not elect a leader](three-hundred-validators.md)
 - [A wiped validator never quite stops counting as faulty](wiped-disks.md), revised by the next entry
 - [A signer outside the validator's disk](signer.md)
+- [A review of the signer](review-of-the-signer.md)
 - [Three clocks: uptime, the date and the ledger's time](three-clocks.md)
 
 ## Signatures and CPU
@@ -92,6 +93,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [One repair loop, and a write log without an index](one-repair-loop.md)
 - [An archive that stands alone](an-archive-that-stands-alone.md)
 - [A review of trimming, repair and "whole"](review-of-repair.md)
+- [A review of the archive and of the read path](review-of-the-archive.md)
 - [One bound on memory](memory.md)
 - [Huge pages only for the ledger that is loaded at the start](huge-pages.md)
 
