@@ -65,6 +65,12 @@ impl Download {
         (self.end - start).div_ceil(Part::MAX_BYTES).max(1) as usize
     }
 
+    /// While other files come, this one may only be waiting its turn. Split, it would take many more
+    /// round trips, and keep the others waiting until they are split too.
+    pub fn put_off_split(&mut self, now: Duration) {
+        self.split_at = now;
+    }
+
     /// After an error it must be dropped.
     pub fn step(
         &mut self,

@@ -136,6 +136,9 @@ impl Repairer {
             self.downloads.remove(index);
             has_advanced = true;
         }
+        if has_advanced {
+            self.downloads.iter_mut().for_each(|it| it.put_off_split(now));
+        }
         Ok(has_advanced)
     }
 

@@ -82,6 +82,26 @@ fn w10_a_chunk_is_mended_although_every_copy_of_it_is_damaged() {
 }
 
 #[test]
+fn w10_a_part_that_only_waits_its_turn_is_not_split() {
+    let history = History::new();
+    let [mut rig, peer] = [(); 2].map(|()| Rig::aged(&history));
+    rig.objects().objects.lock().clear();
+    assert!(!rig.stays());
+    let (own, theirs) = (rig.reader().history().clone(), peer.reader().history());
+    let mut supplied = 0;
+    for _ in 0..60 {
+        rig.tend();
+        let wanted = own.peers().take_wanted(Duration::ZERO);
+        assert!(wanted.iter().all(|it| it.range() == (0..it.file.size_bytes)), "{wanted:?}");
+        if let Some(&part) = wanted.first() {
+            own.peers().deliver(part, theirs.excerpt(part.file, part.range()).unwrap());
+            supplied += 1;
+        }
+    }
+    assert!(rig.is_whole() && supplied > 5, "{supplied}");
+}
+
+#[test]
 fn e21_a_wiped_validator_fetches_only_what_its_archive_lacks() {
     let history = History::new();
     let [before, peer] = [(); 2].map(|()| Rig::aged(&history));
