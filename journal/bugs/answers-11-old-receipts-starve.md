@@ -14,7 +14,7 @@ The simulator's hosts still give these jobs to their checkers.
 
 **Cost.** Readers and lying peers can now take up to a quarter of a busy validator's cores with such requests, ahead of the checks of batches. Certificates that a peer sends for recent blocks go the same way.
 
-**Review.** We [repeated the check](../../results/promise-runs.md#from-ac13dcf-to-the-trial-build) on full cores, and it still fails, so the bug stays open. A whole newcomer answered "behind" for 3 of 8 old pages, where it had for all 8 before the fix.
+**Review.** We repeated the check on full cores, and it still fails, so the bug stays open. A whole newcomer answered "behind" for 3 of 8 old pages, where it had for all 8 before the fix.
 Six statements took over 15 s, where seven had. In a second run with less load beside it, one statement did, and every page came. A page of the log waited for signatures even if no proofs were asked for.
 
 **Second fix.** A page of the log or of a statement without proofs no longer waits for the signatures of an ended epoch's blocks, and no longer asks for them. The handover has made those blocks final.

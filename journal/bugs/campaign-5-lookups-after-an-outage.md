@@ -54,7 +54,7 @@ We watched the last run for only 30 s after the restart. The API's threads took 
 
 The review also found [ports-20](ports-20-credentials-evicted-each-other.md) and [ports-21](ports-21-reads-limited-beside-idle-cores.md).
 
-**Measured: the checker's gaps are its own.** Its relay held the validators' bytes for up to 8 s. With the relay in a process of its own, the same load on two cores left a second client without a receipt for 1.3 s at most, in [four runs](../../results/promise-runs.md#whose-delay-it-is).
+**Measured: the checker's gaps are its own.** Its relay held the validators' bytes for up to 8 s. With the relay in a process of its own, the same load on two cores left a second client without a receipt for 1.3 s at most, in four runs.
 The bug on a third of a core stays open.
 
 **What we did not do.** A lower priority for these threads. A reader that starves while it holds the ledger's lock stops execution, and the API's thread also carries submissions and receipts.
