@@ -74,17 +74,23 @@ impl Signer {
     pub(crate) fn sign_for_core(&self, seat: &Seat, unsigned: Unsigned) {
         let (queue, kind) = match &unsigned {
             Unsigned::Entry(..) => (Queue::Votes, "sign-vote"),
+            Unsigned::Polls(_) => (Queue::Votes, "read-mark"),
             Unsigned::Batch(_) => (Queue::Batches, "sign-batch"),
             _ => (Queue::Blocks, "sign-block"),
         };
         let request = match &unsigned {
             Unsigned::Entry(entry, _) => Request::Enter(entry.clone()),
+            Unsigned::Polls(_) => Request::Status,
             other => Request::Sign(other.messages(&seat.committee)),
         };
         let (epoch, asked_at) = (seat.committee.epoch(), Instant::now());
         let (mailboxes, metrics) = (self.mailboxes.clone(), self.metrics.clone());
         self.link.ask((&seat.caller, queue), request, move |reply| {
-            reply.iter().for_each(|_| metrics.observe_work(kind, asked_at.elapsed()));
+            match (&reply, &unsigned) {
+                (Some(_), _) => metrics.observe_work(kind, asked_at.elapsed()),
+                (None, Unsigned::Polls(_)) => return,
+                (None, _) => {}
+            }
             let signatures = reply.map(Reply::into_signatures).unwrap_or_default();
             mailboxes.answer_core(epoch, Input::Signed(unsigned, signatures), None);
         });

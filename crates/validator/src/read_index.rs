@@ -4,13 +4,17 @@
 //! commit votes of a quorum, which shares an honest member with any other. That member had seen
 //! the block certified before the ack, and names no lower height afterwards. The answers need no
 //! proof: a liar that names too great a height only leaves itself out.
+//!
+//! That member may since have woken from an image of its memory, or a copy of it may have voted.
+//! So it reads its mark after the question has come, and answers only if it has not forgotten.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{Committee, Height, Recipients, Uptime, ValidatorIndex};
 
-use crate::{Action, Event};
+use crate::{Action, Event, Unsigned};
 
 /// The least time between two polls, for each member. So readers cannot make a validator send more
 /// than 1,000 requests a second, whatever the size of the committee.
@@ -42,12 +46,25 @@ pub(crate) struct ReadIndex {
     poll: Option<Poll>,
     /// When the open poll is repeated, or else the next may begin.
     next_attempt: Uptime,
+    /// Each asker's newest poll, ours included, until the mark is next read.
+    questions: BTreeMap<ValidatorIndex, Uptime>,
+    /// The mark is read again when the signer has answered, or else at this time.
+    next_reading: Uptime,
 }
 
 impl ReadIndex {
     pub fn new(committee: &Committee, me: ValidatorIndex) -> Self {
         let (size, quorum) = (committee.size(), committee.quorum());
-        Self { me, size, quorum, is_wanted: false, poll: None, next_attempt: Uptime(0) }
+        Self {
+            me,
+            size,
+            quorum,
+            is_wanted: false,
+            poll: None,
+            next_attempt: Uptime(0),
+            questions: BTreeMap::new(),
+            next_reading: Uptime(0),
+        }
     }
 
     /// Asks for a poll that begins no sooner than now. A guest's readers get none (H6).
@@ -71,16 +88,44 @@ impl ReadIndex {
         }
     }
 
-    /// Takes our own answer, if we may give one, and the last block that we have executed. Says
-    /// whether that has completed a poll.
+    pub fn on_question(&mut self, asker: ValidatorIndex, poll: Uptime) {
+        self.questions.insert(asker, poll);
+    }
+
+    /// Gives our answer, if we have one, to `questions` that came before the mark was read.
+    pub fn on_mark_read(
+        &mut self,
+        questions: BTreeMap<ValidatorIndex, Uptime>,
+        answer: Option<Height>,
+        actions: &mut Vec<Action>,
+    ) {
+        self.next_reading = Uptime(0);
+        let Some(height) = answer else { return };
+        for (asker, poll) in questions {
+            if asker == self.me {
+                self.on_reply(asker, poll, height);
+            } else {
+                actions.push(Action::send_to(asker, ReadIndexMessage::Reply(poll, height)));
+            }
+        }
+    }
+
+    /// Takes whether we could answer a poll, and the last block that we have executed. Says whether
+    /// that has completed a poll.
     pub fn advance(
         &mut self,
         now: Uptime,
-        (own_answer, executed): (Option<Height>, Height),
+        (may_answer, executed): (bool, Height),
         actions: &mut Vec<Action>,
     ) -> bool {
         if self.next_wake() <= now {
-            self.ask(now, own_answer, actions);
+            self.ask(now, actions);
+        }
+        if !may_answer {
+            self.questions.clear();
+        } else if !self.questions.is_empty() && self.next_reading <= now {
+            self.next_reading = now + REPEAT_AFTER;
+            actions.push(Action::Sign(Unsigned::Polls(std::mem::take(&mut self.questions))));
         }
         let is_complete = |poll: &mut Poll| {
             poll.heights.iter().flatten().filter(|&&it| it <= executed).count() >= self.quorum
@@ -91,13 +136,13 @@ impl ReadIndex {
         true
     }
 
-    fn ask(&mut self, now: Uptime, own_answer: Option<Height>, actions: &mut Vec<Action>) {
+    fn ask(&mut self, now: Uptime, actions: &mut Vec<Action>) {
         let poll = self.poll.get_or_insert_with(|| {
             self.is_wanted = false;
             Poll { began_at: now, heights: vec![None; self.size] }
         });
-        if let Some(own) = poll.heights.get_mut(self.me.as_usize()) {
-            *own = own.or(own_answer);
+        if poll.heights.get(self.me.as_usize()) == Some(&None) {
+            self.questions.insert(self.me, poll.began_at);
         }
         let members = (0..).map(ValidatorIndex).zip(&poll.heights);
         let others = members.filter(|&(member, _)| member != self.me);
@@ -128,7 +173,10 @@ mod tests {
 
     fn confirmed(index: &mut ReadIndex, now: Uptime, executed: u64) -> Option<Uptime> {
         let mut actions = Vec::new();
-        index.advance(now, (Some(Height(5)), Height(executed)), &mut actions);
+        index.advance(now, (true, Height(executed)), &mut actions);
+        if let Some(Action::Sign(Unsigned::Polls(questions))) = actions.last() {
+            index.on_mark_read(questions.clone(), Some(Height(5)), &mut actions);
+        }
         actions.into_iter().find_map(|action| match action {
             Action::Report(Event::Current(as_of)) => Some(as_of),
             _ => None,

@@ -1,8 +1,11 @@
 //! What a validator asks of its signer, which has the key, and what it knows of that signer.
 
+use std::collections::BTreeMap;
+
 use tidewater_ordering::{self as ordering, Anchor, Entry, Mark, Past};
 use tidewater_protocol::{
-    BatchHeader, Committee, Epoch, Handover, ResultsVote, SealVote, Signature, Signer,
+    BatchHeader, Committee, Epoch, Handover, ResultsVote, SealVote, Signature, Signer, Uptime,
+    ValidatorIndex,
 };
 
 /// Statements to sign. They come back in an [`Input::Signed`](crate::Input).
@@ -20,13 +23,16 @@ pub enum Unsigned {
     Seal(SealVote),
     /// The end of the epoch.
     Handover(Box<Handover>),
+    /// Nothing, but these askers' polls wait for the mark to be read (C9). They come back only
+    /// after any [`Contact`] that this brings.
+    Polls(BTreeMap<ValidatorIndex, Uptime>),
 }
 
 impl Unsigned {
     /// The bytes to sign.
     pub fn messages(&self, committee: &Committee) -> Vec<Vec<u8>> {
         match self {
-            Self::Entry(_, None) => Vec::new(),
+            Self::Entry(_, None) | Self::Polls(_) => Vec::new(),
             Self::Entry(_, Some(it)) | Self::Ordering(it) => Vec::from_iter(it.message(committee)),
             Self::Batch(header) => vec![committee.message(header)],
             Self::Results(votes) => votes.iter().map(|vote| committee.message(vote)).collect(),

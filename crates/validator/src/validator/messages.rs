@@ -41,24 +41,15 @@ impl Validator {
             message if self.committee.contains(peer) => {
                 self.on_members(now, peer, message, actions)
             }
-            message => self.on_guests(now, peer, message, actions),
+            message => self.on_guests(now, peer, message),
         }
     }
 
-    fn on_guests(
-        &mut self,
-        now: Uptime,
-        guest: ValidatorIndex,
-        message: Message,
-        actions: &mut Vec<Action>,
-    ) {
+    fn on_guests(&mut self, now: Uptime, guest: ValidatorIndex, message: Message) {
         let out = &mut self.from_dissemination;
         match message {
-            // S9: after the last block we cannot speak of the present.
-            Message::ReadIndex(ReadIndexMessage::Request(poll))
-                if !self.handover.is_epoch_over() =>
-            {
-                self.on_poll(guest, poll, actions);
+            Message::ReadIndex(ReadIndexMessage::Request(poll)) => {
+                self.read_index.on_question(guest, poll);
             }
             Message::Dissemination(dissemination::Message::Fetch(headers)) => {
                 self.dissemination.on_guest_fetch(self.now, guest, &headers, out);
@@ -68,12 +59,6 @@ impl Validator {
                 self.dissemination.enqueue(self.now, Vec::from_iter(accepted), out);
             }
             _ => {}
-        }
-    }
-
-    fn on_poll(&self, peer: ValidatorIndex, poll: Uptime, actions: &mut Vec<Action>) {
-        if let Some(height) = self.answer_to_polls() {
-            actions.push(Action::send_to(peer, ReadIndexMessage::Reply(poll, height)));
         }
     }
 
@@ -136,7 +121,7 @@ impl Validator {
             Message::Seal(SealMessage::Sealed(seal)) => self.seals.on_sealed(peer, *seal, actions),
             Message::History(message) => self.on_history(now, peer, message, actions),
             Message::ReadIndex(ReadIndexMessage::Request(poll)) => {
-                self.on_poll(peer, poll, actions)
+                self.read_index.on_question(peer, poll)
             }
             Message::ReadIndex(ReadIndexMessage::Reply(poll, height)) => {
                 self.read_index.on_reply(peer, poll, height);

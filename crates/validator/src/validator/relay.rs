@@ -40,11 +40,11 @@ impl Validator {
         let signable = self.chain.executed().height - u64::from(self.handover.is_epoch_over());
         self.seals.advance(now, signable, actions);
         self.results.on_sealed(self.seals.sealed_height());
-        let heights = (self.answer_to_polls(), self.chain.executed().height);
+        let standing = (self.answer_to_polls().is_some(), self.chain.executed().height);
         if self.handover.is_epoch_over() {
             self.read_index.close();
         }
-        if self.read_index.advance(now, heights, actions) && self.is_guest_without_mark() {
+        if self.read_index.advance(now, standing, actions) && self.is_guest_without_mark() {
             actions.push(Action::Sign(self.guests_entry()));
         }
     }

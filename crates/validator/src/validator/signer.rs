@@ -27,6 +27,12 @@ impl Validator {
             Unsigned::Seal(vote) => {
                 first.into_iter().for_each(|own| self.seals.on_signed(vote, own, actions));
             }
+            Unsigned::Polls(mut questions) => {
+                // S9: after the last block we cannot tell a guest of the present.
+                let is_over = self.handover.is_epoch_over();
+                questions.retain(|&asker, _| !is_over || self.committee.contains(asker));
+                self.read_index.on_mark_read(questions, self.answer_to_polls(), actions);
+            }
             Unsigned::Handover(_) => {
                 first.into_iter().for_each(|own| self.handover.on_signed(own, actions));
             }

@@ -24,7 +24,17 @@ fn lost() -> Mark {
     Mark::default().lost(1)
 }
 
+/// The signer reads the mark at once, and finds it as it was.
 fn handle(validator: &mut Validator, input: Input) -> Vec<Action> {
+    let actions = step(validator, input);
+    let carry_out = |action| match action {
+        Action::Sign(it @ Unsigned::Polls(_)) => step(validator, Input::Signed(it, Vec::new())),
+        other => vec![other],
+    };
+    actions.into_iter().flat_map(carry_out).collect()
+}
+
+fn step(validator: &mut Validator, input: Input) -> Vec<Action> {
     let mut actions = Vec::new();
     validator.handle(START.into(), input, &mut actions);
     actions
@@ -59,6 +69,32 @@ fn answers_a_poll_of(asker: u16, restored: Restored) -> bool {
 fn s8_without_a_mark_it_must_rejoin_in_each_epoch_before_it_answers_a_poll() {
     assert!(answers_a_poll_of(1, running(Mark::default())));
     assert!(!answers_a_poll_of(1, running(lost())));
+}
+
+/// It has woken from an image of its memory, or its twin has voted, and it has not heard yet.
+#[test]
+fn c9_a_validator_that_is_behind_its_mark_unawares_counts_in_no_poll() {
+    let mut validator = start(0, running(Mark::default()));
+    let from = |member, message| Input::Message {
+        from: ValidatorIndex(member),
+        message: Message::ReadIndex(message),
+    };
+    let reply = ReadIndexMessage::Reply(START_UPTIME, Height(0));
+    let question = from(3, ReadIndexMessage::Request(START_UPTIME));
+    let inputs = [Input::ConfirmCurrent, from(1, reply.clone()), from(2, reply), question];
+    let mut actions = Vec::from_iter(inputs.into_iter().flat_map(|it| step(&mut validator, it)));
+
+    let mut mark = Mark::default();
+    mark.reach.certified.height = Height(1);
+    step(&mut validator, Input::Signer(Contact::Present(mark).into()));
+    while let Some(action) = actions.pop() {
+        match action {
+            Action::Sign(it) => actions.extend(step(&mut validator, Input::Signed(it, Vec::new()))),
+            Action::Send { message: Message::ReadIndex(ReadIndexMessage::Reply(..)), .. }
+            | Action::Report(Event::Current(_)) => panic!("it has spoken of the present"),
+            _ => {}
+        }
+    }
 }
 
 /// A reader may have asked just before the handover.
