@@ -27,6 +27,9 @@ pub(crate) struct PartFetcher {
     shunned_until: BTreeMap<ValidatorIndex, Uptime>,
     /// The peers whose answers the replica is checking.
     checking: SignerSet,
+    /// The smallest and the largest part take turns. Readers wait for single pages, but one that
+    /// reads on and on must not starve the refill.
+    is_largests_turn: bool,
 }
 
 #[derive(Default)]
@@ -47,6 +50,7 @@ impl PartFetcher {
             owed,
             shunned_until,
             checking,
+            is_largests_turn: false,
         }
     }
 
@@ -134,11 +138,15 @@ impl PartFetcher {
         self.shunned_until.retain(|_, until| now < *until);
         let mut busy = self.checking.clone();
         busy.extend(self.owed.keys().chain(self.shunned_until.keys()).copied());
-        for (&part, want) in self.wanted.iter_mut().filter(|(_, want)| want.ask_at <= now) {
+        let mut due = self.wanted.iter_mut().filter(|(_, want)| want.ask_at <= now);
+        while let Some((&part, want)) =
+            if self.is_largests_turn { due.next_back() } else { due.next() }
+        {
             let is_free =
                 |peer| (!busy.contains(peer) && !want.lacking.contains(peer)).then_some(());
             match self.picker.pick(now, is_free) {
                 Some(peer) => {
+                    self.is_largests_turn = !self.is_largests_turn;
                     busy.insert(peer);
                     want.asked.insert(peer);
                     want.ask_at = now + TIMEOUT;
