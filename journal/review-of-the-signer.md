@@ -17,7 +17,7 @@ The first receipt came after 1.1 s each time, and as soon after all signers had 
 |---|---|
 | A twin or a memory image answered polls (C9) from its old state until it next heard of its mark: up to 0.5 s, or 5 s on a dead link. So a stale balance could be signed as the latest. | A validator reads its mark after a question has come, and before it answers. Questions share one reading. A lease would have saved that round trip, but an image has no clock that it can trust. |
 | One request of a validator reset a sound mark. | Only a lost mark is reset, and the request names the loss. `signer give-up-mark` makes it lost, on the signer's machine. Deleting the file would do too, but would forget the epoch. |
-| One request erased any key. | It must carry a handover that a quorum of the key's committee signed. The first attempt checked every proof of possession as a founder's, and so erased nothing after the first change of members. |
+| One request erased any key. | It must carry a handover that a quorum of the key's committee signed. The first attempt checked every proof of possession as a founder's, and so erased nothing after the first change of members. It also let a retired link key ask, whose thief could make up a committee. |
 | Any entry could move the mark to any later epoch, for good. A guest's late entry (S9) would silence its member. | The epoch must be the anchor's. Only a lost mark takes the next one. |
 | `governance apply` and a clean machine got no signer unless asked, so more than f twins could fork by default. | They always get one, as founders do. |
 | `signer set-up` could not be run again after a crash, and its error tempted the operator to delete the folder with the only key. | It finishes what it began. |

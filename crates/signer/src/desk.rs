@@ -46,7 +46,10 @@ impl Desk {
                 }
                 (Request::Sign(messages), key) => replies.push(sign(key, network, messages)),
                 (Request::Erase(retirement), key) => {
-                    self.erase(&retirement.keys(network));
+                    // A retired link key may have leaked, and its thief could make up a committee.
+                    if key.is_some() {
+                        self.erase(&retirement.keys(network));
+                    }
                     replies.extend(self.enter(key, network, &[Request::Status])?);
                 }
                 (_, None) => return Err(io::Error::other("a handover has retired these keys")),

@@ -113,6 +113,7 @@ fn a_retired_link_key_can_only_read_the_mark() {
     let file = std::fs::read_to_string(signer.folder.path().join("signer").join(Keys::FILE));
     assert!(!file.unwrap().contains("abababab"));
 
+    signer.ask(OWN, Request::Erase(signer.retirement(2))).unwrap();
     assert!(signer.signs(2, signer.ticket()) && !signer.signs(OWN, signer.ticket()));
     let entry = Entry { epoch: Epoch(9), ..Entry::default() };
     assert_eq!(signer.ask(OWN, Request::Enter(entry.into())).unwrap(), before);
