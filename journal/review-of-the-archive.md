@@ -36,7 +36,7 @@ Reading found no wrong answer in the filing of ids at the ends of cuts, in state
 
 ## Limits, and what was not examined
 
-- A crash and wipe of all, between a handover and the archiving of its cut, leaves a network that cannot go on. This was argued, not run.
+- A crash and wipe of all, between a handover and the archiving of its cut, leaves a network that cannot go on. See [storage-81](bugs/storage-81-all-wiped-after-a-handover.md).
 - A start waits for its replay, even when peers are up.
 - L9 is not in the model check, and no simulator seed was made to reach it.
 - Not tried: clock jumps on real processes, twins on one real bucket, a store that hangs in the middle of a rebuild, more than four validators.

@@ -72,6 +72,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [epochs-65: in Python and Java, the comparison waited for the client's next call](epochs-65-the-comparison-waited-for-the-next-call.md)
 - [epochs-66: of the clients that share handovers, only the first compared a new one](epochs-66-only-the-first-client-compared.md)
 - [epochs-67: a clock that was set back kept a retired committee asked](epochs-67-a-clock-set-back.md)
+- [epochs-70: a signer believes a thief of `validator.key` (open)](epochs-70-a-signer-believes-a-thief.md)
 
 ## The ledger
 
@@ -249,6 +250,8 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [storage-70: a gap below a snapshot that loaded again was forgotten](storage-70-a-gap-below-a-snapshot-that-loads-again.md)
 - [storage-71: a check that waited for a snapshot could never end](storage-71-a-check-that-waits-for-a-snapshot.md)
 - [storage-72: a check waits for batches, which wait for the check (open)](storage-72-a-check-that-waits-for-batches.md)
+- [storage-80: a chunk that is lost everywhere is not made again (open)](storage-80-a-chunk-lost-everywhere.md)
+- [storage-81: a wipe of all just after a handover halts the network (open)](storage-81-all-wiped-after-a-handover.md)
 
 ## Clocks and outages
 

@@ -5,9 +5,11 @@ use std::net::TcpStream;
 
 use tempfile::TempDir;
 use tidewater_ordering::{Entry, Mark, Ticket, Timeout};
-use tidewater_protocol::{CommitVote, Epoch, LinkKey, Rank, Round, Vote, WalletKey};
+use tidewater_protocol::{
+    CommitVote, Epoch, Height, LatestHeight, LinkKey, Rank, Round, Vote, WalletKey,
+};
 use tidewater_signer::{Caller, Keys, Marks, Reply, Request, Retirement, Server, call_once};
-use tidewater_testkit::TestNetwork;
+use tidewater_testkit::{TestNetwork, expect_failure};
 
 const OWN: u8 = 1;
 
@@ -165,4 +167,30 @@ fn s10_a_validator_resets_no_mark_that_the_signers_operator_has_not_given_up() {
     });
     assert_eq!(accept(earlier).loss, Some(present));
     assert_eq!(accept(present), Mark::default());
+}
+
+#[test]
+fn no_key_is_erased_on_the_word_of_an_invented_committee() {
+    expect_failure("epochs-70", "the voting key is gone", || {
+        let signer = Signer::start();
+        let (network, real) = (&signer.network, &signer.network.committee);
+        let strangers = network.hand_over(real, 1, &[4, 5, 6, 7], |_| {}).statement;
+        let invented = real.after(&strangers).unwrap();
+        let handover = network.hand_over(&invented, 2, &[4, 5, 6], |_| {});
+        let mut ended = strangers.configuration;
+        ended.validators[3].link_key = link_key(OWN);
+        assert!(signer.signs(OWN, signer.ticket()));
+        signer.ask(OWN, Request::Erase(Retirement { ended, handover }.into())).unwrap();
+        assert!(signer.signs(OWN, signer.ticket()), "the voting key is gone");
+    });
+}
+
+#[test]
+fn no_height_is_attested_that_the_network_has_not_reached() {
+    expect_failure("epochs-70", "a false statement is signed", || {
+        let signer = Signer::start();
+        let claim = LatestHeight { challenge: Default::default(), height: Height(1_000_000) };
+        let message = signer.network.committee.message(&claim);
+        assert!(!signer.signs(OWN, message), "a false statement is signed");
+    });
 }

@@ -107,7 +107,7 @@ pub enum Read {
         /// Which.
         heights: Vec<Height>,
     },
-    /// Snapshots or execution records, for a peer that is joining or repairing.
+    /// Snapshots, for a peer that is joining.
     History {
         /// Who asked.
         peer: ValidatorIndex,

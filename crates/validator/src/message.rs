@@ -28,7 +28,7 @@ pub enum Message {
     CatchUp(CatchUpMessage),
     /// About what came of executing them.
     Results(ResultsMessage),
-    /// About snapshots and old execution records.
+    /// About snapshots, chunks and turns at maintenance.
     History(HistoryMessage),
     /// About the end of the epoch.
     Handover(HandoverMessage),

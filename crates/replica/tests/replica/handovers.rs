@@ -13,7 +13,7 @@ use tidewater_protocol::{
 };
 use tidewater_replica::{Entry, Error, Replica, UnprovenEntry};
 use tidewater_storage::{Disk, Identity, Options, Store};
-use tidewater_testkit::TestNetwork;
+use tidewater_testkit::{TestNetwork, expect_failure};
 use tidewater_validator::{Carryover, Missing, SnapshotWrite, VotingRecord, Write};
 
 use crate::history::{BLOCKS, History};
@@ -55,7 +55,11 @@ fn history_with(change: Change, gap: Duration) -> History {
 
 /// A replica that has executed the last block, which is final only through the two beyond it.
 fn at_the_end(history: &History) -> (Rig<'_>, Arc<CertifiedHandover>) {
-    let mut rig = Rig::at(history, LAST.0 - 1);
+    execute_the_last(Rig::at(history, LAST.0 - 1))
+}
+
+fn execute_the_last(mut rig: Rig<'_>) -> (Rig<'_>, Arc<CertifiedHandover>) {
+    let history = rig.history;
     let batches = history.batches_of(&history.block(LAST)).into_iter().map(Write::Batch);
     let commit = history.network.commit(&history.blocks[LAST.0 as usize - 1..]);
     assert!(rig.write(batches.chain([Write::Commit(commit)])));
@@ -414,4 +418,23 @@ fn a3_a_stop_between_a_handover_and_its_seal_leaves_every_block_and_batch_to_any
         assert!(store.holds_block(block.height()));
         assert!(history.batches_of(block).iter().all(|batch| store.holds_batch(batch.digest())));
     }
+}
+
+/// No mark goes back to an ended epoch (S7), so the network can only go on from its last block.
+#[test]
+fn a3_a_crash_between_a_handover_and_its_seal_leaves_an_archive_that_reaches_the_handover() {
+    expect_failure("storage-81", "the archive ends before the handover", || {
+        let history = history();
+        let mut rig = Rig::archiving(&history, Arc::default());
+        rig.run_sealed_to(LAST.0 - 1);
+        let (mut rig, handover) = execute_the_last(rig);
+        (0..3).for_each(|_| rig.tend());
+        enter(&mut rig, &handover);
+        (0..3).for_each(|_| rig.tend());
+
+        let (store, sealed) = rebuilt(&rig, None);
+        assert!(store.root_height() == LAST && sealed > Height(0));
+        let is_reached = (sealed.0 + 1..=LAST.0).all(|it| store.holds_block(Height(it)));
+        assert!(is_reached, "the archive ends before the handover");
+    });
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::{Batch, Height, ValidatorIndex};
 use tidewater_storage::{Disk, Options};
-use tidewater_testkit::START;
+use tidewater_testkit::{START, expect_failure};
 use tidewater_validator::{Loaded, Read, Write};
 
 use crate::history::{BLOCKS, History};
@@ -58,6 +58,20 @@ fn without_its_first_chunk(history: &History) -> Rig<'_> {
     let rig = rig.after_power_loss(0);
     rig.disk.remove(&rig.chunk_name(0)).unwrap();
     rig
+}
+
+#[test]
+fn w10_a_chunk_that_everyone_has_lost_is_made_again_from_the_log() {
+    expect_failure("storage-80", "its history is unreadable: Behind", || {
+        let history = History::new();
+        let [mut rig, peer] = [(); 2].map(|()| without_its_first_chunk(&history));
+        (0..90).for_each(|_| _ = rig.supply(&peer));
+        for block in &history.blocks[..rig.cuts()[0].last_height.0 as usize] {
+            assert!(rig.store.holds_block(block.height()));
+            assert!(history.batches_of(block).iter().all(|it| rig.store.holds_batch(it.digest())));
+        }
+        rig.reader().results_at(Height(1)).expect("its history is unreadable");
+    });
 }
 
 #[test]
