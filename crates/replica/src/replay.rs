@@ -16,7 +16,7 @@ pub(crate) fn goal(shared: &Shared) -> Option<(Height, Option<Commit>)> {
     let (store, last) = (&shared.store, shared.history.table().newest()?.last_height);
     let anchor = shared.anchor(last).or_else(|_| shared.anchor(last.next()));
     let (goal, anchor) = anchor.map_or((store.root_height(), None), |anchor| (last, anchor));
-    let is_in_log = |height| shared.is_in_log(Height(height));
+    let is_in_log = |height| shared.is_in_log(Height(height)).unwrap_or(false);
     let is_needed = !(shared.executed_height().next().0..=goal.0).all(is_in_log);
     is_needed.then_some((goal, anchor))
 }

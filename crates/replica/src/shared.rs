@@ -82,11 +82,10 @@ impl Shared {
     }
 
     /// Whether the write log holds a block and all its batches.
-    pub fn is_in_log(&self, height: Height) -> bool {
-        self.found(self.store.block(height)).is_some_and(|block| {
-            let mut digests = block.certificates().iter().map(|it| it.statement.digest());
-            digests.all(|digest| matches!(self.store.has_batch(digest), Ok(true)))
-        })
+    pub fn is_in_log(&self, height: Height) -> Result<bool, Error> {
+        let Some(block) = self.store.block(height)? else { return Ok(false) };
+        let mut digests = block.certificates().iter().map(|it| it.statement.digest());
+        digests.try_fold(true, |has_all, digest| Ok(has_all && self.store.has_batch(digest)?))
     }
 
     pub fn report(&self, lost: Missing) {

@@ -99,9 +99,11 @@ impl Trimmer {
     }
 }
 
-/// Whether the write log is a full copy of a cut's blocks and batches. It may be the last.
+/// Whether the write log is a full copy of a cut's blocks and batches. It may be the last, so a
+/// read that fails is no reason to give it up.
 fn is_in_log(shared: &Shared, cut: &Cut) -> bool {
-    (cut.first_height.0..=cut.last_height.0).all(|height| shared.is_in_log(Height(height)))
+    (cut.first_height.0..=cut.last_height.0)
+        .all(|height| shared.is_in_log(Height(height)).unwrap_or(true))
 }
 
 fn point_at(shared: &Shared, head: &BlockResults) -> TrimPoint {

@@ -100,6 +100,18 @@ fn w12_a_full_disk_keeps_the_only_copy_of_a_cut_but_not_the_scraps_that_a_join_l
 }
 
 #[test]
+fn w12_nor_does_one_failed_read_cost_that_copy() {
+    let history = History::new();
+    let mut rig = without_its_first_chunk(&history);
+    rig.disk.set_capacity(Some(rig.disk.used_bytes() + rig.store.options().reserve_bytes / 2));
+    (0..9).for_each(|_| rig.keep());
+    rig.disk.fail_one_read(0);
+    (0..9).for_each(|_| rig.keep());
+    assert!(!rig.disk.cancel_read_failure(), "nothing was read");
+    assert_eq!(first_block(&rig), Height(1));
+}
+
+#[test]
 fn w12_an_uncommitted_batch_stays_while_it_is_in_force_and_holds_up_no_trimming() {
     let history = History::new();
     let mut rig = Rig::archiving(&history, Arc::default());
