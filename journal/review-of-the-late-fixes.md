@@ -8,7 +8,7 @@ It read the fixes from 83d780dd to 07653120, and compared the tests that they ch
 |---|---|
 | A retired link key could erase the present voting key. The test of that had lost its case. | Mended in 9dc13ec6, and the case is back. |
 | E22: a customer A that is credited too may be no payer, as in `A→P1, P2→A` or `P→A, A→P`. A lost or rival outbox that repeats the reference through another provider then debits A twice. The gateway makes neither shape. | Open at 07653120. To count the first leg's sender always, in the ledger and in every outbox, would mend the first shape. |
-| `Shared::is_in_log` takes a failed read for a missing block. With a full disk and a lost chunk, one passing error lets the last local copy of a cut be trimmed. | Open at 07653120. Only an absent or damaged block should count. |
+| `Shared::is_in_log` takes a failed read for a missing block. With a full disk and a lost chunk, one passing error lets the last local copy of a cut be trimmed. | Reproduced, and mended: only an absent block counts. |
 | A checkpoint that finds no room removes the older of two, even if the newer is damaged. A start must then replay from the chunks. | Open at 07653120. The newer should be read first. |
 
 We found no fault in L9's vote for a final block, in the mark's new rules, in cutting back the file of debits, in `draft` without a pass, or in remaking a chunk. L9 is not in the model check.
@@ -18,7 +18,7 @@ We found no fault in L9's vote for a final block, in the mark's new rules, in cu
 | test or check | verdict |
 |---|---|
 | "keeps a wrong time" | Weaker, as T2 demands. It spares a validator that is cut off, and judges the date. The limit is the same. |
-| The simulator's reading of the mark | Not accepted. It takes no time, because with 0.5 ms `leaders_that_stretch_the_patience…` fails. So no seed lets anything happen between a question and that reading. |
+| The simulator's reading of the mark | Not accepted. It takes no time, because with 0.5 ms `leaders_that_stretch_the_patience…` fails. So no seed lets anything happen between a question and that reading. The delay is back, and the failure is marked as ordering-12. |
 | `p6_holds_after_an_outage…` | The same promise, with chosen liars on up to 64 seeds. But its expected failure now matches a stall of 10 to 19 s, or of 100 s and more, in place of 11 s. |
 | The glut | The situations are as strict. The short test trades the ratio of peaks for a fixed peak and the ratio of means, which is a fair replacement. Its other figures still count. |
 | The simulator's workload | Changed. A quarter of the random orders compete for 32 references, so some no longer apply. Plain transfers are the same. |

@@ -29,7 +29,7 @@ Two tests of the old mark file had gone without a successor, and are back: the p
 - The signer takes its validator's word for who the committee was, and for results. Sending it the whole chain would not stop a thief of `validator.key`, who can found another network with the same key.
 - An upgraded validator that skips `signer set-up` is unguarded against twins, memory images, and an image from between `accept-loss` and its next start. Nothing on one machine can mend that.
 - A wiped validator needs `trusted_handovers` if the chain to its mark's handover exceeds one greeting, about 8 MB.
-- The simulator reads the mark in no time, so that polls keep their timing there. With a round trip of 0.5 ms, seeds took other courses, and two tests failed. In `leaders_that_stretch_the_patience_drag_only_for_a_while`
+- For a while the simulator read the mark in no time, so that polls kept their timing there. That hid a failure, and [was undone](bugs/ordering-12-stretched-patience.md). With a round trip of 0.5 ms, seeds took other courses, and two tests failed. In `leaders_that_stretch_the_patience_drag_only_for_a_while`
   a late transfer took over 1.5 s, which looks like ordering-12. In seed 0 of four validators without handovers, a wiped validator was still refilling, in parts of 4 kB, when the check gave up.
   The first is not mended. The second is: single pages had always gone first, and now take turns with the largest part.
 
