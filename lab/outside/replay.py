@@ -88,8 +88,9 @@ class Replay:
 
     def pay_once(self, position, now, transfer):
         debited, keys = [leg[0] for leg in transfer.action], dict(transfer.signers)
-        payers = set(debited) - {leg[1] for leg in transfer.action if leg[0] != leg[1]}
-        names = [(wallet, transfer.reference) for wallet in payers or debited[:1]]
+        sources = set(debited) - {leg[1] for leg in transfer.action if leg[0] != leg[1]}
+        payers = {debited[0], *sources} if sources else set(debited)
+        names = [(wallet, transfer.reference) for wallet in payers]
         is_signed = all(keys.get(it) == self.get(it).signing_key for it in debited)
         for index, name in enumerate((wallet, transfer.reference) for wallet in debited):
             if is_signed and name in names and now <= self.claims.get(name, -1):

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use futures_util::future::try_join_all;
 use tidewater_protocol::{
-    Currency, Digest, Height, Leg, Reference, Timestamp, TransferId, WalletId, codec,
+    Currency, Digest, Height, Reference, Timestamp, TransferId, WalletId, codec,
 };
 use tidewater_rpc::LogRecord;
 use tokio::sync::Mutex;
@@ -146,7 +146,8 @@ impl Debits {
         }
         let start = cursor.map_or(Start::Since(horizon(closing.timestamp)), Start::After);
         let debit = |LogRecord { transfer, .. }| {
-            let is_debit = may_be_payer(wallet, &Vec::from_iter(transfer.legs()));
+            let legs = Vec::from_iter(transfer.legs());
+            let is_debit = legs.iter().any(|leg| leg.from == wallet && leg.is_payers_in(&legs));
             is_debit.then(|| (transfer.reference(), transfer.id()))
         };
         let debits = self.client.history(start, closing, debit).await?;
@@ -217,12 +218,6 @@ impl Stretch {
 /// Wrong clocks can leave the ledger's time far ahead, and yesterday's payments must not age by that.
 fn horizon(ledger_time: Timestamp) -> Timestamp {
     ledger_time.min(SystemTime::now().into()) - HORIZON
-}
-
-/// Whether it is a payer in some order of these legs, since a repeat may list them in another.
-fn may_be_payer(wallet: WalletId, legs: &[Leg]) -> bool {
-    let has_source = legs.iter().any(|leg| leg.is_source_in(legs));
-    legs.iter().any(|leg| leg.from == wallet && (leg.is_source_in(legs) || !has_source))
 }
 
 /// The ledger's time has yet to come near enough to a deadline.

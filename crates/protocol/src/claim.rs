@@ -43,15 +43,16 @@ impl Transfer {
 
 impl Leg {
     /// Whether no other wallet credits its sender in these legs.
-    pub fn is_source_in(&self, legs: &[Self]) -> bool {
+    fn is_source_in(&self, legs: &[Self]) -> bool {
         legs.iter().all(|other| other.to != self.from || other.from == self.from)
     }
 
-    /// Whether its sender is a payer, to whom the reference belongs: a source, or the first leg's
-    /// sender if there is none. A provider is credited too, so its customers' references never meet.
+    /// Whether its sender is a payer, to whom the reference belongs: the first leg's sender and each
+    /// source, or every sender if there is no source. A provider that passes money on is none of these.
     pub fn is_payers_in(&self, legs: &[Self]) -> bool {
-        self.is_source_in(legs)
-            || (self.from == legs[0].from && !legs.iter().any(|leg| leg.is_source_in(legs)))
+        self.from == legs[0].from
+            || self.is_source_in(legs)
+            || !legs.iter().any(|leg| leg.is_source_in(legs))
     }
 }
 

@@ -245,8 +245,9 @@ impl Replay {
     ) -> Result<(), Failure> {
         let is_credited = |wallet| legs.iter().any(|leg| leg.to == wallet && leg.from != wallet);
         let mut payers = Vec::from_iter(legs.iter().map(|leg| leg.from));
-        payers.retain(|&wallet| !is_credited(wallet));
-        payers.extend(payers.is_empty().then_some(legs[0].from));
+        if !payers.iter().all(|&wallet| is_credited(wallet)) {
+            payers.retain(|&wallet| wallet == legs[0].from || !is_credited(wallet));
+        }
         let is_signed = legs.iter().all(|leg| self.is_signed_by(leg.from, signers));
         for (index, leg) in (0..).zip(legs).filter(|(_, leg)| payers.contains(&leg.from)) {
             let is_claimed = self.claims.get(&(leg.from, reference)).is_some_and(|&end| now <= end);

@@ -23,7 +23,7 @@ from tidewater import (
     UnknownOutcome,
     reference,
 )
-from tidewater._debits import Debits
+from tidewater._debits import Debits, payers
 from tidewater._history import History
 
 BOBS_BALANCE = 100_002_500
@@ -130,6 +130,16 @@ def test_two_banks_and_their_provider_each_have_their_own_references(localnet: L
         order = replace(client.draft([dollars, pesos]), reference=reference("R"))
         outbox = Outbox(client, localnet.folder / bank.address)
         assert outbox.submit(order, lambda it, bank=bank: it.signed_by(bank, provider)).applied
+
+
+def test_a_customer_that_exchanges_for_itself_is_a_payer() -> None:
+    def of(shape: str) -> set[str]:
+        return payers([mock.Mock(sender=leg[0], payee=leg[1]) for leg in shape.split()])
+
+    assert of("AP QA") == {"A", "Q"}
+    assert of("PA AP") == of("AP PA") == {"A", "P"}
+    assert of("AP PB") == of("AP PB PF") == of("AF PB AP") == {"A"}
+    assert of("") == set()
 
 
 def test_an_order_of_one_second_keeps_most_of_its_life(localnet: Localnet) -> None:

@@ -146,16 +146,17 @@ fn two_banks_use_one_reference_through_a_provider_that_neither_may_read() {
     let folder = Folder::new();
     let _network = folder.localnet_with("--private");
     let provider = folder.wallet(PROVIDER).id();
+    let maria = folder.wallet("localnet/wallets/maria.key").id();
     for (name, bank) in [("alice", ALICE), ("bob", BOB)] {
         let dollars = format!("--leg {bank} {provider} 3 USD");
-        let pesos = format!("--leg {provider} {bank} 50 MXN");
+        let pesos = format!("--leg {provider} {maria} 50 MXN");
         let draft = format!("payment draft --reference R --out {name}.draft --outbox");
         folder.run(&format!("--json {draft} {name} {dollars} {pesos}")).json(0);
         for key in [bank, PROVIDER] {
             folder.run(&format!("--json payment sign {name}.draft --key {key}")).json(0);
         }
         folder.run(&format!("--json submit {name}.draft")).json(0);
-        let reordered = format!("{draft} {name}-lost --leg {PROVIDER} {bank} 50 MXN {dollars}");
+        let reordered = format!("{draft} {name}-lost --leg {PROVIDER} {maria} 50 MXN {dollars}");
         folder.run(&reordered).assert_fails_with("other contents");
     }
 }

@@ -34,12 +34,10 @@ _RETRY_S = 0.25
 
 
 def payers(legs: Sequence[Leg]) -> set[str]:
-    """Those to whom the reference belongs. A provider is not one, since it is credited too."""
-    return _sources(legs) or {leg.sender for leg in legs[:1]}
-
-
-def _sources(legs: Sequence[Leg]) -> set[str]:
-    return {leg.sender for leg in legs} - {leg.payee for leg in legs if leg.payee != leg.sender}
+    """Those to whom the reference belongs. A provider that passes money on is not one."""
+    debited = {leg.sender for leg in legs}
+    sources = debited - {leg.payee for leg in legs if leg.payee != leg.sender}
+    return {legs[0].sender, *sources} if sources else debited
 
 
 def _horizon_us(ledger_time_us: int) -> int:
@@ -167,8 +165,7 @@ class Debits:
 
     def _debit(self, record: Record) -> bytes | None:
         order = record.transfer.order
-        # Without a source, a repeat may list any of the legs first.
-        is_debit = self._wallet in (_sources(order.legs) or {leg.sender for leg in order.legs})
+        is_debit = self._wallet in payers(order.legs)
         return order.reference + record.transfer.id if is_debit else None
 
     def _load(self) -> None:

@@ -40,20 +40,38 @@ fn e22_a_claim_holds_for_each_debited_wallet_until_its_end() {
     assert_eq!([it.claim(&[0], 7), it.claim(&[0], 7)], [Err(DuplicateReference), Ok(())]);
 }
 
+/// Whether the second payment is rejected for the reference of the first. A leg is `(from, to)`.
+fn collide(first: &[(u64, u64)], second: &[(u64, u64)]) -> bool {
+    let mut it = Council::of(4);
+    let [first, second] = [(first, 1), (second, 2)].map(|(legs, amount)| {
+        let mut signers = Vec::from_iter(legs.iter().map(|&(from, _)| (from, from)));
+        signers.sort_unstable();
+        signers.dedup();
+        let legs = legs.iter().map(|&(from, to)| it.network.leg(from, to, Currency::USD, amount));
+        let draft = it.network.draft(&signers, Action::Pay { legs: legs.collect() });
+        let (reference, deadline) = (Reference([7; 16]), it.deadline().claiming());
+        it.execute(it.network.cosign(&signers, &Order { reference, deadline, ..draft }))
+    });
+    assert_eq!(first, Ok(()));
+    assert!(matches!(second, Ok(()) | Err(DuplicateReference)), "{second:?}");
+    second.is_err()
+}
+
 #[test]
 fn e22_the_customers_of_one_provider_may_use_the_same_reference() {
-    let mut it = Council::of(4);
-    let mut exchange = |bank, payee, amount, reference| {
-        let legs = [(bank, 2), (2, payee)];
-        let legs = legs.map(|(from, to)| it.network.leg(from, to, Currency::USD, amount));
-        let signers = [(bank, bank), (2, 2)];
-        let draft = it.network.draft(&signers, Action::Pay { legs: legs.into() });
-        let (reference, deadline) = (Reference([reference; 16]), it.deadline().claiming());
-        it.execute(it.network.cosign(&signers, &Order { reference, deadline, ..draft }))
-    };
-    let expected = [Ok(()), Ok(()), Err(DuplicateReference)];
-    assert_eq!([exchange(0, 9, 1, 7), exchange(1, 9, 1, 7), exchange(1, 9, 2, 7)], expected);
-    assert_eq!([exchange(0, 0, 1, 8), exchange(1, 1, 1, 8), exchange(1, 1, 2, 8)], expected);
+    assert!(!collide(&[(0, 2), (2, 9)], &[(1, 2), (2, 9)]));
+    assert!(!collide(&[(0, 2), (2, 9), (2, 8)], &[(1, 2), (2, 9), (2, 8)]));
+    assert!(!collide(&[(0, 8), (2, 9), (0, 2)], &[(1, 8), (2, 9), (1, 2)]));
+    assert!(collide(&[(1, 2), (2, 9)], &[(1, 2), (2, 9)]));
+    assert!(collide(&[(1, 2), (2, 9)], &[(0, 9), (1, 0)]));
+}
+
+#[test]
+fn e22_a_customer_that_exchanges_for_itself_pays_once_through_any_provider() {
+    assert!(collide(&[(0, 8), (1, 0)], &[(0, 9), (2, 0)]));
+    assert!(collide(&[(1, 0), (0, 1)], &[(2, 0), (0, 2)]));
+    assert!(collide(&[(0, 1), (1, 0)], &[(2, 0), (0, 2)]));
+    assert!(collide(&[(0, 1), (1, 0)], &[(0, 1), (1, 0)]));
 }
 
 #[test]

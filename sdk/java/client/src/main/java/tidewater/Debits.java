@@ -90,15 +90,13 @@ final class Debits {
     this.path = folder.resolve(client.genesis().network() + "-" + wallet + "-debits");
   }
 
-  /** Those to whom the reference belongs. A provider is not one, since it is credited too. */
+  /** Those to whom the reference belongs. A provider that passes money on is not one. */
   static List<Address> payers(List<Leg> legs) {
-    List<Address> sources = sources(legs);
-    return sources.isEmpty() ? legs.stream().limit(1).map(Leg::from).toList() : sources;
-  }
-
-  private static List<Address> sources(List<Leg> legs) {
+    var debited = legs.stream().map(Leg::from).distinct().toList();
     var credited = legs.stream().filter(it -> !it.from().equals(it.to())).map(Leg::to).toList();
-    return legs.stream().map(Leg::from).distinct().filter(it -> !credited.contains(it)).toList();
+    return credited.containsAll(debited)
+        ? debited
+        : debited.stream().filter(it -> it.equals(debited.get(0)) || !credited.contains(it)).toList();
   }
 
   /** Wrong clocks can leave the ledger's time far ahead, and no payment must age by that. */
@@ -217,12 +215,9 @@ final class Debits {
 
   private Optional<Debit> debit(LogRecord record) {
     Order order = record.transfer().order();
-    List<Address> sources = sources(order.action().legs());
-    // Without a source, a repeat may list any of the legs first.
-    return order.action().legs().stream()
-        .filter(leg -> leg.from().equals(wallet) && (sources.isEmpty() || sources.contains(wallet)))
-        .findAny()
-        .map(leg -> new Debit(order.reference(), record.transfer().id().bytes()));
+    return payers(order.action().legs()).contains(wallet)
+        ? Optional.of(new Debit(order.reference(), record.transfer().id().bytes()))
+        : Optional.empty();
   }
 
   /** A line that is torn or lost costs only a longer reading, so the file is never synced. */

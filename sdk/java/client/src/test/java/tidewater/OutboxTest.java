@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.fail;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
@@ -54,6 +55,17 @@ class OutboxTest extends NetworkTest {
     var outbox = new Outbox(client, debits.getParent());
     assertEquals(paid, outbox.find(alice.address(), Reference.of("INV-42")).orElseThrow().id());
     assertEquals(before, Files.readString(debits), "what the command had read was read again");
+  }
+
+  @Test
+  void aCustomerThatExchangesForItselfIsAPayer() throws Exception {
+    Address a = alice.address();
+    Address b = bob.address();
+    Address p = network.wallet("provider").address();
+    var paid = new Leg(a, p, cents(1));
+    assertEquals(List.of(a, b), Debits.payers(List.of(paid, new Leg(b, a, cents(1)))));
+    assertEquals(List.of(p, a), Debits.payers(List.of(new Leg(p, a, cents(1)), paid)));
+    assertEquals(List.of(a), Debits.payers(List.of(paid, new Leg(p, b, cents(1)))));
   }
 
   @Test
