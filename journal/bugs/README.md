@@ -179,6 +179,8 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [clients-86: a race for a salt locked a wallet out of the gateway](clients-86-a-race-for-a-salt.md)
 - [clients-87: Czech and Slovak words were refused as references](clients-87-czech-and-slovak-words.md)
 - [clients-88: with another wallet and another salt, the gateway paid again](clients-88-another-wallet-and-another-salt.md)
+- [clients-89: a flood of credits stalls an outbox](clients-89-credits-stall-an-outbox.md)
+- [clients-90: a customer that looks like a provider](clients-90-a-customer-that-looks-like-a-provider.md)
 
 ## Storage
 

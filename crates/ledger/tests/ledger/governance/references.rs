@@ -75,6 +75,13 @@ fn e22_a_customer_that_exchanges_for_itself_pays_once_through_any_provider() {
 }
 
 #[test]
+fn e22_so_does_one_that_lists_its_credit_first() {
+    tidewater_testkit::expect_failure("clients-90", "paid twice", || {
+        assert!(collide(&[(1, 0), (0, 8)], &[(2, 0), (0, 9)]), "paid twice");
+    });
+}
+
+#[test]
 fn e22_a_stranger_cannot_learn_whether_a_wallet_has_paid_a_reference() {
     let mut it = Council::of(4);
     it.claim(&[0], 7).unwrap();
