@@ -61,3 +61,9 @@ Its wide seeds never put a quorum's clocks less than a day ahead. For a hunt we 
 
 After those three changes, 2 of 520 failed, both for the last reason.
 Then 2,350 fresh seeds of the usual kinds passed: 1,500 drawn and 700 with `--wide clock-jumps` on four validators, and 150 with handovers as well on seven. The longest gap was 7.7 s.
+
+## A test that could not restart
+
+`t3_one_validator_that_was_down_for_days_needs_no_operator` failed once. We first blamed the jump of the clocks, but over 1,000 runs of it passed. With a late start on full cores, 6 of 359 hung.
+A jump of two days now makes a cut with a checkpoint, so the validator could join from it. A join ends by restarting the process, and these tests have no process. Their harness now sets a lead that no checkpoint has,
+so the validator catches up block by block, as it did at 0ee91255.

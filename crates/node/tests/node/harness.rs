@@ -72,9 +72,12 @@ impl Testnet {
         network.write(folder.path()).unwrap();
         let paths =
             (0..size).map(|it| Network::config_path(folder.path(), ValidatorIndex(it as u16)));
+        let mut configs: Vec<_> = paths.map(|path| NodeConfig::read(&path).unwrap()).collect();
+        // A join needs a restart, and no process is here to do it. A test of joins sets its own lead.
+        configs.iter_mut().for_each(|config| config.snapshots.join_lead_s = u32::MAX);
         Self {
             genesis: network.genesis,
-            configs: paths.map(|path| NodeConfig::read(&path).unwrap()).collect(),
+            configs,
             nodes: (0..size).map(|_| None).collect(),
             runtime: tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap(),
             seed,
