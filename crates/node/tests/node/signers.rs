@@ -29,7 +29,15 @@ fn move_signer_out(testnet: &mut Testnet, index: usize) -> impl Fn() -> Server +
     let address = format!("127.0.0.1:{}", claim_ports(1).unwrap().start);
     testnet.configs[index].signer = Some(SignerConfig::Address(address.clone()));
     let folder = signers_folder(testnet, index);
-    move || Server::open(&folder, address.parse().unwrap()).unwrap()
+    move || {
+        // A child that another test is starting keeps the former signer's port a moment longer.
+        let mut opened = None;
+        wait_until("the signer's port and folder", || {
+            opened = Server::open(&folder, address.parse().unwrap()).ok();
+            opened.is_some()
+        });
+        opened.unwrap()
+    }
 }
 
 fn wait_for_absence(testnet: &Testnet, index: usize) {
