@@ -273,6 +273,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [outages-14: with the ledger ahead, a network whose validators started seconds apart did not serve](outages-14-staggered-start-while-ahead.md)
 - [outages-15: with the ledger ahead, a bare quorum recovered late, or restarted in turn without end](outages-15-a-bare-quorum-restarts-in-turn.md)
 - [outages-17: a start on another machine could jump months ahead, and liars could spread out the restarts](outages-17-a-note-from-another-machine.md)
+- [outages-30: a false date just after a correction](outages-30-a-false-date-just-after-a-correction.md)
 - [outages-18: two machines whose clocks were wrong in the same way passed for one](outages-18-two-clocks-wrong-alike.md)
 
 ## The API and the process

@@ -324,3 +324,19 @@ fn t3_liars_cannot_keep_two_groups_apart() {
     rig.commit(ledger + Duration::from_secs(1), date);
     assert!((0..10).all(|_| lie(&mut rig, 300) <= Duration::from_secs(1)));
 }
+
+#[test]
+fn t2_a_validator_whose_clock_is_just_set_right_has_the_true_date_or_does_not_serve() {
+    let (network, right) = (tidewater_testkit::TestNetwork::new(4), tidewater_testkit::START);
+    let (committee, wall) = (&network.committee, right + Duration::from_hours(20));
+    let reading = ClockReading { uptime: tidewater_testkit::START_UPTIME, wall };
+    let mut timekeeper = Timekeeper::new(reading, &Restored::default(), committee, None);
+    timekeeper.on_committed(&network.block(committee.root(), wall, &[]));
+    for from in [1, 2].map(tidewater_protocol::ValidatorIndex) {
+        timekeeper.peers.note(reading.uptime, from, ClockReport { ledger: wall, wall });
+    }
+    let date = timekeeper.read(ClockReading { wall: right, ..reading }).date;
+    tidewater_testkit::expect_failure("outages-30", "it serves with a false date", || {
+        assert!(date == right || timekeeper.fault().is_some(), "it serves with a false date");
+    });
+}
