@@ -318,7 +318,7 @@ impl<C: Clone> Admission<C> {
 
     /// The validator has committed a block.
     pub fn on_committed(&mut self, now: Uptime, block: &Block) {
-        let headers = block.certificates().iter().map(|certificate| &certificate.statement);
+        let headers = block.batches().iter();
         let own = headers.filter(|header| header.author == self.me);
         if let Some(sealed_at) = own.map(|header| header.not_before).max() {
             self.triage.on_batch_committed(now, block.timestamp().since(sealed_at));

@@ -89,7 +89,7 @@ impl Source for ArchivedHistory {
         let blocks =
             self.ending.iter().flat_map(|it| &it.blocks).filter(|it| it.height() > chunked);
         let complete = blocks.take_while(|block| {
-            block.certificates().iter().all(|it| self.batches.contains_key(&it.statement.digest()))
+            block.batches().iter().all(|it| self.batches.contains_key(&it.digest()))
         });
         Ok(complete.last().map_or(chunked, |block| block.height()))
     }

@@ -104,7 +104,7 @@ impl Audit {
             self.chain.fetch(source, self.summary.height.next())?;
         let committee = self.chain.committee.clone();
         let blocks = &blocks[..blocks.len().min((last.0 - self.summary.height.0) as usize)];
-        let certificates: Vec<_> = blocks.iter().flat_map(|block| block.certificates()).collect();
+        let certificates: Vec<_> = blocks.iter().flat_map(|block| block.batches()).collect();
         let mut batches = CheckedBatches::new(&committee, &certificates);
         for block in blocks {
             self.check_place(block)?;
@@ -142,13 +142,13 @@ impl Audit {
         if block.timestamp() <= parent.timestamp || block.timestamp() < block.date() {
             return Err(Finding::Timestamp);
         }
-        if block.certificates().len()
+        if block.batches().len()
             > self.chain.committee.parameters().max_block_certificates as usize
         {
             return Err(Finding::Oversized);
         }
         self.ordered = self.ordered.split_off(&(block.timestamp(), BatchDigest::MIN));
-        for header in block.certificates().iter().map(|certificate| certificate.statement) {
+        for header in block.batches().iter().copied() {
             if !header.is_in_force_at(block.timestamp()) {
                 return Err(Finding::OutOfForce(header.digest()));
             }
@@ -169,7 +169,7 @@ impl Audit {
         let mut position = first_position;
         let mut executed = Vec::new();
         self.ledger.begin_block(block);
-        for _ in block.certificates() {
+        for _ in block.batches() {
             let instructions = batches.next(source)?;
             let ids = instructions.iter().map(|instruction| instruction.id);
             let batch = ExecutedBatch::new(position, ids, &self.ledger.apply(&instructions));
@@ -186,9 +186,9 @@ impl Audit {
 impl Summary {
     fn add(&mut self, block: &Block, executed: &ExecutedBlock, is_signed: bool) {
         (self.height, self.block) = (block.height(), block.digest());
-        for certificate in block.certificates() {
+        for header in block.batches() {
             self.batches += 1;
-            self.transfers += u64::from(certificate.statement.transfer_count);
+            self.transfers += u64::from(header.transfer_count);
         }
         for entry in executed.entries() {
             match entry.outcome {

@@ -55,7 +55,7 @@ impl Source for DataFolder {
         let committed = store.last_commit()?.map_or(Height(0), |commit| commit.tip().height);
         for height in (reached.0 + 1..=committed.max(store.root_height()).0).map(Height) {
             let Some(block) = store.block(height)? else { continue };
-            let mut digests = block.certificates().iter().map(|it| it.statement.digest());
+            let mut digests = block.batches().iter().map(|it| it.digest());
             let is_complete = digests.all(|digest| store.has_batch(digest).unwrap_or(true));
             if (is_complete && height == reached.next())
                 || matches!(store.results(height), Ok(Some(_)))

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use tidewater_ledger::{ExecutedBatch, ExecutedBlock, Line};
-use tidewater_protocol::{Batch, Block, BlockResults, Certificate, Digest, Position, codec};
+use tidewater_protocol::{Batch, Block, BlockResults, BatchHeader, Digest, Position, codec};
 
 use crate::run::{GROUP_ENTRIES, Group, Run, Spot, Tally};
 
@@ -71,11 +71,11 @@ impl BlockRecord {
         position: Position,
         limit: usize,
         executed: Option<&ExecutedBlock>,
-        batch: impl FnOnce(&Certificate) -> Option<Batch>,
+        batch: impl FnOnce(&BatchHeader) -> Option<Batch>,
     ) -> Option<Run> {
         let spot = Spot::find(self.results, self.batches.iter().map(|it| it.tally), position)?;
         let (record, batch) =
-            (&self.batches[spot.index], batch(&self.block.certificates()[spot.index])?);
+            (&self.batches[spot.index], batch(&self.block.batches()[spot.index])?);
         let known = executed.map(|it| it.batches()[spot.leaf].entries());
         let wanted = spot.select(&record.groups(&batch), limit)?;
         let payload = batch.payload().slice(wanted.payload.clone());

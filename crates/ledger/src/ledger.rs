@@ -82,7 +82,7 @@ impl Ledger {
     pub fn begin_block(&mut self, block: &Block) {
         assert_eq!(block.header().parent, self.tip.block, "blocks execute in committed order");
         assert!(block.timestamp() > self.tip.timestamp, "block time never goes back");
-        let headers = block.certificates().iter().map(|certificate| &certificate.statement);
+        let headers = block.batches().iter();
         let transfers = headers.map(|header| header.transfer_count as usize).sum();
         let undo_log = UndoLog::new(self.tip.next_position(), self.lengths(), transfers);
         let (height, timestamp) = (block.height(), block.timestamp());

@@ -65,6 +65,9 @@ impl Excused {
     /// In a larger committee than this, several validators share a bit.
     pub const PLACES: usize = u128::BITS as usize;
 
+    /// Every validator.
+    pub const ALL: Self = Self(u128::MAX);
+
     /// These validators, and any that share their bits.
     pub fn only(validators: impl IntoIterator<Item = ValidatorIndex>) -> Self {
         Self(validators.into_iter().fold(0, |bits, validator| bits | Self::bit(validator)))
@@ -151,6 +154,9 @@ pub enum BatchError {
     /// The payload is not the one that the header describes.
     #[error("the payload does not match the header")]
     PayloadMismatch,
+    /// A bundle names it twice, or is by another author.
+    #[error("a bundle names a batch twice, or one of another author")]
+    Misbundled,
     /// A transfer would have to be remembered for too long.
     #[error("a transfer's deadline is too far ahead")]
     DeadlineTooFar,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{self, byte_string};
 use crate::time::dated;
 use crate::{
-    Certificate, Certified, Committee, Digest, Height, Kind, Round, SignatureError, Statement,
+    BatchHeader, SignerSet, Certificate, Certified, Committee, Digest, Height, Kind, Round, SignatureError, Statement,
     Threshold, Timestamp, ValidatorIndex, Verified,
 };
 
@@ -77,6 +77,7 @@ dated!(BlockHeader, [round, height, parent], [proposer, successor, draw]);
 pub struct Block {
     header: BlockHeader,
     certificates: Vec<Certificate>,
+    batches: Vec<BatchHeader>,
     digest: BlockDigest,
 }
 
@@ -85,7 +86,8 @@ impl Block {
     /// validator that catches up can store them without checking them again.
     pub fn new(header: BlockHeader, certificates: Vec<Certificate>) -> Self {
         let digest = BlockDigest(Digest::of("block", &(&header, &certificates)).0);
-        Self { header, certificates, digest }
+        let batches = certificates.iter().map(|certificate| certificate.statement).collect();
+        Self { header, certificates, batches, digest }
     }
 
     /// Its place in the chain.
@@ -93,7 +95,17 @@ impl Block {
         &self.header
     }
 
-    /// The batches that it orders.
+    /// The batches that it orders, in the order in which they execute.
+    pub fn batches(&self) -> &[BatchHeader] {
+        &self.batches
+    }
+
+    /// Who has vouched for the batch at this place in [`Self::batches`].
+    pub fn holders(&self, index: usize) -> SignerSet {
+        self.certificates[index].signers.clone()
+    }
+
+    /// The proofs that its batches are stored.
     pub fn certificates(&self) -> &[Certificate] {
         &self.certificates
     }

@@ -30,9 +30,9 @@ impl CutMeter {
     pub fn add(&mut self, block: &Block, parameters: &Parameters, ends_epoch: bool) -> bool {
         self.size_bytes += codec::encoded_size(block) as u64;
         self.weight += BLOCK_WEIGHT;
-        for certificate in block.certificates() {
-            self.size_bytes += u64::from(certificate.statement.size_bytes);
-            self.weight += BATCH_WEIGHT + u64::from(certificate.statement.weight);
+        for header in block.batches() {
+            self.size_bytes += u64::from(header.size_bytes);
+            self.weight += BATCH_WEIGHT + u64::from(header.weight);
         }
         let time = block.timestamp();
         let elapsed = time.since(*self.first_timestamp.get_or_insert(time));

@@ -19,6 +19,7 @@ mod attestation;
 mod bans;
 mod batch;
 mod block;
+mod bundle;
 mod claim;
 pub mod codec;
 mod committee;
@@ -60,6 +61,7 @@ pub use block::{
     Block, BlockDigest, BlockHeader, BlockRef, Commit, CommitCertificate, CommitError, CommitVote,
     QuorumCertificate, Rank, Vote,
 };
+pub use bundle::{Bundle, BundleCertificate, BundleDigest};
 pub use committee::Committee;
 pub use configuration::{Configuration, FIRST_VERSION, NEWEST_VERSION};
 pub use cut::{CertifiedSeal, Cut, CutMeter, CutRanges, Seal, SealVote};

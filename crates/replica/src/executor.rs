@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use tidewater_history::{BatchRecord, BlockRecord};
 use tidewater_ledger::{ExecutedBatch, ExecutedBlock, Instruction, Sighting};
-use tidewater_protocol::{Block, BlockResults, Certificate, Epoch, Handover};
+use tidewater_protocol::{Block, BlockResults, BatchHeader, Epoch, Handover};
 use tidewater_storage::{Error, VotingEntry};
 use tidewater_validator::{Assignment, Carryover, Executed, Execution, Restored};
 
@@ -103,7 +103,7 @@ impl Executor {
         };
         let can_run = parent == tip
             && !self.ends_our_epoch(handover)
-            && prepared.len() == block.certificates().len();
+            && prepared.len() == block.batches().len();
         can_run.then(|| self.run(block, prepared).ok()).flatten()
     }
 
@@ -143,16 +143,16 @@ impl Executor {
         &mut self,
         block: &Block,
         prepared: &[Vec<Instruction>],
-    ) -> Result<BlockResults, Vec<Certificate>> {
+    ) -> Result<BlockResults, Vec<BatchHeader>> {
         self.shared.ledger.write().begin_block(block);
         let first_position = self.shared.ledger.read().tip().next_position();
         let (mut position, mut batches, mut records) = (first_position, Vec::new(), Vec::new());
-        for (index, certificate) in block.certificates().iter().enumerate() {
+        for (index, header) in block.batches().iter().enumerate() {
             let Some(instructions) = (prepared.get(index).map(Cow::from))
-                .or_else(|| self.shared.instructions(certificate).map(Cow::from))
+                .or_else(|| self.shared.instructions(header).map(Cow::from))
             else {
                 self.roll_back();
-                return Err(self.lost_among(&block.certificates()[index..]));
+                return Err(self.lost_among(&block.batches()[index..]));
             };
             let lines = self.shared.ledger.write().apply(&instructions);
             let batch = ExecutedBatch::new(position, instructions.iter().map(|it| it.id), &lines);
@@ -174,9 +174,9 @@ impl Executor {
         self.shared.ledger.write().roll_back();
     }
 
-    fn lost_among(&self, certificates: &[Certificate]) -> Vec<Certificate> {
-        let is_lost = |certificate: &&Certificate| {
-            let read = self.shared.store.batch(certificate.statement.digest());
+    fn lost_among(&self, certificates: &[BatchHeader]) -> Vec<BatchHeader> {
+        let is_lost = |header: &&BatchHeader| {
+            let read = self.shared.store.batch(header.digest());
             matches!(read, Ok(None) | Err(Error::Damaged { .. }))
         };
         certificates.iter().filter(is_lost).cloned().collect()

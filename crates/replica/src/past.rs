@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tidewater_history::{Caching, Chunk, FileId, Run};
 use tidewater_ledger::{Bucket, Fingerprint, Instruction};
 use tidewater_protocol::{
-    Batch, BatchDigest, Block, BlockResults, Certificate, Commit, Cut, CutNumber, Epoch, Height,
+    Batch, BatchDigest, Block, BlockResults, BatchHeader, Commit, Cut, CutNumber, Epoch, Height,
     MerklePath, Position, Seal,
 };
 use tidewater_storage::Error;
@@ -150,17 +150,17 @@ impl Shared {
     }
 
     /// The batch of an executed block. Peers are asked for one that cannot be read.
-    pub fn committed_batch(&self, certificate: &Certificate) -> Option<Batch> {
-        let batch = self.batch(certificate.statement.digest());
+    pub fn committed_batch(&self, header: &BatchHeader) -> Option<Batch> {
+        let batch = self.batch(header.digest());
         if batch.is_none() {
-            self.report(Missing::Batch(certificate.clone()));
+            self.report(Missing::Batch(header.clone()));
         }
         batch
     }
 
     /// A batch, ready to execute. The executor itself reports one that is lost.
-    pub fn instructions(&self, certificate: &Certificate) -> Option<Vec<Instruction>> {
-        let digest = certificate.statement.digest();
+    pub fn instructions(&self, header: &BatchHeader) -> Option<Vec<Instruction>> {
+        let digest = header.digest();
         self.upcoming.take(&digest).or_else(|| self.batch(digest).as_ref().map(Instruction::all_of))
     }
 

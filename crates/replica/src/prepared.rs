@@ -25,16 +25,16 @@ pub struct Prepared {
 impl Prepared {
     pub(crate) fn read(shared: &Shared, assignment: Assignment) -> Self {
         let unread = match &assignment {
-            Assignment::Final(block) | Assignment::Tentative(block) => block.certificates(),
+            Assignment::Final(block) | Assignment::Tentative(block) => block.batches(),
             Assignment::Confirm(_) => &[],
         };
         let (mut batches, mut count, mut size_bytes) = (Vec::new(), 0, 0);
-        for certificate in unread {
-            count += certificate.statement.weight as usize;
+        for header in unread {
+            count += header.weight as usize;
             if count > MAX_INSTRUCTIONS || size_bytes > MAX_BYTES {
                 break;
             }
-            let Some(instructions) = shared.instructions(certificate) else { break };
+            let Some(instructions) = shared.instructions(header) else { break };
             size_bytes += instructions.iter().map(Instruction::size_bytes).sum::<usize>();
             batches.push(instructions);
         }

@@ -67,7 +67,7 @@ fn add_stored_blocks(store: &Store, restored: &mut Restored) -> Result<Height, E
         if blocks.is_empty() {
             return Ok(newest);
         }
-        weight += blocks.iter().map(|block| 1 + block.certificates().len()).sum::<usize>();
+        weight += blocks.iter().map(|block| 1 + block.batches().len()).sum::<usize>();
         newest = newest + blocks.len() as u64;
         match proof {
             Some(proof) => restored.commits.push(Verified::assume(Commit { blocks, proof })),

@@ -84,7 +84,7 @@ impl Shared {
     /// Whether the write log holds a block and all its batches.
     pub fn is_in_log(&self, height: Height) -> Result<bool, Error> {
         let Some(block) = self.store.block(height)? else { return Ok(false) };
-        let mut digests = block.certificates().iter().map(|it| it.statement.digest());
+        let mut digests = block.batches().iter().map(|it| it.digest());
         digests.try_fold(true, |has_all, digest| Ok(has_all && self.store.has_batch(digest)?))
     }
 

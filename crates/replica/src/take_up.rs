@@ -252,8 +252,8 @@ impl Folder<'_> {
     }
 
     fn note_proven(&mut self, blocks: &[Arc<Block>]) {
-        let certificates = blocks.iter().flat_map(|block| block.certificates());
-        self.named.extend(certificates.map(|it| it.statement.digest()));
+        let certificates = blocks.iter().flat_map(|block| block.batches());
+        self.named.extend(certificates.map(|it| it.digest()));
     }
 }
 

@@ -148,8 +148,8 @@ impl<'a> Replay<'a> {
     ) -> Result<bool, Error> {
         self.writes.push(write);
         for block in blocks {
-            for certificate in block.certificates() {
-                let stored = self.log.batch(certificate.statement.digest())?;
+            for header in block.batches() {
+                let stored = self.log.batch(header.digest())?;
                 let Some(batch) = stored.or_else(|| given.take()) else { return Ok(false) };
                 self.size_bytes += batch.payload().len();
                 self.writes.push(Write::Batch(batch));

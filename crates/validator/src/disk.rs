@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tidewater_history::{Excerpt, Part};
 use tidewater_protocol::{
-    Batch, BatchDigest, BatchHeader, Block, BlockDigest, BlockResults, Certificate,
+    Batch, BatchDigest, BatchHeader, Block, BlockDigest, BlockResults, BatchHeader,
     CertifiedHandover, CertifiedResults, CertifiedSeal, Commit, CommitCertificate, Digest, Epoch,
     Handover, Height, Seal, Timestamp, ValidatorIndex, Verified,
 };
@@ -245,7 +245,7 @@ pub enum Execution {
         /// Which block.
         height: Height,
         /// Which batches.
-        lost: Vec<Certificate>,
+        lost: Vec<BatchHeader>,
     },
 }
 
@@ -266,7 +266,7 @@ pub enum Missing {
     /// A part of a chunk or a sheet. This is said again for as long as it is wanted.
     Part(Part),
     /// A committed batch.
-    Batch(Certificate),
+    Batch(BatchHeader),
     /// The commit that holds the block at this height.
     Commit(Height),
     /// This epoch's signatures on an executed block's results.

@@ -86,7 +86,7 @@ impl ReadBack {
             return Some(format!("serves {} of {wanted_length} entries", self.entries.len()));
         }
         for block in &world.watch.chain[self.blocks_checked..height] {
-            let mut digests = block.certificates().iter().map(|it| it.statement.digest());
+            let mut digests = block.batches().iter().map(|it| it.digest());
             // Damage to a batch that added nothing to the log is found only by the slow scrub.
             let is_kept = process.keeps(block);
             let is_held =

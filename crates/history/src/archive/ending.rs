@@ -109,7 +109,7 @@ impl Ending {
 }
 
 fn named_in(blocks: &[Arc<Block>]) -> impl Iterator<Item = BatchDigest> {
-    blocks.iter().flat_map(|block| block.certificates()).map(|it| it.statement.digest())
+    blocks.iter().flat_map(|block| block.batches()).map(|it| it.digest())
 }
 
 fn lacks(what: &str) -> Error {

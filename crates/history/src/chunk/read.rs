@@ -113,8 +113,8 @@ impl Chunk {
     pub fn probe(&self, choice: u64) -> Result<(), Error> {
         let height = self.contents.first_height + choice % self.block_count();
         self.results_path(height)?;
-        if let Some(certificate) = self.block(height)?.certificates().first() {
-            self.require(self.batch(certificate.statement.digest())?)?;
+        if let Some(header) = self.block(height)?.batches().first() {
+            self.require(self.batch(header.digest())?)?;
         }
         let results = self.results(height)?;
         if results.entry_count > 0 {

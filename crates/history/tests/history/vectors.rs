@@ -31,8 +31,8 @@ fn a_stored_chunk_can_be_read_and_is_written_again_byte_for_byte() {
     for height in (1..=last.0).map(Height) {
         let (block, results) = (chunk.block(height).unwrap(), chunk.results(height).unwrap());
         let mut batches = Vec::new();
-        for certificate in block.certificates() {
-            let batch = chunk.batch(certificate.statement.digest()).unwrap().unwrap();
+        for header in block.batches() {
+            let batch = chunk.batch(header.digest()).unwrap().unwrap();
             let position = Position(ids.len() as u64);
             let lines = lines(&chunk, &batch, position);
             let executed =

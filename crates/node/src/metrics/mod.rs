@@ -176,7 +176,7 @@ impl Metrics {
     pub(crate) fn count_committed(&self, block: &Block, now: Timestamp) {
         self.recent.on_committed(block, now.since(block.timestamp()));
         self.proposed_blocks.get_or_create(&[("peer", block.header().proposer.0)]).inc();
-        for header in block.certificates().iter().map(|certificate| &certificate.statement) {
+        for header in block.batches().iter() {
             let author = [("peer", header.author.0)];
             self.committed_bytes.get_or_create(&author).inc_by(header.size_bytes.into());
         }

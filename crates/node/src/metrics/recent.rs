@@ -100,7 +100,7 @@ impl Recent {
     }
 
     pub(super) fn on_committed(&self, block: &Block, age: Duration) {
-        let headers = block.certificates().iter().map(|certificate| &certificate.statement);
+        let headers = block.batches().iter();
         let summary = BlockSummary {
             height: block.height(),
             timestamp: block.date(),

@@ -137,7 +137,7 @@ impl Tracer {
     }
 
     fn ordered_by(&mut self, block: &Block) -> impl Iterator<Item = &mut Trace> {
-        let headers = block.certificates().iter().map(|certificate| &certificate.statement);
+        let headers = block.batches().iter();
         let own: Vec<_> = headers.filter(|header| header.author == self.me).collect();
         self.batched.iter_mut().filter(move |trace| own.contains(&&trace.batch))
     }

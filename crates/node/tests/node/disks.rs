@@ -64,8 +64,8 @@ fn w10_damage_that_an_auditor_meets_is_repaired() {
         snapshots.len() > 1 && snapshots[0] > passed && files(&data, "segment-")[0] > segment
     });
     let page = testnet.ask(3, async |it| it.blocks(paid_at).await.unwrap());
-    let named = page.blocks[0].certificates().iter();
-    let digests = Vec::from_iter(named.map(|it| it.statement.digest()));
+    let named = page.blocks[0].batches().iter();
+    let digests = Vec::from_iter(named.map(|it| it.digest()));
 
     // A restart empties the cache. The damage comes after it, so that the auditor meets it first.
     testnet.stop(3);

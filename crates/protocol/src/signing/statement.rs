@@ -33,6 +33,8 @@ pub enum Kind {
     Handover = 11,
     /// The state after a cut, and all history and results up to it.
     Seal = 12,
+    /// The batches of a bundle are on the signer's disk.
+    BundleStored = 13,
     /// A wallet's keys and other settings.
     Settings = 16,
     /// The signer's latest height, in answer to a client's challenge.

@@ -59,7 +59,7 @@ impl Chunking {
         }
         let uncut = shared.uncut.read();
         let waiting = uncut.blocks.iter().rev().take_while(|it| it.results.height >= self.next.0);
-        let certificates = waiting.flat_map(|record| record.block.certificates());
+        let certificates = waiting.flat_map(|record| record.block.batches());
         let newest = uncut.blocks.back().map_or(self.before, |record| record.results);
         let items = (newest.next_position().0 - self.before.next_position().0)
             + (newest.height.0 - self.before.height.0);
@@ -125,8 +125,8 @@ impl Chunking {
         let Some(due) = due.filter(|due| due.last.height < height).cloned() else {
             let record = uncut.at_height(height)?;
             drop(uncut);
-            if let Some(certificate) = record.block.certificates().get(index) {
-                writer.add_batch(&shared.committed_batch(certificate)?, &record.batches[index]);
+            if let Some(header) = record.block.batches().get(index) {
+                writer.add_batch(&shared.committed_batch(header)?, &record.batches[index]);
                 self.next = (height, index + 1);
             } else {
                 writer.add_block(&record);

@@ -69,8 +69,8 @@ impl Reader {
         let is_alone = self.shared.epochs.read().newest().size() == 1;
         let is_there = if is_alone { Store::has_batch } else { Store::can_reach_batch };
         let mut batches = Vec::new();
-        for certificate in blocks.iter().flat_map(|block| block.certificates()) {
-            let digest = certificate.statement.digest();
+        for header in blocks.iter().flat_map(|block| block.batches()) {
+            let digest = header.digest();
             batches.extend(is_there(store, digest)?.then_some(digest));
         }
         Ok(OwnLog { blocks, proof, batches })

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_protocol::{Certificate, Height};
+use tidewater_protocol::{BatchHeader, Height};
 use tidewater_storage::Error;
 
 use crate::shared::{Shared, unless_fatal};
@@ -48,14 +48,14 @@ impl RecentBlocks {
     }
 }
 
-fn holds_batch(shared: &Shared, certificate: &Certificate) -> bool {
-    shared.store.holds_batch(certificate.statement.digest())
+fn holds_batch(shared: &Shared, header: &BatchHeader) -> bool {
+    shared.store.holds_batch(header.digest())
 }
 
 fn is_held(shared: &Shared, height: Height) -> bool {
     let Some(record) = shared.uncut.read().at_height(height) else { return true };
     shared.store.holds_block(height)
-        && record.block.certificates().iter().all(|it| holds_batch(shared, it))
+        && record.block.batches().iter().all(|it| holds_batch(shared, it))
 }
 
 /// Writes again what is still in memory, and asks peers for the rest.
@@ -64,7 +64,7 @@ fn mend(shared: &Shared, height: Height) -> Result<(), Error> {
     if !shared.store.holds_block(height) {
         unless_fatal(shared.store.put_blocks(std::slice::from_ref(&record.block)))?;
     }
-    let lacking = record.block.certificates().iter().filter(|it| !holds_batch(shared, it));
+    let lacking = record.block.batches().iter().filter(|it| !holds_batch(shared, it));
     let at_hand = Vec::from_iter(lacking.filter_map(|it| shared.committed_batch(it)));
     if at_hand.is_empty() {
         return Ok(());

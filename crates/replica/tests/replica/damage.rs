@@ -60,7 +60,7 @@ fn p4_a_block_stops_at_a_missing_batch_until_it_is_there() {
         let Some(Execution::Blocked { lost, .. }) = rig.execute(Height(1)) else {
             panic!("a batch is missing")
         };
-        assert_eq!(lost, block.certificates()[stored..]);
+        assert_eq!(lost, block.batches()[stored..]);
         assert_eq!(rig.reader().head().height, Height(0));
     }
     rig.write(batches);

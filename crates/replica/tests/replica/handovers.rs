@@ -122,7 +122,7 @@ fn h1_a_snapshot_of_the_last_block_remembers_batches_for_the_lifetime_of_their_o
     let restored = rig.after_power_loss(0).replica.restored;
     assert_eq!(restored.executed_height, LAST);
     for block in &history.blocks {
-        let mut headers = block.certificates().iter().map(|it| it.statement);
+        let mut headers = block.batches().iter().copied();
         if headers.any(|header| header.is_in_force_at(restored.executed_timestamp)) {
             assert!(restored.blocks().any(|it| it == block), "block {}", block.height());
         }

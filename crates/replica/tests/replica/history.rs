@@ -92,7 +92,7 @@ impl History {
     }
 
     pub fn batches_of(&self, block: &Block) -> Vec<Batch> {
-        let digests = block.certificates().iter().map(|it| it.statement.digest());
+        let digests = block.batches().iter().map(|it| it.digest());
         digests.map(|digest| self.batches[&digest].clone()).collect()
     }
 }

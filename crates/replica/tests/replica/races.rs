@@ -51,7 +51,7 @@ impl Race<'_> {
                     Some(Execution::Done(executed)) => self.unsigned.push(executed.results),
                     Some(Execution::Blocked { lost, .. }) => {
                         let batches =
-                            lost.iter().map(|it| &history.batches[&it.statement.digest()]);
+                            lost.iter().map(|it| &history.batches[&it.digest()]);
                         rig.write(batches.cloned().map(Write::Batch));
                     }
                     _ => {}
@@ -77,7 +77,7 @@ impl Race<'_> {
         for block in &history.blocks[..LAST as usize] {
             let height = block.height();
             _ = (store.block(height), store.results(height));
-            block.certificates().iter().for_each(|it| _ = store.has_batch(it.statement.digest()));
+            block.batches().iter().for_each(|it| _ = store.has_batch(it.digest()));
         }
     }
 }

@@ -23,7 +23,7 @@ fn a_power_loss_at_any_height_costs_a_short_replay_and_changes_no_answer() {
         assert!(blocks[0].height() == Height(1) || reaches_back);
 
         let unexecuted = blocks.iter().filter(|block| block.height() > restored.executed_height);
-        let batch_count: usize = unexecuted.clone().map(|block| block.certificates().len()).sum();
+        let batch_count: usize = unexecuted.clone().map(|block| block.batches().len()).sum();
         assert_eq!(restored.unexecuted_batches.len(), batch_count);
         for block in unexecuted {
             assert!(rig.execute_and_certify(block.height()).is_certified);

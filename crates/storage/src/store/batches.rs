@@ -29,7 +29,7 @@ pub(super) fn key(digest: BatchDigest) -> Key {
 }
 
 pub(super) fn keys_in(block: &Block) -> impl Iterator<Item = Key> {
-    block.certificates().iter().map(|certificate| key(certificate.statement.digest()))
+    block.batches().iter().map(|header| key(header.digest()))
 }
 
 impl Store {

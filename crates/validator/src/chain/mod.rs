@@ -54,7 +54,7 @@ struct Unexecuted {
 
 impl Unexecuted {
     fn new(block: Arc<Block>) -> Self {
-        let awaited = block.certificates().iter().map(|it| it.statement.digest()).collect();
+        let awaited = block.batches().iter().map(|it| it.digest()).collect();
         Self { block, awaited, is_tentative: false }
     }
 
@@ -96,7 +96,7 @@ pub(crate) struct Chain {
 }
 
 fn weight(block: &Block) -> usize {
-    1 + block.certificates().len()
+    1 + block.batches().len()
 }
 
 fn total_weight(blocks: &[Arc<Block>]) -> usize {

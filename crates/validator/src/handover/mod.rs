@@ -70,8 +70,8 @@ impl Carryover {
     /// than the old validator heard, and an executed batch in this list would be erased.
     pub(crate) fn unexecuted_batches(&self, executed: Height) -> impl Iterator<Item = BatchHeader> {
         let blocks = self.blocks.iter().filter(|block| block.height() <= executed);
-        let named = blocks.flat_map(|block| block.certificates());
-        let named: BTreeSet<_> = named.map(|certificate| certificate.statement.digest()).collect();
+        let named = blocks.flat_map(|block| block.batches());
+        let named: BTreeSet<_> = named.map(BatchHeader::digest).collect();
         self.batches.iter().copied().filter(move |header| !named.contains(&header.digest()))
     }
 }

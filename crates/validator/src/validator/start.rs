@@ -119,8 +119,8 @@ impl Validator {
 fn for_dissemination(restored: &Restored) -> dissemination::Restored {
     let executed = (restored.blocks())
         .filter(|block| block.height() <= restored.executed_height)
-        .flat_map(|block| block.certificates())
-        .map(|certificate| certificate.statement)
+        .flat_map(|block| block.batches())
+        .map(|header| certificate.statement)
         .filter(|header| header.expiry >= restored.executed_timestamp);
     let carried = restored.carryover.unexecuted_batches(restored.executed_height);
     dissemination::Restored {

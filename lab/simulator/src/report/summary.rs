@@ -156,7 +156,7 @@ impl Summary {
     fn add_figures(&mut self, run: &Run) {
         let seconds = run.duration.as_secs_f64().max(0.001);
         let (sent_bytes, honest) = (run.total(|it| it.sent_bytes) as f64, run.traffic.len() as f64);
-        let batches: usize = run.chain.iter().map(|block| block.certificates().len()).sum();
+        let batches: usize = run.chain.iter().map(|block| block.batches().len()).sum();
         let figures = [
             ("blocks_per_s", Some(run.chain.len() as f64 / seconds)),
             ("batches_per_s", Some(batches as f64 / seconds)),

@@ -152,7 +152,7 @@ impl Machine {
             Assignment::Tentative(_) => 1.0 - costs::STORING_PART,
             Assignment::Confirm(_) => costs::STORING_PART,
         };
-        let batches = assignment.block().certificates().iter();
+        let batches = assignment.block().batches().iter();
         let count: f64 = batches.map(|it| f64::from(it.statement.transfer_count)).sum();
         let transfers = part * count * world.scenario.weight();
         self.spend(Thread::Executor, costs::EXECUTE.of(transfers), Task::Execute);

@@ -81,7 +81,7 @@ impl Stages {
 
     fn named_by(&mut self, block: &Block) -> impl Iterator<Item = &mut Followed> {
         let is_named = |it: &&mut Followed| {
-            block.certificates().iter().any(|named| named.statement == it.header)
+            block.batches().iter().any(|named| named.statement == it.header)
         };
         self.batches.iter_mut().filter(is_named)
     }
