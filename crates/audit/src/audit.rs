@@ -104,7 +104,7 @@ impl Audit {
             self.chain.fetch(source, self.summary.height.next())?;
         let committee = self.chain.committee.clone();
         let blocks = &blocks[..blocks.len().min((last.0 - self.summary.height.0) as usize)];
-        let certificates: Vec<_> = blocks.iter().flat_map(|block| block.batches()).collect();
+        let certificates: Vec<_> = blocks.iter().flat_map(|block| block.certificates()).collect();
         let mut batches = CheckedBatches::new(&committee, &certificates);
         for block in blocks {
             self.check_place(block)?;
@@ -142,8 +142,7 @@ impl Audit {
         if block.timestamp() <= parent.timestamp || block.timestamp() < block.date() {
             return Err(Finding::Timestamp);
         }
-        if block.batches().len()
-            > self.chain.committee.parameters().max_block_certificates as usize
+        if block.batches().len() > self.chain.committee.parameters().max_block_certificates as usize
         {
             return Err(Finding::Oversized);
         }

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{self, byte_string};
 use crate::time::dated;
 use crate::{
-    BatchHeader, SignerSet, Certificate, Certified, Committee, Digest, Height, Kind, Round, SignatureError, Statement,
-    Threshold, Timestamp, ValidatorIndex, Verified,
+    BatchHeader, Certificate, Certified, Committee, Digest, Height, Kind, Round, SignatureError,
+    SignerSet, Statement, Threshold, Timestamp, ValidatorIndex, Verified,
 };
 
 byte_string! {

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use tidewater_history::{BatchRecord, BlockRecord};
 use tidewater_ledger::{ExecutedBatch, ExecutedBlock, Instruction, Sighting};
-use tidewater_protocol::{Block, BlockResults, BatchHeader, Epoch, Handover};
+use tidewater_protocol::{BatchHeader, Block, BlockResults, Epoch, Handover};
 use tidewater_storage::{Error, VotingEntry};
 use tidewater_validator::{Assignment, Carryover, Executed, Execution, Restored};
 
@@ -174,12 +174,12 @@ impl Executor {
         self.shared.ledger.write().roll_back();
     }
 
-    fn lost_among(&self, certificates: &[BatchHeader]) -> Vec<BatchHeader> {
+    fn lost_among(&self, headers: &[BatchHeader]) -> Vec<BatchHeader> {
         let is_lost = |header: &&BatchHeader| {
             let read = self.shared.store.batch(header.digest());
             matches!(read, Ok(None) | Err(Error::Damaged { .. }))
         };
-        certificates.iter().filter(is_lost).cloned().collect()
+        headers.iter().filter(is_lost).copied().collect()
     }
 
     /// Shows the oldest tentative block to readers, and hands it to the cutter.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tidewater_history::{Caching, Chunk, FileId, Run};
 use tidewater_ledger::{Bucket, Fingerprint, Instruction};
 use tidewater_protocol::{
-    Batch, BatchDigest, Block, BlockResults, BatchHeader, Commit, Cut, CutNumber, Epoch, Height,
+    Batch, BatchDigest, BatchHeader, Block, BlockResults, Commit, Cut, CutNumber, Epoch, Height,
     MerklePath, Position, Seal,
 };
 use tidewater_storage::Error;
@@ -153,7 +153,7 @@ impl Shared {
     pub fn committed_batch(&self, header: &BatchHeader) -> Option<Batch> {
         let batch = self.batch(header.digest());
         if batch.is_none() {
-            self.report(Missing::Batch(header.clone()));
+            self.report(Missing::Batch(*header));
         }
         batch
     }

@@ -8,7 +8,7 @@ use tidewater_validator::Restored;
 
 use crate::shared::{Shared, unless_fatal};
 
-/// The most blocks and certificates to load. There are far fewer after a snapshot, unless the
+/// The most blocks and batch headers to load. There are far fewer after a snapshot, unless the
 /// snapshots are lost; the rest is then read as execution makes room for it.
 const MAX_RESTORED_WEIGHT: usize = 200_000;
 

@@ -252,8 +252,8 @@ impl Folder<'_> {
     }
 
     fn note_proven(&mut self, blocks: &[Arc<Block>]) {
-        let certificates = blocks.iter().flat_map(|block| block.batches());
-        self.named.extend(certificates.map(|it| it.digest()));
+        let headers = blocks.iter().flat_map(|block| block.batches());
+        self.named.extend(headers.map(|it| it.digest()));
     }
 }
 

@@ -4,13 +4,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewater_protocol::{
-    BatchDigest, BatchHeader, Certificate, SignerSet, Timestamp, Uptime, ValidatorIndex,
-};
+use tidewater_protocol::{BatchDigest, BatchHeader, SignerSet, Timestamp, Uptime, ValidatorIndex};
 
-use super::MAX_ASKED;
 use super::pushes::Pushes;
 use super::sources::{Choice, Sources};
+use super::{MAX_ASKED, Ordered};
 use crate::Message;
 use crate::action::Step;
 use crate::limits::Limits;
@@ -47,7 +45,7 @@ pub(crate) enum Urgency {
 type Rank = (Urgency, u64);
 
 struct Want {
-    certificate: Certificate,
+    batch: Ordered,
     rank: Rank,
     wanted_at: Uptime,
     due_at: Uptime,
@@ -105,13 +103,7 @@ impl Fetcher {
         self.asked.contains_key(digest)
     }
 
-    pub fn want(
-        &mut self,
-        step: &Step,
-        digest: BatchDigest,
-        certificate: &Certificate,
-        urgency: Urgency,
-    ) {
+    pub fn want(&mut self, step: &Step, digest: BatchDigest, batch: &Ordered, urgency: Urgency) {
         self.wants_made += 1;
         let rank = (urgency, self.wants_made);
         match self.wants.get_mut(&digest) {
@@ -123,10 +115,10 @@ impl Fetcher {
             }
             Some(_) => {}
             None => {
-                let due_at = self.pushes.awaited_until(step, &certificate.statement, step.now);
-                let (certificate, tried) = (certificate.clone(), SignerSet::default());
+                let due_at = self.pushes.awaited_until(step, &batch.header, step.now);
+                let (batch, tried) = (batch.clone(), SignerSet::default());
                 let (wanted_at, is_backlog) = (step.now, urgency == Urgency::History);
-                let want = Want { certificate, rank, wanted_at, due_at, tried, is_backlog };
+                let want = Want { batch, rank, wanted_at, due_at, tried, is_backlog };
                 self.wants.insert(digest, want);
                 self.waiting.insert((due_at, digest));
             }
@@ -207,7 +199,7 @@ impl Fetcher {
         {
             self.waiting.pop_first();
             let want = self.wants.get_mut(&digest).expect("what waits is wanted");
-            let header = &want.certificate.statement;
+            let header = &want.batch.header;
             want.due_at = self.pushes.awaited_until(step, header, want.wanted_at);
             if step.now < want.due_at {
                 self.waiting.insert((want.due_at, digest));
@@ -245,16 +237,11 @@ impl Fetcher {
             && let Some((rank, digest)) = self.ready.pop_first()
         {
             let want = self.wants.get_mut(&digest).expect("what is ready is wanted");
-            match self.sources.choose(
-                step,
-                (presence, &self.pushes),
-                &want.certificate,
-                &want.tried,
-            ) {
+            match self.sources.choose(step, (presence, &self.pushes), &want.batch, &want.tried) {
                 Choice::Ask(peer) => {
                     let asked = want.ask(step, &mut self.sources, peer, hedged < MAX_HEDGED);
                     for Asked { peer, .. } in &asked {
-                        requests.entry(*peer).or_default().push(want.certificate.statement);
+                        requests.entry(*peer).or_default().push(want.batch.header);
                     }
                     hedged += usize::from(asked.len() > 1);
                     self.asked.insert(digest, asked);
@@ -287,7 +274,7 @@ impl Fetcher {
 
     fn withdraw(&mut self, digest: &BatchDigest, is_meant: impl Fn(ValidatorIndex) -> bool) {
         let Some(asked) = self.asked.get_mut(digest) else { return };
-        let size_bytes = self.wants[digest].certificate.statement.size_bytes.into();
+        let size_bytes = self.wants[digest].batch.header.size_bytes.into();
         for Asked { peer, .. } in asked.extract_if(.., |asked| is_meant(asked.peer)) {
             self.sources.withdrawn(peer, size_bytes);
         }
@@ -313,11 +300,11 @@ impl Want {
         let (mut asked, mut next) = (Vec::with_capacity(count), Some(first));
         while let Some(peer) = next {
             self.tried.insert(peer);
-            sources.asked(peer, self.certificate.statement.size_bytes.into());
+            sources.asked(peer, self.batch.header.size_bytes.into());
             let turn_at = sources.turn_at(step, peer, self.is_backlog);
             asked.push(Asked { peer, asked_at: step.now, turn_at });
             let has_room = asked.len() < count && sources.asked_bytes() < step.limits.fetch_bytes();
-            next = has_room.then(|| sources.draw_signer(&self.certificate, &self.tried)).flatten();
+            next = has_room.then(|| sources.draw_signer(&self.batch, &self.tried)).flatten();
         }
         asked
     }

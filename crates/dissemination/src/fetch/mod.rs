@@ -7,10 +7,18 @@ mod sources;
 
 use std::time::Duration;
 
-use tidewater_protocol::BatchHeader;
+use tidewater_protocol::{BatchHeader, SignerSet};
 
 pub(crate) use fetcher::{Fetcher, Urgency};
 pub(crate) use server::Server;
+
+/// A batch that a block orders.
+#[derive(Clone)]
+pub(crate) struct Ordered {
+    pub header: BatchHeader,
+    /// Who has vouched for it. At least f+1 of them are honest, and have it.
+    pub holders: SignerSet,
+}
 
 /// An older batch is part of a backlog: only a validator that has been away still lacks it.
 const BACKLOG_AFTER: Duration = Duration::from_secs(3);

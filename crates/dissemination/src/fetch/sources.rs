@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{Certificate, PeerPicker, SignerSet, Uptime, ValidatorIndex};
+use tidewater_protocol::{PeerPicker, SignerSet, Uptime, ValidatorIndex};
 
-use super::BACKLOG_AFTER;
 use super::pushes::Pushes;
+use super::{BACKLOG_AFTER, Ordered};
 use crate::action::Step;
 use crate::limits::Limits;
 use crate::presence::Presence;
@@ -161,12 +161,8 @@ impl Sources {
     }
 
     /// Draws one of the signers that have not been tried, whatever its record.
-    pub fn draw_signer(
-        &mut self,
-        certificate: &Certificate,
-        tried: &SignerSet,
-    ) -> Option<ValidatorIndex> {
-        let is_left = |peer| certificate.signers.contains(peer) && !tried.contains(peer);
+    pub fn draw_signer(&mut self, batch: &Ordered, tried: &SignerSet) -> Option<ValidatorIndex> {
+        let is_left = |peer| batch.holders.contains(peer) && !tried.contains(peer);
         // Nobody is backing off at the end of time.
         self.picker.pick(Uptime::NEVER, |peer| is_left(peer).then_some(()))
     }
@@ -176,10 +172,10 @@ impl Sources {
         &mut self,
         step: &Step,
         (presence, pushes): (&Presence, &Pushes),
-        certificate: &Certificate,
+        batch: &Ordered,
         tried: &SignerSet,
     ) -> Choice {
-        let age = step.clocks.ledger.since(certificate.statement.not_before);
+        let age = step.clocks.ledger.since(batch.header.not_before);
         let is_fresh = age < BACKLOG_AFTER;
         let is_guest = step.limits.is_guest();
         let most_bytes = step.limits.config.most_asked_bytes(step.limits.peer_count());
@@ -195,7 +191,7 @@ impl Sources {
         let drawbacks = |peer: ValidatorIndex| {
             let source = &self.peers[peer.as_usize()];
             [
-                age <= WIDESPREAD_AFTER && !certificate.signers.contains(peer),
+                age <= WIDESPREAD_AFTER && !batch.holders.contains(peer),
                 // Half of the signers may be faulty, and one timeout is enough for one batch.
                 !tried.is_empty() && source.delivered_at == Uptime(0),
                 // A guest hears only from those whom it asks, so silence tells it nothing (H6).

@@ -7,7 +7,7 @@ use tidewater_protocol::{
 use super::Dissemination;
 use crate::Action;
 use crate::action::Step;
-use crate::fetch::Urgency;
+use crate::fetch::{Ordered, Urgency};
 use crate::holdings::{Payload, Stage};
 
 impl Dissemination {
@@ -22,7 +22,8 @@ impl Dissemination {
                 let is_ours = this.limits.is_ours(header) && this.holdings.get(&digest).is_some();
                 if !is_ours && !this.holdings.has_expired(header) {
                     this.certified(step, digest, header, Stage::Certified);
-                    this.want(step, digest, certificate, Urgency::Seen);
+                    let batch = Ordered { header: *header, holders: certificate.signers.clone() };
+                    this.want(step, digest, &batch, Urgency::Seen);
                 }
             }
         });
@@ -32,15 +33,16 @@ impl Dissemination {
     /// expired. Every block must come through here, in order.
     pub fn on_committed(&mut self, now: Now, block: &Block, out: &mut Vec<Action>) {
         self.step(now, out, |this, step| {
-            for certificate in block.certificates() {
-                let digest = certificate.statement.digest();
-                this.certified(step, digest, &certificate.statement, Stage::Committed);
+            for (index, header) in block.batches().iter().enumerate() {
+                let digest = header.digest();
+                this.certified(step, digest, header, Stage::Committed);
                 let holding = this.holdings.get_mut(&digest).expect("it has just been noted");
                 holding.committed_at = block.timestamp();
-                this.want(step, digest, certificate, Urgency::Committed);
+                let batch = Ordered { header: *header, holders: block.holders(index) };
+                this.want(step, digest, &batch, Urgency::Committed);
                 this.fetcher.committed(now.ledger, &digest, block.timestamp());
-                if this.limits.is_ours(&certificate.statement) {
-                    this.author.recall(&step.limits, &certificate.statement);
+                if this.limits.is_ours(header) {
+                    this.author.recall(&step.limits, header);
                     if this.fetcher.has_been_away() {
                         this.author.batch_committed_while_catching_up(now.uptime, &digest);
                     }
@@ -55,9 +57,9 @@ impl Dissemination {
     /// Frees the room that a block's transfers took. Every block must come through here.
     pub fn on_executed(&mut self, now: Now, block: &Block, out: &mut Vec<Action>) {
         self.step(now, out, |this, _| {
-            for certificate in block.certificates() {
-                let digest = certificate.statement.digest();
-                this.holdings.raise(digest, &certificate.statement, Stage::Executed);
+            for header in block.batches() {
+                let digest = header.digest();
+                this.holdings.raise(digest, header, Stage::Executed);
                 this.holdings.retire(&digest);
                 this.author.batch_executed(now.uptime, &digest);
             }

@@ -1,18 +1,18 @@
 //! Fetching and serving, as the rest of the machine sees them (D12 to D14).
 
-use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Certificate, Now, ValidatorIndex};
+use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Now, ValidatorIndex};
 
 use super::Dissemination;
 use crate::action::Step;
-use crate::fetch::Urgency;
+use crate::fetch::{Ordered, Urgency};
 use crate::holdings::{Payload, Stage};
 use crate::{Action, Message};
 
 impl Dissemination {
     /// Fetches a committed batch that the disk turns out not to have intact.
-    pub fn on_lost(&mut self, now: Now, certificate: &Certificate, out: &mut Vec<Action>) {
+    pub fn on_lost(&mut self, now: Now, header: &BatchHeader, out: &mut Vec<Action>) {
         self.step(now, out, |this, step| {
-            let (header, digest) = (&certificate.statement, certificate.statement.digest());
+            let digest = header.digest();
             let holds_up_execution =
                 this.holdings.get(&digest).is_some_and(|held| held.stage() == Stage::Committed);
             let (stage, urgency) = if holds_up_execution {
@@ -25,7 +25,8 @@ impl Dissemination {
             if holding.is_stored() {
                 holding.payload = Payload::Absent;
             }
-            this.want(step, digest, certificate, urgency);
+            let batch = Ordered { header: *header, holders: this.committee.members().collect() };
+            this.want(step, digest, &batch, urgency);
         });
     }
 
@@ -69,11 +70,11 @@ impl Dissemination {
         &mut self,
         step: &Step,
         digest: BatchDigest,
-        certificate: &Certificate,
+        batch: &Ordered,
         urgency: Urgency,
     ) {
         if self.is_wanted(&digest) {
-            self.fetcher.want(step, digest, certificate, urgency);
+            self.fetcher.want(step, digest, batch, urgency);
         }
     }
 

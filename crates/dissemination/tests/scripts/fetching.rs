@@ -106,7 +106,7 @@ fn d12_a_batch_that_the_disk_has_lost_is_fetched_again_and_kept() {
     let certificate = cluster.certified[0].1.clone();
     cluster.run(ms(40_000));
     cluster.nodes[1].stored.clear();
-    cluster.input(1, |machine, now, out| machine.on_lost(now, &certificate, out));
+    cluster.input(1, |machine, now, out| machine.on_lost(now, &certificate.statement, out));
     cluster.run(ms(1_000));
     assert_eq!(cluster.nodes[1].stored.len(), 1);
 }

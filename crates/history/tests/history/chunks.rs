@@ -95,8 +95,7 @@ fn every_block_batch_receipt_and_id_reads_back_as_it_was_executed() {
             assert_eq!(found, (bucket < open_second).then_some(Some(position)));
             let limit = [1, 2, 33, usize::MAX][position.0 as usize % 4];
             let fresh = Some(executed).filter(|_| position.0 % 3 == 0);
-            let recent = record
-                .run(position, limit, fresh, |it| chunk.batch(it.statement.digest()).unwrap());
+            let recent = record.run(position, limit, fresh, |it| chunk.batch(it.digest()).unwrap());
             for run in [chunk.run(position, limit).unwrap(), recent.unwrap()] {
                 let last = run.count() - 1;
                 assert!(last < limit && run.entry(0) == *entry && run.transfer(0).id() == entry.id);

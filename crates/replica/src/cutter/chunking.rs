@@ -59,7 +59,7 @@ impl Chunking {
         }
         let uncut = shared.uncut.read();
         let waiting = uncut.blocks.iter().rev().take_while(|it| it.results.height >= self.next.0);
-        let certificates = waiting.flat_map(|record| record.block.batches());
+        let headers = waiting.flat_map(|record| record.block.batches());
         let newest = uncut.blocks.back().map_or(self.before, |record| record.results);
         let items = (newest.next_position().0 - self.before.next_position().0)
             + (newest.height.0 - self.before.height.0);
@@ -67,7 +67,7 @@ impl Chunking {
             Stage::Adding(writer) => writer.buffered_bytes(),
             Stage::Publishing(_) => 0,
         };
-        certificates.map(|it| u64::from(it.statement.size_bytes)).sum::<u64>()
+        headers.map(|it| u64::from(it.size_bytes)).sum::<u64>()
             + items * OVERHEAD_BYTES
             + (buffered_bytes + self.unwritten.len()) as u64
     }

@@ -22,7 +22,7 @@ use crate::{Action, Assignment, Restored, Write, Written};
 /// The most blocks that are given to the executor at once. That keeps it busy while its answers
 /// travel back.
 const MAX_EXECUTING: usize = 8;
-/// The most blocks and certificates that wait in memory: about 64 MB, or four minutes at 150,000
+/// The most blocks and batch headers that wait in memory: about 64 MB, or four minutes at 150,000
 /// transfers a second. Beyond it ordering is held back (C2).
 const MAX_BACKLOG: usize = 250_000;
 /// How long to wait before a failed write or execution is tried again.

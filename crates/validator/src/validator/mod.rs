@@ -343,8 +343,8 @@ impl Validator {
         match missing {
             // There is nobody to ask. The executor tries again, in case the error passes.
             Missing::Batch(_) if self.ordering.is_some() && self.committee.size() == 1 => {}
-            Missing::Batch(certificate) => {
-                self.dissemination.on_lost(self.now, &certificate, &mut self.from_dissemination);
+            Missing::Batch(header) => {
+                self.dissemination.on_lost(self.now, &header, &mut self.from_dissemination);
             }
             // It was reported before its epoch ended, and will be reported again as a block.
             Missing::Commit(height) if height <= self.committee.root().height => {}

@@ -120,7 +120,7 @@ fn for_dissemination(restored: &Restored) -> dissemination::Restored {
     let executed = (restored.blocks())
         .filter(|block| block.height() <= restored.executed_height)
         .flat_map(|block| block.batches())
-        .map(|header| certificate.statement)
+        .copied()
         .filter(|header| header.expiry >= restored.executed_timestamp);
     let carried = restored.carryover.unexecuted_batches(restored.executed_height);
     dissemination::Restored {
