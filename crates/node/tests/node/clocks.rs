@@ -257,13 +257,6 @@ fn t2_receipts_balances_and_statements_have_the_true_date_once_the_clocks_are_ri
 
     server.set_ahead(Duration::ZERO);
     assert_ready_within_ten_seconds(&testnet);
-    // It can be ready a moment before it has the true date (outages-30).
-    let corrected_at = Instant::now();
-    wait_until("the true date", || {
-        let read = async |it: &Client| it.confirmed_balance(payer().id(), Currency::USD).await;
-        testnet.with_client(read).is_ok_and(|it| it.statement.date() <= now())
-    });
-    assert!(corrected_at.elapsed() < Duration::from_secs(10));
     let (after, receipt) = pay_with_sdk(&testnet).unwrap();
     assert!(is_truly_dated(&receipt));
     let balance =

@@ -108,6 +108,11 @@ impl Timekeeper {
         let mut ledger = self.now.ledger + slowed(uptime).since(slowed(self.now.uptime));
         let passed = uptime.since(self.now.uptime);
         let is_steady = wall.gap(self.wall + passed) <= self.tolerance;
+        if !is_steady {
+            // Whatever set this clock may have set the peers' too.
+            self.peers.forget();
+            self.ask_at = uptime;
+        }
         self.believed = self.believed + passed;
         // Only a final block can keep the ledger ahead of the clocks.
         if (self.newest.0..ledger - self.tolerance).contains(&wall) {

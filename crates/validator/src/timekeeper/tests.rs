@@ -336,7 +336,5 @@ fn t2_a_validator_whose_clock_is_just_set_right_has_the_true_date_or_does_not_se
         timekeeper.peers.note(reading.uptime, from, ClockReport { ledger: wall, wall });
     }
     let date = timekeeper.read(ClockReading { wall: right, ..reading }).date;
-    tidewater_testkit::expect_failure("outages-30", "it serves with a false date", || {
-        assert!(date == right || timekeeper.fault().is_some(), "it serves with a false date");
-    });
+    assert!(date == right || timekeeper.fault().is_some(), "it serves with a false date");
 }
