@@ -69,7 +69,7 @@ pub struct LaneLimits {
     pub intake_rate: Rate,
 }
 
-/// A token bucket.
+/// The settings of a rate limiter.
 #[derive(Clone, Copy, Debug)]
 pub struct Rate {
     /// The rate in the long run.
@@ -81,6 +81,11 @@ pub struct Rate {
 impl Rate {
     /// No limit that a network could reach.
     pub const UNLIMITED: Self = Self { bytes_per_second: u64::MAX, burst_bytes: u64::MAX };
+
+    /// How long it takes to earn a burst.
+    pub(crate) fn burst(&self) -> Duration {
+        self.time_for(self.burst_bytes)
+    }
 
     pub(crate) fn time_for(&self, size_bytes: u64) -> Duration {
         Duration::from_secs_f64(size_bytes as f64 / self.bytes_per_second.max(1) as f64)

@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewater_protocol::{Epoch, Epochs, Lane, ValidatorIndex};
+use tidewater_protocol::{Epoch, Epochs, Lane, RateLimiter, ValidatorIndex};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::{LaneLimits, Rate};
+use crate::LaneLimits;
 
 /// What the smallest frame is charged, which turns the bound on bytes into one on frames too.
 const MIN_CHARGE_BYTES: usize = 4096;
@@ -71,22 +71,19 @@ pub(crate) struct Allowance {
     /// changes only their price, and no reader waits for more than there are.
     permits: usize,
     limit_bytes: AtomicUsize,
-    rate: Mutex<Rate>,
-    /// When the bytes read so far would have been through, had they come at exactly the rate.
-    paid_until: Mutex<Instant>,
+    rate: Mutex<RateLimiter<Instant>>,
     /// What we have asked for, and so is read without regard to the rate.
     invited_bytes: Mutex<usize>,
 }
 
 impl Allowance {
     pub(crate) fn new(limits: &LaneLimits) -> Self {
-        let permits = limits.intake_bytes.min(u32::MAX as usize);
+        let (permits, rate) = (limits.intake_bytes.min(u32::MAX as usize), limits.intake_rate);
         Self {
             available: Arc::new(Semaphore::new(permits)),
             permits,
             limit_bytes: permits.into(),
-            rate: Mutex::new(limits.intake_rate),
-            paid_until: Mutex::new(Instant::now()),
+            rate: Mutex::new(RateLimiter::new(rate.bytes_per_second, rate.burst())),
             invited_bytes: Mutex::new(0),
         }
     }
@@ -112,9 +109,7 @@ impl Allowance {
 
     /// Runs up a debt that takes `time` to pay off.
     pub(crate) fn suspend(&self, time: Duration) {
-        let mut paid_until = self.paid_until.lock();
-        let until = Instant::now() + time + self.burst_time();
-        *paid_until = until.max(*paid_until);
+        self.rate.lock().empty(Instant::now() + time);
     }
 
     pub(crate) fn invite(&self, size_bytes: usize) {
@@ -128,28 +123,20 @@ impl Allowance {
     }
 
     fn delay(&self, now: Instant) -> Duration {
-        let debt = self.paid_until.lock().saturating_duration_since(now);
-        debt.saturating_sub(self.burst_time())
-    }
-
-    fn burst_time(&self) -> Duration {
-        let rate = self.rate.lock();
-        rate.time_for(rate.burst_bytes)
+        self.rate.lock().debt(now)
     }
 
     pub(crate) fn set_limits(&self, limits: &LaneLimits) {
-        *self.rate.lock() = limits.intake_rate;
+        self.rate.lock().set_rate(limits.intake_rate.bytes_per_second, limits.intake_rate.burst());
         self.limit_bytes.store(limits.intake_bytes.min(u32::MAX as usize), Relaxed);
     }
 
     fn grant(&self, permit: OwnedSemaphorePermit, size_bytes: usize, now: Instant) -> Credit {
-        let (mut paid_until, mut invited_bytes) =
-            (self.paid_until.lock(), self.invited_bytes.lock());
+        let mut invited_bytes = self.invited_bytes.lock();
         let rated_bytes = size_bytes.max(MIN_RATED_BYTES);
         let free_bytes = rated_bytes.min(*invited_bytes);
         *invited_bytes -= free_bytes;
-        *paid_until =
-            now.max(*paid_until) + self.rate.lock().time_for((rated_bytes - free_bytes) as u64);
+        self.rate.lock().spend(now, (rated_bytes - free_bytes) as u64);
         Credit { _permit: permit }
     }
 

@@ -38,6 +38,7 @@ mod outcome;
 mod parameters;
 mod pass;
 mod peer_picker;
+mod rate_limiter;
 mod receipt;
 mod reference;
 mod routing;
@@ -80,6 +81,7 @@ pub use outcome::{Outcome, Rejection};
 pub use parameters::{CAP_BYTES_PER_TRANSFER, Parameters};
 pub use pass::{Pass, PassError, Scope};
 pub use peer_picker::PeerPicker;
+pub use rate_limiter::{RateLimiter, Time};
 pub use receipt::{
     Basis, BlockResults, CertifiedResults, Inclusion, LogEntry, Receipt, ReceiptError, ResultsVote,
 };
