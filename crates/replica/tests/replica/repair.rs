@@ -259,7 +259,7 @@ fn w10_a_joiner_fetches_the_sheets_of_the_table_and_a_lost_one_again() {
 
 fn with_large_chunks(block_count: u64) -> History {
     let mut history = History::sparse(block_count);
-    let weight = history.blocks[0].batches()[0].statement.weight;
+    let weight = history.blocks[0].batches()[0].weight;
     history.network = TestNetwork::with_cuts(4, block_count * 3 / 4 * u64::from(weight));
     for old in std::mem::take(&mut history.blocks) {
         let parent =

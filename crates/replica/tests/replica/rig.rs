@@ -189,9 +189,7 @@ impl<'a> Rig<'a> {
         let (network, missing) = (&self.history.network, self.replica.keeper.take_missing());
         for lost in missing.clone() {
             let write = match lost {
-                Missing::Batch(it) => {
-                    Write::Batch(self.history.batches[&it.statement.digest()].clone())
-                }
+                Missing::Batch(it) => Write::Batch(self.history.batches[&it.digest()].clone()),
                 Missing::Commit(height) => {
                     Write::Commit(network.commit(&[self.history.block(height)]))
                 }

@@ -153,7 +153,7 @@ impl Machine {
             Assignment::Confirm(_) => costs::STORING_PART,
         };
         let batches = assignment.block().batches().iter();
-        let count: f64 = batches.map(|it| f64::from(it.statement.transfer_count)).sum();
+        let count: f64 = batches.map(|it| f64::from(it.transfer_count)).sum();
         let transfers = part * count * world.scenario.weight();
         self.spend(Thread::Executor, costs::EXECUTE.of(transfers), Task::Execute);
         self.cpu.charge(Thread::Keeper.index(), costs::KEEPER_US_PER_TRANSFER * transfers);

@@ -25,7 +25,7 @@ fn latency_s(run: &Run, sent_s: Range<f64>, quantile: f64) -> f64 {
 
 fn ordered_over_capacity(scenario: &Scenario, run: &Run) -> f64 {
     let batches = run.chain.iter().flat_map(|block| block.batches());
-    let ordered_bytes: f64 = batches.map(|it| f64::from(it.statement.size_bytes)).sum();
+    let ordered_bytes: f64 = batches.map(|it| f64::from(it.size_bytes)).sum();
     ordered_bytes / (capacity_per_s(scenario) * TRANSFER_BYTES * run.duration.as_secs_f64())
 }
 
