@@ -179,7 +179,7 @@ fn a_flooder_that_keeps_within_its_cap_fills_it_and_is_never_muted() {
         assert_eq!(run.violations, []);
         let cap_bytes = scenario.parameters.author_rate_bytes_per_s as f64;
         let batches = run.chain.iter().flat_map(|block| block.batches());
-        let junk = batches.map(|it| it.statement).filter(|header| header.author.0 == 3);
+        let junk = batches.filter(|header| header.author.0 == 3);
         let junk_bytes: f64 = junk.map(|header| f64::from(header.size_bytes)).sum();
         (run.reached["authors muted"], junk_bytes / cap_bytes / scenario.workload.seconds)
     };
