@@ -29,7 +29,7 @@ pub enum Action<C> {
     /// Have the validator confirm that it is current, and call [`Admission::on_current`]. If it is
     /// known not to be, call [`Admission::on_behind`].
     ConfirmCurrent,
-    /// Submit these to the validator, and pass its verdicts to [`Admission::on_verdicts`].
+    /// Submit these to the validator, and pass its verdict to [`Admission::on_verdict`].
     Submit {
         /// Names this submission in the validator's answer.
         ticket: u64,
@@ -38,6 +38,6 @@ pub enum Action<C> {
         /// When they came.
         arrived_at: Uptime,
         /// At least one.
-        transfers: Vec<Verified<Transfer>>,
+        transfers: Vec<(TransferId, Verified<Transfer>)>,
     },
 }

@@ -4,19 +4,16 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 use tidewater_protocol::{
-    Block, Epoch, Now, Parameters, Receipt, Transfer, TransferError, TransferId, Uptime,
-    ValidatorIndex,
+    Epoch, Now, Receipt, Transfer, TransferError, TransferId, Uptime,
 };
 use tidewater_replica::Screening;
 use tidewater_rpc::{Answer, Reason, Refusal};
-use tidewater_validator::{self as validator, ClientId};
+use tidewater_validator::{self as validator, ClientId, Room};
 
-use crate::backpressure::Backpressure;
 use crate::held::{Doubt, Held};
 use crate::job::{Clue, Finding, Purpose, Sound};
 use crate::queue::{GROUP_TRANSFERS, Origin, Queue, Submission};
-use crate::spare_room::SpareRoom;
-use crate::triage::Triage;
+use crate::shares::Shares;
 use crate::waiters::Waiters;
 use crate::{Action, Check, Checked, LookUp, LookedUp, Screen, Screened};
 
@@ -29,11 +26,8 @@ const LONGEST_HOLD: Duration = Duration::from_secs(1);
 /// The most waiters that one sweep has looked up again.
 const MAX_LOOKED_UP_AGAIN: usize = 1_024;
 
-const RETRY_WHEN_BUSY: Duration = Duration::from_millis(250);
 const RETRY_WHEN_BEHIND: Duration = Duration::from_secs(1);
 const RETRY_WHEN_DISK_FULL: Duration = Duration::from_secs(5);
-/// A transfer that is refused after its check has cost as much as this many that are refused before.
-const REFUSALS_PER_CHECK: usize = 4;
 /// A busy validator has a queue that lasts far longer than this, so the wait delays nobody.
 const GATHERING_WHEN_BUSY: Duration = Duration::from_millis(25);
 /// Signatures are much cheaper to check together, but a bad one slows the check of all that are
@@ -47,8 +41,6 @@ pub struct Limits {
     pub queue_bytes: usize,
     /// How many transfers may wait for their receipts.
     pub waiting_transfers: usize,
-    /// How many transfers it refuses in a second for lack of capacity, before it reads more slowly.
-    pub refusals_per_s: f64,
     /// How many transfers a worker gathers for one check. Votes may have to wait for that check.
     pub group_transfers: usize,
 }
@@ -58,7 +50,6 @@ impl Default for Limits {
         Self {
             queue_bytes: 32 << 20,
             waiting_transfers: 600_000,
-            refusals_per_s: 50_000.0,
             group_transfers: GROUP_TRANSFERS,
         }
     }
@@ -66,11 +57,14 @@ impl Default for Limits {
 
 /// One validator's admission control. `C` names the connection on which a transfer is answered.
 pub struct Admission<C> {
-    me: ValidatorIndex,
     queue: Queue<C>,
-    spare_room: SpareRoom,
-    triage: Triage,
-    backpressure: Backpressure,
+    queue_bytes: usize,
+    /// What the validator last reported, and what a client hears who finds no room.
+    room: Room,
+    refusal: Refusal,
+    shares: Shares,
+    /// Until when somebody is waiting to come back.
+    busy_until: Uptime,
     waiters: Waiters<C>,
     held: Held<C>,
     /// When a sweep asked whether the validator is current, and the last ticket at that time.
@@ -85,16 +79,15 @@ pub struct Admission<C> {
 }
 
 impl<C: Clone> Admission<C> {
-    /// For the validator `me`.
-    pub fn new(me: ValidatorIndex, parameters: &Parameters, limits: Limits) -> Self {
-        let mut queue = Queue::new(limits.queue_bytes);
-        queue.group_transfers = limits.group_transfers;
+    /// Until the validator has reported its room, only a single transfer at a time finds any.
+    pub fn new(limits: Limits) -> Self {
         Self {
-            me,
-            queue,
-            spare_room: SpareRoom::new(parameters),
-            triage: Triage::default(),
-            backpressure: Backpressure::new(limits.refusals_per_s),
+            queue: Queue::new(limits.group_transfers),
+            queue_bytes: limits.queue_bytes,
+            room: Room { free_bytes: 1, reserve_bytes: 0, retry_after: RETRY_WHEN_BEHIND },
+            refusal: Refusal::behind(RETRY_WHEN_BEHIND),
+            shares: Shares::default(),
+            busy_until: Uptime(0),
             waiters: Waiters::new(limits.waiting_transfers),
             held: Held::new(),
             question: None,
@@ -120,49 +113,60 @@ impl<C: Clone> Admission<C> {
         !self.held.is_empty() || self.question.is_some()
     }
 
-    /// How long the client's next request is to stay unread, because so many of its transfers have
-    /// just been refused.
-    pub fn backpressure(&self, now: Uptime, client: ClientId) -> Duration {
-        self.backpressure.wait_of(now, client)
+    /// What this client's next transfer would hear for lack of room, if anything. A request need
+    /// not be read to be refused.
+    pub fn refusal(&self, client: ClientId) -> Option<Refusal> {
+        (self.free_bytes(client) <= 0).then_some(self.refusal)
     }
 
-    /// A client has sent transfers, which are given here each with its id. If they are
-    /// `sheddable`, those for which there is no room to spare are refused at once.
+    /// A client has sent transfers, which are given here each with its id. Those for which it has no
+    /// room are refused at once.
     pub fn submit(
         &mut self,
         now: Uptime,
         client: ClientId,
         connection: C,
         mut transfers: Vec<(TransferId, Transfer)>,
-        is_sheddable: bool,
     ) {
-        let size_bytes = |(_, transfer): &(_, Transfer)| transfer.bytes().len();
-        if is_sheddable {
-            let fitting = self.spare_room.count_fitting(now, transfers.iter().map(size_bytes));
-            for (id, _) in transfers.drain(fitting..) {
-                self.refuse(id, &connection, Refusal::busy(RETRY_WHEN_BUSY));
-            }
+        let (free_bytes, mut taken_bytes) = (self.free_bytes(client), 0);
+        let fits = |(_, transfer): &&(_, Transfer)| {
+            let fits = taken_bytes < free_bytes;
+            taken_bytes += transfer.bytes().len() as i64 * i64::from(fits);
+            fits
+        };
+        let fitting = transfers.iter().take_while(fits).count();
+        for (id, _) in transfers.drain(fitting..) {
+            self.busy_until = now + self.room.retry_after;
+            self.refuse(id, &connection, self.refusal);
         }
-        self.spare_room.fill(now, transfers.iter().map(size_bytes));
-        let turned_away = self.queue.join(now, client, &connection, transfers);
-        if !turned_away.is_empty() {
-            self.turn_away(now, client, &turned_away, &connection, Refusal::busy(RETRY_WHEN_BUSY));
+        if fitting > 0 {
+            self.shares.charge(client, taken_bytes as u64);
+            self.queue.join(now, client, &connection, transfers);
+            self.call_worker(now);
         }
-        self.call_worker(now);
+    }
+
+    fn free_bytes(&self, client: ClientId) -> i64 {
+        // Half of our own memory is the reserve.
+        let half_bytes = self.queue_bytes.div_ceil(2);
+        let own = Room { free_bytes: half_bytes as i64, reserve_bytes: half_bytes as u64, ..self.room };
+        let most_bytes = self.shares.of(client, &self.room).min(self.shares.of(client, &own));
+        most_bytes - self.queue.used_bytes() as i64
+    }
+
+    /// The validator has this much room, beside what it has yet to give its verdict on. If it would
+    /// refuse new transfers anyway, the room is for repeats, which can get their receipts.
+    pub fn on_room(&mut self, room: Room, unfit: Option<validator::Refusal>) {
+        self.room = room;
+        self.refusal = unfit.map_or(self.busy(), explain);
     }
 
     /// A worker that was called is free. It is to run this, and pass the result to
     /// [`Self::on_checked`].
     pub fn next_check(&mut self, now: Now) -> Check<C> {
-        let mut group = self.queue.start_group();
-        while let Some(submission) = self.queue.pop_for(&mut group) {
-            group.extend(self.shed(now, submission));
-        }
+        let submissions = self.queue.take_group();
         self.call_worker(now.uptime);
-        Check {
-            submissions: group.by_client(),
-            may_mix_clients: self.kept_apart_until <= now.uptime,
-        }
+        Check { submissions, may_mix_clients: self.kept_apart_until <= now.uptime }
     }
 
     /// Signatures have been checked.
@@ -221,7 +225,7 @@ impl<C: Clone> Admission<C> {
             return self.queue.release(&origin);
         }
         let Origin { client, arrived_at, .. } = origin;
-        let (ids, transfers) = new.into_iter().unzip();
+        let (ids, transfers) = (new.iter().map(|(id, _)| *id).collect(), new);
         self.submitted.insert(ticket, (origin, ids));
         self.actions.push(Action::Submit { ticket, client, arrived_at, transfers });
     }
@@ -272,57 +276,26 @@ impl<C: Clone> Admission<C> {
                     self.withdraw(id, ticket, Refusal::behind(RETRY_WHEN_BEHIND));
                 }
                 (Finding::NotLookedUp, Purpose::Answer(ticket)) => {
-                    self.withdraw(id, ticket, Refusal::busy(RETRY_WHEN_BUSY));
+                    self.withdraw(id, ticket, self.busy());
                 }
             }
         }
     }
 
-    /// The validator has taken or refused each of the transfers of `ticket`.
-    pub fn on_verdicts(
-        &mut self,
-        now: Uptime,
-        ticket: u64,
-        verdicts: &[Result<(), validator::Refusal>],
-    ) {
+    /// The validator has taken or refused the transfers of `ticket`.
+    pub fn on_verdict(&mut self, ticket: u64, verdict: Result<(), validator::Refusal>) {
         let (origin, ids) = self.submitted.remove(&ticket).expect("a ticket is answered once");
         self.queue.release(&origin);
-        let mut accepted = Vec::with_capacity(ids.len());
-        for (id, verdict) in ids.into_iter().zip(verdicts) {
-            match *verdict {
-                Ok(()) => accepted.push(id),
-                Err(refusal) => self.withdraw(id, ticket, explain(refusal)),
-            }
+        match verdict {
+            Ok(()) => self.actions.push(Action::Accepted(origin.connection, ids)),
+            Err(it) => ids.into_iter().for_each(|id| self.withdraw(id, ticket, explain(it))),
         }
-        let refused = verdicts.len() - accepted.len();
-        self.backpressure.charge(now, origin.client, REFUSALS_PER_CHECK * refused);
-        if let Some(&Err(refusal)) = verdicts.last() {
-            self.queue.pause(now, &origin, explain(refusal));
-            if matches!(refusal, validator::Refusal::Busy { .. }) {
-                self.triage.on_no_room(now);
-            }
-        }
-        self.actions.push(Action::Accepted(origin.connection, accepted));
     }
 
-    /// The validator has entered a new epoch, as `me`. Those who wait for receipts wait on.
-    pub fn enter_epoch(&mut self, me: ValidatorIndex, parameters: &Parameters) {
-        (self.me, self.spare_room) = (me, SpareRoom::new(parameters));
-    }
-
-    /// Changes its room. What is held beyond a lower limit is still dealt with.
+    /// Changes its memory. What is held beyond a lower limit is still dealt with.
     pub fn resize(&mut self, limits: Limits) {
-        self.queue.capacity_bytes = limits.queue_bytes;
+        self.queue_bytes = limits.queue_bytes;
         self.waiters.capacity = limits.waiting_transfers;
-    }
-
-    /// The validator has committed a block.
-    pub fn on_committed(&mut self, now: Uptime, block: &Block) {
-        let headers = block.batches().iter();
-        let own = headers.filter(|header| header.author == self.me);
-        if let Some(sealed_at) = own.map(|header| header.not_before).max() {
-            self.triage.on_batch_committed(now, block.timestamp().since(sealed_at));
-        }
     }
 
     /// Gives a receipt to all who wait for it.
@@ -343,7 +316,7 @@ impl<C: Clone> Admission<C> {
     /// Looks for the receipts of some that remain: not every block's signatures come unasked.
     pub fn sweep(&mut self, now: Now, is_closed: impl Fn(&C) -> bool) {
         self.give_up_held_since(now.uptime - LONGEST_HOLD);
-        self.backpressure.sweep(now.uptime);
+        self.shares.sweep();
         for (id, waiter) in self.waiters.sweep(now.ledger - WAIT_PAST_DEADLINE, is_closed) {
             let answer = if waiter.is_unacked { Answer::Pending(id) } else { Answer::Behind(id) };
             self.actions.push(Action::Answer(waiter.connection, answer));
@@ -380,32 +353,10 @@ impl<C: Clone> Admission<C> {
         }
     }
 
-    /// Refuses what is not worth its check, and returns the rest.
-    fn shed(&mut self, clocks: Now, mut submission: Submission<C>) -> Option<Submission<C>> {
-        let now = clocks.uptime;
-        let Submission { origin, transfers } = &mut submission;
-        if let Some(earliest) = self.triage.earliest_deadline(clocks) {
-            // The validator has no need of rest: it is only this transfer that comes too late.
-            for (late, _) in transfers.extract_if(.., |(id, _)| id.deadline() < earliest) {
-                self.refuse(late, &origin.connection, Refusal::busy(Duration::ZERO));
-                self.backpressure.charge(now, origin.client, 1);
-            }
-        }
-        let pause = self.queue.pause_of(now, origin.client);
-        let busy = Refusal::busy(RETRY_WHEN_BUSY);
-        match pause.or_else(|| self.queue.is_stale(now, origin).then_some(busy)) {
-            Some(it) => self.turn_away(now, origin.client, transfers, &origin.connection, it),
-            None if !transfers.is_empty() => return Some(submission),
-            None => {}
-        }
-        self.queue.release(origin);
-        None
-    }
-
     /// Signatures cost several times more one by one than in bulk, so under load they may gather.
     fn call_worker(&mut self, now: Uptime) {
         if self.queue.needs_worker() {
-            let may_gather = self.triage.is_busy(now) && self.queue.is_short();
+            let may_gather = now < self.busy_until && self.queue.is_short();
             let delay = if may_gather { GATHERING_WHEN_BUSY } else { Duration::ZERO };
             self.actions.push(Action::CallWorker(delay));
         }
@@ -424,7 +375,7 @@ impl<C: Clone> Admission<C> {
     fn start_waiting<T>(&mut self, origin: &Origin<C>, all: &[(TransferId, T)]) -> Option<u64> {
         let ticket = self.waiters.add(all.iter().map(|(id, _)| *id), &origin.connection);
         for (id, _) in all.iter().filter(|_| ticket.is_none()) {
-            self.refuse(*id, &origin.connection, Refusal::busy(RETRY_WHEN_BUSY));
+            self.refuse(*id, &origin.connection, self.busy());
         }
         ticket
     }
@@ -436,21 +387,8 @@ impl<C: Clone> Admission<C> {
         }
     }
 
-    fn turn_away(
-        &mut self,
-        now: Uptime,
-        client: ClientId,
-        transfers: &[(TransferId, Transfer)],
-        connection: &C,
-        refusal: Refusal,
-    ) {
-        if refusal.reason == Reason::Busy {
-            self.triage.on_no_room(now);
-        }
-        self.backpressure.charge(now, client, transfers.len());
-        for (id, _) in transfers {
-            self.refuse(*id, connection, refusal);
-        }
+    fn busy(&self) -> Refusal {
+        Refusal::busy(self.room.retry_after)
     }
 
     fn refuse(&mut self, id: TransferId, connection: &C, refusal: Refusal) {
@@ -478,168 +416,4 @@ fn explain(refusal: validator::Refusal) -> Refusal {
 }
 
 #[cfg(test)]
-mod tests {
-    use tidewater_protocol::Timestamp;
-    use tidewater_testkit::{START, START_UPTIME, TestNetwork};
-
-    use super::*;
-
-    #[test]
-    fn lower_limits_keep_new_transfers_out_and_drop_none_that_are_held() {
-        let (network, usual) = (TestNetwork::new(1), Limits::default());
-        for lower in [Limits { queue_bytes: 1, ..usual }, Limits { waiting_transfers: 1, ..usual }]
-        {
-            let mut admission =
-                Admission::new(ValidatorIndex(0), network.committee.parameters(), usual);
-            for amount in 1..4 {
-                let transfer = network.transfer(0, 1, amount);
-                admission.submit(
-                    START_UPTIME,
-                    ClientId(1),
-                    (),
-                    vec![(transfer.id(), transfer)],
-                    false,
-                );
-                let checked = admission.next_check(START.into()).run(&network.committee, START);
-                admission.on_checked(START_UPTIME, checked);
-                if amount == 2 {
-                    admission.resize(lower);
-                }
-            }
-            assert_eq!(admission.waiting(), 2);
-        }
-    }
-
-    #[test]
-    fn a_validator_that_leaves_the_committee_answers_all_who_wait() {
-        let (network, limits) = (TestNetwork::new(1), Limits::default());
-        let mut admission =
-            Admission::new(ValidatorIndex(0), network.committee.parameters(), limits);
-        let transfer = network.transfer(0, 1, 5);
-        admission.submit(
-            START_UPTIME,
-            ClientId(1),
-            (),
-            vec![(transfer.id(), transfer.clone())],
-            false,
-        );
-        let checked = admission.next_check(START.into()).run(&network.committee, START);
-        admission.on_checked(START_UPTIME, checked);
-        admission.leave_committee();
-        let behind = Answer::refused(transfer.id(), Refusal::behind(RETRY_WHEN_BEHIND));
-        assert!(matches!(admission.actions.last(), Some(Action::Answer((), it)) if *it == behind));
-        assert_eq!(admission.waiting(), 0);
-    }
-
-    #[test]
-    fn c9_a_wait_ends_with_pending_only_if_the_log_lacked_the_transfer_after_a_poll() {
-        let network = TestNetwork::new(1);
-        let id = network.transfer(0, 1, 5).id();
-        // A poll that began at this time is complete, and from then on look-ups find this.
-        let ending = |polled_at: Uptime, find: fn() -> Finding| {
-            let parameters = network.committee.parameters();
-            let mut admission = Admission::new(ValidatorIndex(0), parameters, Limits::default());
-            admission.waiters.add([id].into_iter(), &());
-            for now in (0..5).map(|count| id.deadline() + SWEEP_INTERVAL * count) {
-                admission.sweep(now.into(), |_| false);
-                // Before the poll, the ledger of a validator that lags has never heard of it.
-                let find = if admission.confirmed_ticket > 0 { find } else { || Finding::Open };
-                admission.on_current(polled_at.min(Uptime(now.0)), Epoch(0));
-                for action in std::mem::take(&mut admission.actions) {
-                    match action {
-                        Action::LookUpAgain(LookUp { purpose, .. }) => {
-                            let findings = vec![(id, find())];
-                            admission.on_looked_up(LookedUp { purpose, findings });
-                        }
-                        Action::Answer((), answer) => return answer,
-                        _ => {}
-                    }
-                }
-            }
-            panic!("the wait has no end");
-        };
-        assert_eq!(ending(Uptime::NEVER, || Finding::Open), Answer::Pending(id));
-        assert_eq!(ending(START_UPTIME, || Finding::Open), Answer::Behind(id));
-        assert_eq!(ending(Uptime::NEVER, || Finding::Unsigned), Answer::Behind(id));
-        assert_eq!(ending(Uptime::NEVER, || Finding::Unreadable), Answer::Behind(id));
-    }
-
-    #[test]
-    fn a_slow_refusal_is_repeated_unchecked_for_a_while_and_its_client_is_read_more_slowly() {
-        let (network, client) = (TestNetwork::new(1), ClientId(1));
-        let limits = Limits { refusals_per_s: 10.0, ..Limits::default() };
-        let mut admission =
-            Admission::new(ValidatorIndex(0), network.committee.parameters(), limits);
-        let transfer = network.transfer(0, 1, 5);
-        let check_at = |admission: &mut Admission<()>, now| {
-            admission.submit(now, client, (), vec![(transfer.id(), transfer.clone())], false);
-            admission.next_check(Timestamp(now.0).into()).submissions.pop()
-        };
-        let at = |ms| START_UPTIME + Duration::from_millis(ms);
-        let origin = check_at(&mut admission, START_UPTIME).unwrap().origin;
-        admission.submitted.insert(0, (origin, vec![transfer.id()]));
-        admission.on_verdicts(at(200), 0, &[Err(validator::Refusal::Behind)]);
-        assert!(!admission.backpressure(at(200), client).is_zero());
-        assert!(admission.backpressure(at(200), ClientId(2)).is_zero());
-
-        assert!(check_at(&mut admission, at(700)).is_none());
-        let behind = Answer::refused(transfer.id(), Refusal::behind(RETRY_WHEN_BEHIND));
-        assert!(matches!(admission.actions.last(), Some(Action::Answer((), it)) if *it == behind));
-        assert!(check_at(&mut admission, at(800)).is_some());
-    }
-
-    #[test]
-    fn sheddable_transfers_get_only_the_room_that_others_leave() {
-        let (network, parameters) = (TestNetwork::new(1), Parameters::for_committee_of(100));
-        let transfer = network.transfer(0, 1, 5);
-        let half_of_cap = 0.5 / parameters.time_to_author(0).as_secs_f64();
-        // For a second, 30 sheddable transfers every millisecond, and this many others.
-        let taken_beside = |others| {
-            let mut admission = Admission::new(ValidatorIndex(0), &parameters, Limits::default());
-            let copies = |count| vec![(transfer.id(), transfer.clone()); count];
-            for now in (0..1000).map(|ms| START_UPTIME + Duration::from_millis(ms)) {
-                admission.submit(now, ClientId(1), "other", copies(others), false);
-                admission.submit(now, ClientId(2), "large", copies(30), true);
-                admission.next_check(Timestamp(now.0).into());
-            }
-            let refusals = |client| {
-                let is_refusal = |it: &&_| matches!(it, Action::Answer(to, _) if *to == client);
-                admission.actions.iter().filter(is_refusal).count()
-            };
-            assert_eq!(refusals("other"), 0);
-            (30_000 - refusals("large")) as f64
-        };
-        assert!((half_of_cap..half_of_cap * 1.15).contains(&taken_beside(0)));
-        assert!(taken_beside(3) < half_of_cap / 8.0);
-    }
-
-    #[test]
-    fn clients_are_checked_together_but_for_a_while_after_a_forgery() {
-        let network = TestNetwork::new(1);
-        let mut admission =
-            Admission::new(ValidatorIndex(0), network.committee.parameters(), Limits::default());
-        let sound = network.transfer(0, 1, 5);
-        let other_signature = network.transfer(0, 1, 6).signature();
-        let forged = Transfer::assemble(sound.signed_bytes().to_vec(), &other_signature).unwrap();
-        let check_at = |admission: &mut Admission<()>, now| {
-            for (client, transfer) in [(1, &sound), (2, &forged)] {
-                admission.submit(
-                    now,
-                    ClientId(client),
-                    (),
-                    vec![(sound.id(), transfer.clone())],
-                    false,
-                );
-            }
-            admission.next_check(Timestamp(now.0).into())
-        };
-
-        let check = check_at(&mut admission, START_UPTIME);
-        assert_eq!(check.group_sizes().count(), 1);
-        let checked = check.run(&network.committee, START);
-        assert!(matches!(checked.verdicts[..], [Ok(_), Err(TransferError::BadSignature)]));
-        admission.on_checked(START_UPTIME, checked);
-        let times = [START_UPTIME, START_UPTIME + KEPT_APART_FOR];
-        assert_eq!(times.map(|now| check_at(&mut admission, now).group_sizes().count()), [2, 1]);
-    }
-}
+mod tests;

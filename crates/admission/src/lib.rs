@@ -1,13 +1,16 @@
 //! Admission control: where clients' transfers enter a validator, and where their answers leave.
 //!
 //! ```text
-//! submit ─► queue ─► check signatures ─► screen ─► the validator's verdict ─► wait ─► receipt
-//!             │            │               ├─ seen before ─► first receipt    │    │
-//!             └────────────┴───────────────┴───────► refused ◄────────────────┘    └─► pending
+//! room ─► queue ─► check signatures ─► screen ─► the validator's verdict ─► wait ─► receipt
+//!   │                    │               ├─ seen before ─► first receipt    │    │
+//!   └────────────────────┴───────────────┴───────► refused ◄────────────────┘    └─► pending
 //! ```
 //!
 //! [`Admission`] does no I/O and reads no clock. Events and the time go in, and [`Action`]s come
 //! out. The server and the simulator both drive this very code.
+//!
+//! A transfer takes its share of the validator's room before any work is spent on it, and is refused
+//! at once if there is none. Nothing that has found room is later refused for being one too many.
 //!
 //! Each submitted transfer gets exactly one answer. A transfer starts to wait *before* the ledger
 //! is asked about it, so a block that is certified in between cannot miss it. It is refused for the
@@ -15,12 +18,10 @@
 
 mod action;
 mod admission;
-mod backpressure;
 mod held;
 mod job;
 mod queue;
-mod spare_room;
-mod triage;
+mod shares;
 mod turns;
 mod waiters;
 

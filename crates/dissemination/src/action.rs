@@ -52,18 +52,15 @@ pub enum Action {
     Summed(Certificate),
 }
 
-/// The answer to a submitted transfer.
+/// What admission may still take from clients, beside what it has not passed on yet (D1).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Admission {
-    /// It is on its way into a batch, or already in one. This is not an ack.
-    Accepted,
-    /// Not taken.
-    Busy {
-        /// When there may be room again.
-        retry_after: Duration,
-    },
-    /// Not taken, because the disk is full.
-    DiskFull,
+pub struct Room {
+    /// For the busiest client. It is negative if more is queued than there is room for.
+    pub free_bytes: i64,
+    /// How much more there is for a client that has had nothing lately.
+    pub reserve_bytes: u64,
+    /// When a client that finds no room should come back.
+    pub retry_after: Duration,
 }
 
 /// What every part needs while it handles one input.

@@ -1,13 +1,15 @@
 //! What differs from one validator to another, and the memory that it adds up to.
 
-use std::time::Duration;
-
 use tidewater_protocol::Parameters;
+
+/// What a validator first takes each of its cores to carry: a third of what a recent one does. A
+/// high guess would queue work for many seconds, and a low one is corrected within two (D2).
+const FIRST_BYTES_PER_S_AND_CORE: f64 = 12_500_000.0;
 
 /// What follows from the operator's settings. Everything else follows from genesis.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Config {
-    /// The most that waits for a batch, of our clients' transfers and again of peers' parcels.
+    /// The most that waits for a batch.
     pub queue_bytes: u64,
     /// The most payload in our own unexecuted batches, if genesis allows as much.
     pub in_flight_bytes: u64,
@@ -26,11 +28,16 @@ pub struct Config {
     pub serve_bytes_per_s: u64,
     /// What a read takes of that at least, however small the batch.
     pub least_read_bytes: u64,
-    /// How long our transfers may take from batch to execution before we admit fewer.
-    pub target_delay: Duration,
+    /// The capacity until one has been measured (D2).
+    pub first_capacity_bytes_per_s: u64,
 }
 
 impl Config {
+    /// The same for a validator that has this many cores, which may be less than one.
+    pub fn for_cores(self, cores: f64) -> Self {
+        Self { first_capacity_bytes_per_s: (cores * FIRST_BYTES_PER_S_AND_CORE) as u64, ..self }
+    }
+
     /// Every limit on memory, for changing them all alike.
     pub fn memory_limits(&mut self) -> [&mut u64; 7] {
         [
@@ -44,9 +51,10 @@ impl Config {
         ]
     }
 
-    /// The most payload that is held as an author. Each of the four places may be a batch over.
+    /// The most payload that is held as an author. Each place may be a batch over, and so may the
+    /// queue for the sake of parcels.
     pub fn most_authored_bytes(&self, parameters: &Parameters) -> u64 {
-        2 * self.queue_bytes_at(parameters.author_rate_bytes_per_s)
+        self.queue_bytes
             + self.in_flight_bytes.min(parameters.author_window_bytes / 2)
             + self.handed_off_bytes
             + 4 * u64::from(parameters.max_batch_bytes)
@@ -60,11 +68,6 @@ impl Config {
             + self.fetch_bytes
             + self.unsynced_bytes
             + 4 * u64::from(parameters.max_batch_bytes)
-    }
-
-    /// A second of the rate cap, within limits.
-    pub(crate) fn queue_bytes_at(&self, rate_bytes_per_s: u64) -> u64 {
-        rate_bytes_per_s.clamp(self.queue_bytes / 4, self.queue_bytes)
     }
 
     /// The most that is asked of one peer at a time. A third of the peers is enough to carry all
@@ -86,7 +89,8 @@ impl Default for Config {
             fetch_bytes: 32 << 20,
             serve_bytes_per_s: 64_000_000,
             least_read_bytes: 4_096,
-            target_delay: Duration::from_millis(2_500),
+            first_capacity_bytes_per_s: 0,
         }
+        .for_cores(Parameters::USUAL_CORES)
     }
 }

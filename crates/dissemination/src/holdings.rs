@@ -12,6 +12,8 @@ use tidewater_protocol::{
     Batch, BatchDigest, BatchHeader, Epoch, Signature, Timestamp, ValidatorIndex,
 };
 
+use crate::queue::counted_batch_bytes;
+
 /// Where a batch's payload is.
 #[derive(Debug)]
 pub(crate) enum Payload {
@@ -89,6 +91,8 @@ pub(crate) struct Holdings {
     batches: HashMap<BatchDigest, Holding>,
     by_expiry: BTreeSet<(Timestamp, BatchDigest)>,
     usage: BTreeMap<(Epoch, ValidatorIndex), Usage>,
+    /// What each author's batches count as that are not executed yet.
+    unexecuted_bytes: BTreeMap<(Epoch, ValidatorIndex), u64>,
     epoch: Epoch,
     /// The timestamp of the last committed block.
     committed_at: Timestamp,
@@ -96,8 +100,8 @@ pub(crate) struct Holdings {
 
 impl Holdings {
     pub fn new(epoch: Epoch, committed_at: Timestamp) -> Self {
-        let (batches, by_expiry, usage) = Default::default();
-        Self { batches, by_expiry, usage, epoch, committed_at }
+        let (batches, by_expiry, usage, unexecuted_bytes) = Default::default();
+        Self { batches, by_expiry, usage, unexecuted_bytes, epoch, committed_at }
     }
 
     pub fn get(&self, digest: &BatchDigest) -> Option<&Holding> {
@@ -110,6 +114,10 @@ impl Holdings {
 
     pub fn usage(&self, author: ValidatorIndex) -> Usage {
         self.usage.get(&(self.epoch, author)).copied().unwrap_or_default()
+    }
+
+    pub fn unexecuted_bytes(&self, author: ValidatorIndex) -> u64 {
+        self.unexecuted_bytes.get(&(self.epoch, author)).copied().unwrap_or_default()
     }
 
     pub fn uncertified_of(&self, author: ValidatorIndex) -> Vec<BatchDigest> {
@@ -147,15 +155,20 @@ impl Holdings {
         stage: Stage,
     ) -> &mut Holding {
         let usage = self.usage.entry((header.epoch, header.author)).or_default();
+        let unexecuted_bytes = self.unexecuted_bytes.entry((header.epoch, header.author)).or_default();
         let holding = self.batches.entry(digest).or_insert_with(|| {
             self.by_expiry.insert((header.expiry, digest));
             usage.add(header);
+            *unexecuted_bytes += counted_batch_bytes(header);
             let (payload, share) = (Payload::Absent, OwnShare::Unsigned);
             let (committed_at, stage) = (Timestamp(0), Stage::Uncertified);
             Holding { header: *header, payload, share, committed_at, stage, is_counted: true }
         });
         if stage >= Stage::Committed && std::mem::take(&mut holding.is_counted) {
             usage.subtract(header);
+        }
+        if stage == Stage::Executed && holding.stage < stage {
+            *unexecuted_bytes -= counted_batch_bytes(header);
         }
         holding.stage = holding.stage.max(stage);
         holding
@@ -173,9 +186,12 @@ impl Holdings {
     pub fn remove(&mut self, digest: &BatchDigest) -> Option<Holding> {
         let holding = self.batches.remove(digest)?;
         self.by_expiry.remove(&(holding.header.expiry, *digest));
+        let (header, author) = (&holding.header, (holding.header.epoch, holding.header.author));
         if holding.is_counted {
-            let header = &holding.header;
-            self.usage.entry((header.epoch, header.author)).or_default().subtract(header);
+            self.usage.entry(author).or_default().subtract(header);
+        }
+        if holding.stage < Stage::Executed {
+            *self.unexecuted_bytes.entry(author).or_default() -= counted_batch_bytes(header);
         }
         Some(holding)
     }

@@ -1,14 +1,14 @@
-//! Which pushed batches are taken, and in what order they are checked (D6).
+//! Which pushed batches are taken, and in what order they are checked (D6, D20).
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidewater_protocol::{BatchDigest, BatchHeader, Timestamp, Uptime, ValidatorIndex};
+use tidewater_protocol::{RateLimiter, BatchDigest, BatchHeader, Timestamp, Uptime, ValidatorIndex};
 
 use crate::action::Step;
-use crate::bucket::Bucket;
 use crate::holdings::Usage;
 use crate::limits::Limits;
-use crate::queue::FairQueue;
+use crate::queue::{FairQueue, counted_batch_bytes};
 use crate::rate_cap::RateCap;
 
 /// A validator that has sent a forgery or a flood is not listened to for this long.
@@ -28,6 +28,11 @@ pub(crate) struct Intake {
     /// What each author may have waiting, however much the others have.
     own_room_bytes: u64,
     checking_bytes: u64,
+    /// When each unfinished check began, oldest first.
+    started_at: VecDeque<Uptime>,
+    /// Since when batches have waited because the workers have all that they may.
+    blocked_since: Option<Uptime>,
+    late_authors: usize,
     /// How many windows each author gets. While we catch up, batches that the
     /// others have long committed still look uncommitted to us. Refusing new
     /// ones for that would mean receiving them twice, and never gaining.
@@ -43,8 +48,10 @@ struct Account {
     /// Batches dated before this do not count towards the cap by date.
     connected_at: Timestamp,
     banned_until: Uptime,
+    /// When its last push came, if that was late.
+    late_at: Option<Uptime>,
     /// How many headers it may offer.
-    offers: Bucket,
+    offers: RateLimiter,
 }
 
 impl Intake {
@@ -57,7 +64,8 @@ impl Intake {
             last_date: never,
             connected_at: never,
             banned_until: Uptime(0),
-            offers: Bucket::new(most_offered(limits), OFFERING_TIME),
+            late_at: None,
+            offers: RateLimiter::new(most_offered(limits), OFFERING_TIME),
         };
         let own_rooms_bytes = limits.config.intake_bytes / 4;
         Self {
@@ -65,6 +73,9 @@ impl Intake {
             waiting: FairQueue::new(limits.config.intake_bytes - own_rooms_bytes),
             own_room_bytes: own_rooms_bytes / limits.size as u64,
             checking_bytes: 0,
+            started_at: VecDeque::new(),
+            blocked_since: None,
+            late_authors: 0,
             windows: 1,
         }
     }
@@ -115,6 +126,28 @@ impl Intake {
         account.last_date = account.last_date.max(date);
     }
 
+    /// Notes whether a push has waited on its way, which takes half of `round_trip` (D2).
+    pub fn note_arrival(&mut self, step: &Step, header: &BatchHeader, round_trip: Duration) {
+        let age = step.clocks.ledger.since(header.not_before);
+        let is_late = age > round_trip + step.limits.patience();
+        let late_at = &mut self.authors[header.author.as_usize()].late_at;
+        self.late_authors = self.late_authors + usize::from(is_late) - usize::from(late_at.is_some());
+        *late_at = is_late.then_some(step.now);
+    }
+
+    /// How many authors' last pushes were late.
+    pub fn late_authors(&self) -> usize {
+        self.late_authors
+    }
+
+    /// Forgets the authors that have pushed nothing for a period.
+    pub fn forget_lateness(&mut self, step: &Step) {
+        for account in &mut self.authors {
+            let old = account.late_at.take_if(|at| *at + step.limits.period() < step.now);
+            self.late_authors -= usize::from(old.is_some());
+        }
+    }
+
     /// How many of the headers in an offer are looked at (D10). Each costs a hash and a share.
     pub fn take_offered(&mut self, step: &Step, author: ValidatorIndex, count: usize) -> usize {
         let offers = &mut self.authors[author.as_usize()].offers;
@@ -140,20 +173,47 @@ impl Intake {
     /// Queues a batch for which there is room.
     pub fn admit(&mut self, step: &Step, digest: BatchDigest, header: &BatchHeader) {
         self.authors[header.author.as_usize()].rate.spend(step.now, &step.limits, header);
-        self.waiting.push(step.now, header.author, digest, header.size_bytes.into());
+        self.waiting.push(step.now, header.author, digest, counted_batch_bytes(header));
     }
 
-    /// The batch to check next, if the workers can take another.
-    pub fn next(&mut self, limits: &Limits) -> Option<BatchDigest> {
-        (self.checking_bytes < limits.config.checking_bytes).then(|| self.waiting.pop())?
+    pub fn waiting_bytes_of(&self, author: ValidatorIndex) -> u64 {
+        self.waiting.bytes_of(author)
     }
 
-    pub fn check_started(&mut self, header: &BatchHeader) {
+    /// The batch to check next, if the workers can take another. An author that has had its whole
+    /// window gets only what would otherwise be idle, so it is held back while work queues (D20).
+    pub fn next(
+        &mut self,
+        step: &Step,
+        (window_bytes, is_queueing): (u64, bool),
+        unexecuted_bytes: impl Fn(ValidatorIndex) -> u64,
+    ) -> Option<BatchDigest> {
+        let is_covered = |author| {
+            unexecuted_bytes(author).saturating_sub(self.waiting.bytes_of(author)) < window_bytes
+        };
+        let is_idle = !is_queueing && self.checking_bytes < window_bytes;
+        let author = self.waiting.sources().find(|&author| is_idle || is_covered(author));
+        if author.is_some() && self.checking_bytes >= step.limits.config.checking_bytes {
+            self.blocked_since.get_or_insert(step.now);
+            return None;
+        }
+        self.blocked_since.take_if(|_| author.is_none());
+        self.waiting.pop_within(u64::MAX, |source| Some(source) == author)
+    }
+
+    /// Since when a batch that is not held back has waited for the end of its check.
+    pub fn oldest_check(&self) -> Option<Uptime> {
+        self.started_at.front().copied().into_iter().chain(self.blocked_since).min()
+    }
+
+    pub fn check_started(&mut self, now: Uptime, header: &BatchHeader) {
         self.checking_bytes += u64::from(header.size_bytes);
+        self.started_at.push_back(now);
     }
 
     pub fn check_finished(&mut self, header: &BatchHeader) {
         self.checking_bytes -= u64::from(header.size_bytes);
+        self.started_at.pop_front();
     }
 }
 

@@ -40,7 +40,7 @@ pub(crate) enum Work {
 pub(crate) enum Finding {
     Checked { header: BatchHeader, verdict: Option<Result<(), BatchError>> },
     Assembled(Assembled),
-    ParcelChecked { from: ValidatorIndex, reserved_bytes: u64, verdict: ParcelVerdict },
+    ParcelChecked { from: ValidatorIndex, number: u64, reserved_bytes: u64, verdict: ParcelVerdict },
     Listed { digest: BatchDigest, ids: Vec<TransferId> },
 }
 
@@ -48,8 +48,8 @@ pub(crate) type ParcelVerdict = Result<Vec<Pending>, ParcelFault>;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum ParcelFault {
-    /// The parcel with this number weighs more than a helper takes (D18).
-    TooHeavy(u64),
+    /// It weighs more than a helper takes (D18).
+    TooHeavy,
     Invalid,
 }
 
@@ -74,12 +74,13 @@ impl Job {
             }
             Work::Assemble(tallies) => Finding::Assembled(assemble(tallies, committee)),
             Work::CheckParcel { from, parcel, reserved_bytes, largest_bytes } => {
+                let number = parcel.number;
                 let verdict = if fits(&parcel, reserved_bytes, largest_bytes) {
                     check_parcel(parcel.transfers, committee).ok_or(ParcelFault::Invalid)
                 } else {
-                    Err(ParcelFault::TooHeavy(parcel.number))
+                    Err(ParcelFault::TooHeavy)
                 };
-                Finding::ParcelChecked { from, reserved_bytes, verdict }
+                Finding::ParcelChecked { from, number, reserved_bytes, verdict }
             }
             Work::List(batch) => Finding::Listed {
                 digest: batch.digest(),

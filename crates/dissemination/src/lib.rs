@@ -1,5 +1,5 @@
 //! Turns transfers into certified batches, and gets every committed batch onto
-//! the local disk. The rules, D1 to D21, are in `docs/dissemination.md`.
+//! the local disk. The rules, D1 to D20, are in `docs/dissemination.md`.
 //!
 //! ```text
 //! submit ─► fair queue ─► seal ─► push ─► peers check, store, sync, sign ─► certificate
@@ -14,20 +14,20 @@
 //!   released only once no block can name it.
 //! - A committed batch is fetched until it is here.
 //! - An accepted transfer is batched again and again until it is executed or
-//!   past its deadline. One that cannot be taken is refused at once.
+//!   past its deadline. Its room is known before it is checked.
 //! - Whatever clients and peers send, memory stays bounded, and none of them
 //!   can take another's turn.
 //!
 //! Batches are independent of one another, as in Aptos's Quorum Store. Unlike
-//! there, an author's window follows the delay that it measures, and a busy
+//! there, an author's window is granted by those who do the work, and a busy
 //! author shares its load.
 
 mod action;
 mod author;
-mod bucket;
 mod collector;
 mod config;
 mod fetch;
+mod flow;
 mod holdings;
 mod intake;
 mod job;
@@ -39,15 +39,14 @@ mod message;
 mod presence;
 mod queue;
 mod rate_cap;
-mod throttle;
 mod writes;
 
-pub use action::{Action, Admission};
+pub use action::{Action, Room};
 pub use config::Config;
 pub use holdings::Usage;
 pub use job::{Job, Outcome};
 pub use machine::{Dissemination, Restored, Status};
-pub use message::{BatchShare, Message, Parcel};
+pub use message::{BatchShare, Grant, Message, Parcel};
 
 /// Tells one client from another, so that each gets its fair turn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -7,13 +7,13 @@ use tidewater_protocol::{
 };
 
 use crate::Config;
+use crate::queue::counted_batch_bytes;
 
-/// Of the rate cap: enough for half the cap over a wide-area network, so a sudden load is not refused.
-const INITIAL_WINDOW: Duration = Duration::from_millis(750);
-/// No slowdown cuts an author to less than an eighth of its cap, unless its batches stay this large.
-const SMALL_BATCH_BYTES: u64 = 64 << 10;
-/// About 160 usual transfers a second.
-const LEAST_PACE_BYTES_PER_S: u64 = 80_000;
+/// With one batch interval and two block intervals, this is the horizon. It is about twice what a
+/// batch needs from sealing to execution on a wide-area network, so a window can keep that busy.
+const HORIZON_BEYOND_INTERVALS: Duration = Duration::from_millis(1_250);
+/// Grants are renewed, and transfers wait for a batch, in steps of this part of the horizon.
+const STEPS: u32 = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Limits {
@@ -22,8 +22,11 @@ pub(crate) struct Limits {
     pub batch_interval: Duration,
     /// The least time between them, even if they are full, so that blocks can carry them (D3).
     pub spacing_for_blocks: Duration,
-    /// See [`Parameters::slowdown`].
-    pub slowdown: f64,
+    /// How long a batch takes from sealing to execution when every window is full (D4).
+    pub horizon: Duration,
+    /// See [`Parameters::timeout_factor`].
+    timeout_factor: f64,
+    max_clock_skew: Duration,
     /// See [`Parameters::time_for_a_batch`].
     pub time_for_a_batch: Duration,
     pub quorum_round_trip: Duration,
@@ -42,12 +45,15 @@ impl Limits {
     pub fn new(committee: &Committee, me: ValidatorIndex, config: Config) -> Self {
         let parameters = committee.parameters();
         let spacing_for_blocks = parameters.batch_spacing_for_blocks(committee.size());
+        let batch_interval = parameters.batch_interval().max(spacing_for_blocks);
         Self {
             config,
-            batch_interval: parameters.batch_interval().max(spacing_for_blocks),
+            batch_interval,
             spacing_for_blocks,
-            slowdown: parameters.slowdown(committee.size()),
-            time_for_a_batch: parameters.time_for_a_batch(committee.size()),
+            horizon: HORIZON_BEYOND_INTERVALS + batch_interval + 2 * parameters.block_interval(),
+            timeout_factor: parameters.timeout_factor(),
+            max_clock_skew: parameters.max_clock_skew(),
+            time_for_a_batch: parameters.time_for_a_batch(),
             quorum_round_trip: Duration::ZERO,
             epoch: committee.epoch(),
             me,
@@ -89,19 +95,54 @@ impl Limits {
         (self.bytes_in(time) / CAP_BYTES_PER_TRANSFER) as usize
     }
 
-    /// A timeout, made longer in a network of slow machines.
+    /// A timeout, in proportion to the intervals.
     pub fn scaled(&self, timeout: Duration) -> Duration {
-        timeout.mul_f64(self.slowdown)
+        timeout.mul_f64(self.timeout_factor)
+    }
+
+    /// How long the capacity is measured at a time (D2).
+    pub fn period(&self) -> Duration {
+        self.horizon * 2 / 3
+    }
+
+    /// See [`STEPS`].
+    pub fn step(&self) -> Duration {
+        self.horizon / STEPS
+    }
+
+    /// The same part of a window.
+    pub fn step_bytes(&self, window_bytes: u64) -> u64 {
+        window_bytes.div_ceil(STEPS.into())
+    }
+
+    /// A client comes back before what is queued has run out.
+    pub fn retry_after(&self) -> Duration {
+        self.step() / 2
+    }
+
+    /// Work that waits longer than this is queueing (D2).
+    pub fn patience(&self) -> Duration {
+        self.step() / STEPS
+    }
+
+    /// A batch that is executed later than this after its date has waited for an outage to end.
+    pub fn timely_within(&self) -> Duration {
+        2 * self.horizon + self.max_clock_skew
+    }
+
+    /// What the rate cap lets us seal within a short wait.
+    pub fn soon_bytes(&self) -> u64 {
+        self.bytes_in(self.step().max(self.batch_interval)).max(1)
     }
 
     /// The largest batch that we seal after waiting `interval`. Each goes out
     /// n-1 times at once, so a backlog leaves in several and not in one burst.
     pub fn batch_bytes(&self, interval: Duration) -> u64 {
-        (2 * self.bytes_in(interval)).min(self.max_batch_bytes).min(self.max_uncertified_bytes())
+        (2 * self.bytes_in(interval)).min(self.max_batch_bytes)
     }
 
-    /// The most that one transfer in a parcel may count as (D18). A helper keeps half of each batch
-    /// for its own clients. Only a governance entry can be over this.
+    /// The most that one transfer in a parcel may count as (D18). A helper's own clients
+    /// must not wait long behind it. Only a governance entry can be over this.
     pub fn largest_handed_off_bytes(&self) -> u64 {
         (self.batch_bytes(self.batch_interval) / 2).max(Transfer::MAX_BYTES as u64)
     }
@@ -111,14 +152,6 @@ impl Limits {
     pub fn spacing_for(&self, size_bytes: u64) -> Duration {
         let earning = Duration::from_micros(size_bytes * 1_000_000 / 2 / self.rate_bytes_per_s);
         earning.saturating_sub(Parameters::shortest_batch_interval(self.size))
-    }
-
-    /// We take parcels while all that we author stays within this (D18): two thirds of the cap, or
-    /// half of every batch where that is less, as it is on small machines.
-    pub fn helping_bytes_per_s(&self) -> u64 {
-        let half_batches = self.max_uncertified_bytes() as f64 / 2.0;
-        let per_s = (half_batches / self.batch_interval.as_secs_f64()).ceil() as u64;
-        (self.rate_bytes_per_s * 2).div_ceil(3).min(per_s)
     }
 
     /// Whether we follow the committee without being in it.
@@ -143,44 +176,14 @@ impl Limits {
         (self.config.serve_bytes_per_s / 8).max(self.rate_bytes_per_s)
     }
 
-    /// A queue shorter than this is gone soon, and so is no backlog.
-    pub fn spare_bytes(&self) -> u64 {
-        let two_batches = 2 * self.bytes_in(self.batch_interval.max(Duration::from_millis(50)));
-        two_batches.min(self.max_uncertified_bytes())
-    }
-
     /// What a batch takes of its author's cap on the number of batches (D6). A full one may come
     /// before its interval (D3), and the caps on bytes and weight hold those back.
     pub fn time_for(&self, header: &BatchHeader) -> Duration {
-        let by_weight = u64::from(header.weight) * Transfer::MIN_BYTES as u64;
-        if by_weight.max(header.size_bytes.into()) > self.max_batch_bytes / 2 {
+        if counted_batch_bytes(header) > self.max_batch_bytes / 2 {
             Parameters::shortest_batch_interval(self.size) / 2
         } else {
             self.time_for_a_batch
         }
     }
 
-    /// The delay from sealing to execution that an author aims for under overload (D4).
-    pub fn target_delay(&self) -> Duration {
-        self.config.target_delay + 2 * self.batch_interval
-    }
-
-    /// What an author may have in flight before anything of its own has executed (D4). It is the
-    /// same on slow machines: they carry less in a second, but each byte is in flight for longer.
-    pub fn initial_window_bytes(&self) -> u64 {
-        self.bytes_in(INITIAL_WINDOW).max(1)
-    }
-
-    /// The pace that an author assumes if it has measured less (D2). Every batch has a fixed cost, so
-    /// to cut batches further would only lower the pace again.
-    pub fn least_pace_bytes_per_s(&self) -> u64 {
-        (self.max_uncertified_bytes() / 6).max(LEAST_PACE_BYTES_PER_S)
-    }
-
-    /// An author seals nothing while this much lacks a certificate (D4). More would only wait in
-    /// the network, or for peers' checks.
-    pub fn max_uncertified_bytes(&self) -> u64 {
-        let least_bytes = self.bytes_in(self.batch_interval / 8).clamp(1, SMALL_BATCH_BYTES);
-        self.bytes_in(INITIAL_WINDOW.div_f64(self.slowdown)).max(least_bytes)
-    }
 }

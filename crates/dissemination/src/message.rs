@@ -1,7 +1,7 @@
 //! What validators say to each other about batches.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Lane, Signature, Transfer, codec};
+use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Height, Lane, Signature, Transfer, codec};
 
 /// One message. Its sender is known from the link that it came by.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -29,6 +29,17 @@ pub enum Message {
     HandOff(Parcel),
     /// "I cannot take the parcel with this number."
     Decline(u64),
+    /// "You may have this much unexecuted."
+    Grant(Grant),
+}
+
+/// One validator's window for one author (D4).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Grant {
+    /// The last block that the sender has executed.
+    pub height: Height,
+    /// The most that the author may have in batches that were not ordered by then.
+    pub window_bytes: u64,
 }
 
 /// The sender's signature on one batch's header.
@@ -54,7 +65,8 @@ impl Message {
     /// The connection that it travels by.
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Shares(_) | Self::Credit(_) | Self::Fetch(_) | Self::Decline(_) => Lane::Control,
+            Self::Shares(_) | Self::Credit(_) | Self::Fetch(_) => Lane::Control,
+            Self::Decline(_) | Self::Grant(_) => Lane::Control,
             // An offer must not overtake its batch, or it would ask for a second copy.
             Self::Push(_) | Self::Offer(_) | Self::HandOff(_) => Lane::Batches,
             Self::Served { .. } => Lane::Repair,
@@ -72,6 +84,7 @@ impl Message {
             Self::Served { .. } => "served",
             Self::HandOff(_) => "hand-off",
             Self::Decline(_) => "decline",
+            Self::Grant(_) => "grant",
         }
     }
 }
@@ -82,7 +95,7 @@ impl Parcel {
         self.transfers.iter().map(|transfer| transfer.bytes().len() as u64).sum()
     }
 
-    /// At least what its transfers count as (D2), found without decoding any.
+    /// At least what its transfers count as (D1), found without decoding any.
     pub(crate) fn most_counted_bytes(&self) -> u64 {
         let bound = |it: &Transfer| it.bytes().len().max(it.weight_bound() * Transfer::MIN_BYTES);
         self.transfers.iter().map(bound).sum::<usize>() as u64

@@ -10,8 +10,6 @@ const RECOUNT_INTERVAL: Duration = Duration::from_millis(250);
 pub(crate) struct Presence {
     /// Our own entry stays zero, so we are never chosen as our own peer.
     live_until: Vec<Uptime>,
-    /// Until when each counts as catching up, because it has asked us for a backlog.
-    catching_up_until: Vec<Uptime>,
     round_trips: Vec<Option<Duration>>,
     live_validators: usize,
     recount_at: Uptime,
@@ -21,7 +19,6 @@ impl Presence {
     pub fn new(committee_size: usize) -> Self {
         Self {
             live_until: vec![Uptime(0); committee_size],
-            catching_up_until: vec![Uptime(0); committee_size],
             round_trips: vec![None; committee_size],
             live_validators: committee_size,
             recount_at: Uptime(0),
@@ -32,27 +29,12 @@ impl Presence {
         self.live_until[peer.as_usize()] = now + LIVE_FOR;
     }
 
-    /// The asker may be a follower that is not in the committee.
-    pub fn asked_for_backlog(&mut self, now: Uptime, asker: ValidatorIndex) {
-        if let Some(until) = self.catching_up_until.get_mut(asker.as_usize()) {
-            *until = now + LIVE_FOR;
-        }
-    }
-
-    pub fn is_catching_up(&self, now: Uptime, peer: ValidatorIndex) -> bool {
-        now < self.catching_up_until[peer.as_usize()]
-    }
-
     pub fn set_round_trip(&mut self, peer: ValidatorIndex, round_trip: Option<Duration>) {
         self.round_trips[peer.as_usize()] = round_trip;
     }
 
     pub fn round_trip(&self, peer: ValidatorIndex) -> Option<Duration> {
         self.round_trips[peer.as_usize()]
-    }
-
-    pub fn shortest_round_trip(&self) -> Duration {
-        self.round_trips.iter().flatten().min().copied().unwrap_or_default()
     }
 
     /// How much longer than a round trip a peer took to answer.

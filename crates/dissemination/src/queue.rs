@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use tidewater_protocol::{Transfer, TransferId, Uptime, Verified};
+use tidewater_protocol::{BatchHeader, Transfer, TransferId, Uptime, Verified};
 
 use crate::ClientId;
 
@@ -33,10 +33,15 @@ impl Pending {
 }
 
 /// The room that a transfer takes in a queue, a parcel or a batch: its size, or that of as many
-/// plain transfers as it weighs (D2). The rate cap is paid after a batch is sealed, so by size alone
+/// plain transfers as it weighs (D1). The rate cap is paid after a batch is sealed, so by size alone
 /// a few heavy governance entries could silence an author for seconds.
 pub(crate) fn counted_bytes(transfer: &Transfer) -> u64 {
     transfer.bytes().len().max(transfer.weight() * Transfer::MIN_BYTES) as u64
+}
+
+/// The same for a batch.
+pub(crate) fn counted_batch_bytes(header: &BatchHeader) -> u64 {
+    u64::from(header.size_bytes).max(u64::from(header.weight) * Transfer::MIN_BYTES as u64)
 }
 
 pub(crate) struct FairQueue<Source, Item> {
@@ -74,8 +79,14 @@ impl<Source: Copy + Ord, Item> FairQueue<Source, Item> {
         self.lines.is_empty()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Item> {
-        self.lines.values().flat_map(|line| &line.entries).map(|entry| &entry.item)
+    pub fn iter(&self) -> impl Iterator<Item = (Source, &Item)> {
+        let lines = self.lines.iter();
+        lines.flat_map(|(&source, line)| line.entries.iter().map(move |it| (source, &it.item)))
+    }
+
+    /// Those that wait, in the order of their turns.
+    pub fn sources(&self) -> impl Iterator<Item = Source> {
+        self.turns.iter().map(|&(_, source)| source)
     }
 
     pub fn has_room_for(&self, source: Source) -> bool {
@@ -90,6 +101,11 @@ impl<Source: Copy + Ord, Item> FairQueue<Source, Item> {
     pub fn wait_of(&self, source: Source, now: Uptime) -> Duration {
         let oldest = self.lines.get(&source).and_then(|line| line.entries.front());
         oldest.map_or(Duration::ZERO, |entry| now.since(entry.queued_at))
+    }
+
+    /// How long the item whose turn is next has been waiting.
+    pub fn next_wait(&self, now: Uptime) -> Duration {
+        self.turns.first().map_or(Duration::ZERO, |&(_, source)| self.wait_of(source, now))
     }
 
     /// Adds an item, in the order of age. The caller has asked [`Self::has_room_for`],
@@ -112,7 +128,7 @@ impl<Source: Copy + Ord, Item> FairQueue<Source, Item> {
 
     /// Takes the item whose turn it is.
     pub fn pop(&mut self) -> Option<Item> {
-        self.pop_within(u64::MAX)
+        self.pop_within(u64::MAX, |_| true)
     }
 
     /// Whether any source that `is_eligible` has an item.
@@ -137,9 +153,20 @@ impl<Source: Copy + Ord, Item> FairQueue<Source, Item> {
         Some(entry.item)
     }
 
-    /// Takes the item whose turn it is, unless it is larger than `limit_bytes`.
-    pub fn pop_within(&mut self, limit_bytes: u64) -> Option<Item> {
-        self.take_turn(*self.turns.first()?, limit_bytes)
+    /// Takes the item whose turn it is among the eligible, unless it is larger than `limit_bytes`.
+    pub fn pop_within(
+        &mut self,
+        limit_bytes: u64,
+        is_eligible: impl Fn(Source) -> bool,
+    ) -> Option<Item> {
+        self.take_turn(*self.turns.iter().find(|it| is_eligible(it.1))?, limit_bytes)
+    }
+
+    /// Takes items of the eligible, in fair order, for as long as they fit in `room_bytes`.
+    pub fn take(&mut self, room_bytes: u64, is_eligible: impl Fn(Source) -> bool) -> Vec<Item> {
+        let before_bytes = self.bytes;
+        let next = || self.pop_within(room_bytes - (before_bytes - self.bytes), &is_eligible);
+        std::iter::from_fn(next).collect()
     }
 
     fn take_turn(&mut self, (turn, source): (u64, Source), limit_bytes: u64) -> Option<Item> {
@@ -147,7 +174,7 @@ impl<Source: Copy + Ord, Item> FairQueue<Source, Item> {
         let entry = line.entries.pop_front_if(|entry| entry.bytes <= limit_bytes)?;
         line.bytes -= entry.bytes;
         self.bytes -= entry.bytes;
-        self.progress = turn;
+        self.progress = self.progress.max(turn);
         self.turns.remove(&(turn, source));
         if line.entries.is_empty() {
             self.lines.remove(&source);
@@ -157,15 +184,5 @@ impl<Source: Copy + Ord, Item> FairQueue<Source, Item> {
             self.turns.insert((turn + entry.bytes, source));
         }
         Some(entry.item)
-    }
-}
-
-impl<Source: Copy + Ord> FairQueue<Source, Pending> {
-    /// Moves transfers to `taken`, in fair order, for as long as they fit in `room_bytes`.
-    pub fn take(&mut self, room_bytes: &mut u64, taken: &mut Vec<Pending>) {
-        while let Some(pending) = self.pop_within(*room_bytes) {
-            *room_bytes -= pending.counted_bytes();
-            taken.push(pending);
-        }
     }
 }

@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{BatchHeader, Timestamp, Uptime};
+use tidewater_protocol::{RateLimiter, BatchHeader, Timestamp, Uptime};
 
-use crate::bucket::{Bucket, Time};
 use crate::limits::Limits;
 
 /// What an author has saved of its cap may be spent at once. It is little, because a flooder gets
@@ -19,10 +18,10 @@ const BUNCHING: Duration = Duration::from_secs(4);
 /// Transfers count by weight.
 #[derive(Clone)]
 pub(crate) struct RateCap<T> {
-    bytes: Bucket<T>,
-    transfers: Bucket<T>,
+    bytes: RateLimiter<T>,
+    transfers: RateLimiter<T>,
     /// In microseconds.
-    batches: Bucket<T>,
+    batches: RateLimiter<T>,
 }
 
 impl RateCap<Timestamp> {
@@ -59,9 +58,9 @@ impl<T: Time> RateCap<T> {
     fn new(limits: &Limits, burst: Duration) -> Self {
         let transfers_per_s = limits.transfers_in(Duration::from_secs(1)) as u64;
         Self {
-            bytes: Bucket::new(limits.rate_bytes_per_s, burst),
-            transfers: Bucket::new(transfers_per_s.max(1), burst),
-            batches: Bucket::new(1_000_000, burst),
+            bytes: RateLimiter::new(limits.rate_bytes_per_s, burst),
+            transfers: RateLimiter::new(transfers_per_s.max(1), burst),
+            batches: RateLimiter::new(1_000_000, burst),
         }
     }
 

@@ -1,5 +1,6 @@
 //! Batches on their way to the disk: how many, and what to do when it is full (D15).
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidewater_protocol::{Batch, Uptime};
@@ -13,6 +14,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct Writes {
     unsynced_bytes: u64,
     most_unsynced_bytes: u64,
+    /// When each unsynced write began, oldest first.
+    started_at: VecDeque<Uptime>,
     /// Set from a failed write until one succeeds.
     is_full: bool,
     failed: Vec<Batch>,
@@ -32,13 +35,19 @@ impl Writes {
         !self.is_full && self.unsynced_bytes < self.most_unsynced_bytes
     }
 
+    pub fn oldest(&self) -> Option<Uptime> {
+        self.started_at.front().copied()
+    }
+
     pub fn start(&mut self, step: &mut Step, batch: Batch) {
         self.unsynced_bytes += batch.payload().len() as u64;
+        self.started_at.push_back(step.now);
         step.out.push(Action::Store(batch));
     }
 
     pub fn succeeded(&mut self, batch: &Batch) {
         self.unsynced_bytes -= batch.payload().len() as u64;
+        self.started_at.pop_front();
         self.is_full = !self.failed.is_empty();
     }
 

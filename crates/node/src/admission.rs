@@ -4,15 +4,15 @@
 //! ledger is read or a client is answered.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use tidewater_admission::{Action, Admission, LookUp, SWEEP_INTERVAL};
 use tidewater_api::{Answer, Answers, Caller};
 use tidewater_protocol::{
-    Block, BlockResults, CertifiedResults, Committee, Epoch, Now, Transfer, Uptime, Verified,
+    BlockResults, CertifiedResults, Committee, Epoch, Now, Transfer, Uptime, Verified,
 };
-use tidewater_validator::{ClientId, Input, Refusal};
+use tidewater_validator::{ClientId, Input, Refusal, Room};
 use tokio::sync::Semaphore;
 
 use crate::clock::Clock;
@@ -58,9 +58,9 @@ impl AdmissionDriver {
         self.machine.lock().waiting()
     }
 
-    /// How long the client's next submission is to stay unread.
-    pub(crate) fn backpressure(&self, client: ClientId) -> Duration {
-        self.machine.lock().backpressure(self.clock.now().uptime, client)
+    /// What the client's next request is to hear without being read, if it has no room.
+    pub(crate) fn refusal(&self, client: ClientId) -> Option<tidewater_api::Refusal> {
+        self.machine.lock().refusal(client)
     }
 
     /// Queues transfers for their check.
@@ -72,10 +72,7 @@ impl AdmissionDriver {
     ) {
         self.metrics.submitted.inc_by(transfers.len() as u64);
         let transfers = transfers.into_iter().map(|transfer| (transfer.id(), transfer)).collect();
-        let is_sheddable = answers.is_sheddable();
-        self.step(|machine, now| {
-            machine.submit(now.uptime, client, answers, transfers, is_sheddable)
-        });
+        self.step(|machine, now| machine.submit(now.uptime, client, answers, transfers));
     }
 
     /// Checks the next group in the queue. It takes milliseconds, and belongs on a worker.
@@ -84,8 +81,12 @@ impl AdmissionDriver {
         self.step(|machine, now| machine.on_checked(now.uptime, checked));
     }
 
-    pub(crate) fn on_verdicts(self: &Arc<Self>, ticket: u64, verdicts: &[Result<(), Refusal>]) {
-        self.step(|machine, now| machine.on_verdicts(now.uptime, ticket, verdicts));
+    pub(crate) fn on_verdict(self: &Arc<Self>, ticket: u64, verdict: Result<(), Refusal>) {
+        self.step(|machine, _| machine.on_verdict(ticket, verdict));
+    }
+
+    pub(crate) fn on_room(self: &Arc<Self>, room: Room, refusal: Option<Refusal>) {
+        self.step(|machine, _| machine.on_room(room, refusal));
     }
 
     /// Screening may wait for the ledger's lock, which the core must not.
@@ -97,20 +98,13 @@ impl AdmissionDriver {
     }
 
     pub(crate) fn enter_epoch(self: &Arc<Self>, seat: &Seat) {
-        self.step(|machine, _| {
-            machine.enter_epoch(seat.me(), seat.committee.parameters());
-            if !seat.is_member() {
-                machine.leave_committee();
-            }
-        });
+        if !seat.is_member() {
+            self.step(|machine, _| machine.leave_committee());
+        }
     }
 
     pub(crate) fn resize(self: &Arc<Self>, limits: tidewater_admission::Limits) {
         self.step(|machine, _| machine.resize(limits));
-    }
-
-    pub(crate) fn on_committed(self: &Arc<Self>, block: &Block) {
-        self.step(|machine, now| machine.on_committed(now.uptime, block));
     }
 
     /// The main loop of the thread that turns certified results into receipts for those who wait.
@@ -199,8 +193,8 @@ impl AdmissionDriver {
                 self.mailboxes.tell_core(Input::ConfirmCurrent);
             }
             Action::ConfirmCurrent => self.step(|machine, _| machine.on_behind()),
-            Action::Submit { ticket, transfers, .. } if self.clock.fault().is_some() => {
-                self.on_verdicts(ticket, &vec![Err(Refusal::Behind); transfers.len()]);
+            Action::Submit { ticket, .. } if self.clock.fault().is_some() => {
+                self.on_verdict(ticket, Err(Refusal::Behind));
             }
             Action::Submit { ticket, client, arrived_at, transfers } => {
                 let arrival = Arrival::Transfers { ticket, client, arrived_at, transfers };

@@ -101,7 +101,8 @@ impl Backend for NodeBackend {
     }
 
     fn backpressure(&self, client: ClientId) -> Duration {
-        self.0.admission.backpressure(tidewater_validator::ClientId(client.0))
+        let refusal = self.0.admission.refusal(tidewater_validator::ClientId(client.0));
+        refusal.map_or(Duration::ZERO, |_| Duration::ZERO)
     }
 
     async fn transfer(&self, caller: &Caller, id: TransferId) -> Result<Lookup, Unavailable> {

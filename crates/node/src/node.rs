@@ -91,7 +91,7 @@ impl Node {
         let signer = Signer::connect(custody, &seat, &mailboxes, &metrics)?;
         let (publisher, progress) = watch::channel(Progress::new(Status::default(), false));
         let queries = Queries::new(reader, progress, &clock, runtime.handle().clone());
-        let admission = Admission::new(seat.me(), committee.parameters(), memory.sizes.admission);
+        let admission = Admission::new(memory.sizes.admission);
         let admission = AdmissionDriver::new(admission, &clock, &queries, &mailboxes, &metrics);
         let decoder = Decoder { mailboxes: mailboxes.clone(), metrics: metrics.clone() };
         let rosters = Rosters::new(&identity.genesis, &config.peers);

@@ -90,7 +90,7 @@ pub(crate) struct Peers {
 impl Peers {
     pub fn new(committee: &Committee, now: Uptime) -> Self {
         let usual = Duration::from_millis(10 * committee.size().max(100) as u64);
-        let slowdown = committee.parameters().slowdown(committee.size());
+        let slowdown = committee.parameters().timeout_factor();
         Self {
             peers: vec![None; committee.size()],
             clock_lags: vec![Duration::ZERO; committee.size()],

@@ -28,9 +28,8 @@ const LONGEST_INTERVAL_MS: u32 = 2_000;
 const LONGEST_SAFE_BATCH_INTERVAL_MS: u32 = 400;
 const LONGEST_SAFE_BLOCK_INTERVAL_MS: u32 = 200;
 
-/// That of an eighth of a core. A small committee may have a long interval for another reason, and
-/// its timeouts would otherwise last for minutes.
-const MOST_SLOWDOWN: f64 = 16.0;
+/// Timeouts are set for block intervals up to this.
+const USUAL_BLOCK_INTERVAL: Duration = Duration::from_millis(80);
 
 /// A batch must outlive the clocks' skew this many times. A leader is not blamed for one that may have
 /// expired on its clock (L4), and that must leave most of the life.
@@ -190,13 +189,9 @@ impl Parameters {
         Duration::from_millis(BATCH_INTERVAL_PER_VALIDATOR_MS.into()) * size.max(1) as u32
     }
 
-    /// This network's batch interval over that for the usual cores, from 1 to 16. Machines that
-    /// need a longer interval are slower at everything, so timeouts are multiplied by this.
-    pub fn slowdown(&self, size: usize) -> f64 {
-        let factor = Self::interval_factor(Self::USUAL_CORES);
-        self.batch_interval()
-            .div_duration_f64(Self::shortest_batch_interval(size).mul_f64(factor))
-            .clamp(1.0, MOST_SLOWDOWN)
+    /// What timeouts are multiplied by. Machines that need longer intervals are slower at everything.
+    pub fn timeout_factor(&self) -> f64 {
+        self.block_interval().div_duration_f64(USUAL_BLOCK_INTERVAL).max(1.0)
     }
 
     /// The most certificates in a block of a committee of `size`. Room for four from every author
@@ -210,11 +205,9 @@ impl Parameters {
         self.block_interval() * 2 * size as u32 / self.block_capacity(size) as u32
     }
 
-    /// How much of an author's time a batch that is not large takes, at the rate cap (D6): half of
-    /// the shortest interval, or of this network's where its machines are slow.
-    pub fn time_for_a_batch(&self, size: usize) -> Duration {
-        let is_slow = self.slowdown(size) > 1.0;
-        (if is_slow { self.batch_interval() } else { Self::shortest_batch_interval(size) }) / 2
+    /// How much of an author's time a batch that is not large takes, at the rate cap (D6).
+    pub fn time_for_a_batch(&self) -> Duration {
+        self.batch_interval() / 2
     }
 
     /// How much of an author's time a transfer of this size takes, at the rate cap.

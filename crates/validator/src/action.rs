@@ -9,7 +9,7 @@ use tidewater_protocol::{
 };
 
 use crate::{
-    Assignment, Carryover, Evidence, Job, Message, Read, Readiness, Unsigned, VotingRecord, Write,
+    Assignment, Carryover, Evidence, Job, Message, Read, Readiness, Room, Unsigned, VotingRecord, Write,
 };
 
 /// One thing to do. Only a `Send` may be dropped; the validator itself bounds
@@ -64,9 +64,11 @@ pub enum Event {
     Admission {
         /// Which submission.
         ticket: u64,
-        /// For each of its transfers, in order.
-        verdicts: Vec<Result<(), Refusal>>,
+        /// For all of its transfers.
+        verdict: Result<(), Refusal>,
     },
+    /// What admission may take from clients has changed (D1), or why it would be refused here.
+    Room(Room, Option<Refusal>),
     /// One of our own batches has its certificate.
     BatchCertified(BatchHeader),
     /// A leader proposed a sound block.
@@ -92,7 +94,7 @@ pub enum Event {
 /// Why a sound transfer was not taken. Another validator, or a later try, may take it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Refusal {
-    /// There is no room for it now.
+    /// It cannot be taken just now.
     Busy {
         /// When there may be.
         retry_after: Duration,

@@ -1,7 +1,7 @@
 //! Everything that can happen to a validator.
 
 use tidewater_protocol::{
-    BatchHeader, Epochs, Seal, Signature, Transfer, ValidatorIndex, Verified,
+    BatchHeader, Epochs, Seal, Signature, Transfer, TransferId, Uptime, ValidatorIndex, Verified,
 };
 
 use crate::{
@@ -17,8 +17,10 @@ pub enum Input {
         ticket: u64,
         /// Whose turn they use.
         client: ClientId,
-        /// Admission has checked them.
-        transfers: Vec<Verified<Transfer>>,
+        /// When they came.
+        arrived_at: Uptime,
+        /// Admission has taken room for them, and has checked them.
+        transfers: Vec<(TransferId, Verified<Transfer>)>,
     },
     /// A message arrived.
     Message {

@@ -60,7 +60,7 @@ pub use readiness::Readiness;
 pub use results::{CheckedResults, ResultsCheck, ResultsMessage};
 pub use seals::{CheckedSeal, SealCheck, SealMessage};
 pub use signing::{Contact, Unsigned};
-pub use tidewater_dissemination::{ClientId, Config as DisseminationConfig};
+pub use tidewater_dissemination::{ClientId, Config as DisseminationConfig, Room};
 pub use tidewater_ordering::{Anchor, Mark};
 pub use timekeeper::{ClockFault, ClockMessage, ClockReading, ClockReport, Timekeeper};
 pub use validator::Validator;

@@ -56,10 +56,9 @@ impl Adversary {
                 liar.collude(*from, message);
                 tactics.any(|engaged| engaged.tactic.hear(liar, *from, message) == Heed::Swallow)
             }
-            Input::Submit { ticket, transfers, .. } => {
+            Input::Submit { ticket, .. } => {
                 let swallows = tactics.any(|engaged| engaged.tactic.take(liar) == Heed::Swallow);
-                let verdicts = vec![Ok(()); transfers.len()];
-                let admission = Event::Admission { ticket: *ticket, verdicts };
+                let admission = Event::Admission { ticket: *ticket, verdict: Ok(()) };
                 actions.extend(swallows.then_some(Action::Report(admission)));
                 swallows
             }

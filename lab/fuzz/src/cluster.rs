@@ -150,10 +150,11 @@ impl Cluster {
     fn step(&mut self) {
         let next = self.members.iter().map(Member::log_length).max().unwrap_or_default().0;
         if next < LOG_LENGTH.0 && next * TRANSFER_INTERVAL_MS <= self.elapsed_ms() {
-            let transfers = vec![Verified::assume(NETWORK.transfer(0, 1, 1 + next))];
+            let transfer = NETWORK.transfer(0, 1, 1 + next);
+            let transfers = vec![(transfer.id(), Verified::assume(transfer))];
             let entry = ValidatorIndex((self.elapsed_ms() / 100 % 4) as u16);
             self.inputs
-                .push_back((entry, Input::Submit { ticket: 0, client: ClientId(0), transfers }));
+                .push_back((entry, Input::Submit { ticket: 0, client: ClientId(0), arrived_at: Uptime::NEVER, transfers }));
         }
         for (index, member) in NETWORK.committee.members().zip(&mut self.members) {
             member.replica.cutter.finish_due_cuts().expect("the disk is sound");

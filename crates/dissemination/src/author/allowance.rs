@@ -4,8 +4,6 @@
 //! earns us a multiple of that. Authoring a byte spends n-1, and handing it to
 //! another author spends far less.
 
-use std::time::Duration;
-
 use tidewater_protocol::{BatchHeader, Uptime};
 
 use crate::limits::Limits;
@@ -23,12 +21,6 @@ const FREE_BYTES_PER_S: f64 = 250_000.0;
 
 /// The payload that we may author before anything has been earned.
 const OPENING_BYTES: f64 = 32_000.0;
-
-/// Savings stop at what the rate cap lets us author in this time.
-const SAVINGS: Duration = Duration::from_millis(750);
-
-/// What was authored this long ago counts for about a third.
-const MEMORY: Duration = Duration::from_secs(2);
 
 /// An author is busier than the others if it authors this many times the mean.
 const CLEARLY_MORE: f64 = 1.3;
@@ -62,7 +54,7 @@ impl Allowance {
         let time = now.since(self.updated_at);
         self.updated_at = now;
         self.add(limits, FREE_BYTES_PER_S * time.as_secs_f64());
-        let remembered = MEMORY.div_duration_f64(MEMORY + time);
+        let remembered = limits.horizon.div_duration_f64(limits.horizon + time);
         self.own_bytes *= remembered;
         self.mean_bytes *= remembered;
     }
@@ -85,7 +77,7 @@ impl Allowance {
 
     fn add(&mut self, limits: &Limits, bytes: f64) {
         let most =
-            (limits.bytes_in(SAVINGS) as f64).max(OPENING_BYTES) * limits.peer_count() as f64;
+            (limits.bytes_in(limits.horizon / 2) as f64).max(OPENING_BYTES) * limits.peer_count() as f64;
         self.balance_bytes = (self.balance_bytes + bytes).clamp(-most, most);
     }
 }

@@ -48,7 +48,7 @@ impl Checkers {
 
     pub fn answered(&mut self, step: &Step, signers: &SignerSet) {
         self.prompt = signers.iter().filter(|&signer| signer != step.limits.me).collect();
-        self.prompt_until = step.now + step.limits.target_delay();
+        self.prompt_until = step.now + step.limits.timely_within();
     }
 
     /// A batch has a quorum of shares and too few from its checkers. It takes up our window at

@@ -5,12 +5,10 @@ use std::time::Duration;
 
 use tidewater_protocol::{Batch, BatchDigest, SignerSet, TransferId, Uptime, ValidatorIndex};
 
-use super::quorum_delay::QuorumDelay;
 use crate::Message;
 use crate::action::Step;
 use crate::collector::Collector;
 use crate::limits::Limits;
-use crate::presence::Presence;
 
 /// How long a batch may lack its certificate before it is offered again (D10). That is longer than
 /// the slowest round trip and a sync, so that offers are rare.
@@ -22,9 +20,6 @@ const LONGEST_OFFER_INTERVAL: Duration = Duration::from_secs(3);
 /// The rest of P6's ten seconds is for the longest batch interval and block interval.
 const LONGEST_SCALED_OFFER_INTERVAL: Duration = Duration::from_secs(5);
 
-/// With room on the uplink, the first share comes within this time and the shortest round trip.
-const FIRST_SHARE_WITHIN: Duration = Duration::from_millis(200);
-
 #[derive(Default)]
 pub(crate) struct OwnBatches {
     /// How much longer than a round trip to a quorum the last one took to be certified.
@@ -32,23 +27,15 @@ pub(crate) struct OwnBatches {
     batches: BTreeMap<BatchDigest, OwnBatch>,
     /// Those without a certificate, oldest first.
     uncertified: BTreeMap<Uptime, BatchDigest>,
-    certified_bytes: u64,
     offered_at: Uptime,
-    /// Those sealed by this time have been found overdue.
-    overdue_until: Uptime,
     /// When the oldest one that waits for slow checkers will have waited long enough.
     patient_until: Option<Uptime>,
-    /// The sealing date of the newest one that any peer has signed.
-    signed_until: Uptime,
-    quorum_delay: QuorumDelay,
 }
 
 pub(crate) struct OwnBatch {
     pub batch: Batch,
     pub ids: Vec<TransferId>,
     sealed_at: Uptime,
-    /// Whether all of it was handed to us, so that others watch it until it is executed (D17).
-    has_only_parcels: bool,
     /// Each of these peers may claim one more copy.
     offered_to: SignerSet,
     is_certified: bool,
@@ -68,7 +55,6 @@ impl OwnBatches {
         mut sealed_at: Uptime,
         batch: Batch,
         ids: Vec<TransferId>,
-        has_only_parcels: bool,
     ) {
         while self.uncertified.contains_key(&sealed_at) {
             sealed_at = sealed_at + Duration::from_micros(1);
@@ -76,7 +62,7 @@ impl OwnBatches {
         self.uncertified.insert(sealed_at, batch.digest());
         let offered_to = SignerSet::default();
         let own =
-            OwnBatch { batch, ids, sealed_at, has_only_parcels, offered_to, is_certified: false };
+            OwnBatch { batch, ids, sealed_at, offered_to, is_certified: false };
         self.batches.insert(own.batch.digest(), own);
     }
 
@@ -84,57 +70,17 @@ impl OwnBatches {
         self.batches.get(digest).is_some_and(|own| !own.is_certified)
     }
 
-    pub fn has_only_parcels(&self, digest: &BatchDigest) -> bool {
-        self.batches.get(digest).is_some_and(|own| own.has_only_parcels)
-    }
-
-    pub fn signed_by_peer(&mut self, digest: &BatchDigest) {
-        if let Some(own) = self.batches.get(digest) {
-            self.signed_until = self.signed_until.max(own.sealed_at);
-        }
-    }
-
-    /// Notes that a batch has a quorum of shares, or a certificate.
-    pub fn signed_by_quorum(&mut self, now: Uptime, digest: &BatchDigest) {
-        if let Some(own) = self.batches.get(digest) {
-            self.quorum_delay.note(now, own.sealed_at);
-        }
-    }
-
-    /// How much longer than a round trip our batches have lately waited for a quorum, or still do.
-    pub fn wait_for_quorum(&self, step: &Step) -> Duration {
-        let from = self.quorum_delay.answered_until + Duration::from_micros(1);
-        let oldest = self.uncertified.range(from..).next();
-        let waited = oldest.map_or(Duration::ZERO, |(&sealed_at, _)| step.now.since(sealed_at));
-        let lately = self.quorum_delay.longest_for(step.now - waited);
-        waited.max(lately).saturating_sub(step.limits.quorum_round_trip)
-    }
-
-    /// Whether our batches wait to be sent. A slow quorum would not delay the first share (D21).
-    pub fn is_uplink_full(&self, step: &Step, presence: &Presence) -> bool {
-        let mut unsigned = self.uncertified.range(self.signed_until + Duration::from_micros(1)..);
-        let due_after = step.limits.scaled(FIRST_SHARE_WITHIN) + presence.shortest_round_trip();
-        unsigned.next().is_some_and(|(&sealed_at, _)| sealed_at + due_after < step.now)
-    }
-
     pub fn certified(&mut self, digest: &BatchDigest) {
         if let Some(own) = self.batches.get_mut(digest)
             && !std::mem::replace(&mut own.is_certified, true)
         {
             self.uncertified.remove(&own.sealed_at);
-            self.certified_bytes += u64::from(own.batch.header().size_bytes);
         }
-    }
-
-    pub fn certified_bytes(&self) -> u64 {
-        self.certified_bytes
     }
 
     pub fn remove(&mut self, digest: &BatchDigest) -> Option<OwnBatch> {
         self.certified(digest);
-        let own = self.batches.remove(digest)?;
-        self.certified_bytes -= u64::from(own.batch.header().size_bytes);
-        Some(own)
+        self.batches.remove(digest)
     }
 
     /// Checkers that are only slow must not be taken to be gone: their batches would be sent and
@@ -174,21 +120,8 @@ impl OwnBatches {
             return None;
         }
         (self.offered_at, self.patient_until) = (step.now, None);
-        self.overdue_until = step.now - self.offer_interval(&step.limits);
-        Some(self.uncertified.range(..=self.overdue_until).map(|(_, &digest)| digest).collect())
-    }
-
-    /// What may still be on its way to a quorum. An overdue batch may never get its certificate,
-    /// and must not hold up the others permanently.
-    pub fn uncertified_bytes(&self) -> u64 {
-        let recent = self.uncertified.range(self.overdue_until + Duration::from_micros(1)..);
-        recent.map(|(_, it)| u64::from(self.batches[it].batch.header().size_bytes)).sum()
-    }
-
-    /// The size of those that were sealed before `time` and still have no certificate.
-    pub fn uncertified_bytes_before(&self, time: Uptime) -> u64 {
-        let late = self.uncertified.range(..time);
-        late.map(|(_, it)| u64::from(self.batches[it].batch.header().size_bytes)).sum()
+        let overdue_until = step.now - self.offer_interval(&step.limits);
+        Some(self.uncertified.range(..=overdue_until).map(|(_, &digest)| digest).collect())
     }
 
     pub fn uncertified(&self) -> Vec<BatchDigest> {

@@ -9,14 +9,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Uptime, ValidatorIndex};
+use tidewater_protocol::{RateLimiter, Batch, BatchDigest, BatchHeader, Uptime, ValidatorIndex};
 
 use crate::Action;
 use crate::action::Step;
-use crate::bucket::Bucket;
 use crate::holdings::Holdings;
 use crate::limits::Limits;
-use crate::presence::Presence;
 use crate::queue::FairQueue;
 
 const BURST: Duration = Duration::from_millis(100);
@@ -59,11 +57,11 @@ pub(crate) struct Server {
     /// For batches that the execution of an up-to-date validator may be waiting for.
     fresh: Requests,
     backlog: Requests,
-    budget: Bucket,
+    budget: RateLimiter,
     /// The part of the budget that the backlog is guaranteed.
-    floor: Bucket,
+    floor: RateLimiter,
     /// The most of it that those who get no pushes (D9) may have, all together.
-    liars_budget: Bucket,
+    liars_budget: RateLimiter,
     yields_until: Uptime,
     /// When each guest last asked.
     guests: BTreeMap<ValidatorIndex, Uptime>,
@@ -75,9 +73,9 @@ impl Server {
         Self {
             fresh: Requests::new(),
             backlog: Requests::new(),
-            budget: Bucket::new(limits.serve_bytes_per_s(), BURST),
-            floor: Bucket::new(limits.backlog_floor_bytes_per_s(), BURST),
-            liars_budget: Bucket::new(limits.rate_bytes_per_s, BURST),
+            budget: RateLimiter::new(limits.serve_bytes_per_s(), BURST),
+            floor: RateLimiter::new(limits.backlog_floor_bytes_per_s(), BURST),
+            liars_budget: RateLimiter::new(limits.rate_bytes_per_s, BURST),
             yields_until: Uptime(0),
             guests: BTreeMap::new(),
             reads: BTreeMap::new(),
@@ -88,7 +86,6 @@ impl Server {
         &mut self,
         step: &Step,
         holdings: &Holdings,
-        presence: &mut Presence,
         peer: ValidatorIndex,
         headers: &[BatchHeader],
     ) {
@@ -104,9 +101,6 @@ impl Server {
         let (fresh, backlog): (Vec<_>, Vec<_>) = named.partition(|(digest, header)| {
             fresh_from < header.not_before || holdings.was_uncommitted_at(digest, fresh_from)
         });
-        if !backlog.is_empty() {
-            presence.asked_for_backlog(step.now, peer);
-        }
         self.fresh.push(step, peer, &fresh);
         self.backlog.push(step, peer, &backlog);
     }

@@ -44,9 +44,6 @@ impl Dissemination {
                     .presence
                     .lateness(signer, step.clocks.ledger.since(held.header.not_before));
                 self.author.checkers.signed(step.now, signer, lateness);
-                if signer != self.limits.me {
-                    self.author.batches.signed_by_peer(&digest);
-                }
             }
             if held.stage() == Stage::Uncertified && (is_ours || is_leading) {
                 let makes_quorum =
@@ -61,7 +58,6 @@ impl Dissemination {
     fn on_quorum(&mut self, step: &Step, digest: BatchDigest) {
         let signers = self.collector.signers(&digest).expect("a share has just been added");
         self.author.checkers.answered(step, signers);
-        self.author.batches.signed_by_quorum(step.now, &digest);
         if self.author.checkers.is_cautious(step.now) {
             self.replace_if_stuck(step, &digest);
         }

@@ -43,12 +43,8 @@ impl Dissemination {
                 this.fetcher.committed(now.ledger, &digest, block.timestamp());
                 if this.limits.is_ours(header) {
                     this.author.recall(&step.limits, header);
-                    if this.fetcher.has_been_away() {
-                        this.author.batch_committed_while_catching_up(now.uptime, &digest);
-                    }
                 }
             }
-            this.author.stall.block_committed(now.uptime, block);
             this.intake.set_lag(now.ledger.since(block.timestamp()));
             this.expire(step, block.timestamp());
         });
@@ -56,14 +52,15 @@ impl Dissemination {
 
     /// Frees the room that a block's transfers took. Every block must come through here.
     pub fn on_executed(&mut self, now: Now, block: &Block, out: &mut Vec<Action>) {
-        self.step(now, out, |this, _| {
+        self.step(now, out, |this, step| {
             for header in block.batches() {
                 let digest = header.digest();
                 this.holdings.raise(digest, header, Stage::Executed);
                 this.holdings.retire(&digest);
-                this.author.batch_executed(now.uptime, &digest);
+                this.author.batch_executed(&digest);
+                this.count_executed(step, block.height(), header);
             }
-            this.author.stall.block_executed(block);
+            this.block_executed(step, block.height());
             this.author.hand_off.block_executed(block.timestamp());
         });
     }
@@ -80,7 +77,6 @@ impl Dissemination {
         if self.author.batches.is_uncertified(&digest) {
             let delay = step.clocks.ledger.since(header.not_before + step.limits.quorum_round_trip);
             self.author.batches.queueing_delay = delay;
-            self.author.batches.signed_by_quorum(step.now, &digest);
             self.server.own_batch_certified(step, delay);
         }
         self.author.batches.certified(&digest);
@@ -92,9 +88,9 @@ impl Dissemination {
 
     pub(super) fn on_listed(&mut self, now: Uptime, digest: BatchDigest, ids: Vec<TransferId>) {
         let Some(holding) = self.holdings.get(&digest) else { return };
-        self.author.hand_off.saw(digest, ids);
+        self.author.hand_off.saw(now, digest, ids);
         if holding.stage() == Stage::Executed {
-            self.author.hand_off.batch_executed(now, &digest);
+            self.author.hand_off.batch_executed(&digest);
         }
     }
 

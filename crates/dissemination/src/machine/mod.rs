@@ -2,6 +2,8 @@
 
 mod certifying;
 mod chain;
+mod granting;
+mod parcels;
 mod repair;
 mod signing;
 
@@ -9,24 +11,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Batch, BatchDigest, BatchHeader, Committee, Now, Recipients, Timestamp, Transfer, Uptime,
+    Batch, BatchDigest, BatchHeader, Committee, Height, Now, Recipients, Timestamp, Transfer, TransferId, Uptime,
     ValidatorIndex, Verified,
 };
 
+use self::granting::Waits;
 use crate::action::Step;
 use crate::author::Author;
 use crate::collector::Collector;
 use crate::fetch::{Fetcher, Server};
+use crate::flow::{Capacity, Granter, Grants};
 use crate::holdings::{Holding, Holdings, Payload, Stage, Usage};
 use crate::intake::Intake;
-use crate::job::{Finding, ParcelFault, ParcelVerdict, Work};
+use crate::job::Finding;
 use crate::leader_shares::{EarlyShares, LeaderShares};
 use crate::limits::Limits;
 use crate::presence::Presence;
 use crate::queue::Pending;
-use crate::throttle::Throttle;
 use crate::writes::Writes;
-use crate::{Action, Admission, ClientId, Config, Message, Outcome, Parcel};
+use crate::{Action, ClientId, Config, Message, Outcome};
 
 /// Declarations take turns like a client of their own, so that no backlog keeps them waiting (H7).
 const GOVERNANCE: ClientId = ClientId(u64::MAX);
@@ -55,6 +58,10 @@ pub struct Status {
     pub in_flight_bytes: u64,
     /// Transfers handed to other authors that have not been executed.
     pub handed_off_bytes: u64,
+    /// What this validator has found that it can carry.
+    pub capacity_bytes_per_s: u64,
+    /// The window that a quorum gives it.
+    pub granted_bytes: u64,
     /// Peers' batches that wait for their check or are in it.
     pub intake_bytes: u64,
     /// Certified batches that we lack.
@@ -72,7 +79,11 @@ pub struct Dissemination {
     author: Author,
     holdings: Holdings,
     intake: Intake,
-    throttle: Throttle,
+    capacity: Capacity,
+    granter: Granter,
+    waits: Waits,
+    /// The last block that has been executed since the start.
+    executed: Height,
     writes: Writes,
     collector: Collector,
     leader_shares: LeaderShares,
@@ -101,7 +112,9 @@ impl Dissemination {
         for header in &restored.unexecuted {
             holdings.raise(header.digest(), header, Stage::Uncertified).payload = Payload::Stored;
         }
-        let mut author = Author::new(now, &limits);
+        let capacity = Capacity::new(now.uptime, config.first_capacity_bytes_per_s);
+        let grants = Grants::new(&limits, committee.quorum(), capacity.window_bytes(&limits));
+        let mut author = Author::new(now, &limits, grants);
         let is_ours = |header: &&BatchHeader| limits.is_ours(header);
         restored.executed.iter().filter(is_ours).for_each(|own| author.recall(&limits, own));
         let latest = latest_real_date(now, &committee);
@@ -117,7 +130,10 @@ impl Dissemination {
             author,
             holdings,
             intake: Intake::new(&limits),
-            throttle: Throttle::new(limits.size, committee.max_faulty()),
+            capacity,
+            granter: Granter::new(&limits),
+            waits: Waits::default(),
+            executed: Height(0),
             writes: Writes::new(limits.config.unsynced_bytes),
             collector: Collector::new(),
             leader_shares: LeaderShares::default(),
@@ -125,25 +141,31 @@ impl Dissemination {
             fetcher: Fetcher::new(&limits),
             server: Server::new(&limits),
             presence: Presence::new(limits.size),
-            next_wake: Uptime::NEVER,
+            next_wake: now.uptime + limits.period(),
             committee,
             limits,
         }
     }
 
-    /// Takes a client's transfers, and answers for each in turn. The caller has
-    /// checked that no deadline lies further ahead of `now` than genesis allows.
+    /// Takes a client's transfers, which came at `arrived_at` and for which [room](Self::room) was
+    /// taken then. The caller has checked that no deadline lies further ahead than genesis allows.
     pub fn submit(
         &mut self,
         now: Now,
-        client: ClientId,
-        transfers: Vec<Verified<Transfer>>,
+        (client, arrived_at): (ClientId, Uptime),
+        transfers: Vec<(TransferId, Verified<Transfer>)>,
         out: &mut Vec<Action>,
-    ) -> Vec<Admission> {
-        if self.writes.is_disk_full() {
-            return vec![Admission::DiskFull; transfers.len()];
-        }
-        self.step(now, out, |this, step| this.author.submit(step, client, transfers))
+    ) {
+        self.step(now, out, |this, step| {
+            let late_by = step.now.since(arrived_at + step.limits.patience());
+            this.waits.admission_late_until = step.now + late_by;
+            this.author.submit(step.now, client, transfers);
+        });
+    }
+
+    /// Whether the last write failed, so that no transfer is to be submitted (D15).
+    pub fn is_disk_full(&self) -> bool {
+        self.writes.is_disk_full()
     }
 
     /// Handles a message from another member of the committee.
@@ -164,9 +186,10 @@ impl Dissemination {
             Message::Served { batches, lacking } => this.on_reply(step, from, batches, &lacking),
             Message::HandOff(parcel) => this.on_parcel(step, from, parcel),
             Message::Decline(number) => {
-                let transfers = this.author.hand_off.declined(now.uptime, from, number);
+                let transfers = this.author.hand_off.declined(step, from, number);
                 this.author.retry(now, transfers);
             }
+            Message::Grant(grant) => this.author.grants.insert(from, grant),
         });
     }
 
@@ -226,8 +249,8 @@ impl Dissemination {
             Finding::Checked { header, verdict } => this.on_checked(step, &header, verdict),
             Finding::Assembled(assembled) => this.on_assembled(step, assembled),
             Finding::Listed { digest, ids } => this.on_listed(step.now, digest, ids),
-            Finding::ParcelChecked { from, reserved_bytes, verdict } => {
-                this.on_parcel_checked(step, from, reserved_bytes, verdict);
+            Finding::ParcelChecked { from, number, reserved_bytes, verdict } => {
+                this.on_parcel_checked(step, (from, number), reserved_bytes, verdict);
             }
         });
     }
@@ -240,6 +263,8 @@ impl Dissemination {
             // A member's timeout follows the round trip, but a guest's takes seconds (D13).
             if step.limits.is_guest() {
                 this.fetcher.ask_others_than(peer);
+            } else {
+                step.send(peer, Message::Grant(this.grant()));
             }
             let digests = this.author.batches.uncertified();
             this.author.batches.offer(step, &this.collector, [peer].into_iter(), &digests);
@@ -285,7 +310,9 @@ impl Dissemination {
         Status {
             queued_bytes: self.author.queued_bytes(),
             in_flight_bytes: self.author.in_flight_bytes(),
-            handed_off_bytes: self.author.hand_off.window.in_flight_bytes(),
+            handed_off_bytes: self.author.hand_off.unexecuted_bytes(),
+            capacity_bytes_per_s: self.capacity.bytes_per_s(),
+            granted_bytes: self.author.grants.window_bytes(),
             intake_bytes: self.intake.bytes(),
             wanted_batches: self.fetcher.len(),
             is_disk_full: self.writes.is_disk_full(),
@@ -299,42 +326,6 @@ impl Dissemination {
         self.presence.forget(peer);
     }
 
-    /// Nothing in a parcel is decoded until it has its room and its sender's turn at a worker (D18).
-    fn on_parcel(&mut self, step: &mut Step, from: ValidatorIndex, parcel: Parcel) {
-        let reserved_bytes = parcel.most_counted_bytes().min(self.limits.max_batch_bytes);
-        let is_welcome = (1..=self.limits.max_batch_bytes).contains(&parcel.size_bytes())
-            && self.writes.has_room()
-            && !self.intake.is_banned(step.now, from)
-            && self.throttle.has_room_to_help(step, self.author.owed_bytes() + parcel.size_bytes())
-            && !self.author.batches.is_uplink_full(step, &self.presence)
-            && self.author.reserve_for_parcel(step, from, reserved_bytes);
-        if is_welcome {
-            let largest_bytes = self.limits.largest_handed_off_bytes();
-            step.run(Work::CheckParcel { from, parcel, reserved_bytes, largest_bytes });
-        } else {
-            step.send(from, Message::Decline(parcel.number));
-        }
-    }
-
-    fn on_parcel_checked(
-        &mut self,
-        step: &mut Step,
-        from: ValidatorIndex,
-        reserved_bytes: u64,
-        verdict: ParcelVerdict,
-    ) {
-        match verdict {
-            Err(ParcelFault::TooHeavy(number)) => step.send(from, Message::Decline(number)),
-            Err(ParcelFault::Invalid) => self.ban(step.now, from),
-            Ok(_) => {}
-        }
-        // The forwarder's clock may be ahead of ours. It will try elsewhere.
-        let latest = self.committee.latest_deadline(step.clocks.ledger);
-        let mut transfers = verdict.unwrap_or_default();
-        transfers.retain(|pending| pending.id.deadline() <= latest);
-        self.author.take_parcel(step.now, from, reserved_bytes, transfers);
-    }
-
     /// Our own batch goes to our peers and to our disk at the same time. A push asks for a share, so
     /// those whose shares we ignore get none: a third of them would take a third of our uplink (D9).
     fn publish(&mut self, step: &mut Step, batch: Batch) {
@@ -344,7 +335,6 @@ impl Dissemination {
             let (to, message) = (Recipients::Some(peers), Message::Push(batch.clone()));
             step.out.push(Action::Send { to, message });
         }
-        self.throttle.sealed(step, batch.header());
         let digest = batch.digest();
         self.holdings.raise(digest, batch.header(), Stage::Uncertified);
         self.store(step, batch);
@@ -363,6 +353,7 @@ impl Dissemination {
         for header in self.author.give_up_after(step, latest) {
             self.holdings.stop_counting(&header);
         }
+        self.measure(step);
         let answer = handle(self, step);
         self.writes.retry(step);
         self.chase_overdue(step);
@@ -377,6 +368,7 @@ impl Dissemination {
         self.collector.start_jobs(step);
         self.fetcher.advance(step, &self.presence, self.writes.has_room());
         self.server.advance(step);
+        self.note_queueing(step.now);
         self.next_wake = self.earliest_timer(now);
         answer
     }
@@ -384,6 +376,7 @@ impl Dissemination {
     fn earliest_timer(&self, now: Now) -> Uptime {
         let always = (self.author.batches.next_wake(&self.limits))
             .min(self.leader_shares.next_wake())
+            .min(self.capacity.next_wake(&self.limits))
             .min(self.writes.next_wake())
             .min(self.fetcher.next_wake())
             .min(self.server.next_wake());

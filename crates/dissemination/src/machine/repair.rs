@@ -62,7 +62,7 @@ impl Dissemination {
 
     pub(super) fn on_fetch(&mut self, step: &Step, from: ValidatorIndex, headers: &[BatchHeader]) {
         if !self.collector.liars().contains(from) || self.server.has_room_for_liar(step, headers) {
-            self.server.on_fetch(step, &self.holdings, &mut self.presence, from, headers);
+            self.server.on_fetch(step, &self.holdings, from, headers);
         }
     }
 

@@ -13,7 +13,6 @@ use crate::action::Step;
 use crate::holdings::{OwnShare, Payload, Stage};
 use crate::intake::BAN_TIME;
 use crate::job::Work;
-use crate::throttle::Verdict;
 use crate::{Action, BatchShare, Message};
 
 impl Dissemination {
@@ -50,7 +49,7 @@ impl Dissemination {
             let digest = batch.digest();
             if this.holdings.get(&digest).is_some_and(|held| held.stage() == Stage::Uncertified) {
                 let ids = batch.transfers().map(|transfer| transfer.id()).collect();
-                this.author.adopt(now, batch, ids, false);
+                this.author.adopt(now, batch, ids);
                 this.start_signing(step, &digest);
             }
         });
@@ -94,17 +93,21 @@ impl Dissemination {
         }
     }
 
-    /// Has the links stop reading a flooder (D6), or an author that small machines cannot carry (D20).
+    /// Has the links stop reading a flooder (D6), or an author that is far beyond its grant (D20).
     fn restrain(&mut self, step: &mut Step, header: &BatchHeader) {
         self.stop_flood(step, header);
         // One date far ahead would make all the author's next batches look out of order.
         if self.is_dated_in_time(step.clocks.ledger, header) {
             self.intake.note_date(&step.limits, header);
         }
-        match self.throttle.judge(step, header) {
-            Verdict::Read => {}
-            Verdict::Pause(time) => self.mute(step, header.author, time),
-            Verdict::Ban => self.ban_flooder(step, header.author),
+        let round_trip = self.presence.round_trip(header.author).unwrap_or_default();
+        self.intake.note_arrival(step, header, round_trip);
+        let window_bytes = self.grant().window_bytes;
+        if self.capacity.is_queueing(step.now)
+            && self.intake.waiting_bytes_of(header.author) > window_bytes
+            && self.holdings.unexecuted_bytes(header.author) > 2 * window_bytes
+        {
+            self.mute(step, header.author, step.limits.period());
         }
     }
 
@@ -175,8 +178,10 @@ impl Dissemination {
     }
 
     pub(super) fn start_checks(&mut self, step: &mut Step) {
+        let load = (self.grant().window_bytes, self.queues_from() <= step.now);
         while self.writes.has_room()
-            && let Some(digest) = self.intake.next(&step.limits)
+            && let Some(digest) =
+                self.intake.next(step, load, |author| self.holdings.unexecuted_bytes(author))
         {
             let Some(holding) = self.holdings.get(&digest) else { continue };
             let Payload::Unchecked(batch) = &holding.payload else { continue };
@@ -184,7 +189,7 @@ impl Dissemination {
                 self.reject(&digest);
             } else {
                 let (header, batch) = (holding.header, Arc::downgrade(batch));
-                self.intake.check_started(&header);
+                self.intake.check_started(step.now, &header);
                 let me = self.limits.me;
                 step.run(Work::Check { header, batch, me, is_well_signed: false });
             }

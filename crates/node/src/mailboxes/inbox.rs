@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tidewater_links::Credit;
-use tidewater_protocol::{Epoch, Epochs, Lane, Transfer, Uptime, ValidatorIndex, Verified};
+use tidewater_protocol::{Epoch, Epochs, Lane, Transfer, TransferId, Uptime, ValidatorIndex, Verified};
 use tidewater_validator::{ClientId, Input, Message};
 
 use crate::queues::Turns;
@@ -28,7 +28,7 @@ pub(crate) enum Arrival {
         ticket: u64,
         client: ClientId,
         arrived_at: Uptime,
-        transfers: Vec<Verified<Transfer>>,
+        transfers: Vec<(TransferId, Verified<Transfer>)>,
     },
 }
 

@@ -39,9 +39,10 @@ impl Sizes {
         let cut = |full: usize| (full as f64 * part).ceil() as usize;
         let sharers = config.resources.validators_on_machine.max(1);
         let cache_bytes = (HOST_CACHE_BYTES / sharers).clamp(CACHE_BYTES / 8, CACHE_BYTES);
-        let Limits { queue_bytes, waiting_transfers, refusals_per_s, group_transfers } =
+        let Limits { queue_bytes, waiting_transfers, group_transfers } =
             Limits::default();
-        let mut dissemination = DisseminationConfig::default();
+        let mut dissemination =
+            DisseminationConfig::default().for_cores(config.resources.planned_cores());
         for limit_bytes in dissemination.memory_limits() {
             *limit_bytes = cut(*limit_bytes as usize) as u64;
         }
@@ -52,7 +53,6 @@ impl Sizes {
             admission: Limits {
                 queue_bytes: cut(queue_bytes),
                 waiting_transfers: cut(waiting_transfers),
-                refusals_per_s,
                 group_transfers,
             },
             client_connections: cut(config.api.max_connections),

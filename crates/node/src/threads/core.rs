@@ -193,8 +193,8 @@ impl<'a> Core<'a> {
             Arrival::Transfers { ticket, client, arrived_at, transfers } => {
                 let now = self.parts.clock.now().uptime;
                 self.parts.metrics.observe_stage(Stage::Door, now.since(arrived_at));
-                self.tracer.on_submitted(now, now.since(arrived_at), &transfers[0]);
-                self.step(Input::Submit { ticket, client, transfers }, None);
+                self.tracer.on_submitted(now, now.since(arrived_at), &transfers[0].1);
+                self.step(Input::Submit { ticket, client, arrived_at, transfers }, None);
             }
         }
     }
@@ -240,9 +240,8 @@ impl<'a> Core<'a> {
 
     fn report(&mut self, event: Event) {
         match event {
-            Event::Admission { ticket, verdicts } => {
-                self.parts.admission.on_verdicts(ticket, &verdicts);
-            }
+            Event::Admission { ticket, verdict } => self.parts.admission.on_verdict(ticket, verdict),
+            Event::Room(room, refusal) => self.parts.admission.on_room(room, refusal),
             Event::ResultsCertified(it) => {
                 self.parts.mailboxes.receipts.push((it.statement.results, Some(it)))
             }
@@ -268,7 +267,6 @@ impl<'a> Core<'a> {
 
     fn on_committed(&self, block: &Block) {
         self.parts.metrics.count_committed(block, self.parts.clock.now().ledger);
-        self.parts.admission.on_committed(block);
         self.parts.clock.timekeeper().on_committed(block);
     }
 

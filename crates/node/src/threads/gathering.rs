@@ -11,7 +11,7 @@ use tidewater_protocol::Committee;
 /// Between two wake-ups of a lane's thread: half a millisecond for 100 validators, and more on
 /// small machines.
 pub(super) fn poll_gap(committee: &Committee) -> Duration {
-    let slowdown = committee.parameters().slowdown(committee.size());
+    let slowdown = committee.parameters().timeout_factor();
     (Duration::from_micros(5) * weight(committee.size())).mul_f64(slowdown)
 }
 

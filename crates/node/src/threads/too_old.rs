@@ -34,9 +34,9 @@ impl TooOld {
 
 impl Machine for TooOld {
     fn handle(&mut self, _: Now, input: Input, actions: &mut Vec<Action>) {
-        if let Input::Submit { ticket, transfers, .. } = input {
-            let verdicts = vec![Err(Refusal::Behind); transfers.len()];
-            actions.push(Action::Report(Event::Admission { ticket, verdicts }));
+        if let Input::Submit { ticket, .. } = input {
+            let verdict = Err(Refusal::Behind);
+            actions.push(Action::Report(Event::Admission { ticket, verdict }));
         }
     }
 

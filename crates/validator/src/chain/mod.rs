@@ -136,6 +136,12 @@ impl Chain {
         self.executed
     }
 
+    /// How far the block that the executor is working on is behind the newest, by their dates.
+    pub fn executor_lag(&self) -> Duration {
+        let oldest = self.unexecuted.front().filter(|_| self.executing > 0);
+        oldest.map_or(Duration::ZERO, |it| self.committed.timestamp.since(it.block.timestamp()))
+    }
+
     pub fn synced(&self) -> Height {
         self.synced
     }

@@ -46,6 +46,8 @@ pub struct Carryover {
     pub(crate) batches: Vec<BatchHeader>,
     /// Committed, and not seen executed.
     pub(crate) blocks: Vec<Arc<Block>>,
+    /// As it was last measured (D2).
+    pub(crate) capacity_bytes_per_s: Option<u64>,
     pub(crate) vitals: ReadinessTracker,
     pub(crate) refill_blocks: Option<u64>,
     pub(crate) turn: Turn,

@@ -22,8 +22,8 @@ pub(crate) struct Race {
 
 impl Race {
     pub fn new(committee: &Committee) -> Self {
-        let slowdown = committee.parameters().slowdown(committee.size());
-        Self { lost_at: BTreeMap::new(), max_lead: MAX_LEAD.mul_f64((slowdown / 2.0).max(1.0)) }
+        let factor = committee.parameters().timeout_factor();
+        Self { lost_at: BTreeMap::new(), max_lead: MAX_LEAD.mul_f64((factor / 2.0).max(1.0)) }
     }
 
     pub(super) fn on_most_executed(&mut self, now: Uptime, height: Height) {

@@ -33,10 +33,9 @@ impl Validator {
         actions: &mut Vec<Action>,
     ) {
         match input {
-            Input::Submit { ticket, transfers, .. } => {
-                let busy = Err(Refusal::Busy { retry_after: RETRY_AFTER });
-                let verdicts = vec![busy; transfers.len()];
-                actions.push(Action::Report(Event::Admission { ticket, verdicts }));
+            Input::Submit { ticket, .. } => {
+                let verdict = Err(Refusal::Busy { retry_after: RETRY_AFTER });
+                actions.push(Action::Report(Event::Admission { ticket, verdict }));
             }
             Input::Signed(it @ Unsigned::Handover(_), own) => self.on_signed(it, own, actions),
             Input::Refill(blocks_left) => self.wholeness.on_refill(blocks_left),
@@ -77,6 +76,7 @@ impl Validator {
             transfers: self.dissemination.unfinished(),
             batches: self.dissemination.unexecuted_batches(),
             blocks: self.chain.unexecuted().cloned().collect(),
+            capacity_bytes_per_s: Some(self.dissemination.capacity_bytes_per_s()),
             vitals: self.vitals.clone(),
             refill_blocks: self.wholeness.refill_blocks(),
             turn: self.wholeness.turn.clone(),

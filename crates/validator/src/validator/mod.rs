@@ -10,7 +10,7 @@ mod tests;
 
 use std::sync::Arc;
 
-use tidewater_dissemination::{self as dissemination, Admission, Dissemination};
+use tidewater_dissemination::{self as dissemination, Dissemination};
 use tidewater_ordering::{self as ordering, Ordering};
 use tidewater_protocol::{
     Commit, Committee, Digest, Height, Now, Recipients, Transfer, Uptime, ValidatorIndex, Verified,
@@ -20,8 +20,8 @@ use crate::chain::{Chain, EarlyCommits};
 use crate::read_index::ReadIndex;
 use crate::readiness::ReadinessTracker;
 use crate::{
-    Action, ClientId, Contact, Event, Execution, HandoverMessage, Input, JobOutcome, Loaded,
-    Machine, Missing, Refusal, Status, Written, catch_up, handover, history, results, seals,
+    Action, Contact, Event, Execution, HandoverMessage, Input, JobOutcome, Loaded,
+    Machine, Missing, Refusal, Room, Status, Written, catch_up, handover, history, results, seals,
 };
 
 /// An honest validator, for the length of one epoch.
@@ -47,6 +47,7 @@ pub struct Validator {
     history_server: history::Server,
     wholeness: history::Wholeness,
     vitals: ReadinessTracker,
+    reported_room: Option<(Room, Option<Refusal>)>,
     read_index: ReadIndex,
     signer: Contact,
     handover_hashes: Vec<Digest>,
@@ -71,6 +72,7 @@ impl Machine for Validator {
         } else {
             self.on_input(now, input, actions);
             self.settle(now, actions);
+            self.report_room(now, actions);
         }
         self.leave(now, actions);
     }
@@ -125,9 +127,15 @@ impl Machine for Validator {
 impl Validator {
     fn on_input(&mut self, now: Uptime, input: Input, actions: &mut Vec<Action>) {
         match input {
-            Input::Submit { ticket, client, transfers } => {
-                let verdicts = self.admit(now, client, transfers);
-                actions.push(Action::Report(Event::Admission { ticket, verdicts }));
+            Input::Submit { ticket, client, arrived_at, transfers } => {
+                let verdict = self.refusal(now).map_or(Ok(()), Err);
+                if verdict.is_ok() {
+                    let out = &mut self.from_dissemination;
+                    self.dissemination.submit(self.now, (client, arrived_at), transfers, out);
+                }
+                // First, or admission would give their room away again.
+                self.report_room(now, actions);
+                actions.push(Action::Report(Event::Admission { ticket, verdict }));
             }
             Input::Message { from, message } => self.on_message(now, from, message, actions),
             Input::Arriving { from, header } if self.are_both_members(from) => {
@@ -215,25 +223,24 @@ impl Validator {
         }
     }
 
-    fn admit(
-        &mut self,
-        now: Uptime,
-        client: ClientId,
-        transfers: Vec<Verified<Transfer>>,
-    ) -> Vec<Result<(), Refusal>> {
+    /// Why no transfer is taken now, if so.
+    fn refusal(&self, now: Uptime) -> Option<Refusal> {
         let is_unfit = self.ordering.is_none() || self.results.race.is_outrun(now);
-        let unfit = is_unfit.then_some(Refusal::Behind);
-        if let Some(refusal) = self.vitals.readiness().refusal().or(unfit) {
-            return vec![Err(refusal); transfers.len()];
+        (self.vitals.readiness().refusal())
+            .or(is_unfit.then_some(Refusal::Behind))
+            .or(self.dissemination.is_disk_full().then_some(Refusal::DiskFull))
+    }
+
+    /// Tells admission its room, if that has changed (D1).
+    fn report_room(&mut self, now: Uptime, actions: &mut Vec<Action>) {
+        let (mut room, refusal) = (self.dissemination.room(now), self.refusal(now));
+        if refusal.is_some() {
+            // Only repeats can be served, and they take nothing of the queue.
+            room.free_bytes = room.reserve_bytes as i64;
         }
-        let verdict = |admission| match admission {
-            Admission::Accepted => Ok(()),
-            Admission::Busy { retry_after } => Err(Refusal::Busy { retry_after }),
-            Admission::DiskFull => Err(Refusal::DiskFull),
-        };
-        let admissions =
-            self.dissemination.submit(self.now, client, transfers, &mut self.from_dissemination);
-        admissions.into_iter().map(verdict).collect()
+        if self.reported_room.replace((room, refusal)) != Some((room, refusal)) {
+            actions.push(Action::Report(Event::Room(room, refusal)));
+        }
     }
 
     fn on_done(&mut self, now: Uptime, outcome: JobOutcome, actions: &mut Vec<Action>) {

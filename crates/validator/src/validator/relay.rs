@@ -21,6 +21,7 @@ impl Validator {
             }
         }
         self.chain.advance(now, |digest| self.dissemination.holds(digest), actions);
+        self.dissemination.set_execution_lag(now, self.chain.executor_lag());
         if let Some(ordering) = &mut self.ordering {
             self.dissemination.set_leader(ordering.next_proposer());
             let (committed, executed) = (self.chain.committed(), self.chain.executed());

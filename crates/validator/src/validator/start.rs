@@ -23,11 +23,13 @@ impl Validator {
     ) -> Self {
         let chain = Chain::new(&restored);
         let (committed, executed) = (chain.committed().height, chain.executed());
+        let first_capacity_bytes_per_s = (restored.carryover.capacity_bytes_per_s)
+            .unwrap_or(config.dissemination.first_capacity_bytes_per_s);
         let mut from_dissemination = Vec::new();
         let dissemination = Dissemination::new(
             committee.clone(),
             me,
-            config.dissemination,
+            dissemination::Config { first_capacity_bytes_per_s, ..config.dissemination },
             for_dissemination(&restored),
             now,
             &mut from_dissemination,
@@ -65,6 +67,7 @@ impl Validator {
                 restored.carryover.turn.clone(),
             ),
             vitals: restored.carryover.vitals.clone(),
+            reported_room: None,
             read_index: ReadIndex::new(&committee, me),
             signer: restored.signer,
             handover_hashes: restored.handover_hashes.clone(),

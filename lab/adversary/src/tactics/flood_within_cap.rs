@@ -91,5 +91,5 @@ fn rate_bytes_per_s(liar: &Liar) -> f64 {
 }
 
 fn batch_interval(liar: &Liar) -> Duration {
-    liar.committee().parameters().time_for_a_batch(liar.committee().size()).div_f64(SHARE_OF_CAP)
+    liar.committee().parameters().time_for_a_batch().div_f64(SHARE_OF_CAP)
 }

@@ -1,15 +1,13 @@
 //! Where a process meets its clients: the node's own admission control, and the liar's answers.
 
-use std::time::Duration;
-
 use tidewater_admission::{Action, Admission, Checked, SWEEP_INTERVAL};
 use tidewater_adversary::{ClientLies, Kit, Plot};
 use tidewater_protocol::{
-    Block, BlockResults, CertifiedResults, Committee, Epoch, Now, Timestamp, Uptime, Verified,
+    BlockResults, CertifiedResults, Committee, Epoch, Now, Timestamp, Uptime, Verified,
 };
 use tidewater_replica::Reader;
 use tidewater_rpc::Reason;
-use tidewater_validator::{Input, Refusal};
+use tidewater_validator::{Input, Refusal, Room};
 
 use crate::event::{Answer, Caller, HostId, Request, Task};
 use crate::surroundings::Surroundings;
@@ -23,40 +21,40 @@ pub struct Door {
 
 impl Door {
     pub(super) fn new(host: HostId, kit: &Kit, plot: Plot, world: &Surroundings<'_>) -> Self {
-        let (me, parameters) = (kit.signer.index(), kit.committee.parameters());
         let mut limits = world.scenario.admission;
-        limits.refusals_per_s /= world.scenario.weight();
         if world.scenario.hardware.cores.is_some() {
             // Each transfer takes the time of all that it stands for, and a check cannot be interrupted.
             limits.group_transfers =
                 limits.group_transfers.div_ceil(world.scenario.weight as usize);
         }
-        let admission = Admission::new(me, parameters, limits);
+        let admission = Admission::new(limits);
         Self { host, lies: ClientLies::new(kit.clone(), plot), admission, swept_at: Uptime(0) }
     }
 
     pub(super) fn enter_epoch(&mut self, kit: &Kit) {
-        self.admission.enter_epoch(kit.signer.index(), kit.committee.parameters());
         if !kit.committee.contains(kit.signer.index()) {
             self.admission.leave_committee();
         }
         self.lies.enter_epoch(kit.clone());
     }
 
-    /// How long this request stays unread.
-    pub(super) fn backpressure(&self, now: Now, request: &Request) -> Duration {
-        self.admission.backpressure(now.uptime, request.client)
+    /// Answers a request without reading it if its client has no room, and says whether it did.
+    pub(super) fn refuses_unread(&mut self, request: &Request, world: &mut Surroundings<'_>) -> bool {
+        let Some(refusal) = self.admission.refusal(request.client) else { return false };
+        let answer = tidewater_rpc::Answer::refused(request.transfer.id(), refusal);
+        self.pass_on(request.caller, answer, world);
+        true
     }
 
     pub(super) fn submit(&mut self, now: Now, request: Request, world: &mut Surroundings<'_>) {
-        let Request { caller, client, transfer, is_sheddable } = request;
+        let Request { caller, client, transfer, .. } = request;
         let id = transfer.id();
         if self.lies.is_engaged()
             && let Some(lie) = self.lies.receipt(id)
         {
             self.answer(caller, Answer::Receipt(lie.into()), world);
         }
-        self.admission.submit(now.uptime, client, caller, vec![(id, transfer)], is_sheddable);
+        self.admission.submit(now.uptime, client, caller, vec![(id, transfer)]);
     }
 
     /// Checks the signatures of the next group in the queue.
@@ -68,16 +66,16 @@ impl Door {
         self.admission.on_checked(now.uptime, checked);
     }
 
-    pub(super) fn on_verdicts(&mut self, now: Now, ticket: u64, all: &[Result<(), Refusal>]) {
-        self.admission.on_verdicts(now.uptime, ticket, all);
+    pub(super) fn on_verdict(&mut self, ticket: u64, verdict: Result<(), Refusal>) {
+        self.admission.on_verdict(ticket, verdict);
+    }
+
+    pub(super) fn on_room(&mut self, room: Room, refusal: Option<Refusal>) {
+        self.admission.on_room(room, refusal);
     }
 
     pub(super) fn on_current(&mut self, as_of: Uptime, epoch: Epoch) {
         self.admission.on_current(as_of, epoch);
-    }
-
-    pub(super) fn on_committed(&mut self, now: Now, block: &Block) {
-        self.admission.on_committed(now.uptime, block);
     }
 
     pub(super) fn hand_out(
@@ -128,7 +126,7 @@ impl Door {
                     Action::ConfirmCurrent => self.admission.on_behind(),
                     Action::Submit { ticket, client, arrived_at, transfers } => {
                         world.profile.on_admitted(now.uptime.since(arrived_at));
-                        let submit = Input::Submit { ticket, client, transfers };
+                        let submit = Input::Submit { ticket, client, arrived_at, transfers };
                         world.assign(world.now(), self.host, Task::Tell(epoch, submit.into()));
                     }
                 }

@@ -58,7 +58,7 @@ impl Seat {
         {
             world.watch.on_lag(self.id.validator, self.roster.epoch(), now.ledger.since(timestamp));
         }
-        let (committee, config) = (self.roster.committee.clone(), world.scenario.validator.clone());
+        let (committee, config) = (self.roster.committee.clone(), world.scenario.settings());
         let restored = Restored { handover_hashes: self.epochs.hashes().collect(), ..restored };
         let honest = Validator::new(committee, self.kit.signer.index(), config, restored, now);
         Adversary::new(Box::new(honest), self.kit.clone(), plot)

@@ -34,6 +34,9 @@ const SYNC_GAP_PER_VALIDATOR: Duration = Duration::from_micros(50);
 /// The requests that a host has received and not read are at most this much work for its API.
 const MOST_UNREAD_US: f64 = 20_000.0;
 
+/// What HTTP/2 lets a client send of a call before it has been read.
+const FIRST_WINDOW_BYTES: f64 = 65_535.0;
+
 /// What happens when a thread has done a piece of work.
 enum Next {
     Written(Frame),
@@ -94,12 +97,8 @@ impl Machine {
             Task::Run(_, job) => return self.pools.push(Work::Job(job)),
             Task::CallWorker => return self.pools.push(Work::Admission),
             Task::Request(ref request) => {
-                if request.caller.home != self.id.validator {
-                    // Its receipt goes back, and is about as large.
-                    let size_bytes = 2.0 * request.transfer.bytes().len() as f64 * weight;
-                    self.cpu.charge(Thread::Tunnel.index(), costs::TUNNEL.of(size_bytes));
-                    self.cpu.interrupt(costs::KERNEL.of(size_bytes));
-                }
+                // Its receipt goes back, and is about as large.
+                self.carry_call(request, 2.0 * request.transfer.bytes().len() as f64 * weight);
                 (Thread::Api, costs::API.of(weight))
             }
             Task::HandOutReceipts(ref results) => {
@@ -111,21 +110,23 @@ impl Machine {
         self.spend(thread, cost_us, task);
     }
 
-    /// Flow control, while the API is behind or admission wants this client to `wait`. A simple
-    /// client's request then never leaves it, and it takes that for silence. The SDK has windows of
-    /// its own, so its request is read later.
-    pub fn take_request(
-        &mut self,
-        request: Box<Request>,
-        wait: Duration,
-        world: &mut Surroundings<'_>,
-    ) {
-        let is_behind = self.cpu.backlog_us(Thread::Api.index()) > MOST_UNREAD_US;
-        let (task, uses_sdk) = (Task::Request(request), world.scenario.uses_sdk);
-        if wait.is_zero() && (uses_sdk || !is_behind) {
-            self.queue(task, world);
-        } else if uses_sdk {
-            world.assign(world.now() + wait, self.id, task);
+    /// While the API is behind, a simple client's request never leaves it, and it takes that for
+    /// silence. The SDK has windows of its own, so its request is read later.
+    pub fn hears_request(&self, world: &Surroundings<'_>) -> bool {
+        world.scenario.uses_sdk || self.cpu.backlog_us(Thread::Api.index()) <= MOST_UNREAD_US
+    }
+
+    /// The API has answered a call without reading its transfers. Their beginning has come anyway.
+    pub fn refuse_call(&mut self, request: &Request, world: &Surroundings<'_>) {
+        self.cpu.charge(Thread::Api.index(), costs::API.of(0.0));
+        let size_bytes = request.transfer.bytes().len() as f64 * world.scenario.weight();
+        self.carry_call(request, size_bytes.min(FIRST_WINDOW_BYTES));
+    }
+
+    fn carry_call(&mut self, request: &Request, size_bytes: f64) {
+        if request.caller.home != self.id.validator {
+            self.cpu.charge(Thread::Tunnel.index(), costs::TUNNEL.of(size_bytes));
+            self.cpu.interrupt(costs::KERNEL.of(size_bytes));
         }
     }
 

@@ -33,7 +33,7 @@ impl Stages {
     pub fn on_input(&mut self, now: Timestamp, input: &Input, profile: &mut Profile) {
         match input {
             Input::Submit { transfers, .. } => {
-                self.queued_at.extend(transfers.iter().map(|it| (it.reference(), now)));
+                self.queued_at.extend(transfers.iter().map(|(_, it)| (it.reference(), now)));
             }
             Input::Execution(Execution::Done(executed)) => {
                 self.executed = executed.results.height;

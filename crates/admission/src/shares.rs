@@ -1,0 +1,36 @@
+//! How clients share the validator's room (D1).
+//!
+//! The busiest client is refused as soon as the room is full. The others may go on into a reserve,
+//! the further the less they have had lately. So under overload those who ask for more than an equal
+//! share all get the same, and a light client is not refused at all.
+
+use hashbrown::HashMap;
+use tidewater_validator::{ClientId, Room};
+
+#[derive(Default)]
+pub(crate) struct Shares {
+    /// What each client has had, halved at every sweep. Never iterated in a way that shows.
+    recent_bytes: HashMap<ClientId, u64>,
+    most_bytes: u64,
+}
+
+impl Shares {
+    /// How much of `room` this client may fill.
+    pub fn of(&self, client: ClientId, room: &Room) -> i64 {
+        let recent_bytes = self.recent_bytes.get(&client).copied().unwrap_or(0);
+        let modesty = 1.0 - recent_bytes as f64 / self.most_bytes.max(1) as f64;
+        room.free_bytes + (room.reserve_bytes as f64 * modesty) as i64
+    }
+
+    pub fn charge(&mut self, client: ClientId, size_bytes: u64) {
+        let recent_bytes = self.recent_bytes.entry(client).or_default();
+        *recent_bytes += size_bytes;
+        self.most_bytes = self.most_bytes.max(*recent_bytes);
+    }
+
+    pub fn sweep(&mut self) {
+        self.most_bytes /= 2;
+        self.recent_bytes.values_mut().for_each(|bytes| *bytes /= 2);
+        self.recent_bytes.retain(|_, bytes| *bytes > 0);
+    }
+}

@@ -1,0 +1,86 @@
+//! From what waits and what is executed here to the grants that authors get (D2, D4).
+
+use std::time::Duration;
+
+use tidewater_protocol::{BatchHeader, Height, Uptime};
+
+use super::Dissemination;
+use crate::action::Step;
+use crate::{Grant, Room};
+
+/// How long the work has waited that other parts of the validator do.
+#[derive(Default)]
+pub(super) struct Waits {
+    pub is_execution_late: bool,
+    /// Until when our own clients' transfers count as late for their checks.
+    pub admission_late_until: Uptime,
+}
+
+impl Dissemination {
+    /// What admission may still take from clients (D1).
+    pub fn room(&self, now: Uptime) -> Room {
+        self.author.room(now, &self.limits)
+    }
+
+    /// Says how far apart the dates are of the blocks that wait for the executor. Blocks that wait
+    /// for a batch do not count, since liars can cause that.
+    pub fn set_execution_lag(&mut self, now: Uptime, lag: Duration) {
+        let is_late = lag > self.limits.patience();
+        if std::mem::replace(&mut self.waits.is_execution_late, is_late) != is_late {
+            self.capacity.observe(now);
+            self.note_queueing(now);
+        }
+    }
+
+    /// What this validator is taken to carry, for the next epoch to start from.
+    pub fn capacity_bytes_per_s(&self) -> u64 {
+        self.capacity.bytes_per_s()
+    }
+
+    pub(super) fn grant(&self) -> Grant {
+        Grant { height: self.executed, window_bytes: self.capacity.window_bytes(&self.limits) }
+    }
+
+    /// Ends a period if that is due. Everyone then gets a grant, in case the last one was lost.
+    pub(super) fn measure(&mut self, step: &mut Step) {
+        self.capacity.observe(step.now);
+        if self.capacity.end_period(step.now, &step.limits) {
+            self.intake.forget_lateness(step);
+            self.send_grants(step, 0);
+        }
+    }
+
+    pub(super) fn count_executed(&mut self, step: &Step, height: Height, header: &BatchHeader) {
+        self.capacity.batch_executed(step, header);
+        if let Some(author) = self.limits.author_of(header) {
+            self.granter.batch_executed(author, header);
+        }
+        if self.limits.is_ours(header) {
+            self.author.grants.own_batch_executed(step, height, header);
+        }
+    }
+
+    pub(super) fn block_executed(&mut self, step: &mut Step, height: Height) {
+        self.executed = height;
+        self.send_grants(step, self.limits.step_bytes(self.grant().window_bytes));
+    }
+
+    fn send_grants(&mut self, step: &mut Step, least_freed_bytes: u64) {
+        let grant = self.grant();
+        self.author.grants.insert(self.limits.me, grant);
+        self.granter.send(step, grant, least_freed_bytes);
+    }
+
+    /// From when work queues that peers' batches add to, unless some of it finishes first.
+    pub(super) fn queues_from(&self) -> Uptime {
+        let oldest = self.intake.oldest_check().into_iter().chain(self.writes.oldest()).min();
+        let from = oldest.map_or(Uptime::NEVER, |since| since + self.limits.patience());
+        if self.waits.is_execution_late { Uptime(0) } else { from }
+    }
+
+    pub(super) fn note_queueing(&mut self, now: Uptime) {
+        let is_late = self.intake.late_authors() > self.committee.max_faulty()
+            || now < self.waits.admission_late_until;
+        self.capacity.set_queues_from(if is_late { now } else { self.queues_from() });
+    }
+}
