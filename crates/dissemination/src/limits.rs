@@ -100,6 +100,11 @@ impl Limits {
         timeout.mul_f64(self.timeout_factor)
     }
 
+    /// The capacity until one has been measured (D2): what the cores suggest, or half of all caps.
+    pub fn first_bytes_per_s(&self) -> u64 {
+        self.config.first_capacity_bytes_per_s.min(self.rate_bytes_per_s * self.size as u64 / 2)
+    }
+
     /// How long the capacity is measured at a time (D2).
     pub fn period(&self) -> Duration {
         self.horizon * 2 / 3

@@ -75,10 +75,6 @@ impl<Source: Copy + Ord, Item> FairQueue<Source, Item> {
         self.bytes
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.lines.is_empty()
-    }
-
     pub fn iter(&self) -> impl Iterator<Item = (Source, &Item)> {
         let lines = self.lines.iter();
         lines.flat_map(|(&source, line)| line.entries.iter().map(move |it| (source, &it.item)))

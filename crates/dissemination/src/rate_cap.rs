@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{RateLimiter, BatchHeader, Timestamp, Uptime};
+use tidewater_protocol::{RateLimiter, Time, BatchHeader, Timestamp, Uptime};
 
 use crate::limits::Limits;
 
@@ -54,7 +54,7 @@ impl RateCap<Uptime> {
     }
 }
 
-impl<T: Time> RateCap<T> {
+impl<T: Time + Default> RateCap<T> {
     fn new(limits: &Limits, burst: Duration) -> Self {
         let transfers_per_s = limits.transfers_in(Duration::from_secs(1)) as u64;
         Self {

@@ -142,7 +142,6 @@ pub struct Request {
     pub caller: Caller,
     pub client: ClientId,
     pub transfer: Transfer,
-    pub is_sheddable: bool,
 }
 
 #[derive(Debug)]

@@ -3,13 +3,72 @@ use tidewater_testkit::{START, START_UPTIME, TestNetwork};
 
 use super::*;
 
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+
+fn room(free_bytes: i64, reserve_bytes: u64) -> Room {
+    Room { free_bytes, reserve_bytes, retry_after: RETRY_AFTER }
+}
+
+fn with_room(limits: Limits) -> Admission<()> {
+    let mut admission = Admission::new(limits);
+    admission.on_room(room(1 << 20, 0), None);
+    admission
+}
+
+/// Submits copies of a transfer, and returns the refusals that come at once.
+fn offer(admission: &mut Admission<()>, client: u64, it: &Transfer, count: usize) -> Vec<Refusal> {
+    admission.submit(START_UPTIME, ClientId(client), (), vec![(it.id(), it.clone()); count]);
+    let refusal = |action| match action {
+        Action::Answer((), Answer::Refused(_, refusal)) => Some(refusal),
+        _ => None,
+    };
+    admission.actions.drain(..).filter_map(refusal).collect()
+}
+
+#[test]
+fn d1_what_finds_no_room_is_refused_at_once_and_never_checked() {
+    let (mut admission, transfer) = (with_room(Limits::default()), TestNetwork::new(1).transfer(0, 1, 5));
+    admission.on_room(room(10 * transfer.bytes().len() as i64, 0), None);
+    assert_eq!(admission.refusal(ClientId(1)), None);
+    assert_eq!(offer(&mut admission, 1, &transfer, 13), [Refusal::busy(RETRY_AFTER); 3]);
+    assert_eq!(admission.refusal(ClientId(1)), Some(Refusal::busy(RETRY_AFTER)));
+    assert_eq!(admission.next_check(START.into()).group_sizes().sum::<usize>(), 10);
+
+    admission.on_room(room(0, 0), Some(validator::Refusal::Behind));
+    assert_eq!(offer(&mut admission, 2, &transfer, 1), [Refusal::behind(RETRY_WHEN_BEHIND)]);
+}
+
+#[test]
+fn d1_under_overload_clients_get_equal_shares_however_much_they_offer() {
+    let (mut admission, transfer) = (with_room(Limits::default()), TestNetwork::new(1).transfer(0, 1, 5));
+    let (size_bytes, mut queued, mut taken) = (transfer.bytes().len() as i64, 0, [0; 3]);
+    for round in 0..2_000 {
+        admission.on_room(room((600 - queued) * size_bytes, 600 * size_bytes as u64), None);
+        // They offer ten times, twice and a tenth of the 2,000 a second that there is room for.
+        for (client, count) in [200, 40, 2].into_iter().enumerate() {
+            let accepted = count - offer(&mut admission, client as u64, &transfer, count).len();
+            taken[client] += if round < 500 { 0 } else { accepted };
+            queued += accepted as i64;
+        }
+        admission.queue = Queue::new(GROUP_TRANSFERS);
+        queued = (queued - 20).max(0);
+        if round % 100 == 0 {
+            admission.shares.sweep();
+        }
+    }
+    let [greediest, greedy, modest] = taken;
+    assert_eq!(modest, 3_000);
+    assert!(greediest + greedy > 26_000, "{taken:?}");
+    assert!(greediest.max(greedy) < greediest.min(greedy) * 3 / 2, "{taken:?}");
+}
+
 #[test]
 fn lower_limits_keep_new_transfers_out_and_drop_none_that_are_held() {
     let (network, usual) = (TestNetwork::new(1), Limits::default());
     for lower in [Limits { queue_bytes: 1, ..usual }, Limits { waiting_transfers: 1, ..usual }]
     {
         let mut admission =
-            Admission::new(ValidatorIndex(0), network.committee.parameters(), usual);
+            with_room(usual);
         for amount in 1..4 {
             let transfer = network.transfer(0, 1, amount);
             admission.submit(
@@ -17,7 +76,6 @@ fn lower_limits_keep_new_transfers_out_and_drop_none_that_are_held() {
                 ClientId(1),
                 (),
                 vec![(transfer.id(), transfer)],
-                false,
             );
             let checked = admission.next_check(START.into()).run(&network.committee, START);
             admission.on_checked(START_UPTIME, checked);
@@ -33,14 +91,13 @@ fn lower_limits_keep_new_transfers_out_and_drop_none_that_are_held() {
 fn a_validator_that_leaves_the_committee_answers_all_who_wait() {
     let (network, limits) = (TestNetwork::new(1), Limits::default());
     let mut admission =
-        Admission::new(ValidatorIndex(0), network.committee.parameters(), limits);
+        with_room(limits);
     let transfer = network.transfer(0, 1, 5);
     admission.submit(
         START_UPTIME,
         ClientId(1),
         (),
         vec![(transfer.id(), transfer.clone())],
-        false,
     );
     let checked = admission.next_check(START.into()).run(&network.committee, START);
     admission.on_checked(START_UPTIME, checked);
@@ -56,8 +113,7 @@ fn c9_a_wait_ends_with_pending_only_if_the_log_lacked_the_transfer_after_a_poll(
     let id = network.transfer(0, 1, 5).id();
     // A poll that began at this time is complete, and from then on look-ups find this.
     let ending = |polled_at: Uptime, find: fn() -> Finding| {
-        let parameters = network.committee.parameters();
-        let mut admission = Admission::new(ValidatorIndex(0), parameters, Limits::default());
+        let mut admission = with_room(Limits::default());
         admission.waiters.add([id].into_iter(), &());
         for now in (0..5).map(|count| id.deadline() + SWEEP_INTERVAL * count) {
             admission.sweep(now.into(), |_| false);
@@ -84,59 +140,10 @@ fn c9_a_wait_ends_with_pending_only_if_the_log_lacked_the_transfer_after_a_poll(
 }
 
 #[test]
-fn a_slow_refusal_is_repeated_unchecked_for_a_while_and_its_client_is_read_more_slowly() {
-    let (network, client) = (TestNetwork::new(1), ClientId(1));
-    let limits = Limits { refusals_per_s: 10.0, ..Limits::default() };
-    let mut admission =
-        Admission::new(ValidatorIndex(0), network.committee.parameters(), limits);
-    let transfer = network.transfer(0, 1, 5);
-    let check_at = |admission: &mut Admission<()>, now| {
-        admission.submit(now, client, (), vec![(transfer.id(), transfer.clone())], false);
-        admission.next_check(Timestamp(now.0).into()).submissions.pop()
-    };
-    let at = |ms| START_UPTIME + Duration::from_millis(ms);
-    let origin = check_at(&mut admission, START_UPTIME).unwrap().origin;
-    admission.submitted.insert(0, (origin, vec![transfer.id()]));
-    admission.on_verdicts(at(200), 0, &[Err(validator::Refusal::Behind)]);
-    assert!(!admission.backpressure(at(200), client).is_zero());
-    assert!(admission.backpressure(at(200), ClientId(2)).is_zero());
-
-    assert!(check_at(&mut admission, at(700)).is_none());
-    let behind = Answer::refused(transfer.id(), Refusal::behind(RETRY_WHEN_BEHIND));
-    assert!(matches!(admission.actions.last(), Some(Action::Answer((), it)) if *it == behind));
-    assert!(check_at(&mut admission, at(800)).is_some());
-}
-
-#[test]
-fn sheddable_transfers_get_only_the_room_that_others_leave() {
-    let (network, parameters) = (TestNetwork::new(1), Parameters::for_committee_of(100));
-    let transfer = network.transfer(0, 1, 5);
-    let half_of_cap = 0.5 / parameters.time_to_author(0).as_secs_f64();
-    // For a second, 30 sheddable transfers every millisecond, and this many others.
-    let taken_beside = |others| {
-        let mut admission = Admission::new(ValidatorIndex(0), &parameters, Limits::default());
-        let copies = |count| vec![(transfer.id(), transfer.clone()); count];
-        for now in (0..1000).map(|ms| START_UPTIME + Duration::from_millis(ms)) {
-            admission.submit(now, ClientId(1), "other", copies(others), false);
-            admission.submit(now, ClientId(2), "large", copies(30), true);
-            admission.next_check(Timestamp(now.0).into());
-        }
-        let refusals = |client| {
-            let is_refusal = |it: &&_| matches!(it, Action::Answer(to, _) if *to == client);
-            admission.actions.iter().filter(is_refusal).count()
-        };
-        assert_eq!(refusals("other"), 0);
-        (30_000 - refusals("large")) as f64
-    };
-    assert!((half_of_cap..half_of_cap * 1.15).contains(&taken_beside(0)));
-    assert!(taken_beside(3) < half_of_cap / 8.0);
-}
-
-#[test]
 fn clients_are_checked_together_but_for_a_while_after_a_forgery() {
     let network = TestNetwork::new(1);
     let mut admission =
-        Admission::new(ValidatorIndex(0), network.committee.parameters(), Limits::default());
+        with_room(Limits::default());
     let sound = network.transfer(0, 1, 5);
     let other_signature = network.transfer(0, 1, 6).signature();
     let forged = Transfer::assemble(sound.signed_bytes().to_vec(), &other_signature).unwrap();
@@ -147,7 +154,6 @@ fn clients_are_checked_together_but_for_a_while_after_a_forgery() {
                 ClientId(client),
                 (),
                 vec![(sound.id(), transfer.clone())],
-                false,
             );
         }
         admission.next_check(Timestamp(now.0).into())

@@ -47,6 +47,8 @@ pub struct Restored {
     pub executed: Vec<BatchHeader>,
     /// The timestamp of the last executed block.
     pub executed_at: Timestamp,
+    /// The capacity that the last epoch ended with (D2).
+    pub capacity_bytes_per_s: Option<u64>,
 }
 
 /// A summary for operators.
@@ -112,7 +114,8 @@ impl Dissemination {
         for header in &restored.unexecuted {
             holdings.raise(header.digest(), header, Stage::Uncertified).payload = Payload::Stored;
         }
-        let capacity = Capacity::new(now.uptime, config.first_capacity_bytes_per_s);
+        let bytes_per_s = restored.capacity_bytes_per_s.unwrap_or(limits.first_bytes_per_s());
+        let capacity = Capacity::new(now.uptime, bytes_per_s);
         let grants = Grants::new(&limits, committee.quorum(), capacity.window_bytes(&limits));
         let mut author = Author::new(now, &limits, grants);
         let is_ours = |header: &&BatchHeader| limits.is_ours(header);

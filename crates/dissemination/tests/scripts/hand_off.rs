@@ -1,14 +1,12 @@
 //! One validator with more than its share of the clients.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::time::Duration;
 
-use tidewater_dissemination::{Admission, Message, Parcel};
+use tidewater_dissemination::{Message, Parcel};
 use tidewater_protocol::{Parameters, TransferId};
 
 use crate::certifying::forged;
-use crate::cluster::{Cluster, Disk, ms};
-use crate::fetching::certify_among;
+use crate::cluster::{Admission, Cluster, Disk, ms};
 
 /// Offers each of `validators` 2,000 transfers a second, and returns those that were accepted.
 fn offer_load(cluster: &mut Cluster, validators: &[u16], seconds: u64) -> BTreeSet<TransferId> {
@@ -179,70 +177,6 @@ fn d18_a_liars_parcels_do_not_queue_ahead_of_votes() {
     }
     let jobs = cluster.waiting_jobs.unwrap();
     assert!(jobs.len() == 1_000 && jobs.iter().all(|(_, job)| job.origin().is_some()));
-}
-
-/// Has validator 6 ask validator 0 for a batch that is old enough to be part of a backlog.
-fn ask_for_backlog(cluster: &mut Cluster) {
-    let old = cluster.batch(1, 1);
-    cluster.wait(ms(4_000));
-    cluster.connect_all();
-    cluster.deliver(6, 0, Message::Fetch(vec![*old.header()]));
-}
-
-/// Validator 0 seals a batch whose pushes reach only `reached`, and `later` gets one more transfer.
-/// Returns whom it then hands anything to.
-fn helpers_after(cluster: &mut Cluster, reached: &'static [u16], later: Duration) -> Vec<u16> {
-    cluster.lose(|it| it.from == 0 && it.message.kind() == "push" && !reached.contains(&it.to));
-    cluster.submit_one(0);
-    cluster.wait(later);
-    cluster.submit_one(0);
-    cluster.run(ms(100));
-    cluster.sent_of("hand-off").map(|sent| sent.to).collect()
-}
-
-#[test]
-fn d21_an_author_whose_uplink_is_full_hands_off_to_a_peer_that_is_catching_up() {
-    let mut cluster = Cluster::new(7);
-    ask_for_backlog(&mut cluster);
-    assert_eq!(helpers_after(&mut cluster, &[], ms(250)), [6]);
-    assert_eq!(cluster.nodes[1].log.len(), 1, "the second transfer has overtaken the first");
-}
-
-#[test]
-fn d21_a_short_wait_or_a_slow_quorum_is_no_full_uplink() {
-    for (reached, later) in [(&[][..], ms(150)), (&[1], ms(250))] {
-        let mut cluster = Cluster::new(7);
-        ask_for_backlog(&mut cluster);
-        assert_eq!(helpers_after(&mut cluster, reached, later), [0; 0]);
-    }
-}
-
-#[test]
-fn d21_peers_that_are_up_to_date_may_be_as_busy_and_get_nothing() {
-    let mut cluster = Cluster::new(7);
-    ask_for_backlog(&mut cluster);
-    cluster.wait(ms(3_000));
-    cluster.connect_all();
-    assert_eq!(helpers_after(&mut cluster, &[], ms(250)), [0; 0]);
-}
-
-#[test]
-fn d21_while_a_helper_fetches_a_backlog_its_parcels_leave_its_window_when_committed() {
-    for (missing_count, unfinished_count) in [(1, 2), (300, 1)] {
-        let mut cluster = Cluster::new(4);
-        certify_among(&mut cluster, 0..3, missing_count);
-        cluster.lose(|sent| sent.message.kind() == "fetch");
-        cluster.run(ms(50));
-        let own = cluster.submit_one(3);
-        cluster.run(ms(50));
-        let transfers = cluster.transfers(1, 500);
-        cluster.deliver(0, 3, Message::HandOff(Parcel { number: 0, transfers }));
-        cluster.run(ms(50));
-
-        assert_eq!(cluster.status(3).in_flight_bytes / 500, unfinished_count);
-        let unfinished = cluster.input(3, |machine, _, _| machine.unfinished());
-        assert!(unfinished.iter().any(|it| it.id() == own), "nobody else watches this one");
-    }
 }
 
 /// Four validators with the rate cap and the intervals of a hundred on one machine.

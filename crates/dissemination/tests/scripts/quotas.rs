@@ -7,7 +7,7 @@ use tidewater_protocol::{Action, Currency, ValidatorIndex};
 
 use crate::cluster::{Cluster, Sent, ms};
 
-fn flood(cluster: &mut Cluster, author: u16, batches: usize, transfers: usize) {
+pub fn flood(cluster: &mut Cluster, author: u16, batches: usize, transfers: usize) {
     for _ in 0..batches {
         let batch = cluster.batch(author, transfers);
         cluster.deliver(author, 0, Message::Push(batch));
@@ -363,37 +363,3 @@ fn d6_the_rate_cap_counts_a_payment_by_its_legs() {
     assert_eq!(cluster.nodes[0].stored.len(), 6, "the first six weigh 1,080");
 }
 
-#[test]
-fn d20_a_heavy_author_within_its_cap_is_slowed_only_when_cpu_is_short() {
-    for (interval_ms, slowed) in [(6, vec![]), (13, vec![1])] {
-        let mut cluster = Cluster::with(4, |limits| {
-            (limits.author_rate_bytes_per_s, limits.batch_interval_ms) = (100_000, interval_ms);
-        });
-        for _ in 0..30 {
-            for (author, transfers) in [(1, 190), (2, 40), (3, 15)] {
-                flood(&mut cluster, author, 1, transfers);
-            }
-            cluster.wait(ms(1_000));
-        }
-        cluster.nodes[0].muted.dedup();
-        assert_eq!(cluster.nodes[0].muted, slowed);
-    }
-}
-
-#[test]
-fn d20_a_heavy_author_that_seals_faster_than_small_machines_do_is_banned() {
-    for (interval_ms, is_banned) in [(6, false), (400, true)] {
-        let mut cluster = Cluster::with(4, |limits| {
-            (limits.author_rate_bytes_per_s, limits.batch_interval_ms) = (100_000, interval_ms);
-        });
-        let mut stored = Vec::new();
-        for _ in 0..5 {
-            flood(&mut cluster, 2, 1, 10);
-            let before = cluster.nodes[0].stored.len();
-            flood(&mut cluster, 1, 1, 190);
-            stored.push(cluster.nodes[0].stored.len() - before);
-            cluster.wait(ms(1_000));
-        }
-        assert_eq!(stored, if is_banned { [1, 0, 0, 0, 0] } else { [1; 5] });
-    }
-}

@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidewater_dissemination::{Admission, Message, Parcel};
+use tidewater_dissemination::{Message, Parcel};
 use tidewater_protocol::{Approved, Governance, GovernanceEntry, Parameters, Timestamp, Transfer};
 
-use crate::cluster::{Cluster, ms};
+use crate::cluster::{Admission, Cluster, ms};
 
 /// Three honest validators with the rate cap of a committee of 100. The fourth helps nobody.
 fn three_and_a_liar() -> (Cluster, Governance) {
@@ -57,7 +57,7 @@ fn d18_a_parcel_of_heavy_entries_does_not_use_up_a_helpers_rate_cap() {
 
 /// Until one copy has executed, admission sees nothing wrong with any.
 #[test]
-fn d2_copies_of_a_liars_key_change_do_not_use_up_an_authors_rate_cap() {
+fn d1_copies_of_a_liars_key_change_do_not_use_up_an_authors_rate_cap() {
     let (mut cluster, governance) = three_and_a_liar();
     let entry = cluster.network.change_keys(&governance, cluster.network.applicant(3, 1));
     for (at, transfers) in (0..).zip(copies(&cluster, &entry, 1_500).chunks(500)) {

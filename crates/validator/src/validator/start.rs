@@ -23,13 +23,11 @@ impl Validator {
     ) -> Self {
         let chain = Chain::new(&restored);
         let (committed, executed) = (chain.committed().height, chain.executed());
-        let first_capacity_bytes_per_s = (restored.carryover.capacity_bytes_per_s)
-            .unwrap_or(config.dissemination.first_capacity_bytes_per_s);
         let mut from_dissemination = Vec::new();
         let dissemination = Dissemination::new(
             committee.clone(),
             me,
-            dissemination::Config { first_capacity_bytes_per_s, ..config.dissemination },
+            config.dissemination,
             for_dissemination(&restored),
             now,
             &mut from_dissemination,
@@ -130,6 +128,7 @@ fn for_dissemination(restored: &Restored) -> dissemination::Restored {
         unexecuted: restored.unexecuted_batches.iter().copied().chain(carried).collect(),
         executed: executed.collect(),
         executed_at: restored.executed_timestamp,
+        capacity_bytes_per_s: restored.carryover.capacity_bytes_per_s,
     }
 }
 

@@ -424,7 +424,6 @@ impl Clients {
                 caller,
                 client: *client,
                 transfer: transfer.clone(),
-                is_sheddable: false,
             };
             let arrival = world.now().0 + world.network.one_way_us(caller.home, validator);
             world.assign(Timestamp(arrival), host, Task::Request(Box::new(request)));

@@ -47,7 +47,7 @@ impl Door {
     }
 
     pub(super) fn submit(&mut self, now: Now, request: Request, world: &mut Surroundings<'_>) {
-        let Request { caller, client, transfer, .. } = request;
+        let Request { caller, client, transfer } = request;
         let id = transfer.id();
         if self.lies.is_engaged()
             && let Some(lie) = self.lies.receipt(id)

@@ -37,7 +37,7 @@ fn a_wrong_log_is_found_out_even_if_it_has_healed_by_the_next_reading() {
     let liar = world.hosts[0].process.as_mut().unwrap();
     (liar.reader, liar.wants_restart) = (fork.hosts[0].awake().unwrap().reader.clone(), true);
     // Its receipt comes while the first reading waits for the restart, and forces a second.
-    let request = Request { caller: CALLER, client: ClientId(0), transfer, is_sheddable: false };
+    let request = Request { caller: CALLER, client: ClientId(0), transfer };
     let (now, peer) = (world.around.now(), HostId::first(ValidatorIndex(1)));
     world.around.assign(now, peer, Task::Request(Box::new(request)));
 

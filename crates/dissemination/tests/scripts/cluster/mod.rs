@@ -3,12 +3,12 @@
 
 mod plumbing;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_dissemination::{
-    Action, Admission, ClientId, Config, Dissemination, Job, Message, Restored, Status,
+    Action, ClientId, Config, Dissemination, Job, Message, Restored, Status,
 };
 use tidewater_protocol::{
     Batch, BatchDigest, Block, BlockHeader, Certificate, Now, Parameters, Timestamp, Transfer,
@@ -28,6 +28,14 @@ pub enum Disk {
     Full,
 }
 
+/// What a client hears.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Admission {
+    Accepted,
+    Busy,
+    DiskFull,
+}
+
 /// A message that was sent, whether or not it arrived.
 pub struct Sent {
     pub from: u16,
@@ -44,6 +52,7 @@ pub struct Node {
     pub log: Vec<TransferId>,
     pub muted: Vec<u16>,
     executed: usize,
+    clients: BTreeSet<u64>,
 }
 
 pub struct Cluster {
@@ -82,6 +91,7 @@ impl Cluster {
             log: Vec::new(),
             muted: Vec::new(),
             executed: 0,
+            clients: BTreeSet::new(),
         };
         Self {
             nodes: (0..network.committee.size() as u16).map(node).collect(),
@@ -127,9 +137,25 @@ impl Cluster {
         self.network.batch(author, self.now, &transfers)
     }
 
+    /// Submits as many as there is room for. Only a new client gets the reserve.
     pub fn submit(&mut self, at: u16, client: u64, transfers: &[Transfer]) -> Vec<Admission> {
-        let transfers = transfers.iter().cloned().map(Verified::assume).collect();
-        self.input(at, |machine, now, out| machine.submit(now, ClientId(client), transfers, out))
+        let node = &mut self.nodes[usize::from(at)];
+        if node.machine.is_disk_full() {
+            return vec![Admission::DiskFull; transfers.len()];
+        }
+        let room = node.machine.room(Now::from(self.now).uptime);
+        let mut free_bytes =
+            room.free_bytes + room.reserve_bytes as i64 * i64::from(node.clients.insert(client));
+        let fits = |it: &&Transfer| {
+            free_bytes -= it.bytes().len() as i64;
+            free_bytes + it.bytes().len() as i64 > 0
+        };
+        let checked = |it: &Transfer| (it.id(), Verified::assume(it.clone()));
+        let taken: Vec<_> = transfers.iter().take_while(fits).map(checked).collect();
+        let mut answers = vec![Admission::Accepted; taken.len()];
+        answers.resize(transfers.len(), Admission::Busy);
+        self.input(at, |it, now, out| it.submit(now, (ClientId(client), now.uptime), taken, out));
+        answers
     }
 
     /// Submits one new transfer, which must be accepted.
@@ -204,6 +230,7 @@ impl Cluster {
             unexecuted: stored.filter(|header| !executed.contains(header)).collect(),
             executed,
             executed_at: done.last().map_or(Timestamp(0), |block| block.timestamp()),
+            capacity_bytes_per_s: None,
         };
         let mut out = Vec::new();
         node.unsynced.clear();
@@ -230,7 +257,7 @@ impl Cluster {
         for (at, node) in (0..).zip(&mut self.nodes) {
             let stored = node.stored.values().map(|batch| *batch.header());
             let unexecuted = stored.filter(|header| !executed.contains(header)).collect();
-            let restored = Restored { unexecuted, executed: Vec::new(), executed_at: self.now };
+            let restored = Restored { unexecuted, executed_at: self.now, ..Restored::default() };
             carried.push((at, node.machine.unfinished()));
             node.machine = start(&self.network, at, restored, self.now, &mut Vec::new());
         }

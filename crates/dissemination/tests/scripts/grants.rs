@@ -1,0 +1,162 @@
+//! What validators find that they can carry, and what that lets authors send.
+
+use std::collections::VecDeque;
+
+use tidewater_dissemination::{Grant, Message, Parcel};
+use tidewater_protocol::Height;
+
+use crate::admission::accepted;
+use crate::cluster::{Cluster, Disk, ms};
+use crate::quotas::flood;
+
+const CAP_BYTES_PER_S: u64 = 1_000_000;
+
+fn four() -> Cluster {
+    Cluster::with(4, |it| (it.author_rate_bytes_per_s, it.batch_interval_ms) = (CAP_BYTES_PER_S, 20))
+}
+
+/// Offers each of these authors half of its cap for so many tenths of a second. Returns how many
+/// transfers were accepted.
+fn offer(cluster: &mut Cluster, authors: &[u16], tenths: usize) -> usize {
+    let mut count = 0;
+    for _ in 0..tenths {
+        for &at in authors {
+            let transfers = cluster.transfers(100, 500);
+            count += accepted(&cluster.submit(at, 1, &transfers));
+        }
+        cluster.run(ms(100));
+    }
+    count
+}
+
+fn capacity(cluster: &Cluster, at: u16) -> u64 {
+    cluster.status(at).capacity_bytes_per_s
+}
+
+fn grant(cluster: &mut Cluster, from: u16, window_bytes: u64) {
+    cluster.deliver(from, 0, Message::Grant(Grant { height: Height(u64::MAX), window_bytes }));
+}
+
+#[test]
+fn d2_capacity_is_twice_what_is_carried_and_falls_only_while_work_queues() {
+    let mut cluster = four();
+    offer(&mut cluster, &[0, 1, 2, 3], 30);
+    let loaded = capacity(&cluster, 3);
+    assert!((3_900_000..4_500_000).contains(&loaded), "{loaded}");
+    cluster.run(ms(10_000));
+    assert_eq!(capacity(&cluster, 3), loaded, "an idle time says nothing");
+
+    cluster.set_disk(3, Disk::Stuck);
+    offer(&mut cluster, &[0, 1, 2], 30);
+    assert!(capacity(&cluster, 3) <= loaded / 4);
+    assert!(capacity(&cluster, 0) >= loaded && cluster.status(0).granted_bytes > loaded / 4);
+}
+
+#[test]
+fn d2_a_wait_for_batches_that_are_withheld_and_the_catch_up_after_it_say_nothing() {
+    let mut cluster = four();
+    let first = capacity(&cluster, 3);
+    cluster.lose(|sent| sent.to == 3);
+    offer(&mut cluster, &[0, 1, 2], 50);
+    cluster.run(ms(5_000));
+    assert!(cluster.nodes[3].log.is_empty() && capacity(&cluster, 3) == first);
+    cluster.heal();
+    cluster.run(ms(5_000));
+    assert_eq!((cluster.nodes[3].log.len(), capacity(&cluster, 3)), (15_000, first));
+}
+
+#[test]
+fn d4_little_waits_for_checks_that_stand_still_however_much_was_executed_before() {
+    let mut cluster = four();
+    offer(&mut cluster, &[0, 1, 2, 3], 30);
+    cluster.waiting_jobs = Some(VecDeque::new());
+    offer(&mut cluster, &[0, 1, 2, 3], 15);
+    assert_eq!(offer(&mut cluster, &[0, 1, 2, 3], 10), 0);
+    assert!(cluster.status(0).in_flight_bytes < 3 * CAP_BYTES_PER_S / 4);
+}
+
+#[test]
+fn d4_while_nothing_commits_an_author_fills_its_window_and_then_refuses() {
+    let (mut cluster, mut taken) = (four(), Vec::new());
+    for _ in 0..50 {
+        let transfers = cluster.transfers(100, 500);
+        taken.push(accepted(&cluster.submit(0, 1, &transfers)));
+        cluster.wait(ms(100));
+    }
+    assert_eq!((&taken[..12], &taken[20..]), (&[100; 12][..], &[0; 30][..]));
+    assert!(cluster.status(0).in_flight_bytes <= cluster.status(0).granted_bytes + 500);
+
+    cluster.run(ms(1_000));
+    assert_eq!(cluster.nodes[0].log.len(), taken.iter().sum::<usize>());
+}
+
+#[test]
+fn d4_a_liars_grant_neither_stops_an_author_nor_opens_it_up() {
+    for lie_bytes in [0, u64::MAX] {
+        let mut cluster = four();
+        cluster.lose(|sent| sent.message.kind() == "grant");
+        for (from, window_bytes) in [(1, 50_000), (2, 50_000), (3, lie_bytes)] {
+            grant(&mut cluster, from, window_bytes);
+        }
+        cluster.is_executing = false;
+        offer(&mut cluster, &[0], 10);
+        assert_eq!(cluster.status(0).in_flight_bytes, 50_000);
+    }
+}
+
+#[test]
+fn d4_a_window_counts_from_the_height_that_its_granter_has_executed() {
+    let mut cluster = four();
+    cluster.lose(|sent| sent.message.kind() == "grant");
+    let behind = Message::Grant(Grant { height: Height(0), window_bytes: 50_000 });
+    (1..4).for_each(|from| cluster.deliver(from, 0, behind.clone()));
+    offer(&mut cluster, &[0], 10);
+    assert_eq!(cluster.nodes[0].log.len(), 100);
+    (1..3).for_each(|from| grant(&mut cluster, from, 50_000));
+    cluster.run(ms(100));
+    assert!(cluster.nodes[0].log.len() > 100);
+}
+
+#[test]
+fn d4_grants_that_are_lost_come_again() {
+    let mut cluster = four();
+    cluster.lose(|sent| sent.message.kind() == "grant");
+    let count = offer(&mut cluster, &[0], 40);
+    assert!(cluster.nodes[0].log.len() < count);
+    cluster.heal();
+    cluster.run(ms(1_500));
+    assert_eq!(cluster.nodes[0].log.len(), count);
+}
+
+#[test]
+fn d18_a_helper_whose_window_is_full_declines() {
+    let mut cluster = four();
+    cluster.lose(|sent| sent.from == 0);
+    offer(&mut cluster, &[0], 20);
+    let transfers = cluster.transfers(1, 500);
+    cluster.deliver(1, 0, Message::HandOff(Parcel { number: 0, transfers }));
+    assert_eq!(cluster.sent_of("decline").count(), 1);
+}
+
+#[test]
+fn d20_an_author_beyond_its_grant_is_held_back_only_while_work_queues() {
+    for (disk, is_held_back) in [(Disk::Prompt, false), (Disk::Stuck, true)] {
+        let mut cluster = four();
+        cluster.set_disk(0, disk);
+        for _ in 0..30 {
+            for (author, transfers) in [(1, 190), (2, 1)] {
+                flood(&mut cluster, author, 1, transfers);
+            }
+            cluster.wait(ms(100));
+        }
+        let waiting_bytes = cluster.status(0).intake_bytes;
+        assert!(waiting_bytes.is_multiple_of(95_000), "the light author's have all been checked");
+        assert_eq!(waiting_bytes > 2_000_000, is_held_back);
+        cluster.nodes[0].muted.dedup();
+        assert_eq!(cluster.nodes[0].muted, Vec::from_iter(is_held_back.then_some(1)));
+
+        cluster.set_disk(0, Disk::Prompt);
+        cluster.wait(ms(100));
+        assert_eq!(cluster.nodes[0].stored.len(), 60, "nothing is dropped, and nobody is banned");
+    }
+}
