@@ -131,7 +131,7 @@ impl<C: Clone> Admission<C> {
         let (free_bytes, mut taken_bytes) = (self.free_bytes(client), 0);
         let fits = |(_, transfer): &&(_, Transfer)| {
             let fits = taken_bytes < free_bytes;
-            taken_bytes += transfer.bytes().len() as i64 * i64::from(fits);
+            taken_bytes += Room::bytes_for(transfer) as i64 * i64::from(fits);
             fits
         };
         let fitting = transfers.iter().take_while(fits).count();
@@ -217,7 +217,7 @@ impl<C: Clone> Admission<C> {
             self.actions.push(Action::LookUp(origin.connection.clone(), look_up));
         }
         if !doubted.is_empty() {
-            let origin = origin.split_off(doubted.iter().map(|(_, it)| it.bytes().len()).sum());
+            let origin = origin.split_off(doubted.iter().map(|(_, it)| Room::bytes_for(it)).sum());
             let screen = Screen { ticket, origin, transfers: doubted, is_current };
             self.hold(now.uptime, Doubt::Screened(screen));
         }

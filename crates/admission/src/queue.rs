@@ -1,7 +1,7 @@
 //! Transfers that wait for their signatures to be checked: bounded, and fair among clients.
 
 use tidewater_protocol::{Transfer, TransferId, Uptime};
-use tidewater_validator::ClientId;
+use tidewater_validator::{ClientId, Room};
 
 use crate::Turns;
 
@@ -78,7 +78,7 @@ impl<C: Clone> Queue<C> {
         let mut rest = transfers.into_iter();
         while rest.len() > 0 {
             let part = first_group(rest.as_slice());
-            let size_bytes: usize = part.iter().map(|(_, transfer)| transfer.bytes().len()).sum();
+            let size_bytes: usize = part.iter().map(|(_, transfer)| Room::bytes_for(transfer)).sum();
             self.used_bytes += size_bytes;
             self.waiting_weight += weight(part);
             let origin =

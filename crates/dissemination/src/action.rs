@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Batch, BatchDigest, BatchHeader, Certificate, Now, Recipients, Uptime, ValidatorIndex, Verified,
+    Batch, BatchDigest, BatchHeader, Certificate, Now, Recipients, Transfer, Uptime, ValidatorIndex, Verified,
 };
 
 use crate::job::Work;
@@ -61,6 +61,13 @@ pub struct Room {
     pub reserve_bytes: u64,
     /// When a client that finds no room should come back.
     pub retry_after: Duration,
+}
+
+impl Room {
+    /// At least what a transfer counts as, found without decoding it.
+    pub fn bytes_for(transfer: &Transfer) -> usize {
+        transfer.bytes().len().max(transfer.weight_bound() * Transfer::MIN_BYTES)
+    }
 }
 
 /// What every part needs while it handles one input.

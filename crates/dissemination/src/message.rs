@@ -3,6 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Height, Lane, Signature, Transfer, codec};
 
+use crate::Room;
+
 /// One message. Its sender is known from the link that it came by.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -97,7 +99,6 @@ impl Parcel {
 
     /// At least what its transfers count as (D1), found without decoding any.
     pub(crate) fn most_counted_bytes(&self) -> u64 {
-        let bound = |it: &Transfer| it.bytes().len().max(it.weight_bound() * Transfer::MIN_BYTES);
-        self.transfers.iter().map(bound).sum::<usize>() as u64
+        self.transfers.iter().map(Room::bytes_for).sum::<usize>() as u64
     }
 }

@@ -228,7 +228,8 @@ impl HandOff {
             return Vec::new();
         }
         self.watched_at = step.now;
-        let seen_within = limits.step() + 2 * (limits.quorum_round_trip + limits.batch_interval);
+        let turn = limits.quorum_round_trip + limits.batch_interval.max(limits.retry_after());
+        let seen_within = limits.step() + 2 * turn;
         let unseen_since = step.now - seen_within;
         while let Some((_, size_bytes)) = self.seen.pop_front_if(|it| it.0 < unseen_since) {
             self.seen_bytes -= size_bytes;

@@ -48,7 +48,9 @@ pub(crate) struct Author {
     helping: Helping,
     /// What is in the queue or in an unexecuted batch of ours. Never iterated.
     in_flight: HashSet<TransferId>,
-    /// What those batches count as.
+    /// Those of our batches that hold only parcels.
+    for_peers: HashSet<BatchDigest>,
+    /// What our unexecuted batches count as.
     in_flight_bytes: u64,
     /// Peers judge our pace by the dates on our batches (D6), so these keep the ledger's time.
     rate: RateCap<Timestamp>,
@@ -68,6 +70,7 @@ impl Author {
             queue: FairQueue::new(limits.config.queue_bytes),
             helping: Helping::new(limits),
             in_flight: HashSet::new(),
+            for_peers: HashSet::new(),
             in_flight_bytes: 0,
             rate: RateCap::for_sealing(now.ledger, limits),
             started_at: now.ledger,
@@ -88,11 +91,12 @@ impl Author {
     }
 
     /// The most urgent first, so that no transfer is cut off by one handover after another.
-    /// Queued parcels are left to their senders, which keep them until they are executed.
+    /// Parcels are left to their senders, which keep them until they are executed.
     pub fn unfinished(&self) -> Vec<Verified<Transfer>> {
         let clients = self.queue.iter().filter(|it| it.0 != Source::Peers).map(|it| it.1);
         let queued = self.hand_off.iter().chain(clients);
-        let batched = self.batches.iter().flat_map(Batch::transfers).map(Verified::assume);
+        let own = self.batches.iter().filter(|it| !self.for_peers.contains(&it.digest()));
+        let batched = own.flat_map(Batch::transfers).map(Verified::assume);
         let mut all: Vec<_> = batched.chain(queued.map(|it| it.transfer.clone())).collect();
         all.sort_by_key(|transfer| transfer.deadline());
         all
@@ -225,6 +229,7 @@ impl Author {
 
     fn disown(&mut self, digest: &BatchDigest) -> Option<Batch> {
         let own = self.batches.remove(digest)?;
+        self.for_peers.remove(digest);
         self.in_flight_bytes -= counted_batch_bytes(own.batch.header());
         for id in &own.ids {
             self.in_flight.remove(id);

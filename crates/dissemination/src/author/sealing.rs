@@ -86,6 +86,7 @@ impl Author {
         // A batch that has had to wait may be larger, so scarce room makes fewer of them.
         let waited = step.clocks.ledger.since(self.spaced_from()).min(limits.step());
         let batch_bytes = limits.batch_bytes(waited.max(self.interval(limits)));
+        let clients_bytes = self.clients_bytes();
         let mut taken = self.queue.take(batch_bytes.min(self.sealable_bytes(limits)), |_| true);
         if taken.is_empty() {
             taken.extend(self.queue.pop());
@@ -101,6 +102,9 @@ impl Author {
         let batch = Batch::seal(step.limits.me, step.clocks.ledger, expiry, transfers)
             .in_epoch(step.limits.epoch)
             .excusing(self.checkers.choose(step, committee, presence));
+        if self.clients_bytes() == clients_bytes {
+            self.for_peers.insert(batch.digest());
+        }
         self.take_charge(step.clocks, batch.clone(), taken.iter().map(|it| it.id).collect());
         Some(batch)
     }

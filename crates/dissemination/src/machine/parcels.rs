@@ -30,7 +30,7 @@ impl Dissemination {
         reserved_bytes: u64,
         verdict: ParcelVerdict,
     ) {
-        let is_sound = verdict.is_ok();
+        let is_too_heavy = matches!(verdict, Err(ParcelFault::TooHeavy));
         if matches!(verdict, Err(ParcelFault::Invalid)) {
             self.ban(step.now, from);
         }
@@ -38,7 +38,7 @@ impl Dissemination {
         let latest = self.committee.latest_deadline(step.clocks.ledger);
         let mut transfers = verdict.unwrap_or_default();
         transfers.retain(|pending| pending.id.deadline() <= latest);
-        if !(self.author.take_parcel(step, (from, reserved_bytes), transfers) && is_sound) {
+        if !self.author.take_parcel(step, (from, reserved_bytes), transfers) || is_too_heavy {
             step.send(from, Message::Decline(number));
         }
     }

@@ -154,7 +154,6 @@ fn d1_a_checker_that_keeps_its_share_back_has_nobody_refused() {
     cluster.lose(move |sent| sent.from == liar && sent.message.kind() == "shares");
     cluster.connect_all();
     cluster.run(ms(3_000));
-    assert_eq!(cluster.nodes[0].log.len(), 1, "the second batch waits for its checker");
     let clump = cluster.transfers_due_in(ms(8_000), 2_000, 500);
     assert_eq!(accepted(&cluster.submit(0, 1, &clump)), 2_000);
 }

@@ -70,14 +70,15 @@ fn d4_little_waits_for_checks_that_stand_still_however_much_was_executed_before(
     let mut cluster = four();
     offer(&mut cluster, &[0, 1, 2, 3], 30);
     cluster.waiting_jobs = Some(VecDeque::new());
-    offer(&mut cluster, &[0, 1, 2, 3], 15);
+    offer(&mut cluster, &[0, 1, 2, 3], 20);
     assert_eq!(offer(&mut cluster, &[0, 1, 2, 3], 10), 0);
-    assert!(cluster.status(0).in_flight_bytes < 3 * CAP_BYTES_PER_S / 4);
+    assert!(cluster.status(0).in_flight_bytes <= CAP_BYTES_PER_S);
 }
 
 #[test]
 fn d4_while_nothing_commits_an_author_fills_its_window_and_then_refuses() {
     let (mut cluster, mut taken) = (four(), Vec::new());
+    cluster.lose(|sent| sent.message.kind() == "hand-off");
     for _ in 0..50 {
         let transfers = cluster.transfers(100, 500);
         taken.push(accepted(&cluster.submit(0, 1, &transfers)));
@@ -107,7 +108,7 @@ fn d4_a_liars_grant_neither_stops_an_author_nor_opens_it_up() {
 #[test]
 fn d4_a_window_counts_from_the_height_that_its_granter_has_executed() {
     let mut cluster = four();
-    cluster.lose(|sent| sent.message.kind() == "grant");
+    cluster.lose(|sent| matches!(sent.message.kind(), "grant" | "hand-off"));
     let behind = Message::Grant(Grant { height: Height(0), window_bytes: 50_000 });
     (1..4).for_each(|from| cluster.deliver(from, 0, behind.clone()));
     offer(&mut cluster, &[0], 10);

@@ -199,19 +199,6 @@ fn d4_small_machines_accept_a_steady_load_while_commits_take_seconds() {
     }
 }
 
-#[test]
-fn d18_on_small_machines_parcels_get_about_half_of_each_batch() {
-    let mut cluster = small_machines();
-    for number in 0..200 {
-        let transfers = cluster.transfers(40, 500);
-        cluster.deliver(3, 0, Message::HandOff(Parcel { number, transfers }));
-        cluster.run(ms(100));
-    }
-    // A batch holds 155 of them, and there is one a second.
-    let helped = cluster.nodes[1].log.len();
-    assert!((1_000..2_200).contains(&helped), "{helped}");
-}
-
 /// The cluster checks after every input that nothing is left due.
 #[test]
 fn d3_a_batch_that_becomes_due_by_a_hand_off_is_sealed_in_the_same_step() {

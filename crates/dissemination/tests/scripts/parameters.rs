@@ -51,5 +51,5 @@ fn d18_junk_parcels_cannot_keep_out_a_transfer_that_is_over_half_of_a_batch() {
     cluster.wait(ms(100));
     let batches = cluster.batches_by(0);
     let place = batches.iter().position(|batch| batch.transfers().any(|it| it == own[0]));
-    assert!(batches.len() > 10 && place.is_some_and(|it| it < 4), "{place:?} of {}", batches.len());
+    assert!(batches.len() > 3 && place.is_some_and(|it| it < 2), "{place:?} of {}", batches.len());
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_dissemination::{
-    Action, ClientId, Config, Dissemination, Job, Message, Restored, Status,
+    Action, ClientId, Config, Dissemination, Job, Message, Restored, Room, Status,
 };
 use tidewater_protocol::{
     Batch, BatchDigest, Block, BlockHeader, Certificate, Now, Parameters, Timestamp, Transfer,
@@ -147,8 +147,8 @@ impl Cluster {
         let mut free_bytes =
             room.free_bytes + room.reserve_bytes as i64 * i64::from(node.clients.insert(client));
         let fits = |it: &&Transfer| {
-            free_bytes -= it.bytes().len() as i64;
-            free_bytes + it.bytes().len() as i64 > 0
+            free_bytes -= Room::bytes_for(it) as i64;
+            free_bytes + Room::bytes_for(it) as i64 > 0
         };
         let checked = |it: &Transfer| (it.id(), Verified::assume(it.clone()));
         let taken: Vec<_> = transfers.iter().take_while(fits).map(checked).collect();
