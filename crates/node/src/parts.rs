@@ -97,7 +97,7 @@ impl Parts {
     /// Erases the voting keys that handovers have retired.
     pub(crate) fn erase_retired_keys(&self, seat: &Seat) {
         // The former release may run again, and cannot read a file whose key is erased.
-        if !seat.committee.configuration().has_seals() {
+        if seat.committee.configuration().is_former() {
             return;
         }
         // A chain that the mark does not vouch for may be forged.

@@ -9,8 +9,8 @@ use crate::{Committee, CurrencyRules, GenesisError, Member, Parameters, PublicKe
 
 /// The oldest protocol version. This build verifies its proofs and replays its history.
 pub const FIRST_VERSION: u32 = 1;
-/// The newest protocol version that this build supports, and with which it founds networks.
-pub const NEWEST_VERSION: u32 = 2;
+/// The protocol version in which this build votes, and with which it founds networks.
+pub const NEWEST_VERSION: u32 = 3;
 
 /// The most new accounts in all currencies together. The ledger numbers its accounts in 32 bits.
 const MAX_NEW_ACCOUNTS: u64 = 2_000_000_000;
@@ -31,8 +31,12 @@ pub struct Configuration {
 }
 
 impl Configuration {
-    /// Whether its committee signs seals, and a results root in its handover. This build votes in no
-    /// other epoch.
+    /// Whether only an earlier release votes in its epoch.
+    pub fn is_former(&self) -> bool {
+        self.version < NEWEST_VERSION
+    }
+
+    /// Whether its committee signs seals, and a results root in its handover.
     pub fn has_seals(&self) -> bool {
         self.version > FIRST_VERSION
     }

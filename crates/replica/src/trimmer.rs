@@ -114,11 +114,11 @@ fn point_at(shared: &Shared, head: &BlockResults) -> TrimPoint {
     TrimPoint::new(head, &Vec::from_iter(recent))
 }
 
-/// Version 1 had no seals. Its cuts are made when a folder is converted, and its old files stay.
+/// The cuts of former versions are made when a folder is converted, and its old files stay.
 fn is_sealed(shared: &Shared, height: Height) -> bool {
     let epochs = shared.epochs.read();
     let begun = epochs.handovers_after(Default::default()).iter().map(|it| &it.statement);
     let last = begun.take_while(|handover| handover.last.height < height).last();
-    let version = last.map_or(epochs.first().configuration(), |it| &it.configuration).version;
-    version == 1 || shared.store.newest_seal().is_some_and(|it| it.statement.seal.height >= height)
+    last.map_or(epochs.first().configuration(), |it| &it.configuration).is_former()
+        || shared.store.newest_seal().is_some_and(|it| it.statement.seal.height >= height)
 }

@@ -14,9 +14,6 @@ use crate::old::OldMark;
 use crate::replay::{Gap, Replay};
 use crate::{Error, OldFolder, OldLog, Progress};
 
-/// The version in which only the old program votes.
-pub(crate) const OLD_VERSION: u32 = 1;
-
 /// What a new folder holds.
 pub struct Conversion {
     /// Its last block.
@@ -37,12 +34,12 @@ impl Conversion {
 
     /// Whether the old files have nothing more to give.
     pub fn is_finished(&self) -> bool {
-        self.has_handover() && self.governance.configuration().version > OLD_VERSION
+        self.has_handover() && !self.governance.configuration().is_former()
     }
 }
 
 pub(crate) fn has_ended(epochs: &Epochs) -> bool {
-    epochs.newest().configuration().version > OLD_VERSION
+    !epochs.newest().configuration().is_former()
 }
 
 /// A validator whose data folder is old.

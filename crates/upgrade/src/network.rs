@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use tidewater_node::{NodeConfig, Stopped};
-use tidewater_protocol::WalletKey;
+use tidewater_protocol::{NEWEST_VERSION, WalletKey};
 use tidewater_storage::Folder;
 
 use crate::ending::Keys;
 use crate::layout::Layout;
-use crate::member::{Member, OLD_VERSION, has_ended};
+use crate::member::{Member, has_ended};
 use crate::replay::Replay;
 use crate::{Error, OldLog, Progress};
 
@@ -29,7 +29,7 @@ pub fn end_old_protocol(
                 members.push(member);
                 locks.push(lock);
             }
-            None if node.version_in(Arc::new(lock))? > OLD_VERSION => return Ok(()),
+            None if node.version_in(Arc::new(lock))? >= NEWEST_VERSION => return Ok(()),
             None => {}
         }
     }
@@ -61,5 +61,5 @@ fn is_past_return(member: &Member<'_>) -> Result<bool, Error> {
     if layout.is_switching() || member.config.signer.is_none() {
         return Ok(layout.is_switching());
     }
-    Ok(member.node.version_in(Arc::new(Folder::open(layout.new_folder())?))? > OLD_VERSION)
+    Ok(member.node.version_in(Arc::new(Folder::open(layout.new_folder())?))? >= NEWEST_VERSION)
 }

@@ -53,7 +53,9 @@ impl Machines {
             tracing::error!("{too_old}");
             return match too_old {
                 TooOld::Build { .. } => Box::new(too_old),
-                TooOld::Network(_) => Box::new(Mute(make(ValidatorIndex(committee.size() as u16)))),
+                TooOld::Network(..) => {
+                    Box::new(Mute(make(ValidatorIndex(committee.size() as u16))))
+                }
             };
         }
         let validator = make(seat.me());

@@ -2,7 +2,7 @@
 //!
 //! The process stays up for its links: it may be the only one that holds the handover (H9).
 
-use tidewater_protocol::{Committee, Epoch, Now, Uptime};
+use tidewater_protocol::{Committee, Epoch, NEWEST_VERSION, Now, Uptime};
 use tidewater_validator::{Action, Event, Input, Machine, Refusal, Status, Validator};
 
 /// Refuses transfers, and does nothing else.
@@ -15,18 +15,18 @@ pub(crate) enum TooOld {
     )]
     Build { epoch: Epoch, version: u32, supported: u32 },
     #[error(
-        "epoch {0} uses protocol version 1, in which this build only reads. Run the former release \
-         until the network has handed over to version 2: see docs/compatibility.md"
+        "epoch {0} uses protocol version {1}, in which this build only reads. Run the former release \
+         until the network has handed over to version {NEWEST_VERSION}: see docs/compatibility.md"
     )]
-    Network(Epoch),
+    Network(Epoch, u32),
 }
 
 impl TooOld {
-    /// Unless the committee's version is among those from 2 up to `supported`.
+    /// Unless the committee's version is among those from this build's up to `supported`.
     pub(crate) fn for_epoch(committee: &Committee, supported: u32) -> Option<Self> {
         let (epoch, version) = (committee.epoch(), committee.configuration().version);
-        if !committee.configuration().has_seals() {
-            return Some(Self::Network(epoch));
+        if committee.configuration().is_former() {
+            return Some(Self::Network(epoch, version));
         }
         (version > supported).then_some(Self::Build { epoch, version, supported })
     }
@@ -49,7 +49,7 @@ impl Machine for TooOld {
     }
 }
 
-/// A follower that neither hears nor tells its peers anything, for an epoch of version 1. It executes
+/// A follower that neither hears nor tells its peers anything, for an epoch of a former version. It executes
 /// its own log, so that clients can read it, and enters the next epoch when a greeting brings that.
 pub(crate) struct Mute(pub Validator);
 
