@@ -1,14 +1,21 @@
 # clients-90: a customer that looks like a provider
 
-Still open.
-
 **How it shows.** Customer A exchanges with two wallets of a provider, and lists the credit first: `P2→A, A→P1`. Its outbox is then lost, or has a rival. If it repeats the reference through *another* provider, it is debited twice.
 
-**Cause.** A reference belongs to a payment's payers, who are told from the shape of its legs (E22). Those legs are `A→P, P→B` with other names, where the wallet in the middle is a provider.
+**Cause.** A reference belonged to a payment's payers, who were told from the shape of its legs (E22). Those legs are `A→P, P→B` with other names, where the wallet in the middle is a provider.
 
 **What we tried.** At first every debited wallet owned the reference. Then two banks that used `INV-42` through one provider collided, learned each other's transfer ids, and needed the provider's statement.
 Counting the first leg's sender, and every sender if all are credited, mended the other shapes.
 
-**What is left to try.** No rule on the shape can work, so the order must name its payers, for example by the order of its signers. Until then, list your own debit first.
+**Fix.** No rule on the shape can work, so from version 3 a claim names its payers. They are its first *n* signers, and *n* is added to the microseconds that mark a claim.
+An outbox names the debited wallets whose key or pass it was given, or all of them if it was given none. On a statement, a payment that names nobody counts for every wallet that it debits,
+so what was paid before the upgrade blocks its repeat. The file of read debits has a new name, since the old one left such debits out.
 
-**Test.** `e22_so_does_one_that_lists_its_credit_first` is expected to fail.
+| option | verdict |
+|---|---|
+| A mask of legs in the deadline | 255 of a million deadlines would claim by chance. With a count, an order of one sender has 2. |
+| The first signer alone, under the old mark | An SDK would need each old payment's version, and a joint payment has two payers. |
+| The named payers and the guessed ones | Two customers of one provider would collide in every exchange. |
+| The guess, when the client has no pass | Keeps the bug on networks that anyone may read. A collision is safe, and `read_as` ends it. |
+
+**Tests.** `e22_a_customer_pays_once_in_any_shape_and_through_any_provider`, `e22_the_customers_of_one_provider_may_use_the_same_reference`, and `a_reference_is_its_customers_own_in_an_exchange` in Java and Python.

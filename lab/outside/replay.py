@@ -80,16 +80,19 @@ class Replay:
 
     def execute(self, position, height, now, transfer):
         self.height = height
-        is_marked = transfer.data[:2] == b"\x11\x4f" and transfer.deadline % 10**6 == 999_983
-        if self.version >= 2 and transfer.kind == PAY and is_marked:
-            return self.pay_once(position, now, transfer) or [0]
+        count = transfer.deadline % 10**6 - 999_983
+        if transfer.data[:2] == b"\x11\x4f" and transfer.kind == PAY and 0 <= count <= 8:
+            named = {wallet for wallet, _ in transfer.signers[:count]}
+            are_debited = len(named & {leg[0] for leg in transfer.action}) == count
+            if are_debited and self.version >= (3 if named else 2):
+                return self.pay_once(position, now, transfer, named) or [0]
         rule = {PAY: self.pay, CHANGE: self.change, FREEZE: self.freeze}[transfer.kind]
         return rule(position, transfer.signers, transfer.action) or [0]
 
-    def pay_once(self, position, now, transfer):
+    def pay_once(self, position, now, transfer, named):
         debited, keys = [leg[0] for leg in transfer.action], dict(transfer.signers)
         sources = set(debited) - {leg[1] for leg in transfer.action if leg[0] != leg[1]}
-        payers = {debited[0], *sources} if sources else set(debited)
+        payers = named or ({debited[0], *sources} if sources else set(debited))
         names = [(wallet, transfer.reference) for wallet in payers]
         is_signed = all(keys.get(it) == self.get(it).signing_key for it in debited)
         for index, name in enumerate((wallet, transfer.reference) for wallet in debited):

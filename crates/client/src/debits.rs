@@ -12,7 +12,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use futures_util::future::try_join_all;
 use tidewater_protocol::{
-    Currency, Digest, Height, Reference, Timestamp, TransferId, WalletId, codec,
+    Currency, Digest, Height, Reference, Timestamp, Transfer, TransferId, WalletId, codec,
 };
 use tidewater_rpc::LogRecord;
 use tokio::sync::Mutex;
@@ -101,7 +101,7 @@ impl Debits {
 
     async fn catch_up(&self, wallet: WalletId, known: &mut Known) -> Result<(), OutboxError> {
         let network = self.client.network();
-        let path = self.folder.join(format!("{}-{wallet}-debits", network.committee().network()));
+        let path = self.folder.join(format!("{}-{wallet}-paid", network.committee().network()));
         if !known.is_loaded {
             *known = on_disk(path.clone(), Known::load).await?;
         }
@@ -146,9 +146,7 @@ impl Debits {
         }
         let start = cursor.map_or(Start::Since(horizon(closing.timestamp)), Start::After);
         let debit = |LogRecord { transfer, .. }| {
-            let legs = Vec::from_iter(transfer.legs());
-            let is_debit = legs.iter().any(|leg| leg.from == wallet && leg.is_payers_in(&legs));
-            is_debit.then(|| (transfer.reference(), transfer.id()))
+            Transfer::is_paid_by(&transfer, wallet).then(|| (transfer.reference(), transfer.id()))
         };
         let debits = self.client.history(start, closing, debit).await?;
         Ok((closing.timestamp, Some(Stretch { currency, after, end: closing.into(), debits })))

@@ -15,8 +15,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_protocol::{
-    Action, NetworkId, Order, Outcome, Receipt, Timestamp, Transfer, TransferError, TransferId,
-    Verified, WalletId,
+    Action, Leg, NetworkId, Order, Outcome, Receipt, Transfer, TransferError, TransferId, Verified,
+    WalletId,
 };
 
 use crate::debits::{Debits, Need};
@@ -24,6 +24,9 @@ use crate::{Client, ReadError, Resolution, SubmitError, sync_name};
 
 /// A folder of the orders that have been made, by reference. Keep one for all your payments: clones
 /// share what has been read of the statements.
+///
+/// A reference belongs to a payment's *payers*: the debited wallets that the client reads as
+/// ([`Client::read_as`], or that wallet's pass). If there is none, every debited wallet is a payer.
 #[derive(Clone)]
 pub struct Outbox {
     client: Client,
@@ -121,8 +124,7 @@ impl Outbox {
             };
             // A first reading of a long statement can use up an order's time.
             let was_delayed = began.elapsed() > (lifetime / 2).max(Duration::from_secs(1));
-            // If a key was replaced meanwhile, the stored order cannot be signed, and must run out.
-            let (result, transfer) = if stored.signers().eq(order.signers.iter().copied()) {
+            let (result, transfer) = if self.can_sign(&stored, order) {
                 let signed = sign(&stored).await?;
                 if signed.id() != stored.id() {
                     return Err(OutboxError::Swapped.into());
@@ -180,10 +182,7 @@ impl Outbox {
         lifetime: Duration,
     ) -> Result<Option<Stored>, OutboxError> {
         let patience = lifetime + self.client.directory().config.resolve_timeout;
-        let legs = Vec::from_iter(wanted.legs());
-        let payers: BTreeSet<_> =
-            legs.iter().filter(|leg| leg.is_payers_in(&legs)).map(|leg| leg.from).collect();
-        for wallet in payers {
+        for wallet in self.payers_among(wanted.legs()) {
             let finding = self.debits.find(wallet, wanted.reference(), need, patience);
             if let Some(id) = Box::pin(finding).await? {
                 let Resolution::Settled(transfer, receipt) = self.client.lookup(id).await? else {
@@ -193,6 +192,19 @@ impl Outbox {
             }
         }
         Ok(None)
+    }
+
+    fn payers_among(&self, legs: impl Iterator<Item = Leg>) -> BTreeSet<WalletId> {
+        let (own, others): (BTreeSet<_>, _) =
+            legs.map(|leg| leg.from).partition(|&wallet| self.client.acts_for(wallet));
+        if own.is_empty() { others } else { own }
+    }
+
+    /// A stored order that has a replaced key, or leaves out a payer, is not signed and must run out.
+    fn can_sign(&self, stored: &Transfer, wanted: &Order) -> bool {
+        stored.signers().count() == wanted.signers.len()
+            && stored.signers().all(|signer| wanted.signers.contains(&signer))
+            && self.payers_among(stored.legs()).into_iter().all(|payer| stored.is_paid_by(payer))
     }
 
     /// No more than the network allows. The order may have been dated by a later time than this
@@ -215,7 +227,7 @@ impl Outbox {
         if order.network != self.client.network().committee().network() {
             return Err(TransferError::WrongNetwork.into());
         }
-        let fresh = claiming(order, self.client.now().await + lifetime, lifetime).await?;
+        let fresh = self.claiming(order, lifetime).await?;
         let mut chosen = fresh.clone();
         for wallet in wallets_of(order) {
             let name = format!("{}-{wallet}-{}", order.network, order.reference);
@@ -226,6 +238,21 @@ impl Outbox {
         }
         let filed = if chosen == fresh { Stored::New(chosen) } else { Stored::Open(chosen) };
         Ok((fresh, filed))
+    }
+
+    /// In the layout and with the deadline by which a payment claims its reference for its payers.
+    /// There is one such deadline in each second, so a short-lived order may have to wait for the next.
+    async fn claiming(&self, order: &Order, lifetime: Duration) -> Result<Transfer, TransferError> {
+        let latest = self.client.now().await + lifetime;
+        let is_named = self.client.network().committee().configuration().has_named_payers();
+        let payers = self.payers_among(legs_of(order).filter(|_| is_named));
+        let mut order = Order { deadline: latest.claiming(payers.len()), ..order.clone() };
+        order.signers.sort_by_key(|signer| !payers.contains(&signer.wallet));
+        if latest.since(order.deadline) > lifetime / 4 {
+            order.deadline = order.deadline + Duration::from_secs(1);
+            tokio::time::sleep(order.deadline.since(latest)).await;
+        }
+        order.unsigned()
     }
 
     async fn file_under(&self, name: &str, wanted: Transfer) -> Result<Stored, OutboxError> {
@@ -268,19 +295,9 @@ fn ended<E: From<OutboxError>>(
     }
 }
 
-/// In the layout and with the deadline by which a payment claims its reference. There is one such
-/// deadline in each second, so a short-lived order may have to wait for the next.
-async fn claiming(
-    order: &Order,
-    latest: Timestamp,
-    lifetime: Duration,
-) -> Result<Transfer, TransferError> {
-    let mut deadline = latest.claiming();
-    if latest.since(deadline) > lifetime / 4 {
-        deadline = deadline + Duration::from_secs(1);
-        tokio::time::sleep(deadline.since(latest)).await;
-    }
-    Order { deadline, ..order.clone() }.unsigned()
+fn legs_of(order: &Order) -> impl Iterator<Item = Leg> {
+    let legs = if let Action::Pay { legs } = &order.action { &legs[..] } else { &[] };
+    legs.iter().copied()
 }
 
 fn is_same(one: &Transfer, other: &Transfer) -> bool {
@@ -299,9 +316,8 @@ pub(crate) async fn on_disk<T: Send + 'static>(
 
 /// The addresses for which the order uses up its reference: those debited, and the first signer.
 fn wallets_of(order: &Order) -> BTreeSet<String> {
-    let legs = if let Action::Pay { legs } = &order.action { &legs[..] } else { &[] };
     let first = order.signers.first().map(|signer| signer.wallet);
-    legs.iter().map(|leg| leg.from).chain(first).map(|wallet| wallet.to_string()).collect()
+    legs_of(order).map(|leg| leg.from).chain(first).map(|wallet| wallet.to_string()).collect()
 }
 
 /// The file appears whole or not at all, and never replaces one: the first writer wins.

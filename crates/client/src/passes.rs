@@ -23,6 +23,11 @@ impl Client {
         self.directory().passes.0.write().insert(Scope::Wallet(wallet), source);
     }
 
+    /// Whether it has this very wallet's key or pass. A member's pass does not tell who the caller is.
+    pub(crate) fn acts_for(&self, wallet: WalletId) -> bool {
+        self.directory().passes.0.read().contains_key(&Scope::Wallet(wallet))
+    }
+
     pub(crate) fn has_pass_for(&self, wallet: WalletId) -> bool {
         self.directory().passes.covering(&[wallet], self.network().committee().network()).is_some()
     }

@@ -152,10 +152,13 @@ impl Ledger {
             // Without a wallet's key, nobody may learn which references it has paid.
             &Body::Order { ref signers, claim: Some(reference), .. }
                 if let Some(end) = entry.governance.claim_end(*timestamp)
+                    && let Some(count) = instruction.id.deadline().payer_count()
+                    && (count == 0 || entry.governance.configuration().has_named_payers())
                     && entry.may_debit(signers, instruction.legs()) =>
             {
                 let (legs, term) = (instruction.legs(), Term { start: *timestamp, end });
-                self.references.pay_once(reference, legs, term, || entry.pay(signers, legs))
+                let pay = || entry.pay(signers, legs);
+                self.references.pay_once(reference, &signers[..count], legs, term, pay)
             }
             Body::Order { signers, action, .. } => entry.perform(signers, action),
             Body::Govern { .. } | Body::Unreadable => unreachable!("it was decoded, or skipped"),

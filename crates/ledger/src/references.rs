@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
-use tidewater_protocol::{Digest, Leg, Outcome, Reference, Rejection, Timestamp};
+use tidewater_protocol::{Digest, Leg, Outcome, Reference, Rejection, Signatory, Timestamp};
 
 use crate::Fingerprint;
 use crate::table::{Row, RowNumber, Table};
@@ -67,12 +67,17 @@ impl References {
     pub fn pay_once(
         &mut self,
         reference: Reference,
+        named_payers: &[Signatory],
         legs: &[Leg],
         term: Term,
         pay: impl FnOnce() -> Outcome,
     ) -> Outcome {
+        let is_payers = |leg: &Leg| match named_payers {
+            [] => leg.is_guessed_payers_in(legs),
+            named => named.iter().any(|payer| payer.wallet == leg.from),
+        };
         let mut fingerprints = SmallVec::<[_; 2]>::new();
-        for (leg, debit) in (0..).zip(legs).filter(|(_, it)| it.is_payers_in(legs)) {
+        for (leg, debit) in (0..).zip(legs).filter(|(_, it)| is_payers(it)) {
             let claim = fingerprint(debit, reference);
             if self.is_claimed(&claim, term.start) {
                 return Outcome::Rejected { reason: Rejection::DuplicateReference, leg };

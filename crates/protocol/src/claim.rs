@@ -1,11 +1,12 @@
 //! How a payment claims its reference, and how long the ledger keeps that claim (E22).
 //!
 //! A transfer has no field to spare, so the sign of a claim is the fraction of its deadline's second.
+//! That fraction also counts the payers, to whom the reference belongs. They are the first signers.
 //! Plain transfers never claim, whatever their deadline.
 
 use std::time::Duration;
 
-use crate::{Governance, Leg, Parameters, Timestamp, Transfer};
+use crate::{Action, Configuration, Governance, Leg, Parameters, Timestamp, Transfer, WalletId};
 
 const SECOND_MICROSECONDS: u64 = 1_000_000;
 /// A clock of milliseconds never gives this fraction, nor does rounding to the end of a second.
@@ -15,29 +16,49 @@ const CLAIMING_MICROSECONDS: u64 = 999_983;
 const CLAIM_MARGIN: Duration = Duration::from_secs(30);
 /// The first version of the protocol that has claims.
 const CLAIMS_VERSION: u32 = 2;
+/// The first in which a claim can name its payers.
+const NAMED_PAYERS_VERSION: u32 = 3;
 
 impl Timestamp {
-    /// The latest deadline up to this time with which a payment claims its reference.
-    pub fn claiming(self) -> Self {
-        let fraction = self.0 % SECOND_MICROSECONDS;
-        let excess = (fraction + SECOND_MICROSECONDS - CLAIMING_MICROSECONDS) % SECOND_MICROSECONDS;
-        Self(self.0.saturating_sub(excess))
+    /// The latest deadline up to this time with which a payment claims its reference for its first
+    /// `payers` signers. With 0 it names none, as in version 2.
+    pub fn claiming(self, payers: usize) -> Self {
+        let (fraction, sign) =
+            (self.0 % SECOND_MICROSECONDS, CLAIMING_MICROSECONDS + payers as u64);
+        Self(self.0.saturating_sub((fraction + SECOND_MICROSECONDS - sign) % SECOND_MICROSECONDS))
     }
 
-    /// The latest deadline up to this time with which it does not.
+    /// The latest deadline up to this time with which it claims nothing.
     pub fn not_claiming(self) -> Self {
-        Self(self.0 - u64::from(self.is_claiming()))
+        Self(self.0 - self.payer_count().map_or(0, |count| count as u64 + 1))
     }
 
-    fn is_claiming(self) -> bool {
-        self.0 % SECOND_MICROSECONDS == CLAIMING_MICROSECONDS
+    /// How many payers a payment with this deadline names, if it is a deadline that claims.
+    pub fn payer_count(self) -> Option<usize> {
+        let count = (self.0 % SECOND_MICROSECONDS).checked_sub(CLAIMING_MICROSECONDS)?;
+        usize::try_from(count).ok().filter(|&count| count <= Action::MAX_LEGS)
     }
 }
 
 impl Transfer {
     /// Whether it is a payment that asks to be rejected if another such has lately paid its reference.
     pub fn claims_reference(&self) -> bool {
-        self.deadline().is_claiming() && self.plain_leg().is_none() && self.legs().next().is_some()
+        let is_debited = |wallet| self.legs().any(|leg| leg.from == wallet);
+        self.deadline().payer_count().is_some_and(|count| {
+            let named = self.signers().take(count).filter(|signer| is_debited(signer.wallet));
+            self.plain_leg().is_none() && self.legs().next().is_some() && named.count() == count
+        })
+    }
+
+    /// Whether an outbox takes it as this wallet's payment of the reference: it debits the wallet,
+    /// and does not name only others as its payers.
+    pub fn is_paid_by(&self, wallet: WalletId) -> bool {
+        match self.deadline().payer_count() {
+            Some(count @ 1..) if self.claims_reference() => {
+                self.signers().take(count).any(|signer| signer.wallet == wallet)
+            }
+            _ => self.legs().any(|leg| leg.from == wallet),
+        }
     }
 }
 
@@ -47,12 +68,19 @@ impl Leg {
         legs.iter().all(|other| other.to != self.from || other.from == self.from)
     }
 
-    /// Whether its sender is a payer, to whom the reference belongs: the first leg's sender and each
-    /// source, or every sender if there is no source. A provider that passes money on is none of these.
-    pub fn is_payers_in(&self, legs: &[Self]) -> bool {
+    /// Whether its sender is a payer of a claim that names none: the first leg's sender and each
+    /// source, or every sender if there is no source. This guess can miss a customer that exchanges.
+    pub fn is_guessed_payers_in(&self, legs: &[Self]) -> bool {
         self.from == legs[0].from
             || self.is_source_in(legs)
             || !legs.iter().any(|leg| leg.is_source_in(legs))
+    }
+}
+
+impl Configuration {
+    /// Whether a claim can name its payers. Before, such a payment was one like any other.
+    pub fn has_named_payers(&self) -> bool {
+        self.version >= NAMED_PAYERS_VERSION
     }
 }
 
@@ -81,8 +109,9 @@ mod tests {
     #[test]
     fn a_deadline_is_only_ever_moved_back() {
         let times = [5_000_000, 5_999_982, 5_999_983, 5_999_984].map(Timestamp);
-        assert_eq!(times.map(|it| it.claiming().0), [4_999_983, 4_999_983, 5_999_983, 5_999_983]);
+        assert_eq!(times.map(|it| it.claiming(0).0), [4_999_983, 4_999_983, 5_999_983, 5_999_983]);
+        assert_eq!(times.map(|it| it.claiming(1).0), [4_999_984, 4_999_984, 4_999_984, 5_999_984]);
         let others = times.map(|it| it.not_claiming().0);
-        assert_eq!(others, [5_000_000, 5_999_982, 5_999_982, 5_999_984]);
+        assert_eq!(others, [5_000_000, 5_999_982, 5_999_982, 5_999_982]);
     }
 }

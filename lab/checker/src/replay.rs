@@ -202,12 +202,16 @@ impl Replay {
             Action::Pay { ref legs } => {
                 let is_sound = |leg: &Leg| leg.amount > 0 && self.rules(leg.currency).is_some();
                 ((1..=8).contains(&legs.len()) && legs.iter().all(is_sound)).then_some(())?;
-                let claims_reference = self.governance.configuration().version >= 2
-                    && transfer.bytes()[1] == b'O'
-                    && transfer.deadline().0 % 1_000_000 == 999_983;
-                match claims_reference {
-                    true => self.pay_once(signers, legs, transfer.reference(), now),
-                    false => self.pay(signers, legs),
+                let is_debited = |it: &Signatory| legs.iter().any(|leg| leg.from == it.wallet);
+                let version = self.governance.configuration().version;
+                let named = match transfer.deadline().0 % 1_000_000 {
+                    999_983 if version >= 2 => Some(&signers[..0]),
+                    it @ 999_984..=999_991 if version >= 3 => signers.get(..it as usize - 999_983),
+                    _ => None,
+                };
+                match named.filter(|it| transfer.bytes()[1] == b'O' && it.iter().all(is_debited)) {
+                    Some(named) => self.pay_once(signers, named, legs, transfer.reference(), now),
+                    None => self.pay(signers, legs),
                 }
             }
             Action::Change { wallet, currency, sequence, setting } => {
@@ -239,13 +243,16 @@ impl Replay {
     fn pay_once(
         &mut self,
         signers: &[Signatory],
+        named: &[Signatory],
         legs: &[Leg],
         reference: Reference,
         now: Timestamp,
     ) -> Result<(), Failure> {
         let is_credited = |wallet| legs.iter().any(|leg| leg.to == wallet && leg.from != wallet);
         let mut payers = Vec::from_iter(legs.iter().map(|leg| leg.from));
-        if !payers.iter().all(|&wallet| is_credited(wallet)) {
+        if !named.is_empty() {
+            payers = named.iter().map(|signer| signer.wallet).collect();
+        } else if !payers.iter().all(|&wallet| is_credited(wallet)) {
             payers.retain(|&wallet| wallet == legs[0].from || !is_credited(wallet));
         }
         let is_signed = legs.iter().all(|leg| self.is_signed_by(leg.from, signers));

@@ -21,9 +21,10 @@ from tidewater import (
     ReferenceInUse,
     Transfer,
     UnknownOutcome,
+    Wallet,
     reference,
 )
-from tidewater._debits import Debits, payers
+from tidewater._debits import Debits
 from tidewater._history import History
 
 BOBS_BALANCE = 100_002_500
@@ -132,14 +133,43 @@ def test_two_banks_and_their_provider_each_have_their_own_references(localnet: L
         assert outbox.submit(order, lambda it, bank=bank: it.signed_by(bank, provider)).applied
 
 
-def test_a_customer_that_exchanges_for_itself_is_a_payer() -> None:
-    def of(shape: str) -> set[str]:
-        return payers([mock.Mock(sender=leg[0], payee=leg[1]) for leg in shape.split()])
+@pytest.mark.parametrize("localnet", ["--private"], indirect=True)
+@pytest.mark.parametrize("paid_to", ["provider", "maria"])
+def test_a_reference_is_its_customers_own_in_an_exchange(localnet: Localnet, paid_to: str) -> None:
+    def exchange(customer: Wallet, provider: Wallet, folder: str) -> Receipt:
+        credit = Leg(provider.address, customer.address, "USD", 200)
+        debit = Leg(customer.address, localnet.wallet(paid_to).address, "USD", 300)
+        client = localnet.client()
+        client.read_as(customer)
+        order = replace(client.draft([credit, debit]), reference=reference("R"))
+        outbox = Outbox(client, localnet.folder / folder)
+        return outbox.submit(order, lambda it: it.signed_by(customer, provider))
 
-    assert of("AP QA") == {"A", "Q"}
-    assert of("PA AP") == of("AP PA") == {"A", "P"}
-    assert of("AP PB") == of("AP PB PF") == of("AF PB AP") == {"A"}
-    assert of("") == set()
+    provider = localnet.wallet("provider")
+    assert exchange(localnet.alice, provider, "lost").applied
+    assert exchange(localnet.bob, provider, "bobs").applied
+    with pytest.raises(ReferenceInUse):
+        exchange(localnet.alice, localnet.wallet("carol"), "new")
+
+
+@pytest.mark.parametrize("is_of_version_2", [False, True])
+def test_a_payment_that_knows_no_payer_counts_for_every_debited_wallet(
+    localnet: Localnet, is_of_version_2: bool
+) -> None:
+    client, alice = localnet.client(), localnet.alice
+
+    def exchange(provider: Wallet) -> Receipt:
+        credit = Leg(provider.address, alice.address, "USD", 200)
+        debit = Leg(alice.address, localnet.bob.address, "USD", 300)
+        order = replace(client.draft([credit, debit]), reference=reference("R"))
+        outbox = Outbox(client, localnet.folder / provider.address)
+        return outbox.submit(order, lambda it: it.signed_by(alice, provider))
+
+    with mock.patch.object(client.epochs.newest, "has_named_payers", not is_of_version_2):
+        assert exchange(localnet.wallet("provider")).applied
+    client.read_as(alice)
+    with pytest.raises(ReferenceInUse):
+        exchange(localnet.wallet("carol"))
 
 
 def test_an_order_of_one_second_keeps_most_of_its_life(localnet: Localnet) -> None:
@@ -161,7 +191,7 @@ def test_a_long_file_of_debits_is_cut_back_to_the_horizon(localnet: Localnet) ->
 
     with mock.patch("tidewater._debits._MAX_LINES", 0):
         first, _, _ = map(pay, "ABC")
-        debits = next(localnet.folder.glob("outbox/*-debits"))
+        debits = next(localnet.folder.glob("outbox/*-paid"))
         assert pay("A") == first
         assert debits.read_text().count("\n") == 1 and first.id.hex() in debits.read_text()
         with mock.patch("tidewater._debits._HORIZON_US", -(10**9)):

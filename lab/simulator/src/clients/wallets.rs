@@ -52,9 +52,9 @@ impl WalletOwners {
         let serial = Reference(self.random.random());
         (order.reference, order.deadline) = (serial, world.clients_time() + LIFETIME);
         // A quarter come as from outboxes that are rivals for a few references (E22).
-        if let [0..64, name, ..] = serial.0 {
+        if let [0..64, name, payers, ..] = serial.0 {
             (order.reference, order.deadline) =
-                (Reference([name % 32; 16]), order.deadline.claiming());
+                (Reference([name % 32; 16]), order.deadline.claiming(usize::from(payers % 3)));
             // Rivals are different transfers, even within one second.
             order.memo = serial.0.into();
         }

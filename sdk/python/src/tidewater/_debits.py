@@ -9,7 +9,6 @@ import os
 import tempfile
 import threading
 import time
-from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from hashlib import sha256
@@ -18,11 +17,10 @@ from typing import NamedTuple, Self
 
 from ._codec import Reader, sequence, uint
 from ._history import History
-from .actions import Leg
 from .client import Client
 from .errors import Unavailable
 from .proofs import Record
-from .transfer import deadline_s
+from .transfer import deadline_s, payers_of
 
 # How long a debit is remembered.
 _HORIZON_US = 35 * 86_400 * 10**6
@@ -31,13 +29,6 @@ _CLAIM_MARGIN_S = 30
 # A file of more lines is written anew, without the debits beyond the horizon.
 _MAX_LINES = 1000
 _RETRY_S = 0.25
-
-
-def payers(legs: Sequence[Leg]) -> set[str]:
-    """Those to whom the reference belongs. A provider that passes money on is not one."""
-    debited = {leg.sender for leg in legs}
-    sources = debited - {leg.payee for leg in legs if leg.payee != leg.sender}
-    return {legs[0].sender, *sources} if sources else debited
 
 
 def _horizon_us(ledger_time_us: int) -> int:
@@ -84,7 +75,7 @@ class _Stretch(NamedTuple):
 class Debits:
     def __init__(self, client: Client, folder: Path, wallet: str) -> None:
         self._client, self._wallet = client, wallet
-        self._path = folder / f"{client.genesis.network.hex()}-{wallet}-debits"
+        self._path = folder / f"{client.genesis.network.hex()}-{wallet}-paid"
         self._lock = threading.Lock()
         self._paid: dict[str, dict[bytes, bytes]] = {}
         self._line_count = 0
@@ -165,7 +156,7 @@ class Debits:
 
     def _debit(self, record: Record) -> bytes | None:
         order = record.transfer.order
-        is_debit = self._wallet in payers(order.legs)
+        is_debit = self._wallet in payers_of(record.transfer)
         return order.reference + record.transfer.id if is_debit else None
 
     def _load(self) -> None:

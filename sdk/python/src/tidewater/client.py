@@ -36,7 +36,7 @@ from .errors import (
 from .genesis import Genesis
 from .proofs import Balance, Receipt, Record, Settings, expired_statement
 from .statement import FOREVER_US, Statement, microseconds, proven_until_us
-from .transfer import CLAIMING_US, Order, Party, Signer, Transfer, TransferId, deadline_s
+from .transfer import Order, Party, Signer, Transfer, TransferId, deadline_s, not_claiming
 
 _POLL_S = 0.2
 _ABSENT = (
@@ -85,7 +85,9 @@ class Client:
 
         Name the `wallet` if `signer` is neither a `Wallet` nor its wallet's first key.
         """
-        self._roster.passes.add_signer(canonical(wallet or _party_of(signer).wallet), signer)
+        wallet = canonical(wallet or _party_of(signer).wallet)
+        self._roster.passes.add_signer(wallet, signer)
+        self._roster.passes.own_wallets.add(wallet)
 
     def show_pass(self, text: str) -> None:
         """From now on, shows what `tidewater pass` printed with every read that it covers."""
@@ -271,14 +273,14 @@ class Client:
     def _read_for(self, party: Party) -> None:
         """Reads the party's wallet with its key, if an order was made with that."""
         if signer := self._signers.get(party):
-            self.read_as(signer, party.wallet)
+            self._roster.passes.add_signer(party.wallet, signer)
 
     def _order(self, signers: list[Party], action: Action) -> Order:
         deadline_us = self.now_us() + int(self.epochs.newest.max_deadline_ahead_s / 2 * 1e6)
         self.epochs.check_saved()
         return Order(
             network=self.genesis.network,
-            deadline_us=deadline_us - (deadline_us % 10**6 == CLAIMING_US),
+            deadline_us=not_claiming(deadline_us),
             signers=tuple(signers),
             action=action,
         )

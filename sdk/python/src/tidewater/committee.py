@@ -24,6 +24,7 @@ class Committee:
         members = configuration["validators"]
         self.network, self.epoch = network, epoch
         self.has_seals: bool = configuration["version"] > 1
+        self.has_named_payers: bool = configuration["version"] > 2
         """Whether it signs seals, and a results root in its handover."""
         self.urls = {canonical(it["governance_key"]): str(it["client_url"]) for it in members}
         """Each member's address, by its governance key, in the order of their indices."""

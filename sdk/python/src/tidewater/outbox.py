@@ -16,11 +16,11 @@ from dataclasses import replace
 from pathlib import Path
 from typing import NamedTuple
 
-from ._debits import Debits, Need, payers
+from ._debits import Debits, Need
 from .client import Client
 from .errors import Expired, ReferenceInUse, Refused, Unavailable, UnknownOutcome
 from .proofs import Receipt
-from .transfer import Order, Transfer, claiming
+from .transfer import Order, Transfer, claiming, payers_of
 
 Sign = Callable[[Transfer], Transfer]
 
@@ -40,7 +40,8 @@ class Outbox:
     """Keep one for all your payments, which then share its readings of the statements.
 
     Without its folder, it knows the references that were paid in the last 35 days, and no rejected
-    ones.
+    ones. A reference belongs to a payment's payers: the debited wallets that were given to
+    `Client.read_as`, or whose pass was shown. If there is none, every debited wallet is a payer.
     """
 
     def __init__(self, client: Client, folder: str | os.PathLike[str]) -> None:
@@ -74,8 +75,9 @@ class Outbox:
                 return receipt
             # A first reading of a long statement can use up an order's time.
             was_delayed = time.monotonic() - began > max(lifetime_us / 2e6, 1)
-            # If a key was replaced meanwhile, the stored order cannot be signed, and must run out.
-            can_sign = stored.order.signers == fresh.order.signers
+            # A stored order that has a replaced key, or leaves out a payer, must run out unsigned.
+            has_our_keys = set(stored.order.signers) == set(order.signers)
+            can_sign = has_our_keys and self._payers(order) <= payers_of(stored)
             try:
                 receipt = self._send(stored, sign) if can_sign else self._client.resolve(stored.id)
             except Expired:
@@ -89,11 +91,16 @@ class Outbox:
     def _date(self, order: Order, lifetime_us: int) -> Transfer:
         """One deadline in each second claims. A short-lived order may have to wait for the next."""
         latest_us = self._client.now_us() + lifetime_us
-        fresh = claiming(replace(order, deadline_us=latest_us))
+        named = self._payers(order) if self._client.epochs.newest.has_named_payers else set()
+        fresh = claiming(replace(order, deadline_us=latest_us), named)
         if (lost_us := latest_us - fresh.order.deadline_us) <= lifetime_us / 4:
             return fresh
         time.sleep(1 - lost_us / 1e6)
-        return claiming(replace(order, deadline_us=latest_us + 10**6))
+        return claiming(replace(order, deadline_us=latest_us + 10**6), named)
+
+    def _payers(self, order: Order) -> set[str]:
+        debited = {leg.sender for leg in order.legs}
+        return debited & self._client._roster.passes.own_wallets or debited
 
     def _file(self, fresh: Transfer) -> _Held:
         """The order that holds the reference in this folder.
@@ -141,7 +148,7 @@ class Outbox:
         return held
 
     def _find_paid(self, wanted: Order, need: Need, patience_s: float) -> _Held | None:
-        for wallet in sorted(payers(wanted.legs)):
+        for wallet in sorted(self._payers(wanted)):
             debits = self._debits.setdefault(wallet, Debits(self._client, self._folder, wallet))
             if id := debits.find(wanted.reference, need, patience_s):
                 if not (record := self._client.lookup(id)):

@@ -19,8 +19,10 @@ MAX_MEMO_BYTES = 4096
 
 _PLAIN_TAG, _ORDER_TAG = b"\x11T", b"\x11O"
 _SIGNATURE_BYTES = 64
-# A payment whose deadline has this fraction of a second claims its reference (E22).
-CLAIMING_US = 999_983
+# A payment whose deadline has this fraction of a second claims its reference (E22). Each further
+# microsecond names one more of its first signers as a payer.
+_CLAIMING_US = 999_983
+_MAX_PAYERS = 8
 _UUID = r"[0-9a-f]{32}|[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}"
 # A space is allowed only between other characters. U+FFFD stands for one that decoding has lost.
 _INVISIBLE = (
@@ -163,10 +165,26 @@ class Transfer:
         return f"Transfer({self.id.hex()})"
 
 
-def claiming(order: Order) -> Transfer:
-    """Unsigned, in the layout and with the deadline by which a payment claims its reference."""
-    excess_us = (order.deadline_us - CLAIMING_US) % 10**6
-    return replace(order, deadline_us=max(order.deadline_us - excess_us, 0))._unsigned(False)
+def claiming(order: Order, payers: set[str]) -> Transfer:
+    """Unsigned, in the form in which a payment claims its reference for these payers."""
+    excess_us = (order.deadline_us - _CLAIMING_US - len(payers)) % 10**6
+    signers = tuple(sorted(order.signers, key=lambda it: it.wallet not in payers))
+    deadline_us = max(order.deadline_us - excess_us, 0)
+    return replace(order, signers=signers, deadline_us=deadline_us)._unsigned(False)
+
+
+def not_claiming(deadline_us: int) -> int:
+    """The latest deadline up to this one with which a payment claims nothing."""
+    count = deadline_us % 10**6 - _CLAIMING_US
+    return deadline_us - count - 1 if 0 <= count <= _MAX_PAYERS else deadline_us
+
+
+def payers_of(transfer: Transfer) -> set[str]:
+    """Those whose reference it uses up: the payers that it names, or else every debited wallet."""
+    order = transfer.order
+    debited, count = {leg.sender for leg in order.legs}, order.deadline_us % 10**6 - _CLAIMING_US
+    named = debited & {party.wallet for party in order.signers[: max(count, 0)]}
+    return named if len(named) == count > 0 else debited
 
 
 def reference(text: str) -> bytes:

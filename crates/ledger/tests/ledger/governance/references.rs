@@ -12,7 +12,7 @@ const LIFETIME_MS: u64 = 90_000;
 impl Council {
     /// Each of `payers` pays wallet 9.
     fn claiming(&self, payers: &[u64], amount: u64, reference: u8) -> Transfer {
-        self.payment(payers, amount, reference, self.deadline().claiming())
+        self.payment(payers, amount, reference, self.deadline().claiming(payers.len()))
     }
 
     fn payment(&self, payers: &[u64], amount: u64, reference: u8, deadline: Timestamp) -> Transfer {
@@ -40,45 +40,92 @@ fn e22_a_claim_holds_for_each_debited_wallet_until_its_end() {
     assert_eq!([it.claim(&[0], 7), it.claim(&[0], 7)], [Err(DuplicateReference), Ok(())]);
 }
 
-/// Whether the second payment is rejected for the reference of the first. A leg is `(from, to)`.
-fn collide(first: &[(u64, u64)], second: &[(u64, u64)]) -> bool {
-    let mut it = Council::of(4);
-    let [first, second] = [(first, 1), (second, 2)].map(|(legs, amount)| {
-        let mut signers = Vec::from_iter(legs.iter().map(|&(from, _)| (from, from)));
-        signers.sort_unstable();
-        signers.dedup();
-        let legs = legs.iter().map(|&(from, to)| it.network.leg(from, to, Currency::USD, amount));
-        let draft = it.network.draft(&signers, Action::Pay { legs: legs.collect() });
-        let (reference, deadline) = (Reference([7; 16]), it.deadline().claiming());
-        it.execute(it.network.cosign(&signers, &Order { reference, deadline, ..draft }))
-    });
-    assert_eq!(first, Ok(()));
-    assert!(matches!(second, Ok(()) | Err(DuplicateReference)), "{second:?}");
-    second.is_err()
+/// A wallet that its outbox names as the payer, if any, and legs of the form `(from, to)`.
+type Shape<'a> = (Option<u64>, &'a [(u64, u64)]);
+
+impl Council {
+    fn of_version(version: u32) -> Self {
+        let mut network = TestNetwork::with_real_keys(4);
+        network.genesis.version = version;
+        network.committee = network.genesis.committee().unwrap();
+        Self { books: Books::on(network.clone()), network, now_ms: 0 }
+    }
+
+    /// Whether the second payment is rejected for the reference of the first.
+    fn collide(mut self, first: Shape, second: Shape) -> bool {
+        let [first, second] = [(first, 1), (second, 2)].map(|((payer, legs), amount)| {
+            let mut signers = Vec::from_iter(legs.iter().map(|&(from, _)| (from, from)));
+            signers.sort_unstable_by_key(|&(wallet, _)| (Some(wallet) != payer, wallet));
+            signers.dedup();
+            let leg = |&(from, to): &_| self.network.leg(from, to, Currency::USD, amount);
+            let pay = Action::Pay { legs: legs.iter().map(leg).collect() };
+            let deadline = self.deadline().claiming(payer.iter().len());
+            let draft = self.network.draft(&signers, pay);
+            let order = Order { reference: Reference([7; 16]), deadline, ..draft };
+            self.execute(self.network.cosign(&signers, &order))
+        });
+        assert_eq!(first, Ok(()));
+        assert!(matches!(second, Ok(()) | Err(DuplicateReference)), "{second:?}");
+        second.is_err()
+    }
+}
+
+/// The ways in which a customer pays through a provider, whose wallets are `one` and `other`.
+fn shapes(customer: u64, one: u64, other: u64) -> [Vec<(u64, u64)>; 7] {
+    [
+        vec![(customer, one), (one, 9)],
+        vec![(customer, one), (one, 9), (one, 8)],
+        vec![(customer, 8), (one, 9), (customer, one)],
+        vec![(customer, one), (one, customer)],
+        vec![(one, customer), (customer, one)],
+        vec![(customer, other), (one, customer)],
+        vec![(one, customer), (customer, other)],
+    ]
 }
 
 #[test]
 fn e22_the_customers_of_one_provider_may_use_the_same_reference() {
-    assert!(!collide(&[(0, 2), (2, 9)], &[(1, 2), (2, 9)]));
-    assert!(!collide(&[(0, 2), (2, 9), (2, 8)], &[(1, 2), (2, 9), (2, 8)]));
-    assert!(!collide(&[(0, 8), (2, 9), (0, 2)], &[(1, 8), (2, 9), (1, 2)]));
-    assert!(collide(&[(1, 2), (2, 9)], &[(1, 2), (2, 9)]));
-    assert!(collide(&[(1, 2), (2, 9)], &[(0, 9), (1, 0)]));
+    let it = Council::of(4);
+    for (first, second) in shapes(0, 2, 8).iter().zip(&shapes(1, 2, 8)) {
+        assert!(!it.clone().collide((Some(0), first), (Some(1), second)), "{first:?}");
+    }
 }
 
 #[test]
-fn e22_a_customer_that_exchanges_for_itself_pays_once_through_any_provider() {
-    assert!(collide(&[(0, 8), (1, 0)], &[(0, 9), (2, 0)]));
-    assert!(collide(&[(1, 0), (0, 1)], &[(2, 0), (0, 2)]));
-    assert!(collide(&[(0, 1), (1, 0)], &[(2, 0), (0, 2)]));
-    assert!(collide(&[(0, 1), (1, 0)], &[(0, 1), (1, 0)]));
+fn e22_a_customer_pays_once_in_any_shape_and_through_any_provider() {
+    let it = Council::of(4);
+    for first in &shapes(0, 1, 8) {
+        for second in &shapes(0, 2, 9) {
+            assert!(
+                it.clone().collide((Some(0), first), (Some(0), second)),
+                "{first:?} {second:?}"
+            );
+        }
+    }
 }
 
 #[test]
-fn e22_so_does_one_that_lists_its_credit_first() {
-    tidewater_testkit::expect_failure("clients-90", "paid twice", || {
-        assert!(collide(&[(1, 0), (0, 8)], &[(2, 0), (0, 9)]), "paid twice");
-    });
+fn e22_a_claim_that_names_no_payer_goes_by_its_shape_and_meets_those_that_do() {
+    for version in [2, 3] {
+        let it = Council::of_version(version);
+        let collide = |first, second| it.clone().collide((None, first), (None, second));
+        assert!(!collide(&[(0, 2), (2, 9)], &[(1, 2), (2, 9)]));
+        assert!(!collide(&[(0, 8), (2, 9), (0, 2)], &[(1, 8), (2, 9), (1, 2)]));
+        assert!(collide(&[(1, 2), (2, 9)], &[(0, 9), (1, 0)]));
+        assert!(collide(&[(0, 8), (1, 0)], &[(0, 9), (2, 0)]));
+        assert!(collide(&[(1, 0), (0, 1)], &[(2, 0), (0, 2)]));
+        let named = (Some(0), &[(2, 0), (0, 9)][..]);
+        assert_eq!(it.clone().collide((None, &[(0, 9)]), named), version == 3);
+        assert_eq!(it.collide(named, named), version == 3);
+    }
+}
+
+#[test]
+fn e22_a_payment_that_names_more_payers_than_it_debits_claims_nothing() {
+    let mut it = Council::of(4);
+    for amount in [1, 2] {
+        it.execute(it.payment(&[0], amount, 7, it.deadline().claiming(2))).unwrap();
+    }
 }
 
 #[test]
@@ -89,7 +136,7 @@ fn e22_a_stranger_cannot_learn_whether_a_wallet_has_paid_a_reference() {
         let legs = [1, 0].map(|from| it.network.leg(from, 9, Currency::USD, 1));
         let signers = [(1, 1), (0, 2)];
         let draft = it.network.draft(&signers, Action::Pay { legs: legs.into() });
-        let (reference, deadline) = (Reference([reference; 16]), it.deadline().claiming());
+        let (reference, deadline) = (Reference([reference; 16]), it.deadline().claiming(2));
         let probe = it.network.cosign(&signers, &Order { reference, deadline, ..draft });
         assert_eq!(it.execute(probe), Err(WrongKey));
     }
@@ -97,10 +144,9 @@ fn e22_a_stranger_cannot_learn_whether_a_wallet_has_paid_a_reference() {
 
 #[test]
 fn e22_the_history_of_version_1_has_no_claims() {
-    let mut network = TestNetwork::with_real_keys(4);
-    network.genesis.version = 1;
-    network.committee = network.genesis.committee().unwrap();
-    let mut it = Council { books: Books::on(network.clone()), network, now_ms: 0 };
+    let mut it = Council::of_version(1);
+    let unnamed = (None, &[(0, 9)][..]);
+    assert!(!it.clone().collide(unnamed, unnamed));
     assert_eq!([it.claim(&[0], 7), it.claim(&[0], 7)], [Ok(()); 2]);
 }
 
@@ -111,7 +157,7 @@ fn e22_other_transfers_neither_make_claims_nor_meet_them() {
     for amount in [1, 2] {
         it.execute(it.payment(&[0], amount, 7, it.deadline())).unwrap();
         let mut plain = it.network.order(9, amount);
-        (plain.reference, plain.deadline) = (Reference([7; 16]), it.deadline().claiming());
+        (plain.reference, plain.deadline) = (Reference([7; 16]), it.deadline().claiming(1));
         it.execute(it.network.sign(0, &plain)).unwrap();
         assert_eq!(it.claim(&[0], 7).is_ok(), amount == 1);
     }

@@ -62,6 +62,7 @@ public final class Client implements AutoCloseable {
   /** From now on, reads this wallet's data with its own signing key or recovery key. */
   public void readAs(Wallet wallet) {
     roster.passes.add(wallet);
+    roster.passes.own.add(wallet.address().toString());
   }
 
   /** From now on, shows what {@code tidewater pass} printed with every read that it covers. */
@@ -149,7 +150,7 @@ public final class Client implements AutoCloseable {
    * @param currency the account in which the wallet's first change locks a reserve
    */
   public Order change(Wallet owner, String currency, Setting setting) throws InterruptedException {
-    readAs(owner);
+    roster.passes.add(owner);
     Settings now = settings(owner.address(), currency);
     boolean isRecovery = now.recoveryKey().equals(Optional.of(owner.signer().publicKey()));
     long sequence = isRecovery ? now.recoverySequence() : now.sequence();
@@ -165,7 +166,7 @@ public final class Client implements AutoCloseable {
   /** An order by which a currency's issuer freezes or thaws an account. */
   public Order freeze(Wallet issuer, Address wallet, String currency, boolean frozen)
       throws InterruptedException {
-    readAs(issuer);
+    roster.passes.add(issuer);
     long sequence = settings(wallet, currency).freezeSequence();
     return order(List.of(issuer.party()), new Action.Freeze(wallet, currency, sequence, frozen));
   }
@@ -254,7 +255,15 @@ public final class Client implements AutoCloseable {
 
   /** Reads the party's wallet with its key, if a payment was ordered with that. */
   void readFor(Party party) {
-    Optional.ofNullable(payers.get(party)).ifPresent(this::readAs);
+    Optional.ofNullable(payers.get(party)).ifPresent(roster.passes::add);
+  }
+
+  boolean actsFor(Address wallet) {
+    return roster.passes.own.contains(wallet.toString());
+  }
+
+  boolean hasNamedPayers() {
+    return epochs.newest().hasNamedPayers;
   }
 
   Duration resolveTimeout() {

@@ -37,6 +37,7 @@ final class Committee {
   private final Bytes network;
   private final int epoch;
   private final boolean hasSeals;
+  final boolean hasNamedPayers;
   private final List<Bytes> keys = new ArrayList<>();
   private final Map<Address, String> urls = new LinkedHashMap<>();
   private final Map<String, Currency> currencies = new LinkedHashMap<>();
@@ -56,6 +57,7 @@ final class Committee {
     this.network = network;
     this.epoch = epoch;
     hasSeals = Json.number(configuration.path("version")) > 1;
+    hasNamedPayers = Json.number(configuration.path("version")) > 2;
     for (JsonNode member : configuration.path("validators")) {
       keys.add(Json.bytes(member.path("public_key"), KEY_SIZE));
       urls.put(Json.address(member.path("governance_key")), Json.text(member.path("client_url")));

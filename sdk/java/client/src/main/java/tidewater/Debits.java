@@ -87,16 +87,7 @@ final class Debits {
   Debits(Client client, Path folder, Address wallet) {
     this.client = client;
     this.wallet = wallet;
-    this.path = folder.resolve(client.genesis().network() + "-" + wallet + "-debits");
-  }
-
-  /** Those to whom the reference belongs. A provider that passes money on is not one. */
-  static List<Address> payers(List<Leg> legs) {
-    var debited = legs.stream().map(Leg::from).distinct().toList();
-    var credited = legs.stream().filter(it -> !it.from().equals(it.to())).map(Leg::to).toList();
-    return credited.containsAll(debited)
-        ? debited
-        : debited.stream().filter(it -> it.equals(debited.get(0)) || !credited.contains(it)).toList();
+    this.path = folder.resolve(client.genesis().network() + "-" + wallet + "-paid");
   }
 
   /** Wrong clocks can leave the ledger's time far ahead, and no payment must age by that. */
@@ -215,7 +206,7 @@ final class Debits {
 
   private Optional<Debit> debit(LogRecord record) {
     Order order = record.transfer().order();
-    return payers(order.action().legs()).contains(wallet)
+    return Layout.payersOf(order).contains(wallet)
         ? Optional.of(new Debit(order.reference(), record.transfer().id().bytes()))
         : Optional.empty();
   }

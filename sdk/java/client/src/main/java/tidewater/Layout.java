@@ -3,6 +3,7 @@ package tidewater;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import tidewater.Order.Party;
 
@@ -12,8 +13,12 @@ final class Layout {
 
   private static final Bytes PLAIN_TAG = Bytes.fromHex("1154");
   private static final Bytes ORDER_TAG = Bytes.fromHex("114f");
-  /** A payment whose deadline has this fraction of a second claims its reference (E22). */
-  private static final int CLAIMING_NANOS = 999_983_000;
+  /**
+   * A payment whose deadline has this fraction of a second claims its reference (E22). Each further
+   * microsecond names one more of its first signers as a payer.
+   */
+  private static final int CLAIMING_MICROS = 999_983;
+
   private static final int PAY = 0;
   private static final int CHANGE = 1;
   private static final int FREEZE = 2;
@@ -30,17 +35,40 @@ final class Layout {
     return finish(isPlain ? plain(order, legs.get(0)) : general(order), order);
   }
 
-  /** Unsigned, in the layout and with the deadline by which a payment claims its reference. */
-  static Transfer claiming(Order order) {
-    Instant deadline = order.deadline().minusNanos(CLAIMING_NANOS).truncatedTo(ChronoUnit.SECONDS);
-    Order claiming = order.withDeadline(deadline.plusNanos(CLAIMING_NANOS));
+  /** Unsigned, in the form in which a payment claims its reference for these payers. */
+  static Transfer claiming(Order order, List<Address> payers) {
+    long signNanos = 1000L * (CLAIMING_MICROS + payers.size());
+    Instant second = order.deadline().minusNanos(signNanos).truncatedTo(ChronoUnit.SECONDS);
+    var signers = new ArrayList<>(order.signers());
+    signers.sort(Comparator.comparing(it -> !payers.contains(it.wallet())));
+    Instant deadline = second.plusNanos(signNanos);
+    var claiming =
+        new Order(order.network(), order.reference(), deadline, order.memo(), signers, order.action());
     return new Transfer(claiming, finish(general(claiming), claiming));
   }
 
-  /** The latest deadline up to this time with which it does not. */
+  /** The latest deadline up to this time with which it claims nothing. */
   static Instant notClaiming(Instant time) {
-    Instant deadline = time.truncatedTo(ChronoUnit.MICROS);
-    return deadline.minus(deadline.getNano() == CLAIMING_NANOS ? 1 : 0, ChronoUnit.MICROS);
+    int count = payerCount(time);
+    boolean claims = 0 <= count && count <= Action.Pay.MAX_LEGS;
+    return time.truncatedTo(ChronoUnit.MICROS).minus(claims ? count + 1 : 0, ChronoUnit.MICROS);
+  }
+
+  /** Those whose reference it uses up: the payers that it names, or else every debited wallet. */
+  static List<Address> payersOf(Order order) {
+    List<Address> debited = debitedBy(order);
+    int count = payerCount(order.deadline());
+    var first = order.signers().stream().limit(Math.max(count, 0)).map(Order.Party::wallet);
+    List<Address> named = first.filter(debited::contains).toList();
+    return count > 0 && named.size() == count ? named : debited;
+  }
+
+  static List<Address> debitedBy(Order order) {
+    return order.action().legs().stream().map(Leg::from).distinct().toList();
+  }
+
+  private static int payerCount(Instant deadline) {
+    return deadline.getNano() / 1000 - CLAIMING_MICROS;
   }
 
   private static Bytes finish(Encoder out, Order order) {

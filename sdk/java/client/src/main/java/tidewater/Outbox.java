@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -28,6 +29,9 @@ import java.util.function.UnaryOperator;
  * paid is on the wallets' statements, which are read before anything is signed. What they pay after
  * that, the ledger lets nobody pay again (E22). Without its folder, an outbox knows the references
  * that were paid in the last 35 days, and no rejected ones.
+ *
+ * <p>A reference belongs to a payment's payers: the debited wallets that were given to {@link
+ * Client#readAs}, or whose pass was shown. If there is none, every debited wallet is a payer.
  *
  * <p>Keep one for all your payments, which then share its readings. Threads and processes may share
  * a folder, also with the other SDKs and the command line (docs/formats.md).
@@ -80,8 +84,10 @@ public final class Outbox {
       boolean wasDelayed = readingMs > Math.max(lifetime.toMillis() / 2, 1000);
       Transfer stored = held.transfer;
       try {
-        // If a key was replaced meanwhile, the stored order cannot be signed, and must run out.
-        boolean canSign = stored.order().signers().equals(order.signers());
+        // A stored order that has a replaced key, or leaves out a payer, must run out unsigned.
+        boolean canSign =
+            Set.copyOf(stored.order().signers()).equals(Set.copyOf(order.signers()))
+                && Layout.payersOf(stored.order()).containsAll(payers(order));
         Receipt receipt = canSign ? send(stored, sign) : client.resolve(stored.id());
         return check(order, new Held(stored, Optional.of(receipt)), patience).receipt.orElseThrow();
       } catch (NoReceiptException.Expired neverTookEffect) {
@@ -98,13 +104,20 @@ public final class Outbox {
   /** One deadline in each second claims. A short-lived order may have to wait for the next. */
   private Transfer date(Order order, Duration lifetime) throws InterruptedException {
     Instant latest = client.now().plus(lifetime);
-    Transfer fresh = Layout.claiming(order.withDeadline(latest));
+    List<Address> named = client.hasNamedPayers() ? payers(order) : List.of();
+    Transfer fresh = Layout.claiming(order.withDeadline(latest), named);
     Duration lost = Duration.between(fresh.order().deadline(), latest);
     if (lost.compareTo(lifetime.dividedBy(4)) <= 0) {
       return fresh;
     }
     Thread.sleep(1000 - lost.toMillis());
-    return Layout.claiming(order.withDeadline(latest.plusSeconds(1)));
+    return Layout.claiming(order.withDeadline(latest.plusSeconds(1)), named);
+  }
+
+  private List<Address> payers(Order order) {
+    List<Address> debited = Layout.debitedBy(order);
+    List<Address> own = debited.stream().filter(client::actsFor).toList();
+    return own.isEmpty() ? debited : own;
   }
 
   /**
@@ -140,7 +153,7 @@ public final class Outbox {
 
   private Optional<Held> findPaid(Order wanted, Held filed, Duration patience)
       throws IOException, InterruptedException {
-    for (Address wallet : Debits.payers(wanted.action().legs())) {
+    for (Address wallet : payers(wanted)) {
       Debits known = debitsOf(wallet);
       // "Rejected" tells the caller to pay anew, so it must hold for every folder.
       Optional<Bytes> id =

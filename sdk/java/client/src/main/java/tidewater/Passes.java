@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -30,6 +31,9 @@ final class Passes {
   private final Epochs epochs;
   private final Map<String, Held> byScope = new ConcurrentHashMap<>();
 
+  /** The scopes whose key or pass the caller has given. Their wallets are an outbox's payers. */
+  final Set<String> own = ConcurrentHashMap.newKeySet();
+
   Passes(Epochs epochs) {
     this.epochs = epochs;
   }
@@ -44,6 +48,7 @@ final class Passes {
     String scope =
         wallet == null ? LEDGER : new Address(new Bytes(HexFormat.of().parseHex(wallet))).toString();
     long expiry = Long.reverseBytes(HexFormat.fromHexDigitsToLong(parts.group(2)));
+    own.add(scope);
     byScope.put(scope, new Held(parts.group(), Micros.instant(expiry), null));
   }
 

@@ -49,7 +49,7 @@ class OutboxTest extends NetworkTest {
       assertEquals(paid, pay(outbox, "INV-42", cents(7), NEVER).id());
     }
 
-    String name = client.genesis().network() + "-" + alice.address() + "-debits";
+    String name = client.genesis().network() + "-" + alice.address() + "-paid";
     Path debits = folder.resolve("read").resolve(name);
     String before = Files.readString(debits);
     var outbox = new Outbox(client, debits.getParent());
@@ -58,14 +58,23 @@ class OutboxTest extends NetworkTest {
   }
 
   @Test
-  void aCustomerThatExchangesForItselfIsAPayer() throws Exception {
-    Address a = alice.address();
-    Address b = bob.address();
-    Address p = network.wallet("provider").address();
-    var paid = new Leg(a, p, cents(1));
-    assertEquals(List.of(a, b), Debits.payers(List.of(paid, new Leg(b, a, cents(1)))));
-    assertEquals(List.of(p, a), Debits.payers(List.of(new Leg(p, a, cents(1)), paid)));
-    assertEquals(List.of(a), Debits.payers(List.of(paid, new Leg(p, b, cents(1)))));
+  void aReferenceIsItsCustomersOwnInAnExchange() throws Exception {
+    Wallet provider = network.wallet("provider");
+    assertTrue(exchange(alice, provider).isApplied());
+    assertTrue(exchange(bob, provider).isApplied());
+    Wallet another = network.wallet("carol");
+    assertThrows(NoReceiptException.ReferenceInUse.class, () -> exchange(alice, another));
+  }
+
+  /** It lists the credit first, and uses a new folder. */
+  private Receipt exchange(Wallet customer, Wallet provider) throws Exception {
+    var credit = new Leg(provider.address(), customer.address(), cents(2));
+    var debit = new Leg(customer.address(), network.wallet("maria").address(), cents(300));
+    Client own = network.client();
+    own.readAs(customer);
+    Order order = own.draft(List.of(credit, debit)).withReference(Reference.of("R"));
+    var outbox = new Outbox(own, folder.resolve(customer.address() + "-" + provider.address()));
+    return outbox.submit(order, it -> it.signedBy(customer.signer()).signedBy(provider.signer()));
   }
 
   @Test
