@@ -4,148 +4,214 @@
 //! and redeeming are then ordinary movements, each currency's accounts always add up to exactly
 //! `u64::MAX`, and so no sum can overflow (E6).
 
-use std::collections::BTreeMap;
-use std::hash::Hash;
-use std::hint::black_box;
-
-use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{
-    Currency, CurrencyRules, OpeningBalance, OpeningBalances, Position, WalletId,
-};
+use tidewater_protocol::{Currency, CurrencyRules, OpeningBalances};
 
 use crate::controls::Control;
-use crate::table::{Key, Row, RowNumber, Table};
+use crate::rows::{AccountKey, Index, Rows};
+pub(crate) use crate::rows::{AccountNumber, Standing};
+use crate::wallet_hash::WalletHash;
 
-/// Accounts are numbered in the order in which they were opened.
-pub(crate) type AccountNumber = RowNumber;
+/// Opening balances are hashed this many at a time, which fit in the cache.
+const HASHED_AT_ONCE: usize = 1024;
 
-/// The part of an account that changes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Standing {
-    pub balance: u64,
-    /// One past the position of the account's latest movement, or zero if there was none.
-    pub statement_end: Position,
-    /// How many positions have moved it (E19).
-    pub count: u64,
-}
-
+/// A currency, and how much of its room is taken.
 #[derive(Clone)]
-pub(crate) struct Account {
-    pub wallet: WalletId,
-    pub currency: Currency,
-    pub standing: Standing,
-}
-
-impl Account {
-    fn new(wallet: WalletId, currency: Currency, balance: u64) -> Self {
-        Self { wallet, currency, standing: Standing { balance, ..Standing::default() } }
-    }
-}
-
-impl Key for WalletId {
-    fn numbers(&self) -> impl Hash {
-        let half = |at: usize| u128::from_le_bytes(self.0.as_chunks().0[at]);
-        (half(0), half(1))
-    }
-}
-
-impl Row for Account {
-    type Key = WalletId;
-
-    fn key(&self) -> &WalletId {
-        &self.wallet
-    }
+struct Room {
+    currency: Currency,
+    reserve: u64,
+    issuer: WalletHash,
+    /// How many accounts have been opened since genesis, apart from the issuer's (E20).
+    new_count: u32,
 }
 
 #[derive(Clone)]
 pub(crate) struct Accounts {
-    pub table: Table<Account, 256>,
+    /// Only this module adds or removes any.
+    pub rows: Rows,
+    index: Index,
     /// How many accounts genesis opened.
     pub opening_count: AccountNumber,
-    pub currencies: Vec<CurrencyRules>,
-    /// How many accounts have been opened since, apart from the issuer's (E20).
-    new_counts: BTreeMap<Currency, u32>,
+    /// In the order of the configuration's currencies.
+    rooms: Vec<Room>,
 }
 
 impl Accounts {
     pub fn new(currencies: &[CurrencyRules], opening: &OpeningBalances) -> Self {
-        let mut unissued = vec![u64::MAX; currencies.len()];
-        let issuers = currencies.iter().map(|rules| Account::new(rules.issuer, rules.currency, 0));
-        let holders = opening.iter().filter_map(|OpeningBalance { wallet, currency, amount }| {
-            let issuer = currencies.iter().position(|rules| rules.currency == currency)?;
-            (wallet != currencies[issuer].issuer).then(|| {
-                unissued[issuer] -= amount;
-                Account::new(wallet, currency, amount)
-            })
-        });
-        let mut table = Table::of(issuers.chain(holders));
-        for (issuer, balance) in (0..).zip(unissued) {
-            table[issuer].standing.balance = balance;
+        let (mut rows, mut unissued) = (Rows::zeroed(0), vec![u64::MAX; currencies.len()]);
+        for (rules, currency) in currencies.iter().zip(0..=u8::MAX) {
+            rows.push(AccountKey { wallet: WalletHash::of(&rules.issuer), currency }, 0);
         }
-        let (opening_count, currencies) = (table.len(), currencies.to_vec());
-        Self { table, opening_count, currencies, new_counts: BTreeMap::new() }
+        let mut holders = opening.iter().filter_map(|balance| {
+            let currency = currencies.iter().position(|it| it.currency == balance.currency)?;
+            (balance.wallet != currencies[currency].issuer).then_some((balance, currency))
+        });
+        while let group = Vec::from_iter(holders.by_ref().take(HASHED_AT_ONCE))
+            && !group.is_empty()
+        {
+            let hashes =
+                WalletHash::of_each(group.iter().map(|(balance, _)| balance.wallet).collect());
+            for (wallet, &(balance, currency)) in hashes.zip(&group) {
+                unissued[currency] -= balance.amount;
+                rows.push(AccountKey { wallet, currency: currency as u8 }, balance.amount);
+            }
+        }
+        (0..).zip(unissued).for_each(|(issuer, balance)| rows.set_balance(issuer, balance));
+        let opening_count = rows.len();
+        Self::from_rows(rows, opening_count, currencies, 1).expect("each has a listed currency")
     }
 
-    pub fn open(&mut self, wallet: WalletId, currency: Currency) -> AccountNumber {
-        let is_issuer = self.issues(wallet, currency);
-        *self.new_counts.entry(currency).or_default() += u32::from(!is_issuer);
-        self.table.push(Account::new(wallet, currency, if is_issuer { u64::MAX } else { 0 }))
+    /// Indexes the rows on so many threads, unless one has a currency that is not listed.
+    pub fn from_rows(
+        rows: Rows,
+        opening_count: AccountNumber,
+        currencies: &[CurrencyRules],
+        threads: usize,
+    ) -> Option<Self> {
+        let count = || {
+            let mut rooms = Vec::from_iter(currencies.iter().map(Room::new));
+            for account in 0..rows.len() {
+                let key = rows.key(account);
+                let room = rooms.get_mut(usize::from(key.currency))?;
+                room.new_count += u32::from(account >= opening_count && key.wallet != room.issuer);
+            }
+            Some(rooms)
+        };
+        let (rooms, index) = match threads {
+            0 | 1 => (count(), Index::of(&rows, 1)),
+            _ => std::thread::scope(|scope| {
+                let (rooms, index) = (scope.spawn(count), Index::of(&rows, threads));
+                (rooms.join().expect("counting cannot fail"), index)
+            }),
+        };
+        Some(Self { rooms: rooms?, rows, index, opening_count })
+    }
+
+    /// Follows the configuration, whose list gains or loses currencies only at its end.
+    pub fn set_currencies(&mut self, currencies: &[CurrencyRules]) {
+        self.rooms.truncate(currencies.len());
+        self.rooms.iter_mut().zip(currencies).for_each(|(room, it)| room.reserve = it.reserve);
+        self.rooms.extend(currencies[self.rooms.len()..].iter().map(Room::new));
+    }
+
+    pub fn len(&self) -> AccountNumber {
+        self.rows.len()
+    }
+
+    /// The bytes of the account's key.
+    pub fn key(&self, account: AccountNumber) -> [u8; size_of::<AccountKey>()] {
+        bytemuck::cast(*self.rows.key(account))
+    }
+
+    /// The key that such an account has or would have, if the network carries the currency.
+    #[inline]
+    pub fn key_of(&self, wallet: WalletHash, currency: Currency) -> Option<AccountKey> {
+        let place = self.rooms.iter().position(|room| room.currency == currency)?;
+        Some(AccountKey { wallet, currency: place as u8 })
+    }
+
+    pub fn open(&mut self, key: AccountKey) -> AccountNumber {
+        let room = &mut self.rooms[usize::from(key.currency)];
+        let is_issuer = key.wallet == room.issuer;
+        room.new_count += u32::from(!is_issuer);
+        let account = self.rows.push(key, if is_issuer { u64::MAX } else { 0 });
+        self.index.push(&self.rows);
+        account
     }
 
     /// Takes back the opening of all but the first `count` accounts.
     pub fn truncate(&mut self, count: AccountNumber) {
-        for account in count..self.table.len() {
-            let (currency, is_issuer) = (self.table[account].currency, self.is_issuer(account));
-            *self.new_counts.entry(currency).or_default() -= u32::from(!is_issuer);
+        for account in count..self.len() {
+            let key = self.rows.key(account);
+            let room = &mut self.rooms[usize::from(key.currency)];
+            room.new_count -= u32::from(key.wallet != room.issuer);
+            self.index.remove(key, account);
         }
-        self.table.pop_while(|number, _| number >= count);
+        self.rows.truncate(count);
     }
 
     /// How many accounts credits have opened in this currency.
     pub fn new_count(&self, currency: Currency) -> u32 {
-        self.new_counts.get(&currency).copied().unwrap_or(0)
+        self.rooms.iter().find(|room| room.currency == currency).map_or(0, |room| room.new_count)
     }
 
-    pub fn find(&self, wallet: &WalletId, currency: Currency) -> Option<AccountNumber> {
-        self.table.find(wallet, |account| account.currency == currency)
+    pub fn find(&self, wallet: WalletHash, currency: Currency) -> Option<AccountNumber> {
+        self.find_key(&self.key_of(wallet, currency)?)
+    }
+
+    fn find_key(&self, key: &AccountKey) -> Option<AccountNumber> {
+        self.index.find(self.index.hash(key), |account| self.rows.key(account) == key)
+    }
+
+    /// The same, with no search if the guess is right.
+    #[inline]
+    pub fn find_by(&self, key: &AccountKey, guess: Guess) -> Option<AccountNumber> {
+        guess.filter(|&account| self.rows.key(account) == key).or_else(|| self.find_key(key))
+    }
+
+    /// Replaces `guesses` with one for each key, and brings their rows into the cache.
+    ///
+    /// A look-up is a chain of two cache misses. Taken one link at a time for many look-ups, the
+    /// misses do not depend on each other, and the processor waits for them all at once.
+    pub fn guess(&self, keys: impl Iterator<Item = Option<AccountKey>>, guesses: &mut Guesses) {
+        let Guesses { hashes, accounts } = guesses;
+        hashes.clear();
+        hashes.extend(keys.map(|key| key.map_or(0, |key| self.index.hash(&key))));
+        hashes.iter().for_each(|&hash| self.index.warm(hash));
+        accounts.clear();
+        accounts.extend(hashes.iter().map(|&hash| self.index.find(hash, |_| true)));
+        accounts.iter().flatten().for_each(|&account| self.rows.warm(account));
     }
 
     /// Whether one of the first `count` accounts is the wallet's.
-    pub fn has_wallet(&self, wallet: &WalletId, count: AccountNumber) -> bool {
-        self.table.find_among_first(count, wallet, |_| true).is_some()
+    pub fn has_wallet(&self, wallet: WalletHash, count: AccountNumber) -> bool {
+        let mut keys = (0..self.rooms.len()).map(|it| AccountKey { wallet, currency: it as u8 });
+        keys.any(|key| self.find_key(&key).is_some_and(|account| account < count))
     }
 
+    #[inline]
+    fn room_of(&self, account: AccountNumber) -> &Room {
+        &self.rooms[usize::from(self.rows.key(account).currency)]
+    }
+
+    #[inline]
     pub fn is_issuer(&self, account: AccountNumber) -> bool {
-        self.issues(self.table[account].wallet, self.table[account].currency)
-    }
-
-    fn issues(&self, wallet: WalletId, currency: Currency) -> bool {
-        self.currencies.iter().any(|rules| rules.currency == currency && rules.issuer == wallet)
+        self.rows.key(account).wallet == self.room_of(account).issuer
     }
 
     /// What an account in this currency must keep, if the network carries it.
     pub fn reserve(&self, currency: Currency) -> Option<u64> {
-        self.currencies.iter().find(|rules| rules.currency == currency).map(|rules| rules.reserve)
+        self.rooms.iter().find(|room| room.currency == currency).map(|room| room.reserve)
     }
 
     /// The part of the account's balance that cannot be spent (E7).
+    #[inline]
     pub fn locked(&self, account: AccountNumber, control: Option<&Control>) -> u64 {
-        let currency = self.table[account].currency;
+        let room = self.room_of(account);
         let for_itself = account >= self.opening_count && !self.is_issuer(account);
-        let for_settings = control.is_some_and(|it| it.reserve_currency == Some(currency));
-        match u64::from(for_itself) + u64::from(for_settings) {
-            0 => 0,
-            reserves => reserves * self.reserve(currency).expect("it has accounts"),
-        }
+        let for_settings = control.is_some_and(|it| it.reserve_currency == Some(room.currency));
+        (u64::from(for_itself) + u64::from(for_settings)) * room.reserve
     }
 
     /// The balance as clients see it: an issuer's reads 0.
+    #[inline]
     pub fn shown(&self, account: AccountNumber, balance: u64) -> u64 {
         if self.is_issuer(account) { 0 } else { balance }
     }
+}
 
-    /// Brings the accounts of these wallets into the cache.
-    pub fn warm<'a>(&self, wallets: impl Iterator<Item = &'a WalletId>) {
-        self.table.warm(wallets, |account| _ = black_box(account.clone()));
+impl Room {
+    fn new(rules: &CurrencyRules) -> Self {
+        let issuer = WalletHash::of(&rules.issuer);
+        Self { currency: rules.currency, reserve: rules.reserve, issuer, new_count: 0 }
     }
+}
+
+/// An account that probably has a certain key.
+pub(crate) type Guess = Option<AccountNumber>;
+
+/// What [`Accounts::guess`] works in, so that it allocates once.
+#[derive(Default)]
+pub(crate) struct Guesses {
+    hashes: Vec<u64>,
+    pub accounts: Vec<Guess>,
 }

@@ -9,10 +9,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{Currency, CurrencyRules, Position, PublicKey, Setting, WalletId};
 
 use crate::table::{Row, RowNumber, Table};
+use crate::wallet_hash::WalletHash;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Control {
-    pub wallet: WalletId,
+    pub wallet: WalletHash,
     pub signing_key: PublicKey,
     pub recovery_key: Option<PublicKey>,
     pub consent: bool,
@@ -44,7 +45,7 @@ impl Control {
     /// How every wallet begins.
     pub fn new(wallet: WalletId) -> Self {
         Self {
-            wallet,
+            wallet: WalletHash::of(&wallet),
             signing_key: wallet,
             recovery_key: None,
             consent: false,
@@ -86,7 +87,7 @@ impl Control {
             Setting::RecoveryKey(key) => {
                 self.recovery_key = Some(key);
                 // Until the first change, only the wallet's first key can have been the signing key.
-                if !is_first || key == self.wallet {
+                if !is_first || WalletHash::of(&key) == self.wallet {
                     self.recovery_sequence = self.sequence;
                 }
             }
@@ -123,9 +124,9 @@ impl Control {
 }
 
 impl Row for Control {
-    type Key = WalletId;
+    type Key = WalletHash;
 
-    fn key(&self) -> &WalletId {
+    fn key(&self) -> &WalletHash {
         &self.wallet
     }
 }
@@ -140,26 +141,38 @@ impl Controls {
     pub fn new(currencies: &[CurrencyRules]) -> Self {
         let mut controls = Self { table: Table::default() };
         for rules in currencies {
-            let row = controls.find_or_add(rules.issuer);
+            let row = controls.find_or_add(&Control::new(rules.issuer));
             controls.table[row].recovery_key = Some(rules.recovery_key);
         }
         controls
     }
 
-    pub fn find(&self, wallet: &WalletId) -> Option<RowNumber> {
-        self.table.find(wallet, |_| true)
+    pub fn from_rows(rows: Vec<Control>) -> Self {
+        Self { table: Table::of(rows) }
     }
 
-    pub fn find_or_add(&mut self, wallet: WalletId) -> RowNumber {
-        self.find(&wallet).unwrap_or_else(|| self.table.push(Control::new(wallet)))
+    #[inline]
+    pub fn find(&self, wallet: WalletHash) -> Option<RowNumber> {
+        self.table.find(&wallet, |_| true)
     }
 
-    pub fn get(&self, wallet: &WalletId) -> Option<&Control> {
+    /// The row of this control's wallet. If it has none, the control becomes that row.
+    pub fn find_or_add(&mut self, control: &Control) -> RowNumber {
+        self.find(control.wallet).unwrap_or_else(|| self.table.push(control.clone()))
+    }
+
+    #[inline]
+    pub fn get(&self, wallet: WalletHash) -> Option<&Control> {
         self.find(wallet).map(|row| &self.table[row])
     }
 
+    /// A copy to change, so that a rejected order leaves the table as it was.
+    pub fn copy_of(&self, wallet: WalletId) -> Control {
+        self.get(WalletHash::of(&wallet)).cloned().unwrap_or_else(|| Control::new(wallet))
+    }
+
     /// Brings the rows of these wallets into the cache.
-    pub fn warm<'a>(&self, wallets: impl Iterator<Item = &'a WalletId>) {
+    pub fn warm<'a>(&self, wallets: impl Iterator<Item = &'a WalletHash>) {
         self.table.warm(wallets, |it| {
             _ = black_box((it.wallet, it.signing_key, it.consent, it.freezes.len()))
         });

@@ -13,6 +13,7 @@ use tidewater_protocol::{
 use crate::Ledger;
 use crate::controls::{Control, Controls};
 use crate::cuts::Cuts;
+use crate::wallet_hash::WalletHash;
 
 impl Ledger {
     /// What is in force and what is pending, after the last final block.
@@ -42,20 +43,22 @@ impl Ledger {
     }
 
     pub(crate) fn set_governance(&mut self, governance: Arc<Governance>) {
-        self.accounts.currencies.clone_from(&governance.configuration().currencies);
+        self.accounts.set_currencies(&governance.configuration().currencies);
         self.governance = governance;
     }
 
     /// Ends the epoch with the tip, and makes the changes that touch wallets (G7, G12).
     pub(crate) fn hand_over(&mut self) {
-        let mut issuers: Vec<_> = self.accounts.currencies.iter().map(|it| it.issuer).collect();
+        let currencies = &self.governance.configuration().currencies;
+        let mut issuers: Vec<_> = currencies.iter().map(|it| it.issuer).collect();
         let is_early = self.governance.configuration().is_early();
         let changes = Arc::make_mut(&mut self.governance).hand_over(self.tip);
         self.set_governance(self.governance.clone());
         for change in changes {
             match change {
                 Change::AddCurrency { rules, .. } => {
-                    self.accounts.open(rules.issuer, rules.currency);
+                    let key = self.accounts.key_of(WalletHash::of(&rules.issuer), rules.currency);
+                    self.accounts.open(key.expect("the currency has been added"));
                     if !issuers.contains(&rules.issuer) {
                         issuers.push(rules.issuer);
                         self.amend(rules.issuer, |it| it.recovery_key = Some(rules.recovery_key));
@@ -77,11 +80,10 @@ impl Ledger {
 
     /// Only an entry can make an amendment ready, so this block has a position to record it under.
     fn amend(&mut self, wallet: WalletId, change: impl FnOnce(&mut Control)) {
-        let mut control =
-            self.controls.get(&wallet).cloned().unwrap_or_else(|| Control::new(wallet));
+        let mut control = self.controls.copy_of(wallet);
         change(&mut control);
         let block = self.recent.newest().expect("a block has begun");
-        block.undo_log.put_control(&mut self.controls, control);
+        block.undo_log.put_control(&mut self.controls, wallet, control);
     }
 }
 
@@ -101,7 +103,7 @@ pub(crate) fn check_new_issuers(
     for change in &amendment.document.changes {
         if let Change::AddCurrency { rules, .. } = change
             && !governance.configuration().is_issuer(rules.issuer)
-            && controls.get(&rules.issuer).is_some_and(Control::has_settings)
+            && controls.get(WalletHash::of(&rules.issuer)).is_some_and(Control::has_settings)
         {
             let reason = format!("{} has changed its settings; use a new wallet", rules.issuer);
             return Err(GovernanceError::Unworkable(reason));

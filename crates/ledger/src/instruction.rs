@@ -2,9 +2,10 @@
 
 use std::borrow::Cow;
 
-use tidewater_protocol::{
-    Action, Batch, Leg, Reference, Signatory, Transfer, TransferId, WalletId,
-};
+use smallvec::SmallVec;
+use tidewater_protocol::{Action, Batch, Leg, Reference, Signatory, Transfer, TransferId};
+
+use crate::wallet_hash::WalletHash;
 
 /// A transfer without its memo and signatures, and with its id worked out.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -12,6 +13,8 @@ pub struct Instruction {
     /// The transfer's name, which holds its deadline.
     pub id: TransferId,
     pub(crate) body: Body,
+    /// For each leg, the wallet that it debits and then the one that it credits.
+    pub(crate) parties: SmallVec<[WalletHash; 2]>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,25 +36,33 @@ pub(crate) enum Body {
 impl Instruction {
     /// A batch's instructions, in order. This hashes every transfer.
     pub fn all_of(batch: &Batch) -> Vec<Self> {
-        batch.transfers().map(|transfer| Self::from(&transfer)).collect()
+        let mut all = Vec::from_iter(batch.transfers().map(|it| Self::without_parties(&it)));
+        Self::hash_parties(&mut all);
+        all
     }
 
     /// The memory that it takes.
     pub fn size_bytes(&self) -> usize {
         let parts = match &self.body {
             Body::Plain(_) | Body::Unreadable => return size_of::<Self>(),
-            Body::Order { signers, .. } => {
-                [size_of_val(&**signers), size_of::<Action>(), size_of_val(self.legs())]
-            }
+            Body::Order { signers, .. } => [
+                size_of_val(&**signers),
+                size_of::<Action>(),
+                size_of_val(self.legs()) + size_of_val(&*self.parties),
+            ],
             Body::Govern { signers, action } => [size_of_val(&**signers), action.len(), 0],
         };
         // An allocator rounds each part up, by a quarter at most.
         size_of::<Self>() + parts.iter().sum::<usize>() * 5 / 4
     }
 
-    /// The wallets that it debits or credits.
-    pub(crate) fn parties(&self) -> impl Iterator<Item = &WalletId> {
-        self.legs().iter().flat_map(|leg| [&leg.from, &leg.to])
+    fn hash_parties(all: &mut [Self]) {
+        let wallets = all.iter().flat_map(Self::legs).flat_map(|leg| [leg.from, leg.to]);
+        let mut hashes = WalletHash::of_each(wallets.collect());
+        for instruction in all {
+            let count = 2 * instruction.legs().len();
+            instruction.parties.extend(hashes.by_ref().take(count));
+        }
     }
 
     pub(crate) fn legs(&self) -> &[Leg] {
@@ -74,6 +85,14 @@ impl Body {
 
 impl From<&Transfer> for Instruction {
     fn from(transfer: &Transfer) -> Self {
+        let mut instruction = Self::without_parties(transfer);
+        Self::hash_parties(std::slice::from_mut(&mut instruction));
+        instruction
+    }
+}
+
+impl Instruction {
+    fn without_parties(transfer: &Transfer) -> Self {
         let order = |action: Action| Body::Order {
             signers: transfer.signers().collect(),
             action: action.into(),
@@ -87,7 +106,7 @@ impl From<&Transfer> for Instruction {
             },
             None => transfer.action().map_or(Body::Unreadable, order),
         };
-        Self { id: transfer.id(), body }
+        Self { id: transfer.id(), body, parties: SmallVec::new() }
     }
 }
 

@@ -8,7 +8,7 @@ use tidewater_protocol::{
     Signatory, Timestamp,
 };
 
-use crate::accounts::Accounts;
+use crate::accounts::{Accounts, Guess, Guesses};
 use crate::controls::Controls;
 use crate::cuts::Cuts;
 use crate::instruction::Body;
@@ -16,8 +16,8 @@ use crate::recent::{RecentBlock, RecentBlocks};
 use crate::references::{References, Term};
 use crate::rules::Entry;
 use crate::seen::SeenIds;
-use crate::undo_log::{Lengths, Movement, UndoLog};
-use crate::{Bucket, Instruction, Line, Link, Opening, SealedIds};
+use crate::undo_log::{Lengths, UndoLog};
+use crate::{Bucket, Instruction, Line, SealedIds};
 
 /// For how long, in block time, balances can be asked for at an earlier height. A client needs
 /// that long to put one question to f+1 validators.
@@ -117,17 +117,25 @@ impl Ledger {
     /// Executes the begun block's next batch, and says what became of each instruction.
     pub fn apply(&mut self, instructions: &[Instruction]) -> Vec<Line> {
         let mut lines = Vec::with_capacity(instructions.len());
+        let mut guesses = Guesses::default();
         for group in instructions.chunks(LOOK_AHEAD) {
-            let parties: Vec<_> = group.iter().flat_map(Instruction::parties).collect();
-            self.accounts.warm(parties.iter().copied());
-            self.controls.warm(parties.into_iter());
+            let legs = group.iter().flat_map(|it| it.legs().iter().zip(it.parties.as_chunks().0));
+            let keys = legs.flat_map(|(leg, &[from, to])| {
+                [from, to].map(|wallet| self.accounts.key_of(wallet, leg.currency))
+            });
+            self.accounts.guess(keys, &mut guesses);
+            self.controls.warm(group.iter().flat_map(|instruction| &instruction.parties));
             self.seen.warm(group.iter().map(|instruction| &instruction.id));
-            lines.extend(group.iter().map(|instruction| self.apply_one(instruction)));
+            let mut rest = &guesses.accounts[..];
+            for instruction in group {
+                let own = rest.split_off(..instruction.parties.len()).expect("each has a guess");
+                lines.push(self.apply_one(instruction, own));
+            }
         }
         lines
     }
 
-    fn apply_one(&mut self, instruction: &Instruction) -> Line {
+    fn apply_one(&mut self, instruction: &Instruction, guesses: &[Guess]) -> Line {
         let RecentBlock { timestamp, undo_log, .. } =
             self.recent.newest().expect("a block has begun");
         let position = undo_log.next_position();
@@ -144,6 +152,8 @@ impl Ledger {
             governance: &mut self.governance,
             undo_log,
             timestamp: *timestamp,
+            parties: instruction.parties.as_chunks().0,
+            guesses: guesses.as_chunks().0,
         };
         let outcome = match &*body {
             Body::Plain(leg) => {
@@ -163,17 +173,8 @@ impl Ledger {
             Body::Order { signers, action, .. } => entry.perform(signers, action),
             Body::Govern { .. } | Body::Unreadable => unreachable!("it was decoded, or skipped"),
         };
-        let link = |&Movement { account, balance, statement_end, .. }| Link {
-            gap: position.0 - statement_end.0,
-            opening: (statement_end <= undo_log.first_position).then(|| Opening {
-                amount: self.accounts.shown(account, balance),
-                count: self.accounts.table[account].standing.count - 1,
-            }),
-        };
         match outcome {
-            Outcome::Applied => {
-                Line::Applied(undo_log.latest_movements().iter().map(link).collect())
-            }
+            Outcome::Applied => undo_log.settle(&mut self.accounts),
             Outcome::Rejected { reason, leg } => Line::Rejected { reason, leg },
         }
     }
@@ -242,7 +243,7 @@ impl Ledger {
     }
 
     fn lengths(&self) -> Lengths {
-        Lengths { accounts: self.accounts.table.len(), controls: self.controls.table.len() }
+        Lengths { accounts: self.accounts.len(), controls: self.controls.table.len() }
     }
 
     /// How many rows the final blocks have left.

@@ -14,6 +14,8 @@
 //! [`Ledger::finalize`] makes the oldest tentative block final, and [`Ledger::roll_back`] undoes
 //! them all. Readers see final blocks only.
 
+#![allow(dead_code, reason = "the loader of checkpoints is to follow")]
+
 mod accounts;
 mod controls;
 mod cuts;
@@ -25,6 +27,7 @@ mod reads;
 mod recent;
 mod references;
 mod results;
+mod rows;
 mod rules;
 mod seen;
 mod shard;
@@ -32,10 +35,11 @@ mod snapshot;
 mod table;
 mod undo_log;
 mod varint;
+mod wallet_hash;
 
 pub use instruction::Instruction;
 pub use ledger::Ledger;
-pub use line::{Line, Link, Opening};
+pub use line::{Debit, Line, Link, Opening};
 pub use reads::Sighting;
 pub use results::{ExecutedBatch, ExecutedBlock};
 pub use seen::{Bucket, Fingerprint, SealedIds, fingerprint};

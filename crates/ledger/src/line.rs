@@ -34,6 +34,17 @@ pub struct Link {
     pub gap: u64,
     /// Only with the account's first movement in a block (E19).
     pub opening: Option<Opening>,
+    /// Only if a leg is from the account. Lines that were stored before version 3 have none.
+    pub debit: Option<Debit>,
+}
+
+/// Chains one account's debits together, so that they can be read without its credits (E23).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Debit {
+    /// How many positions had debited the account before.
+    pub count: u64,
+    /// Like a link's, but to the previous debit, or to one of the first 63 credits after that.
+    pub gap: u64,
 }
 
 /// How an account stood before a block.
@@ -49,6 +60,15 @@ impl Link {
     /// The account's previous movement, if this link belongs to the entry at `position`.
     pub fn previous(&self, position: Position) -> Option<Position> {
         position.0.checked_sub(self.gap + 1).map(Position)
+    }
+
+    /// The next step from there on the way to the previous debit, unless there is surely none.
+    pub fn towards_debit(&self, position: Position) -> Option<Position> {
+        match self.debit {
+            Some(Debit { count: 0, .. }) => None,
+            Some(Debit { gap, .. }) => Self { gap, ..*self }.previous(position),
+            None => self.previous(position),
+        }
     }
 }
 
@@ -79,7 +99,9 @@ impl Line {
 // A line's first byte. That of an applied line is `APPLIED` plus its number of links.
 const SKIPPED: u8 = 0;
 const REJECTED: u8 = 1;
-const APPLIED: u8 = 2;
+/// Stands for `APPLIED` if no link has a debit, as in the chunks that were stored before version 3.
+const APPLIED_WITHOUT_DEBITS: u8 = 2;
+const APPLIED: u8 = 64;
 
 impl BorshSerialize for Line {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -89,8 +111,10 @@ impl BorshSerialize for Line {
                 (REJECTED, Outcome::Rejected { reason, leg }).serialize(writer)
             }
             Self::Applied(ref links) => {
-                (APPLIED + links.len() as u8).serialize(writer)?;
-                links.iter().try_for_each(|link| link.write(writer))
+                let has_debits = links.iter().any(|link| link.debit.is_some());
+                let first = if has_debits { APPLIED } else { APPLIED_WITHOUT_DEBITS };
+                (first + links.len() as u8).serialize(writer)?;
+                links.iter().try_for_each(|link| link.write(has_debits, writer))
             }
         }
     }
@@ -104,29 +128,49 @@ impl BorshDeserialize for Line {
                 Outcome::Rejected { reason, leg } => Ok(Self::Rejected { reason, leg }),
                 Outcome::Applied => Err(io::ErrorKind::InvalidData.into()),
             },
-            first => (APPLIED..first)
-                .map(|_| Link::read(reader))
-                .collect::<Result<_, _>>()
-                .map(Self::Applied),
+            first => {
+                let has_debits = first >= APPLIED;
+                let links = if has_debits { APPLIED } else { APPLIED_WITHOUT_DEBITS }..first;
+                let links = links.map(|_| Link::read(has_debits, reader));
+                links.collect::<Result<_, _>>().map(Self::Applied)
+            }
         }
     }
 }
 
-/// A link is its gap, with one more bit that says whether an opening follows.
+// A link is its gap, shifted to make room for these bits, and then what they announce.
+const HAS_OPENING: u64 = 1;
+const HAS_DEBIT: u64 = 2;
+/// Without it, the debit's gap is the link's.
+const HAS_DEBIT_GAP: u64 = 4;
+
+fn flag_bits(has_debits: bool) -> u32 {
+    if has_debits { 3 } else { 1 }
+}
+
 impl Link {
-    fn write(&self, writer: &mut impl Write) -> io::Result<()> {
-        varint::write(&(self.gap << 1 | u64::from(self.opening.is_some())), writer)?;
-        let Some(Opening { amount, count }) = self.opening else { return Ok(()) };
-        varint::write(&amount, writer)?;
-        varint::write(&count, writer)
+    fn write(&self, has_debits: bool, writer: &mut impl Write) -> io::Result<()> {
+        let Self { gap, opening, debit } = *self;
+        let debit_gap = debit.map(|it| it.gap).filter(|&it| it != gap);
+        let flags = opening.map_or(0, |_| HAS_OPENING)
+            | debit.map_or(0, |_| HAS_DEBIT)
+            | debit_gap.map_or(0, |_| HAS_DEBIT_GAP);
+        varint::write(&(gap << flag_bits(has_debits) | flags), writer)?;
+        let (amount, count) = opening.map(|it| (it.amount, it.count)).unzip();
+        let numbers = [amount, count, debit.map(|it| it.count), debit_gap];
+        numbers.iter().flatten().try_for_each(|number| varint::write(number, writer))
     }
 
-    fn read(reader: &mut impl Read) -> io::Result<Self> {
-        let first = varint::read(reader)?;
-        let opening = match first & 1 {
-            0 => None,
-            _ => Some(Opening { amount: varint::read(reader)?, count: varint::read(reader)? }),
-        };
-        Ok(Self { gap: first >> 1, opening })
+    fn read(has_debits: bool, reader: &mut impl Read) -> io::Result<Self> {
+        let (first, bits) = (varint::read(reader)?, flag_bits(has_debits));
+        let (gap, flags) = (first >> bits, first % (1 << bits));
+        let mut read = |flag| (flags & flag != 0).then(|| varint::read(reader)).transpose();
+        let opening = read(HAS_OPENING)?.zip(read(HAS_OPENING)?);
+        let (debits, debit_gap) = (read(HAS_DEBIT)?, read(HAS_DEBIT_GAP)?);
+        Ok(Self {
+            gap,
+            opening: opening.map(|(amount, count)| Opening { amount, count }),
+            debit: debits.map(|count| Debit { count, gap: debit_gap.unwrap_or(gap) }),
+        })
     }
 }

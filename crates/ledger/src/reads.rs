@@ -9,6 +9,7 @@ use crate::accounts::{AccountNumber, Standing};
 use crate::controls::Control;
 use crate::rules::is_signing_key;
 use crate::table::RowNumber;
+use crate::wallet_hash::WalletHash;
 use crate::{Bucket, Ledger};
 
 /// What the ledger knows about an id.
@@ -40,7 +41,7 @@ impl Ledger {
 
     /// Whether the wallet has an account.
     pub fn has_wallet(&self, wallet: &WalletId) -> bool {
-        self.accounts.has_wallet(wallet, self.final_lengths().accounts)
+        self.accounts.has_wallet(WalletHash::of(wallet), self.final_lengths().accounts)
     }
 
     /// Whether the transfer's signers may do what it asks, as keys stand now (E17).
@@ -70,8 +71,8 @@ impl Ledger {
         height: Height,
     ) -> Option<(Balance, Option<Position>)> {
         let BlockResults { timestamp, date, .. } = *self.results_at(height)?;
-        let account = self.accounts.find(&wallet, currency);
-        let Standing { balance, statement_end, count } =
+        let account = self.accounts.find(WalletHash::of(&wallet), currency);
+        let Standing { balance, statement_end, count, .. } =
             account.map(|it| self.standing(it, height)).unwrap_or_default();
         let amount = account.map_or(0, |account| self.accounts.shown(account, balance));
         let latest = statement_end.0.checked_sub(1).map(Position);
@@ -104,7 +105,7 @@ impl Ledger {
         let was_open = |&account: &AccountNumber| {
             account < self.accounts.opening_count || self.standing(account, height).count > 0
         };
-        let account = self.accounts.find(&wallet, currency).filter(was_open);
+        let account = self.accounts.find(WalletHash::of(&wallet), currency).filter(was_open);
         let freeze = control.freeze(currency);
         Some(Settings {
             wallet,
@@ -128,7 +129,7 @@ impl Ledger {
     }
 
     pub(crate) fn standing(&self, account: AccountNumber, height: Height) -> Standing {
-        let now = self.accounts.table[account].standing;
+        let now = self.accounts.rows.standing(account);
         let undo_logs = self.recent.undo_logs_above(height, now.statement_end);
         undo_logs.fold(now, |standing, undo_log| undo_log.standing_before(account, standing))
     }
@@ -140,6 +141,6 @@ impl Ledger {
     }
 
     fn control_of(&self, wallet: &WalletId, height: Height) -> Option<&Control> {
-        self.controls.find(wallet).map(|row| self.control(row, height))
+        self.controls.find(WalletHash::of(wallet)).map(|row| self.control(row, height))
     }
 }

@@ -10,10 +10,12 @@ use tidewater_protocol::{
     Rejection, Setting, Signatory, Timestamp, WalletId,
 };
 
-use crate::accounts::{AccountNumber, Accounts};
+use crate::accounts::{AccountNumber, Accounts, Guess};
 use crate::controls::{Control, Controls, Freeze};
 use crate::epochs::{check_new_issuers, withdraw_consent_to_issue};
+use crate::rows::AccountKey;
 use crate::undo_log::UndoLog;
+use crate::wallet_hash::WalletHash;
 
 /// The state that one position may change, and the undo log in which that position has begun.
 pub(crate) struct Entry<'a> {
@@ -23,6 +25,10 @@ pub(crate) struct Entry<'a> {
     pub undo_log: &'a mut UndoLog,
     /// The block's.
     pub timestamp: Timestamp,
+    /// For each of the transfer's legs, the wallet that it debits and the one that it credits.
+    pub parties: &'a [[WalletHash; 2]],
+    /// Their accounts.
+    pub guesses: &'a [[Guess; 2]],
 }
 
 /// Whether `key` signs the payments of `wallet` (E17).
@@ -50,9 +56,9 @@ impl Entry<'_> {
 
     /// E16.
     pub fn pay(&mut self, signers: &[Signatory], legs: &[Leg]) -> Outcome {
-        let account_count = self.accounts.table.len();
+        let account_count = self.accounts.len();
         for (index, leg) in (0..).zip(legs) {
-            if let Err(reason) = self.move_money(signers, leg) {
+            if let Err(reason) = self.move_money(signers, leg, index.into()) {
                 self.undo_log.undo_latest_movements(self.accounts, account_count);
                 return Outcome::Rejected { reason, leg: index };
             }
@@ -62,32 +68,40 @@ impl Entry<'_> {
 
     /// Whether the present key of each debited wallet has signed.
     pub fn may_debit(&self, signers: &[Signatory], legs: &[Leg]) -> bool {
-        legs.iter().all(|leg| {
+        legs.iter().zip(self.parties).all(|(leg, &[from, _])| {
             let signer = signers.iter().find(|signer| signer.wallet == leg.from);
-            signer.is_some_and(|&signer| is_signing_key(signer, self.controls.get(&leg.from)))
+            signer.is_some_and(|&signer| is_signing_key(signer, self.controls.get(from)))
         })
     }
 
-    fn move_money(&mut self, signers: &[Signatory], leg: &Leg) -> Result<(), Rejection> {
-        let (payer, payee) = (self.controls.get(&leg.from), self.controls.get(&leg.to));
+    #[inline]
+    fn move_money(
+        &mut self,
+        signers: &[Signatory],
+        leg: &Leg,
+        index: usize,
+    ) -> Result<(), Rejection> {
+        let ([from, to], guesses) = (self.parties[index], self.guesses[index]);
+        let (payer, payee) = (self.controls.get(from), self.controls.get(to));
         check_parties(signers, leg, payer, payee)?;
-        let from = self.check_funds(&leg.from, leg.currency, leg.amount, payer)?;
-        let to = self.accounts.find(&leg.to, leg.currency).map_or_else(|| self.open(leg), Ok)?;
-        *self.undo_log.balance_mut(self.accounts, from) -= leg.amount;
-        *self.undo_log.balance_mut(self.accounts, to) += leg.amount;
+        let key = self.accounts.key_of(from, leg.currency).ok_or(Rejection::InsufficientFunds)?;
+        let from = self.check_funds(self.accounts.find_by(&key, guesses[0]), leg.amount, payer)?;
+        let key = AccountKey { wallet: to, ..key };
+        let to = self.accounts.find_by(&key, guesses[1]).map_or_else(|| self.open(leg, key), Ok)?;
+        self.undo_log.move_money(self.accounts, [from, to], leg.amount);
         Ok(())
     }
 
-    /// The wallet's account, if it can spend `amount` (E5, E6).
+    /// The account, if there is one and it can spend `amount` (E5, E6).
+    #[inline]
     fn check_funds(
         &self,
-        wallet: &WalletId,
-        currency: Currency,
+        account: Option<AccountNumber>,
         amount: u64,
         control: Option<&Control>,
     ) -> Result<AccountNumber, Rejection> {
-        let account = self.accounts.find(wallet, currency).ok_or(Rejection::InsufficientFunds)?;
-        let balance = self.accounts.table[account].standing.balance;
+        let account = account.ok_or(Rejection::InsufficientFunds)?;
+        let balance = self.accounts.rows.packed(account).balance();
         if balance - self.accounts.locked(account, control) >= amount {
             Ok(account)
         } else if self.accounts.is_issuer(account) {
@@ -98,7 +112,7 @@ impl Entry<'_> {
     }
 
     /// E7, E20.
-    fn open(&mut self, credit: &Leg) -> Result<AccountNumber, Rejection> {
+    fn open(&mut self, credit: &Leg, key: AccountKey) -> Result<AccountNumber, Rejection> {
         if self.accounts.reserve(credit.currency).is_none_or(|reserve| credit.amount < reserve) {
             return Err(Rejection::BelowReserve);
         }
@@ -108,7 +122,7 @@ impl Entry<'_> {
         {
             return Err(Rejection::TooManyAccounts);
         }
-        Ok(self.accounts.open(credit.to, credit.currency))
+        Ok(self.accounts.open(key))
     }
 
     /// E17.
@@ -120,7 +134,7 @@ impl Entry<'_> {
         sequence: u64,
         setting: Setting,
     ) -> Result<(), Rejection> {
-        let mut control = self.control_of(wallet);
+        let mut control = self.controls.copy_of(wallet);
         let is_first = !control.has_settings();
         let role = control.role_of(key, setting).ok_or(Rejection::WrongKey)?;
         if sequence != control.next_sequence(role) {
@@ -128,7 +142,7 @@ impl Entry<'_> {
         }
         if is_first {
             let reserve = self.accounts.reserve(currency).ok_or(Rejection::InsufficientFunds)?;
-            self.check_funds(&wallet, currency, reserve, None)?;
+            self.check_funds(self.accounts.find(control.wallet, currency), reserve, None)?;
             control.reserve_currency = Some(currency);
             withdraw_consent_to_issue(wallet, self.governance);
         }
@@ -137,7 +151,7 @@ impl Entry<'_> {
         if self.governance.configuration().is_early() {
             control.count_as_early(numbers, Some(role));
         }
-        self.undo_log.put_control(self.controls, control);
+        self.undo_log.put_control(self.controls, wallet, control);
         Ok(())
     }
 
@@ -150,15 +164,15 @@ impl Entry<'_> {
         sequence: u64,
         is_frozen: bool,
     ) -> Result<(), Rejection> {
-        if !is_signing_key(issuer, self.controls.get(&issuer.wallet)) {
+        if !is_signing_key(issuer, self.controls.get(WalletHash::of(&issuer.wallet))) {
             return Err(Rejection::WrongKey);
         }
-        self.accounts.find(&wallet, currency).ok_or(Rejection::NoAccount)?;
-        let mut control = self.control_of(wallet);
+        let mut control = self.controls.copy_of(wallet);
+        self.accounts.find(control.wallet, currency).ok_or(Rejection::NoAccount)?;
         let mut freeze = Freeze { is_frozen, ..control.freeze(currency) };
         advance(&mut freeze.sequence, sequence)?;
         control.set_freeze(currency, freeze);
-        self.undo_log.put_control(self.controls, control);
+        self.undo_log.put_control(self.controls, wallet, control);
         Ok(())
     }
 
@@ -171,11 +185,6 @@ impl Entry<'_> {
         // The block's first change copies the whole state, which a rejected entry must not cause.
         self.governance.check(submitter, entry, self.timestamp)?;
         Arc::make_mut(self.governance).apply(submitter, entry, self.timestamp)
-    }
-
-    /// A copy, so that a rejected order leaves the table as it was.
-    fn control_of(&self, wallet: WalletId) -> Control {
-        self.controls.get(&wallet).cloned().unwrap_or_else(|| Control::new(wallet))
     }
 }
 

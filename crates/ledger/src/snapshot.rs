@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{BlockResults, Currency, Position, WalletId, codec};
+use tidewater_protocol::{BlockResults, Position, codec};
 
 use crate::accounts::{AccountNumber, Standing};
 use crate::controls::Control;
@@ -34,9 +34,9 @@ pub struct Chunk(Contents);
 enum Contents {
     Accounts {
         /// Those opened since genesis, which are consecutive.
-        opened: Vec<(AccountNumber, WalletId, Currency)>,
+        opened: Vec<(AccountNumber, [u8; 21])>,
         /// Those that have moved since genesis.
-        moved: Vec<(AccountNumber, Standing)>,
+        moved: Vec<(AccountNumber, Vec<u8>)>,
     },
     Ids(Bucket, Vec<PackedId>),
     /// Those that have changed since genesis.
@@ -105,10 +105,15 @@ impl Capture {
         let (accounts, first) = (&ledger.accounts, self.next_account);
         self.next_account = self.lengths.accounts.min(first.saturating_add(CHUNK_ROWS));
         let opened = (first.max(accounts.opening_count)..self.next_account)
-            .map(|number| (number, accounts.table[number].wallet, accounts.table[number].currency));
+            .map(|number| (number, accounts.key(number)));
         let moved = (first..self.next_account)
             .map(|number| (number, ledger.standing(number, self.head.height)))
-            .filter(|(_, standing)| standing.statement_end > Position(0));
+            .filter(|(_, standing)| standing.statement_end > Position(0))
+            .map(|(number, standing)| {
+                let mut bytes = Vec::new();
+                standing.write(&mut bytes);
+                (number, bytes)
+            });
         (first < self.next_account)
             .then(|| Contents::Accounts { opened: opened.collect(), moved: moved.collect() })
     }
@@ -204,21 +209,22 @@ impl Ledger {
                 }
             }
             Contents::Accounts { opened, moved } => {
-                for (number, wallet, currency) in opened {
-                    if number == self.accounts.table.len() {
-                        self.accounts.open(wallet, currency);
+                for (number, key) in opened {
+                    if number == self.accounts.len() {
+                        self.accounts.open(bytemuck::cast(key));
                     }
                 }
                 for (number, standing) in moved {
-                    if number >= self.accounts.table.len() {
+                    if number >= self.accounts.len() {
                         return Err(ChunkError);
                     }
-                    self.accounts.table[number].standing = standing;
+                    let standing = Standing::read(&mut &standing[..]).ok_or(ChunkError)?;
+                    self.accounts.rows.set_standing(number, standing);
                 }
             }
             Contents::Controls(changed) => {
                 for (number, control) in changed {
-                    if self.controls.find_or_add(control.wallet) != number {
+                    if self.controls.find_or_add(&control) != number {
                         return Err(ChunkError);
                     }
                     self.controls.table[number] = control;

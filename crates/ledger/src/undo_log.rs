@@ -9,31 +9,23 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_protocol::Position;
+use smallvec::SmallVec;
+use tidewater_protocol::{Position, WalletId};
 
 use crate::accounts::{AccountNumber, Accounts, Standing};
 use crate::controls::{Control, Controls};
+use crate::rows::{Busy, Packed};
 use crate::table::RowNumber;
+use crate::{Debit, Line, Link, Opening};
 
-/// How one account stood before one position. Its count was one less.
+/// How one account stood before one position.
 #[derive(Clone, Copy)]
 pub(crate) struct Movement {
     pub account: AccountNumber,
-    pub balance: u64,
-    pub statement_end: Position,
-    /// In the account's first movement in the block, the low bits of its count before. In any
-    /// later one, the index of that first movement.
-    shortcut: u32,
-}
-
-impl Movement {
-    fn undo(&self, after: Standing) -> Standing {
-        Standing {
-            balance: self.balance,
-            statement_end: self.statement_end,
-            count: after.count - 1,
-        }
-    }
+    /// The index of the account's first movement in the block.
+    first: u32,
+    pub before: Packed,
+    is_debit: bool,
 }
 
 /// How many rows the tables have. Rows are only ever added at the end.
@@ -50,6 +42,8 @@ pub(crate) struct UndoLog {
     /// For each position, where its movements begin.
     starts: Vec<u32>,
     movements: Vec<Movement>,
+    /// For the movements of busy accounts, by ascending index, the rest of how they stood.
+    busy: Vec<(u32, Busy)>,
     /// Each that the block has changed, as it was before the block.
     controls: BTreeMap<RowNumber, Box<Control>>,
 }
@@ -59,7 +53,14 @@ impl UndoLog {
     pub fn new(first_position: Position, lengths_before: Lengths, transfers: usize) -> Self {
         let (starts, movements) =
             (Vec::with_capacity(transfers), Vec::with_capacity(2 * transfers));
-        Self { first_position, lengths_before, starts, movements, controls: BTreeMap::new() }
+        Self {
+            first_position,
+            lengths_before,
+            starts,
+            movements,
+            busy: Vec::new(),
+            controls: BTreeMap::new(),
+        }
     }
 
     pub fn next_position(&self) -> Position {
@@ -71,77 +72,108 @@ impl UndoLog {
         self.starts.push(self.movements.len().try_into().expect("genesis caps blocks and batches"));
     }
 
-    /// The accounts that the latest position has moved, in the order in which it came to them.
-    pub fn latest_movements(&self) -> &[Movement] {
-        &self.movements[self.latest_start()..]
+    /// In the order of the log.
+    pub fn movements(&self) -> &[Movement] {
+        &self.movements
     }
 
     fn latest_start(&self) -> usize {
         *self.starts.last().expect("an entry has begun") as usize
     }
 
-    /// The account's balance, for the latest position to change. However often it does, that
-    /// counts as one movement.
-    pub fn balance_mut<'a>(
+    /// Moves money for the latest position. However often that does, it is one movement of each
+    /// account. Only the balances change until [`Self::settle`].
+    #[inline]
+    pub fn move_money(
         &mut self,
-        accounts: &'a mut Accounts,
-        account: AccountNumber,
-    ) -> &'a mut u64 {
-        let standing = &mut accounts.table[account].standing;
-        if standing.statement_end != self.next_position() {
-            let Standing { balance, statement_end, count } = *standing;
-            let shortcut = self.first_movement(account, statement_end).unwrap_or(count as u32);
-            self.movements.push(Movement { account, balance, statement_end, shortcut });
-            standing.statement_end = self.next_position();
-            standing.count += 1;
+        accounts: &mut Accounts,
+        [from, to]: [AccountNumber; 2],
+        amount: u64,
+    ) {
+        for (account, is_debit) in [(from, true), (to, false)] {
+            let (before, start) = (*accounts.rows.packed(account), self.latest_start());
+            match self.movements[start..].iter_mut().find(|it| it.account == account) {
+                Some(movement) => movement.is_debit |= is_debit,
+                None => {
+                    let first = self.first_movement(account, before.statement_end());
+                    let first = first.unwrap_or(self.movements.len() as u32);
+                    self.movements.push(Movement { account, first, before, is_debit });
+                }
+            }
+            let after =
+                if is_debit { before.balance() - amount } else { before.balance() + amount };
+            accounts.rows.set_balance(account, after);
         }
-        &mut standing.balance
     }
 
-    /// Replaces a wallet's control, as of the latest position.
-    pub fn put_control(&mut self, controls: &mut Controls, control: Control) {
-        let (row, changes_end) = (controls.find_or_add(control.wallet), self.next_position());
+    /// Takes back what the latest position has moved, in place of settling it. The position stays taken.
+    pub fn undo_latest_movements(&mut self, accounts: &mut Accounts, account_count: AccountNumber) {
+        for Movement { account, before, .. } in self.movements.drain(self.latest_start()..) {
+            accounts.rows.set_balance(account, before.balance());
+        }
+        accounts.truncate(account_count);
+    }
+
+    /// Counts the latest position's movements, and gives the line that chains them (E12, E19, E23).
+    #[inline]
+    pub fn settle(&mut self, accounts: &mut Accounts) -> Line {
+        let (end, start) = (self.next_position(), self.latest_start());
+        let (mut links, gap_from) = (SmallVec::new(), |earlier: Position| end.0 - 1 - earlier.0);
+        for (index, movement) in (start as u32..).zip(&self.movements[start..]) {
+            let &Movement { account, first, before, is_debit } = movement;
+            let before =
+                before.unpack(|| self.busy.push_mut((index, accounts.rows.busy(account))).1);
+            let balance = accounts.rows.packed(account).balance();
+            accounts.rows.set_standing(account, before.moved(end, balance, is_debit));
+            let opening =
+                || Opening { amount: accounts.shown(account, before.balance), count: before.count };
+            links.push(Link {
+                gap: gap_from(before.statement_end),
+                opening: (first == index).then(opening),
+                debit: is_debit
+                    .then(|| Debit { count: before.debits, gap: gap_from(before.debits_end()) }),
+            });
+        }
+        Line::Applied(links)
+    }
+
+    /// Changes a wallet's control, as of the latest position.
+    pub fn put_control(&mut self, controls: &mut Controls, wallet: WalletId, control: Control) {
+        let (row, changes_end) =
+            (controls.find_or_add(&Control::new(wallet)), self.next_position());
         let before =
             std::mem::replace(&mut controls.table[row], Control { changes_end, ..control });
         self.controls.entry(row).or_insert_with(|| Box::new(before));
     }
 
-    /// Takes back what the latest position has moved. The position stays taken.
-    pub fn undo_latest_movements(&mut self, accounts: &mut Accounts, account_count: AccountNumber) {
-        self.undo_movements(self.latest_start(), accounts, account_count);
-    }
-
     /// Takes back the whole block.
-    pub fn undo(mut self, accounts: &mut Accounts, controls: &mut Controls) {
-        self.undo_movements(0, accounts, self.lengths_before.accounts);
+    pub fn undo(self, accounts: &mut Accounts, controls: &mut Controls) {
+        for (index, movement) in (0..).zip(&self.movements).filter(|(index, it)| it.first == *index)
+        {
+            accounts.rows.set_standing(movement.account, self.before(index));
+        }
+        accounts.truncate(self.lengths_before.accounts);
         self.controls.into_iter().for_each(|(row, before)| controls.table[row] = *before);
         controls.table.pop_while(|row, _| row >= self.lengths_before.controls);
     }
 
-    fn undo_movements(&mut self, start: usize, accounts: &mut Accounts, count: AccountNumber) {
-        for movement in self.movements.drain(start..).rev() {
-            let standing = &mut accounts.table[movement.account].standing;
-            *standing = movement.undo(*standing);
-        }
-        accounts.truncate(count);
+    /// How its account stood before the movement with this index.
+    fn before(&self, index: u32) -> Standing {
+        let rest = || self.busy[self.busy.partition_point(|&(it, _)| it < index)].1;
+        self.movements[index as usize].before.unpack(rest)
     }
 
     /// The index of the account's first movement in this block, given where its latest is.
+    #[inline]
     fn first_movement(&self, account: AccountNumber, statement_end: Position) -> Option<u32> {
         let offset = statement_end.0.checked_sub(self.first_position.0 + 1)?;
-        let start = self.starts[offset as usize];
-        let mut movements = (start..).zip(&self.movements[start as usize..]);
-        let (index, latest) =
-            movements.find(|it| it.1.account == account).expect("it was recorded");
-        Some(if latest.statement_end > self.first_position { latest.shortcut } else { index })
+        let mut movements = self.movements[self.starts[offset as usize] as usize..].iter();
+        Some(movements.find(|it| it.account == account).expect("it was recorded").first)
     }
 
     /// How `account` stood before this block, given how it stood after it.
     pub fn standing_before(&self, account: AccountNumber, after: Standing) -> Standing {
-        let Some(first) = self.first_movement(account, after.statement_end) else { return after };
-        let Movement { balance, statement_end, shortcut, .. } = self.movements[first as usize];
-        let moves = (after.count as u32).wrapping_sub(shortcut);
-        Standing { balance, statement_end, count: after.count - u64::from(moves) }
+        self.first_movement(account, after.statement_end).map_or(after, |first| self.before(first))
     }
 
     /// How a control stood before this block, if the block changed it.
@@ -161,18 +193,20 @@ mod tests {
     fn e11_an_account_is_wound_back_through_a_block_in_one_step() {
         let network = TestNetwork::new(1);
         let mut accounts = Accounts::new(network.committee.currencies(), &network.opening_balances);
-        let (busy, lengths) = (3, Lengths { accounts: accounts.table.len(), controls: 0 });
-        let count = u64::from(u32::MAX) - 5;
-        let before = Standing { balance: 7, statement_end: Position(40), count };
-        accounts.table[busy].standing = before;
-        let mut log = UndoLog::new(Position(40), lengths, 0);
+        let (busy, lengths) = (3, Lengths { accounts: accounts.len(), controls: 0 });
+        let credit = |standing: Standing, end| standing.moved(Position(end), 7, false);
+        let before = (1..=100).fold(Standing::default(), credit);
+        let before = Standing { count: u64::from(u32::MAX) - 5, ..before };
+        accounts.rows.set_standing(busy, before);
+        let mut log = UndoLog::new(Position(100), lengths, 0);
         for _ in 0..1_000 {
             log.begin_entry();
-            *log.balance_mut(&mut accounts, busy) += 1;
+            log.move_money(&mut accounts, [busy, busy], 1);
+            log.settle(&mut accounts);
         }
         log.movements[1..999].iter_mut().for_each(|movement| movement.account = 0);
         log.starts[1..999].fill(u32::MAX);
-        assert_eq!(log.standing_before(busy, accounts.table[busy].standing), before);
-        assert_eq!(size_of::<Movement>(), 24, "the memory plan counts on this");
+        assert_eq!(log.standing_before(busy, accounts.rows.standing(busy)), before);
+        assert_eq!(size_of::<Movement>(), 32, "the memory plan counts on this");
     }
 }

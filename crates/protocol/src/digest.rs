@@ -20,7 +20,7 @@ impl Digest {
     }
 
     /// SHA-256 of each. With AVX-512, sixteen are hashed side by side.
-    pub(crate) fn sha256_of_each<const SIZE: usize>(messages: &[[u8; SIZE]]) -> Vec<Self> {
+    pub fn sha256_of_each<const SIZE: usize>(messages: &[[u8; SIZE]]) -> Vec<Self> {
         let digests = commonware_cryptography::Sha256::hash_many(messages, &Sequential);
         digests.into_iter().map(|digest| Self(digest.0)).collect()
     }

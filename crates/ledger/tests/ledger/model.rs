@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use proptest::prelude::*;
-use tidewater_ledger::{Line, Link, Opening};
+use tidewater_ledger::{Debit, Line, Link, Opening};
 use tidewater_protocol::{Height, Rejection, TransferId};
 use tidewater_testkit::OPENING_BALANCE;
 
@@ -26,6 +26,10 @@ struct Wallet {
     /// One past its latest movement.
     end: u64,
     count: u64,
+    debits: u64,
+    credits_in_a_row: u64,
+    /// Once it has had 63 credits in a row: one past the last of those, or past a later debit.
+    debits_end: Option<u64>,
 }
 
 impl Model {
@@ -41,12 +45,20 @@ impl Model {
             return Line::Rejected { reason: Rejection::BelowReserve, leg: 0 };
         }
         let link = |wallet| {
+            let is_debit = wallet == from;
             let wallet =
                 self.wallets.entry(wallet).or_insert(Wallet { locked: 100, ..Wallet::default() });
             let Wallet { balance, end, count, .. } = *wallet;
             (wallet.end, wallet.count) = (position + 1, count + 1);
             let opening = (end <= self.block_start).then_some(Opening { amount: balance, count });
-            Link { gap: position - end, opening }
+            let gap = position - wallet.debits_end.unwrap_or(end);
+            let debit = is_debit.then_some(Debit { count: wallet.debits, gap });
+            wallet.debits += u64::from(is_debit);
+            wallet.credits_in_a_row = if is_debit { 0 } else { wallet.credits_in_a_row + 1 };
+            if wallet.debits_end.map_or(wallet.credits_in_a_row == 63, |_| is_debit) {
+                wallet.debits_end = Some(position + 1);
+            }
+            Link { gap: position - end, opening, debit }
         };
         let links = [from].into_iter().chain((to != from).then_some(to)).map(link).collect();
         self.wallets.get_mut(&from).unwrap().balance -= amount;

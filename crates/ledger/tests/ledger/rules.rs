@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_ledger::{Bucket, Line, Link, Opening, Sighting, fingerprint};
+use tidewater_ledger::{Bucket, Debit, Line, Link, Opening, Sighting, fingerprint};
 use tidewater_protocol::Outcome::Applied;
 use tidewater_protocol::Rejection::{BelowReserve, InsufficientFunds, Overflow};
 use tidewater_protocol::{Currency, Height, Outcome, Position, TransferOrder, codec};
@@ -254,8 +254,8 @@ fn e11_a_half_executed_block_is_invisible() {
 #[test]
 fn the_stored_form_of_lines_is_pinned() {
     let links = [
-        Link { gap: 0, opening: None },
-        Link { gap: 150, opening: Some(Opening { amount: 5, count: 6 }) },
+        Link { gap: 0, opening: None, debit: None },
+        Link { gap: 150, opening: Some(Opening { amount: 5, count: 6 }), debit: None },
     ];
     let lines =
         [Line::Skipped, Line::Rejected { reason: Overflow, leg: 1 }, Line::Applied(links.into())];
@@ -263,4 +263,11 @@ fn the_stored_form_of_lines_is_pinned() {
     assert_eq!(codec::encode(&lines), bytes);
     assert_eq!(codec::decode::<[Line; 3]>(&bytes).unwrap(), lines);
     assert!(codec::decode::<Line>(&[1, 0]).is_err());
+
+    let debit = |gap| Link { gap: 3, opening: None, debit: Some(Debit { count: 7, gap }) };
+    let (line, bytes) = (
+        Line::Applied([debit(3), debit(9), links[1]].into_iter().collect()),
+        [67, 26, 7, 30, 7, 9, 0xb1, 9, 5, 6],
+    );
+    assert_eq!((codec::encode(&line), codec::decode(&bytes).unwrap()), (bytes.to_vec(), line));
 }

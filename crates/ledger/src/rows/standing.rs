@@ -1,0 +1,218 @@
+//! The part of an account that changes, and its 21 bytes in a row.
+//!
+//! A row has only the low bits of the counts, and does not say where the latest debit is. The few
+//! accounts that need more are *busy*, and have 12 more bytes outside their row.
+
+use bytemuck::{Pod, Zeroable};
+use tidewater_protocol::Position;
+
+/// An account becomes busy with this many credits in a row. So a walk from one debit to the one
+/// before passes at most this many credits, whatever strangers send (E23).
+pub(crate) const BUSY_CREDITS: u8 = 63;
+/// It also does when its count needs more than these bits.
+const LOW_BITS: u32 = 24;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Standing {
+    pub balance: u64,
+    /// One past the position of the account's latest movement, or zero if there was none.
+    pub statement_end: Position,
+    /// How many positions have moved it (E19).
+    pub count: u64,
+    /// How many of those have debited it (E23).
+    pub debits: u64,
+    pub trail: Trail,
+}
+
+/// How to find an account's latest debit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Trail {
+    /// Walk back over this many credits.
+    Credits(u8),
+    /// It is busy. Walk back from the movement just before this position: its latest debit, or the
+    /// credit with which it became busy.
+    Busy(Position),
+}
+
+impl Default for Trail {
+    fn default() -> Self {
+        Self::Credits(0)
+    }
+}
+
+/// What a row holds of a [`Standing`]. Numbers are little-endian.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct Packed {
+    balance: [u8; 8],
+    /// Enough for 178 years at 50,000 transfers a second.
+    statement_end: [u8; 6],
+    count: [u8; 3],
+    debits: [u8; 3],
+    /// The credits in a row, or [`BUSY_CREDITS`]. The top two bits are free, to mark an account
+    /// that has holds or a policy in another table.
+    marks: u8,
+}
+
+/// The rest of a busy account's [`Standing`].
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct Busy {
+    high_count: [u8; 3],
+    high_debits: [u8; 3],
+    debits_end: [u8; 6],
+}
+
+#[inline]
+fn widen<const N: usize>(bytes: [u8; N]) -> u64 {
+    let mut wide = [0; 8];
+    wide[..N].copy_from_slice(&bytes);
+    u64::from_le_bytes(wide)
+}
+
+#[inline]
+fn low_bytes<const N: usize>(number: u64) -> [u8; N] {
+    *number.to_le_bytes().first_chunk().expect("they are at most eight")
+}
+
+impl Packed {
+    #[inline]
+    pub fn balance(&self) -> u64 {
+        widen(self.balance)
+    }
+
+    #[inline]
+    pub fn set_balance(&mut self, balance: u64) {
+        self.balance = balance.to_le_bytes();
+    }
+
+    #[inline]
+    pub fn statement_end(&self) -> Position {
+        Position(widen(self.statement_end))
+    }
+
+    #[inline]
+    pub fn is_busy(&self) -> bool {
+        self.marks == BUSY_CREDITS
+    }
+
+    /// It asks for the `rest` only if the account is busy.
+    #[inline]
+    pub fn unpack(&self, rest: impl FnOnce() -> Busy) -> Standing {
+        let mut standing = Standing {
+            balance: self.balance(),
+            statement_end: self.statement_end(),
+            count: widen(self.count),
+            debits: widen(self.debits),
+            trail: Trail::Credits(self.marks),
+        };
+        if self.is_busy() {
+            let rest = rest();
+            standing.count |= widen(rest.high_count) << LOW_BITS;
+            standing.debits |= widen(rest.high_debits) << LOW_BITS;
+            standing.trail = Trail::Busy(Position(widen(rest.debits_end)));
+        }
+        standing
+    }
+}
+
+impl Standing {
+    /// After one more movement, which ends at `end` and leaves `balance`.
+    #[inline]
+    pub fn moved(self, end: Position, balance: u64, is_debit: bool) -> Self {
+        // No count is ever above the log's length.
+        assert!(end.0 < 1 << 48, "the log has outgrown the accounts' rows");
+        let (count, debits) = (self.count + 1, self.debits + u64::from(is_debit));
+        let trail = match self.trail {
+            Trail::Busy(_) if !is_debit => self.trail,
+            Trail::Credits(_) if is_debit && count < 1 << LOW_BITS => Trail::Credits(0),
+            Trail::Credits(credits) if credits + 1 < BUSY_CREDITS && count < 1 << LOW_BITS => {
+                Trail::Credits(credits + 1)
+            }
+            _ => Trail::Busy(end),
+        };
+        Self { balance, statement_end: end, count, debits, trail }
+    }
+
+    /// One past a movement after which there is no debit, and before which one is near, if any is.
+    #[inline]
+    pub fn debits_end(&self) -> Position {
+        match self.trail {
+            Trail::Credits(_) => self.statement_end,
+            Trail::Busy(end) => end,
+        }
+    }
+
+    #[inline]
+    pub fn pack(&self) -> (Packed, Option<Busy>) {
+        let (marks, rest) = match self.trail {
+            Trail::Credits(credits) => (credits, None),
+            Trail::Busy(end) => {
+                let [high_count, high_debits] =
+                    [self.count, self.debits].map(|it| low_bytes(it >> LOW_BITS));
+                (BUSY_CREDITS, Some(Busy { high_count, high_debits, debits_end: low_bytes(end.0) }))
+            }
+        };
+        let packed = Packed {
+            balance: low_bytes(self.balance),
+            statement_end: low_bytes(self.statement_end.0),
+            count: low_bytes(self.count),
+            debits: low_bytes(self.debits),
+            marks,
+        };
+        (packed, rest)
+    }
+
+    /// Appends its 21 bytes, and 12 more if it is busy.
+    pub fn write(&self, bytes: &mut Vec<u8>) {
+        let (packed, rest) = self.pack();
+        bytes.extend_from_slice(bytemuck::bytes_of(&packed));
+        bytes.extend_from_slice(rest.as_ref().map_or(&[], bytemuck::bytes_of));
+    }
+
+    /// Takes one from the front of `bytes`.
+    #[inline]
+    pub fn read(bytes: &mut &[u8]) -> Option<Self> {
+        fn take<T: Pod>(bytes: &mut &[u8]) -> Option<T> {
+            bytes.split_off(..size_of::<T>()).map(bytemuck::pod_read_unaligned)
+        }
+        let packed = take::<Packed>(bytes).filter(|it| it.marks <= BUSY_CREDITS)?;
+        let rest = if packed.is_busy() { take(bytes)? } else { Busy::zeroed() };
+        Some(packed.unpack(|| rest))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn stored(standing: Standing) -> Standing {
+        let mut bytes = Vec::new();
+        standing.write(&mut bytes);
+        assert_eq!(Standing::read(&mut &bytes[..bytes.len() - 1]), None);
+        Standing::read(&mut &bytes[..]).unwrap()
+    }
+
+    #[test]
+    fn e19_counts_pass_2_to_the_24_and_2_to_the_40() {
+        for (bits, trail) in [(24, Trail::Credits(0)), (40, Trail::Busy(Position(9)))] {
+            let (count, end) = ((1 << bits) - 2, Position(1 << 47));
+            let mut standing = Standing { count, debits: count, trail, ..Standing::default() };
+            for step in 1..5 {
+                standing = stored(standing.moved(end + step, u64::MAX, true));
+                assert_eq!((standing.count, standing.debits), (count + step, count + step));
+                assert_eq!((standing.balance, standing.debits_end()), (u64::MAX, end + step));
+            }
+        }
+    }
+
+    #[test]
+    fn e23_a_walk_to_the_latest_debit_skips_a_flood_of_credits() {
+        let credit = |standing: Standing, end| stored(standing.moved(Position(end), 0, false));
+        let flooded = (2..1_000).fold(Standing::default().moved(Position(1), 0, true), credit);
+        assert_eq!((flooded.count, flooded.debits), (999, 1));
+        assert_eq!(flooded.debits_end(), Position(1 + u64::from(BUSY_CREDITS)));
+        let again = (1_001..2_000).fold(flooded.moved(Position(1_000), 0, true), credit);
+        assert_eq!((again.debits, again.debits_end()), (2, Position(1_000)));
+    }
+}
