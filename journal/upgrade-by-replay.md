@@ -63,3 +63,9 @@ Its wallets' sequence numbers and its key changes followed other rules, which th
 
 77cd8910 cannot be upgraded. It has no governance keys, no recovery keys for issuers and no handovers. We would have to invent the keys that control the network and its money, and no client that trusts its genesis could verify that step.
 Its batch headers, and so all its block hashes, have other bytes too. Its saved receipts still verify, which took 130 lines.
+
+## From version 2 to 3
+
+Version 3 changed blocks and checkpoints, but not chunks. So we could have kept the chunks and the table of cuts, and converted only the last checkpoint. That saves the second copy of history.
+But every old cut names an old checkpoint by its hash, so a rebuild from the archive would have needed the old checkpoint's writer for ever, and the first rolling checkpoint would have depended on which old one a member began from.
+Replay needs neither. The records of format 5 are framed like those of format 4, so the only new reader is the one for chunks, of about 80 lines. The new archive has its own folder, since the old validator still writes seals under the same names.

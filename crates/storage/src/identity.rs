@@ -14,7 +14,8 @@ use crate::volume::draft_name;
 
 const FILE: &str = "identity";
 const MAGIC: [u8; 8] = *b"TIDEWATR";
-const FORMAT: u32 = 5;
+/// The format of the data folder and the archive.
+pub const FORMAT: u32 = 6;
 /// The file holds two copies, each in a sector of its own, because nothing can rebuild it.
 const COPY_BYTES: usize = 512;
 const COPY_OFFSETS: [usize; 2] = [0, SECTOR_BYTES];

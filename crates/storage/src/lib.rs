@@ -33,7 +33,7 @@ mod voting;
 
 pub use disk::{Disk, Folder};
 pub use error::Error;
-pub use identity::Identity;
+pub use identity::{FORMAT, Identity};
 pub use log::Recovery;
 pub use options::Options;
 pub use snapshot::{SnapshotReader, SnapshotWriter};

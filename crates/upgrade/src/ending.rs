@@ -1,4 +1,4 @@
-//! Ends version 1 without the old program, for one who holds the keys of a quorum.
+//! Ends a former version without the old program, for one who holds the keys of a quorum.
 //!
 //! It adds to the log what the old validators would have added: the blocks that were under way, an
 //! amendment, the declarations of readiness, and the handover. So the history passes any audit.
@@ -21,6 +21,7 @@ use crate::{Error, OldFolder};
 /// The secret keys of a network's members, of any epoch.
 pub(crate) struct Keys<'a> {
     pub validators: Vec<ValidatorKeys>,
+    pub signers: Vec<tidewater_signer::Keys>,
     pub governance: &'a [WalletKey],
 }
 
@@ -114,7 +115,8 @@ impl Keys<'_> {
     ) -> Result<Certified<S>, Error> {
         let mut tally = Tally::new(statement);
         for (index, keys) in self.members(committee) {
-            let Some(key) = keys.voting_key() else { continue };
+            let entrusted = || self.signers.iter().find_map(|it| it.voting_key(keys.link_key()));
+            let Some(key) = keys.voting_key().or_else(entrusted) else { continue };
             tally.add(key.into_signer(index).share(committee, tally.statement()));
         }
         let certified = tally.sum(committee).filter(|_| tally.is_full(committee));

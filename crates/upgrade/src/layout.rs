@@ -8,6 +8,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use crate::OldFolder;
 use crate::error::{Error, In};
 
 const IDENTITY: &str = "identity";
@@ -15,20 +16,18 @@ const NEW: &str = "upgrade";
 const INDEX: &str = "upgrade-index";
 /// Holds an ending of the log that counts for nothing until it is renamed to [`NEW`].
 const TRIAL: &str = "upgrade-trial";
-/// Holds some of the old files, and is renamed to [`OLD`] once it holds all.
-const LEAVING: &str = "before-upgrade-partly";
-const OLD: &str = "before-upgrade";
 
-/// A data folder whose identity is of the old format.
-pub(crate) struct Layout<'a>(&'a Path);
+/// A data folder whose identity is of an old format, and the name of the folder for its old files.
+pub(crate) struct Layout<'a>(&'a Path, &'static str);
 
 impl<'a> Layout<'a> {
     /// Refuses root in another user's folder, since the validator could not use what root made.
-    pub fn of(data: &'a Path) -> Result<Self, Error> {
+    pub fn of(folder: &'a OldFolder) -> Result<Self, Error> {
+        let data = folder.path.as_path();
         let identity = data.join(IDENTITY);
         let is_anothers = identity.metadata().in_file(&identity)?.uid() != 0;
         let is_refused = is_anothers && rustix::process::geteuid().is_root();
-        if is_refused { Err(Error::OtherUser(data.into())) } else { Ok(Self(data)) }
+        if is_refused { Err(Error::OtherUser(data.into())) } else { Ok(Self(data, folder.aside())) }
     }
 
     pub fn new_folder(&self) -> PathBuf {
@@ -52,7 +51,12 @@ impl<'a> Layout<'a> {
     }
 
     pub fn is_switching(&self) -> bool {
-        [LEAVING, OLD].iter().any(|name| self.0.join(name).exists())
+        self.leaving().exists() || self.0.join(self.1).exists()
+    }
+
+    /// Holds some of the old files, and is renamed once it holds all.
+    fn leaving(&self) -> PathBuf {
+        self.0.join(format!("{}-partly", self.1))
     }
 
     /// Moves the old files aside and the new ones up. The caller holds the folder's lock.
@@ -63,7 +67,7 @@ impl<'a> Layout<'a> {
 
     /// Which step is next follows from the names alone. Returns whether any is left.
     fn switch_one_step(&self) -> Result<bool, Error> {
-        let [new, leaving, old] = [NEW, LEAVING, OLD].map(|name| self.0.join(name));
+        let [new, leaving, old] = [self.new_folder(), self.leaving(), self.0.join(self.1)];
         if !new.join(IDENTITY).exists() {
             return Err(Error::Mixed(self.0.into()));
         }
@@ -120,6 +124,8 @@ fn remove_folder(path: &Path) -> Result<(), Error> {
 mod tests {
     use super::*;
 
+    const OLD: &str = "before-upgrade";
+
     #[test]
     fn until_the_last_step_of_a_switch_the_folder_counts_as_old_and_no_file_is_lost() {
         let folder = tempfile::tempdir().unwrap();
@@ -135,7 +141,7 @@ mod tests {
 
         let read =
             |place: &str, name: &str| fs::read_to_string(data.join(place).join(name)).unwrap();
-        while Layout(data).switch_one_step().unwrap() {
+        while Layout(data, OLD).switch_one_step().unwrap() {
             assert_eq!(read("", IDENTITY), "old");
         }
         for name in names {

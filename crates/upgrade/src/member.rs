@@ -105,7 +105,7 @@ pub fn convert(
     progress: &mut dyn FnMut(Progress),
 ) -> Result<Option<Conversion>, Error> {
     let Some(member) = Member::open(config)? else { return Ok(None) };
-    let layout = Layout::of(&config.data)?;
+    let layout = Layout::of(&member.folder)?;
     if layout.is_switching() {
         return prepare_start(&mut config.clone(), progress).map(|_| None);
     }
@@ -181,7 +181,7 @@ fn finish(
 ) -> Result<Option<Unfinished>, Error> {
     let given = config.clone();
     let Some(member) = Member::open(&given)? else { return Ok(None) };
-    let (lock, layout) = (Folder::open(&given.data)?, Layout::of(&given.data)?);
+    let (lock, layout) = (Folder::open(&given.data)?, Layout::of(&member.folder)?);
     if !layout.is_switching() {
         let conversion = match member.convert(&layout, Some(member.node.objects()?), progress) {
             // An archive that is down must not keep a validator from its peers.

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use tidewater_node::{NodeConfig, Stopped};
+use tidewater_node::{NodeConfig, SignerConfig, Stopped};
 use tidewater_protocol::{NEWEST_VERSION, WalletKey};
 use tidewater_storage::Folder;
 
 use crate::ending::Keys;
+use crate::error::In;
 use crate::layout::Layout;
 use crate::member::{Member, has_ended};
 use crate::replay::Replay;
@@ -19,10 +20,15 @@ pub fn end_old_protocol(
     governance_keys: &[WalletKey],
     progress: &mut dyn FnMut(Progress),
 ) -> Result<(), Error> {
-    let (mut members, mut locks, mut validators) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut members, mut locks) = (Vec::new(), Vec::new());
+    let mut keys =
+        Keys { validators: Vec::new(), signers: Vec::new(), governance: governance_keys };
     for config in configs {
         let (node, lock) = (Stopped::read(config)?, Folder::open(&config.data)?);
-        validators.extend(node.keys());
+        keys.validators.extend(node.keys());
+        if let Some(SignerConfig::Folder(folder)) = &config.signer {
+            keys.signers.push(tidewater_signer::Keys::read(folder).in_file(folder)?);
+        }
         match Member::open(config)? {
             Some(member) if is_past_return(&member)? => return Ok(()),
             Some(member) => {
@@ -41,23 +47,22 @@ pub fn end_old_protocol(
     }
 
     let files = members.iter().map(Member::old_files).collect::<Result<Vec<_>, _>>()?;
-    let index = Layout::of(&first.config.data)?.index();
+    let index = Layout::of(&first.folder)?.index();
     let mut log = OldLog::open(&files, founders.clone(), &index, progress)?;
-    let keys = Keys { validators, governance: governance_keys };
     for member in &members {
-        let trial = Layout::of(&member.config.data)?.fresh_trial()?;
+        let trial = Layout::of(&member.folder)?.fresh_trial()?;
         // Nothing goes to the archive before the trial counts.
         let (replica, _) = member.node.open_replica(Arc::new(Folder::open(trial)?))?;
         let mut replay = Replay::new(replica, None, &mut log, progress)?;
         replay.run()?;
         keys.end_log(&mut replay, &folders)?;
     }
-    members.iter().try_for_each(|member| Layout::of(&member.config.data)?.accept_trial())
+    members.iter().try_for_each(|member| Layout::of(&member.folder)?.accept_trial())
 }
 
 /// Whether an earlier run has ended the log, and the old program cannot have added to it since.
 fn is_past_return(member: &Member<'_>) -> Result<bool, Error> {
-    let layout = Layout::of(&member.config.data)?;
+    let layout = Layout::of(&member.folder)?;
     if layout.is_switching() || member.config.signer.is_none() {
         return Ok(layout.is_switching());
     }

@@ -29,11 +29,9 @@ pub fn run(folder: &Path, output: Output) -> anyhow::Result<()> {
         folder.display()
     );
     let old = configs.iter().map(|it| OldFolder::open(&it.data)).collect::<Result<Vec<_>, _>>()?;
-    if old.iter().all(Option::is_none) {
-        return Ok(());
-    }
+    let Some(aside) = old.iter().flatten().next().map(OldFolder::aside) else { return Ok(()) };
 
-    output.say("Upgrading the network. Its old files are kept in data/before-upgrade.\n")?;
+    output.say(format!("Upgrading the network. Its old files are kept in data/{aside}.\n"))?;
     let keys = paths.iter().map(|path| path.with_file_name(Network::GOVERNANCE_KEY_FILE));
     let keys = keys.filter(|path| path.exists()).map(|path| Ok(wallet_file::read(&path)?.key));
     let (keys, mut progress) = (keys.collect::<anyhow::Result<Vec<_>>>()?, progress(output));

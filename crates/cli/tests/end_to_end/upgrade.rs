@@ -15,6 +15,7 @@ use crate::harness::{ALICE, Folder, Process, curl, eventually};
 
 const MARIA: &str = "localnet/wallets/maria.key";
 const HALTED: &str = "0ee91255-halted";
+const WITH_CHUNKS: &str = "a697ce8b-halted";
 
 /// Waits until no other test uses the ports that a sample's genesis names.
 pub fn take_turn(first_port: u16) -> UdpSocket {
@@ -54,7 +55,11 @@ fn start(folder: &Folder, member: usize) -> Process {
 }
 
 fn wait_for(page: &str, member: usize) {
-    let url = format!("http://127.0.0.1:{}/{page}", 6802 + 3 * member);
+    wait_for_at(6800, page, member);
+}
+
+fn wait_for_at(first_port: usize, page: &str, member: usize) {
+    let url = format!("http://127.0.0.1:{}/{page}", first_port + 2 + 3 * member);
     eventually(&format!("{url} answers"), || curl(&url, &[], None).0 == 200);
 }
 
@@ -119,22 +124,69 @@ fn assert_carries_on(folder: &Folder) {
     }
 }
 
-/// Validator 0 has archived segments, 1 has inherited an archive, 2 has been restored from a backup,
-/// and 3 was stopped before the handover.
+/// In the first, validator 0 has archived segments, 1 has inherited an archive, and 2 has been restored
+/// from a backup. In both, 3 was stopped before the handover.
 #[test]
 fn every_kind_of_folder_converts_and_passes_an_audit_and_no_old_file_changes() {
-    let folder = unpack(HALTED);
-    let finished = upgrade(&unpack(HALTED), 0, 0);
-    for member in 0..4 {
-        let before = files(&home(&folder, member, "data"));
-        let converted = upgrade(&folder, member, 0);
-        assert_eq!(converted["handover"].is_null(), member == 3);
-        assert_eq!(converted == finished, member < 3);
-        assert_eq!(upgrade(&folder, member, 0), converted);
-        folder.run(&format!("--json audit {}", config(member))).json(0);
-        let after = files(&home(&folder, member, "data"));
-        assert!(before.iter().all(|file| after.contains(file)));
+    for sample in [HALTED, WITH_CHUNKS] {
+        let folder = unpack(sample);
+        let finished = upgrade(&unpack(sample), 0, 0);
+        for member in 0..4 {
+            let before = files(&home(&folder, member, "data"));
+            let converted = upgrade(&folder, member, 0);
+            assert_eq!(converted["handover"].is_null(), member == 3);
+            assert_eq!(converted == finished, member < 3);
+            assert_eq!(upgrade(&folder, member, 0), converted);
+            folder.run(&format!("--json audit {}", config(member))).json(0);
+            let after = files(&home(&folder, member, "data"));
+            assert!(before.iter().all(|file| after.contains(file)));
+        }
     }
+}
+
+/// From version 2 on, a verifier that knows of an epoch's end does not believe that epoch's keys.
+fn renew_receipts(folder: &Folder) {
+    for name in ["first", "last"] {
+        folder.run(&format!("--json receipt renew {name}.json")).json(0);
+    }
+}
+
+/// Its first chunks are only in the archive.
+#[test]
+fn a_spoiled_old_chunk_is_a_gap_until_it_is_mended() {
+    let folder = unpack(WITH_CHUNKS);
+    let own = fs::read_dir(home(&folder, 0, "archive")).unwrap().flatten();
+    let chunks = own.map(|it| it.path().join("chunks/000000000")).find(|it| it.exists()).unwrap();
+    let (name, bytes) = &files(&chunks)[1];
+    fs::write(chunks.join(name), vec![7; bytes.len()]).unwrap();
+    assert!(upgrade(&folder, 0, 1)["gap"].as_u64().unwrap() > 1);
+    fs::write(chunks.join(name), bytes).unwrap();
+    assert_eq!(upgrade(&folder, 0, 0), upgrade(&folder, 1, 0));
+}
+
+#[test]
+fn a_halted_network_with_chunks_and_signers_carries_on_and_its_old_archive_passes_an_audit() {
+    let (_turn, folder) = (take_turn(6880), unpack(WITH_CHUNKS));
+    let archive = "--genesis localnet/genesis.json --archive localnet/validator-0/archive";
+    assert!(folder.run(&format!("--json audit {archive}")).json(0)["applied"].as_u64() > Some(400));
+    let before = files(&home(&folder, 0, "data"));
+    let _nodes = [0, 1, 2, 3].map(|member| start(&folder, member));
+    for page in ["ready", "whole"] {
+        (0..4).for_each(|member| wait_for_at(6880, page, member));
+    }
+    renew_receipts(&folder);
+    assert_carries_on(&folder);
+    assert!(files(&home(&folder, 0, "data/before-upgrade-5")) == before);
+}
+
+#[test]
+fn localnet_upgrades_a_network_that_was_upgraded_before() {
+    let (_turn, folder) = (take_turn(6900), unpack("a697ce8b-localnet"));
+    let first_files = files(&home(&folder, 0, "data/before-upgrade"));
+    let _network = folder.localnet(4);
+    renew_receipts(&folder);
+    assert_carries_on(&folder);
+    assert!(files(&home(&folder, 0, "data/before-upgrade")) == first_files);
 }
 
 #[test]

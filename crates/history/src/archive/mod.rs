@@ -17,7 +17,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidewater_protocol::{CertifiedHandover, Cut, CutNumber, Epoch, Height, NetworkId};
 use tidewater_storage::disk::{Caching, Listed, Objects};
-use tidewater_storage::{Error, Identity};
+use tidewater_storage::{Error, FORMAT, Identity};
 
 pub use self::archiver::{Archiver, Work};
 pub use self::items::{Item, Items};
@@ -44,9 +44,10 @@ pub struct Archive {
 }
 
 impl Archive {
-    /// The name of a validator's own folder. It outlasts wipes and changes of keys.
+    /// The name of a validator's own folder. It outlasts wipes and changes of keys. A conversion
+    /// fills it while the former release still writes to its own, so it ends in the format.
     pub fn prefix_of(identity: Identity) -> String {
-        format!("{}-{:016x}", identity.network, identity.owner)
+        format!("{}-{:016x}-{FORMAT}", identity.network, identity.owner)
     }
 
     /// The archive of the validator with this identity and storage secret.

@@ -91,12 +91,12 @@ fn other_opening_balances() {
 
 #[test]
 fn a_data_folder_of_a_later_format() {
-    assert_harmless("is in format 6, but this version reads format 5", |it, _| {
+    assert_harmless("is in format 7, but this version reads format 6", |it, _| {
         let path = it.data.join("identity");
         let mut label = fs::read(&path).unwrap();
         for copy in label.chunks_mut(512) {
             let (fields, checksum) = copy.split_last_chunk_mut().unwrap();
-            fields[8] = 6;
+            fields[8] = 7;
             *checksum = xxhash_rust::xxh3::xxh3_64(fields).to_le_bytes();
         }
         fs::write(path, label).unwrap();

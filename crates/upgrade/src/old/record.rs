@@ -8,7 +8,7 @@ use tidewater_protocol::{BatchDigest, Epoch, Height};
 use xxhash_rust::xxh3::xxh3_64;
 
 const HEADER_BYTES: usize = 64;
-const LAST_KIND: u8 = 17;
+const LAST_KIND: u8 = 18;
 
 /// The kinds of record in the log that cannot be computed again, or that replay is compared with.
 #[derive(Clone, Copy)]
