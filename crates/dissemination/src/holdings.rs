@@ -155,7 +155,8 @@ impl Holdings {
         stage: Stage,
     ) -> &mut Holding {
         let usage = self.usage.entry((header.epoch, header.author)).or_default();
-        let unexecuted_bytes = self.unexecuted_bytes.entry((header.epoch, header.author)).or_default();
+        let unexecuted_bytes =
+            self.unexecuted_bytes.entry((header.epoch, header.author)).or_default();
         let holding = self.batches.entry(digest).or_insert_with(|| {
             self.by_expiry.insert((header.expiry, digest));
             usage.add(header);

@@ -190,5 +190,4 @@ impl Limits {
             self.time_for_a_batch
         }
     }
-
 }

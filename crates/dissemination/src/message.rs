@@ -1,7 +1,9 @@
 //! What validators say to each other about batches.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Height, Lane, Signature, Transfer, codec};
+use tidewater_protocol::{
+    Batch, BatchDigest, BatchHeader, Height, Lane, Signature, Transfer, codec,
+};
 
 use crate::Room;
 

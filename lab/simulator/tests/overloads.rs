@@ -18,11 +18,7 @@ fn assert_sound(run: &Run) {
 fn p6_receipts_go_on_while_clients_offer_several_times_what_the_cores_can_carry() {
     let mut scenario = Scenario::calm(4, 0).shrunk(SHRINKAGE).on_hosts(2);
     (scenario.workload.rate_per_s, scenario.workload.seconds) = (300.0, 30.0);
-    let run = simulate(&scenario, None);
-    let is_one_transfers_wait =
-        |violation| format!("{violation:?}").contains("on a stable network");
-    assert!(run.violations.iter().all(is_one_transfers_wait), "{:?}", run.violations);
-    expect_failure("limits-16", "on a stable network", || assert_sound(&run));
+    assert_sound(&simulate(&scenario, None));
 }
 
 /// Votes wait for a worker that is checking clients' signatures, so no such check may take long.
@@ -60,8 +56,7 @@ fn p6_nor_while_slow_disks_and_small_windows_carry_less_than_is_offered() {
     expect_failure("batches-4", "on a stable network", || assert_sound(&run));
 }
 
-/// The same on idle machines. A batch interval for very slow ones divides the uncertified limit (D4)
-/// by 16, and with the least rate cap that leaves each batch a few kilobytes.
+/// The same on idle machines, with the least rate cap and a batch interval for very slow ones.
 #[test]
 fn p6_nor_while_a_long_batch_interval_leaves_little_of_a_low_rate_cap() {
     let with_interval = |batch_interval_ms| {
@@ -73,10 +68,7 @@ fn p6_nor_while_a_long_batch_interval_leaves_little_of_a_low_rate_cap() {
         simulate(&scenario, None)
     };
     assert_sound(&with_interval(50));
-    let run = with_interval(300);
-    let is_one_transfers_wait = |it| format!("{it:?}").contains("on a stable network");
-    assert!(run.violations.iter().all(is_one_transfers_wait), "{:?}", run.violations);
-    expect_failure("batches-4", "on a stable network", || assert_sound(&run));
+    assert_sound(&with_interval(300));
 }
 
 /// Seven validators with the caps of a hundred, each offered twelve times its cap as in `glut`.

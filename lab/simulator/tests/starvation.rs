@@ -68,16 +68,13 @@ fn longest_gap_from(run: &Run, seconds: Range<f64>) -> Duration {
 }
 
 /// Such hosts have long gaps without any fault too, so only one that begins with the crash counts.
-/// It stops at the first seed that fails. About one in thirteen does.
 #[test]
 fn p6_leaders_that_die_after_a_freeze_are_replaced_in_time_on_a_sixth_of_a_core() {
-    expect_failure("limits-22", "without a receipt", || {
-        for seed in 0..100 {
-            let scenario = starved(lightly_loaded(10, seed), FREEZE_AND_THEN_CRASH, 1.0 / 6.0, 1.0);
-            let gap = longest_gap_from(&breaking_only_p6(&scenario), 11.0..14.0);
-            assert!(gap < Duration::from_secs(10), "{gap:?} without a receipt in seed {seed}");
-        }
-    });
+    for seed in 0..100 {
+        let scenario = starved(lightly_loaded(10, seed), FREEZE_AND_THEN_CRASH, 1.0 / 6.0, 1.0);
+        let gap = longest_gap_from(&breaking_only_p6(&scenario), 11.0..14.0);
+        assert!(gap < Duration::from_secs(10), "{gap:?} without a receipt in seed {seed}");
+    }
 }
 
 /// `starved-liars-100` with ten validators. It stops at the first seed that fails. Most do.

@@ -50,19 +50,13 @@ impl OwnBatches {
         self.batches.values().map(|own| &own.batch)
     }
 
-    pub fn insert(
-        &mut self,
-        mut sealed_at: Uptime,
-        batch: Batch,
-        ids: Vec<TransferId>,
-    ) {
+    pub fn insert(&mut self, mut sealed_at: Uptime, batch: Batch, ids: Vec<TransferId>) {
         while self.uncertified.contains_key(&sealed_at) {
             sealed_at = sealed_at + Duration::from_micros(1);
         }
         self.uncertified.insert(sealed_at, batch.digest());
         let offered_to = SignerSet::default();
-        let own =
-            OwnBatch { batch, ids, sealed_at, offered_to, is_certified: false };
+        let own = OwnBatch { batch, ids, sealed_at, offered_to, is_certified: false };
         self.batches.insert(own.batch.digest(), own);
     }
 

@@ -164,8 +164,10 @@ impl Author {
         if self.allowance.is_busier_than_others() {
             let soon = step.clocks.ledger + 2 * limits.batch_interval;
             let by_rate = limits.bytes_in(soon.since(self.rate.opens_at()));
-            kept_bytes =
-                kept_bytes.min(by_rate).min(self.sealable_bytes(limits)).min(limits.soon_bytes() / 2);
+            kept_bytes = kept_bytes
+                .min(by_rate)
+                .min(self.sealable_bytes(limits))
+                .min(limits.soon_bytes() / 2);
         }
         self.clients_bytes().saturating_sub(kept_bytes)
     }

@@ -362,4 +362,3 @@ fn d6_the_rate_cap_counts_a_payment_by_its_legs() {
     }
     assert_eq!(cluster.nodes[0].stored.len(), 6, "the first six weigh 1,080");
 }
-
