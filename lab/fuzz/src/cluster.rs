@@ -158,7 +158,7 @@ impl Cluster {
                 Input::Submit {
                     ticket: 0,
                     client: ClientId(0),
-                    arrived_at: Uptime::NEVER,
+                    arrived_at: tidewater_protocol::Uptime::NEVER,
                     transfers,
                 },
             ));
