@@ -1,4 +1,4 @@
-//! The references that wallets have paid, from their proven statements in every currency.
+//! The references that wallets have paid, from their proven debits in every currency.
 //!
 //! What is paid after a reading is claimed in the ledger (E22). So one reading serves every order
 //! whose deadline comes before such a claim can end.
@@ -12,7 +12,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 use futures_util::future::try_join_all;
 use tidewater_protocol::{
-    Currency, Digest, Height, Reference, Timestamp, Transfer, TransferId, WalletId, codec,
+    Currency, DebitCount, Digest, Height, Reference, Timestamp, Transfer, TransferId, WalletId,
+    codec,
 };
 use tidewater_rpc::LogRecord;
 use tokio::sync::Mutex;
@@ -56,7 +57,7 @@ struct Known {
     last_failure: Option<(Instant, ReadError)>,
 }
 
-/// The debits of one account between two of its balances. It is one line of the wallet's file.
+/// The debits of one account between two of its debit counts. It is one line of the wallet's file.
 struct Stretch {
     currency: Currency,
     /// The height of the cursor that it continues, or 0 if it begins at the horizon.
@@ -132,14 +133,14 @@ impl Debits {
         }
     }
 
-    /// The time of the account's latest balance, and what it has paid since `cursor` if it has moved.
+    /// The time of the account's latest debit count, and what it has paid since `cursor` if that has grown.
     async fn read(
         &self,
         wallet: WalletId,
         currency: Currency,
         cursor: Option<Checkpoint>,
     ) -> Result<(Timestamp, Option<Stretch>), ReadError> {
-        let closing = self.client.confirmed_balance(wallet, currency).await?.statement;
+        let end @ DebitCount(closing) = self.client.confirmed_debit_count(wallet, currency).await?;
         let Checkpoint { height: after, count } = cursor.unwrap_or_default();
         if closing.count == count {
             return Ok((closing.timestamp, None));
@@ -148,7 +149,7 @@ impl Debits {
         let debit = |LogRecord { transfer, .. }| {
             Transfer::is_paid_by(&transfer, wallet).then(|| (transfer.reference(), transfer.id()))
         };
-        let debits = self.client.history(start, closing, debit).await?;
+        let debits = self.client.history(start, end.into(), debit).await?;
         Ok((closing.timestamp, Some(Stretch { currency, after, end: closing.into(), debits })))
     }
 }

@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, stream};
 use tidewater_protocol::{
-    Batch, BatchDigest, CertifiedHandover, Digest, Epoch, EpochShare, Expired, Governance, Height,
-    LatestGovernance, LatestHeight, Outcome, Position, PublicKey, Receipt, Signed, Statement,
-    Transfer, TransferId, ValidatorIndex,
+    Batch, BatchDigest, CertifiedHandover, DebitCount, Digest, Epoch, EpochShare, Expired,
+    Governance, Height, LatestGovernance, LatestHeight, Outcome, Position, PublicKey, Receipt,
+    Signed, Statement, Transfer, TransferId, ValidatorIndex,
 };
 use tidewater_rpc::{
     Answer, BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus,
@@ -136,6 +136,9 @@ impl Validator {
             Some(challenge) => {
                 self.check_share(LatestHeight { challenge, height }, answer.share).await?
             }
+            None if query.debits => {
+                self.check_share(DebitCount(answer.balance), answer.share).await?
+            }
             None => self.check_share(answer.balance, answer.share).await?,
         }
         Ok(answer)
@@ -201,6 +204,8 @@ impl Validator {
         let concerns_wallet =
             |LogRecord { transfer, .. }: &LogRecord| transfer.touches(query.wallet, query.currency);
         expect(page.records.iter().all(concerns_wallet), "a record is another wallet's")?;
+        let is_debit = |it: &LogRecord| it.transfer.debits(query.wallet, query.currency);
+        expect(!query.debits || page.records.iter().all(is_debit), "a record is not a debit")?;
         let is_applied = |record: &LogRecord| record.outcome == Outcome::Applied;
         expect(page.records.iter().all(is_applied), "a record was rejected, and moved nothing")?;
         // The cursor is the first position of its page. Every page must lead further back.

@@ -62,13 +62,10 @@ impl Link {
         position.0.checked_sub(self.gap + 1).map(Position)
     }
 
-    /// The next step from there on the way to the previous debit, unless there is surely none.
+    /// Where to look for the previous debit, if this is one and not the first.
     pub fn towards_debit(&self, position: Position) -> Option<Position> {
-        match self.debit {
-            Some(Debit { count: 0, .. }) => None,
-            Some(Debit { gap, .. }) => Self { gap, ..*self }.previous(position),
-            None => self.previous(position),
-        }
+        let Debit { gap, .. } = self.debit.filter(|debit| debit.count > 0)?;
+        Self { gap, ..*self }.previous(position)
     }
 }
 

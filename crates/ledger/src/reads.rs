@@ -79,6 +79,22 @@ impl Ledger {
         Some((Balance { wallet, currency, amount, count, height, timestamp, date }, latest))
     }
 
+    /// The same for its debits alone. The position is that of the latest, or of a credit shortly
+    /// after it (E23).
+    pub fn debit_count(
+        &self,
+        wallet: WalletId,
+        currency: Currency,
+        height: Height,
+    ) -> Option<(Balance, Option<Position>)> {
+        let BlockResults { timestamp, date, .. } = *self.results_at(height)?;
+        let account = self.accounts.find(WalletHash::of(&wallet), currency);
+        let standing = account.map(|it| self.standing(it, height)).unwrap_or_default();
+        let count = standing.debits;
+        let near = (count > 0).then(|| standing.debits_end() - 1);
+        Some((Balance { wallet, currency, amount: 0, count, height, timestamp, date }, near))
+    }
+
     /// The position of the latest transfer that moved the wallet's money in this currency.
     pub fn latest_movement(&self, wallet: &WalletId, currency: Currency) -> Option<Position> {
         self.balance(*wallet, currency, self.head.height)?.1

@@ -12,7 +12,7 @@ use tidewater_api::{
     Unavailable, async_trait,
 };
 use tidewater_protocol::{
-    Batch, BatchDigest, Committee, EpochShare, Epochs, Genesis, Governance, Height,
+    Batch, BatchDigest, Committee, DebitCount, EpochShare, Epochs, Genesis, Governance, Height,
     LatestGovernance, LatestHeight, Position, Signatory, Statement, Transfer, TransferId, Uptime,
 };
 use tidewater_replica::{self as replica, Entry, ReadError, Reader, UnprovenEntry};
@@ -125,13 +125,15 @@ impl Backend for NodeBackend {
             self.confirm_current(self.now()).await?;
         }
         self.read(caller, move |reader, seat| {
-            let BalanceQuery { wallet, currency, height, next, .. } = query;
+            let BalanceQuery { wallet, currency, height, next, debits, .. } = query;
             let (balance, cursor) = match height.zip(next) {
+                _ if debits => (reader.debit_count((wallet, currency), height, next)?.0, None),
                 Some((height, next)) => reader.balance_before(wallet, currency, height, next)?,
                 None => reader.balance(wallet, currency, height)?,
             };
             let share = query.signed.then(|| match query.challenge {
                 Some(challenge) => sign(seat, &LatestHeight { challenge, height: balance.height }),
+                None if debits => sign(seat, &DebitCount(balance)),
                 None => sign(seat, &balance),
             });
             let share = share.transpose()?;
@@ -186,12 +188,15 @@ impl Backend for NodeBackend {
         caller: &Caller,
         query: StatementQuery,
     ) -> Result<StatementPage, Unavailable> {
-        let StatementQuery { wallet, currency, mut cursor, limit, proofs, .. } = query;
+        let StatementQuery { wallet, currency, mut cursor, limit, proofs, debits, .. } = query;
         if cursor.is_none() {
             self.confirm_current(self.now()).await?;
             // Fixed once, or a busy wallet would have a newer, unsigned entry at every poll.
-            let latest = move |reader: &Reader, _: &_| reader.balance(wallet, currency, None);
-            (_, cursor) = self.read(caller, latest).await?;
+            let latest = move |reader: &Reader, _: &_| match debits {
+                true => reader.latest_debit((wallet, currency)),
+                false => reader.balance(wallet, currency, None).map(|(_, latest)| latest),
+            };
+            cursor = self.read(caller, latest).await?;
         }
         if cursor.is_none() {
             return Ok(StatementPage { records: Vec::new(), next_cursor: None });
@@ -199,6 +204,10 @@ impl Backend for NodeBackend {
         let read = |limit| {
             self.read(caller, move |reader, _| {
                 if_signed(match proofs {
+                    true if debits => (reader.debits((wallet, currency), cursor, limit))
+                        .map(|page| (proven(page.entries), page.next)),
+                    false if debits => (reader.unproven_debits((wallet, currency), cursor, limit))
+                        .map(|page| (unproven(page.entries), page.next)),
                     true => (reader.statement(wallet, currency, cursor, limit))
                         .map(|page| (proven(page.entries), page.next)),
                     false => (reader.unproven_statement(wallet, currency, cursor, limit))

@@ -90,6 +90,16 @@ impl Statement for Balance {
     const THRESHOLD: Threshold = Threshold::OneHonest;
 }
 
+/// "After the block at this height, `count` applied transfers had a leg from this account" (E23).
+/// Its `amount` is always 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize)]
+pub struct DebitCount(pub Balance);
+
+impl Statement for DebitCount {
+    const KIND: Kind = Kind::DebitCount;
+    const THRESHOLD: Threshold = Threshold::OneHonest;
+}
+
 /// "After I had received this challenge, I made sure that I was up to date, and had this height."
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

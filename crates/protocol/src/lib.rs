@@ -54,7 +54,7 @@ pub use added_parameters::{AddedParameter, UnknownParameter};
 pub use address::{AddressError, PublicKey, WalletId};
 pub use anchor::{Anchor, ProvenResults};
 pub use attestation::{
-    Balance, Confirmed, EpochShare, Expired, LatestGovernance, LatestHeight, Settings,
+    Balance, Confirmed, DebitCount, EpochShare, Expired, LatestGovernance, LatestHeight, Settings,
 };
 pub use bans::Bans;
 pub use batch::{Batch, BatchDigest, BatchError, BatchHeader, Certificate, Excused};

@@ -279,6 +279,11 @@ impl Transfer {
         self.legs().any(|leg| leg.touches(wallet, currency))
     }
 
+    /// Whether it has a leg from this account.
+    pub fn debits(&self, wallet: WalletId, currency: Currency) -> bool {
+        self.legs().any(|leg| leg.from == wallet && leg.currency == currency)
+    }
+
     /// Whether its action is of the kind that holds a governance entry, well formed or not.
     pub fn governs(&self) -> bool {
         Self::is_governing(&self.0)

@@ -120,12 +120,22 @@ pub struct BalanceQuery {
     pub signed: bool,
     /// With `signed` and without a height: it signs this and its height, in place of the balance.
     pub challenge: Option<Digest>,
+    /// Asks for a [`tidewater_protocol::DebitCount`] instead. `next` is then the first debit.
+    pub debits: bool,
 }
 
 impl BalanceQuery {
     /// The latest balance, unsigned.
     pub fn latest(wallet: WalletId, currency: Currency) -> Self {
-        Self { wallet, currency, height: None, next: None, signed: false, challenge: None }
+        Self {
+            wallet,
+            currency,
+            height: None,
+            next: None,
+            signed: false,
+            challenge: None,
+            debits: false,
+        }
     }
 }
 
@@ -190,12 +200,23 @@ pub struct StatementQuery {
     pub since: Option<Timestamp>,
     /// Leaves out the records at this time and after it. They still count towards the limit.
     pub until: Option<Timestamp>,
+    /// Lists only the transfers that have a leg from the account.
+    pub debits: bool,
 }
 
 impl StatementQuery {
     /// The newest `limit` records, without proofs.
     pub fn newest(wallet: WalletId, currency: Currency, limit: usize) -> Self {
-        Self { wallet, currency, cursor: None, limit, proofs: false, since: None, until: None }
+        Self {
+            wallet,
+            currency,
+            cursor: None,
+            limit,
+            proofs: false,
+            since: None,
+            until: None,
+            debits: false,
+        }
     }
 }
 

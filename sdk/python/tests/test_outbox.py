@@ -215,5 +215,4 @@ def test_a_strangers_credits_add_nothing_to_an_outboxs_work(localnet: Localnet) 
     with mock.patch.object(Debits, "_debit", autospec=True, side_effect=Debits._debit) as verified:
         outbox = Outbox(client, localnet.folder / "outbox")
         assert outbox.submit(invoice(localnet, "R", 1), lambda it: it.signed_by(alice)).applied
-    with expect_failure("clients-89", "reads every credit"):
-        assert verified.call_count < 100, "it reads every credit"
+    assert verified.call_count < 100, "it reads every credit"

@@ -66,6 +66,9 @@ pub(super) struct BalanceOptions {
     /// these and the answer's height, in place of the balance.
     #[param(value_type = Option<String>)]
     challenge: Option<Digest>,
+    /// Count only the transfers that have a leg from the account. `next` is then the first of those.
+    /// The answer's amount is 0, it has no cursor, and its share is on a debit count.
+    debits: bool,
 }
 
 /// Read a wallet's balance.
@@ -82,7 +85,7 @@ pub(super) async fn balance(
     account: InPath<Account>,
     options: InQuery<BalanceOptions>,
 ) -> Reply<json::Balance> {
-    let (Account { wallet, currency }, BalanceOptions { height, next, signed, challenge }) =
+    let (Account { wallet, currency }, BalanceOptions { height, next, signed, challenge, debits }) =
         (account?.0, options?.0);
     let query = BalanceQuery {
         wallet,
@@ -91,6 +94,7 @@ pub(super) async fn balance(
         next: next.map(Position),
         signed,
         challenge,
+        debits,
     };
     Ok(Json(service.balance(query).await?.into()))
 }
@@ -139,6 +143,8 @@ pub(super) struct StatementOptions {
     limit: usize,
     /// Whether each record comes with its receipt.
     proofs: bool,
+    /// List only the transfers that have a leg from the account.
+    debits: bool,
 }
 
 /// Read a wallet's applied transfers, in and out, newest first.
@@ -156,9 +162,9 @@ pub(super) async fn statement(
     options: InQuery<StatementOptions>,
 ) -> Result<Response, CallError> {
     let Account { wallet, currency } = account?.0;
-    let StatementOptions { since, until, cursor, limit, proofs } = options?.0;
+    let StatementOptions { since, until, cursor, limit, proofs, debits } = options?.0;
     let (cursor, since, until) = (cursor.map(Position), since.map(Timestamp), until.map(Timestamp));
-    let query = StatementQuery { wallet, currency, cursor, limit, proofs, since, until };
+    let query = StatementQuery { wallet, currency, cursor, limit, proofs, since, until, debits };
     let page = service.statement(query).await?;
     page_of(&service, page.records, page.next_cursor).await
 }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use tidewater_protocol::{
-    Balance, Confirmed, Currency, CurrencyRules, Digest, EpochShare, Height, Settings, Statement,
-    Tally, Timestamp, Verified, WalletId,
+    Balance, Confirmed, Currency, CurrencyRules, DebitCount, Digest, EpochShare, Height, Settings,
+    Statement, Tally, Timestamp, Verified, WalletId,
 };
 use tidewater_rpc::{BalanceQuery, SettingsQuery};
 
@@ -46,6 +46,22 @@ impl Client {
         };
         let proof = self.in_newest_epoch(read).await?;
         check_age(proof.statement.timestamp).map(|()| proof)
+    }
+
+    /// How many debits an account has had. As recent as a confirmed balance.
+    pub(crate) async fn confirmed_debit_count(
+        &self,
+        wallet: WalletId,
+        currency: Currency,
+    ) -> Result<DebitCount, ReadError> {
+        let read = |roster: Arc<Roster>| async move {
+            let height = Some(self.present_height(&roster, currency).await?);
+            let latest = BalanceQuery::latest(wallet, currency);
+            confirm_count(&roster, BalanceQuery { height, signed: true, debits: true, ..latest })
+                .await
+        };
+        let count = self.in_newest_epoch(read).await?;
+        check_age(count.timestamp).map(|()| DebitCount(count))
     }
 
     /// Who controls a wallet, and whether its account is frozen. As recent as a confirmed balance.
@@ -103,7 +119,21 @@ async fn height_at(validator: &Validator, mut query: BalanceQuery) -> Result<Hei
     Ok(with_retries(|| validator.balance(query)).await?.balance.height)
 }
 
-pub(super) async fn confirm_balance(
+/// The balance, or with `debits` what the debit count holds.
+pub(super) async fn confirm_count(
+    roster: &Roster,
+    query: BalanceQuery,
+) -> Result<Balance, ReadError> {
+    if !query.debits {
+        return Ok(confirm_balance(roster, query).await?.statement);
+    }
+    let proof = confirm(roster, |validator| async move {
+        with_retries(|| validator.balance(query)).await.map(|it| (DebitCount(it.balance), it.share))
+    });
+    Ok(proof.await?.statement.0)
+}
+
+async fn confirm_balance(
     roster: &Roster,
     query: BalanceQuery,
 ) -> Result<Verified<Confirmed<Balance>>, ReadError> {

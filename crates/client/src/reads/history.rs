@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use tidewater_protocol::{Balance, Currency, Height, Position, Timestamp, WalletId};
+use tidewater_protocol::{Balance, Currency, DebitCount, Height, Position, Timestamp, WalletId};
 use tidewater_rpc::{BalanceQuery, LogRecord, StatementQuery};
 
-use super::accounts::confirm_balance;
+use super::accounts::confirm_count;
 use super::race::race;
 use crate::connection::with_retries;
 use crate::error::expect;
@@ -44,6 +44,26 @@ pub(crate) enum Start {
     After(Checkpoint),
 }
 
+/// Where a reading ends.
+#[derive(Clone, Copy)]
+pub(crate) struct End {
+    closing: Balance,
+    /// Whether the reading and both its counts are of debits alone (E23).
+    debits: bool,
+}
+
+impl From<Balance> for End {
+    fn from(closing: Balance) -> Self {
+        Self { closing, debits: false }
+    }
+}
+
+impl From<DebitCount> for End {
+    fn from(DebitCount(closing): DebitCount) -> Self {
+        Self { closing, debits: true }
+    }
+}
+
 impl Client {
     /// Every movement of an account from `since` to just before `until`, proven complete.
     pub async fn statement(
@@ -59,7 +79,7 @@ impl Client {
         if since > end {
             return Err(ReadError::EmptyPeriod);
         }
-        let records = self.history(Start::Since(since), latest, Some).await?;
+        let records = self.history(Start::Since(since), latest.into(), Some).await?;
         let rules = self.currency(currency).await?;
         let of = |period| AccountStatement::new(rules, latest, &records, period);
         Ok(AccountStatement { post_dated: of(end..until).lines, ..of(since..end) })
@@ -80,13 +100,12 @@ impl Client {
     pub(crate) async fn history<T>(
         &self,
         start: Start,
-        closing: Balance,
+        end: End,
         keep: impl Fn(LogRecord) -> Option<T> + Copy,
     ) -> Result<Vec<T>, ReadError> {
         let read = |roster: Arc<Roster>| async move {
             let verified = AtomicU32::new(0);
-            let walk =
-                |validator| history_from(&roster, validator, start, closing, keep, &verified);
+            let walk = |validator| history_from(&roster, validator, start, end, keep, &verified);
             race(self.directory(), &roster, &verified, walk).await
         };
         self.in_newest_epoch(read).await
@@ -97,7 +116,7 @@ async fn history_from<T>(
     roster: &Roster,
     validator: &Validator,
     start: Start,
-    closing: Balance,
+    end @ End { closing, debits }: End,
     keep: impl Fn(LogRecord) -> Option<T>,
     verified: &AtomicU32,
 ) -> Result<Vec<T>, ReadError> {
@@ -106,7 +125,7 @@ async fn history_from<T>(
         (count, oldest) = (count + 1, Some((record.position, record.height)));
         kept.extend(keep(record));
     };
-    let older = walk(validator, start, closing, take, verified).await?;
+    let older = walk(validator, start, end, take, verified).await?;
     kept.reverse();
     let opening = match (start, older) {
         (Start::After(checkpoint), _) => checkpoint,
@@ -114,9 +133,16 @@ async fn history_from<T>(
         (Start::Since(since), height) => {
             let (wallet, currency) = (closing.wallet, closing.currency);
             let next = oldest.map(|(position, _)| position);
-            let query =
-                BalanceQuery { wallet, currency, height, next, signed: true, challenge: None };
-            let opening = confirm_balance(roster, query).await?.statement;
+            let query = BalanceQuery {
+                wallet,
+                currency,
+                height,
+                next,
+                signed: true,
+                challenge: None,
+                debits,
+            };
+            let opening = confirm_count(roster, query).await?;
             expect(opening.timestamp < since, "the opening balance is too new")?;
             opening.into()
         }
@@ -132,7 +158,7 @@ async fn history_from<T>(
 async fn walk(
     validator: &Validator,
     start: Start,
-    closing: Balance,
+    End { closing, debits }: End,
     mut take: impl FnMut(LogRecord),
     verified: &AtomicU32,
 ) -> Result<Option<Height>, ReadError> {
@@ -143,7 +169,7 @@ async fn walk(
     };
     let limit = due.saturating_add(SPARE_RECORDS).min(PAGE_RECORDS as u64) as usize;
     let newest = StatementQuery::newest(closing.wallet, closing.currency, limit);
-    let mut query = StatementQuery { proofs: true, ..newest };
+    let mut query = StatementQuery { proofs: true, debits, ..newest };
     loop {
         let page = with_retries(move || validator.statement(query)).await?;
         verified.fetch_add(page.records.len() as u32, Relaxed);
@@ -202,7 +228,8 @@ impl WalletFollower {
         if latest.count <= self.checkpoint.count {
             return Ok(None);
         }
-        let records = self.client.history(Start::After(self.checkpoint), latest, Some).await?;
+        let records =
+            self.client.history(Start::After(self.checkpoint), latest.into(), Some).await?;
         self.checkpoint = latest.into();
         Ok(Some((records, latest)))
     }

@@ -41,6 +41,8 @@ pub enum Kind {
     LatestHeight = 17,
     /// What is in force and pending, in answer to a client's challenge.
     LatestGovernance = 18,
+    /// How many transfers have debited an account.
+    DebitCount = 19,
 }
 
 /// How many signers make a statement certain.

@@ -54,7 +54,7 @@ impl Reader {
     }
 
     /// The length of the log after the block at `height`, and that block's timestamp and date.
-    fn end_of(
+    pub(super) fn end_of(
         &self,
         height: Height,
     ) -> Result<(Position, Timestamp, Option<Timestamp>), ReadError> {

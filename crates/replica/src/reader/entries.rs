@@ -11,10 +11,10 @@ use super::{Entry, ReadError, Reader, UnprovenEntry};
 const PAGE_READ_BYTES: usize = 4 << 20;
 
 /// Makes a run's entries into what was asked for.
-type Present<E> = fn(&Reader, &Run, Reading) -> Result<Vec<E>, ReadError>;
+pub(super) type Present<E> = fn(&Reader, &Run, Reading) -> Result<Vec<E>, ReadError>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Reading {
+pub(super) enum Reading {
     OneEntry,
     /// The blocks that follow will be wanted next.
     Onwards,
@@ -107,7 +107,7 @@ impl Reader {
         Ok(page)
     }
 
-    fn proven(&self, run: &Run, reading: Reading) -> Result<Vec<Entry>, ReadError> {
+    pub(super) fn proven(&self, run: &Run, reading: Reading) -> Result<Vec<Entry>, ReadError> {
         let results = self.proof(run.results(), reading == Reading::Onwards)?;
         let entry = |index| Entry {
             transfer: run.transfer(index),
@@ -116,7 +116,11 @@ impl Reader {
         Ok((0..run.count()).map(entry).collect())
     }
 
-    fn unproven(&self, run: &Run, reading: Reading) -> Result<Vec<UnprovenEntry>, ReadError> {
+    pub(super) fn unproven(
+        &self,
+        run: &Run,
+        reading: Reading,
+    ) -> Result<Vec<UnprovenEntry>, ReadError> {
         let results = *run.results();
         self.check_provable(&results, reading == Reading::Onwards)?;
         let entry = |index| UnprovenEntry {

@@ -5,6 +5,7 @@
 
 mod auditors;
 mod balances;
+mod debits;
 mod entries;
 mod guests;
 mod ids;

@@ -21,6 +21,7 @@ impl From<BalanceQuery> for proto::GetBalanceRequest {
             next: query.next.map(|next| next.0),
             signed: query.signed,
             challenge: query.challenge.map(|challenge| copy(&challenge.0)),
+            debits: query.debits,
         }
     }
 }
@@ -36,6 +37,7 @@ impl TryFrom<proto::GetBalanceRequest> for BalanceQuery {
             next: message.next.map(Position),
             signed: message.signed,
             challenge: message.challenge.map(|it| fixed(&it, "challenge")).transpose()?,
+            debits: message.debits,
         })
     }
 }
@@ -151,6 +153,7 @@ impl From<StatementQuery> for proto::GetStatementRequest {
             proofs: query.proofs,
             since_us: query.since.map(|since| since.0),
             until_us: query.until.map(|until| until.0),
+            debits: query.debits,
         }
     }
 }
@@ -167,6 +170,7 @@ impl TryFrom<proto::GetStatementRequest> for StatementQuery {
             proofs: message.proofs,
             since: message.since_us.map(Timestamp),
             until: message.until_us.map(Timestamp),
+            debits: message.debits,
         })
     }
 }

@@ -14,10 +14,11 @@ from ._roster import Roster
 from .committee import Committee
 from .endpoint import Connection
 from .errors import InvalidProof, Unavailable
-from .proofs import Balance, Settings
+from .proofs import Balance, DebitCount, Settings
 
 T = TypeVar("T", Balance, Settings)
 
+_QUERIES = {Balance: "balance?", DebitCount: "balance?debits=true&", Settings: "settings?"}
 _MAX_AGE_S = 20
 _LATEST_HEIGHT = b"\x11"
 
@@ -53,7 +54,7 @@ class Accounts:
 
     def confirm(self, kind: type[T], wallet: str, currency: str, height: int, more: str = "") -> T:
         query = f"height={height}{more}"
-        path = f"{self.path(wallet, currency)}{kind.__name__.lower()}?{query}&signed=true"
+        path = f"{self.path(wallet, currency)}{_QUERIES[kind]}{query}&signed=true"
 
         def signed(connection: Connection) -> T:
             answer = connection.call_patiently(path)

@@ -1,4 +1,4 @@
-"""The references that a wallet has paid, from its proven statements in every currency.
+"""The references that a wallet has paid, from its proven debits in every currency.
 
 What is paid after a reading is claimed in the ledger (E22). So one reading serves every order whose
 deadline comes before such a claim can end.
@@ -19,7 +19,7 @@ from ._codec import Reader, sequence, uint
 from ._history import History
 from .client import Client
 from .errors import Unavailable
-from .proofs import Record
+from .proofs import DebitCount, Record
 from .transfer import deadline_s, payers_of
 
 # How long a debit is remembered.
@@ -46,7 +46,7 @@ class Need(NamedTuple):
 
 
 class _Stretch(NamedTuple):
-    """The debits of one account between two of its balances. It is one line of the file."""
+    """The debits of one account between two debit counts. It is one line of the file."""
 
     currency: str
     after: int
@@ -143,8 +143,8 @@ class Debits:
         self._line_count = len(self._paid)
 
     def _read(self, currency: str) -> tuple[int, _Stretch | None]:
-        """The time of the account's latest balance, and what it has paid since the cursor."""
-        closing = self._client.balance(self._wallet, currency)
+        """The time of the account's latest debit count, and what it has paid since the cursor."""
+        closing = self._client._accounts.recent(DebitCount, self._wallet, currency)
         height, count = self._cursors.get(currency, (0, 0))
         if closing.count == count:
             return closing.timestamp_us, None

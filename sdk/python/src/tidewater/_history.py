@@ -12,7 +12,7 @@ from ._accounts import Accounts
 from ._pace import Race
 from .endpoint import Connection
 from .errors import InvalidProof
-from .proofs import Balance, Receipt, Record
+from .proofs import Balance, DebitCount, Receipt, Record
 
 T = TypeVar("T")
 
@@ -28,7 +28,7 @@ class _Walk(Generic[T]):
 
 
 class History(Generic[T]):
-    """It gives what `keep` takes of each record."""
+    """It gives what `keep` takes of each record. Up to a debit count, it reads debits alone."""
 
     def __init__(
         self, accounts: Accounts, closing: Balance, keep: Callable[[Record], T | None]
@@ -44,7 +44,8 @@ class History(Generic[T]):
             if walk.older is None:
                 return self._complete(walk, 0, 0)
             more = f"&next={walk.oldest.position}" if walk.oldest else ""
-            opening = self._accounts.confirm(Balance, *self._account, walk.older.height, more)
+            kind = type(self._closing)
+            opening = self._accounts.confirm(kind, *self._account, walk.older.height, more)
             if opening.timestamp_us >= since_us:
                 raise InvalidProof("the opening balance is too new")
             return self._complete(walk, opening.height, opening.count)
@@ -74,6 +75,8 @@ class History(Generic[T]):
         self, connection: Connection, race: Race, is_too_old: Callable[[Receipt], bool]
     ) -> _Walk[T]:
         path = self._accounts.path(*self._account) + "statement?proofs=true"
+        if only_debits := isinstance(self._closing, DebitCount):
+            path += "&debits=true"
         walk = _Walk[T]()
         newer, cursor = 1 << 64, ""
         while True:
@@ -82,7 +85,8 @@ class History(Generic[T]):
                 with race.verifying():
                     record = self._accounts.roster.record(connection, line)
                 receipt, legs = record.receipt, record.transfer.order.legs
-                is_ours = any(leg.touches(*self._account) for leg in legs)
+                ours = [leg for leg in legs if leg.touches(*self._account)]
+                is_ours = any(leg.sender == self._closing.wallet or not only_debits for leg in ours)
                 if not (is_ours and receipt.applied and receipt.position < newer):
                     raise InvalidProof("a record does not belong in this statement")
                 newer = receipt.position

@@ -16,6 +16,7 @@ from .genesis import Genesis
 from .transfer import Transfer
 
 _RESULTS, _EXPIRED, _BALANCE, _SETTINGS = b"\x06", b"\x07", b"\x08", b"\x10"
+_DEBIT_COUNT = b"\x13"
 _LEAF = b"\x00"
 _BASES = {"committed": b"\x00", "commit_voted": b"\x01"}
 _RESULTS_FIELDS = "height block timestamp date first_position entry_count root basis epoch"
@@ -176,6 +177,13 @@ class Balance:
         numbers = _u64s(self.amount, self.count, self.height)
         numbers += times(self.timestamp_us, self.date_us)
         return _BALANCE + address_bytes(self.wallet) + currency(self.currency) + numbers
+
+
+class DebitCount(Balance):
+    """Its count is of the transfers that have a leg from the account, and its amount is 0."""
+
+    def statement(self) -> bytes:
+        return _DEBIT_COUNT + super().statement().removeprefix(_BALANCE)
 
 
 @dataclass(frozen=True, kw_only=True)

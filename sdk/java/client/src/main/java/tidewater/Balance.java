@@ -20,6 +20,7 @@ public record Balance(
     Instant time,
     Instant date) {
   private static final int KIND = 8;
+  private static final int DEBIT_COUNT = 19;
 
   static Balance read(Address wallet, String currency, JsonNode answer) {
     return new Balance(
@@ -33,7 +34,12 @@ public record Balance(
   }
 
   Bytes statement() {
-    var out = new Encoder().uint(KIND, 1).address(wallet).currency(currency);
+    return statement(false);
+  }
+
+  /** A debit count has the same fields. It counts debits alone, and its amount is 0. */
+  Bytes statement(boolean isDebitCount) {
+    var out = new Encoder().uint(isDebitCount ? DEBIT_COUNT : KIND, 1).address(wallet).currency(currency);
     out.uint(minorUnits.longValue(), 8).uint(count, 8);
     return out.uint(height, 8).times(time, date).finish();
   }

@@ -246,11 +246,15 @@ public final class Client implements AutoCloseable {
   }
 
   History<LogRecord> history(Balance closing) {
-    return history(closing, Optional::of);
+    return new History<>(roster, reads, closing, false, Optional::of);
   }
 
-  <T> History<T> history(Balance closing, Function<LogRecord, Optional<T>> keep) {
-    return new History<>(roster, reads, closing, keep);
+  Balance debitCount(Address wallet, String currency) throws InterruptedException {
+    return reads.balance(wallet, currency, true);
+  }
+
+  <T> History<T> debits(Balance debitCount, Function<LogRecord, Optional<T>> keep) {
+    return new History<>(roster, reads, debitCount, true, keep);
   }
 
   /** Reads the party's wallet with its key, if a payment was ordered with that. */

@@ -51,7 +51,7 @@ final class Debits {
   private record Debit(Reference reference, Bytes id) {}
 
   /**
-   * The debits of one account between two of its balances. It is one line of the file.
+   * The debits of one account between two debit counts. It is one line of the file.
    *
    * @param after the height of the cursor that it continues, or 0 if it begins at the horizon
    */
@@ -184,12 +184,12 @@ final class Debits {
     lineCount = paid.size();
   }
 
-  /** Files what the account has paid since its cursor, and gives the time of its latest balance. */
+  /** Files what the account has paid since its cursor, and gives the time of its debit count. */
   private Instant read(String currency) throws IOException, InterruptedException {
-    Balance closing = client.balance(wallet, currency);
+    Balance closing = client.debitCount(wallet, currency);
     Checkpoint cursor = cursors.getOrDefault(currency, Checkpoint.START);
     if (closing.count() != cursor.count()) {
-      History<Debit> history = client.history(closing, this::debit);
+      History<Debit> history = client.debits(closing, this::debit);
       List<Debit> debits =
           cursor.equals(Checkpoint.START)
               ? history.since(horizon(closing.time()))

@@ -21,6 +21,8 @@ final class History<T> {
   private final Roster roster;
   private final Reads reads;
   private final Balance closing;
+  /** Whether the reading and both its counts are of debits alone. */
+  private final boolean debits;
   private final Function<LogRecord, Optional<T>> keep;
 
   private final class Walk {
@@ -32,10 +34,16 @@ final class History<T> {
     Receipt older;
   }
 
-  History(Roster roster, Reads reads, Balance closing, Function<LogRecord, Optional<T>> keep) {
+  History(
+      Roster roster,
+      Reads reads,
+      Balance closing,
+      boolean debits,
+      Function<LogRecord, Optional<T>> keep) {
     this.roster = roster;
     this.reads = reads;
     this.closing = closing;
+    this.debits = debits;
     this.keep = keep;
   }
 
@@ -49,7 +57,8 @@ final class History<T> {
           }
           String more = walk.oldest == null ? "" : "&next=" + walk.oldest.position();
           long height = walk.older.height();
-          Balance opening = reads.balanceAt(closing.wallet(), closing.currency(), height, more);
+          Balance opening =
+              reads.balanceAt(closing.wallet(), closing.currency(), debits, height, more);
           unless(opening.time().isBefore(since), "the opening balance is too new");
           return complete(walk, opening.height(), opening.count());
         });
@@ -79,6 +88,7 @@ final class History<T> {
   private Walk walk(Connection connection, Race race, Predicate<Receipt> isTooOld)
       throws InterruptedException {
     String path = reads.account(closing.wallet(), closing.currency()) + "statement?proofs=true";
+    path += debits ? "&debits=true" : "";
     var walk = new Walk();
     long newer = Long.MAX_VALUE;
     for (String cursor = ""; ; ) {
@@ -109,6 +119,8 @@ final class History<T> {
   private boolean belongs(LogRecord record) {
     List<Leg> legs = record.transfer().order().action().legs();
     return record.receipt().isApplied()
-        && legs.stream().anyMatch(leg -> leg.touches(closing.wallet(), closing.currency()));
+        && legs.stream()
+            .filter(leg -> leg.touches(closing.wallet(), closing.currency()))
+            .anyMatch(leg -> !debits || leg.from().equals(closing.wallet()));
   }
 }

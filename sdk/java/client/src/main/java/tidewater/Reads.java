@@ -128,8 +128,13 @@ final class Reads {
   }
 
   Balance balance(Address wallet, String currency) throws InterruptedException {
+    return balance(wallet, currency, false);
+  }
+
+  /** With {@code debits}, it is the account's debit count. */
+  Balance balance(Address wallet, String currency, boolean debits) throws InterruptedException {
     long height = presentHeight(currency);
-    return recent(balanceAt(wallet, currency, height, ""), Balance::time);
+    return recent(balanceAt(wallet, currency, debits, height, ""), Balance::time);
   }
 
   /** The time by which to choose a deadline (K7). */
@@ -147,10 +152,14 @@ final class Reads {
   }
 
   /** {@code more} is the rest of the query. */
-  Balance balanceAt(Address wallet, String currency, long height, String more)
+  Balance balanceAt(Address wallet, String currency, boolean debits, long height, String more)
       throws InterruptedException {
     String path = account(wallet, currency) + "balance?height=" + height + more;
-    return confirm(path, height, it -> Balance.read(wallet, currency, it), Balance::statement);
+    return confirm(
+        debits ? path + "&debits=true" : path,
+        height,
+        it -> Balance.read(wallet, currency, it),
+        it -> it.statement(debits));
   }
 
   Settings settings(Address wallet, String currency) throws InterruptedException {

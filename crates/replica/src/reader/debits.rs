@@ -1,0 +1,137 @@
+//! An account's debits without its credits, which anyone can send (E23).
+//!
+//! Each debit links to the one before, or to a credit shortly after that. So a read of one debit
+//! passes at most 63 credits, however many there are.
+
+use tidewater_history::Run;
+use tidewater_ledger::{Debit, Link};
+use tidewater_protocol::{Balance, Currency, DebitCount, Height, Position, WalletId};
+
+use super::entries::{Present, Reading};
+use super::{ReadError, Reader, Statement, UnprovenEntry};
+
+/// A page ends once it has passed this many credits for each debit that was asked for.
+const CREDITS_PER_DEBIT: usize = 4;
+
+type Account = (WalletId, Currency);
+
+impl Reader {
+    /// How many debits the account had at `height`, or at the head. An old height needs `next`, its
+    /// first debit after that height, unless it had none until a few seconds ago.
+    pub fn debit_count(
+        &self,
+        account @ (wallet, currency): Account,
+        height: Option<Height>,
+        next: Option<Position>,
+    ) -> Result<DebitCount, ReadError> {
+        let ledger = self.shared.ledger.read();
+        let height = height.unwrap_or(ledger.head().height);
+        let nearest = ledger.debit_count(wallet, currency, height.max(ledger.horizon()));
+        drop(ledger);
+        let (nearest, near) = nearest.ok_or(ReadError::Behind)?;
+        if nearest.height == height {
+            return Ok(DebitCount(nearest));
+        }
+        let (end, timestamp, date) = self.end_of(height)?;
+        let (count, near, error) = match next {
+            None => (nearest.count, near, ReadError::TooOld),
+            Some(next) if next < end => return Err(ReadError::BadCursor),
+            Some(next) => {
+                let (_, link, Debit { count, .. }) = self.debit(next, account)?;
+                (count, link.towards_debit(next), ReadError::BadCursor)
+            }
+        };
+        match self.walk_to_debit(near, end, account, &mut 0)? {
+            Some(_) => Err(error),
+            None => Ok(DebitCount(Balance { count, height, timestamp, date, ..nearest })),
+        }
+    }
+
+    /// The position of the account's latest debit.
+    pub fn latest_debit(&self, account: Account) -> Result<Option<Position>, ReadError> {
+        let ledger = self.shared.ledger.read();
+        let latest = ledger.debit_count(account.0, account.1, ledger.head().height);
+        drop(ledger);
+        self.walk_to_debit(latest.and_then(|(_, near)| near), Position(0), account, &mut 0)
+    }
+
+    /// Up to `limit` of the account's debits, going back in time from the one at `cursor`.
+    pub fn debits(
+        &self,
+        account: Account,
+        cursor: Option<Position>,
+        limit: usize,
+    ) -> Result<Statement, ReadError> {
+        self.page_of_debits(account, cursor, limit, Self::proven)
+    }
+
+    /// The same without receipts.
+    pub fn unproven_debits(
+        &self,
+        account: Account,
+        cursor: Option<Position>,
+        limit: usize,
+    ) -> Result<Statement<UnprovenEntry>, ReadError> {
+        self.page_of_debits(account, cursor, limit, Self::unproven)
+    }
+
+    /// It goes on past a debit that lacks signatures, so that the whole page's are asked for at once.
+    fn page_of_debits<E>(
+        &self,
+        account: Account,
+        mut cursor: Option<Position>,
+        limit: usize,
+        present: Present<E>,
+    ) -> Result<Statement<E>, ReadError> {
+        let (mut page, mut credits) = (Statement { entries: Vec::new(), next: cursor }, 0);
+        let mut failure = None;
+        for _ in 0..limit {
+            let Some(position) = cursor.filter(|_| credits <= CREDITS_PER_DEBIT * limit) else {
+                break;
+            };
+            let read = self.debit(position, account).and_then(|(run, link, _)| {
+                let near = link.towards_debit(position);
+                cursor = self.walk_to_debit(near, Position(0), account, &mut credits)?;
+                present(self, &run, Reading::OneEntry)
+            });
+            match read {
+                Ok(entry) if failure.is_none() => {
+                    page.entries.extend(entry);
+                    page.next = cursor;
+                }
+                Ok(_) => {}
+                Err(error) => {
+                    failure.get_or_insert(error);
+                    if error != ReadError::Uncertified {
+                        break;
+                    }
+                }
+            }
+        }
+        failure.filter(|_| page.entries.is_empty()).map_or(Ok(page), Err)
+    }
+
+    fn debit(&self, position: Position, account: Account) -> Result<(Run, Link, Debit), ReadError> {
+        let (run, link) = self.movement(position, account)?;
+        Ok((run, link, link.debit.ok_or(ReadError::BadCursor)?))
+    }
+
+    /// The first debit on the way back from `near`, unless it is before `start`. No client chooses
+    /// `near`, so the way is short.
+    fn walk_to_debit(
+        &self,
+        mut near: Option<Position>,
+        start: Position,
+        account: Account,
+        credits: &mut usize,
+    ) -> Result<Option<Position>, ReadError> {
+        while let Some(position) = near.filter(|&it| it >= start) {
+            let (_, link) = self.movement(position, account)?;
+            if link.debit.is_some() {
+                return Ok(Some(position));
+            }
+            (near, *credits) = (link.previous(position), *credits + 1);
+        }
+        Ok(None)
+    }
+}
