@@ -62,6 +62,10 @@ tests:
         values: 850x20 950x20
       - series: tidewater_memory_plan_bytes{part="peers"}
         values: 1000x20 1100x20
+      - series: tidewater_room_limit{currency="USD",kind="accounts"}
+        values: 1000x41
+      - series: tidewater_room_used{currency="USD",kind="accounts"}
+        values: 790x20 810x20
       - series: tidewater_failed_rounds_total
         values: 0+1x20 25+5x20
       - series: tidewater_peer_outbox_bytes{peer="2",lane="batches"}
@@ -96,6 +100,7 @@ tests:
           - { labels: '{alertname="TidewaterShortOfCpu"}', value: 1 }
           - { labels: '{alertname="TidewaterMemoryHigh"}', value: 1 }
           - { labels: '{alertname="TidewaterMemoryTooLow"}', value: 1 }
+          - { labels: '{alertname="TidewaterRoomLow"}', value: 1 }
           - { labels: '{alertname="TidewaterRoundsFailing"}', value: 1 }
           - { labels: '{alertname="TidewaterCertificateExpiring"}', value: 1 }
           - { labels: '{alertname="TidewaterPeerDown"}', value: 1 }

@@ -139,6 +139,16 @@ groups:
         annotations:
           summary: "Since an amendment, the worst case needs more memory than the setting allows."
 
+      - alert: TidewaterRoomLow
+        expr: >
+          tidewater_room_used > 0.8 * tidewater_room_limit
+          or predict_linear(tidewater_room_used[1d], 14 * 86400) > tidewater_room_limit
+          and tidewater_room_used > 0.25 * tidewater_room_limit
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The room for {{ $labels.kind }} in {{ $labels.currency }} is four fifths full, or will be full in two weeks."
+
       - alert: TidewaterRoundsFailing
         expr: increase(tidewater_failed_rounds_total[5m]) > 10
         for: 5m

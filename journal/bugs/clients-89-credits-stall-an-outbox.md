@@ -1,13 +1,14 @@
 # clients-89: a flood of credits stalls an outbox
 
-**How it shows.** An outbox reads its wallet's statement before it signs, credits included. Python reads about 2,500 movements a second. A stranger who sends more cents than that, which costs $25 a second,
-makes each reading longer than the last. Nothing is paid twice, but payments wait until the flood has been read. This is reckoned from the rate of reading; we have not run such a flood.
+**How it showed.** An outbox read its wallet's statement before it signed, credits included. Python reads about 2,500 movements a second. A stranger who sent more cents than that, which costs $25 a second,
+made each reading longer than the last. Nothing was paid twice, but payments waited until the flood had been read. This was reckoned from the rate of reading; we never ran such a flood.
 
 **Cause.** A signed balance counts all movements together. So only all of them prove that no debit was left out.
 
-**What would mend it.** Each account needs a count and a chain of its debits alone. That changes the account's row, the links in history and what validators sign.
-A filter in the validators would not do: they would walk the same chain, f+1 times. To skip the reading would let a restored outbox pay twice.
+**Fix.** Each account counts its debits too, validators sign that count, and each debit links to the one before (E23). All three SDKs prove the debits complete exactly as they prove a statement.
+[Compact rows](../compact-rows.md#debits) says how that fits in a row, and which designs lost.
 
-**Until then,** pay from a wallet that does not take the public's payments, or turn its consent on, which stops all credits that it has not signed.
+**Cost.** About two more bytes of history for each transfer, and 20 to 40 bytes of memory for an account that has had 63 credits in a row. A stranger can still make one validator pass 63 credits for each of a wallet's debits,
+by sending 62 after each. The client verifies none of them.
 
-**Test.** `test_a_strangers_credits_add_nothing_to_an_outboxs_work` is expected to fail.
+**Tests.** `test_a_strangers_credits_add_nothing_to_an_outboxs_work`, and the tests that begin with `e23`.

@@ -16,7 +16,7 @@ const HASHED_AT_ONCE: usize = 1024;
 
 /// A currency, and how much of its room is taken.
 #[derive(Clone)]
-struct Room {
+struct Carried {
     currency: Currency,
     reserve: u64,
     issuer: WalletHash,
@@ -32,7 +32,7 @@ pub(crate) struct Accounts {
     /// How many accounts genesis opened.
     pub opening_count: AccountNumber,
     /// In the order of the configuration's currencies.
-    rooms: Vec<Room>,
+    carried: Vec<Carried>,
 }
 
 impl Accounts {
@@ -68,29 +68,30 @@ impl Accounts {
         threads: usize,
     ) -> Option<Self> {
         let count = || {
-            let mut rooms = Vec::from_iter(currencies.iter().map(Room::new));
+            let mut carried = Vec::from_iter(currencies.iter().map(Carried::new));
             for account in 0..rows.len() {
                 let key = rows.key(account);
-                let room = rooms.get_mut(usize::from(key.currency))?;
-                room.new_count += u32::from(account >= opening_count && key.wallet != room.issuer);
+                let entry = carried.get_mut(usize::from(key.currency))?;
+                entry.new_count +=
+                    u32::from(account >= opening_count && key.wallet != entry.issuer);
             }
-            Some(rooms)
+            Some(carried)
         };
-        let (rooms, index) = match threads {
+        let (carried, index) = match threads {
             0 | 1 => (count(), Index::of(&rows, 1)),
             _ => std::thread::scope(|scope| {
-                let (rooms, index) = (scope.spawn(count), Index::of(&rows, threads));
-                (rooms.join().expect("counting cannot fail"), index)
+                let (carried, index) = (scope.spawn(count), Index::of(&rows, threads));
+                (carried.join().expect("counting cannot fail"), index)
             }),
         };
-        Some(Self { rooms: rooms?, rows, index, opening_count })
+        Some(Self { carried: carried?, rows, index, opening_count })
     }
 
     /// Follows the configuration, whose list gains or loses currencies only at its end.
     pub fn set_currencies(&mut self, currencies: &[CurrencyRules]) {
-        self.rooms.truncate(currencies.len());
-        self.rooms.iter_mut().zip(currencies).for_each(|(room, it)| room.reserve = it.reserve);
-        self.rooms.extend(currencies[self.rooms.len()..].iter().map(Room::new));
+        self.carried.truncate(currencies.len());
+        self.carried.iter_mut().zip(currencies).for_each(|(entry, it)| entry.reserve = it.reserve);
+        self.carried.extend(currencies[self.carried.len()..].iter().map(Carried::new));
     }
 
     pub fn len(&self) -> AccountNumber {
@@ -105,14 +106,14 @@ impl Accounts {
     /// The key that such an account has or would have, if the network carries the currency.
     #[inline]
     pub fn key_of(&self, wallet: WalletHash, currency: Currency) -> Option<AccountKey> {
-        let place = self.rooms.iter().position(|room| room.currency == currency)?;
+        let place = self.carried.iter().position(|it| it.currency == currency)?;
         Some(AccountKey { wallet, currency: place as u8 })
     }
 
     pub fn open(&mut self, key: AccountKey) -> AccountNumber {
-        let room = &mut self.rooms[usize::from(key.currency)];
-        let is_issuer = key.wallet == room.issuer;
-        room.new_count += u32::from(!is_issuer);
+        let entry = &mut self.carried[usize::from(key.currency)];
+        let is_issuer = key.wallet == entry.issuer;
+        entry.new_count += u32::from(!is_issuer);
         let account = self.rows.push(key, if is_issuer { u64::MAX } else { 0 });
         self.index.push(&self.rows);
         account
@@ -122,8 +123,8 @@ impl Accounts {
     pub fn truncate(&mut self, count: AccountNumber) {
         for account in count..self.len() {
             let key = self.rows.key(account);
-            let room = &mut self.rooms[usize::from(key.currency)];
-            room.new_count -= u32::from(key.wallet != room.issuer);
+            let entry = &mut self.carried[usize::from(key.currency)];
+            entry.new_count -= u32::from(key.wallet != entry.issuer);
             self.index.remove(key, account);
         }
         self.rows.truncate(count);
@@ -131,7 +132,7 @@ impl Accounts {
 
     /// How many accounts credits have opened in this currency.
     pub fn new_count(&self, currency: Currency) -> u32 {
-        self.rooms.iter().find(|room| room.currency == currency).map_or(0, |room| room.new_count)
+        self.carried.iter().find(|it| it.currency == currency).map_or(0, |it| it.new_count)
     }
 
     pub fn find(&self, wallet: WalletHash, currency: Currency) -> Option<AccountNumber> {
@@ -164,32 +165,32 @@ impl Accounts {
 
     /// Whether one of the first `count` accounts is the wallet's.
     pub fn has_wallet(&self, wallet: WalletHash, count: AccountNumber) -> bool {
-        let mut keys = (0..self.rooms.len()).map(|it| AccountKey { wallet, currency: it as u8 });
+        let mut keys = (0..self.carried.len()).map(|it| AccountKey { wallet, currency: it as u8 });
         keys.any(|key| self.find_key(&key).is_some_and(|account| account < count))
     }
 
     #[inline]
-    fn room_of(&self, account: AccountNumber) -> &Room {
-        &self.rooms[usize::from(self.rows.key(account).currency)]
+    fn currency_of(&self, account: AccountNumber) -> &Carried {
+        &self.carried[usize::from(self.rows.key(account).currency)]
     }
 
     #[inline]
     pub fn is_issuer(&self, account: AccountNumber) -> bool {
-        self.rows.key(account).wallet == self.room_of(account).issuer
+        self.rows.key(account).wallet == self.currency_of(account).issuer
     }
 
     /// What an account in this currency must keep, if the network carries it.
     pub fn reserve(&self, currency: Currency) -> Option<u64> {
-        self.rooms.iter().find(|room| room.currency == currency).map(|room| room.reserve)
+        self.carried.iter().find(|it| it.currency == currency).map(|it| it.reserve)
     }
 
     /// The part of the account's balance that cannot be spent (E7).
     #[inline]
     pub fn locked(&self, account: AccountNumber, control: Option<&Control>) -> u64 {
-        let room = self.room_of(account);
+        let entry = self.currency_of(account);
         let for_itself = account >= self.opening_count && !self.is_issuer(account);
-        let for_settings = control.is_some_and(|it| it.reserve_currency == Some(room.currency));
-        (u64::from(for_itself) + u64::from(for_settings)) * room.reserve
+        let for_settings = control.is_some_and(|it| it.reserve_currency == Some(entry.currency));
+        (u64::from(for_itself) + u64::from(for_settings)) * entry.reserve
     }
 
     /// The balance as clients see it: an issuer's reads 0.
@@ -199,7 +200,7 @@ impl Accounts {
     }
 }
 
-impl Room {
+impl Carried {
     fn new(rules: &CurrencyRules) -> Self {
         let issuer = WalletHash::of(&rules.issuer);
         Self { currency: rules.currency, reserve: rules.reserve, issuer, new_count: 0 }

@@ -3,6 +3,7 @@
 //! A wallet has a row here only once something about it has changed. Without one, its id is its
 //! signing key. Rows are never removed, or a stolen first key would regain the wallet (E17).
 
+use std::collections::BTreeMap;
 use std::hint::black_box;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -133,13 +134,33 @@ impl Row for Control {
 
 #[derive(Clone)]
 pub(crate) struct Controls {
+    /// A row that a wallet may have changed is replaced with [`Self::replace`].
     pub table: Table<Control, 256>,
+    counts: BTreeMap<Currency, Counts>,
+}
+
+/// What takes up a currency's room for settings (E20).
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Counts {
+    /// Wallets whose first change locked its reserve.
+    pub settings: u64,
+    /// Its accounts that have ever been frozen or thawed.
+    pub freezes: u64,
+}
+
+fn count(counts: &mut BTreeMap<Currency, Counts>, control: &Control, step: i64) {
+    let add = |count: &mut u64| *count = count.strict_add_signed(step);
+    control
+        .reserve_currency
+        .iter()
+        .for_each(|&it| add(&mut counts.entry(it).or_default().settings));
+    control.freezes.iter().for_each(|&(it, _)| add(&mut counts.entry(it).or_default().freezes));
 }
 
 impl Controls {
     /// Genesis names each issuer's recovery key.
     pub fn new(currencies: &[CurrencyRules]) -> Self {
-        let mut controls = Self { table: Table::default() };
+        let mut controls = Self::from_rows(Vec::new());
         for rules in currencies {
             let row = controls.find_or_add(&Control::new(rules.issuer));
             controls.table[row].recovery_key = Some(rules.recovery_key);
@@ -148,7 +169,20 @@ impl Controls {
     }
 
     pub fn from_rows(rows: Vec<Control>) -> Self {
-        Self { table: Table::of(rows) }
+        let mut counts = BTreeMap::new();
+        rows.iter().for_each(|control| count(&mut counts, control, 1));
+        Self { table: Table::of(rows), counts }
+    }
+
+    pub fn counts(&self, currency: Currency) -> Counts {
+        self.counts.get(&currency).copied().unwrap_or_default()
+    }
+
+    /// Gives what the row held before.
+    pub fn replace(&mut self, row: RowNumber, control: Control) -> Control {
+        count(&mut self.counts, &control, 1);
+        count(&mut self.counts, &self.table[row], -1);
+        std::mem::replace(&mut self.table[row], control)
     }
 
     #[inline]
@@ -158,7 +192,10 @@ impl Controls {
 
     /// The row of this control's wallet. If it has none, the control becomes that row.
     pub fn find_or_add(&mut self, control: &Control) -> RowNumber {
-        self.find(control.wallet).unwrap_or_else(|| self.table.push(control.clone()))
+        self.find(control.wallet).unwrap_or_else(|| {
+            count(&mut self.counts, control, 1);
+            self.table.push(control.clone())
+        })
     }
 
     #[inline]

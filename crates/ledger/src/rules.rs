@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Action, Currency, Governance, GovernanceEntry, GovernanceError, Leg, Outcome, PublicKey,
-    Rejection, Setting, Signatory, Timestamp, WalletId,
+    Action, AddedParameter, Currency, Governance, GovernanceEntry, GovernanceError, Leg, Outcome,
+    PublicKey, Rejection, Setting, Signatory, Timestamp, WalletId,
 };
 
 use crate::accounts::{AccountNumber, Accounts, Guess};
@@ -143,6 +143,7 @@ impl Entry<'_> {
         if is_first {
             let reserve = self.accounts.reserve(currency).ok_or(Rejection::InsufficientFunds)?;
             self.check_funds(self.accounts.find(control.wallet, currency), reserve, None)?;
+            self.check_room(self.controls.counts(currency).settings)?;
             control.reserve_currency = Some(currency);
             withdraw_consent_to_issue(wallet, self.governance);
         }
@@ -171,9 +172,18 @@ impl Entry<'_> {
         self.accounts.find(control.wallet, currency).ok_or(Rejection::NoAccount)?;
         let mut freeze = Freeze { is_frozen, ..control.freeze(currency) };
         advance(&mut freeze.sequence, sequence)?;
+        if sequence == 0 {
+            self.check_room(self.controls.counts(currency).freezes)?;
+        }
         control.set_freeze(currency, freeze);
         self.undo_log.put_control(self.controls, wallet, control);
         Ok(())
+    }
+
+    /// Whether a currency that has `count` settings, or freezes, can have one more (E20).
+    fn check_room(&self, count: u64) -> Result<(), Rejection> {
+        let limit = self.governance.configuration().parameters.get(AddedParameter::MaxSettings);
+        if count < limit { Ok(()) } else { Err(Rejection::TooManyAccounts) }
     }
 
     fn govern(

@@ -227,7 +227,7 @@ impl Ledger {
                     if self.controls.find_or_add(&control) != number {
                         return Err(ChunkError);
                     }
-                    self.controls.table[number] = control;
+                    self.controls.replace(number, control);
                 }
             }
             Contents::Claims(page) => {

@@ -141,8 +141,7 @@ impl UndoLog {
     pub fn put_control(&mut self, controls: &mut Controls, wallet: WalletId, control: Control) {
         let (row, changes_end) =
             (controls.find_or_add(&Control::new(wallet)), self.next_position());
-        let before =
-            std::mem::replace(&mut controls.table[row], Control { changes_end, ..control });
+        let before = controls.replace(row, Control { changes_end, ..control });
         self.controls.entry(row).or_insert_with(|| Box::new(before));
     }
 
@@ -153,7 +152,7 @@ impl UndoLog {
             accounts.rows.set_standing(movement.account, self.before(index));
         }
         accounts.truncate(self.lengths_before.accounts);
-        self.controls.into_iter().for_each(|(row, before)| controls.table[row] = *before);
+        self.controls.into_iter().for_each(|(row, before)| _ = controls.replace(row, *before));
         controls.table.pop_while(|row, _| row >= self.lengths_before.controls);
     }
 

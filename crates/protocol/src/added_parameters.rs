@@ -23,11 +23,14 @@ pub enum AddedParameter {
     CutIntervalMs,
     /// A cut ends at this weight: that of its transfers, 16 for a batch and 64 for a block.
     CutWeight,
+    /// In each currency, so many wallets may have settings, and so many accounts may have been frozen.
+    MaxSettings,
 }
 
 impl AddedParameter {
     /// Every one.
-    pub const ALL: [Self; 3] = [Self::CutBytes, Self::CutIntervalMs, Self::CutWeight];
+    pub const ALL: [Self; 4] =
+        [Self::CutBytes, Self::CutIntervalMs, Self::CutWeight, Self::MaxSettings];
 
     /// Its name in JSON and in bytes.
     pub fn name(self) -> &'static str {
@@ -35,6 +38,7 @@ impl AddedParameter {
             Self::CutBytes => "cut_bytes",
             Self::CutIntervalMs => "cut_interval_ms",
             Self::CutWeight => "cut_weight",
+            Self::MaxSettings => "max_settings",
         }
     }
 
@@ -51,6 +55,8 @@ impl AddedParameter {
             // That leaves two of the ten minutes for copying the chunk to the archive.
             Self::CutIntervalMs => 10_000..=480_000,
             Self::CutWeight => 30_000..=500_000,
+            // More than there can be accounts, so that there is no limit unless one is set.
+            Self::MaxSettings => 10_000..=1 << 32,
         }
     }
 }

@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{AddedParameter, GenesisError, Lane, Transfer, added_parameters, codec, early};
 
+/// A quarter of the usual room for accounts. Settings take four times as much memory as an account.
+const USUAL_MAX_SETTINGS: u64 = 1_000_000;
+
 /// An author's rate cap also allows only one unit of [weight](Transfer::weight) for each so many
 /// bytes of it.
 pub const CAP_BYTES_PER_TRANSFER: u64 = 400;
@@ -103,7 +106,7 @@ impl Parameters {
             batch_interval_ms,
             block_interval_ms: (batch_interval_ms / 2).max(MIN_BLOCK_INTERVAL_MS),
             key_change_interval_ms: 600_000,
-            max_new_accounts: 500_000,
+            max_new_accounts: 4_000_000,
             added: BTreeMap::new(),
         }
     }
@@ -147,7 +150,9 @@ impl Parameters {
     /// The same limits, with intervals for validators that have `cores` each, which may be less
     /// than one. Cores beyond the first count for less, since the transfers will want them.
     pub fn for_machines(size: usize, cores: f64) -> Self {
-        Self::for_committee_of(size).slowed_by(Self::interval_factor(cores))
+        Self::for_committee_of(size)
+            .with(AddedParameter::MaxSettings, USUAL_MAX_SETTINGS)
+            .slowed_by(Self::interval_factor(cores))
     }
 
     fn interval_factor(cores: f64) -> f64 {

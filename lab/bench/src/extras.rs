@@ -154,6 +154,7 @@ async fn read_statements(validator: Arc<Validator>) -> Result<Infallible> {
                 proofs: true,
                 since: None,
                 until: None,
+                debits: false,
             };
             with_retries(|| validator.statement(query())).await?;
         }

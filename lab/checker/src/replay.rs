@@ -5,9 +5,9 @@ use std::time::Duration;
 use hashbrown::HashMap;
 use tidewater_protocol::Rejection::*;
 use tidewater_protocol::{
-    Action, Balance, Change, Committee, Currency, CurrencyRules, Governance, GovernanceEntry,
-    Handover, Leg, OpeningBalances, Outcome, PublicKey, Reference, Rejection, Setting, Settings,
-    Signatory, Timestamp, Transfer, WalletId,
+    Action, AddedParameter, Balance, Change, Committee, Currency, CurrencyRules, Governance,
+    GovernanceEntry, Handover, Leg, OpeningBalances, Outcome, PublicKey, Reference, Rejection,
+    Setting, Settings, Signatory, Timestamp, Transfer, WalletId,
 };
 
 type AccountId = (WalletId, Currency);
@@ -42,6 +42,9 @@ pub(crate) struct Replay {
     totals: HashMap<Currency, u128>,
     /// How many accounts credits have opened.
     opened: HashMap<Currency, usize>,
+    /// How many wallets have locked a reserve for settings, and how many accounts have had a freeze.
+    with_settings: HashMap<Currency, u64>,
+    with_freezes: HashMap<Currency, u64>,
     /// Until when each claim on a reference holds.
     claims: HashMap<(WalletId, Reference), Timestamp>,
     /// Until when a limit on deadlines that was lowered still counts.
@@ -68,9 +71,19 @@ impl Replay {
     pub fn new(committee: &Committee, opening: &OpeningBalances) -> Self {
         let accounts = HashMap::with_capacity(opening.iter().len());
         let governance = Governance::new(committee);
-        let (wallets, totals, opened, claims, honoured_until) = Default::default();
-        let mut replay =
-            Self { governance, accounts, wallets, totals, opened, claims, honoured_until };
+        let (wallets, totals, opened, with_settings, with_freezes, claims, honoured_until) =
+            Default::default();
+        let mut replay = Self {
+            governance,
+            accounts,
+            wallets,
+            totals,
+            opened,
+            with_settings,
+            with_freezes,
+            claims,
+            honoured_until,
+        };
         for it in opening.iter() {
             replay.accounts.insert(
                 (it.wallet, it.currency),
@@ -354,6 +367,7 @@ impl Replay {
                 (!may_sign, WrongKey),
                 (count != sequence, WrongSequence),
                 (is_short, InsufficientFunds),
+                (is_first && self.is_full(&self.with_settings, rules.currency), TooManyAccounts),
             ],
         )?;
 
@@ -370,6 +384,7 @@ impl Replay {
             Setting::Consent(consent) => wallet.consent = consent,
         }
         if is_first {
+            *self.with_settings.entry(rules.currency).or_default() += 1;
             self.accounts.insert(id, Account { locked: account.locked + rules.reserve, ..account });
             let pending = self.governance.pending_amendment();
             if pending.is_some_and(|it| it.next.is_issuer(signer.wallet)) {
@@ -378,6 +393,11 @@ impl Replay {
         }
         self.wallets.insert(signer.wallet, wallet);
         Ok(())
+    }
+
+    fn is_full(&self, counts: &HashMap<Currency, u64>, currency: Currency) -> bool {
+        let limit = self.governance.configuration().parameters.get(AddedParameter::MaxSettings);
+        counts.get(&currency).copied().unwrap_or(0) >= limit
     }
 
     fn freeze(
@@ -394,8 +414,10 @@ impl Replay {
                 (!is_by_issuer, WrongKey),
                 (!exists, NoAccount),
                 (account.freezes != sequence, WrongSequence),
+                (account.freezes == 0 && self.is_full(&self.with_freezes, id.1), TooManyAccounts),
             ],
         )?;
+        *self.with_freezes.entry(id.1).or_default() += u64::from(account.freezes == 0);
         self.accounts.insert(id, Account { is_frozen, freezes: sequence + 1, ..account });
         Ok(())
     }

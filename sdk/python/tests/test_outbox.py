@@ -9,7 +9,6 @@ from unittest import mock
 
 import pytest
 from conftest import Localnet, signed
-from expected_failure import expect_failure
 
 from tidewater import (
     Expired,

@@ -43,26 +43,25 @@ async fn a_page_with_a_rejected_transfer_or_from_another_place_is_refused() {
         records.push(LogRecord::proven(transfer, receipt.into_inner()));
     }
     let [applied, rejected] = &records[..] else { unreachable!() };
-    let ask = async |records: &[&LogRecord], cursor, next| {
+    let ask_for = async |debits, records: &[&LogRecord], cursor, next| {
         let client = preferring_first(&folder, &liar(records, next).await, 1);
-        let (wallet, currency) = (bob, Currency::USD);
         let query = StatementQuery {
-            wallet,
-            currency,
             cursor,
-            limit: 9,
             proofs: true,
-            since: None,
-            until: None,
+            debits,
+            ..StatementQuery::newest(bob, Currency::USD, 9)
         };
         client.validator(FIRST).unwrap().statement(query).await
     };
 
+    let ask =
+        async |records: &[&LogRecord], cursor, next| ask_for(false, records, cursor, next).await;
     let (here, earlier) = (Some(applied.position), Some(Position(0)));
     assert!(ask(&[applied], here, earlier).await.is_ok());
     let lies = [
         ("a rejected transfer", ask(&[rejected, applied], None, None).await),
         ("a page that was already read", ask(&[applied], earlier, None).await),
+        ("a credit among debits", ask_for(true, &[applied], here, earlier).await),
         ("a cursor that stays", ask(&[applied], here, here).await),
         ("empty pages without end", ask(&[], here, earlier).await),
     ];

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use serde::Serialize;
-use tidewater_protocol::{Height, Position, Round, Timestamp, ValidatorIndex};
+use tidewater_protocol::{Currency, Height, Position, Round, Timestamp, ValidatorIndex};
 use tidewater_validator::Readiness;
 
 use super::governance;
@@ -28,10 +28,28 @@ pub(super) struct Overview<'a> {
     committed_at: Timestamp,
     log_length: Position,
     waiting_transfers: usize,
+    fullest_room: Option<Room>,
     governance: governance::Summary,
     traffic: Traffic,
     validators: Vec<Row<'a>>,
     blocks: VecDeque<BlockSummary>,
+}
+
+#[derive(Serialize)]
+struct Room {
+    currency: Currency,
+    kind: &'static str,
+    used: u64,
+    limit: u64,
+}
+
+impl Room {
+    fn fullest(parts: &Parts) -> Option<Self> {
+        let share = |used, limit: u64| (u128::from(used) << 32).checked_div(limit.into());
+        let rooms = parts.queries.reader.rooms().into_iter().rev();
+        let it = rooms.max_by_key(|it| share(it.used, it.limit).unwrap_or(u128::MAX))?;
+        Some(Self { currency: it.currency, kind: it.kind, used: it.used, limit: it.limit })
+    }
 }
 
 impl<'a> Overview<'a> {
@@ -58,6 +76,7 @@ impl<'a> Overview<'a> {
             waiting_transfers: parts.admission.waiting(),
             validators: validators::rows(parts, seat, &status, &traffic),
             governance: governance::Summary::of(&parts.queries.reader.governance()),
+            fullest_room: Room::fullest(parts),
             traffic,
             blocks: past.blocks,
         }

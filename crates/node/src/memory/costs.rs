@@ -16,8 +16,10 @@ use crate::NodeConfig;
 /// Code, stacks, the allocator's slack, blocks, votes, and the store's buffers and open index.
 const PROGRAM_BYTES: u64 = 160 * MIB;
 
-/// The account, and its wallet's settings, which any wallet may change, with a freeze.
-const ACCOUNT_BYTES: u64 = 88 + 208;
+/// Its row, and its share of the index.
+const ACCOUNT_BYTES: u64 = 50;
+/// A wallet's settings with one freeze, and their index.
+const SETTINGS_BYTES: u64 = 208;
 /// In its bucket, and in the order by which a large bucket is written.
 const ID_BYTES: u64 = 45 + 8;
 /// A claim on a reference, and its index. It stays in memory for up to `ENDED_CLAIM_S` after its end.
@@ -50,18 +52,24 @@ const DECODING_BYTES: u64 = 4 * 32 * MIB;
 
 pub(super) fn by_part(sizes: &Sizes, needs: &Needs, guests: u64) -> [(&'static str, u64); 7] {
     let Needs { config, configuration, opening_accounts, lingering_bytes } = needs;
-    let issuers = configuration.currencies.len() as u64;
-    let accounts = *opening_accounts as u64 + issuers + configuration.most_new_accounts();
     let recent_bytes = recent_transfers_bytes(configuration, Duration::ZERO).max(*lingering_bytes);
     [
         ("program", PROGRAM_BYTES),
-        ("accounts", ACCOUNT_BYTES * accounts),
+        ("accounts", accounts_bytes(configuration, *opening_accounts as u64)),
         ("recent_transfers", recent_bytes),
         ("batches", batches_bytes(sizes, configuration)),
         ("peers", peers_bytes(sizes, configuration, guests)),
         ("clients", clients_bytes(sizes, config)),
         ("archive", archive_bytes()),
     ]
+}
+
+/// With every currency's rooms full (E20). Only a wallet with an account has settings or a freeze.
+fn accounts_bytes(configuration: &Configuration, opening_accounts: u64) -> u64 {
+    let currencies = configuration.currencies.len() as u64;
+    let accounts = opening_accounts + currencies + configuration.most_new_accounts();
+    let settings = 2 * currencies * configuration.parameters.get(AddedParameter::MaxSettings);
+    ACCOUNT_BYTES * accounts + SETTINGS_BYTES * settings.min(accounts)
 }
 
 /// The most that recent transfers take in any epoch whose ids may live at `now`. A handover frees none.

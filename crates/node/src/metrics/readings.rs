@@ -35,6 +35,7 @@ impl Collector for Readings {
         let mut page = Page(encoder);
         let status = self.0.queries.progress.borrow().status.clone();
         self.write_chain(&mut page, &status)?;
+        self.write_rooms(&mut page)?;
         self.write_history(&mut page)?;
         self.write_queues(&mut page, &status)?;
         self.write_peers(&mut page, &status)?;
@@ -73,6 +74,17 @@ impl Readings {
         page.gauge("quorum_size", "How many validators a decision takes.", quorum)?;
         let failed_rounds = (Counter, "failed_rounds", "Rounds that timed out.");
         page.write(failed_rounds, [(None::<NoLabelSet>, ordering.failed_rounds as f64)])
+    }
+
+    fn write_rooms(&self, page: &mut Page) -> fmt::Result {
+        let rooms = self.0.queries.reader.rooms();
+        let rows = rooms.iter().map(|it| {
+            (Some([("currency", it.currency.to_string()), ("kind", it.kind.to_owned())]), it)
+        });
+        let used = rows.clone().map(|(labels, room)| (labels, room.used as f64));
+        page.write((Gauge, "room_used", "A currency's new accounts, settings or freezes."), used)?;
+        let limits = rows.map(|(labels, room)| (labels, room.limit as f64));
+        page.write((Gauge, "room_limit", "How many of those it may have."), limits)
     }
 
     fn write_history(&self, page: &mut Page) -> fmt::Result {

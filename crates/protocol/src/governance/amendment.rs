@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::error::{GovernanceError, unworkable};
 use super::proof::{Applicant, Document, Ed25519Signature};
 use crate::{
-    Configuration, CurrencyRules, Digest, Parameters, PublicKey, Timestamp, WalletId,
-    added_parameters, codec,
+    AddedParameter, Configuration, CurrencyRules, Digest, Parameters, PublicKey, Timestamp,
+    WalletId, added_parameters, codec,
 };
 
 /// Any member can force a handover this often, and each pauses the network for up to 2 s (G5).
@@ -194,6 +194,12 @@ impl Change {
                     return Err(unworkable(
                         "max_new_accounts cannot be lowered: accounts are never closed, so \
                          validators must keep the memory for them",
+                    ));
+                }
+                let stated = next.parameters.added.get(&AddedParameter::MaxSettings);
+                if stated.is_some_and(|&it| parameters.get(AddedParameter::MaxSettings) < it) {
+                    return Err(unworkable(
+                        "max_settings cannot be lowered: none is ever forgotten",
                     ));
                 }
                 next.parameters = parameters.clone();

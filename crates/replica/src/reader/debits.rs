@@ -126,8 +126,8 @@ impl Reader {
         credits: &mut usize,
     ) -> Result<Option<Position>, ReadError> {
         while let Some(position) = near.filter(|&it| it >= start) {
-            let (_, link) = self.movement(position, account)?;
-            if link.debit.is_some() {
+            let (run, link) = self.movement(position, account)?;
+            if run.transfer(0).debits(account.0, account.1) {
                 return Ok(Some(position));
             }
             (near, *credits) = (link.previous(position), *credits + 1);

@@ -108,6 +108,11 @@ impl Reader {
         *self.shared.ledger.read().head()
     }
 
+    /// How much of each currency's room is taken (E20).
+    pub fn rooms(&self) -> Vec<tidewater_ledger::Room> {
+        self.shared.ledger.read().rooms()
+    }
+
     /// The chunks, and the table of cuts.
     pub fn history(&self) -> &Arc<History> {
         &self.shared.history

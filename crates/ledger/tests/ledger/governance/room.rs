@@ -121,3 +121,45 @@ fn e20_a_refusal_stands_when_there_is_room_again_even_after_a_snapshot() {
         assert_eq!((lines[0].outcome(), it.fill(0, USD, 200)), (None, 4));
     }
 }
+
+fn settings_for(count: u64) -> Parameters {
+    Parameters::for_committee_of(4).with(tidewater_protocol::AddedParameter::MaxSettings, count)
+}
+
+#[test]
+fn e20_settings_and_freezes_each_have_a_room_which_undoing_gives_back_and_an_amendment_raises() {
+    let network = TestNetwork::with(4, 16, settings_for(2));
+    let mut it = Council { books: Books::on(network.clone()), network, now_ms: 0 };
+    let change = |it: &mut Council, owner, sequence| {
+        let (wallet, setting) = (it.network.wallet(owner), Setting::Consent(true));
+        it.order(&[(owner, owner)], Action::Change { wallet, currency: USD, sequence, setting })
+    };
+    let freeze = |it: &Council, owner, sequence| Action::Freeze {
+        wallet: it.network.wallet(owner),
+        currency: USD,
+        sequence,
+        frozen: true,
+    };
+    let used = |it: &Council| {
+        Vec::from_iter(
+            it.books.ledger.rooms().iter().filter(|it| it.currency == USD).map(|it| it.used),
+        )
+    };
+    let expected = [Ok(()), Ok(()), Err(TooManyAccounts), Ok(())];
+    let orders = [(0, 0), (1, 0), (2, 0), (1, 1)];
+    assert_eq!(orders.map(|(owner, sequence)| change(&mut it, owner, sequence)), expected);
+
+    let (tip, transfer) = (it.books.tip, it.network.signed(&[(ISSUER, ISSUER)], freeze(&it, 5, 0)));
+    it.books.execute_tentatively(it.now_ms + 1, &[&[transfer]]);
+    assert_eq!(used(&it), [0, 2, 1]);
+    it.books.ledger.roll_back();
+    it.books.tip = tip;
+    let frozen =
+        orders.map(|(owner, number)| it.order(&[(ISSUER, ISSUER)], freeze(&it, owner, number)));
+    assert_eq!((frozen, used(&it)), (expected, vec![0, 2, 2]));
+
+    assert_eq!(it.amend(&[Change::SetParameters(settings_for(1))]), Err(Unworkable));
+    it.amend(&[Change::SetParameters(settings_for(3))]).unwrap();
+    it.all_ready();
+    assert_eq!([2, 3].map(|owner| change(&mut it, owner, 0)), [Ok(()), Err(TooManyAccounts)]);
+}

@@ -58,6 +58,15 @@ function historyFigure({ validators, me, quorum, refill_blocks }) {
   return figure("whole", "Whole histories", `${whole} / ${validators.length}`, note, tone);
 }
 
+function roomFigure({ fullest_room }) {
+  if (!fullest_room) return figure("room", "Fullest room", format.NONE, "no currency");
+  const { currency, kind, used, limit } = fullest_room;
+  const share = limit ? used / limit : 1;
+  const note = `${format.compact(used)} of ${format.compact(limit)} ${currency} ${kind}`;
+  const tone = share >= 1 ? "bad" : share > 0.8 ? "warning" : "";
+  return figure("room", "Fullest room", format.percent(share), note, tone);
+}
+
 function showFigures(overview) {
   const { traffic, height, round, now, committed_at, log_length, waiting_transfers } = overview;
   const [p50, p99] = [traffic.latency?.p50_ms, traffic.latency?.p99_ms].map(format.duration);
@@ -72,6 +81,7 @@ function showFigures(overview) {
     historyFigure(overview),
     figure("height", "Last final block", format.count(height), `${age}, round ${format.count(round)}`),
     figure("log-length", "Transfers in the log", format.count(log_length), waiting),
+    roomFigure(overview),
   );
 }
 

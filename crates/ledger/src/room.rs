@@ -1,0 +1,37 @@
+//! How much of each currency's room is taken (E20).
+
+use tidewater_protocol::{AddedParameter, Currency, CurrencyRules};
+
+use crate::Ledger;
+
+/// One of a currency's limits, and how near it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Room {
+    /// Whose.
+    pub currency: Currency,
+    /// For what: `accounts`, `settings` or `freezes`.
+    pub kind: &'static str,
+    /// How many there are that count.
+    pub used: u64,
+    /// How many there may be.
+    pub limit: u64,
+}
+
+impl Ledger {
+    /// Every currency's rooms. Unlike other reads it counts tentative blocks, so it is for operators.
+    pub fn rooms(&self) -> Vec<Room> {
+        let configuration = self.governance.configuration();
+        let max_accounts = configuration.parameters.account_limit().into();
+        let max_settings = configuration.parameters.get(AddedParameter::MaxSettings);
+        let rooms = |&CurrencyRules { currency, .. }| {
+            let counts = self.controls.counts(currency);
+            [
+                ("accounts", self.accounts.new_count(currency).into(), max_accounts),
+                ("settings", counts.settings, max_settings),
+                ("freezes", counts.freezes, max_settings),
+            ]
+            .map(|(kind, used, limit)| Room { currency, kind, used, limit })
+        };
+        configuration.currencies.iter().flat_map(rooms).collect()
+    }
+}
