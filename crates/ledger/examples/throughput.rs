@@ -11,7 +11,6 @@ use tidewater_ledger::{ChunkError, ExecutedBatch, ExecutedBlock, Instruction, Le
 use tidewater_protocol::{Batch, Block, Parameters, Timestamp, TransferOrder, codec};
 use tidewater_testkit::{START, TestNetwork};
 
-/// It puts the tables in huge pages, as it does for the accounts that a node loads at its start.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 

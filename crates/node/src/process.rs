@@ -53,9 +53,10 @@ fn serve(
     is_starting: &AtomicBool,
 ) -> Result<(), NodeError> {
     allow_many_files();
-    allow_huge_pages(config.resources.planned_cores() >= MIN_CORES_FOR_HUGE_PAGES);
+    let wants_huge_pages = config.resources.planned_cores() >= MIN_CORES_FOR_HUGE_PAGES;
+    allow_huge_pages(wants_huge_pages);
     let after_recovery = || {
-        allow_huge_pages(false);
+        allow_huge_pages(wants_huge_pages && gives_huge_pages_only_on_request());
         Signals::catch().inspect(|_| is_starting.store(false, SeqCst))
     };
     let (node, mut signals) = Node::start_with(config, hooks, after_recovery)?;
@@ -167,13 +168,18 @@ fn allow_many_files() {
 
 /// Decides whether the memory that this process touches from now on may come in huge pages.
 ///
-/// They speed up a large ledger, which recovery loads. Later they do harm: every thread's heap grows
+/// They speed up the accounts, which ask for them. Elsewhere they do harm: every thread's heap grows
 /// by 2 MiB at a time, and a virtual machine can take a tenth of a second to find so much.
 pub fn allow_huge_pages(is_allowed: bool) {
     #[cfg(target_os = "linux")]
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(!is_allowed) {
         tracing::debug!(%error, is_allowed, "cannot decide about huge pages");
     }
+}
+
+fn gives_huge_pages_only_on_request() -> bool {
+    let mode = std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled");
+    mode.is_ok_and(|mode| mode.contains("[madvise]"))
 }
 
 #[cfg(test)]
