@@ -12,11 +12,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tidewater_history::{BatchRecord, BlockRecord};
-use tidewater_ledger::{ExecutedBatch, ExecutedBlock, Instruction, Sighting};
+use tidewater_ledger::{ExecutedBlock, Instruction, Line, Sighting};
 use tidewater_protocol::{BatchHeader, Block, BlockResults, Epoch, Handover};
 use tidewater_storage::{Error, VotingEntry};
 use tidewater_validator::{Assignment, Carryover, Executed, Execution, Restored};
 
+use crate::recorder::{Applied, Recorder};
 use crate::shared::Shared;
 use crate::snapshot::Schedule;
 use crate::uncut::DueCut;
@@ -32,6 +33,7 @@ pub struct Executor {
     tentative: VecDeque<Tentative>,
     /// The voting records of later epochs, which a start finds if a handover's file was lost.
     later_votes: Vec<VotingEntry>,
+    recorder: Recorder,
 }
 
 /// What came of a block that is not final yet.
@@ -45,7 +47,14 @@ struct Tentative {
 impl Executor {
     pub(crate) fn new(shared: Arc<Shared>, later_votes: Vec<VotingEntry>) -> Self {
         let (epoch, schedule) = (shared.store.epoch(), Schedule::after(shared.head()));
-        Self { shared, schedule, epoch, tentative: VecDeque::new(), later_votes }
+        Self {
+            shared,
+            schedule,
+            epoch,
+            tentative: VecDeque::new(),
+            later_votes,
+            recorder: Recorder::default(),
+        }
     }
 
     /// Whose assignments it carries out. Those of an earlier epoch must be dropped.
@@ -146,19 +155,18 @@ impl Executor {
     ) -> Result<BlockResults, Vec<BatchHeader>> {
         self.shared.ledger.write().begin_block(block);
         let first_position = self.shared.ledger.read().tip().next_position();
-        let (mut position, mut batches, mut records) = (first_position, Vec::new(), Vec::new());
-        for (index, header) in block.batches().iter().enumerate() {
-            let Some(instructions) = (prepared.get(index).map(Cow::from))
-                .or_else(|| self.shared.instructions(header).map(Cow::from))
-            else {
-                self.roll_back();
-                return Err(self.lost_among(&block.batches()[index..]));
-            };
-            let lines = self.shared.ledger.write().apply(&instructions);
-            let batch = ExecutedBatch::new(position, instructions.iter().map(|it| it.id), &lines);
-            position = position + batch.entries().len() as u64;
-            records.push(BatchRecord::new(&batch, &lines));
-            batches.push(batch);
+        let (shared, mut position) = (&self.shared, first_position);
+        let applied = block.batches().iter().enumerate().map_while(|(index, header)| {
+            let instructions = (prepared.get(index).map(Cow::from))
+                .or_else(|| shared.instructions(header).map(Cow::from))?;
+            let (first_position, lines) = (position, shared.ledger.write().apply(&instructions));
+            position = position + lines.iter().filter_map(Line::outcome).count() as u64;
+            Some(Applied { first_position, instructions, lines })
+        });
+        let (batches, records) = self.recorder.record(block, applied);
+        if batches.len() < block.batches().len() {
+            self.roll_back();
+            return Err(self.lost_among(&block.batches()[batches.len()..]));
         }
         let executed = ExecutedBlock::new(block, first_position, batches);
         let results = *executed.results();
