@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use futures_util::FutureExt;
 use tidewater_client::Outbox;
-use tidewater_protocol::{Balance, Height, Order, Position, Timestamp};
+use tidewater_protocol::{Balance, DebitCount, Height, Order, Position, Timestamp};
 use tidewater_rpc::{BalanceAnswer, BalanceQuery, NodeStatus, proto};
 use tidewater_testkit::TestNetwork;
 
@@ -26,7 +26,7 @@ pub fn telling_on(
     let keys = std::sync::Arc::new(keys);
     let status = NodeStatus { executed_timestamp: in_status, ..status(&keys, 7) };
     let answer = move |request: proto::GetBalanceRequest| {
-        let BalanceQuery { wallet, currency, signed, .. } = request.try_into().unwrap();
+        let BalanceQuery { wallet, currency, signed, debits, .. } = request.try_into().unwrap();
         let balance = Balance {
             wallet,
             currency,
@@ -36,7 +36,10 @@ pub fn telling_on(
             timestamp,
             date: None,
         };
-        let share = signed.then(|| share(&keys, signer, &balance));
+        let share = signed.then(|| match debits {
+            true => share(&keys, signer, &DebitCount(balance)),
+            false => share(&keys, signer, &balance),
+        });
         vec![proto::GetBalanceResponse::from(BalanceAnswer { balance, cursor: None, share })]
     };
     Script::default().always("GetStatus", proto::NodeStatus::from(status)).on("GetBalance", answer)
