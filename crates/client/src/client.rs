@@ -5,9 +5,8 @@ use std::sync::Arc;
 use tidewater_protocol::{
     Currency, Receipt, Reference, Transfer, TransferOrder, ValidatorIndex, Verified, WalletId,
 };
-use tokio::sync::watch;
 
-use crate::driver::{self, Orders};
+use crate::driver::{self, Gauges, Orders};
 use crate::roster::Directory;
 use crate::{
     ClientConfig, Completions, ConfigError, Counters, Failure, FullId, Network, ReadError, Refusal,
@@ -22,7 +21,7 @@ pub struct Client(Arc<Shared>);
 struct Shared {
     directory: Arc<Directory>,
     orders: Orders,
-    counters: watch::Receiver<Counters>,
+    gauges: Gauges,
 }
 
 impl Client {
@@ -32,8 +31,8 @@ impl Client {
         network.check_can_save()?;
         let config = ClientConfig { max_in_flight: config.max_in_flight.max(1), ..config };
         let directory = Directory::new(network, config)?;
-        let (orders, counters) = driver::start(directory.clone());
-        Ok(Self(Arc::new(Shared { directory, orders, counters })))
+        let (orders, gauges) = driver::start(directory.clone());
+        Ok(Self(Arc::new(Shared { directory, orders, gauges })))
     }
 
     /// Asks the validators and the seeds for newer handovers, now. A client does that by itself
@@ -75,7 +74,7 @@ impl Client {
         }
         let (submitter, mut completions) = pipeline::open(self.clone(), 1);
         let submission = Submission { transfer: transfer.clone(), route: Route::Any, tag: 0 };
-        submitter.submit(vec![submission]).await;
+        submitter.enqueue(vec![submission]).await;
         drop(submitter);
         let completion = completions.next().await.and_then(|mut all| all.pop());
         match completion.map_or(Err(Failure::Unanswered), |completion| completion.result) {
@@ -119,7 +118,13 @@ impl Client {
 
     /// What submitting has met with so far.
     pub fn counters(&self) -> Counters {
-        *self.0.counters.borrow()
+        *self.0.gauges.counters.borrow()
+    }
+
+    /// Waits while many transfers have found no validator with room (F2).
+    pub(crate) async fn await_room(&self) {
+        // It fails only if the driver has ended.
+        let _ = self.0.gauges.is_backed_up.clone().wait_for(|it| !it).await;
     }
 
     pub(crate) fn directory(&self) -> &Arc<Directory> {

@@ -46,8 +46,8 @@ pub struct ClientConfig {
     pub seeds: Vec<String>,
     /// A PEM certificate authority to trust, instead of the system's.
     pub authority: Option<String>,
-    /// How many transfers a pipeline holds before it makes its submitter wait. Keep it under what the
-    /// network takes within a deadline, or a fast submitter's transfers expire in the queue.
+    /// How many transfers a pipeline holds at most. Divided by their latency, that limits its rate.
+    /// While the validators are busy, its submitter waits much sooner.
     pub max_in_flight: usize,
     /// How long one validator may take over one read.
     pub read_timeout: Duration,
@@ -63,7 +63,7 @@ impl ClientConfig {
             only_listed: false,
             seeds: Vec::new(),
             authority: None,
-            max_in_flight: 128_000,
+            max_in_flight: 500_000,
             read_timeout: Duration::from_secs(10),
             resolve_timeout: Duration::from_secs(30),
         }

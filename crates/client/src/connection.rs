@@ -14,6 +14,7 @@ use tonic::{Request, Response, Status, Streaming};
 use crate::detour::Way;
 use crate::error::{bad, expect};
 use crate::passes::Passes;
+use crate::waits::{HEDGE_DELAY, LATEST_ANSWER, RETRY_DELAY};
 use crate::{Network, ReadError};
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -23,11 +24,6 @@ const PING_TIMEOUT: Duration = Duration::from_secs(20);
 const WINDOW_BYTES: u32 = 4 << 20;
 /// A validator may reach a height or an epoch a moment after others, or ask us to slow down.
 const RETRIES: usize = 10;
-const RETRY_DELAY: Duration = Duration::from_millis(100);
-/// Handovers are large, so one validator is asked at a time. After this long the others are too.
-const FETCH_HEDGE_DELAY: Duration = Duration::from_millis(500);
-/// A quorum of retired keys could make up a chain without end.
-const FETCH_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Where a connection goes, and with what credentials.
 #[derive(Clone, PartialEq, Eq)]
@@ -92,7 +88,7 @@ impl Connection {
         let status = with_retries(|| self.ask_status()).await?;
         let accepted = self.accept(&status).await;
         // Also if its handovers do not follow ours, since ours may be the forged ones.
-        let _ = tokio::time::timeout(FETCH_TIMEOUT, self.compare(&status)).await;
+        let _ = tokio::time::timeout(LATEST_ANSWER, self.compare(&status)).await;
         accepted
     }
 
@@ -117,8 +113,8 @@ impl Connection {
         }
         self.network.check_sound()?;
         let turn = self.network.refreshes.fetching.lock();
-        let _turn = tokio::time::timeout(FETCH_HEDGE_DELAY, turn).await;
-        let fetching = tokio::time::timeout(FETCH_TIMEOUT, Box::pin(self.fetch(epoch)));
+        let _turn = tokio::time::timeout(HEDGE_DELAY, turn).await;
+        let fetching = tokio::time::timeout(LATEST_ANSWER, Box::pin(self.fetch(epoch)));
         fetching.await.map_err(|_| ReadError::Timeout)?
     }
 

@@ -20,13 +20,13 @@ use tokio::sync::Mutex;
 
 use crate::outbox::on_disk;
 use crate::reads::Start;
+use crate::waits::POLL_INTERVAL;
 use crate::{Checkpoint, Client, OutboxError, ReadError};
 
 /// How long a debit is remembered.
 const HORIZON: Duration = Duration::from_secs(35 * 24 * 3600);
 /// A file of more lines is written anew, without the debits beyond the horizon.
 const MAX_LINES: usize = 1000;
-const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Which reading will do.
 #[derive(Clone, Copy)]
@@ -96,7 +96,7 @@ impl Debits {
                 Err(OutboxError::Unchecked(_)) if began.elapsed() < patience => drop(known),
                 result => return result.map(|()| known.debit_under(reference)),
             }
-            tokio::time::sleep(RETRY_INTERVAL).await;
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
 

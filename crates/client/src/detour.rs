@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, select_ok};
@@ -15,12 +15,7 @@ use tonic::codegen::{Service, http};
 use tonic::transport::{Channel, Endpoint, Error};
 
 use crate::lookups::connector;
-
-/// The published URL gets this long to answer first, which is enough for TLS across the world. With
-/// less, whoever holds a former URL now could speak for a member that is only far away.
-const HEAD_START: Duration = Duration::from_secs(2);
-/// While a member answers at a former URL, the published one is tried again this often.
-const DETOUR_TIME: Duration = Duration::from_secs(30);
+use crate::waits::{REFRESH_INTERVAL, TURN};
 
 /// A channel to one member, wherever it answers.
 #[derive(Clone)]
@@ -60,7 +55,7 @@ impl Way {
         let former = self.0.former.iter().map(|endpoint| {
             let attempt = async {
                 let channel = endpoint.connect_with_connector(connector()).await?;
-                Ok::<_, Error>(Chosen { channel, until: Some(Instant::now() + DETOUR_TIME) })
+                Ok::<_, Error>(Chosen { channel, until: Some(Instant::now() + REFRESH_INTERVAL) })
             };
             attempt.boxed()
         });
@@ -96,7 +91,7 @@ async fn first_of<'a, T, E>(
     mut published: BoxFuture<'a, Result<T, E>>,
     mut attempts: Vec<BoxFuture<'a, Result<T, E>>>,
 ) -> Result<T, E> {
-    match tokio::time::timeout(HEAD_START, &mut published).await {
+    match tokio::time::timeout(TURN, &mut published).await {
         Ok(Ok(found)) => return Ok(found),
         Ok(Err(error)) if attempts.is_empty() => return Err(error),
         Ok(Err(_)) => {}
@@ -121,6 +116,8 @@ impl Service<http::Request<Body>> for Way {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use tokio::net::TcpSocket;
 
     use super::*;

@@ -38,18 +38,26 @@ impl Waiter {
 /// Orders come with the epoch whose slots they name.
 pub(crate) type Orders = mpsc::Sender<(Epoch, Vec<Order<Waiter>>)>;
 
+/// What the driver shows to the client.
+pub(crate) struct Gauges {
+    pub counters: watch::Receiver<Counters>,
+    pub is_backed_up: watch::Receiver<bool>,
+}
+
 /// Starts the driver. It runs until nobody can submit and every transfer has ended.
-pub(crate) fn start(directory: Arc<Directory>) -> (Orders, watch::Receiver<Counters>) {
+pub(crate) fn start(directory: Arc<Directory>) -> (Orders, Gauges) {
     let (orders, order_queue) = mpsc::channel(QUEUED_MESSAGES);
     let (news, news_queue) = mpsc::channel(QUEUED_MESSAGES);
     let (counters, counter_view) = watch::channel(Counters::default());
+    let (is_backed_up, pressure_view) = watch::channel(false);
     let roster = directory.roster();
     let (size, committee) = (roster.validators.len(), &roster.committee);
     let (max_faulty, parameters) = (committee.max_faulty(), committee.parameters());
     let dispatcher = Dispatcher::new(size, max_faulty, parameters, rand::random(), Instant::now());
-    let driver = Driver { dispatcher, directory, roster, links: vec![None; size], news, counters };
+    let links = vec![None; size];
+    let driver = Driver { dispatcher, directory, roster, links, news, counters, is_backed_up };
     tokio::spawn(driver.run(order_queue, news_queue));
-    (orders, counter_view)
+    (orders, Gauges { counters: counter_view, is_backed_up: pressure_view })
 }
 
 struct Driver {
@@ -60,6 +68,7 @@ struct Driver {
     links: Vec<Option<mpsc::Sender<Outgoing>>>,
     news: NewsSender,
     counters: watch::Sender<Counters>,
+    is_backed_up: watch::Sender<bool>,
 }
 
 impl Driver {
@@ -167,6 +176,9 @@ impl Driver {
 
     fn flush(&mut self) {
         self.counters.send_replace(self.dispatcher.counters);
+        let is_backed_up = self.dispatcher.is_backed_up();
+        self.is_backed_up
+            .send_if_modified(|it| std::mem::replace(it, is_backed_up) != is_backed_up);
         for outgoing in self.dispatcher.sends.drain(..) {
             let slot = outgoing.slot;
             let link = self.links[slot].get_or_insert_with(|| {

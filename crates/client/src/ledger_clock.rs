@@ -9,17 +9,14 @@ use parking_lot::Mutex;
 use tidewater_protocol::Timestamp;
 
 use crate::Client;
+use crate::waits::{LEAST_GAP, REFRESH_INTERVAL};
 
 /// The ledger may be this far ahead when every clock is as good as it needs to be.
 const HARMLESS_LEAD: Duration = Duration::from_secs(1);
-/// So a liar's hints cost no more than one read in this time.
-const LEAST_GAP: Duration = Duration::from_secs(2);
 /// A deadline by our own clock is of no use if the ledger is this far ahead.
 const GRAVE_LEAD: Duration = Duration::from_secs(30);
 /// So a reading that fails is then repeated for this long, in which a network recovers (P6).
 const PATIENCE: Duration = Duration::from_secs(10);
-/// The most that a deadline adds to a signed time: half of the longest time between refreshes (K3).
-const MOST_GUESSED: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Default)]
 pub(crate) struct LedgerClock {
@@ -40,7 +37,7 @@ impl LedgerClock {
     /// The ledger's time stands still during an outage. A deadline that is too early only expires,
     /// but one that is too late keeps a signed payment alive.
     fn for_a_deadline(&self) -> Timestamp {
-        self.guess(MOST_GUESSED)
+        self.guess(REFRESH_INTERVAL)
     }
 
     fn guess(&self, most_added: Duration) -> Timestamp {
@@ -107,7 +104,7 @@ mod tests {
     #[test]
     fn k7_an_outage_does_not_carry_a_deadline_away_from_the_ledger() {
         let signed = Timestamp::from(SystemTime::now()) + 24 * HOUR;
-        assert_eq!(after_an_outage(signed).for_a_deadline(), signed + MOST_GUESSED);
+        assert_eq!(after_an_outage(signed).for_a_deadline(), signed + REFRESH_INTERVAL);
     }
 
     #[test]

@@ -49,6 +49,7 @@ mod saved_handovers;
 pub mod sent_ids;
 mod statement;
 mod validator;
+mod waits;
 
 pub use client::Client;
 pub use config::{ClientConfig, Endpoint};

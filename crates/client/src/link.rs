@@ -4,7 +4,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures_util::{StreamExt, stream};
+use bytes::Bytes;
+use futures_util::StreamExt;
 use parking_lot::Mutex;
 use tidewater_protocol::{Receipt, ReceiptError, Transfer, TransferId, Verified};
 use tidewater_rpc::{MAX_REQUEST_BYTES, Refusal, Replies, Subject, proto};
@@ -16,12 +17,11 @@ use crate::dispatch::{CheckResult, Outgoing};
 use crate::network::include;
 use crate::owed::Owed;
 use crate::roster::Directory;
+use crate::waits::LATEST_ANSWER;
 use crate::{Network, ReadError};
 
 /// As many of the largest transfers as fit in a request, with their framing.
 pub(crate) const TRANSFERS_PER_MESSAGE: usize = MAX_REQUEST_BYTES / (Transfer::MAX_BYTES + 8);
-/// An honest validator has answered by this long after a transfer's deadline.
-const LATEST_ANSWER: Duration = Duration::from_secs(60);
 
 /// What a link or a health check tells the driver. `Closed` is the last word of each link.
 pub(crate) enum News {
@@ -87,7 +87,7 @@ async fn converse(
     let requests = ReceiverStream::new(outgoing)
         .ready_chunks(TRANSFERS_PER_MESSAGE)
         .inspect(move |gathered| sent.lock().add(gathered.iter().map(|it| it.id)))
-        .flat_map(|gathered| stream::iter(requests_for(gathered)));
+        .map(|gathered| request(gathered.into_iter().map(|it| it.bytes)));
     let is_detour = connection.is_detour().await?;
     let mut responses = connection.open_submissions(requests).await?;
     while let Some(message) = responses.message().await? {
@@ -102,13 +102,8 @@ async fn converse(
     Ok(())
 }
 
-fn requests_for(gathered: Vec<Outgoing>) -> impl Iterator<Item = proto::SubmitRequest> {
-    let mut requests =
-        [false, true].map(|sheddable| proto::SubmitRequest { transfers: Vec::new(), sheddable });
-    for Outgoing { bytes, is_sheddable, .. } in gathered {
-        requests[usize::from(is_sheddable)].transfers.push(bytes);
-    }
-    requests.into_iter().filter(|request| !request.transfers.is_empty())
+pub(crate) fn request(transfers: impl Iterator<Item = Bytes>) -> proto::SubmitRequest {
+    proto::SubmitRequest { transfers: transfers.collect(), ..Default::default() }
 }
 
 async fn verify(

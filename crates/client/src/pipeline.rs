@@ -14,8 +14,7 @@ use crate::driver::Waiter;
 use crate::roster::Roster;
 use crate::{Client, Failure};
 
-const ORDERS_AT_ONCE: usize = 1024;
-const COMPLETIONS_AT_ONCE: usize = 4096;
+const AT_ONCE: usize = 1024;
 
 /// Where a transfer's first attempt goes. Later attempts go wherever works.
 ///
@@ -89,12 +88,25 @@ pub(crate) fn open(client: Client, capacity: usize) -> (Submitter, Completions) 
 }
 
 impl Submitter {
-    /// Hands transfers in. Waits while the pipeline is full, so take the
-    /// completions concurrently. Once those are dropped, this sends nothing.
+    /// Hands transfers in. Waits while the validators are busy or the pipeline is full, so sign each
+    /// just before, and take the completions concurrently. Once those are dropped, this sends nothing.
     pub async fn submit(&self, submissions: Vec<Submission>) {
-        let at_once = ORDERS_AT_ONCE.min(self.completions.max_capacity());
+        self.hand_in(submissions, true).await;
+    }
+
+    /// The same, but it waits only while the pipeline is full. It is for transfers that come whether
+    /// or not the network has room: those that wait too long in the client expire there.
+    pub async fn enqueue(&self, submissions: Vec<Submission>) {
+        self.hand_in(submissions, false).await;
+    }
+
+    async fn hand_in(&self, submissions: Vec<Submission>, waits_for_room: bool) {
+        let at_once = AT_ONCE.min(self.completions.max_capacity());
         let mut submissions = submissions.into_iter();
         while submissions.len() > 0 {
+            if waits_for_room {
+                self.client.await_room().await;
+            }
             let count = submissions.len().min(at_once);
             let Ok(room) = self.room.acquire_many(count as u32).await else { return };
             let Ok(place) = self.client.orders().reserve().await else { return };
@@ -147,7 +159,7 @@ impl Completions {
     /// once every [`Submitter`] is dropped and every transfer has ended.
     pub async fn next(&mut self) -> Option<Vec<Completion>> {
         let mut completions = Vec::new();
-        let count = self.queue.recv_many(&mut completions, COMPLETIONS_AT_ONCE).await;
+        let count = self.queue.recv_many(&mut completions, AT_ONCE).await;
         self.room.add_permits(count);
         (count > 0).then_some(completions)
     }

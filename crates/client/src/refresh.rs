@@ -12,11 +12,8 @@ use parking_lot::Mutex;
 
 use crate::connection::{CONNECT_TIMEOUT, Connection};
 use crate::roster::{Directory, Roster};
+use crate::waits::{LEAST_GAP, REFRESH_INTERVAL};
 
-/// How often a client in use refreshes, in the background.
-const INTERVAL: Duration = Duration::from_secs(30);
-/// The same after a refresh that fewer than a quorum answered.
-const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// A client that has not refreshed for this long believes nothing until it has.
 const MAX_AGE: Duration = Duration::from_secs(60);
 
@@ -77,7 +74,7 @@ impl Directory {
             let asking = tokio::time::timeout(CONNECT_TIMEOUT, self.ask(&roster));
             let has_quorum = asking.await.unwrap_or(false);
             if !self.has_ended(&roster) {
-                let next_after = if has_quorum { INTERVAL } else { RETRY_INTERVAL };
+                let next_after = if has_quorum { REFRESH_INTERVAL } else { LEAST_GAP };
                 let refresh = Refresh { at: SystemTime::now(), next_after };
                 *self.network.refreshes.latest.lock() = Some(refresh);
                 return;

@@ -2,7 +2,7 @@
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -13,6 +13,7 @@ use tokio::time::timeout;
 use crate::connection::{Address, Connection};
 use crate::dispatch::Slot;
 use crate::passes::Passes;
+use crate::waits::TURN;
 use crate::{ClientConfig, ConfigError, Endpoint, Network, Validator};
 
 /// How many of a member's former URLs are tried. It may have corrected a mistake or two.
@@ -20,8 +21,6 @@ const FORMER_URLS: usize = 3;
 /// How many seeds are asked at once after a handover. All clients of a process do that together,
 /// and each call takes an open file.
 const SEEDS_AT_ONCE: usize = 16;
-/// After this long the next seed is asked too, since a liar can keep its call going for minutes.
-const SEED_TURN: Duration = Duration::from_secs(2);
 
 /// One epoch's validators. There is at least one, and each is another member.
 pub(crate) struct Roster {
@@ -117,7 +116,7 @@ impl Directory {
         }
         let calls: Vec<_> = self.seeds.iter().map(|seed| ask(seed.another())).collect();
         // A call goes on after its turn.
-        let turn = |call| async { drop(timeout(SEED_TURN, tokio::spawn(call)).await) };
+        let turn = |call| async { drop(timeout(TURN, tokio::spawn(call)).await) };
         self.runtime.spawn(stream::iter(calls).for_each_concurrent(SEEDS_AT_ONCE, turn));
     }
 
@@ -186,6 +185,8 @@ fn former_urls(member: &Member, committee: &Committee, epochs: &Epochs) -> Vec<S
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use std::time::Instant;
 
     use tidewater_testkit::TestNetwork;

@@ -22,7 +22,7 @@ use tonic::Streaming;
 use crate::ReadError;
 use crate::connection::Connection;
 use crate::error::{bad, expect};
-use crate::link::TRANSFERS_PER_MESSAGE;
+use crate::link::{self, TRANSFERS_PER_MESSAGE};
 use crate::owed::Owed;
 
 /// A page of blocks must reach a proof, and those can lie far apart.
@@ -77,10 +77,7 @@ impl Validator {
 
     /// Sends transfers once, and waits for this validator's answer to each.
     pub async fn submit(&self, transfers: &[Transfer]) -> Result<Vec<Answer>, ReadError> {
-        let request = |chunk: &[Transfer]| proto::SubmitRequest {
-            transfers: chunk.iter().map(|transfer| transfer.bytes().clone()).collect(),
-            sheddable: false,
-        };
+        let request = |chunk: &[Transfer]| link::request(chunk.iter().map(|it| it.bytes().clone()));
         let requests: Vec<_> = transfers.chunks(TRANSFERS_PER_MESSAGE).map(request).collect();
         let mut responses = self.connection.open_submissions(stream::iter(requests)).await?;
         let (mut answers, mut owed) = (Vec::new(), Owed::new(Duration::MAX));

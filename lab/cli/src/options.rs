@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use clap::{Args, value_parser};
 use tidewater_bench::{Layout, Load, Report, Shard};
 use tidewater_protocol::{AddedParameter, Parameters};
-use tidewater_scenario::{Banks, Burst, FaultPlan, HotSpot, Wan, Waves, Workload};
+use tidewater_scenario::{Banks, Burst, FaultPlan, HotSpot, HotWallets, Wan, Waves, Workload};
 
 use crate::Verdict;
 
@@ -101,9 +101,12 @@ impl NetworkOptions {
 /// How the traffic is uneven.
 #[derive(Args)]
 pub struct ShapeOptions {
-    /// Let this share of all traffic enter at one validator, such as 0:0.25
+    /// Let this share of all traffic enter at one validator or a few, such as 0:0.25 or 0-3:0.8
     #[arg(long, value_name = "VALIDATOR:SHARE")]
     hot_spot: Option<HotSpot>,
+    /// Make a few wallets this share of the senders and of the payees, such as 2:0.5
+    #[arg(long, value_name = "COUNT:SHARE")]
+    hot_wallets: Option<HotWallets>,
     /// Give the validators banks of very unequal size, the largest with this share, such as 0.25
     #[arg(long, value_name = "SHARE", conflicts_with = "hot_spot")]
     banks: Option<Banks>,
@@ -132,6 +135,7 @@ impl ShapeOptions {
     /// Changes only what was asked for.
     pub fn apply(&self, workload: &mut Workload) {
         workload.hot_spot = self.hot_spot.or(workload.hot_spot);
+        workload.hot_wallets = self.hot_wallets.or(workload.hot_wallets);
         workload.banks = self.banks.or(workload.banks);
         workload.is_via_home |= self.via;
         workload.multi_leg_share = self.multi_leg.unwrap_or(workload.multi_leg_share);
@@ -151,7 +155,7 @@ pub struct LoadOptions {
     #[arg(long, value_name = "S", required_unless_present = "trace")]
     seconds: Option<f64>,
     /// Send every row of this CSV at its time, whatever --rate and --seconds say
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["hot_spot", "banks", "via", "multi_leg", "burst", "waves"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["hot_spot", "hot_wallets", "banks", "via", "multi_leg", "burst", "waves"])]
     trace: Option<PathBuf>,
     #[command(flatten)]
     shape: ShapeOptions,

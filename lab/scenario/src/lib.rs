@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 
 pub use changes::{KEY_CHANGE_INTERVAL_MS, member_number, next_leavers};
 pub use faults::{Fault, FaultKind, FaultPlan, MarkFate};
-pub use shapes::{Banks, Burst, HotSpot, Waves};
+pub use shapes::{Banks, Burst, HotSpot, HotWallets, Waves};
 pub use trace::Trace;
 pub use wan::{Placement, Wan};
 pub use who::Who;

@@ -10,12 +10,26 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Error, require};
 
-/// A busy bank, written `VALIDATOR:SHARE`: `0:0.25` sends a quarter of all traffic to validator 0.
+/// Busy banks, written `VALIDATOR:SHARE` or `FIRST-LAST:SHARE`: `0-3:0.8` sends a fifth of all traffic
+/// to each of the validators 0 to 3. Neighbouring numbers lie in one region.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HotSpot {
     /// Where the traffic enters.
     pub validator: u16,
+    /// How many of the next validators take equal parts of it.
+    #[serde(default)]
+    pub neighbours: u16,
     /// Which share of it, up to 1. The rest is spread evenly over the others.
+    pub share: f64,
+}
+
+/// A few wallets that are in many payments, written `COUNT:SHARE`: with `2:0.5`, half of the senders
+/// and half of the payees are one of two wallets. So those get about as much as they pay.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HotWallets {
+    /// How many there are.
+    pub count: u32,
+    /// Their share of each side, up to 1.
     pub share: f64,
 }
 
@@ -50,10 +64,18 @@ pub struct Waves {
 }
 
 impl HotSpot {
+    /// The last validator at which it enters.
+    pub fn last(self) -> u16 {
+        self.validator + self.neighbours
+    }
+
     pub(crate) fn shares(self, validators: usize) -> Vec<f64> {
-        let other_share = (1.0 - self.share) / (validators - 1) as f64;
-        let is_hot = |index| index == usize::from(self.validator);
-        (0..validators).map(|index| if is_hot(index) { self.share } else { other_share }).collect()
+        let hot = usize::from(self.validator)..usize::from(self.last()) + 1;
+        let share_of = |index| match hot.contains(&index) {
+            true => self.share / hot.len() as f64,
+            false => (1.0 - self.share) / validators.saturating_sub(hot.len()).max(1) as f64,
+        };
+        (0..validators).map(share_of).collect()
     }
 }
 
@@ -99,9 +121,27 @@ impl FromStr for HotSpot {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self, Error> {
-        let [validator, share] = numbers(text, "VALIDATOR:SHARE")?;
-        require(share <= 1.0, || "a share is at most 1".into())?;
-        Ok(Self { validator: validator as u16, share })
+        let form = "VALIDATOR:SHARE or FIRST-LAST:SHARE";
+        let [first, last, share] = match text.contains('-') {
+            true => numbers(&text.replacen('-', ":", 1), form)?,
+            false => numbers(text, form).map(|[validator, share]| [validator, validator, share])?,
+        };
+        require(first <= last && share <= 1.0, || {
+            "a range rises, and a share is at most 1".into()
+        })?;
+        Ok(Self { validator: first as u16, neighbours: last as u16 - first as u16, share })
+    }
+}
+
+impl FromStr for HotWallets {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let [count, share] = numbers(text, "COUNT:SHARE")?;
+        require(count >= 1.0 && share <= 1.0, || {
+            "a count is at least 1, a share at most 1".into()
+        })?;
+        Ok(Self { count: count as u32, share })
     }
 }
 

@@ -6,7 +6,7 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::{Exp1, Zipf};
 use serde::{Deserialize, Serialize};
 
-use crate::{Banks, Burst, HotSpot, MAX_MEMO_BYTES, PROVIDERS, Waves};
+use crate::{Banks, Burst, HotSpot, HotWallets, MAX_MEMO_BYTES, PROVIDERS, Waves};
 
 /// With the rest of a transfer, this makes 500 bytes on average.
 const MEAN_MEMO_BYTES: f64 = 320.0;
@@ -60,6 +60,8 @@ pub struct Workload {
     pub seed: u64,
     /// A validator with more than its share of the clients.
     pub hot_spot: Option<HotSpot>,
+    /// Wallets that are busier still than the busiest of the others.
+    pub hot_wallets: Option<HotWallets>,
     /// Banks of unequal size, unless there is a hot spot.
     pub banks: Option<Banks>,
     /// Whether every payment names its own validator in `via`, so that the SDK has no first choice.
@@ -89,6 +91,7 @@ impl Workload {
             wallets,
             seed,
             hot_spot: None,
+            hot_wallets: None,
             banks: None,
             is_via_home: false,
             multi_leg_share: 0.0,
@@ -128,7 +131,9 @@ impl Workload {
     /// Each validator's share of the traffic.
     pub fn shares(&self, validators: usize) -> Vec<f64> {
         match (self.hot_spot, self.banks) {
-            (Some(hot_spot), _) if validators > 1 => hot_spot.shares(validators),
+            (Some(hot), _) if validators > usize::from(hot.neighbours) + 1 => {
+                hot.shares(validators)
+            }
             (_, Some(banks)) => banks.shares(validators, self.seed),
             _ => vec![1.0 / validators as f64; validators],
         }
@@ -165,6 +170,13 @@ impl Payments {
     const STRIDE: u64 = 4_294_967_311;
 
     fn wallet(&mut self, busiest: u32) -> u32 {
+        if let Some(HotWallets { count, share }) = self.workload.hot_wallets
+            && self.random.random_bool(share)
+        {
+            // The last ones, since the first are the providers.
+            let wallets = self.workload.wallets;
+            return wallets - 1 - self.random.random_range(0..count.min(wallets));
+        }
         let wallets = u64::from(self.workload.wallets);
         let rank = self.random.sample(self.ranks) as u64 - 1;
         ((u64::from(busiest) + rank * (Self::STRIDE % wallets)) % wallets) as u32
@@ -188,7 +200,13 @@ impl Iterator for Payments {
         if self.now_s >= self.workload.seconds {
             return None;
         }
-        let (from, to) = (self.wallet(self.busiest[0]), self.wallet(self.busiest[1]));
+        let (from, mut to) = (self.wallet(self.busiest[0]), self.wallet(self.busiest[1]));
+        // The next wallet after the last is a cold one, and the hot ones would run dry.
+        if let Some(hot) = self.workload.hot_wallets
+            && (to, to + 1) == (from, self.workload.wallets)
+        {
+            to = self.workload.wallets.saturating_sub(hot.count);
+        }
         let memo_bytes = (self.random.sample::<f64, _>(Exp1) * MEAN_MEMO_BYTES).round() as u16;
         Some(Payment {
             at_us: (self.now_s * 1e6) as u64,
@@ -242,6 +260,20 @@ mod tests {
         assert_near(workload.shard(16, (1..16).collect()).count(), 37_500.0);
         let in_burst = |payment: &Payment| payment.at_us / 1_000_000 == 1;
         assert_near(workload.payments(16).filter(in_burst).count(), 20_000.0);
+    }
+
+    #[test]
+    fn a_few_banks_and_two_wallets_can_have_most_of_the_traffic() {
+        let mut workload = Workload::new(10_000.0, 4.0, 100_000, 7);
+        workload.hot_spot = Some("2-5:0.8".parse().unwrap());
+        workload.hot_wallets = Some("2:0.5".parse().unwrap());
+        assert_near(workload.shard(100, vec![5]).count(), 8_000.0);
+        assert_near(
+            workload.shard(100, [0, 1].into_iter().chain(6..100).collect()).count(),
+            8_000.0,
+        );
+        assert_near(workload.payments(100).filter(|it| it.from >= 99_998).count(), 20_000.0);
+        assert!("5-2:0.8".parse::<HotSpot>().is_err() && "0:0.5".parse::<HotWallets>().is_err());
     }
 
     #[test]

@@ -124,7 +124,7 @@ impl<W> Dispatcher<W> {
         } else if flight.may_be_elsewhere() && flight.deadline <= now {
             self.parked.push(id);
         } else if reason.is_temporary() {
-            self.backlog.hold(id, flight.deadline);
+            self.backlog.hold(id, flight);
         } else {
             self.place(id, now);
         }

@@ -1,8 +1,7 @@
-//! Which endpoint gets a transfer (F1, F2).
+//! Which endpoint gets a transfer (F1).
 //!
-//! Traffic goes to the preferred endpoint. While that is failing or full, or the client has more
-//! than one validator can take, it is spread over all that have room. Neighbours tend to fail
-//! together, and spreading finds the good ones in a single round.
+//! Traffic goes to the preferred endpoint. While that is failing or full, it is spread over all that
+//! have room. Neighbours tend to fail together, and spreading finds the good ones in a single round.
 
 use std::ops::{Index, IndexMut};
 use std::time::Instant;
@@ -29,8 +28,6 @@ pub type Slot = usize;
 pub(super) enum Wish {
     /// It leaves a validator that is in trouble, and whose neighbours may be too.
     Any,
-    /// It is spread only for lack of room. The least preferred third would set its tail.
-    Near,
     /// It has waited in vain once, and should not be risked again.
     Proven,
 }
@@ -153,7 +150,6 @@ impl Balancer {
     fn suits(&self, slot: Slot, wish: Wish, now: Instant) -> bool {
         match wish {
             Wish::Any => true,
-            Wish::Near => slot < self.honest_count,
             Wish::Proven => self[slot].is_proven(now),
         }
     }

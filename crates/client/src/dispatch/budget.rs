@@ -1,42 +1,41 @@
-//! What the client may send to busy endpoints beyond their windows (F4).
+//! The one budget for all that the client sends on a guess while room is scarce (F4, F6).
 //!
-//! Windows alone get every transfer through, but grow only by rounds of receipts. A client that
-//! has just lost its validator would wait several of them, while other clients take all the room.
+//! It pays for transfers beyond a busy endpoint's window, and for repeats that go before first
+//! attempts. A fault may spend it at once. A lasting overload gets only a tenth more.
 
 use std::time::Duration;
 
+use super::MIN_TIMEOUT;
+
 /// The budget, in transfers, when it is full.
-const MAX_TRANSFERS: usize = 4000;
-/// One receipt in this many adds a transfer to it.
-const RECEIPTS_PER_TRANSFER: usize = 10;
-/// An endpoint is offered its share over this time, so that a refusal comes early.
-const RAMP: Duration = Duration::from_millis(500);
+const MAX_TRANSFERS: usize = 8000;
+/// So many new transfers and receipts add one transfer to it.
+const CREDITS_PER_TRANSFER: usize = 10;
 
 #[derive(Debug)]
 pub(super) struct RetryBudget {
-    receipts: usize,
+    credits: usize,
 }
 
 impl RetryBudget {
-    pub const FULL: Self = Self { receipts: MAX_TRANSFERS * RECEIPTS_PER_TRANSFER };
+    pub const FULL: Self = Self { credits: MAX_TRANSFERS * CREDITS_PER_TRANSFER };
 
-    /// By how many transfers a window may be exceeded once it has refused nothing for `calm`.
+    /// By how many transfers a window may be exceeded once it has refused nothing for `calm`. The
+    /// share is offered gradually, so that a refusal comes early.
     pub fn excess(&self, share: usize, calm: Duration) -> usize {
-        let part = calm.div_duration_f64(RAMP).min(1.0);
-        ((share as f64 * part * part) as usize).min(self.receipts / RECEIPTS_PER_TRANSFER)
+        let part = calm.div_duration_f64(MIN_TIMEOUT).min(1.0);
+        ((share as f64 * part * part) as usize).min(self.credits / CREDITS_PER_TRANSFER)
     }
 
     pub fn spend(&mut self) {
-        self.receipts -= RECEIPTS_PER_TRANSFER;
+        self.credits = self.credits.saturating_sub(CREDITS_PER_TRANSFER);
     }
 
-    /// A large client has handed in a transfer (F2). A full budget is only a moment of its traffic.
-    /// Without this it would need many rounds to win back the room that it had before a stall.
-    pub fn add_transfer(&mut self) {
-        self.receipts = Self::FULL.receipts.min(self.receipts + RECEIPTS_PER_TRANSFER);
+    pub fn is_left(&self) -> bool {
+        self.credits >= CREDITS_PER_TRANSFER
     }
 
     pub fn earn(&mut self) {
-        self.receipts = Self::FULL.receipts.min(self.receipts + 1);
+        self.credits = Self::FULL.credits.min(self.credits + 1);
     }
 }

@@ -6,12 +6,9 @@ use bytes::Bytes;
 use tidewater_protocol::TransferId;
 use tidewater_rpc::{Reason, Refusal};
 
-use super::hedging::Hedging;
+use super::hedging::{Hedging, REFUSALS_PER_SETBACK};
 use super::{Outgoing, Slot};
 use crate::Failure;
-
-/// How many of the endpoints last tried a transfer avoids.
-const REMEMBERED_ENDPOINTS: usize = 8;
 
 #[derive(Debug)]
 pub(super) struct Flight<W> {
@@ -30,12 +27,14 @@ pub(super) struct Flight<W> {
     pub current: Option<Sending>,
     /// Its latest probe, if it has had one since that attempt began.
     pub probe: Option<(Slot, Instant)>,
-    /// Where else it has been sent, latest last.
+    /// Where else it has been sent, latest last. A setback ends the need to remember more.
     pub tried: Vec<Slot>,
     /// Whether a copy that we counted on may be alive anywhere but at the current endpoint.
     pub copied: bool,
     /// Whether the caller had it sent to endpoints that we expect nothing of (F3).
     pub has_stray_copy: bool,
+    /// Whether the budget has paid for its next copy to go before first attempts (F6).
+    pub has_paid_to_pass: bool,
     pub hedging: Hedging,
     /// Whether it has been moved because its deadline is near (F14).
     pub has_had_last_call: bool,
@@ -67,6 +66,7 @@ impl<W> Flight<W> {
             tried: Vec::new(),
             copied: false,
             has_stray_copy: false,
+            has_paid_to_pass: false,
             hedging: Hedging::default(),
             has_had_last_call: false,
             objections: Vec::new(),
@@ -75,7 +75,7 @@ impl<W> Flight<W> {
     }
 
     pub fn outgoing(&self, id: TransferId, slot: Slot) -> Outgoing {
-        Outgoing { slot, id, bytes: self.bytes.clone(), is_sheddable: false }
+        Outgoing { slot, id, bytes: self.bytes.clone() }
     }
 
     pub fn is_at(&self, slot: Slot) -> bool {
@@ -85,6 +85,11 @@ impl<W> Flight<W> {
     /// Whether it may get into the log by another way than the current attempt.
     pub fn may_be_elsewhere(&self) -> bool {
         self.copied || self.has_stray_copy
+    }
+
+    /// A refusal adds no copy, so a repeat that has been paid for counts as a first attempt after it.
+    pub fn is_unpaid_repeat(&self) -> bool {
+        self.copied && !self.has_paid_to_pass
     }
 
     /// Begins an attempt, and says how many endpoints are to have it.
@@ -97,7 +102,7 @@ impl<W> Flight<W> {
     }
 
     pub fn note_tried(&mut self, slot: Slot) {
-        if self.tried.len() == REMEMBERED_ENDPOINTS {
+        if self.tried.len() == usize::from(REFUSALS_PER_SETBACK) {
             self.tried.remove(0);
         }
         self.tried.push(slot);

@@ -11,19 +11,12 @@ use std::time::{Duration, Instant};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
+use super::{CAUTION, MARGIN, MIN_TIMEOUT, ROUND};
 use super::{Slot, TICK, rearrange};
 
-/// An endpoint that owes us receipts is checked once it has been quiet for this long.
-const QUIET: Duration = Duration::from_millis(250);
-const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// An endpoint that is down is checked again after a quarter of its silence, up to this, or sooner in a survey.
-const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(15);
-const MIN_TIMEOUT: Duration = Duration::from_millis(450);
 /// A first call must open a connection, which takes up to two more round trips. A stall makes
 /// transfers slow and those round trips no longer, so this time is fixed.
 const TIME_TO_CONNECT: Duration = MIN_TIMEOUT.saturating_mul(2);
-/// A survey leaves out those that were heard from within this time.
-const FRESH_FOR: Duration = Duration::from_millis(2500);
 /// How many endpoints a survey asks in each tick. A short survey then costs few calls, and a long
 /// one soon reaches them all.
 const SURVEYED_PER_TICK: usize = 8;
@@ -57,8 +50,8 @@ impl Health {
     }
 
     fn is_due(&self, is_surveying: bool, now: Instant) -> bool {
-        let longest = if is_surveying { MIN_CHECK_INTERVAL } else { MAX_CHECK_INTERVAL };
-        let interval = (self.doubt(now) / 4).clamp(MIN_CHECK_INTERVAL, longest);
+        let longest = if is_surveying { ROUND } else { CAUTION };
+        let interval = (self.doubt(now) / 4).clamp(ROUND, longest);
         !self.is_being_checked && self.checked_at.is_none_or(|at| now - at >= interval)
     }
 
@@ -156,8 +149,9 @@ impl HealthChecks {
             let health = &mut self.endpoints[slot];
             let is_wanted = health.is_due(is_surveying, now)
                 && (health.is_down
-                    || (health.has_been_quiet_for(QUIET, now) && awaited.contains(&slot))
-                    || (health.has_been_quiet_for(FRESH_FOR, now) && surveyed.next().is_some()));
+                    || (health.has_been_quiet_for(MIN_TIMEOUT / 2, now)
+                        && awaited.contains(&slot))
+                    || (health.has_been_quiet_for(MARGIN / 2, now) && surveyed.next().is_some()));
             if is_wanted {
                 (health.checked_at, health.is_being_checked) = (Some(now), true);
                 health.doubted_at.get_or_insert(now);

@@ -6,7 +6,7 @@
 /// To how many endpoints a transfer goes after its first setbacks. From then on it is f+1.
 const FAN_OUTS: [usize; 3] = [1, 2, 8];
 /// Prompt refusals are common under honest overload, so it takes this many to make a setback.
-const REFUSALS_PER_SETBACK: u8 = 8;
+pub(super) const REFUSALS_PER_SETBACK: u8 = 8;
 
 #[derive(Debug, Default)]
 pub(super) struct Hedging {

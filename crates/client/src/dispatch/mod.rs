@@ -8,7 +8,7 @@
 //! - only a receipt, or f+1 validators calling it invalid, ends it earlier;
 //! - no f validators can keep a transfer from an honest one that has room;
 //! - while the whole network stalls, only a few probes are repeated;
-//! - what busy validators refuse goes again oldest first, and before anything newer.
+//! - what busy validators refuse goes again oldest first, and before most repeats.
 
 mod answers;
 mod backlog;
@@ -18,7 +18,6 @@ mod flight;
 mod health;
 mod hedging;
 mod laps;
-mod meter;
 mod place;
 mod record;
 mod regroup;
@@ -43,16 +42,24 @@ pub use self::balancer::Slot;
 use self::flight::Flight;
 pub use self::health::CheckResult;
 use self::laps::Laps;
-use self::meter::Meter;
 pub(crate) use self::regroup::rearrange;
 use self::track::{Timing, Track};
 use crate::{Counters, Failure};
 
 /// How often the dispatcher looks at the clock while transfers are out.
 pub const TICK: Duration = Duration::from_millis(20);
-/// A transfer that made it into a block just in time is answered a little later.
-const WAIT_PAST_DEADLINE: Duration = Duration::from_secs(5);
-const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// A quick way into the log and back. No answer is called late sooner.
+const MIN_TIMEOUT: Duration = Duration::from_millis(450);
+/// How long a receipt vouches for an endpoint, and how soon one that has failed is tried again.
+const ROUND: Duration = Duration::from_secs(1);
+/// A slow way into the log and back. It is the margin on both sides of a deadline, and nothing that
+/// an endpoint has said or done counts for longer, unless it was a fault.
+const MARGIN: Duration = Duration::from_secs(5);
+/// How long a fault or a refusal is held against an endpoint.
+const CAUTION: Duration = Duration::from_secs(8);
+/// While this many wait for room, the callers wait too (F2). The preferred endpoint gets as many on
+/// trust (F4), so one burst that it refuses does not fill the client.
+const MAX_BACKLOG: usize = 4096;
 
 /// A transfer as it is handed in, with the `W` that learns how it ended.
 pub struct Order<W> {
@@ -84,8 +91,6 @@ pub struct Outgoing {
     pub id: TransferId,
     /// The signed transfer.
     pub bytes: Bytes,
-    /// Whether the validator is to take it only if it has room to spare.
-    pub is_sheddable: bool,
 }
 
 /// One client's transfers, and what it knows of its endpoints. The SDK and the simulator drive it.
@@ -96,7 +101,6 @@ pub struct Dispatcher<W> {
     flights: HashMap<TransferId, Flight<W>>,
     tracks: Vec<Track>,
     balancer: Balancer,
-    meter: Meter,
     timing: Timing,
     laps: Laps,
     backlog: Backlog,
@@ -134,7 +138,6 @@ impl<W> Dispatcher<W> {
             flights: HashMap::new(),
             tracks: (0..endpoints).map(|_| Track::default()).collect(),
             balancer: Balancer::new(endpoints, max_faulty, seed, now),
-            meter: Meter::new(parameters, now),
             timing: Timing::new(parameters),
             laps: Laps::new(now),
             backlog: Backlog::default(),
@@ -158,6 +161,11 @@ impl<W> Dispatcher<W> {
         self.flights.is_empty()
     }
 
+    /// Whether so many wait for room that new ones should stay with their callers (F2).
+    pub fn is_backed_up(&self) -> bool {
+        self.backlog.len() >= MAX_BACKLOG
+    }
+
     /// Takes on a transfer.
     pub fn submit(&mut self, order: Order<W>, now: Instant) {
         let Order { id, bytes, deadline, start, waiter } = order;
@@ -165,22 +173,19 @@ impl<W> Dispatcher<W> {
             Start::Prefer(wanted) => (wanted.unwrap_or(0), Vec::new()),
             Start::AllOf(slots) => (0, slots),
         };
-        let flight = match self.flights.entry(id) {
+        match self.flights.entry(id) {
             Entry::Occupied(known) => return known.into_mut().other_callers.push((bytes, waiter)),
             Entry::Vacant(new) => new.insert(Flight::new(bytes, waiter, deadline, preferred, now)),
         };
         self.counters.submitted += 1;
-        self.meter.add(flight.bytes.len(), now);
-        if self.meter.is_over(now) {
-            self.balancer.budget.add_transfer();
-        }
+        self.balancer.budget.earn();
         if all.is_empty() { self.place(id, now) } else { self.send_to_all(id, &all, now) }
     }
 
     /// To be called every [`TICK`].
     pub fn tick(&mut self, now: Instant) {
         self.watch(now);
-        if now - self.swept_at >= SWEEP_INTERVAL {
+        if now - self.swept_at >= ROUND {
             self.swept_at = now;
             self.sweep(now);
             self.make_last_calls(now);
@@ -195,19 +200,14 @@ impl<W> Dispatcher<W> {
         self.tracks.len().min(self.max_faulty + 1)
     }
 
-    /// Whether it has others to turn to, should a validator shed what it is sent.
-    fn can_spread(&self) -> bool {
-        self.tracks.len() > 2 * self.max_faulty.max(1)
-    }
-
     fn sweep(&mut self, now: Instant) {
         self.parked.extend(self.early.extract_if(.., |(at, _)| *at <= now).map(|(_, id)| id));
         for id in std::mem::take(&mut self.parked) {
             if let Some(flight) = self.flights.get(&id).filter(|it| it.current.is_none()) {
-                self.backlog.hold(id, flight.deadline);
+                self.backlog.hold(id, flight);
             }
         }
-        let overdue = |flight: &Flight<W>| flight.deadline + WAIT_PAST_DEADLINE <= now;
+        let overdue = |flight: &Flight<W>| flight.deadline + MARGIN <= now;
         let flights = self.flights.iter().filter(|(_, flight)| overdue(flight));
         let mut ids: Vec<TransferId> = flights.map(|(id, _)| *id).collect();
         // The table's own order differs from run to run.
@@ -220,7 +220,7 @@ impl<W> Dispatcher<W> {
         let flight = self.flights.remove(&id)?;
         match flight.current {
             Some(sending) => self.balancer[sending.slot].window.held -= 1,
-            None => self.backlog.remove(id, flight.deadline),
+            None => self.backlog.remove(id, &flight),
         }
         Some(flight)
     }

@@ -7,14 +7,14 @@ use tidewater_protocol::TransferId;
 use super::balancer::Wish;
 use super::flight::Sending;
 use super::track::Attempt;
-use super::{Dispatcher, Slot};
+use super::{Dispatcher, MAX_BACKLOG, Slot};
 
 impl<W> Dispatcher<W> {
     /// Sends a transfer that is at no endpoint, unless it must wait its turn.
     pub(super) fn place(&mut self, id: TransferId, now: Instant) {
         let is_its_turn = !self.backlog.has_hopeful(self.timing.usual_latency(), now);
         if !(is_its_turn && self.try_to_send(id, now)) {
-            self.backlog.hold(id, self.flights[&id].deadline);
+            self.backlog.hold(id, &self.flights[&id]);
         }
     }
 
@@ -23,19 +23,14 @@ impl<W> Dispatcher<W> {
     pub(super) fn send_to_all(&mut self, id: TransferId, slots: &[Slot], now: Instant) {
         let Some(flight) = self.flights.get_mut(&id) else { return };
         let watched = slots.iter().copied().find(|slot| self.balancer.will_answer(*slot, now));
-        let sent_before = self.sends.len();
         for &slot in slots.iter().filter(|slot| Some(**slot) != watched) {
             self.sends.push(flight.outgoing(id, slot));
         }
         flight.has_stray_copy = watched.is_none();
         flight.copied = watched.is_some() && slots.len() > 1;
-        if let Some(watched) = watched {
-            self.send(id, watched, now);
-        }
-        let is_sheddable = (watched.is_none() || self.meter.is_over(now)) && self.can_spread();
-        self.sends[sent_before..].iter_mut().for_each(|it| it.is_sheddable = is_sheddable);
-        if watched.is_none() {
-            self.place(id, now);
+        match watched {
+            Some(watched) => self.send(id, watched, now),
+            None => self.place(id, now),
         }
     }
 
@@ -44,9 +39,15 @@ impl<W> Dispatcher<W> {
         while let Some(id) = self.backlog.take_expired(now) {
             self.expire(id, now);
         }
-        while let Some(id) = self.backlog.take_next(self.timing.usual_latency(), now) {
-            if !self.try_to_send(id, now) {
-                return self.backlog.hold(id, self.flights[&id].deadline);
+        let latency = self.timing.usual_latency();
+        while let Some(turn) = self.backlog.take_next(self.balancer.budget.is_left(), latency, now)
+        {
+            if !self.try_to_send(turn.id, now) {
+                return self.backlog.hold(turn.id, &self.flights[&turn.id]);
+            }
+            if turn.passes_a_first_attempt {
+                self.flights.entry(turn.id).and_modify(|flight| flight.has_paid_to_pass = true);
+                self.balancer.budget.spend();
             }
         }
     }
@@ -67,14 +68,10 @@ impl<W> Dispatcher<W> {
             self.seek_another_opinion(id, now);
             return true;
         }
-        let (preferred, is_spreading) = (flight.preferred, self.meter.is_over(now));
-        let may_go_there = !is_spreading && !flight.tried.contains(&preferred);
-        let wish = match flight.copied {
-            true => Wish::Proven,
-            false if is_spreading || self.balancer[preferred].is_busy(now) => Wish::Near,
-            false => Wish::Any,
-        };
-        let target = if may_go_there && self.balancer.is_ready(preferred, usize::MAX, now) {
+        let preferred = flight.preferred;
+        let may_go_there = !flight.tried.contains(&preferred);
+        let wish = if flight.copied { Wish::Proven } else { Wish::Any };
+        let target = if may_go_there && self.balancer.is_ready(preferred, MAX_BACKLOG, now) {
             Some(preferred)
         } else {
             self.balancer.choose(wish, self.flights.len(), now)
@@ -126,6 +123,7 @@ impl<W> Dispatcher<W> {
                 flight.hedging.end_attempt(self.laps.number);
             }
             flight.copied |= may_yet_succeed;
+            flight.has_paid_to_pass &= !may_yet_succeed;
             self.balancer[slot].window.held -= 1;
         }
     }

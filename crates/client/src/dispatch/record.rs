@@ -5,23 +5,10 @@ use std::time::{Duration, Instant};
 use tidewater_rpc::{Reason, Refusal};
 
 use super::window::Window;
+use super::{CAUTION, MARGIN, MIN_TIMEOUT, ROUND, TICK};
 
-/// How long a receipt vouches for the endpoint that earned it.
-const PROOF_LIFETIME: Duration = Duration::from_secs(1);
-/// An endpoint is kept to its window for this long after it was busy, or was last ejected.
-const CAUTION: Duration = Duration::from_secs(10);
-/// To close the connection or say "behind" is an honest way to fail, and costs little time.
-const EJECTION_FOR_OUTAGE: Duration = Duration::from_secs(1);
-const EJECTION_FOR_LOSS: Duration = Duration::from_secs(8);
 /// One that fails again within this time of its return is ejected for twice as long, up to this.
 const LONGEST_EJECTION: Duration = Duration::from_secs(64);
-
-const RECONNECT_DELAY: Duration = Duration::from_millis(250);
-/// A validator's request to stay away is honoured only this far: it may lie.
-const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(5);
-/// An endpoint that takes nothing at all is left alone for a quarter of the time that this has lasted.
-const MIN_BACKOFF: Duration = Duration::from_millis(50);
-const LONGEST_BACKOFF: Duration = Duration::from_millis(800);
 
 #[derive(Clone, Debug)]
 pub(super) struct Record {
@@ -83,35 +70,36 @@ impl Record {
     /// It has earned a receipt for what it was sent at `sent_at`.
     pub fn served(&mut self, sent_at: Instant, now: Instant) {
         self.window.widen(sent_at, self.is_busy(now));
-        (self.proven_until, self.fruitless_since) = (now + PROOF_LIFETIME, None);
+        (self.proven_until, self.fruitless_since) = (now + ROUND, None);
     }
 
     /// It has refused a transfer for a reason of timing.
     pub fn refused(&mut self, refusal: Refusal, now: Instant) {
         if refusal.reason == Reason::Behind {
-            self.eject(EJECTION_FOR_OUTAGE, now);
+            self.eject(ROUND, now);
         }
         self.window.narrow(now);
         self.busy_until = now + CAUTION;
-        self.back_off(refusal.retry_after.min(LONGEST_RETRY_AFTER), now);
+        // It may lie, so its request to stay away is honoured only so far.
+        self.back_off(refusal.retry_after.min(MARGIN), now);
     }
 
     /// It works through its queue, only much slower than the others. It keeps what it has.
     pub fn was_slow(&mut self, now: Instant) {
-        self.eject(EJECTION_FOR_LOSS, now);
+        self.eject(CAUTION, now);
     }
 
     /// It has lost transfers, or called a sound one invalid.
     pub fn lost(&mut self, now: Instant) {
-        self.eject(EJECTION_FOR_LOSS, now);
+        self.eject(CAUTION, now);
         self.window.narrow(now);
         self.doubted_until = self.ejected_until + CAUTION;
         self.back_off(Duration::ZERO, now);
     }
 
     pub fn disconnected(&mut self, now: Instant) {
-        self.eject(EJECTION_FOR_OUTAGE, now);
-        self.back_off(RECONNECT_DELAY, now);
+        self.eject(ROUND, now);
+        self.back_off(MIN_TIMEOUT / 2, now);
     }
 
     pub fn lied(&mut self, now: Instant) {
@@ -129,11 +117,12 @@ impl Record {
         self.ejected_until = now + self.ejection;
     }
 
+    /// One that takes nothing at all is left alone for a quarter of the time that this has lasted.
     fn back_off(&mut self, at_least: Duration, now: Instant) {
         let mut backoff = at_least;
         if self.window.held == 0 {
             let lasted = now - *self.fruitless_since.get_or_insert(now);
-            backoff = backoff.max((lasted / 4).clamp(MIN_BACKOFF, LONGEST_BACKOFF));
+            backoff = backoff.max((lasted / 4).clamp(TICK, ROUND));
         }
         self.backoff_until = self.backoff_until.max(now + backoff);
     }

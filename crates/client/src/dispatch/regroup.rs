@@ -8,7 +8,6 @@ use std::time::Instant;
 
 use tidewater_protocol::Parameters;
 
-use super::meter::Meter;
 use super::track::Track;
 use super::{Dispatcher, Slot};
 
@@ -38,7 +37,6 @@ impl<W> Dispatcher<W> {
         self.health_checks.retain_mut(renumber);
         rearrange(&mut self.tracks, former, Track::default);
         self.balancer.regroup(former, max_faulty, now);
-        self.meter = Meter::new(parameters, now);
         self.timing.enter_epoch(parameters);
         self.max_faulty = max_faulty;
 

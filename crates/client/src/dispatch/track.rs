@@ -9,14 +9,12 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use super::{MARGIN, MIN_TIMEOUT};
 use tidewater_protocol::{Parameters, TransferId};
 
-const MIN_TIMEOUT: Duration = Duration::from_millis(400);
 /// The timeout before any receipt has come, and the most there is unless genesis sets long
 /// intervals: slow endpoints must not be able to raise it to many seconds.
 const LONGEST_TIMEOUT: Duration = Duration::from_millis(1200);
-/// A latency that was measured longer ago than this no longer counts.
-const LATENCY_MEMORY: Duration = Duration::from_secs(5);
 
 /// One sending of one transfer.
 #[derive(Clone, Copy, Debug)]
@@ -79,7 +77,7 @@ impl Timing {
 
     /// Follows the median endpoint, which a slow minority cannot move.
     pub fn update(&mut self, tracks: &[Track], now: Instant) {
-        let recent = |track: &&Track| track.progress_at.is_some_and(|at| now - at < LATENCY_MEMORY);
+        let recent = |track: &&Track| track.progress_at.is_some_and(|at| now - at < MARGIN);
         let mut latencies: Vec<_> = tracks.iter().filter(recent).map(|t| t.latency).collect();
         if latencies.is_empty() {
             return;

@@ -1,10 +1,11 @@
 //! Looks over the endpoints, and moves the transfers that are in danger.
 
 use std::cmp::Reverse;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tidewater_protocol::TransferId;
 
+use super::MARGIN;
 use super::balancer::Wish;
 use super::flight::Flight;
 use super::record::Record;
@@ -13,9 +14,6 @@ use super::{CheckResult, Dispatcher, Slot};
 
 /// How many transfers at a time are copied to learn whether the network moves.
 const PROBES: usize = 4;
-/// With this much time left, a late transfer stops waiting for proof that it is lost. After an
-/// outage that proof can take longer.
-const LAST_CALL: Duration = Duration::from_secs(5);
 
 /// What an endpoint has done, as the method that records it.
 type Fault = fn(&mut Record, Instant);
@@ -146,7 +144,7 @@ impl<W> Dispatcher<W> {
             !flight.has_had_last_call
                 && flight.objections.is_empty()
                 && now - flight.first_sent_at > timeout
-                && (now + timeout / 2..now + LAST_CALL).contains(&flight.deadline)
+                && (now + timeout / 2..now + MARGIN).contains(&flight.deadline)
                 && flight.current.is_some_and(|it| !self.balancer[it.slot].is_proven(now))
         };
         let flights = self.flights.iter().filter(|(_, flight)| is_due(flight));

@@ -10,14 +10,11 @@ use tidewater_rpc::LogRecord;
 
 use crate::error::Denials;
 use crate::validator::Pages;
+use crate::waits::RETRY_DELAY;
 use crate::{Client, ReadError, Validator};
 
-/// A validator that withholds looks like an idle network, so after this much
-/// silence another is asked.
-const PAGE_TIMEOUT: Duration = Duration::from_secs(3);
-const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A record that is this old when it comes is late. A validator's pace is judged each time that it
-/// has been waited for this long for late records.
+/// has been waited for this long for late records. After so long a silence another is asked.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// What it must have sent for each second of that: so many records, and so much of the log's time.
 const LEAST_RECORDS: u32 = 100;
@@ -109,7 +106,7 @@ impl Reader {
         let asking = tokio::spawn(async move { client.now().await });
         let now = asking.await.map_err(|_| ReadError::Timeout)?;
         let began = Instant::now();
-        let fetching = tokio::time::timeout(PAGE_TIMEOUT, self.fetch());
+        let fetching = tokio::time::timeout(PATIENCE, self.fetch());
         let (mut source, records) = fetching.await.map_err(|_| ReadError::Timeout)??;
         let waited = began.elapsed();
         let records = source.validator.check_log(records, self.position, true).await?;

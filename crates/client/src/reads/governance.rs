@@ -1,18 +1,17 @@
 //! What is in force and what is pending, as enough validators tell it.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tidewater_protocol::Governance;
 
 use crate::roster::Roster;
+use crate::waits::HEDGE_DELAY;
 use crate::{Client, ReadError};
 
 /// How often to ask, since the state can change while the validators are being asked.
 const ATTEMPTS: usize = 3;
-const WAIT_FOR_REST: Duration = Duration::from_millis(500);
 
 impl Client {
     /// The network's configuration and what is pending. At least f+1 validators that have caught up
@@ -46,6 +45,6 @@ async fn agreed_governance(roster: &Roster) -> Option<Governance> {
             answers.extend(answer);
         }
     };
-    let _ = tokio::time::timeout(WAIT_FOR_REST, rest).await;
+    let _ = tokio::time::timeout(HEDGE_DELAY, rest).await;
     Governance::agreed(&answers, committee.one_honest())
 }

@@ -3,18 +3,14 @@
 
 use std::slice;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout_at};
 
 use crate::error::Denials;
+use crate::waits::HEDGE_DELAY;
 use crate::{ReadError, Validator};
-
-/// Each time that a read has lasted this long, twice as many validators are asked. No answer puts
-/// that off, or liars that answer one after another would set the pace.
-const HEDGE_DELAY: Duration = Duration::from_millis(500);
 
 pub(super) struct HedgedRead<'a, Ask, Asking> {
     unasked: slice::Iter<'a, Arc<Validator>>,

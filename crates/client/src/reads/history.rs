@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::time::Duration;
 
 use tidewater_protocol::{Balance, Currency, DebitCount, Height, Position, Timestamp, WalletId};
 use tidewater_rpc::{BalanceQuery, LogRecord, StatementQuery};
@@ -16,12 +15,12 @@ use crate::connection::with_retries;
 use crate::error::expect;
 use crate::roster::Roster;
 use crate::statement::proven_until;
+use crate::waits::POLL_INTERVAL;
 use crate::{AccountStatement, Client, ReadError, Validator};
 
 const PAGE_RECORDS: usize = 100;
 /// Room in a first page for the record before the start, and for a few after the closing balance.
 const SPARE_RECORDS: u64 = 4;
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The height and the count of a confirmed balance. The default is before an account's first transfer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

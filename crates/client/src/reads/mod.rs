@@ -9,7 +9,6 @@ mod history;
 mod race;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tidewater_protocol::{
     Committee, Confirmed, Expired, Position, Receipt, SignerSet, Statement, Tally, Transfer,
@@ -22,9 +21,8 @@ use self::hedged::HedgedRead;
 pub(crate) use self::history::Start;
 pub use self::history::{Checkpoint, WalletFollower};
 use crate::roster::Roster;
+use crate::waits::POLL_INTERVAL;
 use crate::{Client, FullId, ReadError, SubmitError, sent_ids};
-
-const RESOLVE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What the network knows of a transfer.
 #[derive(Clone, Debug)]
@@ -79,7 +77,7 @@ impl Client {
                     Ok(Resolution::Settled(_, receipt)) => return Ok(receipt),
                     Ok(Resolution::Expired(proof)) => return Err(SubmitError::Expired(proof)),
                     Ok(Resolution::Absent) => return Err(SubmitError::Unknown(id)),
-                    Ok(Resolution::Pending) | Err(_) => tokio::time::sleep(RESOLVE_INTERVAL).await,
+                    Ok(Resolution::Pending) | Err(_) => tokio::time::sleep(POLL_INTERVAL).await,
                 }
             }
         };

@@ -12,9 +12,9 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 
 use crate::roster::{Directory, Roster};
+use crate::waits::TURN;
 use crate::{ReadError, Validator};
 
-const PATIENCE: Duration = Duration::from_secs(2);
 /// No more counts as verifying, since a liar can keep the client decoding what it then throws away.
 const MOST_PER_RECORD: Duration = Duration::from_millis(200);
 
@@ -36,15 +36,14 @@ where
     let mut last_error = ReadError::Unconfirmed;
     while !directory.has_ended(roster) {
         asking.extend(unasked.by_ref().take(wanted - asking.len()));
-        match with_busy_time(tokio::time::timeout(PATIENCE, asking.next())).await {
+        match with_busy_time(tokio::time::timeout(TURN, asking.next())).await {
             (Ok(Some((member, Ok(answer)))), _) => {
                 *directory.last_winner.lock() = Some(member);
                 return Ok(answer);
             }
             (Ok(Some((_, Err(error)))), _) => last_error = error,
             (Ok(None), _) => break,
-            (Err(_), busy)
-                if busy.min(MOST_PER_RECORD * records.swap(0, Relaxed)) > PATIENCE / 2 => {}
+            (Err(_), busy) if busy.min(MOST_PER_RECORD * records.swap(0, Relaxed)) > TURN / 2 => {}
             (Err(_), _) => wanted = roster.committee.one_honest().min(wanted + 1),
         }
     }
@@ -79,7 +78,7 @@ mod tests {
         let liar = roster.validators[0].member;
         let ask = async |validator: &Validator| {
             for _ in (0..200).filter(|_| validator.member == liar) {
-                std::thread::sleep(PATIENCE / 20);
+                std::thread::sleep(TURN / 20);
                 tokio::task::yield_now().await;
             }
             Ok(validator.member)

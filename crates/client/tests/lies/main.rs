@@ -4,6 +4,7 @@
 mod accounts;
 mod epochs;
 mod pace;
+mod pressure;
 mod receipts;
 mod script;
 mod time;

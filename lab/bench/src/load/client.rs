@@ -128,7 +128,7 @@ async fn send(
         let now = Instant::now();
         volley.iter().for_each(|one| lag.record(Some(clock::micros(now - due(one.tag)))));
         tally.offered.fetch_add(volley.len() as u64, Relaxed);
-        submitter.submit(volley).await;
+        submitter.enqueue(volley).await;
     }
     lag
 }

@@ -71,7 +71,7 @@ impl Load {
     /// Refuses what could not be run.
     pub fn check(&self, validators: usize) -> Result<()> {
         source::workload(self)?;
-        let hot_spot = self.workload.hot_spot.map(|hot| hot.validator);
+        let hot_spot = self.workload.hot_spot.map(|hot| hot.last());
         let mut named = self.clients.iter().flatten().copied().chain(hot_spot);
         let stranger = named.find(|&validator| usize::from(validator) >= validators);
         ensure!(stranger.is_none(), "a committee of {validators} has no validator {stranger:?}");

@@ -184,7 +184,7 @@ impl Sdk {
         world: &mut Surroundings<'_>,
     ) -> Vec<(usize, Failure)> {
         let home = self.home;
-        for Outgoing { slot, id, is_sheddable, .. } in std::mem::take(&mut self.dispatcher.sends) {
+        for Outgoing { slot, id, .. } in std::mem::take(&mut self.dispatcher.sends) {
             let mut stream = self.streams[slot].unwrap_or_else(|| self.open(slot, hosts, world));
             if !self.is_in_reach(stream.host, hosts, world) {
                 stream.given_up_at.get_or_insert(world.now() + PING_TIMEOUT);
@@ -195,7 +195,7 @@ impl Sdk {
                     caller,
                     client: ClientId(2 * u64::from(home.0)),
                     transfer,
-                    is_sheddable,
+                    is_sheddable: false,
                 };
                 let arrival = world.now().max(stream.open_at) + self.one_way(slot, world);
                 world.assign(arrival, stream.host, Task::Request(request.into()));

@@ -116,7 +116,7 @@ impl Scenario {
             scenario.parameters.slowed_by(*pick(&[1.0, 1.0, 1.0, 2.0, 5.0], random));
         scenario.workload.wallets = *pick(&[3, 64], random);
         if random.random_ratio(1, 6) {
-            scenario.workload.hot_spot = Some(HotSpot { validator: 0, share: 1.0 });
+            scenario.workload.hot_spot = Some(HotSpot { validator: 0, neighbours: 0, share: 1.0 });
         }
         scenario
     }

@@ -14,6 +14,7 @@ from ._address import canonical
 from ._clock import LedgerClock
 from ._codec import Json, uint, untrusted
 from ._passes import Passes
+from ._pressure import Pressure
 from .committee import Committee
 from .configuration import Currency
 from .endpoint import Connection, Denied, Endpoint, read_is_over
@@ -51,6 +52,7 @@ class Roster:
         self._seeds = [Connection(Endpoint("", url, authority=authority)) for url in seeds]
         self._lock, self._refreshing = threading.Lock(), threading.Lock()
         self.passes = Passes(epochs)
+        self.pressure = Pressure()
         self.clock = LedgerClock()
         self._line: list[Connection] = []
         self._seated: Chain | None = None

@@ -2,6 +2,7 @@
 
 No validator can hold up the next: each is called on a thread of its own, and is waited for only so
 long. After the preferred one the order is random, since neighbours tend to fail together.
+One that has said "busy" to any group is left out for as long as it asked.
 """
 
 import random
@@ -17,6 +18,7 @@ from queue import Empty, Queue
 from ._accounts import Accounts
 from ._codec import Json, untrusted
 from ._faults import permanent_faults
+from ._pressure import LONGEST_PAUSE_S
 from .endpoint import CallFailed, Connection
 from .errors import InvalidProof, Refused, TidewaterError
 from .proofs import Receipt
@@ -31,7 +33,7 @@ _FIRST_WAIT_S, _LONGEST_WAIT_S = 2.0, 8.0
 _WAY_BACK_S = 0.5
 # Each time that this much has been spent waiting, twice as many are called at once.
 _WIDEN_AFTER_S, _MOST_AT_ONCE = 5.0, 4
-_FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.05, 5.0
+_FIRST_PAUSE_S = 0.05
 # A sound transfer may hear these, even one that has been applied.
 _ABOUT_TIMING = {"busy", "over_limit", "behind", "deadline_passed"}
 # Reasons are kept until the transfer ends, so a liar's must be short.
@@ -46,6 +48,7 @@ class _Call:
     due: float
     # Anybody may answer at a former URL, so a refusal from there is not the member's (K4).
     may_be_detour: bool
+    is_repeat: bool
 
 
 class Submission:
@@ -58,7 +61,7 @@ class Submission:
         self._enough_objectors = 0
         self._wait_s, self._pause_s = _FIRST_WAIT_S, _FIRST_PAUSE_S
         self._results: dict[bytes, Receipt | Refused] = {}
-        self._waited_s = 0.0
+        self._waited_s, self._call_count = 0.0, 0
         # Each call puts one item here, however late.
         self._ended: Queue[tuple[_Call, Json | TidewaterError]] = Queue()
 
@@ -71,37 +74,51 @@ class Submission:
                 self._objectors.clear()
             preferred, *others = self._roster.line()
             self._enough_objectors = min(self._committee.one_honest, 1 + len(others))
+            calls_before = self._call_count
             self._call_each([*random.sample(others, len(others)), preferred])
             if not self._open:
                 return self._results
             if self._is_outdated():
                 continue
             self._accounts.now_s()  # The deadlines may have passed by the ledger's time.
-            # Everybody has been tried, and is left alone for as long as any of them asked.
-            time.sleep(min(self._pause_s, _LONGEST_PAUSE_S))
-            self._pause_s = min(2 * self._pause_s, _LONGEST_PAUSE_S)
+            if self._call_count > calls_before:
+                time.sleep(self._pause_s)
+                self._pause_s = min(2 * self._pause_s, LONGEST_PAUSE_S)
+            else:
+                time.sleep(_FIRST_PAUSE_S)
+                self._drop_expired()
+
+    def _drop_expired(self) -> None:
+        now = self._roster.clock.estimate_s()
+        self._open = {id: it for id, it in self._open.items() if deadline_s(id) > now}
 
     def _is_outdated(self) -> bool:
         return self._roster.epochs.newest is not self._committee
 
     def _call_each(self, last_first: list[Connection]) -> None:
         calls: list[_Call] = []
+        pressure = self._roster.pressure
         while self._open and (last_first or calls) and not self._is_outdated():
             at_once = min(2 ** int(self._waited_s / _WIDEN_AFTER_S), _MOST_AT_ONCE)
             while last_first and len(calls) < min(at_once, self._enough_objectors):
-                calls.append(self._start(last_first.pop()))
+                if not pressure.is_busy(connection := last_first.pop()):
+                    calls.append(self._start(connection))
+            if not calls:
+                return
             ended = self._await_one(min(calls, key=lambda call: call.due))
-            now = self._roster.clock.estimate_s()
-            self._open = {id: it for id, it in self._open.items() if deadline_s(id) > now}
+            self._drop_expired()
             if ended in calls:
                 calls.remove(ended)
             if self._open:
                 self._roster.demote(ended.connection)
 
     def _start(self, connection: Connection) -> _Call:
+        if is_repeat := self._call_count > 0:
+            time.sleep(self._roster.pressure.spend_repeat())
+        self._call_count += 1
         due = time.monotonic() + self._wait_s + _WAY_BACK_S
-        transfers = list(self._open.values())
-        call = _Call(connection, transfers, self._wait_s, due, connection.may_be_detour())
+        transfers, may_be_detour = list(self._open.values()), connection.may_be_detour()
+        call = _Call(connection, transfers, self._wait_s, due, may_be_detour, is_repeat)
         threading.Thread(target=self._make, args=[call], daemon=True).start()
         return call
 
@@ -125,10 +142,12 @@ class Submission:
         except Empty:
             call, answer = first_due, CallFailed("no answer came in time")
         self._waited_s += time.monotonic() - began
-        if isinstance(answer, CallFailed):
-            self._pause_s = max(self._pause_s, answer.retry_after_s or 0)
+        if isinstance(answer, CallFailed) and answer.retry_after_s:
+            self._roster.pressure.stay_away(call.connection, answer.retry_after_s)
         elif not isinstance(answer, TidewaterError):
             self._take_all(call, answer)
+            if call.is_repeat and any(it.id in self._results for it in call.transfers):
+                self._roster.pressure.refund_repeat()
         return call
 
     def _take_all(self, call: _Call, answer: Json) -> None:
@@ -145,7 +164,8 @@ class Submission:
         if "receipt" in answer:
             self._results[id] = Receipt.answered(answer["receipt"], id, self._roster.epochs)
         elif refusal := answer.get("refusal"):
-            self._pause_s = max(self._pause_s, refusal.get("retry_after_ms", 0) / 1000)
+            if wait_ms := refusal.get("retry_after_ms"):
+                self._roster.pressure.stay_away(call.connection, wait_ms / 1000)
             if refusal["reason"] == "deadline_passed":
                 self._roster.clock.hint(deadline_s(id))
             is_member = member in self._committee.urls and not self._is_outdated()

@@ -1,11 +1,15 @@
 //! Stories in which validators have no room for all that the client has.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use bytes::Bytes;
+use tidewater_protocol::TransferId;
 use tidewater_rpc::{Reason, Refusal};
 
 use super::world::{Conduct, LIFETIME_MS, World};
 use crate::Failure;
+use crate::dispatch::backlog::Backlog;
+use crate::dispatch::flight::Flight;
 
 /// The preferred validator carries this client's share of the network. The others are full.
 fn crowded(size: usize, seed: u64, capacity_per_s: u64) -> World {
@@ -69,5 +73,32 @@ fn liars_that_are_ever_busy_do_not_keep_a_client_from_the_honest_after_a_stall()
         world.offer(1, 2000);
         world.drain();
         assert!(world.latency_ms(1.0, 0) < 13_000);
+    }
+}
+
+#[test]
+fn f2_a_caller_that_waits_for_room_loses_no_transfer_to_a_lasting_overload() {
+    let mut world = crowded(100, 0, 1000);
+    for _ in 0..40_000 {
+        let per_ms = if world.dispatcher.is_backed_up() { 0 } else { 10 };
+        world.pour(per_ms, 1);
+    }
+    world.drain();
+    println!("paced: worst {} ms, {:.2} repeats", world.latency_ms(1.0, 0), world.repeats());
+    assert!(world.endings.len() > 40 * 900 && world.latency_ms(1.0, 0) < 10_000);
+}
+
+#[test]
+fn f6_a_repeat_passes_a_first_attempt_only_on_the_budget() {
+    let (now, [repeat, first]) = (Instant::now(), [1, 2].map(|it| TransferId([it; 32])));
+    for (has_budget, expected) in [(true, [repeat, first]), (false, [first, repeat])] {
+        let mut backlog = Backlog::default();
+        let mut flight = Flight::new(Bytes::new(), (), now + Duration::from_secs(30), 0, now);
+        backlog.hold(first, &flight);
+        flight.copied = true;
+        backlog.hold(repeat, &flight);
+        let turns = [(); 2].map(|()| backlog.take_next(has_budget, Duration::ZERO, now).unwrap());
+        assert_eq!(turns[0].passes_a_first_attempt, has_budget);
+        assert_eq!(turns.map(|turn| turn.id), expected);
     }
 }

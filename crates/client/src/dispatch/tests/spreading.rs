@@ -15,13 +15,12 @@ fn network(size: usize, seed: u64) -> World {
 }
 
 #[test]
-fn f2_a_large_bank_spreads_its_transfers_from_the_first_second_on() {
+fn f1_a_bank_that_is_too_large_for_its_validator_draws_few_refusals() {
     let mut world = network(100, 0);
     world.pour(PER_MS, 4000);
     world.drain();
     println!("large: worst {} ms, {:.4} repeats", world.latency_ms(1.0, 0), world.repeats());
     assert!(world.latency_ms(1.0, 0) < 1200 && world.repeats() < 0.01);
-    assert!(world.sendings.iter().all(|(_, slot)| *slot < 67));
     let messages = world.sendings.chunk_by(|one, next| one == next).count();
     assert!(messages < world.sendings.len() / 10, "{messages} messages");
 }

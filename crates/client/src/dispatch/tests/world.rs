@@ -83,7 +83,7 @@ pub struct World {
     pub submitted_at_ms: Vec<u64>,
     /// For each transfer that has ended, its latency or its failure.
     pub endings: BTreeMap<usize, Result<u64, Failure>>,
-    dispatcher: Dispatcher<usize>,
+    pub dispatcher: Dispatcher<usize>,
     start: Instant,
     events: BTreeMap<u64, Vec<Event>>,
     fates: HashMap<TransferId, Fate>,
@@ -237,13 +237,9 @@ impl World {
         if self.now_ms.is_multiple_of(TICK.as_millis() as u64) {
             self.dispatcher.tick(self.now());
         }
-        for Outgoing { slot, id, is_sheddable, .. } in std::mem::take(&mut self.dispatcher.sends) {
+        for Outgoing { slot, id, .. } in std::mem::take(&mut self.dispatcher.sends) {
             self.sendings.push((self.now_ms, slot));
-            if is_sheddable && matches!(self.conduct[slot], Conduct::Carries(_)) {
-                self.after(ROUND_TRIP_MS, Event::Refusal(slot, id, Refusal::busy(Duration::ZERO)));
-            } else {
-                self.receive(slot, id);
-            }
+            self.receive(slot, id);
         }
         for slot in std::mem::take(&mut self.dispatcher.health_checks) {
             self.health_check_count += 1;

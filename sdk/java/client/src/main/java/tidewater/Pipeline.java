@@ -16,10 +16,10 @@ import tidewater.Submission.Item;
  */
 final class Pipeline {
   /** A validator gives a stranger 16 open calls, and reads need some. */
-  private static final int GROUPS_AT_ONCE = 12;
+  static final int GROUPS_AT_ONCE = 12;
   private static final int GROUP_TRANSFERS = 1024;
   /** Enough to fill the next calls. Any more would only use up their deadlines in the queue. */
-  private static final int MAX_IN_FLIGHT = (GROUPS_AT_ONCE + 2) * GROUP_TRANSFERS;
+  static final int MAX_IN_FLIGHT = (GROUPS_AT_ONCE + 2) * GROUP_TRANSFERS;
   private static final int GROUP_BYTES = 1 << 20;
   /** Lets the rest of a burst join its first transfer. */
   private static final long GATHER_MS = 2;

@@ -21,6 +21,7 @@ final class Roster {
 
   final Epochs epochs;
   final Passes passes;
+  final Pressure pressure = new Pressure();
   final Executor threads;
   final Refresher refresher;
   final LedgerClock clock;

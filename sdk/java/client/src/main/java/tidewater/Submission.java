@@ -1,5 +1,7 @@
 package tidewater;
 
+import static tidewater.Pressure.clockMs;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.time.Instant;
@@ -21,6 +23,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>No validator can hold up the next: each is called on a thread of its own, and is waited for
  * only so long. After the preferred one the order is random, since neighbours tend to fail together.
+ * One that has said "busy" to any group is left out for as long as it asked.
  */
 final class Submission {
   // Every repeat of a transfer is copied to every validator, so repeats grow rarer.
@@ -32,7 +35,6 @@ final class Submission {
   private static final long WIDEN_AFTER_MS = 5000;
   private static final int MOST_WIDENINGS = 2;
   private static final long FIRST_PAUSE_MS = 50;
-  private static final long LONGEST_PAUSE_MS = 5000;
   /** A sound transfer may hear these, even one that has been applied. */
   private static final Set<String> ABOUT_TIMING =
       Set.of("busy", "over_limit", "behind", "deadline_passed");
@@ -44,7 +46,12 @@ final class Submission {
 
   /** Anybody may answer at a former URL, so a refusal from there is not the member's (K4). */
   private record Call(
-      Connection connection, List<Item> items, long waitMs, long dueMs, boolean mayBeDetour) {}
+      Connection connection,
+      List<Item> items,
+      long waitMs,
+      long dueMs,
+      boolean mayBeDetour,
+      boolean isRepeat) {}
 
   /** With no {@code answer} if the call failed. */
   private record Ended(Call call, JsonNode answer, Duration retryAfter) {}
@@ -65,6 +72,7 @@ final class Submission {
   private long waitMs = FIRST_WAIT_MS;
   private long pauseMs = FIRST_PAUSE_MS;
   private long waitedMs;
+  private int callCount;
   private List<Item> open;
   private Committee committee;
   private int enoughObjectors;
@@ -87,6 +95,7 @@ final class Submission {
       List<Connection> line = roster.line();
       enoughObjectors = Math.min(committee.oneHonest(), line.size());
       Collections.shuffle(line.subList(1, line.size()));
+      int callsBefore = callCount;
       callEach(new ArrayDeque<>(line));
       if (open.isEmpty()) {
         return items.stream().filter(item -> !item.ending.isDone()).toList();
@@ -94,10 +103,19 @@ final class Submission {
         continue;
       }
       reads.now(); // The deadlines may have passed by the ledger's time.
-      // Everybody has been tried, and is left alone for as long as any of them asked.
-      Thread.sleep(Math.min(pauseMs, LONGEST_PAUSE_MS));
-      pauseMs = 2 * Math.min(pauseMs, LONGEST_PAUSE_MS);
+      if (callCount > callsBefore) {
+        Thread.sleep(pauseMs);
+        pauseMs = Math.min(2 * pauseMs, Pressure.LONGEST_PAUSE_MS);
+      } else {
+        Thread.sleep(FIRST_PAUSE_MS);
+        dropEnded();
+      }
     }
+  }
+
+  private void dropEnded() {
+    Instant now = roster.clock.estimate();
+    open = open.stream().filter(item -> isOpen(item, now)).toList();
   }
 
   private boolean isOutdated() {
@@ -109,15 +127,23 @@ final class Submission {
     while (!open.isEmpty() && !(unasked.isEmpty() && calls.isEmpty()) && !isOutdated()) {
       int atOnce = 1 << Math.min(waitedMs / WIDEN_AFTER_MS, MOST_WIDENINGS);
       while (!unasked.isEmpty() && calls.size() < Math.min(atOnce, enoughObjectors)) {
-        calls.add(start(unasked.remove()));
+        Connection next = unasked.remove();
+        if (!roster.pressure.isBusy(next)) {
+          calls.add(start(next));
+        }
+      }
+      if (calls.isEmpty()) {
+        return;
       }
       Call call = awaitOne(calls.get(0));
+      if (call.isRepeat && !proven.isEmpty()) {
+        roster.pressure.refundRepeat();
+      }
       // Only now, so that the callers go on without the answer's JSON, which a liar may have padded.
       proven.forEach(it -> it.item.ending.complete(it.receipt));
       proven.clear();
       calls.removeIf(each -> each == call);
-      Instant now = roster.clock.estimate();
-      open = open.stream().filter(item -> isOpen(item, now)).toList();
+      dropEnded();
       if (!open.isEmpty()) {
         roster.demote(call.connection);
       }
@@ -128,9 +154,13 @@ final class Submission {
     return !item.ending.isDone() && item.transfer.id().deadline().isAfter(now);
   }
 
-  private Call start(Connection connection) {
+  private Call start(Connection connection) throws InterruptedException {
+    boolean isRepeat = callCount++ > 0;
+    if (isRepeat) {
+      Thread.sleep(roster.pressure.spendRepeat());
+    }
     long dueMs = clockMs() + waitMs + WAY_BACK_MS;
-    var call = new Call(connection, open, waitMs, dueMs, connection.mayBeDetour());
+    var call = new Call(connection, open, waitMs, dueMs, connection.mayBeDetour(), isRepeat);
     var body = Json.MAPPER.createObjectNode().put("wait_ms", call.waitMs);
     var transfers = body.putArray("transfers");
     call.items.forEach(item -> transfers.add(item.transfer.bytes().toString()));
@@ -165,7 +195,7 @@ final class Submission {
       return oldest;
     }
     if (next.retryAfter != null) {
-      pauseMs = Math.max(pauseMs, next.retryAfter.toMillis());
+      roster.pressure.stayAway(next.call.connection, next.retryAfter.toMillis());
     }
     try {
       for (int index = 0; next.answer != null && index < next.call.items.size(); index++) {
@@ -185,7 +215,7 @@ final class Submission {
     } else if (refusal.isMissingNode()) {
       waitMs = Math.max(waitMs, Math.min(call.waitMs * 3 / 2, LONGEST_WAIT_MS));
     } else if (ABOUT_TIMING.contains(Json.text(refusal.path("reason")))) {
-      pauseMs = Math.max(pauseMs, refusal.path("retry_after_ms").asLong());
+      roster.pressure.stayAway(call.connection, refusal.path("retry_after_ms").asLong());
       if (Json.text(refusal.path("reason")).equals("deadline_passed")) {
         roster.clock.hint(id.deadline());
       }
@@ -200,9 +230,5 @@ final class Submission {
         item.ending.completeExceptionally(new NoReceiptException.Refused(id, objection.reason));
       }
     }
-  }
-
-  private static long clockMs() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 }

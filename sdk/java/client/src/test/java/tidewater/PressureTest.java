@@ -1,0 +1,79 @@
+package tidewater;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.sun.net.httpserver.HttpServer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Validators that are busy, and the caller who must learn of it. */
+class PressureTest extends NetworkTest {
+  @Test
+  void aBusyValidatorIsLeftAloneAndTheCallerWaits() throws Exception {
+    Endpoint real = network.genesis.endpoints().get(0);
+    var honest = new Connection(real);
+    var callsMs = new CopyOnWriteArrayList<Long>();
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            boolean isSubmission = exchange.getRequestBody().readAllBytes().length > 0;
+            String path = exchange.getRequestURI().toString().substring("/v1/".length());
+            var busy = Json.MAPPER.createObjectNode().put("message", "busy").put("retry_after_ms", 1000);
+            var answer = isSubmission ? busy : honest.getPatiently(path);
+            if (isSubmission) {
+              callsMs.add(Pressure.clockMs());
+            }
+            exchange.sendResponseHeaders(isSubmission ? 503 : 200, 0);
+            Json.MAPPER.writeValue(exchange.getResponseBody(), answer);
+          } catch (InterruptedException stopped) {
+            Thread.currentThread().interrupt();
+          }
+        });
+    server.start();
+    URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    var only = new Options(List.of(new Endpoint(real.member(), url)), true, List.of(), null, Duration.ZERO);
+    Order order = aliceToBob(1).order().withDeadline(client.now().plusSeconds(600));
+    var taken = new AtomicInteger();
+    try (var paying = new Client(Epochs.open(network.genesis, null, null), only)) {
+      var caller =
+          new Thread(
+              () -> {
+                try {
+                  for (; ; taken.incrementAndGet()) {
+                    paying.submitAsync(order.withReference(Reference.random()).signedBy());
+                  }
+                } catch (InterruptedException stopped) {
+                  // The test has seen enough.
+                }
+              });
+      caller.start();
+      while (taken.get() < Pipeline.MAX_IN_FLIGHT || callsMs.size() <= 2 * Pipeline.GROUPS_AT_ONCE) {
+        Thread.sleep(50);
+      }
+      Thread.sleep(200);
+      caller.interrupt();
+      caller.join();
+      assertEquals(Pipeline.MAX_IN_FLIGHT, taken.get());
+      assertTrue(callsMs.get(2 * Pipeline.GROUPS_AT_ONCE) - callsMs.get(0) >= 2000);
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  @Test
+  void repeatsWaitOnceTheirBudgetIsSpent() {
+    var pressure = new Pressure();
+    assertEquals(0, pressure.spendRepeat());
+    assertTrue(LongStream.generate(pressure::spendRepeat).limit(100_000).max().orElseThrow() > 0);
+  }
+}

@@ -1,0 +1,52 @@
+"""Validators that are busy, and the caller who must learn of it."""
+
+import json
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
+
+from conftest import Localnet, signed
+from test_one_liar import Reply, server, truth
+
+from tidewater import Client, Endpoint, Receipt, Transfer, _window
+from tidewater._pressure import Pressure
+
+
+def test_a_busy_validator_is_left_alone_and_the_caller_waits(localnet: Localnet) -> None:
+    calls: list[float] = []
+    made: list[Transfer] = []
+    has_room, signer = threading.Event(), localnet.client()
+
+    def answer(path: str, body: bytes) -> Reply:
+        if not body or has_room.is_set():
+            return truth(localnet.genesis.urls[0], path, body)
+        calls.append(time.monotonic())
+        return 503, [json.dumps({"message": "busy", "retry_after_ms": 1000}).encode()]
+
+    def transfers() -> Iterator[Transfer]:
+        for _ in range(20):
+            made.append(signed(signer, localnet.alice, localnet.bob, 1, 55))
+            yield made[-1]
+
+    small = mock.patch.multiple(_window, GROUP_SIZE=2, _GROUPS_AT_ONCE=2)
+    with small, server(answer) as url, ThreadPoolExecutor() as threads:
+        only = [Endpoint(localnet.genesis.members[0], url)]
+        client = Client(localnet.genesis, only, only_listed=True)
+        results = threads.submit(client.submit_many, transfers())
+        while len(calls) < 5 and not results.done():
+            time.sleep(0.05)
+        taken = len(made)
+        has_room.set()
+        assert [type(it) for it in results.result()] == [Receipt] * 20
+    assert taken <= 7
+    assert calls[4] - calls[0] >= 2
+
+
+def test_repeats_wait_once_their_budget_is_spent() -> None:
+    with mock.patch("time.monotonic", return_value=0):
+        pressure = Pressure()
+        assert [pressure.spend_repeat() for _ in range(101)] == [0] * 100 + [0.05]
+        pressure.refund_repeat()
+        assert pressure.spend_repeat() == 0.05
