@@ -7,14 +7,15 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures_util::StreamExt;
 use parking_lot::Mutex;
-use tidewater_protocol::{Receipt, ReceiptError, Transfer, TransferId, Verified};
+use tidewater_protocol::{
+    ProvenResults, Receipt, ReceiptError, Transfer, TransferId, Verified, check_inclusions,
+};
 use tidewater_rpc::{MAX_REQUEST_BYTES, Refusal, Replies, Subject, proto};
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
 
 use crate::connection::Connection;
 use crate::dispatch::{CheckResult, Outgoing};
-use crate::network::include;
 use crate::owed::Owed;
 use crate::roster::Directory;
 use crate::waits::LATEST_ANSWER;
@@ -127,9 +128,9 @@ async fn verify(
             }
             results => results?,
         };
-        for inclusion in inclusions {
-            receipts.push(include(&results, inclusion)?);
-        }
+        check_inclusions(&inclusions, &results.statement)?;
+        let receipt = |inclusion| Receipt { inclusion, results: ProvenResults::clone(&results) };
+        receipts.extend(inclusions.into_iter().map(receipt).map(Verified::assume));
     }
     Ok(Answers { receipts, refused, pending, is_detour, verified_at: Instant::now() })
 }

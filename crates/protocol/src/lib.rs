@@ -30,6 +30,7 @@ mod early;
 mod genesis;
 mod governance;
 mod handover;
+mod inclusions;
 mod merkle;
 mod mountain_range;
 mod numbers;
@@ -74,6 +75,7 @@ pub use governance::{
     PendingKeyChange, Ready,
 };
 pub use handover::{CertifiedHandover, Epochs, Handover, HandoverError};
+pub use inclusions::check_inclusions;
 pub use merkle::{MerklePath, MerkleTree};
 pub use mountain_range::{Peaks, RangeNode};
 pub use numbers::{CutNumber, Epoch, Height, Position, Round, ValidatorIndex};

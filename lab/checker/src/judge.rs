@@ -1,6 +1,7 @@
 //! Holds one honest log against what clients were told, and against the rules of money.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::fmt::Debug;
 
 use hashbrown::HashSet;
@@ -16,6 +17,10 @@ use crate::violation::Findings;
 use crate::{Ending, Entry, Record, Violation, second_opinion};
 
 const SIGNATURES_AT_ONCE: usize = 256;
+/// Simulated runs are small and many at a time: they are better off without threads.
+const LEAST_FOR_THREADS: usize = 1024;
+/// The accounts of this many entries are fetched from memory together.
+const ENTRIES_AT_ONCE: usize = 32;
 
 /// What a receipt said.
 struct Claim {
@@ -37,7 +42,8 @@ pub struct Judge<'a> {
     balances: Vec<(u16, Balance)>,
     settings: Vec<(u16, Settings)>,
     expired: HashSet<TransferId>,
-    seen: HashSet<TransferId>,
+    /// By the second of their deadlines. Once that has passed, a second copy is found as a late one.
+    seen: BTreeMap<u64, HashSet<TransferId>>,
     next_position: Position,
     last_block: (Height, Timestamp),
     signature_share: (u64, u64),
@@ -70,7 +76,7 @@ impl<'a> Judge<'a> {
             settings,
             handovers: Vec::new(),
             replay: Replay::new(committee, opening),
-            seen: HashSet::with_capacity(claims.len()),
+            seen: BTreeMap::new(),
             claims,
             balances,
             expired,
@@ -104,12 +110,21 @@ impl<'a> Judge<'a> {
     pub fn read(&mut self, entries: &[Entry]) {
         let (part, parts) = self.signature_share;
         let mut strangers = Vec::new();
-        for entry in entries {
-            let id = entry.transfer.id();
+        let id_of = |entry: &Entry| entry.transfer.id();
+        let ids: Vec<_> = match entries.len() > LEAST_FOR_THREADS && self.has_real_signatures {
+            true => entries.par_iter().map(id_of).collect(),
+            false => entries.iter().map(id_of).collect(),
+        };
+        for (index, (entry, id)) in entries.iter().zip(ids).enumerate() {
+            if index % ENTRIES_AT_ONCE == 0 {
+                let next = entries[index..].iter().take(ENTRIES_AT_ONCE);
+                self.replay.fetch(next.filter_map(|entry| entry.transfer.plain_leg()));
+            }
             if entry.height != self.last_block.0 {
                 self.check_that_epoch_goes_on();
                 self.close_blocks_below(entry.height);
                 self.replay.pass_time(entry.timestamp);
+                self.seen = self.seen.split_off(&second_of(entry.timestamp));
             }
             self.check_place(entry, id);
             self.check_money(entry);
@@ -147,7 +162,7 @@ impl<'a> Judge<'a> {
         if height < last_height || timestamp.cmp(&last_time) != height.cmp(&last_height) {
             found(OneLog, "is in a block whose height or time is out of order");
         }
-        if !self.seen.insert(id) {
+        if !self.seen.entry(second_of(id.deadline())).or_default().insert(id) {
             found(AtMostOnce, "is in the log a second time");
         }
         if timestamp > entry.transfer.deadline() {
@@ -258,13 +273,16 @@ impl<'a> Judge<'a> {
             let alone = suspects.chunks(1).filter(|one| !are_signed(one));
             alone.map(|one| one[0].id()).collect()
         };
-        // Simulated runs are small and many at a time: they are better off without threads.
-        if transfers.len() <= 4 * SIGNATURES_AT_ONCE {
+        if transfers.len() <= LEAST_FOR_THREADS {
             forged_among(transfers)
         } else {
             transfers.par_chunks(SIGNATURES_AT_ONCE).flat_map_iter(forged_among).collect()
         }
     }
+}
+
+fn second_of(time: Timestamp) -> u64 {
+    time.0 / 1_000_000
 }
 
 /// An acked transfer must be readable by its id, and not only by its position.

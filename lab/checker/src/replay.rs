@@ -113,6 +113,13 @@ impl Replay {
             .copied()
     }
 
+    /// Brings these legs' accounts into the processor's cache. Those waits overlap, unlike a replay's.
+    pub fn fetch(&self, legs: impl Iterator<Item = Leg>) {
+        let accounts = legs.flat_map(|leg| [(leg.from, leg.currency), (leg.to, leg.currency)]);
+        let accounts = Vec::from_iter(accounts);
+        std::hint::black_box(accounts.iter().filter_map(|it| self.accounts.get(it)).count());
+    }
+
     /// Moves on to a block with this timestamp.
     pub fn pass_time(&mut self, now: Timestamp) {
         if self.governance.has_lapsed(now) {

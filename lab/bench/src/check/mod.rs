@@ -35,6 +35,7 @@ use crate::{Layout, Shard, Strike, Summary, load, members, network};
 /// How many acked transfers each validator is asked for by id, and how many of the others.
 const ACKED_LOOKUPS: usize = 200;
 const OTHER_LOOKUPS: usize = 100;
+const QUEUED_PAGES: usize = 64;
 
 /// Judges this host's record, once the load has ended on every host.
 ///
@@ -168,7 +169,7 @@ async fn read_logs(
     mut judge: Judge<'_>,
     entries_read: &Arc<AtomicU64>,
 ) -> Result<()> {
-    let (to_judge, mut pages) = mpsc::channel(16);
+    let (to_judge, mut pages) = mpsc::channel(QUEUED_PAGES);
     let mut to_judge = Some(to_judge);
     let mut readers = Vec::new();
     for witness in witnesses {
@@ -180,8 +181,10 @@ async fn read_logs(
         }));
     }
     drop(to_judge);
-    while let Some(page) = pages.recv().await {
-        judge.read(&page);
+    // Together, the pages that have gathered are worth the judge's threads.
+    let mut gathered = Vec::new();
+    while pages.recv_many(&mut gathered, QUEUED_PAGES).await > 0 {
+        judge.read(&Vec::from_iter(gathered.drain(..).flatten()));
     }
     let mut judged_height = Height(0);
     for (index, reader) in readers.into_iter().enumerate() {

@@ -21,6 +21,7 @@ use crate::{Layout, clock, network};
 
 /// A minute of volleys: by then their deadlines have passed, and the SDK makes room again.
 const QUEUED_VOLLEYS: usize = 60_000;
+const PAGE_SUBMISSIONS: usize = 1 << 15;
 
 /// What one client is to send in one millisecond. Each is tagged with its own intended time.
 #[derive(Default)]
@@ -36,7 +37,7 @@ impl Volley {
 
 /// All that the clients saw.
 pub(super) struct Endings {
-    /// A list for each client.
+    /// In pages, client after client. One list would be copied each time that it grew.
     pub submissions: Vec<Vec<Submission>>,
     pub counters: BTreeMap<String, u64>,
     pub lag: Latencies,
@@ -90,7 +91,7 @@ impl Clients {
             for (home, client, sending, recording) in tasks {
                 let lag = sending.await?;
                 endings.lag.merge(&lag);
-                endings.submissions.push(recording.await?);
+                endings.submissions.extend(recording.await?);
                 let Counters { refusals, failovers, bad_answers, .. } = client.counters();
                 let named = [
                     ("refusals", refusals),
@@ -138,25 +139,27 @@ async fn record(
     home: u16,
     start: Start,
     tally: Arc<Tally>,
-) -> Vec<Submission> {
-    let mut submissions = Vec::new();
+) -> Vec<Vec<Submission>> {
+    let mut pages: Vec<Vec<Submission>> = Vec::new();
     while let Some(ended) = completions.next().await {
         let acked = ended.iter().filter(|one| one.result.is_ok()).count();
         tally.acked.fetch_add(acked as u64, Relaxed);
         tally.failed.fetch_add((ended.len() - acked) as u64, Relaxed);
-        submissions.extend(ended.into_iter().map(|Completion { tag, id, result, at }| {
-            Submission {
-                id,
-                home,
-                sent_at: start.wall + Duration::from_micros(tag),
-                ended_at: start.wall + (at - start.steady),
-                ending: match result {
-                    Ok(receipt) => Ending::from(receipt.entry()),
-                    Err(Failure::Refused(_)) => Ending::Refused,
-                    Err(Failure::Unanswered) => Ending::Unanswered,
-                },
-            }
+        if pages.last().is_none_or(|page| page.len() + ended.len() > page.capacity()) {
+            pages.push(Vec::with_capacity(PAGE_SUBMISSIONS));
+        }
+        let page = pages.last_mut().expect("one was just added");
+        page.extend(ended.into_iter().map(|Completion { tag, id, result, at }| Submission {
+            id,
+            home,
+            sent_at: start.wall + Duration::from_micros(tag),
+            ended_at: start.wall + (at - start.steady),
+            ending: match result {
+                Ok(receipt) => Ending::from(receipt.entry()),
+                Err(Failure::Refused(_)) => Ending::Refused,
+                Err(Failure::Unanswered) => Ending::Unanswered,
+            },
         }));
     }
-    submissions
+    pages
 }

@@ -164,6 +164,8 @@ pub(crate) fn saved(layout: &Layout) -> Result<(Option<Run>, Vec<Submission>)> {
         return Ok((None, Vec::new()));
     }
     let mut file = BufReader::new(File::open(layout.folder.join(RECORD_FILE))?);
-    let by_client: Vec<Vec<Submission>> = borsh::from_reader(&mut file)?;
-    Ok((Some(files::read_json(&layout.folder.join(RUN_FILE))?), by_client.concat()))
+    let pages: Vec<Vec<Submission>> = borsh::from_reader(&mut file)?;
+    let mut submissions = Vec::with_capacity(pages.iter().map(Vec::len).sum());
+    pages.into_iter().for_each(|page| submissions.extend(page));
+    Ok((Some(files::read_json(&layout.folder.join(RUN_FILE))?), submissions))
 }

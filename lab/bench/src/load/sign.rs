@@ -56,13 +56,15 @@ impl Signers {
         let terms = &self.terms;
         let threads = payments.len().div_ceil(PAYMENTS_PER_THREAD).min(MOST_THREADS);
         if threads <= 1 {
-            return payments.iter().map(|one| self.threads[0].sign(terms, one)).collect();
+            return self.threads[0].sign_all(terms, payments);
         }
         let shares = payments.chunks(payments.len().div_ceil(threads));
         thread::scope(|scope| {
-            let work = self.threads.iter_mut().zip(shares).map(|(signer, share)| {
-                scope.spawn(|| share.iter().map(|one| signer.sign(terms, one)).collect::<Vec<_>>())
-            });
+            let work = self
+                .threads
+                .iter_mut()
+                .zip(shares)
+                .map(|(signer, share)| scope.spawn(|| signer.sign_all(terms, share)));
             let threads: Vec<_> = work.collect();
             threads.into_iter().flat_map(|one| one.join().expect("signing cannot fail")).collect()
         })
@@ -70,12 +72,24 @@ impl Signers {
 }
 
 impl Signer {
-    fn sign(&mut self, terms: &Terms, payment: &Payment) -> Transfer {
+    fn sign_all(&mut self, terms: &Terms, payments: &[Payment]) -> Vec<Transfer> {
+        // The keys are looked up first, so that the waits for memory overlap.
+        let parties =
+            Vec::from_iter(payments.iter().map(|it| [it.from, it.to].map(|it| terms.wallet(it))));
+        payments.iter().zip(parties).map(|(one, parties)| self.sign(terms, one, parties)).collect()
+    }
+
+    fn sign(
+        &mut self,
+        terms: &Terms,
+        payment: &Payment,
+        [sender, payee]: [WalletId; 2],
+    ) -> Transfer {
         let mut memo = vec![0; payment.memo_bytes.into()];
         self.random.fill_bytes(&mut memo);
         let order = TransferOrder {
             network: terms.network,
-            payee: terms.wallet(payment.to),
+            payee,
             currency: Currency::USD,
             amount: payment.amount,
             reference: Reference(self.random.random()),
@@ -85,8 +99,7 @@ impl Signer {
         if let Some(provider) = payment.provider {
             return self.sign_exchange(terms, payment, provider, order);
         }
-        let bytes =
-            order.signed_bytes(terms.wallet(payment.from)).expect("scenarios bound the memo");
+        let bytes = order.signed_bytes(sender).expect("scenarios bound the memo");
         let signature = terms.keyring.sign(payment.from, &bytes, &mut self.nonces);
         Transfer::assemble(bytes, &signature).expect("an order and a signature make a transfer")
     }
