@@ -41,6 +41,9 @@ pub async fn bench(bench: &Bench) -> Result<Report> {
     let Load { workload, faults, .. } = &bench.load;
     bench.load.check(bench.validators)?;
     bench.load.check_trace(bench.validators)?;
+    if !faults.faults.is_empty() && !bench.extras.iter().all(|it| Extra::FLOODS.contains(it)) {
+        bail!("of --with, only the floods can be combined with --faults");
+    }
     fs::create_dir_all(&bench.parent_folder)?;
     let mut builder = tempfile::Builder::new();
     let folder = builder.prefix("tidewater-lab-").disable_cleanup(bench.keep);

@@ -14,7 +14,7 @@ use tidewater_node::NodeConfig;
 use tidewater_protocol::{Currency, Position, PublicKey};
 
 use crate::layout::Service;
-use crate::{Layout, usage};
+use crate::{Layout, read_flood, usage};
 
 const TOKEN: &str = "lab";
 /// The same as the console's.
@@ -37,6 +37,19 @@ pub enum Extra {
     Statements,
     /// Each chunk leaves the data folder as soon as it is archived
     Archive,
+    /// 256 callers ask for its status without a pause
+    StatusFlood,
+    /// 256 callers look up transfers without a pause
+    LookUpFlood,
+    /// 256 callers read statements with proofs without a pause
+    StatementFlood,
+    /// 256 callers read pages of the log with proofs without a pause
+    LogFlood,
+}
+
+impl Extra {
+    pub(crate) const FLOODS: [Self; 4] =
+        [Self::StatusFlood, Self::LookUpFlood, Self::StatementFlood, Self::LogFlood];
 }
 
 /// Changes the validators' settings for the run's extras.
@@ -63,6 +76,10 @@ fn tls_files(layout: &Layout) -> TlsFiles {
 
 fn certify(layout: &Layout) -> Result<TlsFiles> {
     ensure!(!layout.relayed, "the lab's certificate does not name the relays' addresses");
+    ensure!(
+        !Extra::FLOODS.iter().any(|it| layout.extras.contains(it)),
+        "the floods do not use TLS"
+    );
     let certified = rcgen::generate_simple_self_signed([layout.site(0).host.clone()])?;
     let files = tls_files(layout);
     fs::write(&files.certificate, certified.cert.pem())?;
@@ -96,6 +113,10 @@ pub(crate) async fn read_along(
             Extra::Follower => Some(follow(validator()).boxed()),
             Extra::Statements => Some(read_statements(validator()).boxed()),
             Extra::Tls | Extra::Archive => None,
+            Extra::StatusFlood | Extra::LookUpFlood | Extra::StatementFlood | Extra::LogFlood => {
+                let address = layout.address(index.into(), Service::Clients);
+                Some(read_flood::flood(*extra, validator(), address).boxed())
+            }
         }));
     }
     // Each is a task of its own, and ends with this set.

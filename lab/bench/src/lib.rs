@@ -29,6 +29,7 @@ mod network;
 mod operators;
 pub mod plot;
 pub mod process;
+mod read_flood;
 pub mod relay;
 mod report;
 mod strike;

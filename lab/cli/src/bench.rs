@@ -17,7 +17,7 @@ pub struct Bench {
     #[command(flatten)]
     load: LoadOptions,
     /// Turn these on at every validator, to see what they cost
-    #[arg(long, value_name = "EXTRAS", value_delimiter = ',', conflicts_with = "faults")]
+    #[arg(long, value_name = "EXTRAS", value_delimiter = ',')]
     with: Vec<tidewater_bench::Extra>,
     /// The validators' data goes in a new folder under this one [default: the temporary folder]
     #[arg(long)]
