@@ -1,7 +1,6 @@
 //! What the API needs of a validator.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use tidewater_protocol::{
@@ -9,7 +8,7 @@ use tidewater_protocol::{
     LatestGovernance, Position, Signatory, Transfer, TransferId, Uptime,
 };
 use tidewater_rpc::{
-    BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus,
+    BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus, Refusal,
     SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
 };
 
@@ -87,9 +86,9 @@ pub trait Backend: Send + Sync + 'static {
     /// is a repeat of another.
     fn submit(&self, client: ClientId, transfers: Vec<Transfer>, answers: Answers);
 
-    /// How long the client's next submission is to stay unread, because so many of its transfers
-    /// have just been refused for lack of capacity.
-    fn backpressure(&self, client: ClientId) -> Duration;
+    /// What the client's `count` transfers are to hear, if there is no room for any. This is asked
+    /// before a request is decoded, so it must be cheap, and an HTTP request counts as one.
+    fn refusal(&self, client: ClientId, count: usize) -> Option<Refusal>;
 
     /// What became of a transfer.
     async fn transfer(&self, caller: &Caller, id: TransferId) -> Result<Lookup, Unavailable>;

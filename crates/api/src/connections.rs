@@ -7,16 +7,16 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::ClientId;
-use crate::access::{Account, Call, units_for_bytes};
+use crate::access::{Account, CALL_CPU, Call, Pause, units_for_bytes};
 use crate::error::CallError;
+use crate::{Caller, ClientId};
 
 /// Room for a TLS handshake and the head of a first request, which the connection's price covers.
 const OPENING_BYTES: usize = 32 << 10;
@@ -45,8 +45,8 @@ pub(crate) struct Connection {
     /// What is read without a wait, so that no stranger's debt keeps a credential from being shown.
     opening_bytes: AtomicUsize,
     requires_credential: AtomicBool,
-    /// Set when a call is turned away, if the payer has too many of those for the CPU.
-    unread_until: Mutex<Option<Instant>>,
+    /// The calls that have been turned away or cancelled since its last pause.
+    refusals: AtomicU32,
     eviction: Arc<Notify>,
     /// Its place among its owner's connections. It changes only under the table's lock.
     serial: AtomicU64,
@@ -117,15 +117,15 @@ impl Connection {
         self.charge(1.0);
     }
 
-    /// A client that is turned away asks again, so refusing alone would save nothing.
     pub fn charge_refusal(&self) {
-        let pause = self.payer().charge_refusal();
-        *self.unread_until.lock() = (!pause.is_zero()).then(|| Instant::now() + pause);
+        self.refusals.fetch_add(1, Relaxed);
     }
 
-    /// What is left of the pause that its refused calls have earned. It is taken only once.
-    pub fn take_pause(&self) -> Duration {
-        self.unread_until.lock().take().map_or(Duration::ZERO, |until| until - Instant::now())
+    /// The pause that its refused calls have earned, if any. It is taken only once.
+    pub fn take_pause(&self) -> Option<Pause> {
+        let (count, is_paying) =
+            (self.refusals.swap(0, Relaxed), self.serial.load(Relaxed) >= SUBMITTING);
+        (count > 0).then(|| Caller(self.payer().clone()).pause(count * CALL_CPU, is_paying))
     }
 
     /// How long to wait before the next read.
@@ -171,7 +171,7 @@ impl Connection {
         }
     }
 
-    fn payer(&self) -> &Account {
+    fn payer(&self) -> &Arc<Account> {
         self.credential.get().unwrap_or(&self.stranger)
     }
 
@@ -220,7 +220,7 @@ impl Connections {
             strangers_calls: Mutex::default(),
             opening_bytes: AtomicUsize::new(OPENING_BYTES),
             requires_credential: AtomicBool::new(false),
-            unread_until: Mutex::default(),
+            refusals: AtomicU32::new(0),
             eviction,
             serial: self.opened.into(),
             table: self.table.clone(),
@@ -321,7 +321,7 @@ mod tests {
 
     #[test]
     fn a_connection_that_must_show_a_credential_is_read_no_further_without_one() {
-        let (gate, mut table) = (Gate::new(&ApiConfig::default()), Connections::new(10));
+        let (gate, mut table) = (Gate::for_test(&ApiConfig::default()), Connections::new(10));
         let [babbler, stranger, bank] =
             [1; 3].map(|host| table.open(gate.stranger(([10, 0, 0, host], 1).into())));
         [&babbler, &stranger, &bank].iter().for_each(|it| it.require_credential());
@@ -337,7 +337,7 @@ mod tests {
 
     #[test]
     fn new_connections_do_not_push_each_other_out_of_a_table_that_credentials_fill() {
-        let (gate, mut table) = (Gate::new(&ApiConfig::default()), Connections::new(160));
+        let (gate, mut table) = (Gate::for_test(&ApiConfig::default()), Connections::new(160));
         let mut open = || table.open(gate.stranger(([10, 0, 0, 1], 1).into()));
         let old: Vec<_> = (0..150).map(|_| open()).collect();
         old.iter().for_each(|connection| connection.note_credential(&connection.stranger));
@@ -354,7 +354,7 @@ mod tests {
     fn a_credentials_connections_push_out_none_of_another_that_has_fewer() {
         let tokens = ["modest", "greedy"];
         let clients = tokens.map(|it| Credential::new(it, it, Limits::CREDENTIAL)).into();
-        let gate = Gate::new(&ApiConfig { clients, ..ApiConfig::default() });
+        let gate = Gate::for_test(&ApiConfig { clients, ..ApiConfig::default() });
         let mut table = Connections::new(160);
         let mut open = |token: &str| {
             let connection = table.open(gate.stranger(([10, 0, 0, 1], 1).into()));
@@ -369,7 +369,7 @@ mod tests {
 
     #[test]
     fn a_flood_of_connections_pushes_out_only_its_own() {
-        let (gate, mut table) = (Gate::new(&ApiConfig::default()), Connections::new(10));
+        let (gate, mut table) = (Gate::for_test(&ApiConfig::default()), Connections::new(10));
         let mut open = |host: u8| table.open(gate.stranger(([10, 0, 0, host], 1).into()));
         let (authenticated, modest_stranger) = (open(1), open(2));
         authenticated.note_credential(&modest_stranger.stranger);

@@ -42,6 +42,8 @@ pub(crate) enum CallError {
     Forbidden(#[from] Denial),
     #[error("this client is over its limit; slow down, or ask the operator for a credential")]
     OverLimit(Duration),
+    #[error("this validator has no room for more transfers; send them again, here or to another")]
+    Busy(Duration),
     #[error(transparent)]
     Unavailable(#[from] Unavailable),
 }
@@ -81,14 +83,14 @@ impl CallError {
                 ("height_too_old", StatusCode::GONE, Code::OutOfRange)
             }
             Self::Unavailable(Unavailable::Behind) => unavailable("behind"),
-            Self::Unavailable(Unavailable::Busy) => unavailable("busy"),
+            Self::Busy(_) | Self::Unavailable(Unavailable::Busy) => unavailable("busy"),
             Self::Unavailable(Unavailable::Storage(_)) => unavailable("storage"),
         }
     }
 
     pub fn retry_after(&self) -> Option<Duration> {
         match self {
-            Self::OverLimit(wait) => Some(*wait),
+            Self::OverLimit(wait) | Self::Busy(wait) => Some(*wait),
             Self::Unavailable(Unavailable::Behind | Unavailable::Busy) => Some(UNAVAILABLE_WAIT),
             _ => None,
         }

@@ -1,6 +1,7 @@
 //! The gRPC transport.
 
 use axum::Router;
+use futures_util::future::OptionFuture;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{Stream, StreamExt, TryStreamExt};
 use tidewater_protocol::{Digest, Epoch, Height, Position, TransferId};
@@ -8,6 +9,7 @@ use tidewater_rpc::proto::tidewater_server::{SERVICE_NAME, Tidewater, TidewaterS
 use tidewater_rpc::{MAX_REQUEST_BYTES, Malformed, proto};
 use tonic::{Request, Response, Status, Streaming};
 
+use crate::access::Pause;
 use crate::error::CallError;
 use crate::service::Service;
 use crate::session::Session;
@@ -56,7 +58,7 @@ impl Tidewater for Grpc {
     ) -> Reply<Self::SubmitStream> {
         let (service, requests) = open(request);
         let session = service.session(true).telling_copies_apart();
-        let exchange = Exchange { session, requests, waiting: None, is_open: true };
+        let exchange = Exchange { session, requests, pause: None, is_open: true };
         let responses = stream::try_unfold(exchange, |mut exchange| async move {
             Ok(exchange.next().await?.map(|response| (response, exchange)))
         });
@@ -169,34 +171,36 @@ impl Tidewater for Grpc {
 struct Exchange {
     session: Session,
     requests: Streaming<proto::SubmitRequest>,
-    /// A request that has been read, and waits for its turn.
-    waiting: Option<proto::SubmitRequest>,
+    /// What a request that found no room has earned.
+    pause: Option<Pause>,
     is_open: bool,
 }
 
 impl Exchange {
     async fn next(&mut self) -> Result<Option<proto::SubmitResponse>, Status> {
         loop {
-            // No place in the line is kept past an answer, which its client may never take.
-            let (paid, turn) = (self.session.overhead_paid(), self.session.turn());
+            let paid = self.session.overhead_paid();
             let request = async {
+                OptionFuture::from(self.pause.as_mut()).await;
+                self.pause = None;
                 paid.await;
                 self.requests.message().await
             };
             let answers = tokio::select! {
                 answers = self.session.answers(), if self.session.is_waiting() => answers,
-                request = request, if self.is_open && self.waiting.is_none() => {
-                    self.waiting = request?;
-                    if let Some(request) = &self.waiting {
-                        // Empty transfers decode to sixteen times the size that has been counted.
-                        self.session.check_count(request.transfers.len())?;
+                request = request, if self.is_open => {
+                    let Some(proto::SubmitRequest { transfers, .. }) = request? else {
+                        self.is_open = false;
+                        continue;
+                    };
+                    self.session.check_count(transfers.len())?;
+                    match self.session.refuse(&transfers) {
+                        Some((refusals, pause)) => {
+                            self.pause = Some(pause);
+                            refusals
+                        }
+                        None => self.session.submit(&transfers)?,
                     }
-                    self.is_open = self.waiting.is_some();
-                    continue;
-                }
-                _turn = turn, if self.waiting.is_some() => {
-                    let request = self.waiting.take().expect("it has waited");
-                    self.session.submit(&request.transfers, request.sheddable)?
                 }
                 else => return Ok(None),
             };

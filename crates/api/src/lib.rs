@@ -22,7 +22,7 @@ mod service;
 mod session;
 mod tls;
 
-pub use access::{Caller, CpuShare, SpareCpu};
+pub use access::Caller;
 pub use async_trait::async_trait;
 pub use backend::{Backend, ClientId, Unavailable};
 pub use config::{ApiConfig, Credential, Limits, TlsFiles};

@@ -7,12 +7,11 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::time::Sleep;
 
+use crate::access::Pause;
 use crate::connections::Connection;
 
 /// After a pause, all that has piled up is read, or submissions would stay stuck behind lookups.
@@ -23,7 +22,7 @@ pub(crate) struct Metered {
     socket: TcpStream,
     connection: Arc<Connection>,
     /// Set once for each read, so that connections are read in the order in which they asked.
-    wait: Option<Pin<Box<Sleep>>>,
+    wait: Option<Pause>,
     has_waited: bool,
     bytes_before_pause: usize,
 }
@@ -49,16 +48,18 @@ impl Metered {
         Poll::Ready(Ok(()))
     }
 
-    fn next_wait(&mut self) -> Duration {
+    fn next_wait(&mut self) -> Option<Pause> {
         if self.bytes_before_pause == 0
-            && let pause = self.connection.take_pause()
-            && !pause.is_zero()
+            && let Some(pause) = self.connection.take_pause()
         {
             self.bytes_before_pause = MAX_BYTES_BETWEEN_PAUSES;
-            return pause;
+            return Some(pause);
         }
-        let has_waited = std::mem::replace(&mut self.has_waited, true);
-        if has_waited { Duration::ZERO } else { self.connection.debt() }
+        if std::mem::replace(&mut self.has_waited, true) {
+            return None;
+        }
+        let debt = self.connection.debt();
+        if debt.is_zero() { None } else { Some(Box::pin(tokio::time::sleep(debt))) }
     }
 }
 
@@ -72,8 +73,7 @@ impl AsyncRead for Metered {
             if let Some(wait) = &mut self.wait {
                 ready!(wait.as_mut().poll(context));
             }
-            let wait = Some(self.next_wait()).filter(|wait| !wait.is_zero());
-            self.wait = wait.map(|wait| Box::pin(tokio::time::sleep(wait)));
+            self.wait = self.next_wait();
             if self.wait.is_none() {
                 break;
             }

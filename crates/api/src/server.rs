@@ -12,6 +12,7 @@ use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use tidewater_scheduler::Readers;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
@@ -24,7 +25,7 @@ use crate::connections::{Connection, Connections};
 use crate::metered::Metered;
 use crate::oversized::{Explained, MAX_READ_BYTES};
 use crate::permission::Openness;
-use crate::{ApiConfig, Backend, Certificate, SpareCpu, TlsError, http2};
+use crate::{ApiConfig, Backend, Certificate, TlsError, http2};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -58,8 +59,8 @@ pub struct Server {
 }
 
 impl Server {
-    /// Checks the configuration and takes the port.
-    pub async fn bind(config: ApiConfig) -> Result<Self, BindError> {
+    /// Checks the configuration and takes the port. Reads will wait for turns from `readers`.
+    pub async fn bind(config: ApiConfig, readers: Readers) -> Result<Self, BindError> {
         let tls = config.tls.as_ref().map(Certificate::read).transpose()?;
         if tls.is_none() && !config.listen.ip().is_loopback() && !config.allow_plaintext {
             return Err(BindError::Plaintext(config.listen));
@@ -68,7 +69,7 @@ impl Server {
         let listener = TcpListener::bind(config.listen).await.map_err(failed)?;
         let address = listener.local_addr().map_err(failed)?;
         let (gate, max_connections) =
-            (Gate::new(&config), watch::Sender::new(config.max_connections));
+            (Gate::new(&config, readers), watch::Sender::new(config.max_connections));
         Ok(Self { gate, openness: Openness::of(&config), max_connections, listener, address, tls })
     }
 
@@ -82,11 +83,6 @@ impl Server {
         self.tls.clone()
     }
 
-    /// The way to limit this server's work when CPU is short.
-    pub fn spare_cpu(&self) -> SpareCpu {
-        self.gate.spare_cpu.clone()
-    }
-
     /// The way to change [`ApiConfig::max_connections`] while it serves.
     pub fn max_connections(&self) -> watch::Sender<usize> {
         self.max_connections.clone()
@@ -95,8 +91,10 @@ impl Server {
     /// Answers clients until `shutdown` resolves, then closes every connection.
     pub async fn serve(self, backend: Arc<dyn Backend>, shutdown: impl Future<Output = ()>) {
         let renewals = OptionFuture::from(self.certificate().map(Certificate::follow_files));
+        let readers = self.gate.readers.clone();
         tokio::select! {
             Some(()) = renewals => {}
+            never = readers.keep_time() => match never {},
             () = self.accept_forever(backend) => {}
             () = shutdown => {}
         }

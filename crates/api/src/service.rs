@@ -11,10 +11,10 @@ use tidewater_protocol::{
 };
 use tidewater_rpc::{
     BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, MAX_PAGE_RECORDS,
-    NodeStatus, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
+    NodeStatus, Reason, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
 };
 
-use crate::access::{Call, Holding, Turn};
+use crate::access::{Call, Holding};
 use crate::error::CallError;
 use crate::permission::{Permission, Subject};
 use crate::session::Session;
@@ -59,15 +59,11 @@ impl Service {
         Session::new(self.backend.clone(), self.call.clone(), waits_for_receipts)
     }
 
-    /// Resolves once the backend wants this client's next submission.
-    pub async fn backpressure(&self) {
-        crate::access::wait(self.backend.backpressure(self.call.client())).await;
-    }
-
-    /// Resolves when a request of this size, which has been read, may be submitted.
-    pub async fn turn_to_submit(&self, size_bytes: usize) -> Result<Turn, CallError> {
-        let _request = self.call.hold(size_bytes)?;
-        Ok(self.call.turn_to_submit(|| self.backend.backpressure(self.call.client())).await)
+    /// Fails if the backend has no room for any transfer of this client.
+    pub fn check_room(&self) -> Result<(), CallError> {
+        let busy =
+            self.backend.refusal(self.call.client(), 1).filter(|it| it.reason == Reason::Busy);
+        busy.map_or(Ok(()), |busy| Err(CallError::Busy(busy.retry_after)))
     }
 
     /// Counts room for so many answers as the client's memory.

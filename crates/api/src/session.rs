@@ -5,14 +5,14 @@
 //! so the backend can always put an answer down without waiting.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tidewater_protocol::{Transfer, TransferId};
 use tidewater_rpc::{Answer, MAX_TRANSFERS_PER_REQUEST, Reason, Refusal, Subject};
 use tokio::sync::mpsc;
 
-use crate::access::{Call, Turn, wait};
+use crate::access::{CALL_CPU, Call, Pause};
 use crate::copies::Copies;
 use crate::error::CallError;
 use crate::{Backend, Caller};
@@ -25,7 +25,6 @@ const MAX_ANSWERS_PER_MESSAGE: usize = 768;
 pub struct Answers {
     queue: mpsc::Sender<Answer>,
     waits_for_receipts: bool,
-    is_sheddable: bool,
     caller: Caller,
 }
 
@@ -33,7 +32,7 @@ impl Answers {
     /// A sink for up to `capacity` uncollected answers, and its other end.
     pub fn channel(caller: Caller, capacity: usize) -> (Self, mpsc::Receiver<Answer>) {
         let (queue, receiver) = mpsc::channel(capacity.max(1));
-        (Self { queue, waits_for_receipts: true, is_sheddable: false, caller }, receiver)
+        (Self { queue, waits_for_receipts: true, caller }, receiver)
     }
 
     /// Who pays if an answer must be read from the disk.
@@ -53,11 +52,6 @@ impl Answers {
         if !self.waits_for_receipts {
             self.send(Answer::Behind(id));
         }
-    }
-
-    /// Whether the client would rather hear "busy" at once than have these transfers wait for room.
-    pub fn is_sheddable(&self) -> bool {
-        self.is_sheddable
     }
 
     /// Whether the client has left, so that answers to it are wasted.
@@ -104,17 +98,13 @@ impl Session {
     }
 
     /// Passes on what may enter, and returns the refusals of the rest.
-    pub fn submit(
-        &mut self,
-        submissions: &[impl AsRef<[u8]>],
-        is_sheddable: bool,
-    ) -> Result<Vec<Answer>, CallError> {
+    pub fn submit(&mut self, submissions: &[Bytes]) -> Result<Vec<Answer>, CallError> {
         self.check_count(submissions.len())?;
         let mut refusals = Vec::new();
         let mut transfers = Vec::with_capacity(submissions.len());
         for (index, bytes) in (self.submitted..).zip(submissions) {
             // A copy, or one small transfer would keep a large request in memory.
-            match Transfer::parse(Bytes::copy_from_slice(bytes.as_ref())) {
+            match Transfer::parse(Bytes::copy_from_slice(bytes)) {
                 Ok(transfer) => transfers.push(transfer),
                 Err(error) => refusals.push(Answer::Refused(Subject::Index(index), error.into())),
             }
@@ -130,13 +120,24 @@ impl Session {
         self.call.charge_overhead(refusals.len().max(submissions.is_empty().into()) as f64);
         if granted > 0 {
             self.in_flight += granted;
-            self.backend.submit(
-                self.call.client(),
-                transfers,
-                Answers { is_sheddable, ..self.answers.clone() },
-            );
+            self.backend.submit(self.call.client(), transfers, self.answers.clone());
         }
         Ok(self.unambiguous(refusals))
+    }
+
+    /// If the backend has no room, refuses them all for the price of their ids. The next request
+    /// must wait for the pause, which is over at once unless refusals take CPU that is needed.
+    pub fn refuse(&mut self, submissions: &[Bytes]) -> Option<(Vec<Answer>, Pause)> {
+        let refusal = self.backend.refusal(self.call.client(), submissions.len())?;
+        let began = Instant::now();
+        let refuse = |(index, bytes): (u64, &Bytes)| match Transfer::parse(bytes.clone()) {
+            Ok(transfer) => Answer::refused(transfer.id(), refusal),
+            Err(error) => Answer::Refused(Subject::Index(index), error.into()),
+        };
+        let refusals = (self.submitted..).zip(submissions).map(refuse).collect();
+        self.submitted += submissions.len() as u64;
+        self.call.charge_overhead(submissions.len().max(1) as f64);
+        Some((refusals, self.call.caller().pause(CALL_CPU + began.elapsed(), true)))
     }
 
     /// How many of these may enter, and when to try the others. To weigh a governance entry is to
@@ -156,18 +157,8 @@ impl Session {
 
     /// Resolves once the client has paid for what was refused, so that its next request may be read.
     pub fn overhead_paid(&self) -> impl Future<Output = ()> + use<> {
-        let (call, backpressure) =
-            (self.call.clone(), self.backend.backpressure(self.call.client()));
-        async move {
-            wait(backpressure).await;
-            call.overhead_paid().await;
-        }
-    }
-
-    /// Resolves when a request that has been read may be submitted.
-    pub fn turn(&self) -> impl Future<Output = Turn> + use<> {
-        let (call, backend) = (self.call.clone(), self.backend.clone());
-        async move { call.turn_to_submit(|| backend.backpressure(call.client())).await }
+        let call = self.call.clone();
+        async move { call.overhead_paid().await }
     }
 
     /// Waits for one answer and takes those that are ready with it, so that messages grow with the

@@ -16,7 +16,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tidewater_api::{
     Answer, Answers, ApiConfig, Backend, BalanceAnswer, BalanceQuery, BlockPage, Caller, ClientId,
     Credential, Limits, LogQuery, LogRecord, Lookup, NodeStatus, Server, SettingsAnswer,
-    SettingsQuery, SpareCpu, StatementPage, StatementQuery, Unavailable, async_trait, json,
+    SettingsQuery, StatementPage, StatementQuery, Unavailable, async_trait, json,
 };
 use tidewater_protocol::{
     Action, Batch, BatchDigest, Currency, Digest, EpochShare, Epochs, Genesis, Governance, Height,
@@ -24,14 +24,17 @@ use tidewater_protocol::{
 };
 use tidewater_rpc::proto::tidewater_client::TidewaterClient;
 use tidewater_rpc::proto::{FollowLogRequest, SubmitRequest};
-use tidewater_rpc::{Reason, Replies};
+use tidewater_rpc::{Reason, Refusal, Replies, Subject};
+use tidewater_scheduler::{Party, Readers};
 use tidewater_testkit::{TestNetwork, claim_ports};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::JoinHandle;
 use tonic::transport::{Channel, Endpoint};
 
-const BACKPRESSURE: Duration = Duration::from_millis(300);
+const A_WHILE: Duration = Duration::from_millis(300);
+const CORES: usize = 4;
+const BUSY: Refusal = Refusal { reason: Reason::Busy, retry_after: Duration::from_millis(190) };
 /// A call that takes this long will never end.
 const HANG: Duration = Duration::from_secs(30);
 
@@ -63,7 +66,7 @@ unsafe impl GlobalAlloc for Counting {
 
 #[derive(Default)]
 struct Notes {
-    submitted_at: Mutex<Vec<Instant>>,
+    submissions: AtomicUsize,
     /// What it gives for any page of the log. Without one, it is behind.
     page: OnceLock<Arc<[LogRecord]>>,
     /// Otherwise a page comes at once, and so before the server turns to another connection.
@@ -72,8 +75,8 @@ struct Notes {
     delay: OnceLock<Duration>,
     /// The one transfer that passes admission meanwhile.
     taken: OnceLock<TransferId>,
-    /// If it is set, it gives the usual backpressure so many times, and then one without end.
-    stalls_after: Mutex<Option<usize>>,
+    /// What it says while it has no room.
+    refusal: Mutex<Option<Refusal>>,
     /// If it is set, signing and reads of a transfer, the log or batches hang, and are counted here.
     hanging_reads: OnceLock<AtomicUsize>,
     /// Otherwise every follower of the log is far behind.
@@ -92,7 +95,7 @@ impl Notes {
 #[async_trait]
 impl Backend for Notes {
     fn submit(&self, _: ClientId, transfers: Vec<Transfer>, answers: Answers) {
-        self.submitted_at.lock().push(Instant::now());
+        self.submissions.fetch_add(1, Relaxed);
         self.taken.get().inspect(|id| answers.accepted(**id));
         let judge = |transfer: &Transfer| match transfer.missing_signers().next() {
             Some(_) => Answer::refused(transfer.id(), Reason::MissingSignature),
@@ -102,13 +105,8 @@ impl Backend for Notes {
         let Some(&delay) = self.delay.get() else { return answer() };
         tokio::spawn(tokio::time::sleep(delay).map(move |()| answer()));
     }
-    fn backpressure(&self, _: ClientId) -> Duration {
-        match &mut *self.stalls_after.lock() {
-            Some(0) => return 100 * HANG,
-            Some(times) => *times -= 1,
-            None => {}
-        }
-        BACKPRESSURE
+    fn refusal(&self, _: ClientId, _: usize) -> Option<Refusal> {
+        *self.refusal.lock()
     }
     async fn transfer(&self, caller: &Caller, _: TransferId) -> Result<Lookup, Unavailable> {
         self.hang_if_told().await;
@@ -198,9 +196,10 @@ fn config() -> ApiConfig {
 }
 
 /// The server runs on the test's own thread, and so only while the test waits.
-async fn serve(config: ApiConfig) -> (SocketAddr, Arc<Notes>, SpareCpu) {
-    let (server, notes) = (Server::bind(config).await.unwrap(), Arc::<Notes>::default());
-    let handles = (server.local_addr(), notes.clone(), server.spare_cpu());
+async fn serve(config: ApiConfig) -> (SocketAddr, Arc<Notes>, Readers) {
+    let (readers, notes) = (Readers::new(CORES as f64), Arc::<Notes>::default());
+    let server = Server::bind(config, readers.clone()).await.unwrap();
+    let handles = (server.local_addr(), notes.clone(), readers);
     tokio::spawn(server.serve(notes, std::future::pending()));
     handles
 }
@@ -280,12 +279,16 @@ async fn answer_to(socket: &mut TcpStream, line: &str, headers: &str, body: &str
 }
 
 #[tokio::test]
-async fn an_http_submission_waits_for_the_backends_backpressure() {
+async fn without_room_an_http_submission_hears_busy_before_it_is_decoded() {
     let (address, notes, _) = serve(config()).await;
-    let body = serde_json::json!({ "transfers": [hex::encode(transfer().bytes())] }).to_string();
-    let (mut socket, sent_at) = (TcpStream::connect(address).await.unwrap(), Instant::now());
-    assert_eq!(call(&mut socket, "POST /v1/transfers", &body).await, 200);
-    assert!(notes.submitted_at.lock()[0] >= sent_at + BACKPRESSURE);
+    let (mut socket, junk) = (TcpStream::connect(address).await.unwrap(), "?".repeat(1 << 20));
+    *notes.refusal.lock() = Some(BUSY);
+    let answer = answer_to(&mut socket, "POST /v1/transfers", "", &junk).await;
+    for part in ["HTTP/1.1 503", "retry-after: 1", r#""busy""#, r#""retry_after_ms":190"#] {
+        assert!(answer.contains(part), "{answer}");
+    }
+    *notes.refusal.lock() = None;
+    assert_eq!(call(&mut socket, "POST /v1/transfers", &junk).await, 400);
 }
 
 /// A client that does not wait for receipts may take "pending" to mean that no refusal is to come.
@@ -344,19 +347,30 @@ async fn nor_does_it_get_that_missing_signature_on_a_stream() {
 }
 
 #[tokio::test]
-async fn each_request_of_a_stream_waits_for_the_backends_backpressure() {
+async fn without_room_a_stream_hears_busy_for_each_transfer_and_none_is_submitted() {
     let (address, notes, _) = serve(config()).await;
+    *notes.refusal.lock() = Some(BUSY);
     let mut client = TidewaterClient::connect(format!("http://{address}")).await.unwrap();
-    let request = SubmitRequest { transfers: vec![transfer().bytes().clone()], sheddable: false };
+    let transfers = vec![transfer().bytes().clone(), Bytes::new()];
+    let request = SubmitRequest { transfers, ..Default::default() };
     let mut answers = client.submit(stream::iter(vec![request; 3])).await.unwrap().into_inner();
-    while answers.message().await.unwrap().is_some() {}
-    let times = notes.submitted_at.lock().clone();
-    assert!(times.len() == 3 && times.is_sorted_by(|one, next| *next >= *one + BACKPRESSURE));
+    for junk_index in [1, 3, 5] {
+        let refused = Replies::try_from(answers.message().await.unwrap().unwrap()).unwrap().refused;
+        assert_eq!(refused[0], (Subject::Id(transfer().id()), BUSY));
+        assert_eq!(refused[1].0, Subject::Index(junk_index));
+    }
+    assert_eq!((answers.message().await.unwrap(), notes.submissions.load(Relaxed)), (None, 0));
+}
+
+/// Takes every core, and uses up the strangers' floor for hours.
+async fn leave_strangers_no_cpu(readers: &Readers) {
+    readers.set_taken_cores(CORES);
+    readers.turn(Party::Stranger(0)).await.end(1_000 * HANG);
 }
 
 #[tokio::test]
 async fn a_lower_limit_closes_the_connections_that_no_longer_fit() {
-    let server = Server::bind(config()).await.unwrap();
+    let server = Server::bind(config(), Readers::new(1.0)).await.unwrap();
     let (address, max_connections) = (server.local_addr(), server.max_connections());
     tokio::spawn(server.serve(Arc::<Notes>::default(), std::future::pending()));
     let mut sockets = Vec::new();
@@ -375,38 +389,37 @@ async fn a_lower_limit_closes_the_connections_that_no_longer_fit() {
 }
 
 #[tokio::test]
-async fn a_clients_parallel_submissions_wait_for_the_backpressure_one_after_another() {
-    let clients = vec![Credential::new("bank", "secret", Limits::CREDENTIAL)];
-    let (address, notes, _) = serve(ApiConfig { clients, ..config() }).await;
-    let over_http = async || {
-        let body = serde_json::json!({ "transfers": [hex::encode(transfer().bytes())] });
-        let mut socket = TcpStream::connect(address).await.unwrap();
-        let token = "authorization: Bearer secret\r\n";
-        call_with(&mut socket, "POST /v1/transfers", token, &body.to_string()).await
-    };
-    let over_grpc = async || {
-        let mut client = TidewaterClient::connect(format!("http://{address}")).await.unwrap();
-        let transfers = vec![transfer().bytes().clone()];
-        let mut request =
-            tonic::Request::new(stream::iter([SubmitRequest { transfers, sheddable: false }]));
-        request.metadata_mut().insert("authorization", "Bearer secret".parse().unwrap());
-        client.submit(request).await.unwrap().into_inner().message().await.unwrap()
-    };
-    tokio::join!(over_http(), over_grpc(), over_http(), over_grpc());
-    let times = notes.submitted_at.lock().clone();
-    assert!(times.len() == 4 && times.is_sorted_by(|one, next| *next >= *one + BACKPRESSURE));
+async fn refusing_a_clients_parallel_streams_takes_no_cpu_that_other_work_wants() {
+    let (address, notes, readers) = serve(config()).await;
+    *notes.refusal.lock() = Some(BUSY);
+    leave_strangers_no_cpu(&readers).await;
+    let mut client = TidewaterClient::connect(format!("http://{address}")).await.unwrap();
+    let mut streams = Vec::new();
+    for _ in 0..4 {
+        let request =
+            SubmitRequest { transfers: vec![transfer().bytes().clone()], ..Default::default() };
+        streams.push(client.submit(stream::iter(vec![request; 2])).await.unwrap().into_inner());
+        assert!(
+            streams.last_mut().unwrap().message().await.unwrap().is_some(),
+            "the first is at once"
+        );
+    }
+    let mut seconds = stream::select_all(streams);
+    assert!(tokio::time::timeout(A_WHILE, seconds.next()).await.is_err());
+    readers.set_taken_cores(0);
+    assert_eq!(tokio::time::timeout(HANG, seconds.count()).await, Ok(4));
 }
 
-/// The answer to the stream's first request comes while its second has the turn.
+/// The answer to the stream's first request comes while it waits for more.
 #[tokio::test]
 async fn a_stream_that_is_not_read_keeps_no_turn_to_submit() {
     let clients = vec![Credential::new("bank", "secret", Limits::CREDENTIAL)];
     let (address, notes, _) = serve(ApiConfig { clients, ..config() }).await;
-    notes.delay.set(BACKPRESSURE * 3 / 2).unwrap();
+    notes.delay.set(A_WHILE * 3 / 2).unwrap();
     let request = SubmitRequest { transfers: vec![transfer().bytes().clone()], sheddable: false };
     let mut deaf = deaf_client(address).await;
     let _unread = deaf.submit(from_the_bank(stream::iter(vec![request; 2]))).await.unwrap();
-    tokio::time::sleep(5 * BACKPRESSURE).await;
+    tokio::time::sleep(5 * A_WHILE).await;
 
     let body = serde_json::json!({ "transfers": [hex::encode(transfer().bytes())] }).to_string();
     let mut socket = TcpStream::connect(address).await.unwrap();
@@ -427,7 +440,7 @@ async fn streams_of_the_log_that_are_not_read_keep_no_thread_for_reads() {
         deaf.clone().follow_log(request).await.unwrap()
     };
     let _unread = future::join_all((0..60).map(follow)).await;
-    tokio::time::sleep(BACKPRESSURE).await;
+    tokio::time::sleep(A_WHILE).await;
 
     let mut socket = TcpStream::connect(address).await.unwrap();
     let line = format!("GET /v1/transfers/{}", transfer().id());
@@ -479,19 +492,31 @@ async fn a_new_connection_with_a_credential_waits_for_no_crowd_of_strangers_page
     }
 }
 
-/// With so small a share, each call earns the longest wait of 2 s.
 #[tokio::test]
 async fn lookups_and_refused_calls_wait_while_there_is_no_cpu_to_spare() {
-    let (address, _, spare_cpu) = serve(config()).await;
-    spare_cpu.reads.limit_to(Some(1e-6));
-    spare_cpu.refusals.limit_to(Some(1e-6));
+    let clients = vec![Credential::new("bank", "secret", Limits::CREDENTIAL)];
     let lookup = format!("GET /v1/transfers/{}", transfer().id());
-    for (line, status) in [(&*lookup, 200), ("GET /v1/log?from=0", 503), ("GET /nothing", 404)] {
-        let (mut socket, started) = (TcpStream::connect(address).await.unwrap(), Instant::now());
-        for _ in 0..2 {
-            assert_eq!(call(&mut socket, line, "").await, status);
-        }
-        assert!(started.elapsed() >= Duration::from_secs(2), "{line}");
+    let payment = serde_json::json!({ "transfers": [hex::encode(transfer().bytes())] }).to_string();
+    let (token, wrong_token) = ("authorization: Bearer secret\r\n", "authorization: Bearer x\r\n");
+    for (line, headers, status) in [
+        (&*lookup, "", 200),
+        ("GET /v1/log?from=0", "", 503),
+        ("GET /nothing", "", 404),
+        ("POST /v1/transfers", wrong_token, 401),
+    ] {
+        let (address, _, readers) = serve(ApiConfig { clients: clients.clone(), ..config() }).await;
+        leave_strangers_no_cpu(&readers).await;
+        let connect = async || TcpStream::connect(address).await.unwrap();
+        let mut twice = std::pin::pin!(async {
+            let mut socket = connect().await;
+            call_with(&mut socket, line, headers, "").await;
+            call_with(&mut socket, line, headers, "").await
+        });
+        assert!(tokio::time::timeout(Duration::from_secs(2), &mut twice).await.is_err(), "{line}");
+        assert_eq!(call(&mut connect().await, "POST /v1/transfers", &payment).await, 200);
+        assert_eq!(call_with(&mut connect().await, &lookup, token, "").await, 200);
+        readers.set_taken_cores(0);
+        assert_eq!(tokio::time::timeout(HANG, twice).await, Ok(status));
     }
 }
 
@@ -547,7 +572,7 @@ async fn streams_that_hold_all_shared_calls_keep_no_credential_out_and_end_with_
     crowd.iter().for_each(|(stranger, _)| stranger.connection.abort());
     let share_is_back = async {
         while next.get("/nothing", None).await.status() == 429 {
-            tokio::time::sleep(BACKPRESSURE).await;
+            tokio::time::sleep(A_WHILE).await;
         }
     };
     tokio::time::timeout(HANG, share_is_back).await.expect("the calls have been given back");
@@ -568,7 +593,7 @@ async fn an_unread_stream_over_http_1_gives_its_call_back_when_its_socket_is_clo
     drop(follower);
     let call_is_back = async {
         while call_with(&mut next, "GET /nothing", token, "").await == 429 {
-            tokio::time::sleep(BACKPRESSURE).await;
+            tokio::time::sleep(A_WHILE).await;
         }
     };
     tokio::time::timeout(HANG, call_is_back).await.expect("the call has been given back");
@@ -609,7 +634,7 @@ async fn a_stranger_on_a_credentials_connection_loses_its_calls_and_the_credenti
     }
     let loss = tokio::time::timeout(HANG, stream::select_all(&mut strangers).next()).await;
     assert!(matches!(loss, Ok(Some(Err(_)))), "{loss:?}");
-    tokio::time::sleep(BACKPRESSURE).await;
+    tokio::time::sleep(A_WHILE).await;
     banks.iter().for_each(|(requests, _)| requests.notify_waiters());
     for (_, answers) in &mut banks {
         assert_eq!(answers.message().await.unwrap().unwrap().refused.len(), 1);
@@ -637,7 +662,7 @@ async fn a_credential_is_no_shelter_for_a_strangers_memory() {
     let mut evictions = stream::FuturesUnordered::from_iter(endings)
         .filter(|first_byte| future::ready(first_byte.is_err()));
     let mut newcomers = Vec::new();
-    while tokio::time::timeout(BACKPRESSURE, evictions.next()).await.is_err() {
+    while tokio::time::timeout(A_WHILE, evictions.next()).await.is_err() {
         assert!(newcomers.len() < 100, "nobody has given way");
         newcomers.push(hold(500_000).await);
     }
@@ -646,7 +671,7 @@ async fn a_credential_is_no_shelter_for_a_strangers_memory() {
 #[tokio::test]
 async fn a_request_of_too_many_transfers_is_not_kept_until_its_turn() {
     let (address, notes, _) = serve(config()).await;
-    *notes.stalls_after.lock() = Some(1);
+    *notes.refusal.lock() = Some(BUSY);
     let mut client = TidewaterClient::connect(format!("http://{address}")).await.unwrap();
     let request = SubmitRequest { transfers: vec![Default::default(); 16_000], sheddable: false };
     let mut answers = client.submit(stream::iter([request])).await.unwrap().into_inner();
@@ -725,7 +750,7 @@ async fn a_strangers_page_gets_through_while_forty_others_keep_making_small_read
         // A slow machine may never use up the shared rate.
         let began = Instant::now();
         while refused.get() < 400 && began.elapsed() < HANG / 6 {
-            tokio::time::sleep(BACKPRESSURE).await;
+            tokio::time::sleep(A_WHILE).await;
         }
         for _ in 0..3 {
             let mut socket = TcpStream::connect(address).await.unwrap();
@@ -786,7 +811,7 @@ async fn a_strangers_untaken_answer_is_evicted_without_the_credential_beside_it(
         };
         assert_eq!(tokio::time::timeout(HANG, end).await, Ok(Some(h2::Reason::ENHANCE_YOUR_CALM)));
     }
-    tokio::time::sleep(2 * BACKPRESSURE).await;
+    tokio::time::sleep(2 * A_WHILE).await;
     assert_eq!(proxy.get("/nothing", Some("secret")).await.status(), 404);
 }
 

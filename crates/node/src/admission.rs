@@ -4,7 +4,7 @@
 //! ledger is read or a client is answered.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use tidewater_admission::{Action, Admission, LookUp, SWEEP_INTERVAL};
@@ -58,11 +58,6 @@ impl AdmissionDriver {
         self.machine.lock().waiting()
     }
 
-    /// How long the client's next submission is to stay unread.
-    pub(crate) fn backpressure(&self, client: ClientId) -> Duration {
-        self.machine.lock().backpressure(self.clock.now().uptime, client)
-    }
-
     /// Queues transfers for their check.
     pub(crate) fn submit(
         self: &Arc<Self>,
@@ -72,10 +67,7 @@ impl AdmissionDriver {
     ) {
         self.metrics.submitted.inc_by(transfers.len() as u64);
         let transfers = transfers.into_iter().map(|transfer| (transfer.id(), transfer)).collect();
-        let is_sheddable = answers.is_sheddable();
-        self.step(|machine, now| {
-            machine.submit(now.uptime, client, answers, transfers, is_sheddable)
-        });
+        self.step(|machine, now| machine.submit(now.uptime, client, answers, transfers, false));
     }
 
     /// Checks the next group in the queue. It takes milliseconds, and belongs on a worker.

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use tidewater_api::{
     Answers, Backend, BalanceAnswer, BalanceQuery, BlockPage, Caller, ClientId, LogQuery,
-    LogRecord, Lookup, NodeStatus, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
-    Unavailable, async_trait,
+    LogRecord, Lookup, NodeStatus, Refusal, SettingsAnswer, SettingsQuery, StatementPage,
+    StatementQuery, Unavailable, async_trait,
 };
 use tidewater_protocol::{
     Batch, BatchDigest, Committee, DebitCount, EpochShare, Epochs, Genesis, Governance, Height,
@@ -100,8 +100,8 @@ impl Backend for NodeBackend {
         self.0.admission.submit(tidewater_validator::ClientId(client.0), transfers, answers);
     }
 
-    fn backpressure(&self, client: ClientId) -> Duration {
-        self.0.admission.backpressure(tidewater_validator::ClientId(client.0))
+    fn refusal(&self, _: ClientId, _: usize) -> Option<Refusal> {
+        None
     }
 
     async fn transfer(&self, caller: &Caller, id: TransferId) -> Result<Lookup, Unavailable> {

@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
 use tidewater_admission::Admission;
-use tidewater_api::{Backend, SpareCpu};
 use tidewater_protocol::Epochs;
 use tidewater_replica::{Cutter, Keeper, LogWriter, Replica, VoteWriter};
+use tidewater_scheduler::Priority;
 use tidewater_storage::{Disk, Folder, Options, Store};
 use tidewater_validator::{Contact, Status};
 use tokio::runtime::{Builder, Runtime};
@@ -27,13 +27,9 @@ use crate::queries::{Progress, Queries};
 use crate::roster::Rosters;
 use crate::setup::{Custody, Identity, store_trusted_handovers};
 use crate::signer::Signer;
-use crate::threads::{self, Core, Decoder, Machines, Priority, ThreadGroup};
+use crate::threads::{self, Core, Decoder, Machines, ThreadGroup};
 use crate::turn_file::TurnFile;
 use crate::{Hooks, MemoryPlan, NodeConfig, NodeError, admin};
-
-/// The most threads in each pool. More would check signatures faster than the one executor can use
-/// them.
-const MAX_WORKERS: usize = 12;
 
 /// A running validator. Dropping it stops it, and frees its ports and its data folder.
 ///
@@ -66,7 +62,8 @@ impl Node {
         let custody = Custody::open(config, identity.keyring.first())?;
         let memory = plan_memory(&disk, &identity, config, opening.iter().len())?;
         let runtime = client_runtime(config).map_err(NodeError::System)?;
-        let ports = runtime.block_on(Ports::bind(config, &memory.sizes))?;
+        let mailboxes = Arc::new(Mailboxes::new(config.resources.planned_cores()));
+        let ports = runtime.block_on(Ports::bind(config, &memory.sizes, &mailboxes))?;
 
         let store = open_store(disk.clone(), &identity, config, memory.sizes.cache_bytes)?;
         let archiving = Archiving::open(&config.archive, &identity, &store)?.taken_up()?;
@@ -87,7 +84,7 @@ impl Node {
         let machine = machines.make(&seat, &memory, restored, clock.now());
 
         let made = runtime.block_on(async { before_joining() }).map_err(NodeError::System)?;
-        let (mailboxes, metrics) = <(Arc<Mailboxes>, Arc<Metrics>)>::default();
+        let metrics = Arc::<Metrics>::default();
         let signer = Signer::connect(custody, &seat, &mailboxes, &metrics)?;
         let (publisher, progress) = watch::channel(Progress::new(Status::default(), false));
         let queries = Queries::new(reader, progress, &clock, runtime.handle().clone());
@@ -125,10 +122,9 @@ impl Node {
         let mut group = ThreadGroup::new(parts.clone());
         group.spawn("core", |parts| Core::new((machine, machines), parts, publisher).run())?;
         spawn_disk_threads(&mut group, votes, writer, cutter, keeper, config)?;
-        spawn_workers(&mut group, config.resources.planned_cores(), ports.api.spare_cpu())?;
+        spawn_workers(&mut group, parts.mailboxes.workers.count)?;
 
-        let backend: Arc<dyn Backend> = Arc::new(NodeBackend(parts.clone()));
-        let backend = (hooks.backend)(backend, &committee, me);
+        let backend = (hooks.backend)(Arc::new(NodeBackend(parts.clone())), &committee, me);
         runtime.spawn(ports.api.serve(backend, std::future::pending()));
         let admin_runtime = admin::start(ports.admin, parts.clone()).map_err(NodeError::System)?;
         log_start(config, &parts);
@@ -207,43 +203,31 @@ fn spawn_disk_threads(
     config: &NodeConfig,
 ) -> Result<(), NodeError> {
     group.spawn("votes", |parts| threads::persist_votes(parts, votes))?;
-    group.spawn_at(Priority::Payload, "log", |parts| threads::write_log(parts, writer))?;
+    group.spawn_at(Priority::Bulk, "log", |parts| threads::write_log(parts, writer))?;
     let (prepared, ready) = std::sync::mpsc::sync_channel(1);
     group.spawn("prepare", |parts| threads::prepare(parts, prepared))?;
     group.spawn("executor", |parts| threads::execute(parts, ready))?;
-    group.spawn_at(Priority::Payload, "cutter", |parts| threads::cut(parts, cutter))?;
+    group.spawn_at(Priority::Bulk, "cutter", |parts| threads::cut(parts, cutter))?;
     let (repairer, readers) = (keeper.repairer(), config.scrub.readers.get().into());
-    group.spawn_at(Priority::Background, "repair", |parts| threads::repair(parts, repairer))?;
+    group.spawn_at(Priority::Upkeep, "repair", |parts| threads::repair(parts, repairer))?;
     for scrubber in (0..readers).map(|_| keeper.scrubber(readers)) {
-        group.spawn_at(Priority::Background, "scrub", |parts| threads::scrub(parts, scrubber))?;
+        group.spawn_at(Priority::Upkeep, "scrub", |parts| threads::scrub(parts, scrubber))?;
     }
     let tally = keeper.tally();
     group.spawn("tally", |parts| threads::tally(parts, tally))?;
-    group.spawn_at(Priority::Background, "keeper", |parts| threads::keep(parts, keeper))?;
+    group.spawn_at(Priority::Upkeep, "keeper", |parts| threads::keep(parts, keeper))?;
     for began in [Instant::now(); tidewater_archive::PARALLEL_FILES] {
-        group.spawn_at(Priority::Background, "archive", move |parts| {
-            threads::archive(parts, began)
-        })?;
+        group.spawn_at(Priority::Upkeep, "archive", move |parts| threads::archive(parts, began))?;
     }
     let cores = config.resources.planned_cores();
-    group.spawn("serve", move |parts| threads::serve(parts, cores))?;
+    group.spawn_at(Priority::Bulk, "serve", move |parts| threads::serve(parts, cores))?;
     Ok(())
 }
 
-fn spawn_workers(
-    group: &mut ThreadGroup,
-    cores: f64,
-    spare_cpu: SpareCpu,
-) -> Result<(), NodeError> {
+fn spawn_workers(group: &mut ThreadGroup, count: usize) -> Result<(), NodeError> {
     group.spawn("receipts", |parts| parts.admission.hand_out_receipts())?;
     group.spawn("membership", threads::tend_membership)?;
-    let checkers = (cores.ceil() as usize).clamp(1, MAX_WORKERS);
-    group.spawn("lookout", move |parts| threads::look_out(parts, &spare_cpu, checkers))?;
-    for _ in 0..checkers {
-        group.spawn_at(Priority::Checks, "verifier", threads::work_urgently)?;
-        group.spawn_at(Priority::Background, "checker", threads::work_in_bulk)?;
-    }
-    Ok(())
+    (0..count).try_for_each(|_| group.spawn_at(Priority::Bulk, "worker", threads::work))
 }
 
 fn client_runtime(config: &NodeConfig) -> std::io::Result<Runtime> {
@@ -252,6 +236,11 @@ fn client_runtime(config: &NodeConfig) -> std::io::Result<Runtime> {
     let name = move || if started.fetch_add(1, Relaxed) < api_threads { "api" } else { "read" };
     Builder::new_multi_thread()
         .thread_name_fn(move || name().into())
+        .on_thread_start(|| {
+            if std::thread::current().name() == Some("read") {
+                Priority::Bulk.assume();
+            }
+        })
         .worker_threads(api_threads)
         // Each client's quota bounds its reads. A common limit would make one wait for another.
         .max_blocking_threads(usize::from(u16::MAX))

@@ -7,6 +7,7 @@ use rustix::process::{Resource, getrlimit};
 use tidewater_api::ApiConfig;
 use tokio::net::{TcpListener, TcpSocket};
 
+use crate::mailboxes::Mailboxes;
 use crate::memory::Sizes;
 use crate::{NodeConfig, NodeError};
 
@@ -21,13 +22,17 @@ pub(crate) struct Ports {
 }
 
 impl Ports {
-    pub(crate) async fn bind(config: &NodeConfig, sizes: &Sizes) -> Result<Self, NodeError> {
+    pub(crate) async fn bind(
+        config: &NodeConfig,
+        sizes: &Sizes,
+        mailboxes: &Mailboxes,
+    ) -> Result<Self, NodeError> {
         let api =
             ApiConfig { max_connections: max_client_connections(sizes), ..config.api.clone() };
         let peers = listen("peers.listen", config.peers.listen)?;
         Ok(Self {
             peers: peers.into_std().map_err(NodeError::System)?,
-            api: tidewater_api::Server::bind(api).await?,
+            api: tidewater_api::Server::bind(api, mailboxes.workers.readers.clone()).await?,
             admin: listen("admin.listen", config.admin.listen)?
                 .into_std()
                 .map_err(NodeError::System)?,

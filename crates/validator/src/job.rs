@@ -82,6 +82,11 @@ impl Job {
         }
     }
 
+    /// Whether only catching up waits for it, so that it goes last.
+    pub fn is_backlog(&self) -> bool {
+        matches!(self, Self::Chain(_))
+    }
+
     /// A name for metrics and traces.
     pub fn kind(&self) -> &'static str {
         match self {

@@ -13,7 +13,7 @@ fn assert_sound(run: &Run) {
     assert!(run.violations.is_empty(), "{:?}", run.violations);
 }
 
-/// Refusing must not take the cores from the threads that check batches, which have the lowest priority.
+/// Refusing must not take the cores from the threads that check batches.
 #[test]
 fn p6_receipts_go_on_while_clients_offer_several_times_what_the_cores_can_carry() {
     let mut scenario = Scenario::calm(4, 0).shrunk(SHRINKAGE).on_hosts(2);

@@ -1,28 +1,37 @@
 //! Runs reads for a client, on threads that count against that client alone.
 //!
 //! A read may wait seconds for the archive. So no thread is shared: each credential may keep a few
-//! busy, and all strangers together a few more.
+//! busy, and all strangers together a few more. Each read begins by a turn from the scheduler.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use rustix::time::{ClockId, clock_gettime};
+use futures_util::future::BoxFuture;
+use tidewater_scheduler::{Party, Readers, Turn, thread_cpu_time};
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::{Account, SpareCpu, wait};
+use super::{Account, CREDENTIAL_READ_THREADS};
 use crate::{ClientId, Limits, Unavailable};
 
 /// Keeping a thread for this long costs as much as one read.
 const TIME_PER_READ: Duration = Duration::from_millis(1);
+/// About what it takes to receive a small request and to answer it.
+pub(crate) const CALL_CPU: Duration = Duration::from_micros(100);
+/// The longest that a credential's payments wait because its other work was turned away.
+const LONGEST_PAYERS_PAUSE: Duration = Duration::from_millis(500);
+
+/// Ends when a connection or a stream may be read again.
+pub(crate) type Pause = BoxFuture<'static, ()>;
 
 /// The client for whom a read is done. Cheap to clone.
 #[derive(Clone, Debug)]
-pub struct Caller(pub(super) Arc<Account>);
+pub struct Caller(pub(crate) Arc<Account>);
 
 impl Caller {
     /// A caller inside the validator, such as its console, with a quota of its own.
     pub fn local() -> Self {
-        Self(Account::new(b"local", Limits::LOCAL, None, &SpareCpu::default()))
+        let readers = Readers::new(CREDENTIAL_READ_THREADS as f64);
+        Self(Account::new(b"local", Limits::LOCAL, None, &readers))
     }
 
     /// Which client it is.
@@ -56,9 +65,6 @@ impl Caller {
         for (places, threads) in semaphores {
             permits.push(places.try_acquire_owned().map_err(|_| Unavailable::Busy)?);
             permits.push(threads.acquire_owned().await.map_err(|_| Unavailable::Busy)?);
-            if let [_own_place, _own_thread] = &permits[..] {
-                wait(self.0.spare_cpu.reads.debt(&self.0, Instant::now())).await;
-            }
         }
         self.run(permits, work).await
     }
@@ -78,16 +84,31 @@ impl Caller {
         self.run(permits, work).await
     }
 
+    pub(super) fn turn(&self) -> impl Future<Output = Turn> + use<> {
+        let party = if self.has_credential() { Party::Credential } else { Party::Stranger };
+        self.0.readers.turn(party(self.0.id.0))
+    }
+
+    /// Pays for work that was turned away. Its client asks again, so refusing alone saves nothing.
+    pub(crate) fn pause(&self, cpu: Duration, carries_payments: bool) -> Pause {
+        let turn = self.turn();
+        let paid = async move { turn.await.end(cpu) };
+        match carries_payments && self.has_credential() {
+            true => Box::pin(async { _ = tokio::time::timeout(LONGEST_PAYERS_PAUSE, paid).await }),
+            false => Box::pin(paid),
+        }
+    }
+
     async fn run<T: Send + 'static>(
         &self,
         permits: Vec<OwnedSemaphorePermit>,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Unavailable> {
-        let account = self.0.clone();
+        let (account, turn) = (self.0.clone(), self.turn().await);
         let running = tokio::task::spawn_blocking(move || {
-            let (_until_done, started, cpu_before) = (permits, Instant::now(), cpu_time());
+            let (_until_done, started, cpu_before) = (permits, Instant::now(), thread_cpu_time());
             let outcome = work();
-            account.spare_cpu.reads.charge(&account, cpu_time() - cpu_before, Instant::now());
+            turn.end(thread_cpu_time() - cpu_before);
             // Only its own quota pays, so that one slow read cannot put all strangers in debt.
             let reads = &mut account.own.lock().reads;
             reads.available(Instant::now());
@@ -99,11 +120,6 @@ impl Caller {
             false => Unavailable::Storage(error.to_string()),
         })
     }
-}
-
-/// The CPU time that the calling thread has used.
-fn cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
 }
 
 #[cfg(test)]

@@ -18,7 +18,7 @@ use hyper::body::{Body as _, Frame};
 use tower::ServiceExt;
 
 use super::pacing::paced;
-use super::{Call, Gate, Holding};
+use super::{CALL_CPU, Call, Gate, Holding};
 use crate::connections::Connection;
 use crate::error::CallError;
 use crate::permission::{Openness, Permission};
@@ -84,6 +84,10 @@ impl Door {
     ) -> Response {
         call.overhead_paid().await;
         call.charge_overhead(1.0);
+        let mut unserved = Unserved(Some(connection));
+        if !is_submission(&head) {
+            call.caller().turn().await.end(CALL_CPU);
+        }
         let permission = Permission::shown_in(&head.headers, self.openness);
         head.extensions.insert(Service::new(self.backend.clone(), call.clone(), permission));
         let is_grpc = grpc::is_routed_here(head.uri.path());
@@ -93,10 +97,19 @@ impl Door {
         let Ok(mut response) = self.routes.clone().oneshot(request).await;
         drop_long_error_text(response.headers_mut());
         // A gRPC call that fails outright has its status in its head.
-        if !response.status().is_success() || response.headers().contains_key("grpc-status") {
-            connection.charge_refusal();
+        if response.status().is_success() && !response.headers().contains_key("grpc-status") {
+            unserved.0 = None;
         }
         response.map(|body| counted(body, call, kept))
+    }
+}
+
+/// Charges a connection for a call that fails, or that its client gives up on.
+struct Unserved<'a>(Option<&'a Connection>);
+
+impl Drop for Unserved<'_> {
+    fn drop(&mut self) {
+        self.0.inspect(|connection| connection.charge_refusal());
     }
 }
 
@@ -182,7 +195,7 @@ mod tests {
     #[test]
     fn untaken_answers_count_against_one_limit_over_all_of_a_clients_calls() {
         let gate =
-            Gate::new(&ApiConfig { anonymous: Some(Limits::STRANGER), ..Default::default() });
+            Gate::for_test(&ApiConfig { anonymous: Some(Limits::STRANGER), ..Default::default() });
         let answer_to = |host: u8| {
             let call = gate.stranger(([10, 0, 0, host], 1).into()).begin_call().unwrap();
             let mut pieces =
@@ -199,7 +212,7 @@ mod tests {
     #[test]
     fn an_idle_grpc_stream_counts_the_buffer_of_its_largest_page() {
         let gate =
-            Gate::new(&ApiConfig { anonymous: Some(Limits::STRANGER), ..Default::default() });
+            Gate::for_test(&ApiConfig { anonymous: Some(Limits::STRANGER), ..Default::default() });
         let call = gate.stranger(([10, 0, 0, 1], 1).into()).begin_call().unwrap();
         let has_room_beside = |bytes| call.hold(Limits::STRANGER.held_bytes() - bytes).is_ok();
         let kept = Kept::by_encoder_of("/tidewater.v1.Tidewater/FollowLog");

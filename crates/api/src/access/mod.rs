@@ -9,15 +9,13 @@
 //! Work is charged in small pieces, and each piece waits until its sender owes nothing. So one
 //! stranger takes from the shared quota no faster than its own refills.
 
-mod bucket;
 mod caller;
 mod crowd;
 mod door;
 mod holding;
-mod meter;
 mod pacing;
 mod quota;
-mod spare_cpu;
+mod rate;
 
 use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
@@ -27,13 +25,14 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use sha2::{Digest, Sha256};
-use tokio::sync::{Mutex as Line, Notify, OwnedMutexGuard, OwnedSemaphorePermit, Semaphore, watch};
+use tidewater_scheduler::Readers;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 
 pub use self::caller::Caller;
+pub(crate) use self::caller::{CALL_CPU, Pause};
 pub(crate) use self::door::Door;
 pub(crate) use self::holding::Holding;
 use self::quota::{Quota, Stock};
-pub use self::spare_cpu::{CpuShare, SpareCpu};
 use crate::error::CallError;
 use crate::{ApiConfig, ClientId, Limits};
 
@@ -70,7 +69,7 @@ pub(crate) fn units_for_bytes(size_bytes: usize) -> f64 {
 /// Hands out accounts.
 #[derive(Debug)]
 pub(crate) struct Gate {
-    pub spare_cpu: SpareCpu,
+    pub readers: Readers,
     credentials: HashMap<[u8; 32], Arc<Account>>,
     strangers: Mutex<HashMap<SocketAddr, Arc<Account>>>,
     stranger_limits: Limits,
@@ -81,18 +80,17 @@ pub(crate) struct Gate {
 }
 
 impl Gate {
-    pub fn new(config: &ApiConfig) -> Self {
+    pub fn new(config: &ApiConfig, readers: Readers) -> Self {
         let stranger_limits = config.anonymous_limits();
         let together = stranger_limits.of_all_strangers();
-        let all_strangers = Quota::new(together, ALL_STRANGERS_READ_THREADS, Some(MAX_SHARED_DEBT));
-        let spare_cpu = SpareCpu::default();
+        let all_strangers = Quota::new(together, ALL_STRANGERS_READ_THREADS);
         let credentials = config.clients.iter().map(|client| {
-            let account = Account::new(&client.token_sha256, client.limits, None, &spare_cpu);
+            let account = Account::new(&client.token_sha256, client.limits, None, &readers);
             (client.token_sha256, account)
         });
         Self {
             credentials: credentials.collect(),
-            spare_cpu,
+            readers,
             strangers: Mutex::default(),
             stranger_limits,
             all_strangers: Arc::new(Mutex::new(all_strangers.shared())),
@@ -116,12 +114,7 @@ impl Gate {
         }
         let shared = Some(self.all_strangers.clone());
         let new = || {
-            Account::new(
-                origin.to_string().as_bytes(),
-                self.stranger_limits,
-                shared,
-                &self.spare_cpu,
-            )
+            Account::new(origin.to_string().as_bytes(), self.stranger_limits, shared, &self.readers)
         };
         strangers.entry(origin).or_insert_with(new).clone()
     }
@@ -143,9 +136,7 @@ pub(crate) struct Account {
     limits: Limits,
     own: Mutex<Quota>,
     shared: Option<Arc<Mutex<Quota>>>,
-    spare_cpu: SpareCpu,
-    /// Its submissions line up here while it is under backpressure.
-    line: Arc<Line<()>>,
+    readers: Readers,
     sure_calls: Arc<Semaphore>,
     /// Ends a stranger's calls and connections, when another needs what it holds.
     pub eviction: Arc<Notify>,
@@ -156,20 +147,19 @@ impl Account {
         name: &[u8],
         limits: Limits,
         shared: Option<Arc<Mutex<Quota>>>,
-        spare_cpu: &SpareCpu,
+        readers: &Readers,
     ) -> Arc<Self> {
         let [a, b, c, d, e, f, g, h, ..] = <[u8; 32]>::from(Sha256::digest(name));
         let id = ClientId(u64::from_le_bytes([a, b, c, d, e, f, g, h]));
         let threads =
             if shared.is_some() { STRANGER_READ_THREADS } else { CREDENTIAL_READ_THREADS };
-        let own = Mutex::new(Quota::new(limits, threads, None));
+        let own = Mutex::new(Quota::new(limits, threads));
         Arc::new(Self {
             id,
             limits,
             own,
             shared,
-            spare_cpu: spare_cpu.clone(),
-            line: Arc::default(),
+            readers: readers.clone(),
             sure_calls: Arc::new(Semaphore::new(SURE_CALLS)),
             eviction: Arc::default(),
         })
@@ -183,13 +173,6 @@ impl Account {
         self.shared.is_some()
     }
 
-    /// Says how long the connection on which a call was turned away is to stay unread.
-    pub fn charge_refusal(&self) -> Duration {
-        let (share, now) = (&self.spare_cpu.refusals, Instant::now());
-        share.charge(self, Duration::ZERO, now);
-        share.debt(self, now)
-    }
-
     /// Every quota that applies, always locked in the same order.
     fn quotas(&self) -> Vec<MutexGuard<'_, Quota>> {
         std::iter::once(&self.own).chain(self.shared.as_deref()).map(Mutex::lock).collect()
@@ -198,15 +181,16 @@ impl Account {
     /// How long a new connection's TLS handshake must wait, unless this address opens too many.
     /// Other strangers have no say in it, because the caller may yet show a credential.
     pub fn pay_for_connection(&self) -> Option<Duration> {
-        let (now, meter) = (Instant::now(), &mut self.own.lock().connections);
-        let debt = Some(meter.debt(now)).filter(|debt| *debt <= MAX_CONNECTION_WAIT)?;
-        meter.charge(CONNECTION_UNITS, now);
-        Some(debt)
+        let mut own = self.own.lock();
+        let debt = own.connections.debt(Instant::now());
+        (debt <= MAX_CONNECTION_WAIT).then(|| {
+            own.charge(|it| &mut it.connections, CONNECTION_UNITS);
+            debt
+        })
     }
 
     pub fn charge_input(&self, units: f64) {
-        let now = Instant::now();
-        self.quotas().iter_mut().for_each(|quota| quota.input.charge(units, now));
+        self.quotas().iter_mut().for_each(|quota| quota.charge(|it| &mut it.input, units));
     }
 
     pub fn input_debt(&self) -> Duration {
@@ -280,9 +264,6 @@ impl Account {
         }
     }
 }
-
-/// The head of a client's line of submissions, if it has one.
-pub(crate) type Turn = Option<OwnedMutexGuard<()>>;
 
 /// One open request or stream. It holds its place in the quota until dropped.
 #[derive(Debug)]
@@ -372,8 +353,9 @@ impl Call {
 
     /// Overhead is never refused. Instead, [`Self::overhead_paid`] holds the next request back.
     pub fn charge_overhead(&self, units: f64) {
-        let now = Instant::now();
-        self.account.quotas().iter_mut().for_each(|quota| quota.overhead.charge(units, now));
+        for mut quota in self.account.quotas() {
+            quota.charge(|it| &mut it.overhead, units);
+        }
     }
 
     /// Resolves once the client owes no overhead. For the other strangers it waits only once, so
@@ -386,17 +368,6 @@ impl Call {
         {
             wait(debt).await;
         }
-    }
-
-    /// Resolves when the client may pass on one submission, which it must do before it drops the turn.
-    /// Calls that waited side by side would all be let in after one wait, however many they are.
-    pub async fn turn_to_submit(&self, backpressure: impl Fn() -> Duration) -> Turn {
-        if backpressure().is_zero() && self.account.line.try_lock().is_ok() {
-            return None;
-        }
-        let turn = self.account.line.clone().lock_owned().await;
-        wait(backpressure()).await;
-        Some(turn)
     }
 
     /// Counts memory against the client, unless it ties up too much already.
@@ -426,6 +397,13 @@ impl Drop for Call {
 }
 
 #[cfg(test)]
+impl Gate {
+    pub fn for_test(config: &ApiConfig) -> Self {
+        Self::new(config, Readers::new(ALL_STRANGERS_READ_THREADS as f64))
+    }
+}
+
+#[cfg(test)]
 mod tests {
     use futures_util::FutureExt;
     use tidewater_testkit::expect_failure;
@@ -439,7 +417,12 @@ mod tests {
     fn gate() -> Gate {
         let clients = vec![Credential::new("bank", "secret", LIMITS)];
         let anonymous = Some(LIMITS);
-        Gate::new(&ApiConfig { anonymous, clients, max_connections: 50, ..ApiConfig::default() })
+        Gate::for_test(&ApiConfig {
+            anonymous,
+            clients,
+            max_connections: 50,
+            ..ApiConfig::default()
+        })
     }
 
     fn stranger(gate: &Gate, host: u16, port: u16) -> Arc<Account> {
@@ -470,7 +453,7 @@ mod tests {
     #[test]
     fn a_heavy_transfer_uses_up_the_rate_by_its_weight() {
         let anonymous = Some(Limits { transfers_per_s: 1, ..LIMITS });
-        let gate = Gate::new(&ApiConfig { anonymous, ..ApiConfig::default() });
+        let gate = Gate::for_test(&ApiConfig { anonymous, ..ApiConfig::default() });
         let call = stranger(&gate, 1, 1).begin_call().unwrap();
         let (granted, wait) = call.take_transfers(&[16, 1]);
         assert_eq!(granted, 1, "even the lowest limit lets the heaviest transfer in");
@@ -535,7 +518,8 @@ mod tests {
         let limits = Limits::STRANGER;
         let pieces = [(Stock::Calls, 1), (Stock::TransfersInFlight, 100), (Stock::Bytes, 1 << 20)];
         for (stock, piece) in pieces {
-            let gate = Gate::new(&ApiConfig { anonymous: Some(limits), ..ApiConfig::default() });
+            let gate =
+                Gate::for_test(&ApiConfig { anonymous: Some(limits), ..ApiConfig::default() });
             let accounts: Vec<_> = (0..60).map(|host| stranger(&gate, host, 1)).collect();
             let mut held = vec![0; accounts.len()];
             let mut take = |host: usize| {
@@ -560,7 +544,7 @@ mod tests {
     #[test]
     fn addresses_that_use_all_their_rates_leave_some_for_a_newcomer() {
         let limits = Limits { transfers_per_s: 100, reads_per_s: 100, ..Limits::STRANGER };
-        let gate = Gate::new(&ApiConfig { anonymous: Some(limits), ..ApiConfig::default() });
+        let gate = Gate::for_test(&ApiConfig { anonymous: Some(limits), ..ApiConfig::default() });
         let call = |host| stranger(&gate, host, 1).begin_call().unwrap();
         let (greedy, newcomer) = ((0..40).map(call).collect::<Vec<_>>(), call(40));
         for call in greedy.iter().cycle().take(40 * 200) {
@@ -573,7 +557,7 @@ mod tests {
     #[test]
     fn over_a_hundred_addresses_with_one_call_each_leave_room_for_another() {
         let gate =
-            Gate::new(&ApiConfig { anonymous: Some(Limits::STRANGER), ..Default::default() });
+            Gate::for_test(&ApiConfig { anonymous: Some(Limits::STRANGER), ..Default::default() });
         let _calls: Vec<_> = (0..112).map(|host| stranger(&gate, host, 1).begin_call()).collect();
         assert!(stranger(&gate, 112, 1).begin_call().is_ok(), "the next is shut out");
     }
@@ -581,7 +565,7 @@ mod tests {
     #[test]
     fn each_of_any_number_of_strangers_is_sure_of_two_calls_and_no_more() {
         let gate =
-            Gate::new(&ApiConfig { anonymous: Some(Limits::STRANGER), ..Default::default() });
+            Gate::for_test(&ApiConfig { anonymous: Some(Limits::STRANGER), ..Default::default() });
         let all_of = |host| -> Vec<_> {
             (0..3).filter_map(|_| stranger(&gate, host, 1).begin_call().ok()).collect()
         };
@@ -595,7 +579,7 @@ mod tests {
     #[test]
     fn a_request_of_more_transfers_than_any_stranger_holds_gets_a_part_in() {
         let limits = Limits { transfers_per_s: 1_000_000, ..Limits::STRANGER };
-        let gate = Gate::new(&ApiConfig { anonymous: Some(limits), ..ApiConfig::default() });
+        let gate = Gate::for_test(&ApiConfig { anonymous: Some(limits), ..ApiConfig::default() });
         let calls: Vec<_> =
             (0..57).map(|host| stranger(&gate, host, 1).begin_call().unwrap()).collect();
         assert!(calls[1..].iter().all(|call| call.take_transfers(&[1; 1_000]).0 == 1_000));
@@ -606,7 +590,7 @@ mod tests {
     /// often as a waiting page does. Gives the tries that it needed, if any got through in 20 s.
     fn tries_beside_a_crowd(addresses: u16, crowds_price: usize, price: usize) -> Option<usize> {
         let gate =
-            Gate::new(&ApiConfig { anonymous: Some(Limits::STRANGER), ..Default::default() });
+            Gate::for_test(&ApiConfig { anonymous: Some(Limits::STRANGER), ..Default::default() });
         let crowd: Vec<_> = (0..addresses).map(|host| stranger(&gate, host, 1)).collect();
         let (newcomer, start) = (stranger(&gate, addresses, 1), Instant::now());
         let (mut now, mut greedy, mut served) = (start, crowd.iter().cycle(), 0);
@@ -645,7 +629,7 @@ mod tests {
     #[test]
     fn many_addresses_with_a_little_memory_each_leave_room_for_a_page() {
         let gate =
-            Gate::new(&ApiConfig { anonymous: Some(Limits::STRANGER), ..Default::default() });
+            Gate::for_test(&ApiConfig { anonymous: Some(Limits::STRANGER), ..Default::default() });
         let hold = |host, bytes| stranger(&gate, host, 1).begin_call().unwrap().hold(bytes);
         let _held: Vec<_> = (0..1_900).map(|host| hold(host, 96 << 10)).collect();
         assert!(hold(1_900, 64 << 10).is_ok());

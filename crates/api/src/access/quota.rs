@@ -1,14 +1,14 @@
 //! What one client, or all strangers together, are using right now.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
+use tidewater_protocol::RateLimiter;
 use tokio::sync::Semaphore;
 
-use super::Account;
-use super::bucket::Bucket;
 use super::crowd::Crowd;
-use super::meter::Meter;
+use super::rate::{BURST, Rate};
+use super::{Account, BYTES_PER_UNIT, MAX_SHARED_DEBT};
 use crate::Limits;
 
 /// A submission can leave reads behind after its call has ended, so a call may have several.
@@ -33,16 +33,16 @@ pub(super) type Held = [usize; 3];
 #[derive(Debug)]
 pub(super) struct Quota {
     limits: Limits,
-    pub transfers: Bucket,
-    pub reads: Bucket,
+    pub transfers: Rate,
+    pub reads: Rate,
     /// What a stranger has paid towards a page that it has not had yet.
     pub prepaid_reads: usize,
     /// New connections. Nothing else delays them, because they may yet show a credential.
-    pub connections: Meter,
+    pub connections: RateLimiter<Instant>,
     /// All that arrives on the connections, whatever becomes of it.
-    pub input: Meter,
+    pub input: RateLimiter<Instant>,
     /// The work of calls that no other limit covers: decoding, and refused submissions.
-    pub overhead: Meter,
+    pub overhead: RateLimiter<Instant>,
     /// One permit for each read that may wait or run at once.
     pub read_places: Arc<Semaphore>,
     /// One permit for each read that may run at once.
@@ -54,23 +54,35 @@ pub(super) struct Quota {
 }
 
 impl Quota {
-    pub fn new(limits: Limits, read_threads: usize, max_debt: Option<Duration>) -> Self {
+    pub fn new(limits: Limits, read_threads: usize) -> Self {
         let now = Instant::now();
         let overhead_per_s = limits.transfers_per_s.saturating_add(limits.reads_per_s);
         let read_places = (READS_PER_CALL * limits.calls as usize).min(MAX_READS);
+        let of_units =
+            |per_s: u32| RateLimiter::new(u64::from(per_s) * BYTES_PER_UNIT as u64, BURST);
         Self {
             limits,
-            transfers: Bucket::new(limits.transfers_per_s, now),
-            reads: Bucket::new(limits.reads_per_s, now),
+            transfers: Rate::new(limits.transfers_per_s, now),
+            reads: Rate::new(limits.reads_per_s, now),
             prepaid_reads: 0,
-            connections: Meter::new(overhead_per_s.max(MIN_INPUT_PER_S), max_debt, now),
-            input: Meter::new(overhead_per_s.max(MIN_INPUT_PER_S), max_debt, now),
-            overhead: Meter::new(overhead_per_s, max_debt, now),
+            connections: of_units(overhead_per_s.max(MIN_INPUT_PER_S)),
+            input: of_units(overhead_per_s.max(MIN_INPUT_PER_S)),
+            overhead: of_units(overhead_per_s.max(1)),
             read_places: Arc::new(Semaphore::new(read_places)),
             read_threads: Arc::new(Semaphore::new(read_threads)),
             write_threads: Arc::new(Semaphore::new(WRITE_THREADS)),
             held: Held::default(),
             crowd: None,
+        }
+    }
+
+    /// Pays afterwards for work that could not be refused. All strangers together are forgiven a
+    /// long debt, since each of them waits for it.
+    pub fn charge(&mut self, meter: fn(&mut Self) -> &mut RateLimiter<Instant>, units: f64) {
+        let (now, is_shared) = (Instant::now(), self.crowd.is_some());
+        meter(self).spend(now, (units * BYTES_PER_UNIT as f64) as u64);
+        if is_shared {
+            meter(self).forgive(now, MAX_SHARED_DEBT);
         }
     }
 

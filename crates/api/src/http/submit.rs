@@ -61,18 +61,20 @@ pub(super) async fn submit(
     Extension(service): Extension<Service>,
     body: Body,
 ) -> Result<Json<Answers>, CallError> {
-    service.backpressure().await;
-    let body = receive(body).await?;
-    let turn = service.turn_to_submit(body.capacity()).await?;
+    if let Err(busy) = service.check_room() {
+        _ = receive(body, 0).await;
+        return Err(busy);
+    }
+    let body = receive(body, MAX_BODY_BYTES).await?;
     let (transfers, wait_ms) = read(&body)?;
     // Answers that wait for the request's last are no longer in flight.
     let _answers = service.hold_answers(transfers.len())?;
     let asked_at = service.now();
     let mut session = service.session(wait_ms > 0);
     let mut sheet = AnswerSheet::new(&transfers);
-    sheet.note(session.submit(&transfers, false)?);
+    sheet.note(session.submit(&transfers)?);
     // They no longer count as the client's memory, and the wait may be long.
-    drop((body, transfers, turn));
+    drop((body, transfers));
     let (began, wait) = (Instant::now(), Duration::from_millis(wait_ms));
     let end = began + if wait_ms > 0 { wait } else { ADMISSION_WAIT };
     collect(&mut session, &mut sheet, began + wait / 2).await;
@@ -109,19 +111,19 @@ async fn collect(session: &mut Session, sheet: &mut AnswerSheet, until: Instant)
     }
 }
 
-/// An oversized body is read to its end and thrown away. Hanging up on a client
+/// A body of over `most_bytes` is read to its end and thrown away. Hanging up on a client
 /// that is still sending resets the connection, and it never sees the error.
-async fn receive(body: Body) -> Result<Vec<u8>, CallError> {
+async fn receive(body: Body, most_bytes: usize) -> Result<Vec<u8>, CallError> {
     let (mut chunks, mut kept, mut size) = (body.into_data_stream(), Vec::new(), 0);
     while size <= MAX_DISCARDED_BYTES
         && let Some(chunk) = chunks.try_next().await.map_err(why_broken)?
     {
         size += chunk.len();
-        if size <= MAX_BODY_BYTES {
+        if size <= most_bytes {
             kept.extend_from_slice(&chunk);
         }
     }
-    if size <= MAX_BODY_BYTES { Ok(kept) } else { Err(CallError::TooLarge) }
+    if size <= most_bytes { Ok(kept) } else { Err(CallError::TooLarge) }
 }
 
 /// A body also breaks off if its client ties up too much memory.

@@ -1,8 +1,8 @@
 //! One mailbox for each kind of thread.
 
 mod inbox;
-mod pools;
 mod reads;
+mod workers;
 
 use std::time::{Duration, Instant};
 
@@ -11,13 +11,12 @@ use tidewater_validator::{Assignment, Input, VotingRecord, Write};
 
 use self::inbox::Inbox;
 pub(crate) use self::inbox::{Arrival, Hold};
-use self::pools::Workers;
-pub(crate) use self::pools::{Task, Tasks};
 pub(crate) use self::reads::{Allowance, Line, Reads};
+pub(crate) use self::workers::Task;
+use self::workers::Workers;
 use crate::queues::{Closed, Fifo, Mailbox};
 
 /// What waits for each thread. See [`crate::queues`] for why none of it can grow without bound.
-#[derive(Default)]
 pub(crate) struct Mailboxes {
     pub(crate) core: Mailbox<Inbox>,
     pub(crate) workers: Workers,
@@ -32,6 +31,19 @@ pub(crate) struct Mailboxes {
 }
 
 impl Mailboxes {
+    pub(crate) fn new(cores: f64) -> Self {
+        Self {
+            core: Mailbox::default(),
+            workers: Workers::new(cores),
+            receipts: Fifo::default(),
+            votes: Fifo::default(),
+            writes: Fifo::default(),
+            executions: Fifo::default(),
+            reads: Mailbox::default(),
+            rest: Fifo::default(),
+        }
+    }
+
     pub(crate) fn tell_core(&self, input: Input) {
         self.core.put(|inbox| inbox.push(Arrival::Local(input)));
     }

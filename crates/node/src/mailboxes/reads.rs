@@ -3,13 +3,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use tidewater_protocol::{Epoch, ValidatorIndex};
+use tidewater_protocol::{Epoch, RateLimiter, ValidatorIndex};
+use tidewater_scheduler::READ_PARTS;
 use tidewater_validator::Read;
 
 /// How far a line may run ahead of its share before it must rest.
 const BURST: Duration = Duration::from_secs(1);
-/// The lines of one kind together get one of this many parts of the validator's cores.
-const CPU_PARTS: f64 = 16.0;
 /// The lines of one kind never owe more than this together, so that a rush is soon forgotten.
 const LONGEST_COMMON_DEBT: Duration = Duration::from_secs(60);
 
@@ -25,7 +24,7 @@ pub(crate) struct Allowance {
 impl Allowance {
     /// How long the lines of one kind together take to earn this much CPU time.
     pub(crate) fn time_to_earn(self, cpu: Duration) -> Duration {
-        cpu.mul_f64(CPU_PARTS / self.cores)
+        cpu.mul_f64(f64::from(READ_PARTS) / self.cores)
     }
 }
 
@@ -61,12 +60,11 @@ pub(crate) struct Reads {
     active: BTreeMap<Line, VecDeque<(Epoch, Read, Instant)>>,
     /// The lines that wait for a thread.
     ready: VecDeque<Line>,
-    /// When each line's share will have paid for the time that it has used.
-    paid_at: BTreeMap<Line, Instant>,
-    /// The same for its CPU time. Waiting for a disk or for a core adds nothing to that.
-    cpu_paid_at: BTreeMap<Line, Instant>,
-    /// The same for all lines of batches together, and for all lines of history.
-    common_cpu_paid_at: [Option<Instant>; 2],
+    /// Each line's share of a thread's time, and of the CPU. Waiting for a disk or for a core uses
+    /// only the first.
+    shares: BTreeMap<Line, [RateLimiter<Instant>; 2]>,
+    /// The CPU of all lines of batches together, and of all lines of history.
+    common_cpu: [Option<RateLimiter<Instant>>; 2],
 }
 
 impl Reads {
@@ -103,22 +101,20 @@ impl Reads {
     ) -> Duration {
         let common = match line {
             Line::Own => return Duration::ZERO,
-            Line::Batches(_) => &mut self.common_cpu_paid_at[0],
-            Line::History(_) => &mut self.common_cpu_paid_at[1],
+            Line::Batches(_) => &mut self.common_cpu[0],
+            Line::History(_) => &mut self.common_cpu[1],
         };
-        let add = |paid_at: &mut Instant, cost| *paid_at = started.max(*paid_at) + cost;
-        let (common, cpu_cost) = (common.get_or_insert(started), allowance.time_to_earn(cpu));
-        add(common, cpu_cost);
-        *common = (now + LONGEST_COMMON_DEBT).min(*common);
+        let (new, cpu_cost) = (|| RateLimiter::of_time(BURST), allowance.time_to_earn(cpu));
+        let common = common.get_or_insert_with(new);
+        common.spend_time(started, cpu_cost);
+        common.forgive(now, LONGEST_COMMON_DEBT);
 
+        let [own_time, own_cpu] = self.shares.entry(line).or_insert_with(|| [new(), new()]);
+        own_time.spend_time(started, (now - started) * allowance.shares);
+        own_cpu.spend_time(started, cpu_cost * allowance.shares);
         // A line may use what the others leave, so it never owes more than all do together.
-        let cpu_paid_at = self.cpu_paid_at.entry(line).or_insert(started);
-        add(cpu_paid_at, cpu_cost * allowance.shares);
-        *cpu_paid_at = (*common).min(*cpu_paid_at);
-
-        let paid_at = self.paid_at.entry(line).or_insert(started);
-        add(paid_at, (now - started) * allowance.shares);
-        (*paid_at).max(*cpu_paid_at).saturating_duration_since(now + BURST)
+        own_cpu.forgive(now, common.debt(now));
+        own_time.debt(now).max(own_cpu.debt(now))
     }
 }
 
@@ -181,14 +177,15 @@ mod tests {
     #[test]
     fn c8_a_peer_that_catches_up_gets_the_cpu_that_others_leave_and_its_share_among_liars() {
         let honest = (Line::History(ValidatorIndex(0)), Duration::from_millis(1));
-        let alone = parts_of_the_cpu(&[honest], 1)[0] * CPU_PARTS;
+        let alone = parts_of_the_cpu(&[honest], 1)[0] * f64::from(READ_PARTS);
         assert!(alone > 0.99, "{alone}");
 
         // Being starved of a core costs it nothing more.
         for slowness in [1, 20] {
             let lines = [vec![honest], liars(Duration::from_millis(5))].concat();
-            let shares =
-                parts_of_the_cpu(&lines, slowness)[0] * CPU_PARTS * f64::from(SMALL.shares);
+            let shares = parts_of_the_cpu(&lines, slowness)[0]
+                * f64::from(READ_PARTS)
+                * f64::from(SMALL.shares);
             assert!(shares > 0.99, "{shares}");
         }
     }

@@ -17,11 +17,15 @@ pub(crate) struct Closed;
 
 impl<Queue: Default> Default for Mailbox<Queue> {
     fn default() -> Self {
-        Self { queue: Mutex::new(Some(Queue::default())), filled: Condvar::new() }
+        Self::new(Queue::default())
     }
 }
 
 impl<Queue> Mailbox<Queue> {
+    pub(crate) fn new(queue: Queue) -> Self {
+        Self { queue: Mutex::new(Some(queue)), filled: Condvar::new() }
+    }
+
     /// Lets `fill` add to the queue, and wakes one waiting thread. Does nothing once closed.
     pub(crate) fn put(&self, fill: impl FnOnce(&mut Queue)) {
         self.queue.lock().as_mut().map(fill);

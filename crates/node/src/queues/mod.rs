@@ -13,4 +13,4 @@ mod mailbox;
 
 pub(crate) use fifo::Fifo;
 pub(crate) use mailbox::{Closed, Mailbox};
-pub(crate) use tidewater_admission::Turns;
+pub(crate) use tidewater_scheduler::Turns;

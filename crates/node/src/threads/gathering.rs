@@ -8,11 +8,13 @@ use std::time::Duration;
 
 use tidewater_protocol::Committee;
 
-/// Between two wake-ups of a lane's thread: half a millisecond for 100 validators, and more on
-/// small machines.
+/// Of the block interval, which is longer on small machines.
+const POLLS_PER_BLOCK: u32 = 160;
+
+/// Between two wake-ups of a lane's thread: half a millisecond for 100 validators.
 pub(super) fn poll_gap(committee: &Committee) -> Duration {
-    let slowdown = committee.parameters().slowdown(committee.size());
-    (Duration::from_micros(5) * weight(committee.size())).mul_f64(slowdown)
+    let gap = committee.parameters().block_interval() / POLLS_PER_BLOCK;
+    gap * weight(committee.size()).min(1)
 }
 
 /// Between two syncs of the main log: five milliseconds for 100 validators.

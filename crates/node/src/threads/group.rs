@@ -4,9 +4,9 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
+use tidewater_scheduler::Priority;
 use tokio::sync::mpsc;
 
-use super::Priority;
 use crate::NodeError;
 use crate::parts::Parts;
 use crate::queues::Closed;

@@ -1,9 +1,8 @@
 //! The node's threads, and who hands what to whom.
 //!
 //! ```text
-//! link-*, api ─► core ─► checker   checks batches, and signs them ─┐
-//!                 ▲  ├─► verifier  checks blocks and votes        │
-//!                 │  ├─► votes     syncs the voting log           │
+//! link-*, api ─► core ─► worker    checks signatures             ─┐
+//!                 ▲  ├─► votes     syncs the voting log           │
 //!                 │  ├─► log       syncs batches and commits      │
 //!                 │  ├─► prepare   reads the next block's batches │
 //!                 │  │   └► executor  runs it through the ledger  │
@@ -17,10 +16,8 @@ mod core;
 mod disk;
 mod gathering;
 mod group;
-mod lookout;
 mod membership;
 mod peers;
-mod priority;
 mod serve;
 mod too_old;
 mod workers;
@@ -31,10 +28,8 @@ pub(crate) use self::disk::{
     cut, execute, keep, persist_votes, prepare, repair, scrub, tally, write_log,
 };
 pub(crate) use self::group::{Stop, ThreadGroup};
-pub(crate) use self::lookout::look_out;
 pub(crate) use self::membership::tend_membership;
 pub(crate) use self::peers::{Decoder, connect};
-pub(crate) use self::priority::Priority;
 pub(crate) use self::serve::serve;
 pub(crate) use self::too_old::TooOld;
-pub(crate) use self::workers::{work_in_bulk, work_urgently};
+pub(crate) use self::workers::work;

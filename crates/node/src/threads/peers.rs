@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use tidewater_links::{Config, Delivery, Frame, Links, Receiver, Roster};
 use tidewater_protocol::{Epoch, Epochs, Lane, Recipients, ValidatorIndex, codec};
+use tidewater_scheduler::Priority;
 use tidewater_validator::{Input, Message};
 
-use super::{Priority, gathering};
+use super::gathering;
 use crate::mailboxes::{Arrival, Mailboxes};
 use crate::metrics::Metrics;
 use crate::parts::Parts;
@@ -87,7 +88,7 @@ impl Receiver for Decoder {
 
     fn on_thread_start(&self, lane: Lane) {
         if lane == Lane::Batches {
-            Priority::Payload.assume();
+            Priority::Bulk.assume();
         }
     }
 

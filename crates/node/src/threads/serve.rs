@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::thread::{self, Scope};
 use std::time::{Duration, Instant};
 
-use rustix::time::{ClockId, clock_gettime};
+use tidewater_scheduler::thread_cpu_time as cpu_time;
 use tidewater_validator::Input;
 
 use super::Stop;
@@ -74,11 +74,6 @@ impl Server<'_> {
         }
         Ok(())
     }
-}
-
-/// The CPU time that the calling thread has used.
-pub(super) fn cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
 }
 
 /// A scope reports a panic only when all its threads have ended, so the first must end the others.

@@ -30,7 +30,7 @@ impl AsRef<[u8]> for Bait {
 
 impl Drop for Bait {
     fn drop(&mut self) {
-        if std::thread::current().name() == Some("checker") {
+        if std::thread::current().name() == Some("worker") {
             self.1.caught.fetch_add(1, Relaxed);
             drop(self.1.lock.read());
         }

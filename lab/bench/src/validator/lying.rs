@@ -1,7 +1,6 @@
 //! A client API that lies, while the plot says so.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_adversary::ClientLies;
@@ -103,8 +102,8 @@ impl Backend for LyingBackend {
         self.honest.submit(client, transfers, answers);
     }
 
-    fn backpressure(&self, client: ClientId) -> Duration {
-        self.honest.backpressure(client)
+    fn refusal(&self, client: ClientId, count: usize) -> Option<tidewater_api::Refusal> {
+        self.honest.refusal(client, count)
     }
 
     async fn transfer(&self, caller: &Caller, id: TransferId) -> Result<Lookup, Unavailable> {

@@ -40,7 +40,7 @@ struct Thread<T> {
     /// Where it runs or waits, or last ran.
     core: usize,
     is_running: bool,
-    /// Since it last ran.
+    /// Since it woke, or came to its core.
     waiting_us: f64,
     time: ThreadTime,
 }
@@ -179,6 +179,7 @@ impl<T> Cpu<T> {
         let thread = &mut self.threads[thread];
         if !thread.has_work() {
             (thread.virtual_us, thread.backlog_us) = (thread.virtual_us.max(self.virtual_us), 0.0);
+            thread.waiting_us = 0.0;
             if self.cores[thread.core].load > 0 {
                 thread.core = self.cores.iter().position(|it| it.load == 0).unwrap_or(thread.core);
             }
@@ -207,6 +208,9 @@ impl<T> Cpu<T> {
         let (index, thread) = (self.threads.iter_mut().enumerate())
             .filter(|(_, thread)| may_take(thread) && can_run(thread))
             .min_by(|(_, one), (_, other)| one.virtual_us.total_cmp(&other.virtual_us))?;
+        if is_idle {
+            thread.waiting_us = 0.0;
+        }
         self.cores[thread.core].load -= 1;
         self.cores[core].load += 1;
         (thread.core, thread.is_running) = (core, true);
@@ -228,7 +232,6 @@ impl<T> Cpu<T> {
         thread.backlog_us -= ran_us;
         thread.virtual_us += ran_us / thread.weight;
         thread.time.ran_us += ran_us;
-        thread.waiting_us = 0.0;
         let finished = thread.queue.pop_front_if(|_| is_finished);
         if !thread.has_work() {
             (thread.is_running, core.thread, core.load) = (false, None, core.load - 1);
@@ -266,6 +269,20 @@ mod tests {
     fn threads_share_a_core_by_weight() {
         assert_eq!(finish_ms(1, 1.0, &[1.0, 1.0]), [117, 120]);
         assert_eq!(finish_ms(1, 1.0, &[1.0, 0.25]), [75, 120]);
+    }
+
+    #[test]
+    fn two_threads_do_not_take_turns_at_one_core_for_long_while_another_is_idle() {
+        let mut cpu = Cpu::new(2, 1.0, [1.0; 3].into_iter());
+        [60_000.0, 1_000.0, 60_000.0]
+            .into_iter()
+            .enumerate()
+            .for_each(|(it, us)| cpu.push(it, us, ()));
+        for _ in 0..80_000 / STEP_US {
+            cpu.begin_step();
+            while cpu.next_finished().is_some() {}
+        }
+        assert!(!cpu.has_work());
     }
 
     #[test]

@@ -7,10 +7,10 @@
 pub mod costs;
 mod cpu;
 mod neighbours;
-mod pools;
 mod stages;
 mod thread;
 mod traffic;
+mod workers;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,10 +21,10 @@ use tidewater_validator::{Action, Assignment, Input, Job, Write};
 pub use self::cpu::ThreadTime;
 use self::cpu::{Cpu, STEP_US};
 use self::neighbours::Neighbours;
-use self::pools::{Pools, Work};
 use self::stages::Stages;
 use self::thread::Thread;
 use self::traffic::Traffic;
+use self::workers::{Work, Workers};
 use crate::event::{HostId, Request, Task};
 use crate::surroundings::{Frame, Surroundings};
 
@@ -40,7 +40,7 @@ enum Next {
     Tunnelled(Frame),
     /// The task passes to the core.
     Queue(Task),
-    /// This verifier is free to check submissions.
+    /// This worker is free to check submissions.
     CheckSubmissions(Thread),
     Finish(Task),
 }
@@ -50,10 +50,10 @@ pub struct Machine {
     committee: Arc<Committee>,
     cpu: Cpu<Next>,
     traffic: Traffic,
-    pools: Pools,
+    workers: Workers,
     neighbours: Neighbours,
     pub stages: Stages,
-    /// The verifier that has just been given submissions to check.
+    /// The worker that has just been given submissions to check.
     checking_thread: Thread,
     log_written_at: Timestamp,
     measured_until: Timestamp,
@@ -64,16 +64,17 @@ impl Machine {
     /// `None` if the scenario's hosts are ideal.
     pub fn new(id: HostId, committee: Arc<Committee>, world: &Surroundings<'_>) -> Option<Self> {
         let cores = world.scenario.hardware.cores?;
-        let weights = Thread::all(cores).map(|(thread, _)| thread.weight());
+        let workers = Workers::new(cores);
+        let weights = Thread::all(workers.count()).map(|(thread, _)| thread.weight());
         Some(Self {
             id,
             committee,
             cpu: Cpu::new(cores, world.scenario.slowness(id.validator), weights),
             traffic: Traffic::new(world.everyone().count()),
-            pools: Pools::default(),
+            workers,
             neighbours: Neighbours::default(),
             stages: Stages::new(id.validator),
-            checking_thread: Thread::Verifier(0),
+            checking_thread: Thread::Worker(0),
             log_written_at: Timestamp(0),
             measured_until: world.now(),
             is_step_scheduled: false,
@@ -83,7 +84,7 @@ impl Machine {
     /// Jobs that have not begun are dropped.
     pub fn enter_epoch(&mut self, committee: Arc<Committee>) {
         self.committee = committee;
-        self.pools.drop_jobs();
+        self.workers.drop_jobs();
     }
 
     /// Gives a task to the thread that does it in the node.
@@ -91,8 +92,8 @@ impl Machine {
         let weight = world.scenario.weight();
         let (thread, cost_us) = match task {
             Task::Receive(frame) => return self.traffic.enter_tunnel(frame, &mut self.cpu),
-            Task::Run(_, job) => return self.pools.push(Work::Job(job)),
-            Task::CallWorker => return self.pools.push(Work::Admission),
+            Task::Run(_, job) => return self.workers.push(Work::Job(job)),
+            Task::CallWorker => return self.workers.push(Work::Admission),
             Task::Request(ref request) => {
                 if request.caller.home != self.id.validator {
                     // Its receipt goes back, and is about as large.
@@ -235,7 +236,7 @@ impl Machine {
         let since = std::mem::replace(&mut self.measured_until, world.now());
         let up_us = world.now().since(since).as_micros() as f64;
         self.cpu.charge(Thread::Client.index(), costs::CLIENT_CORES * up_us);
-        let names = Thread::all(self.cpu.core_count()).map(|(_, name)| name);
+        let names = Thread::all(self.workers.count()).map(|(_, name)| name);
         let (times, kernel_us) = self.cpu.take_times();
         let kernel = ("kernel", ThreadTime { ran_us: kernel_us, waited_us: 0.0 });
         let times: Vec<_> = names.zip(times).chain([kernel]).collect();
@@ -248,26 +249,23 @@ impl Machine {
 
     /// Gives idle workers their next jobs.
     fn start_jobs(&mut self, world: &Surroundings<'_>) {
-        while self.pools.has_urgent()
-            && let Some(thread) = self.idle_thread(Thread::Verifier)
+        let moment = (world.now(), world.scenario.weight());
+        while let Some((thread, group)) =
+            self.workers.next(moment, |it| self.cpu.is_idle(it.index()))
         {
-            match self.pools.take_urgent() {
-                Some(Work::Job(job)) => self.run(thread, *job, world),
-                _ => self.cpu.push(thread.index(), 0.0, Next::CheckSubmissions(thread)),
+            let mut jobs = Vec::new();
+            for work in group {
+                match work {
+                    Work::Job(job) => jobs.push(*job),
+                    Work::Admission => {
+                        self.cpu.push(thread.index(), 0.0, Next::CheckSubmissions(thread))
+                    }
+                }
             }
-        }
-        while self.pools.has_bulk()
-            && let Some(thread) = self.idle_thread(Thread::Checker)
-        {
-            let mut jobs = self.pools.take_bulk(world.scenario.weight());
             let check = || Job::check_jointly(jobs.iter_mut(), &self.committee);
             self.cpu.charge(thread.index(), costs::measure(world, check).1);
             jobs.into_iter().for_each(|job| self.run(thread, job, world));
         }
-    }
-
-    fn idle_thread(&self, pool: fn(usize) -> Thread) -> Option<Thread> {
-        (0..self.cpu.core_count()).map(pool).find(|thread| self.cpu.is_idle(thread.index()))
     }
 
     fn run(&mut self, thread: Thread, job: Job, world: &Surroundings<'_>) {

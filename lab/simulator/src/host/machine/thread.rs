@@ -1,6 +1,7 @@
 //! The threads of one host.
 
 use tidewater_protocol::Lane;
+use tidewater_scheduler::Priority;
 
 /// Each step of niceness divides a thread's share of a core by this much on Linux.
 const WEIGHT_PER_NICENESS: f64 = 1.25;
@@ -18,8 +19,7 @@ pub enum Thread {
     Serve,
     Keeper,
     Api,
-    Verifier(usize),
-    Checker(usize),
+    Worker(usize),
 }
 
 impl Thread {
@@ -38,10 +38,9 @@ impl Thread {
         (Self::Api, "api"),
     ];
 
-    /// In the order of [`Self::index`]. Each pool has a thread for each core.
-    pub fn all(cores: usize) -> impl Iterator<Item = (Self, &'static str)> {
-        let pooled = |it| [(Self::Verifier(it), "verifier"), (Self::Checker(it), "checker")];
-        Self::SINGLE.into_iter().chain((0..cores).flat_map(pooled))
+    /// In the order of [`Self::index`].
+    pub fn all(workers: usize) -> impl Iterator<Item = (Self, &'static str)> {
+        Self::SINGLE.into_iter().chain((0..workers).map(|it| (Self::Worker(it), "worker")))
     }
 
     pub fn index(self) -> usize {
@@ -56,19 +55,17 @@ impl Thread {
             Self::Serve => 9,
             Self::Keeper => 10,
             Self::Api => 11,
-            Self::Verifier(number) => Self::SINGLE.len() + 2 * number,
-            Self::Checker(number) => Self::SINGLE.len() + 2 * number + 1,
+            Self::Worker(number) => Self::SINGLE.len() + number,
         }
     }
 
     /// Follows from the niceness that the node gives the thread.
     pub fn weight(self) -> f64 {
-        let niceness = match self {
-            Self::Verifier(_) => 3,
-            Self::Link(Lane::Batches) | Self::Log => 5,
-            Self::Checker(_) | Self::Keeper => 10,
-            _ => 0,
+        let priority = match self {
+            Self::Worker(_) | Self::Link(Lane::Batches) | Self::Log | Self::Serve => Priority::Bulk,
+            Self::Keeper => Priority::Upkeep,
+            _ => Priority::Prompt,
         };
-        WEIGHT_PER_NICENESS.powi(-niceness)
+        WEIGHT_PER_NICENESS.powi(-(priority as i32))
     }
 }

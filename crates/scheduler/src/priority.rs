@@ -1,0 +1,32 @@
+//! Which threads give way when the kernel has more of them than cores.
+
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
+
+/// How much lower a thread's priority is than the process's, as Linux's niceness.
+#[derive(Clone, Copy, Debug)]
+pub enum Priority {
+    /// The short steps that every transfer waits for, and execution.
+    Prompt = 0,
+    /// Work that takes milliseconds: checks, moving and storing batches, and reads. It is only a
+    /// little lower, since such a thread may hold a lock that a prompt one needs.
+    Bulk = 3,
+    /// Work that no transfer waits for.
+    Upkeep = 10,
+}
+
+impl Priority {
+    /// Lowers the calling thread, and those that it starts. If the system refuses, it stays as it is.
+    pub fn assume(self) {
+        // Elsewhere niceness belongs to the whole process.
+        if cfg!(target_os = "linux") {
+            _ = rustix::process::nice(self as i32);
+        }
+    }
+}
+
+/// The CPU time that the calling thread has used.
+pub fn thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
+}
