@@ -126,6 +126,8 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [Which height a client should trust](recent-balances.md)
 - [Whole addresses, in place of a search by prefix](whole-addresses.md)
 - [When the SDK sends a transfer again](sdk-failover.md)
+- [The excess stays with the caller](pressure-in-the-sdks.md)
+- [What limits one client, and the lab](a-faster-client.md)
 - [A backlog leaves oldest first](backlog.md)
 - [A window for each validator](sdk-windows.md), revised by the next entry
 - [A large bank spreads its transfers, and the SDK loses some rules](sdk-spreading.md)
