@@ -184,17 +184,17 @@ impl Intake {
     }
 
     /// The batch to check next, if the workers can take another. An author that has had its whole
-    /// window gets only what would otherwise be idle, so it is held back while work queues (D20).
+    /// window gets only what would otherwise be idle, so it is held back if work has lately queued (D20).
     pub fn next(
         &mut self,
         step: &Step,
-        (window_bytes, is_queueing): (u64, bool),
+        (window_bytes, has_queued): (u64, bool),
         unexecuted_bytes: impl Fn(ValidatorIndex) -> u64,
     ) -> Option<BatchDigest> {
         let is_covered = |author| {
             unexecuted_bytes(author).saturating_sub(self.waiting.bytes_of(author)) < window_bytes
         };
-        let is_idle = !is_queueing && self.checking_bytes < window_bytes;
+        let is_idle = !has_queued && self.checking_bytes < window_bytes;
         let author = self.waiting.sources().find(|&author| is_idle || is_covered(author));
         if author.is_some() && self.checking_bytes >= step.limits.config.checking_bytes {
             self.blocked_since.get_or_insert(step.now);

@@ -1,12 +1,13 @@
 //! Joins admission control to the API, the workers, the core and the ledger.
 //!
 //! The state machine is behind one lock, which is never held while a signature is checked, the
-//! ledger is read or a client is answered.
+//! ledger is read or a client is answered. The core never waits for it: it leaves its news for
+//! whoever holds the lock.
 
 use std::sync::Arc;
 use std::time::Instant;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tidewater_admission::{Action, Admission, LookUp, SWEEP_INTERVAL};
 use tidewater_api::{Answer, Answers, Caller};
 use tidewater_protocol::{
@@ -25,8 +26,19 @@ use crate::threads::Stop;
 /// Most repeats are recent, and their receipts are in memory. Time spent on the disk is charged too.
 const REPEATS_PER_READ: usize = 64;
 
+/// Receipts are handed out in parts of this size, so that submissions need not wait for a whole block.
+const RECEIPTS_AT_ONCE: usize = 256;
+
+/// What the core has to tell.
+enum News {
+    Verdict(u64, Result<(), Refusal>),
+    Room(Room, Option<Refusal>),
+    Current(Uptime, Epoch),
+}
+
 pub(crate) struct AdmissionDriver {
     machine: Mutex<Admission<Answers>>,
+    news: Mutex<Vec<News>>,
     clock: Arc<Clock>,
     queries: Queries,
     mailboxes: Arc<Mailboxes>,
@@ -45,6 +57,7 @@ impl AdmissionDriver {
     ) -> Arc<Self> {
         Arc::new(Self {
             machine: Mutex::new(machine),
+            news: Mutex::default(),
             clock: clock.clone(),
             queries: queries.clone(),
             mailboxes: mailboxes.clone(),
@@ -54,13 +67,13 @@ impl AdmissionDriver {
     }
 
     /// How many submitted transfers wait for their receipts.
-    pub(crate) fn waiting(&self) -> usize {
-        self.machine.lock().waiting()
+    pub(crate) fn waiting(self: &Arc<Self>) -> usize {
+        self.step(|machine, _| machine.waiting())
     }
 
     /// What the client's next request is to hear without being read, if it has no room.
-    pub(crate) fn refusal(&self, client: ClientId) -> Option<tidewater_api::Refusal> {
-        self.machine.lock().refusal(client)
+    pub(crate) fn refusal(self: &Arc<Self>, client: ClientId) -> Option<tidewater_api::Refusal> {
+        self.step(|machine, _| machine.refusal(client))
     }
 
     /// Queues transfers for their check.
@@ -82,19 +95,15 @@ impl AdmissionDriver {
     }
 
     pub(crate) fn on_verdict(self: &Arc<Self>, ticket: u64, verdict: Result<(), Refusal>) {
-        self.step(|machine, _| machine.on_verdict(ticket, verdict));
+        self.tell(News::Verdict(ticket, verdict));
     }
 
     pub(crate) fn on_room(self: &Arc<Self>, room: Room, refusal: Option<Refusal>) {
-        self.step(|machine, _| machine.on_room(room, refusal));
+        self.tell(News::Room(room, refusal));
     }
 
-    /// Screening may wait for the ledger's lock, which the core must not.
     pub(crate) fn on_current(self: &Arc<Self>, as_of: Uptime, epoch: Epoch) {
-        if self.machine.lock().awaits_confirmation() {
-            let this = self.clone();
-            self.queries.run_blocking(move || this.step(|it, _| it.on_current(as_of, epoch)));
-        }
+        self.tell(News::Current(as_of, epoch));
     }
 
     pub(crate) fn enter_epoch(self: &Arc<Self>, seat: &Seat) {
@@ -133,7 +142,12 @@ impl AdmissionDriver {
         }
         // If the block cannot be read back, its waiters are looked up again.
         let receipts = reader.receipts(block, certified, |id| self.machine.lock().is_awaited(id));
-        self.step(|machine, _| receipts.into_iter().flatten().for_each(|it| machine.settle(it)));
+        let mut receipts = receipts.into_iter().flatten().peekable();
+        while receipts.peek().is_some() {
+            let part = Vec::from_iter(receipts.by_ref().take(RECEIPTS_AT_ONCE));
+            self.step(|machine, _| part.into_iter().for_each(|it| machine.settle(it)));
+        }
+        self.pass_on_news();
     }
 
     /// An old transfer is cheap to send again, and its receipt may lie in the archive.
@@ -159,10 +173,43 @@ impl AdmissionDriver {
     fn step<T>(self: &Arc<Self>, event: impl FnOnce(&mut Admission<Answers>, Now) -> T) -> T {
         let mut machine = self.machine.lock();
         let result = event(&mut machine, self.clock.now());
+        self.unlock(machine);
+        self.pass_on_news();
+        result
+    }
+
+    fn tell(self: &Arc<Self>, news: News) {
+        self.news.lock().push(news);
+        self.pass_on_news();
+    }
+
+    /// Whoever has held the lock calls this afterwards, so no news is left lying.
+    fn pass_on_news(self: &Arc<Self>) {
+        while !self.news.lock().is_empty()
+            && let Some(mut machine) = self.machine.try_lock()
+        {
+            let all = std::mem::take(&mut *self.news.lock());
+            for news in all {
+                match news {
+                    News::Verdict(ticket, verdict) => machine.on_verdict(ticket, verdict),
+                    News::Room(room, refusal) => machine.on_room(room, refusal),
+                    // Screening may wait for the ledger's lock, which the core must not.
+                    News::Current(as_of, epoch) if machine.awaits_confirmation() => {
+                        let this = self.clone();
+                        let confirm = move || this.step(|it, _| it.on_current(as_of, epoch));
+                        self.queries.run_blocking(confirm);
+                    }
+                    News::Current(..) => {}
+                }
+            }
+            self.unlock(machine);
+        }
+    }
+
+    fn unlock(self: &Arc<Self>, mut machine: MutexGuard<'_, Admission<Answers>>) {
         let actions = std::mem::take(&mut machine.actions);
         drop(machine);
         actions.into_iter().for_each(|action| self.carry_out(action));
-        result
     }
 
     fn carry_out(self: &Arc<Self>, action: Action<Answers>) {

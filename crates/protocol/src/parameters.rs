@@ -87,11 +87,12 @@ impl Parameters {
     pub const USUAL_CORES: f64 = 4.0;
 
     /// Limits that suit a committee of `size` with CPU to spare: each author may send its share
-    /// of a generous total, and have a few seconds of that uncommitted.
+    /// of 500,000 usual transfers a second, so that two thirds of them can carry 300,000. It may have
+    /// a few seconds of that uncommitted.
     pub fn for_committee_of(size: usize) -> Self {
         let batch_interval_ms = Self::shortest_batch_interval(size).as_millis() as u32;
         let size = size.max(1) as u64;
-        let total_bytes_per_s = 160_000_000 + 640_000_000 / size;
+        let total_bytes_per_s = 250_000_000 + 640_000_000 / size;
         let author_rate_bytes_per_s = (total_bytes_per_s / size).max(250_000);
         Self {
             max_deadline_ahead_ms: 60_000,

@@ -12,8 +12,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tidewater_history::{BatchRecord, BlockRecord};
-use tidewater_ledger::{ExecutedBlock, Instruction, Line, Sighting};
-use tidewater_protocol::{BatchHeader, Block, BlockResults, Epoch, Handover};
+use tidewater_ledger::{ExecutedBatch, ExecutedBlock, Instruction, Line, Sighting};
+use tidewater_protocol::{
+    BatchHeader, Block, BlockResults, Epoch, Handover, Outcome, ValidatorIndex,
+};
 use tidewater_storage::{Error, VotingEntry};
 use tidewater_validator::{Assignment, Carryover, Executed, Execution, Restored};
 
@@ -40,6 +42,7 @@ pub struct Executor {
 struct Tentative {
     executed: ExecutedBlock,
     records: Vec<BatchRecord>,
+    junk_bytes: Vec<(ValidatorIndex, u32)>,
     ends_cut: bool,
     ends_epoch: bool,
 }
@@ -168,12 +171,13 @@ impl Executor {
             self.roll_back();
             return Err(self.lost_among(&block.batches()[batches.len()..]));
         }
+        let junk_bytes = block.batches().iter().zip(&batches).map(junk_bytes).collect();
         let executed = ExecutedBlock::new(block, first_position, batches);
         let results = *executed.results();
         let mut ledger = self.shared.ledger.write();
         ledger.finish_block(results);
         let (ends_cut, ends_epoch) = (ledger.tip_ends_cut(), ledger.tip_handover().is_some());
-        self.tentative.push_back(Tentative { executed, records, ends_cut, ends_epoch });
+        self.tentative.push_back(Tentative { executed, records, junk_bytes, ends_cut, ends_epoch });
         Ok(results)
     }
 
@@ -192,7 +196,7 @@ impl Executor {
 
     /// Shows the oldest tentative block to readers, and hands it to the cutter.
     fn finalize(&mut self, block: Arc<Block>, makes_checkpoint: bool) -> Executed {
-        let Tentative { executed, records, ends_cut, .. } =
+        let Tentative { executed, records, junk_bytes, ends_cut, .. } =
             self.tentative.pop_front().expect("the block has been executed");
         let results = *executed.results();
         let certified = self.shared.found(self.shared.stored_signatures(results.height));
@@ -226,7 +230,7 @@ impl Executor {
         }
         let handover = ledger.head_handover().inspect(|it| self.compare_with_certified(it));
         let is_certified = certified.is_some_and(|it| it.statement.epoch == self.epoch);
-        Executed { results, is_certified, handover: handover.map(Box::new) }
+        Executed { results, is_certified, junk_bytes, handover: handover.map(Box::new) }
     }
 
     fn compare_with_certified(&self, ours: &Handover) {
@@ -234,4 +238,11 @@ impl Executor {
             assert_eq!(*ours, certified.statement, "this ledger has diverged from a quorum's");
         }
     }
+}
+
+/// Repeats, and transfers that were late or rejected, each taken to be of the batch's mean size.
+fn junk_bytes((header, batch): (&BatchHeader, &ExecutedBatch)) -> (ValidatorIndex, u32) {
+    let applied = batch.entries().iter().filter(|it| it.outcome == Outcome::Applied).count();
+    let useful_part = applied as f64 / f64::from(header.transfer_count);
+    (header.author, (f64::from(header.size_bytes) * (1.0 - useful_part)) as u32)
 }

@@ -256,6 +256,8 @@ pub struct Executed {
     pub results: BlockResults,
     /// Whether their signatures are already stored, from before a restart.
     pub is_certified: bool,
+    /// For each batch, its author and the part of its bytes whose transfers took no effect.
+    pub junk_bytes: Vec<(ValidatorIndex, u32)>,
     /// What comes next, if it is the last block of its epoch.
     pub handover: Option<Box<Handover>>,
 }

@@ -14,6 +14,7 @@ use tidewater_protocol::{Lane, Parameters, Timestamp, ValidatorIndex};
 use tidewater_scenario::Placement;
 
 use crate::event::HostId;
+use crate::surroundings::Frame;
 use crate::{Scenario, Widening};
 
 /// What TCP adds to a round trip before it sends a packet again.
@@ -38,6 +39,9 @@ struct Link {
     last_arrival_us: [u64; 3],
     /// When the receiver's bucket for batches will be full again.
     refilled_at_us: u64,
+    muted_until: Timestamp,
+    /// When the batches that a mute has held up will have been read.
+    read_until: Timestamp,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -173,6 +177,19 @@ impl Network {
         let link = &mut self.links[from.as_usize() * self.size + to.as_usize()];
         let burst_us = self.batch_rates[to.as_usize()].burst_us;
         link.refilled_at_us = link.refilled_at_us.max(until.0 + burst_us);
+        link.muted_until = link.muted_until.max(until);
+    }
+
+    /// When a batch that was already on its way is read, if that is not now. It waits in the socket,
+    /// and is read at the lane's rate.
+    pub fn read_later(&mut self, frame: &Frame, now: Timestamp) -> Option<Timestamp> {
+        let (from, to) = (frame.from.validator.as_usize(), frame.to.validator.as_usize());
+        let link = &mut self.links[from * self.size + to];
+        (frame.lane == Lane::Batches && now < link.muted_until).then(|| {
+            let cost_us = f64::from(frame.size_bytes) / self.batch_rates[to].bytes_per_us;
+            link.read_until = Timestamp(link.read_until.max(link.muted_until).0 + cost_us as u64);
+            link.read_until
+        })
     }
 
     pub fn one_way_us(&self, from: ValidatorIndex, to: ValidatorIndex) -> u64 {

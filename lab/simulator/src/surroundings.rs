@@ -54,7 +54,7 @@ pub struct Frame {
     pub epoch: Epoch,
     pub message: Rc<Message>,
     pub lane: Lane,
-    size_bytes: u32,
+    pub size_bytes: u32,
     /// Its size if the limits were not shrunk.
     pub real_bytes: u32,
     /// Whether it leaves together with the frame before it.

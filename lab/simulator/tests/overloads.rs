@@ -76,8 +76,7 @@ fn p6_nor_while_a_long_batch_interval_leaves_little_of_a_low_rate_cap() {
 fn p5_clients_that_repeat_themselves_early_do_not_waste_the_caps_in_a_glut() {
     let glut = Situation::named("glut").unwrap();
     let mut scenario = glut.scenario(7, 0);
-    scenario.parameters.author_rate_bytes_per_s =
-        Parameters::for_committee_of(100).author_rate_bytes_per_s / u64::from(SHRINKAGE);
+    scenario.parameters.author_rate_bytes_per_s = 1_664_000 / u64::from(SHRINKAGE);
     scenario.workload.seconds = 60.0;
     scenario.client_patience = Duration::from_secs(10);
     let mut run = glut.simulate(&scenario, None);

@@ -14,6 +14,8 @@ pub(super) struct Waits {
     pub is_execution_late: bool,
     /// Until when our own clients' transfers count as late for their checks.
     pub admission_late_until: Uptime,
+    /// When no work will have queued for a period.
+    pub calm_from: Uptime,
 }
 
 impl Dissemination {
@@ -44,9 +46,13 @@ impl Dissemination {
     /// Ends a period if that is due. Everyone then gets a grant, in case the last one was lost.
     pub(super) fn measure(&mut self, step: &mut Step) {
         self.capacity.observe(step.now);
+        if self.capacity.is_queueing(step.now) {
+            self.waits.calm_from = step.now + step.limits.period();
+        }
         if self.capacity.end_period(step.now, &step.limits) {
             self.intake.forget_lateness(step);
             self.send_grants(step, 0);
+            step.limits.peers().for_each(|author| self.pause_if_far_ahead(step, author));
         }
     }
 
@@ -72,7 +78,7 @@ impl Dissemination {
     }
 
     /// From when work queues that peers' batches add to, unless some of it finishes first.
-    pub(super) fn queues_from(&self) -> Uptime {
+    fn queues_from(&self) -> Uptime {
         let oldest = self.intake.oldest_check().into_iter().chain(self.writes.oldest()).min();
         let from = oldest.map_or(Uptime::NEVER, |since| since + self.limits.patience());
         if self.waits.is_execution_late { Uptime(0) } else { from }

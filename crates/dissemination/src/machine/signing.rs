@@ -102,12 +102,18 @@ impl Dissemination {
         }
         let round_trip = self.presence.round_trip(header.author).unwrap_or_default();
         self.intake.note_arrival(step, header, round_trip);
+        if step.now < self.waits.calm_from {
+            self.pause_if_far_ahead(step, header.author);
+        }
+    }
+
+    /// The pause is short, and renewed every period, so that it ends soon after its cause (D20).
+    pub(super) fn pause_if_far_ahead(&mut self, step: &mut Step, author: ValidatorIndex) {
         let window_bytes = self.grant().window_bytes;
-        if self.capacity.is_queueing(step.now)
-            && self.intake.waiting_bytes_of(header.author) > window_bytes
-            && self.holdings.unexecuted_bytes(header.author) > 2 * window_bytes
+        if self.intake.waiting_bytes_of(author) > window_bytes
+            && self.holdings.unexecuted_bytes(author) > 2 * window_bytes
         {
-            self.mute(step, header.author, step.limits.period());
+            self.mute(step, author, step.limits.horizon);
         }
     }
 
@@ -178,7 +184,7 @@ impl Dissemination {
     }
 
     pub(super) fn start_checks(&mut self, step: &mut Step) {
-        let load = (self.grant().window_bytes, self.queues_from() <= step.now);
+        let load = (self.grant().window_bytes, step.now < self.waits.calm_from);
         while self.writes.has_room()
             && let Some(digest) =
                 self.intake.next(step, load, |author| self.holdings.unexecuted_bytes(author))

@@ -159,7 +159,7 @@ fn d20_an_author_beyond_its_grant_is_held_back_only_while_work_queues() {
         assert_eq!(cluster.nodes[0].muted, Vec::from_iter(is_held_back.then_some(1)));
 
         cluster.set_disk(0, Disk::Prompt);
-        cluster.wait(ms(100));
+        cluster.wait(ms(2_000));
         assert_eq!(cluster.nodes[0].stored.len(), 60, "nothing is dropped, and nobody is banned");
     }
 }

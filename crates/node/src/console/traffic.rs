@@ -20,6 +20,8 @@ pub(super) struct Traffic {
     stages: Vec<(&'static str, f64)>,
     #[serde(skip)]
     committed_bytes: Vec<u64>,
+    #[serde(skip)]
+    junk_bytes: Vec<u64>,
     /// Each second's executed transfers and latency, oldest first.
     seconds: Vec<(u64, Option<Latency>)>,
 }
@@ -40,7 +42,8 @@ impl Traffic {
             transfers_per_s: executed as f64 / moment.len().max(1) as f64,
             latency: Latency::of(minute),
             stages: Stage::ALL.map(|(stage, name)| (name, mean_ms(stage, minute))).into(),
-            committed_bytes: bytes_by_author(minute),
+            committed_bytes: bytes_by_author(minute, |second| &second.committed_bytes),
+            junk_bytes: bytes_by_author(minute, |second| &second.junk_bytes),
             seconds: seconds.iter().map(point).collect(),
         }
     }
@@ -49,6 +52,12 @@ impl Traffic {
     pub(super) fn share(&self, author: ValidatorIndex) -> f64 {
         let bytes = self.committed_bytes.get(usize::from(author.0)).unwrap_or(&0);
         *bytes as f64 / self.committed_bytes.iter().sum::<u64>().max(1) as f64
+    }
+
+    /// The part of what `author` brought that took no effect.
+    pub(super) fn junk(&self, author: ValidatorIndex) -> f64 {
+        let of = |all: &[u64]| all.get(usize::from(author.0)).copied().unwrap_or(0);
+        (of(&self.junk_bytes) as f64 / of(&self.committed_bytes).max(1) as f64).min(1.0)
     }
 }
 
@@ -70,11 +79,11 @@ fn mean_ms(stage: Stage, seconds: &[Second]) -> f64 {
     milliseconds(parts.map(|(sum, _)| sum).sum::<Duration>() / samples.max(1))
 }
 
-fn bytes_by_author(seconds: &[Second]) -> Vec<u64> {
+fn bytes_by_author(seconds: &[Second], of: fn(&Second) -> &Vec<u64>) -> Vec<u64> {
     let mut sums = Vec::new();
     for second in seconds {
-        sums.resize(sums.len().max(second.committed_bytes.len()), 0);
-        sums.iter_mut().zip(&second.committed_bytes).for_each(|(sum, bytes)| *sum += bytes);
+        sums.resize(sums.len().max(of(second).len()), 0);
+        sums.iter_mut().zip(of(second)).for_each(|(sum, bytes)| *sum += bytes);
     }
     sums
 }
@@ -93,6 +102,7 @@ mod tests {
             executed,
             latencies: latencies_ms.rev().map(Duration::from_millis).collect(),
             committed_bytes: bytes.into(),
+            junk_bytes: bytes.iter().map(|bytes| bytes / 30 * 3).collect(),
             ..Second::default()
         };
         let mut seconds = vec![second(9_000, 9_000..9_100, &[9_000]), second(70, 1..101, &[10])];
@@ -103,6 +113,7 @@ mod tests {
         assert_eq!(traffic.transfers_per_s, 10.0);
         assert_eq!(traffic.latency, Some(Latency { p50_ms: 100.0, p99_ms: 198.0 }));
         assert_eq!([0, 1, 2, 3].map(|it| traffic.share(ValidatorIndex(it))), [0.25, 0., 0.75, 0.]);
+        assert_eq!([0, 1, 2, 3].map(|it| traffic.junk(ValidatorIndex(it))), [0., 0., 0.1, 0.]);
         assert_eq!(traffic.seconds[2], (0, None));
     }
 }

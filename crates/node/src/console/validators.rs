@@ -31,6 +31,8 @@ pub(super) struct Row<'a> {
     round_trip_ms: Option<f64>,
     /// Its part of the committed data.
     share: f64,
+    /// The part of its data that took no effect.
+    junk: f64,
     /// How much of its window of uncommitted batches it uses.
     quota: f64,
     /// The kinds of lie that we can prove it has told.
@@ -81,6 +83,7 @@ pub(super) fn rows<'a>(
             lag_blocks,
             round_trip_ms: link.and_then(|link| link.round_trip).map(milliseconds),
             share: traffic.share(index),
+            junk: traffic.junk(index),
             quota,
             lies: charges.iter().filter(|it| it.0 == index).map(|(_, kind)| *kind).collect(),
         }

@@ -12,7 +12,8 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tidewater_api::Reason;
-use tidewater_protocol::{Block, BlockResults, Timestamp, ValidatorIndex};
+use tidewater_protocol::{Block, Timestamp, ValidatorIndex};
+use tidewater_validator::Executed;
 use tidewater_validator::Message;
 
 pub(crate) use self::readings::Readings;
@@ -35,6 +36,7 @@ pub(crate) struct Metrics {
     refused: Family<Labels<&'static str, 1>, Counter>,
     malformed: Family<Labels<u16, 1>, Counter>,
     committed_bytes: Family<Labels<u16, 1>, Counter>,
+    junk_bytes: Family<Labels<u16, 1>, Counter>,
     proposed_blocks: Family<Labels<u16, 1>, Counter>,
     stages: Timings,
     work: Timings,
@@ -84,6 +86,7 @@ impl Default for Metrics {
             refused: Family::default(),
             malformed: Family::default(),
             committed_bytes: Family::default(),
+            junk_bytes: Family::default(),
             proposed_blocks: Family::default(),
             stages: Timings::new_with_constructor(fine),
             work: Timings::new_with_constructor(coarse),
@@ -115,6 +118,7 @@ impl Metrics {
             "message_received_bytes", self.received.bytes, "Bytes from peers";
             "peer_malformed_messages", self.malformed, "Messages that could not be decoded";
             "peer_committed_bytes", self.committed_bytes, "Committed payload, by its author";
+            "peer_junk_bytes", self.junk_bytes, "Executed payload that took no effect, by its author";
             "peer_committed_blocks", self.proposed_blocks, "Committed blocks, by their proposer";
             "repairs", self.repairs, "Times that something on the disk was damaged or missing";
             "archived_segments", self.archived_segments, "Chunks copied to the archive";
@@ -132,9 +136,13 @@ impl Metrics {
         self.recent.on_stage(stage, duration);
     }
 
-    pub(crate) fn count_executed(&self, results: &BlockResults, now: Timestamp) {
+    pub(crate) fn count_executed(&self, executed: &Executed, now: Timestamp) {
+        let results = &executed.results;
+        for &(author, size_bytes) in &executed.junk_bytes {
+            self.junk_bytes.get_or_create(&[("peer", author.0)]).inc_by(size_bytes.into());
+        }
         self.executed.inc_by(results.entry_count.into());
-        self.recent.on_executed(results.entry_count, now.since(results.timestamp));
+        self.recent.on_executed(executed, now.since(results.timestamp));
     }
 
     /// Does `work`, which has waited since `queued`.

@@ -108,6 +108,13 @@ impl Readings {
         page.gauge("queued_bytes", "Admitted, not yet in a batch.", batches.queued_bytes as f64)?;
         page.gauge("in_flight_bytes", "Our unexecuted batches.", batches.in_flight_bytes as f64)?;
         page.gauge("handed_off_bytes", "With other authors.", batches.handed_off_bytes as f64)?;
+        let capacity = batches.capacity_bytes_per_s as f64;
+        page.gauge("capacity_bytes_per_second", "What this validator can carry.", capacity)?;
+        page.gauge(
+            "granted_bytes",
+            "The window that a quorum gives it.",
+            batches.granted_bytes as f64,
+        )?;
         page.gauge("wanted_batches", "Certified, not here yet.", batches.wanted_batches as f64)?;
         let certificates = ordering.waiting_certificates as f64;
         page.gauge("waiting_certificates", "Not yet in a block.", certificates)?;

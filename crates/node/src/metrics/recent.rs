@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tidewater_protocol::{Block, Height, Timestamp, ValidatorIndex, Vote};
-use tidewater_validator::Tip;
+use tidewater_validator::{Executed, Tip};
 
 use super::Stage;
 
@@ -45,6 +45,7 @@ pub(crate) struct Second {
     pub(crate) stages: [(Duration, u32); Stage::ALL.len()],
     /// By author.
     pub(crate) committed_bytes: Vec<u64>,
+    pub(crate) junk_bytes: Vec<u64>,
 }
 
 #[derive(Clone, Copy, Serialize)]
@@ -82,9 +83,12 @@ impl Recent {
         *slot(&mut self.reached.lock(), peer) = Some(tip);
     }
 
-    pub(super) fn on_executed(&self, entries: u32, age: Duration) {
+    pub(super) fn on_executed(&self, executed: &Executed, age: Duration) {
         if let Some(second) = self.past.lock().second_before(self.started.elapsed(), age) {
-            second.executed += u64::from(entries);
+            second.executed += u64::from(executed.results.entry_count);
+            for &(author, size_bytes) in &executed.junk_bytes {
+                *slot(&mut second.junk_bytes, author) += u64::from(size_bytes);
+            }
         }
     }
 

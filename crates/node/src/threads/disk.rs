@@ -72,7 +72,7 @@ pub(crate) fn execute(parts: &Parts, ready: Receiver<Ready>) -> Result<(), Stop>
                 metrics.time_work("execute", queued, || executor.execute(block))?
         {
             if let Execution::Done(executed) = &execution {
-                metrics.count_executed(&executed.results, parts.clock.now().ledger);
+                metrics.count_executed(executed, parts.clock.now().ledger);
             }
             mailboxes.answer_core(epoch, Input::Execution(execution), None);
         }

@@ -69,7 +69,8 @@ impl Script {
     }
 
     fn executes(&mut self) {
-        let executed = Executed { results: TRUE, is_certified: false, handover: None };
+        let executed =
+            Executed { results: TRUE, is_certified: false, junk_bytes: Vec::new(), handover: None };
         self.step(|collector, actions| collector.on_executed(START_UPTIME, &executed, actions));
     }
 
@@ -190,7 +191,7 @@ fn a_block_without_entries_or_with_a_stored_certificate_is_not_signed() {
     for (results, is_certified) in
         [(empty, false), (BlockResults { height: Height(2), ..TRUE }, true)]
     {
-        let executed = Executed { results, is_certified, handover: None };
+        let executed = Executed { results, is_certified, junk_bytes: Vec::new(), handover: None };
         script.step(|collector, actions| collector.on_executed(START_UPTIME, &executed, actions));
     }
     assert_eq!(script.take_signed(), []);
@@ -360,7 +361,12 @@ fn h8_an_epochs_last_blocks_are_announced_as_soon_as_all_are_executed() {
     let long_ago = BlockResults { timestamp: TRUE.timestamp - Duration::from_secs(60), ..old(7) };
     collector.take_over(&[long_ago, old(4_999)], &mut actions);
     assert!(actions.is_empty());
-    let last = Executed { results: old(5_000), is_certified: false, handover: None };
+    let last = Executed {
+        results: old(5_000),
+        is_certified: false,
+        junk_bytes: Vec::new(),
+        handover: None,
+    };
     collector.on_executed(START_UPTIME, &last, &mut actions);
     assert_eq!(announced(actions), [4_999, 5_000]);
 }

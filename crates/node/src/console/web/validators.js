@@ -52,6 +52,7 @@ function columns({ validators, me, leader }, isWide) {
     ["Lag", "number lag", (it) => (it.lag_blocks == null ? format.NONE : format.compact(it.lag_blocks))],
     [isWide ? "Share of data" : "Data", "meter share", (it) =>
       element("div", {}, bar(it.share / fullShare), format.percent(it.share, 1))],
+    ["Junk", "number junk", (it) => format.percent(it.junk)],
     [isWide ? "Quota in use" : "Quota", "meter quota", (it) =>
       element("div", {}, bar(it.quota, it.quota < HIGH_QUOTA ? "" : "warning"), format.percent(it.quota))],
   ];

@@ -89,6 +89,14 @@ pub fn capacity(mut scenario: Scenario) -> Scenario {
     scenario
 }
 
+/// Four fifths of the peak enter at four banks, whose clients send everything to them first.
+pub fn peak_at_few_banks(mut scenario: Scenario) -> Scenario {
+    scenario.workload.rate_per_s = 300_000.0;
+    scenario.workload.hot_spot = Some("0-3:0.8".parse().expect("it is a hot spot"));
+    scenario.workload.is_via_home = true;
+    scenario
+}
+
 pub fn capacity_third_down(mut scenario: Scenario) -> Scenario {
     scenario.workload.rate_per_s = 200_000.0;
     by_a_third(scenario, &[Crash], 0.0)
