@@ -47,11 +47,11 @@ fn copies(shelf: &Shelf, archive: Option<&Archive>, id: FileId) -> Result<Vec<Pa
 
 impl Source for DataFolder {
     /// Batches are fetched after their commit, so only an executed block is sure to have them. A cut,
-    /// a snapshot or signed results show that a block was executed.
+    /// a checkpoint or signed results show that a block was executed.
     fn height(&mut self) -> Result<Height, SourceError> {
         let store = &self.store;
         let cut = self.table.newest().map(|cut| cut.last_height);
-        let mut reached = cut.max(store.snapshots()?.pop()).unwrap_or_default();
+        let mut reached = cut.max(store.checkpoints()?.pop()).unwrap_or_default();
         let committed = store.last_commit()?.map_or(Height(0), |commit| commit.tip().height);
         for height in (reached.0 + 1..=committed.max(store.root_height()).0).map(Height) {
             let Some(block) = store.block(height)? else { continue };

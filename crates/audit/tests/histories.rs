@@ -251,9 +251,9 @@ fn every_signature_of_a_payment_is_checked_and_authority_is_replayed() {
 
 /// As when the newest segments are missing from a backup.
 #[test]
-fn a_folder_whose_log_ends_below_its_snapshot_is_incomplete() {
+fn a_folder_whose_log_ends_below_its_checkpoint_is_incomplete() {
     let History { store, .. } = History::new();
-    store.write_snapshot(Height(2)).unwrap().finish().unwrap();
+    store.save_checkpoint(Height(2), &()).unwrap();
     let audit = Audit::new(NETWORK.committee.clone(), &NETWORK.opening_balances);
     let mut store = DataFolder::new(store, None);
     let last = store.height().unwrap();

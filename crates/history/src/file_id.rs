@@ -12,6 +12,8 @@ pub enum FileKind {
     Chunk,
     /// A full part of the table of cuts.
     Sheet,
+    /// A part of the checkpoints from its cut on.
+    State,
 }
 
 /// Names a file, and is all that it takes to check any part of it.
@@ -33,6 +35,7 @@ impl FileKind {
         match self {
             Self::Chunk => "chunk",
             Self::Sheet => "sheet",
+            Self::State => "state",
         }
     }
 }
@@ -53,7 +56,9 @@ impl FileId {
     pub(crate) fn parse(name: &str) -> Option<Self> {
         let mut parts = name.splitn(3, '-');
         let word = parts.next()?;
-        let kind = [FileKind::Chunk, FileKind::Sheet].into_iter().find(|it| it.word() == word)?;
+        let kind = [FileKind::Chunk, FileKind::Sheet, FileKind::State]
+            .into_iter()
+            .find(|it| it.word() == word)?;
         let number = CutNumber(parts.next()?.parse().ok()?);
         Some(Self { kind, number, hash: parts.next()?.parse().ok()?, size_bytes: 0 })
     }

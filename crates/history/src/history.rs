@@ -7,12 +7,14 @@ use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use lru::LruCache;
 use parking_lot::Mutex;
+use tidewater_protocol::CutNumber;
 use tidewater_storage::disk::Caching;
 use tidewater_storage::{Error, Store};
 
-use crate::{Chunk, Excerpt, FileId, FileKind, Pages, Peers, Shelf, Table};
+use crate::{Chunk, Description, Excerpt, FileId, FileKind, Pages, Peers, Shelf, Table};
 
 /// Each remembers up to 512 kB of its hashes and indexes.
 const OPEN_CHUNKS: NonZeroUsize = NonZeroUsize::new(32).unwrap();
@@ -21,11 +23,19 @@ const MAX_FAILURES: usize = 1_024;
 
 /// The archive, as readers see it. It is not trusted.
 pub trait Remote: Send + Sync {
-    /// A part of a chunk. One that is not there is [`io::ErrorKind::NotFound`].
+    /// A part of a file. One that is not there is [`io::ErrorKind::NotFound`].
     fn read(&self, id: FileId, range: Range<u64>, caching: Caching) -> io::Result<Vec<u8>>;
 
     /// The chunks that it lists among the [`GROUP_CUTS`](crate::GROUP_CUTS) cuts of a group.
     fn list(&self, group: u64) -> Result<BTreeSet<FileId>, Error>;
+
+    /// The newest of its checkpoints before cut `end` that has not been spoiled. It is not verified.
+    fn checkpoint_before(
+        &self,
+        _end: CutNumber,
+    ) -> Result<Option<(CutNumber, Description)>, Error> {
+        Ok(None)
+    }
 
     /// Whether this is the place that its operator has marked, and not a bare mount point.
     fn is_marked(&self) -> bool {
@@ -53,13 +63,16 @@ pub struct History {
     peers: Arc<Peers>,
     open: Mutex<LruCache<(FileId, Place), Arc<Chunk>>>,
     failures: Mutex<BTreeSet<(FileId, Place)>>,
+    /// The files of a checkpoint that is on its way to the archive.
+    pub(crate) archiving: Mutex<Vec<FileId>>,
 }
 
 impl History {
     /// Opens the history on `shelf`. The archive is not asked for anything yet.
     pub fn open(shelf: Shelf, archive: Option<Arc<dyn Remote>>) -> Self {
         let (table, open) = (Table::open(shelf.clone()), LruCache::sparse(OPEN_CHUNKS).into());
-        Self { shelf, table, archive, peers: Arc::default(), open, failures: Mutex::default() }
+        let (peers, failures, archiving) = Default::default();
+        Self { shelf, table, archive, peers, open, failures, archiving }
     }
 
     /// The same in a store's folder. A cut may go as far into the disk's reserve as commits, because
@@ -143,9 +156,25 @@ impl History {
         Ok(chunk)
     }
 
+    /// All that a file of state holds, from the shelf or else from the archive.
+    pub fn read_state(&self, id: FileId) -> Result<Bytes, Error> {
+        let read = |pages: Pages| pages.read(0..pages.content_bytes());
+        read(self.shelf.pages(id, Caching::Bypassed)).or_else(|error| {
+            self.note(id, Place::Shelf);
+            self.pages(id, Place::Archive, Caching::Bypassed)
+                .and_then(|it| read(it).ok())
+                .ok_or(error)
+        })
+    }
+
+    /// The files of state that the archiver is still reading.
+    pub fn files_being_archived(&self) -> Vec<FileId> {
+        self.archiving.lock().clone()
+    }
+
     /// A part of a file, for a peer. A request for what never existed is noted as no failure.
     pub fn excerpt(&self, id: FileId, range: Range<u64>) -> Result<Excerpt, Error> {
-        if id.kind == FileKind::Sheet {
+        if id.kind != FileKind::Chunk {
             return self.shelf.pages(id, Caching::Allowed).excerpt(range);
         }
         let is_known = self.table.get(id.number)?.is_some_and(|cut| FileId::chunk(&cut) == id);

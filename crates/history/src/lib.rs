@@ -14,6 +14,7 @@
 //! `docs/ledger.md` describes the formats.
 
 mod archive;
+mod checkpoint;
 mod chunk;
 mod file_id;
 mod history;
@@ -25,6 +26,7 @@ mod shelf;
 mod table;
 
 pub use archive::{Archive, Archiver, GROUP_CUTS, Item, Items, Work};
+pub use checkpoint::{Checkpoint, Description, Manifest, Offer};
 pub use chunk::{Chunk, ChunkWriter};
 pub use file_id::{FileId, FileKind};
 pub use history::{History, Place, Remote};

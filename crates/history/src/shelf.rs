@@ -7,11 +7,11 @@ use std::sync::Arc;
 use tidewater_storage::Error;
 use tidewater_storage::disk::{Caching, Disk, File, WriteMode};
 
-use crate::{FileId, PAGE_BYTES, Pages};
+use crate::{FileId, FileKind, PAGE_BYTES, Pages};
 
 const FOLDER: &str = "the data folder";
 
-/// The local chunks and sheets. Clones are the same shelf.
+/// The local chunks, sheets and files of state. Clones are the same shelf.
 #[derive(Clone)]
 pub struct Shelf {
     disk: Arc<dyn Disk>,
@@ -44,7 +44,7 @@ impl Shelf {
         self.disk.open(&id.name()).is_ok()
     }
 
-    /// Every file, with the size that it has now: chunks and then sheets, each oldest first.
+    /// Every file, with the size that it has now: by kind, and oldest first.
     pub fn list(&self) -> Result<Vec<FileId>, Error> {
         let names = self.disk.list().map_err(|error| Error::reading(FOLDER, 0, &error))?;
         let measure = |name: &String| {
@@ -52,6 +52,12 @@ impl Shelf {
             Some(FileId { size_bytes: self.disk.open(name).ok()?.size_bytes().ok()?, ..id })
         };
         Ok(names.iter().filter_map(measure).collect())
+    }
+
+    /// The same for one kind, without the sizes, which take a call each.
+    pub fn names(&self, kind: FileKind) -> Result<Vec<FileId>, Error> {
+        let names = self.disk.list().map_err(|error| Error::reading(FOLDER, 0, &error))?;
+        Ok(names.iter().filter_map(|it| FileId::parse(it)).filter(|it| it.kind == kind).collect())
     }
 
     /// Removes a file, if it is there. It may come back after a power loss.

@@ -3,11 +3,14 @@
 //!
 //! `cargo run --release -p tidewater-ledger --example throughput`
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_ledger::{ChunkError, ExecutedBatch, ExecutedBlock, Instruction, Ledger};
+use tidewater_ledger::{
+    ExecutedBatch, ExecutedBlock, Instruction, Ledger, Malformed, Progress, Writing,
+};
 use tidewater_protocol::{Batch, Block, Parameters, Timestamp, TransferOrder, codec};
 use tidewater_testkit::{START, TestNetwork};
 
@@ -63,7 +66,7 @@ fn execute(ledger: &mut Ledger, block: &Block, batches: &[Batch], spent: &mut Sp
     ledger.finalize();
 }
 
-fn main() -> Result<(), ChunkError> {
+fn main() -> Result<(), Malformed> {
     let network = TestNetwork::with(4, WALLETS, Parameters::for_committee_of(4));
     let started = Instant::now();
     let mut ledger = Ledger::new(&network.committee, &network.opening_balances);
@@ -82,12 +85,19 @@ fn main() -> Result<(), ChunkError> {
     }
 
     let (head, started) = (*ledger.head(), Instant::now());
-    let mut capture = ledger.pin().expect("no other snapshot is being read");
-    let chunks: Vec<_> = std::iter::from_fn(|| capture.next_chunk(&ledger)).collect();
-    let megabytes = codec::encoded_size(&chunks) / 1_000_000;
+    let mut writing = Writing::new(&ledger.pin(), None);
+    loop {
+        match writing.step(&ledger) {
+            Progress::Advanced => {}
+            Progress::File(bytes) => writing.name_file(Arc::<[u8]>::from(bytes)),
+            Progress::Done => break,
+        }
+    }
+    ledger.unpin();
+    let megabytes = writing.layout().files().map(|it| it.len()).sum::<usize>() / 1_000_000;
     println!("captured {megabytes} MB in {:.2?}", started.elapsed());
     let started = Instant::now();
-    opening.restore(head, chunks.into_iter().map(Ok))?;
+    Ledger::load(writing.layout(), |bytes| Ok::<_, Malformed>(bytes.clone()))?;
     println!("restored them in {:.2?}", started.elapsed());
 
     let last = network.block(tip, head.timestamp + Duration::from_secs(61), &[]);

@@ -1,5 +1,6 @@
 //! The ledger itself: blocks go in, and are made final or rolled back.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use tidewater_protocol::{
 };
 
 use crate::accounts::{Accounts, Guess, Guesses};
+use crate::checkpoint::Changed;
 use crate::controls::Controls;
 use crate::cuts::Cuts;
 use crate::instruction::Body;
@@ -44,8 +46,9 @@ pub struct Ledger {
     pub(crate) tip: BlockResults,
     /// The oldest block whose state can still be read.
     pub(crate) horizon: (Height, Timestamp),
-    /// The horizon stays at or below this height while a snapshot is being read.
-    pub(crate) pinned: Option<Height>,
+    /// The horizon stays at or below these heights, whose checkpoints are being written.
+    pub(crate) pinned: VecDeque<Height>,
+    pub(crate) changed: Changed,
 }
 
 impl Ledger {
@@ -71,7 +74,8 @@ impl Ledger {
             head,
             tip: head,
             horizon: (head.height, head.timestamp),
-            pinned: None,
+            pinned: VecDeque::new(),
+            changed: Changed::default(),
         }
     }
 
@@ -103,7 +107,7 @@ impl Ledger {
     }
 
     fn advance_horizon(&mut self) {
-        let (cutoff, pinned) = (self.head.timestamp - RECENT_FOR, self.pinned);
+        let (cutoff, pinned) = (self.head.timestamp - RECENT_FOR, self.pinned.front().copied());
         let is_stale = |block: &RecentBlock| {
             block.timestamp < cutoff && pinned.is_none_or(|height| block.height <= height)
         };
@@ -206,6 +210,8 @@ impl Ledger {
     pub fn finalize(&mut self) {
         assert!(self.tip.height > self.head.height, "a finished block is tentative");
         self.advance_horizon();
+        self.changed
+            .add(&self.recent.at(self.head.height.next()).expect("it is tentative").undo_log);
         let child = self.recent.at(self.head.height.next().next());
         self.head = child.map_or(self.tip, |child| child.parent);
     }

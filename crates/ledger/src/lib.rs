@@ -1,7 +1,7 @@
 //! Executes committed transfers: balances, seen ids and results.
 //!
-//! The [`Ledger`] is a function of the committed log and of nothing else: it has no clock, no disk
-//! and no threads. The rules that it keeps are numbered E1 and up in `docs/ledger.md`.
+//! The [`Ledger`] is a function of the committed log and of nothing else: it has no clock and no
+//! disk. The rules that it keeps are numbered E1 and up in `docs/ledger.md`.
 //!
 //! A block is executed in steps, so that whoever shares the ledger with readers can let them in
 //! between two batches, and can hash outside the lock:
@@ -14,9 +14,8 @@
 //! [`Ledger::finalize`] makes the oldest tentative block final, and [`Ledger::roll_back`] undoes
 //! them all. Readers see final blocks only.
 
-#![allow(dead_code, reason = "the loader of checkpoints is to follow")]
-
 mod accounts;
+mod checkpoint;
 mod controls;
 mod cuts;
 mod epochs;
@@ -32,12 +31,12 @@ mod rows;
 mod rules;
 mod seen;
 mod shard;
-mod snapshot;
 mod table;
 mod undo_log;
 mod varint;
 mod wallet_hash;
 
+pub use checkpoint::{Capture, Layout, Malformed, Progress, Writing};
 pub use instruction::Instruction;
 pub use ledger::Ledger;
 pub use line::{Debit, Line, Link, Opening};
@@ -45,4 +44,3 @@ pub use reads::Sighting;
 pub use results::{ExecutedBatch, ExecutedBlock};
 pub use room::Room;
 pub use seen::{Bucket, Fingerprint, SealedIds, fingerprint};
-pub use snapshot::{Capture, Chunk, ChunkError};

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rayon::prelude::*;
 use smallvec::SmallVec;
 use tidewater_protocol::{Digest, Leg, Outcome, Reference, Rejection, Signatory, Timestamp};
 
@@ -62,6 +63,20 @@ pub(crate) struct References {
 }
 
 impl References {
+    /// From claims in the order of the log.
+    pub fn of(claims: Vec<Claims>) -> Self {
+        let mut sorted = BTreeMap::<u64, Vec<Claims>>::new();
+        claims
+            .into_iter()
+            .for_each(|it| sorted.entry(generation_of(it.0.end)).or_default().push(it));
+        let index = |(_, claims): (u64, Vec<Claims>)| {
+            let mut one = Self::default();
+            claims.iter().for_each(|(term, fingerprints)| one.add(*term, fingerprints));
+            one.generations
+        };
+        Self { generations: sorted.into_par_iter().flat_map_iter(index).collect() }
+    }
+
     /// Calls `pay`, unless a payer's claim on `reference` holds at the term's start. If the payment is
     /// applied, each payer has a claim for that term.
     pub fn pay_once(
@@ -124,17 +139,21 @@ impl References {
         self.generations.retain(|&number, _| number >= generation_of(time));
     }
 
-    /// The next claims as the block of this `time` left them, and the cursor moved past them. Each
-    /// claim and each term counts towards the `limit`.
+    /// The next claims of the blocks after `since` and up to `time`, and the cursor moved past them.
+    /// Each claim and each term counts towards the `limit`.
     pub fn page(
         &self,
         cursor: &mut ClaimCursor,
+        since: Timestamp,
         time: Timestamp,
         mut limit: RowNumber,
     ) -> Vec<Claims> {
         let ((current, next_row), mut page) = ((*cursor).max((generation_of(time), 0)), Vec::new());
         for (&number, generation) in self.generations.range(current..) {
-            let mut row = if number == current { next_row } else { 0 };
+            let older =
+                &generation.terms[..generation.terms.partition_point(|it| it.0.start <= since)];
+            let first = older.last().map_or(0, |&(_, end)| end);
+            let mut row = if number == current { first.max(next_row) } else { first };
             for &(term, end) in generation.terms_from(row) {
                 if term.start > time || limit == 0 {
                     break;
@@ -175,7 +194,7 @@ mod tests {
     }
 
     #[test]
-    fn e22_pages_of_any_size_hold_each_final_claim_once() {
+    fn e22_pages_of_any_size_hold_each_new_final_claim_once() {
         let term = |block: u8| Term {
             start: Timestamp(block.into()),
             end: Timestamp(END.0 - 1 + u64::from(block)),
@@ -185,11 +204,12 @@ mod tests {
         all.iter().for_each(|&(term, claim)| references.add(term, &[claim]));
         for limit in 1..30 {
             let mut cursor = ClaimCursor::default();
-            let pages =
-                std::iter::repeat_with(|| references.page(&mut cursor, Timestamp(3), limit));
+            let pages = std::iter::repeat_with(|| {
+                references.page(&mut cursor, Timestamp(0), Timestamp(3), limit)
+            });
             let read = pages.take_while(|page| !page.is_empty()).flatten();
             let read = read.flat_map(|(term, claims)| claims.into_iter().map(move |it| (term, it)));
-            assert_eq!(Vec::from_iter(read), all[..16]);
+            assert_eq!(Vec::from_iter(read), all[4..16]);
         }
     }
 }

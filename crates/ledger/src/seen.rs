@@ -10,6 +10,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rayon::prelude::*;
 use tidewater_protocol::{Position, Timestamp, TransferId};
 
 use crate::shard::Slot;
@@ -102,6 +103,13 @@ pub(crate) struct SeenIds {
 }
 
 impl SeenIds {
+    /// From each bucket's runs of ids, in the order of the log.
+    pub fn of(buckets: BTreeMap<Bucket, Vec<Vec<SeenId>>>) -> Self {
+        let index =
+            |(bucket, runs): (_, Vec<_>)| (bucket, Arc::new(Table::of(runs.into_iter().flatten())));
+        Self { buckets: buckets.into_par_iter().map(index).collect() }
+    }
+
     pub fn find(&self, id: &TransferId) -> Option<Position> {
         let ids = self.buckets.get(&Bucket::at(id.deadline()))?;
         ids.find(&fingerprint(id), |_| true).map(|row| ids[row].1)

@@ -65,6 +65,15 @@ impl<R: Row, const SHARDS: usize> Table<R, SHARDS> {
         self.len
     }
 
+    /// The first row that `is_before` fails for. It must hold for a prefix of the rows.
+    pub fn partition_point(&self, is_before: impl Fn(&R) -> bool) -> RowNumber {
+        let full = self
+            .pages
+            .partition_point(|page| page.len() == PAGE_ROWS && is_before(&page[PAGE_ROWS - 1]));
+        let rest = self.pages.get(full).map_or(0, |page| page.partition_point(is_before));
+        (full * PAGE_ROWS + rest) as RowNumber
+    }
+
     /// A row with this key that `accept` agrees to.
     pub fn find(&self, key: &R::Key, accept: impl Fn(&R) -> bool) -> Option<RowNumber> {
         self.find_among_first(self.len, key, accept)

@@ -2,7 +2,7 @@
 //!
 //! An account names the position of its latest movement, and the undo log says for that position
 //! how the account stood before. Of a control it keeps how the block found it. This one record serves
-//! reads at earlier heights (E11), snapshots (E13), rolling back (E15) and failed payments (E16).
+//! reads at earlier heights (E11), checkpoints (E13), rolling back (E15) and failed payments (E16).
 //!
 //! Readers hold the ledger's lock, so winding a row back takes one step for each block, however
 //! often the block changed it.
@@ -173,6 +173,10 @@ impl UndoLog {
     /// How `account` stood before this block, given how it stood after it.
     pub fn standing_before(&self, account: AccountNumber, after: Standing) -> Standing {
         self.first_movement(account, after.statement_end).map_or(after, |first| self.before(first))
+    }
+
+    pub fn changed_controls(&self) -> impl Iterator<Item = RowNumber> {
+        self.controls.keys().copied()
     }
 
     /// How a control stood before this block, if the block changed it.

@@ -60,7 +60,7 @@ impl Node {
         let folder = Arc::new(Folder::open(&config.data)?);
         let disk = (hooks.disk)(folder, &founding.committee, founding.me());
         let custody = Custody::open(config, identity.keyring.first())?;
-        let memory = plan_memory(&disk, &identity, config, opening.iter().len())?;
+        let memory = plan_memory(&disk, &identity, config, opening.count)?;
         let runtime = client_runtime(config).map_err(NodeError::System)?;
         let mailboxes = Arc::new(Mailboxes::new(config.resources.planned_cores()));
         let ports = runtime.block_on(Ports::bind(config, &memory.sizes, &mailboxes))?;
@@ -259,7 +259,15 @@ pub(crate) fn open_store(
     let keys = identity.keyring.first();
     let secret = keys.storage_secret();
     let max_scrub_age = Duration::from_secs(config.scrub.max_age_s.get().into());
-    let options = Options { cache_bytes, secret, max_scrub_age, ..config.archive.store_options() };
+    // Half of them are waiting for the disk at any moment.
+    let start_threads = 2 * config.resources.planned_cores();
+    let options = Options {
+        cache_bytes,
+        secret,
+        max_scrub_age,
+        start_threads,
+        ..config.archive.store_options()
+    };
     let store = Store::open(disk, identity.of_folder(), options)?;
     tracing::info!(recovery = ?store.recovery(), "opened the data folder");
     if let Some(path) = &config.trusted_handovers {

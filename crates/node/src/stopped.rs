@@ -3,21 +3,21 @@
 use std::sync::Arc;
 
 use tidewater_history::Archiver;
-use tidewater_protocol::{Committee, OpeningBalances};
+use tidewater_protocol::Committee;
 use tidewater_replica::Replica;
 use tidewater_storage::disk::Objects;
 use tidewater_storage::{Disk, Store};
 
 use crate::archiving::Archiving;
 use crate::node::open_store;
-use crate::setup::Identity;
+use crate::setup::{Identity, OpeningFile};
 use crate::{NodeConfig, NodeError, ValidatorKeys};
 
 /// A validator that this process does not run.
 pub struct Stopped<'a> {
     config: &'a NodeConfig,
     identity: Identity,
-    opening: OpeningBalances,
+    opening: OpeningFile,
 }
 
 impl<'a> Stopped<'a> {

@@ -18,8 +18,6 @@ pub struct OpeningBalance {
     pub amount: u64,
 }
 
-const RECORD_BYTES: usize = 43;
-
 /// The opening balances file: fixed-size records, strictly ascending by wallet
 /// and currency, with no currency's total over 2^64 - 1.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -40,10 +38,13 @@ pub enum OpeningBalancesError {
 }
 
 impl OpeningBalances {
+    /// What each balance takes in the file.
+    pub const RECORD_BYTES: usize = 43;
+
     /// Builds the file from balances in any order.
     pub fn new(mut balances: Vec<OpeningBalance>) -> Result<Self, OpeningBalancesError> {
         balances.sort_unstable();
-        let mut bytes = Vec::with_capacity(balances.len() * RECORD_BYTES);
+        let mut bytes = Vec::with_capacity(balances.len() * Self::RECORD_BYTES);
         balances.iter().for_each(|balance| codec::encode_into(balance, &mut bytes));
         Self::checked(bytes.into())
     }
@@ -59,7 +60,7 @@ impl OpeningBalances {
     fn checked(bytes: Bytes) -> Result<Self, OpeningBalancesError> {
         let mut totals = BTreeMap::<Currency, u64>::new();
         let mut previous = None;
-        for record in bytes.chunks(RECORD_BYTES) {
+        for record in bytes.chunks(Self::RECORD_BYTES) {
             let OpeningBalance { wallet, currency, amount } =
                 codec::decode(record).map_err(|_| OpeningBalancesError::Malformed)?;
             if previous.replace((wallet, currency)) >= Some((wallet, currency)) {
@@ -83,6 +84,8 @@ impl OpeningBalances {
 
     /// The balances, ascending by wallet and currency.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = OpeningBalance> {
-        self.0.chunks(RECORD_BYTES).map(|record| codec::decode(record).expect("checked on loading"))
+        self.0
+            .chunks(Self::RECORD_BYTES)
+            .map(|record| codec::decode(record).expect("checked on loading"))
     }
 }

@@ -1,5 +1,5 @@
 //! Times a restart and old reads on a real disk, at the target's size: 4,000,000 wallets, and
-//! 150,000 transfers a second with 50 s deadlines, up to just before the third snapshot.
+//! 150,000 transfers a second with 50 s deadlines, up to just before the third checkpoint.
 //! It writes about 5 GB under the temporary folder.
 //!
 //! `cargo run --release -p tidewater-replica --example restart`
@@ -106,7 +106,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (mut replica, _) = open(&network, folder.path())?;
     let restored = std::mem::take(&mut replica.restored);
     let (Height(height), elapsed) = (restored.executed_height, started.elapsed());
-    println!("opened at the snapshot of height {height} in {elapsed:.2?}");
+    println!("opened at the checkpoint of height {height} in {elapsed:.2?}");
 
     let (started, first) = (Instant::now(), replica.reader.head().next_position());
     let blocks = restored.blocks().filter(|block| block.height() > restored.executed_height);

@@ -151,15 +151,27 @@ impl Doubts {
         self.0.lock().files.get(&id).is_some_and(|it| it.gravest != Cause::Unread)
     }
 
+    /// Ascending.
     pub fn files(&self) -> Vec<FileId> {
         self.0.lock().files.keys().copied().collect()
+    }
+
+    /// Those that have failed a check.
+    pub fn lost(&self) -> Vec<FileId> {
+        let state = self.0.lock();
+        state
+            .files
+            .iter()
+            .filter(|(_, it)| it.gravest == Cause::FailedCheck)
+            .map(|it| *it.0)
+            .collect()
     }
 
     pub fn has_room(&self) -> bool {
         self.0.lock().files.len() < ENOUGH_DOUBTS
     }
 
-    /// Sheets come first, because they name chunks. Then the newest, which clients read most.
+    /// State comes first, and then sheets, because they name chunks. Of each kind the newest does.
     pub fn most_urgent(&self, is_due: impl Fn(&FileId) -> bool) -> Option<(FileId, Doubt)> {
         self.0.lock().files.iter().rfind(|(id, _)| is_due(id)).map(|(&id, &doubt)| (id, doubt))
     }

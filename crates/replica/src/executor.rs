@@ -19,14 +19,12 @@ use tidewater_validator::{Assignment, Carryover, Executed, Execution, Restored};
 
 use crate::recorder::{Applied, Recorder};
 use crate::shared::Shared;
-use crate::snapshot::Schedule;
 use crate::uncut::DueCut;
 use crate::{Prepared, restoring};
 
 /// Executes blocks, in order.
 pub struct Executor {
     shared: Arc<Shared>,
-    schedule: Schedule,
     /// The epoch of the validator that gives the assignments.
     epoch: Epoch,
     /// The ledger's tentative blocks, oldest first.
@@ -41,20 +39,12 @@ struct Tentative {
     executed: ExecutedBlock,
     records: Vec<BatchRecord>,
     ends_cut: bool,
-    ends_epoch: bool,
 }
 
 impl Executor {
     pub(crate) fn new(shared: Arc<Shared>, later_votes: Vec<VotingEntry>) -> Self {
-        let (epoch, schedule) = (shared.store.epoch(), Schedule::after(shared.head()));
-        Self {
-            shared,
-            schedule,
-            epoch,
-            tentative: VecDeque::new(),
-            later_votes,
-            recorder: Recorder::default(),
-        }
+        let (epoch, recorder) = (shared.store.epoch(), Recorder::default());
+        Self { shared, epoch, tentative: VecDeque::new(), later_votes, recorder }
     }
 
     /// Whose assignments it carries out. Those of an earlier epoch must be dropped.
@@ -135,16 +125,14 @@ impl Executor {
                 return Ok(Some(Execution::Blocked { height, lost }));
             }
         }
-        let Tentative { executed, ends_cut, ends_epoch, .. } = &self.tentative[0];
-        let makes_checkpoint = *ends_cut && self.schedule.is_due(executed.results(), *ends_epoch);
-        if *ends_cut {
+        if self.tentative[0].ends_cut {
             let mut uncut = self.shared.uncut.write();
-            uncut.is_awaited = !uncut.has_room_for_cut(makes_checkpoint);
+            uncut.is_awaited = !uncut.has_room_for_cut();
             if uncut.is_awaited {
                 return Ok(Some(Execution::Blocked { height, lost: Vec::new() }));
             }
         }
-        Ok(Some(Execution::Done(self.finalize(block, makes_checkpoint))))
+        Ok(Some(Execution::Done(self.finalize(block))))
     }
 
     /// Executes a child of the ledger's tip. If it has to stop, it says which batches are lost.
@@ -172,8 +160,8 @@ impl Executor {
         let results = *executed.results();
         let mut ledger = self.shared.ledger.write();
         ledger.finish_block(results);
-        let (ends_cut, ends_epoch) = (ledger.tip_ends_cut(), ledger.tip_handover().is_some());
-        self.tentative.push_back(Tentative { executed, records, ends_cut, ends_epoch });
+        let ends_cut = ledger.tip_ends_cut();
+        self.tentative.push_back(Tentative { executed, records, ends_cut });
         Ok(results)
     }
 
@@ -191,8 +179,8 @@ impl Executor {
     }
 
     /// Shows the oldest tentative block to readers, and hands it to the cutter.
-    fn finalize(&mut self, block: Arc<Block>, makes_checkpoint: bool) -> Executed {
-        let Tentative { executed, records, ends_cut, .. } =
+    fn finalize(&mut self, block: Arc<Block>) -> Executed {
+        let Tentative { executed, records, ends_cut } =
             self.tentative.pop_front().expect("the block has been executed");
         let results = *executed.results();
         let certified = self.shared.found(self.shared.stored_signatures(results.height));
@@ -214,15 +202,13 @@ impl Executor {
         uncut.blocks.push_back(Arc::new(BlockRecord { block, results, batches: records }));
         ledger.finalize();
         if ends_cut {
-            let pin = || Arc::new(ledger.pin().expect("the last checkpoint is finished"));
             uncut.due.push_back(DueCut {
                 last: results,
                 epoch: governance.epoch(),
                 lifetime: governance.configuration().parameters.max_batch_lifetime(),
-                capture: makes_checkpoint.then(pin),
+                capture: Arc::new(ledger.pin()),
                 tree: Arc::default(),
             });
-            self.schedule.count_cut(results, makes_checkpoint);
         }
         let handover = ledger.head_handover().inspect(|it| self.compare_with_certified(it));
         let is_certified = certified.is_some_and(|it| it.statement.epoch == self.epoch);

@@ -27,8 +27,6 @@ impl Keeper {
 
     /// Does one step. Call it about ten times a second, and again at once while it returns `true`.
     pub fn step(&mut self) -> Result<bool, Error> {
-        let now = self.shared.head().timestamp;
-        self.shared.loans.lock().expire(&self.shared.store, now);
         let mended = self.recent.step(&self.shared)?;
         unless_fatal(self.shared.store.maintain())?;
         *self.shared.mended_damage.lock() = mended;

@@ -1,25 +1,25 @@
 //! Starting from whatever the disk holds.
 //!
-//! The newest intact snapshot is loaded here. The blocks after it are handed to the validator,
+//! The newest intact checkpoint is loaded here. The blocks after it are handed to the validator,
 //! which has them executed like any others, and fetches from its peers whatever is missing or lies
 //! beyond the first damage. Only blocks that have left the write log are [replayed](crate::replay)
 //! before that.
 
 use std::sync::Arc;
 
-use tidewater_history::History;
+use tidewater_history::{Caching, Checkpoint, History, Place};
 use tidewater_ledger::Ledger;
-use tidewater_protocol::{Commit, Committee, CutNumber, Epochs, OpeningBalances, Verified};
+use tidewater_protocol::{Commit, Committee, CutNumber, Epochs, Height, Verified};
 use tidewater_storage::{Error, Store, Uncommitted};
 use tidewater_validator::Restored;
 
+use crate::checkpoint::{self, Checkpoints, LoadError, State};
 use crate::doubts::Doubts;
 use crate::restoring::{restore, take_votes};
 use crate::shared::{Shared, unless_fatal};
-use crate::snapshot::State;
 use crate::uncut::Uncut;
 use crate::upcoming::{PARTS_OF_CACHE, Upcoming};
-use crate::{Cutter, Executor, Keeper, LogWriter, Reader, VoteWriter, replay, snapshot};
+use crate::{Cutter, Executor, Keeper, LogWriter, Opening, Reader, VoteWriter, replay};
 
 /// A recovered replica, to be taken apart.
 pub struct Replica {
@@ -33,7 +33,7 @@ pub struct Replica {
     pub executor: Executor,
     /// Carries out `Action::Read`, and answers clients.
     pub reader: Reader,
-    /// Writes chunks and snapshots. Execution stops unless it runs.
+    /// Writes chunks and checkpoints. Execution stops unless it runs.
     pub cutter: Cutter,
     /// Repairs history and tends the store.
     pub keeper: Keeper,
@@ -46,7 +46,7 @@ impl Replica {
         store: Store,
         history: Arc<History>,
         founders: Arc<Committee>,
-        opening: &OpeningBalances,
+        opening: &dyn Opening,
     ) -> Result<Self, Error> {
         let (voting_log, voting_history) = store.open_voting_log()?;
         let mut votes = voting_history.entries;
@@ -54,14 +54,16 @@ impl Replica {
         let epochs = Epochs::assume(founders.clone(), store.handovers());
         let known_cuts = history.table().count();
         let load = || -> Result<_, Error> {
-            let State { ledger, tail, recent, anchor, own_past, size_bytes } =
-                newest_state(&store, epochs.newest(), || Ledger::new(&founders, opening))?;
+            let (checkpoints, state) = newest_state(&store, &history, epochs.newest())?;
+            let genesis = || Ok(State::at_genesis(Ledger::new(&founders, &opening.balances()?)));
+            let State { ledger, tail, recent, anchor, own_past, files } =
+                state.map_or_else(genesis, Ok::<_, Error>)?;
             unless_fatal(history.table().adopt(&tail))?;
-            let shared =
-                share(&store, &history, &founders, &epochs, ledger, CutNumber(tail.count()));
+            let next_cut = CutNumber(tail.count());
+            let shared = share(&store, &history, &founders, &epochs, ledger, next_cut, checkpoints);
             *shared.own_past.lock() = own_past;
             let executor = Executor::new(shared.clone(), votes.clone());
-            let cutter = Cutter::new(shared.clone(), tail, recent, size_bytes);
+            let cutter = Cutter::new(shared.clone(), tail, recent, files);
             Ok((shared, executor, cutter, anchor))
         };
         let (mut shared, mut executor, mut cutter, mut anchor) = load()?;
@@ -69,7 +71,8 @@ impl Replica {
             unless_fatal(store_if_lacking(&store, anchor))?;
         }
         let mut unreplayed = None;
-        if let Some((goal, its_anchor)) = replay::goal(&shared) {
+        let is_left_to_peers = shared.checkpoints.target().is_some();
+        if let Some((goal, its_anchor)) = replay::goal(&shared).filter(|_| !is_left_to_peers) {
             if replay::run(&shared, &mut executor, &mut cutter, goal)? {
                 anchor = its_anchor;
             } else {
@@ -96,7 +99,7 @@ impl Replica {
                 voting_records,
                 unexecuted_batches,
                 is_partial: restored.is_partial || !is_complete,
-                // Our own snapshots are never ahead of our table.
+                // Our own checkpoints are never ahead of our table.
                 has_just_joined: history.table().count() > known_cuts,
                 ..restored
             },
@@ -117,6 +120,7 @@ fn share(
     epochs: &Epochs,
     ledger: Ledger,
     next_cut: CutNumber,
+    checkpoints: Checkpoints,
 ) -> Arc<Shared> {
     Arc::new(Shared {
         store: store.clone(),
@@ -125,7 +129,6 @@ fn share(
         epochs: epochs.clone().into(),
         durable_height: Default::default(),
         upcoming: Upcoming::new(store.options().cache_bytes / PARTS_OF_CACHE),
-        installing: Default::default(),
         uncut: Uncut::after(next_cut, *ledger.head()).into(),
         ledger: ledger.into(),
         turn: Default::default(),
@@ -133,31 +136,56 @@ fn share(
         doubts: Doubts::load(store, history),
         mended_damage: Default::default(),
         own_past: Default::default(),
-        loans: Default::default(),
+        checkpoints,
+        restart_below: Default::default(),
         trouble: Default::default(),
     })
 }
 
-/// The validator takes a snapshot's anchor for stored, but a peer's is not in the write log yet.
+/// The validator takes a checkpoint's anchor for stored, but a peer's is not in the write log yet.
 fn store_if_lacking(store: &Store, anchor: &Commit) -> Result<(), Error> {
     let is_stored = anchor.blocks.iter().all(|it| matches!(store.block(it.height()), Ok(Some(_))))
         && matches!(store.commit_proof(anchor.tip().height), Ok(Some(_)));
     if is_stored { Ok(()) } else { store.put_commit(anchor) }
 }
 
-/// The newest snapshot that loads, or else genesis.
+/// The newest checkpoint that loads. One that does not stays, because the error may pass.
 ///
-/// One that does not load stays, because the error may pass. Newer ones replace it in time.
+/// If none does, and the write log no longer begins at genesis, peers get one chance to mend the
+/// newest. That is far quicker than to replay from the archive's.
 fn newest_state(
     store: &Store,
-    newest: &Committee,
-    at_genesis: impl Fn() -> Ledger,
-) -> Result<State, Error> {
-    for height in store.snapshots()?.into_iter().rev() {
-        match snapshot::load(store, height, at_genesis(), newest) {
-            Ok(state) => return Ok(state),
-            Err(error) => tracing::warn!(height = height.0, %error, "passing over a snapshot"),
+    history: &History,
+    committee: &Committee,
+) -> Result<(Checkpoints, Option<State>), Error> {
+    let load = |checkpoint: &Checkpoint| {
+        let loaded = checkpoint::load(history, store.options(), checkpoint, committee);
+        let height = checkpoint.height().0;
+        loaded.inspect_err(|error| tracing::warn!(height, %error, "passing over a checkpoint"))
+    };
+    let (checkpoints, mut damaged) = (Checkpoints::read(store)?, None);
+    for checkpoint in checkpoints.up_to(Height(u64::MAX)) {
+        match load(&checkpoint) {
+            Ok(state) => return Ok((checkpoints, Some(state))),
+            Err(LoadError::Storage(_)) => damaged = damaged.or(Some(checkpoint)),
+            Err(_) => {}
         }
     }
-    Ok(State::at_genesis(at_genesis()))
+    if store.holds_block(Height(1)) || history.table().count() == 0 {
+        return Ok((checkpoints, None));
+    }
+    if let Some(damaged) = damaged.filter(|it| !it.was_left_to_peers && committee.size() > 1) {
+        let target = Arc::new(Checkpoint { was_left_to_peers: true, ..(*damaged).clone() });
+        if unless_fatal(checkpoints.save(store, target.clone()))?.is_some() {
+            checkpoints.set_target(Some(target));
+            return Ok((checkpoints, None));
+        }
+    }
+    let Some(archive) = history.archive() else { return Ok((checkpoints, None)) };
+    let pages =
+        |file| history.pages(file, Place::Archive, Caching::Bypassed).expect("there is one");
+    let (table, end) = (history.table(), CutNumber(history.table().count()));
+    let taken = checkpoint::take_from_archive(store, table, (archive, pages), committee, end);
+    let state = unless_fatal(taken)?.flatten().and_then(|checkpoint| load(&checkpoint).ok());
+    Ok((Checkpoints::read(store)?, state))
 }

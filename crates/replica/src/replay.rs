@@ -1,6 +1,6 @@
-//! Executing blocks out of their chunks, at a start whose snapshot is older than its write log.
+//! Executing blocks out of their chunks, at a start whose checkpoint is older than its write log.
 //!
-//! That happens when snapshots were damaged, or the folder was rebuilt from an archive. The validator
+//! That happens when checkpoints were damaged, or the folder was rebuilt from an archive. The validator
 //! could not be given those blocks, because chunks hold no proofs of commit.
 
 use tidewater_history::{Caching, FileId, History, Place};

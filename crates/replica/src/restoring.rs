@@ -8,15 +8,15 @@ use tidewater_validator::Restored;
 
 use crate::shared::{Shared, unless_fatal};
 
-/// The most blocks and batch headers to load. There are far fewer after a snapshot, unless the
-/// snapshots are lost; the rest is then read as execution makes room for it.
+/// The most blocks and batch headers to load. There are far fewer after a checkpoint, unless the
+/// checkpoints are lost; the rest is then read as execution makes room for it.
 const MAX_RESTORED_WEIGHT: usize = 200_000;
 
-/// What a validator of the newest epoch starts from, but for its votes and batches. `snapshots_commit`
+/// What a validator of the newest epoch starts from, but for its votes and batches. `checkpoints_commit`
 /// is needed if the ledger's block is of that epoch.
 pub(crate) fn restore(
     shared: &Shared,
-    snapshots_commit: Option<Verified<Commit>>,
+    checkpoints_commit: Option<Verified<Commit>>,
 ) -> Result<Restored, Error> {
     let (store, epochs) = (&shared.store, shared.epochs.read().clone());
     let (head, handover) = {
@@ -32,7 +32,7 @@ pub(crate) fn restore(
         last_blocks: lasts.map(|last| (last.height, last.block)).collect(),
         newest_cut: shared.newest_seal(),
         sealed: store.newest_seal().map(Verified::assume),
-        commits: Vec::from_iter(snapshots_commit),
+        commits: Vec::from_iter(checkpoints_commit),
         ..Restored::default()
     };
     let newest = add_stored_blocks(store, &mut restored)?;

@@ -11,9 +11,9 @@ use tidewater_protocol::{BlockResults, CertifiedResults, Epochs, Height};
 use tidewater_storage::{Error, Store};
 use tidewater_validator::Missing;
 
+use crate::checkpoint::Checkpoints;
 use crate::doubts::Doubts;
 use crate::fresh::FreshBlocks;
-use crate::snapshot::{Installing, Loans};
 use crate::uncut::Uncut;
 use crate::upcoming::Upcoming;
 
@@ -34,15 +34,13 @@ pub(crate) struct Shared {
     pub durable_height: AtomicU64,
     /// Emptied as blocks are prepared.
     pub upcoming: Upcoming,
-    /// A peer's snapshot, part written.
-    pub installing: Mutex<Option<Installing>>,
 
     // The executor's.
     /// Written one batch at a time. The cutter only unpins it.
     pub ledger: RwLock<Ledger>,
-    /// Held by the executor for a whole block, and by the cutter for one item of a snapshot.
+    /// Held by the executor for a whole block, and by the cutter for one piece of a checkpoint.
     /// The ledger's own lock is released after each batch, for readers. Without this one, the
-    /// cutter would take it each time, and execution would advance one batch for each item.
+    /// cutter would take it each time, and execution would advance one batch for each piece.
     pub turn: Mutex<()>,
     /// Signatures are added as they come.
     pub fresh: RwLock<FreshBlocks>,
@@ -55,8 +53,10 @@ pub(crate) struct Shared {
     pub mended_damage: Mutex<Option<u64>>,
     /// The last block that was executed here before a join, until it is known to be the network's.
     pub own_past: Mutex<Option<BlockResults>>,
-    /// The snapshots that peers are downloading. Readers add them.
-    pub loans: Mutex<Loans>,
+    /// The cutter adds and removes them, and repair fetches them.
+    pub checkpoints: Checkpoints,
+    /// Another start would get up to this height.
+    pub restart_below: Mutex<Height>,
     /// Any worker adds to it.
     pub trouble: Mutex<Trouble>,
 }

@@ -9,16 +9,16 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidewater_history::{Archive, GROUP_CUTS, Item, Table};
+use tidewater_history::{Archive, Caching, GROUP_CUTS, Item, Table};
 use tidewater_protocol::{
     Batch, BatchDigest, Block, BlockDigest, CertifiedSeal, Commit, CommitCertificate, Committee,
     Cut, CutRanges, Digest, Epochs, Height, Seal, codec,
 };
 use tidewater_storage::{Error, Store, VotingEntry};
 
-use crate::snapshot::Trailer;
+use crate::checkpoint::take_from_archive;
 
-/// How many seals or checkpoints are tried, if the newest are spoiled.
+/// How many seals are tried, if the newest are spoiled.
 const MOST_TRIES: usize = 16;
 /// Batches are synced in groups of this size.
 const GROUP_BYTES: usize = 8 << 20;
@@ -60,7 +60,7 @@ pub fn take_up_all(
             break;
         }
     }
-    let reached = folder.last_cut().0.max(store.snapshots()?.pop().unwrap_or_default());
+    let reached = folder.last_cut().0.max(store.checkpoints()?.pop().unwrap_or_default());
     // An ending's votes must not replace newer ones.
     let is_new = |height: Height| height >= reached && Some(height) > voted_at;
     for (_, name) in endings.iter().take_while(|(height, _)| is_new(*height)) {
@@ -114,14 +114,12 @@ impl Folder<'_> {
             self.table.append(cuts.ok_or_else(spoiled)?)?;
         }
         self.table.append(newest)?;
-        for checkpoint in self.archive.checkpoints()?.take(MOST_TRIES) {
-            let (number, name) = checkpoint?;
-            if let Some(cut) = self.table.get(number)?
-                && cut.last_height <= seal.statement.seal.height
-                && unless_spoiled(self.take_checkpoint(&cut, &name))?.is_some()
-            {
-                break;
-            }
+        let archive = (self.archive as _, |file| self.archive.pages(file, Caching::Bypassed));
+        let end = seal.statement.seal.cut.next();
+        let newest = self.archive.checkpoints()?.next().transpose()?.map(|(number, _)| number);
+        let own = self.store.checkpoints()?.pop().map(|it| self.table.by_height(it)).transpose()?;
+        if own.flatten().map(|cut| cut.number) < newest {
+            take_from_archive(self.store, self.table, archive, self.epochs.newest(), end)?;
         }
         unless_spoiled(self.take_log(name))?;
         self.store.sync()?;
@@ -151,32 +149,6 @@ impl Folder<'_> {
         let Seal { history_root, height, .. } = seal.statement.seal;
         let ends_there = newest.last().is_some_and(|cut| cut.last_height == height);
         Ok((ends_there && ranges.history.root() == history_root).then_some(hashes))
-    }
-
-    fn take_checkpoint(&self, cut: &Cut, name: &str) -> Result<(), Error> {
-        if self.store.snapshots()?.pop() >= Some(cut.last_height) {
-            return Ok(());
-        }
-        let (mut items, spoiled) = (self.archive.items(name), || Error::damaged(name, 0));
-        let mut next = || match items.next().transpose()? {
-            Some(Item::Record(bytes)) => Ok(bytes),
-            _ => Err(spoiled()),
-        };
-        let trailer: Trailer = codec::decode(&next()?).map_err(|_| spoiled())?;
-        let manifest = &trailer.description.manifest;
-        if (manifest.offer().manifest, manifest.head.height) != (cut.checkpoint, cut.last_height)
-            || !trailer.description.is_anchored(self.epochs.newest())
-        {
-            return Err(spoiled());
-        }
-        let mut file = self.store.write_snapshot(cut.last_height)?;
-        for hash in &manifest.pieces {
-            file.write_chunk(
-                Some(next()?).filter(|it| Digest::blake3(it) == *hash).ok_or_else(spoiled)?,
-            )?;
-        }
-        file.write_chunk(codec::encode(&Trailer { own_past: None, ..trailer }))?;
-        file.finish()
     }
 
     /// Stores the blocks that follow the last cut, as far as they are proven. What no quorum has signed

@@ -44,7 +44,10 @@ impl Tally {
         let is_freed = |height: &mut Height| {
             blocks == 0 && *height > self.shared.executed_height() && !self.shared.store.is_full()
         };
-        news.extend(self.unreplayed.take_if(is_freed).map(|_| Input::Replayable));
+        let has_fetched = *self.shared.restart_below.lock() > self.shared.executed_height();
+        if self.unreplayed.take_if(is_freed).is_some() || has_fetched {
+            news.push(Input::Restartable);
+        }
         news
     }
 

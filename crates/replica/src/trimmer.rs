@@ -11,8 +11,8 @@ use tidewater_protocol::{BlockResults, Cut, CutNumber, Height};
 use tidewater_storage::{Error, TrimPoint};
 
 use crate::doubts::Cause;
+use crate::repair;
 use crate::shared::Shared;
-use crate::{repair, snapshot};
 
 /// A start reads the whole log, so a longer one keeps nothing to fall back on. Local chunks serve then.
 const LONG_LOG_BYTES: u64 = 512 << 20;
@@ -39,7 +39,9 @@ impl Trimmer {
         let spared = usize::from(log_bytes <= LONG_LOG_BYTES && !shared.store.is_short_of_space());
         let unread = shared.store.first_block_from(self.read_back.next());
         let is_ready = |point: &mut TrimPoint| {
-            unread.is_none_or(|it| it > point.height()) && is_sealed(shared, point.height())
+            unread.is_none_or(|it| it > point.height())
+                && is_sealed(shared, point.height())
+                && shared.newest_sound_checkpoint() >= Some(point.height())
         };
         while self.candidates.len() > spared
             && let Some(point) = self.candidates.pop_front_if(is_ready)
@@ -78,23 +80,21 @@ impl Trimmer {
         if self.listed_at == next_cut {
             return Ok(false);
         }
-        let unchecked = self.checked.next()..=shared.executed_height();
-        let next = shared.store.snapshots()?.into_iter().find(|it| unchecked.contains(it));
-        let Some(height) = next else {
+        let own = shared.checkpoints.up_to(shared.executed_height());
+        let Some(next) = own.iter().rfind(|it| it.height() > self.checked) else {
             self.listed_at = next_cut;
             return Ok(false);
         };
-        self.checked = height;
-        let file = shared.found(shared.store.snapshot(height)).filter(|it| it.check().is_ok());
-        let Some(description) = file.and_then(|file| snapshot::description(&file)) else {
-            tracing::warn!(height = height.0, "a checkpoint is damaged; the next will replace it");
+        self.checked = next.height();
+        // Its files were read when they were written or loaded.
+        if !shared.checkpoints.read_back(&shared.store, self.checked)? {
             return Ok(true);
-        };
+        }
         // The oldest stays, or a seal that is always late would never be reached.
         if self.candidates.len() > 2 {
             self.candidates.remove(1);
         }
-        self.candidates.push_back(point_at(shared, &description.manifest.head));
+        self.candidates.push_back(point_at(shared, &next.description.manifest.head));
         Ok(true)
     }
 }

@@ -33,8 +33,8 @@ pub(crate) struct DueCut {
     /// The epoch of its blocks, and the longest life of a batch in that epoch.
     pub epoch: Epoch,
     pub lifetime: Duration,
-    /// If it makes a checkpoint. The ledger is pinned until that is published.
-    pub capture: Option<Arc<Capture>>,
+    /// The ledger is pinned until the cut is finished.
+    pub capture: Arc<Capture>,
     /// Over the results of its blocks, once a reader has needed it.
     pub tree: Arc<OnceLock<MerkleTree>>,
 }
@@ -45,13 +45,15 @@ impl Uncut {
         Self { next_cut, before, blocks, ids, due, chunked: before.height, is_awaited: false }
     }
 
-    /// Whether another cut may come due: a chunk waits for the chunk before it, and a checkpoint for
-    /// the checkpoint before it (E13). That bounds what is held here.
-    pub fn has_room_for_cut(&self, makes_checkpoint: bool) -> bool {
-        let is_in_the_way = |cut: &DueCut| {
-            cut.last.height > self.chunked || (makes_checkpoint && cut.capture.is_some())
-        };
-        !self.due.iter().any(is_in_the_way)
+    /// Whether another cut may come due: a chunk waits for the chunk before it, and checkpoints may be
+    /// one cut behind (E13). That bounds what is held here.
+    pub fn has_room_for_cut(&self) -> bool {
+        self.due.len() < 2 && self.due.iter().all(|cut| cut.last.height <= self.chunked)
+    }
+
+    /// Whether execution waits for the cutter, or will at the next cut.
+    pub fn is_cutter_late(&self) -> bool {
+        self.is_awaited || self.due.len() > 1
     }
 
     pub fn at_height(&self, height: Height) -> Option<Arc<BlockRecord>> {

@@ -8,7 +8,6 @@ use tidewater_storage::Error;
 use tidewater_validator::{Write, Written};
 
 use crate::shared::{Shared, unless_fatal};
-use crate::snapshot;
 
 /// Carries out [`Write`]s, as many to one sync as are waiting.
 pub struct LogWriter {
@@ -21,7 +20,7 @@ impl LogWriter {
     }
 
     /// Writes a group. Its batches and its commits are answered apart, because a disk that is
-    /// nearly full refuses batches and still takes commits. So is each step of a snapshot.
+    /// nearly full refuses batches and still takes commits.
     pub fn write(&mut self, writes: Vec<Write>) -> Result<Vec<Written>, Error> {
         let store = &self.shared.store;
         let (mut batches, mut commits, mut commits_are_staged) = (Vec::new(), Vec::new(), true);
@@ -46,7 +45,7 @@ impl LogWriter {
                     unless_fatal(store.put_results(&certified))?;
                 }
                 Write::Seal(seal) => _ = unless_fatal(store.put_seal(&seal))?,
-                Write::Snapshot(step) => answers.push(snapshot::install(&self.shared, step)?),
+                Write::Join(description) => self.shared.checkpoints.order(description),
                 Write::Release(digests) => {
                     // A batch that fails to be released only wastes its space.
                     for digest in digests {

@@ -2,8 +2,8 @@
 //!
 //! A [`Store`] keeps batches, blocks, results and the ledger's records in one checksummed,
 //! append-only log, in which every payload is written once. Beside it are a small
-//! [`VotingLog`] and snapshot files. All of it runs over the [`Disk`] trait and starts no
-//! thread, so the simulator drives the very code that a real validator does.
+//! [`VotingLog`] and the lists of checkpoints. All of it runs over the [`Disk`] trait and leaves no
+//! thread running, so the simulator drives the very code that a real validator does.
 //!
 //! What it guarantees:
 //!
@@ -26,7 +26,6 @@ mod options;
 mod record;
 mod record_file;
 mod scan;
-mod snapshot;
 mod store;
 mod volume;
 mod voting;
@@ -36,6 +35,5 @@ pub use error::Error;
 pub use identity::{FORMAT, Identity};
 pub use log::Recovery;
 pub use options::Options;
-pub use snapshot::{SnapshotReader, SnapshotWriter};
 pub use store::{Store, TrimPoint, Uncommitted};
 pub use voting::{VotingEntry, VotingHistory, VotingLog};

@@ -11,13 +11,15 @@ pub struct Options {
     pub voting_file_bytes: u64,
     /// The memory for batches that were lately written or read.
     pub cache_bytes: usize,
-    /// Batches and snapshots leave this much of the disk free, and the rest of the log half as
+    /// Batches leave this much of the disk free, and the rest of the log half as
     /// much. So a validator whose disk fills stops signing batches first, and voting last.
     pub reserve_bytes: u64,
     /// How many of the newest segments stay while there is room, although chunks hold their blocks.
     pub kept_segments: usize,
     /// The scrub reads all history at least once in this time (W15).
     pub max_scrub_age: Duration,
+    /// How many threads a start reads with. With one, it reads in a fixed order.
+    pub start_threads: usize,
     /// Keys the checksums of a new data folder, so that nobody else can forge a record.
     pub secret: [u8; 32],
 }
@@ -31,12 +33,19 @@ impl Default for Options {
             reserve_bytes: 256 << 20,
             kept_segments: 4,
             max_scrub_age: Duration::from_secs(30 * 24 * 3_600),
+            start_threads: 1,
             secret: [0; 32],
         }
     }
 }
 
 impl Options {
+    /// Runs `work`, whose parallel iterators get [`Self::start_threads`] threads.
+    pub fn on_start_threads<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(self.start_threads).build();
+        pool.expect("a start can make threads").install(work)
+    }
+
     /// Sizes so small that a short test or simulation closes segments and misses the cache.
     pub fn tiny() -> Self {
         Self {

@@ -1,4 +1,4 @@
-//! The record: the one frame in which the logs and the snapshots are all written.
+//! The record: the one frame in which the logs and the small files are all written.
 //!
 //! A record's checksums are keyed by the validator's secret, the folder's salt and the file's
 //! name, and cover the record's offset. So a record is valid only where it was written. A client
@@ -25,10 +25,9 @@ pub enum Kind {
     Results = 5,
     RepairNotes = 8,
     Vote = 9,
-    SnapshotChunk = 11,
-    SnapshotContents = 12,
     Handover = 17,
     Seal = 18,
+    Checkpoint = 19,
 }
 
 impl Kind {
@@ -134,11 +133,11 @@ impl Seal {
         *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
     }
 
-    /// Nearly all bytes are batches and snapshots, so these get a fast checksum that stops only
+    /// Nearly all bytes are batches, so these get a fast checksum that stops only
     /// accidents. A batch is also checked against its digest.
     pub fn body_checksum(self, kind: Kind, body: &[u8]) -> u64 {
         match kind {
-            Kind::Batch | Kind::SnapshotChunk => xxh3_64(body),
+            Kind::Batch => xxh3_64(body),
             _ => u64::from_le_bytes(self.keyed_hash(body)),
         }
     }

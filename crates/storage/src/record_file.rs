@@ -2,12 +2,10 @@
 
 use std::sync::Arc;
 
-use borsh::BorshDeserialize;
-
 use crate::Error;
 use crate::disk::File;
 use crate::fuse::Fuse;
-use crate::record::{Extent, HEADER_BYTES, Header, Kind, Record, Seal};
+use crate::record::{Extent, HEADER_BYTES, Header, Record, Seal};
 use crate::scan::Scan;
 
 /// What one bad sector makes unreadable.
@@ -95,19 +93,6 @@ impl RecordFile {
         Ok(bytes)
     }
 
-    /// The file's last record, which must be of `kind` and end with its own offset.
-    pub fn read_last(&self, kind: Kind) -> Result<(Record, Extent), Error> {
-        let size_bytes = self.size_bytes()?;
-        let damaged = || Error::damaged(&self.name, size_bytes);
-        let tail = self.read_bytes(size_bytes.saturating_sub(8), 8)?;
-        let offset = u64::try_from_slice(&tail).map_err(|_| damaged())?;
-        // The offset is unchecked so far, so only the header there may say how much to read.
-        let header = self.read_bytes(offset.min(size_bytes), HEADER_BYTES as u64)?;
-        let header = self.seal.decode_header(&header, offset).filter(|it| it.key.kind == kind);
-        let extent = Extent::of(&header.ok_or_else(damaged)?, offset);
-        Ok((self.read(extent)?, extent))
-    }
-
     /// Cuts the file to `size_bytes` and makes what is left durable. A start does that to an
     /// untorn file too: after a kill it may be in the page cache alone.
     pub fn cut(&self, size_bytes: u64) -> Result<(), Error> {
@@ -145,10 +130,6 @@ impl RecordWriter {
 
     pub fn size_bytes(&self) -> u64 {
         self.size_bytes
-    }
-
-    pub fn unsynced_bytes(&self) -> u64 {
-        self.size_bytes - self.synced_bytes
     }
 
     /// Appends all of `records` in one write, or on a full disk none of them.

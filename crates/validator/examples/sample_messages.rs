@@ -126,20 +126,14 @@ impl Story {
     }
 
     fn history(&self) -> Vec<Message> {
-        let (height, bytes) = (self.block.height(), b"only the replica reads these".to_vec());
-        let digest = Digest::blake3(&bytes);
-        let manifest = Manifest { head: self.results, pieces: vec![digest] };
+        let (height, hash) = (self.block.height(), Digest::blake3(b"state"));
+        let file = FileId { kind: FileKind::State, number: CutNumber(1), hash, size_bytes: 4_096 };
+        let manifest = Manifest { head: self.results, files: vec![file] };
         let anchor = Some(self.network.commit(std::slice::from_ref(&self.block)).into_inner());
-        let requests = [
-            HistoryRequest::Offers,
-            HistoryRequest::Description(height),
-            HistoryRequest::Piece(height, 2),
-            HistoryRequest::Hold(height),
-        ];
+        let requests = [HistoryRequest::Offers, HistoryRequest::Description(height)];
         let replies = [
             HistoryReply::Offers(vec![manifest.offer()]),
             HistoryReply::Description(Description { manifest, anchor }.into()),
-            HistoryReply::Piece(height, 2, bytes),
         ];
         let requests = requests.into_iter().map(HistoryMessage::Request);
         let messages = requests.chain(replies.map(HistoryMessage::Reply));

@@ -39,7 +39,7 @@ pub enum Action {
     /// Tell clients and operators.
     Report(Event),
     /// Stop, open the disk again and start a new validator from it: it now holds
-    /// a peer's snapshot. Whatever is in flight may be dropped, as in a crash.
+    /// a peer's checkpoint. Whatever is in flight may be dropped, as in a crash.
     Restart,
     /// Stop for good: a quorum has signed another log than ours, at this height or below.
     Forked(Height),

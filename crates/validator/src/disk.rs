@@ -13,7 +13,7 @@ use tidewater_protocol::{
     Seal, Timestamp, ValidatorIndex, Verified,
 };
 
-use crate::{Carryover, Contact, HistoryReply, HistoryRequest, SnapshotWrite};
+use crate::{Carryover, Contact, Description, HistoryReply, HistoryRequest};
 
 /// Something to sync to the voting log before a signature may leave.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -46,8 +46,9 @@ pub enum Write {
     Seal(Verified<CertifiedSeal>),
     /// Batches that expired without being committed.
     Release(Vec<BatchDigest>),
-    /// A part of a peer's snapshot.
-    Snapshot(SnapshotWrite),
+    /// The peers' checkpoint to fetch from now on, if any. It is not answered, but
+    /// [`Input::Restartable`](crate::Input::Restartable) follows once all of it is on the disk.
+    Join(Option<Box<Description>>),
 }
 
 /// How a group of [`Write`]s ended.
@@ -59,9 +60,6 @@ pub struct Written {
     pub batches: Vec<BatchDigest>,
     /// The commits and runs of blocks in the group, each by the height of its newest block.
     pub commits: Vec<Height>,
-    /// The steps of a snapshot in the group, by its height and their number.
-    /// The end has the number after the last piece's.
-    pub snapshot_steps: Vec<(Height, u32)>,
     /// Whether this answers a [`Write::Handovers`]. That answer comes after all others.
     pub has_handovers: bool,
 }
@@ -107,14 +105,14 @@ pub enum Read {
         /// Which.
         heights: Vec<Height>,
     },
-    /// Snapshots, for a peer that is joining.
+    /// Checkpoints, for a peer that is joining.
     History {
         /// Who asked.
         peer: ValidatorIndex,
         /// For what.
         request: HistoryRequest,
     },
-    /// A part of a chunk or a sheet, for a peer.
+    /// A part of a file, for a peer.
     Part {
         /// Who asked.
         peer: ValidatorIndex,
@@ -263,7 +261,7 @@ pub struct Executed {
 /// Something that a reader needed and did not find intact. Peers can supply it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Missing {
-    /// A part of a chunk or a sheet. This is said again for as long as it is wanted.
+    /// A part of a file. This is said again for as long as it is wanted.
     Part(Part),
     /// A committed batch.
     Batch(BatchHeader),
@@ -309,7 +307,7 @@ pub struct Restored {
     pub sealed: Option<Verified<CertifiedSeal>>,
     /// What the validator of the epoch before has left, if it ran in this process.
     pub carryover: Carryover,
-    /// Whether this is its first start from a snapshot that it has fetched from peers.
+    /// Whether this is its first start from a checkpoint that it has fetched from peers.
     pub has_just_joined: bool,
 }
 

@@ -70,8 +70,8 @@ pub enum Input {
     /// A review has ended that began after the [`Event::ReviewWanted`](crate::Event) with this
     /// number. [`Self::Refill`] has said what it found.
     Reviewed(u64),
-    /// The start could not read chunks that it had to execute again. Now another start could.
-    Replayable,
+    /// Another start would get further than execution has: a checkpoint or chunks have been fetched.
+    Restartable,
     /// The time given by [`Machine::next_wake`](crate::Machine::next_wake) has come.
     Tick,
 }

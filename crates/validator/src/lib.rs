@@ -13,7 +13,7 @@
 //! Dissemination and ordering are crates of their own and know nothing of each
 //! other. This crate joins them, and adds the parts that lie between and
 //! after them: the chain of blocks on their way to the disk and the ledger,
-//! catching up, joining from a snapshot, and the signatures on results.
+//! catching up, joining from a checkpoint, and the signatures on results.
 //!
 //! A [`Validator`] lives for one epoch. When a handover is synced it asks its driver for a new one,
 //! which starts as after any restart. Outside the committee it only follows, and signs nothing.
@@ -49,7 +49,7 @@ pub use evidence::{Evidence, EvidenceError};
 pub use handover::{Carryover, CheckedHandover, HandoverCheck, HandoverMessage};
 pub use history::{
     Description, HistoryMessage, HistoryReply, HistoryRequest, HistoryStatus, LONGEST_ATTEMPT,
-    Manifest, Offer, SnapshotWrite, TIME_TO_STOP,
+    Manifest, Offer, TIME_TO_STOP,
 };
 pub use input::Input;
 pub use job::{Job, JobOutcome};

@@ -33,7 +33,7 @@ pub struct Config {
     pub dissemination: dissemination::Config,
     /// For rounds and their timers.
     pub ordering: ordering::Config,
-    /// How far ahead a snapshot must be, in block time, for a validator that is
+    /// How far ahead a checkpoint must be, in block time, for a validator that is
     /// behind to join from it and not execute its way there.
     pub join_lead: Duration,
 }

@@ -201,7 +201,7 @@ mod tests {
         let network = TestNetwork::new(4);
         let block = network.block(network.committee.root(), START, &[]);
         let chain = CatchUpMessage::Reply(vec![network.commit(&[block]).into_inner()]);
-        let history = [HistoryReply::Piece(Default::default(), 0, vec![1; 8])];
+        let history = [HistoryReply::Offers(Vec::new())];
         let history = history.map(|it| HistoryMessage::Reply(it).into());
         for message in bulky_messages(&network).into_iter().chain(history).chain([chain.into()]) {
             assert!(largest_buffer_for_a_false_length(&message) <= 16 << 10, "{}", message.kind());

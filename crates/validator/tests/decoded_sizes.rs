@@ -90,10 +90,7 @@ fn lists(count: usize, inner: usize) -> Vec<Message> {
         ordering::Message::Blocks(vec![block.clone(); count]),
         ordering::Message::SyncInfo(Arc::new(SyncInfo { timed_out, ..SyncInfo::default() })),
     ];
-    let history = [
-        HistoryReply::Offers(vec![offer; count]),
-        HistoryReply::Piece(Default::default(), 0, vec![0; inner]),
-    ];
+    let history = [HistoryReply::Offers(vec![offer; count])];
     let rest: [Message; 5] = [
         CatchUpMessage::Reply(vec![commit; count]).into(),
         CatchUpMessage::Ancestors(vec![block; count]).into(),

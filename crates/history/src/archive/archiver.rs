@@ -182,7 +182,7 @@ impl Archiver {
         self.survey_chunks(plan)?;
 
         let newest =
-            store.snapshots()?.pop().map(|it| history.table().by_height(it)).transpose()?;
+            store.checkpoints()?.pop().map(|it| history.table().by_height(it)).transpose()?;
         if let Some(cut) = newest.flatten().filter(|it| Some(it.number) != plan.checkpoint) {
             plan.checkpoint = Some(cut.number);
             plan.add(Task::Checkpoint);
@@ -230,7 +230,7 @@ impl Archiver {
             Task::Chunk(id) | Task::OldChunk(id) | Task::Delete(id) if !history.shelf().has(id) => {
             }
             Task::Chunk(id) | Task::OldChunk(id) => {
-                let is_copied = !self.is_listed(id)? && copier.chunk(id)?;
+                let is_copied = !self.is_listed(id)? && copier.file(id)?;
                 self.plan.lock().doubts.remove(&id);
                 return Ok(if is_copied { Work::Copied } else { Work::Other });
             }

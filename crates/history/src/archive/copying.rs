@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use tidewater_protocol::{Cut, CutNumber};
+use tidewater_protocol::{Cut, CutNumber, codec};
 use tidewater_storage::disk::Caching;
-use tidewater_storage::{Error, SnapshotReader, Store};
+use tidewater_storage::{Error, Store};
 
 use super::ending::{Ending, cuts_up_to};
-use super::{Archive, CHECKPOINTS, ENDINGS, GROUP_CUTS, Item, chunk_name, numbered, table_name};
-use crate::{Chunk, FileId, History, Place};
+use super::{Archive, CHECKPOINTS, ENDINGS, GROUP_CUTS, Item, file_name, numbered, table_name};
+use crate::{Checkpoint, Chunk, FileId, FileKind, History, Place};
 
 /// A checkpoint is kept whenever history has grown by this many times its size. That costs 2%.
 const HISTORY_PER_CHECKPOINT: u64 = 50;
@@ -40,20 +40,20 @@ pub(super) struct Copier {
 }
 
 impl Copier {
-    /// Makes sure that the archive has a sound copy of a local chunk. Says whether it had none.
-    pub fn chunk(&self, id: FileId) -> Result<bool, Failure> {
-        if check_chunk(&self.archive, id).is_ok() {
+    /// Makes sure that the archive has a sound copy of a local file. Says whether it had none.
+    pub fn file(&self, id: FileId) -> Result<bool, Failure> {
+        if check(&self.archive, id).is_ok() {
             return Ok(false);
         }
         let local = self.history.shelf().pages(id, Caching::Bypassed);
         let parts = local.parts().map(|it| it.inspect_err(|_| self.history.note(id, Place::Shelf)));
-        self.archive.put(&chunk_name(id), parts)?;
-        check_chunk(&self.archive, id).map(|()| true).map_err(Failure::Unreadable)
+        self.archive.put(&file_name(id), parts)?;
+        check(&self.archive, id).map(|()| true).map_err(Failure::Unreadable)
     }
 
     /// Deletes a local chunk, just after all of it has been read from the marked archive (A2).
     pub fn evict(&self, id: FileId) -> Result<(), Failure> {
-        check_chunk(&self.archive.pinned()?, id).map_err(Failure::Unreadable)?;
+        check(&self.archive.pinned()?, id).map_err(Failure::Unreadable)?;
         Ok(self.history.shelf().remove(id)?)
     }
 
@@ -84,14 +84,22 @@ impl Copier {
 
     /// Copies the checkpoint of `cut`, if enough history lies between it and the last one.
     pub fn checkpoint(&self, cut: &Cut) -> Result<(), Failure> {
-        let Some(file) = self.store.snapshot(cut.last_height)? else { return Ok(()) };
+        let Some(saved) = self.store.checkpoint::<Checkpoint>(cut.last_height)? else {
+            return Ok(());
+        };
         let last = self.archive.checkpoints()?.next().transpose()?;
-        let mut wanted_bytes = file.size_bytes().saturating_mul(HISTORY_PER_CHECKPOINT);
+        let size_bytes: u64 = saved.files().iter().map(|file| file.size_bytes).sum();
+        let mut wanted_bytes = size_bytes.saturating_mul(HISTORY_PER_CHECKPOINT);
         for number in last.map_or(0, |(last, _)| last.0.saturating_add(1))..=cut.number.0 {
             let row = self.history.table().get(CutNumber(number))?;
             wanted_bytes = wanted_bytes.saturating_sub(row.map_or(0, |it| it.chunk_size_bytes));
             if wanted_bytes == 0 {
-                return self.replace(&numbered(CHECKPOINTS, cut.number), records(&file));
+                *self.history.archiving.lock() = saved.files().to_vec();
+                let copied = saved.files().iter().try_for_each(|&id| self.file(id).map(drop));
+                self.history.archiving.lock().clear();
+                copied?;
+                let record = Item::Record(codec::encode(&saved.description));
+                return self.replace(&numbered(CHECKPOINTS, cut.number), [Ok(record)]);
             }
         }
         Ok(())
@@ -122,13 +130,7 @@ impl Copier {
 }
 
 /// Reads every page, and makes each call that a reader makes.
-fn check_chunk(archive: &Archive, id: FileId) -> Result<(), Error> {
-    Chunk::open(archive.pages(id, Caching::Bypassed))?.check()
-}
-
-/// The last record describes the others, so it goes first.
-fn records(file: &SnapshotReader) -> impl Iterator<Item = Result<Item, Error>> {
-    let last = file.chunk_count().saturating_sub(1);
-    let read = |index| Ok(Item::Record(file.chunk(index)?.unwrap_or_default()));
-    [last].into_iter().chain(0..last).map(read)
+fn check(archive: &Archive, id: FileId) -> Result<(), Error> {
+    let pages = archive.pages(id, Caching::Bypassed);
+    if id.kind == FileKind::Chunk { Chunk::open(pages)?.check() } else { pages.check() }
 }

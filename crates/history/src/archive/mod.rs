@@ -15,13 +15,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_protocol::{CertifiedHandover, Cut, CutNumber, Epoch, Height, NetworkId};
+use tidewater_protocol::{CertifiedHandover, Cut, CutNumber, Epoch, Height, NetworkId, codec};
 use tidewater_storage::disk::{Caching, Listed, Objects};
 use tidewater_storage::{Error, FORMAT, Identity};
 
 pub use self::archiver::{Archiver, Work};
 pub use self::items::{Item, Items};
-use crate::{FileId, Pages, Remote};
+use crate::{Description, FileId, FileKind, Pages, Remote};
 
 /// How many cuts share a folder, and an object of the table.
 pub const GROUP_CUTS: u64 = 1_024;
@@ -29,6 +29,7 @@ pub const GROUP_CUTS: u64 = 1_024;
 const MAX_DOUBTS: usize = 1_024;
 
 const CHUNKS: &str = "chunks";
+const STATE: &str = "state";
 const SEALS: &str = "seals";
 const CHECKPOINTS: &str = "checkpoints";
 const ENDINGS: &str = "endings";
@@ -84,9 +85,9 @@ impl Archive {
         Ok(self.list(&group_folder(CHUNKS, group))?.into_iter().filter_map(parse).collect())
     }
 
-    /// The archived copy of a chunk.
+    /// The archived copy of a chunk, or of a file of state.
     pub fn pages(&self, id: FileId, caching: Caching) -> Pages {
-        let (objects, name) = (self.objects.clone(), self.locate(&chunk_name(id)));
+        let (objects, name) = (self.objects.clone(), self.locate(&file_name(id)));
         Pages::new(id, move |range| objects.get(&name, range, caching))
     }
 
@@ -188,11 +189,25 @@ impl Archive {
 
 impl Remote for Archive {
     fn read(&self, id: FileId, range: Range<u64>, caching: Caching) -> io::Result<Vec<u8>> {
-        self.objects.get(&self.locate(&chunk_name(id)), range, caching)
+        self.objects.get(&self.locate(&file_name(id)), range, caching)
     }
 
     fn list(&self, group: u64) -> Result<BTreeSet<FileId>, Error> {
         self.list_chunks(group)
+    }
+
+    fn checkpoint_before(&self, end: CutNumber) -> Result<Option<(CutNumber, Description)>, Error> {
+        for listed in self.checkpoints()? {
+            let (number, name) = listed?;
+            match (number < end).then(|| self.items(&name).next()).flatten() {
+                Some(Ok(Item::Record(bytes))) if let Ok(description) = codec::decode(&bytes) => {
+                    return Ok(Some((number, description)));
+                }
+                Some(Err(error @ Error::Unavailable(_))) => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(None)
     }
 
     fn is_marked(&self) -> bool {
@@ -211,8 +226,9 @@ fn group_folder(kind: &str, group: u64) -> String {
     format!("{kind}/{group:09}")
 }
 
-fn chunk_name(id: FileId) -> String {
-    format!("{}/{}", group_folder(CHUNKS, id.number.0 / GROUP_CUTS), id.name())
+fn file_name(id: FileId) -> String {
+    let folder = if id.kind == FileKind::State { STATE } else { CHUNKS };
+    format!("{}/{}", group_folder(folder, id.number.0 / GROUP_CUTS), id.name())
 }
 
 fn numbered(kind: &str, cut: CutNumber) -> String {

@@ -1,11 +1,13 @@
 //! A ledger with a test network around it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use tidewater_ledger::{
-    Bucket, Chunk, ExecutedBatch, ExecutedBlock, Fingerprint, Instruction, Ledger, Line,
+    Bucket, Capture, ExecutedBatch, ExecutedBlock, Fingerprint, Instruction, Layout, Ledger, Line,
+    Malformed, Progress, Writing,
 };
 use tidewater_protocol::{
     Balance, BlockRef, Currency, Height, Order, Position, Reference, Settings, Transfer,
@@ -23,6 +25,7 @@ pub const ORDER_WALLETS: [u64; 6] = [0, 1, 14, 15, 16, 17];
 pub struct Books {
     pub network: TestNetwork,
     pub ledger: Ledger,
+    pub rolled: Option<Checkpoint>,
     pub tip: BlockRef,
     /// Every run sealed so far.
     pub runs: Vec<(Bucket, Vec<(Fingerprint, Position)>)>,
@@ -35,7 +38,7 @@ impl Books {
 
     pub fn on(network: TestNetwork) -> Self {
         let ledger = Ledger::new(&network.committee, &network.opening_balances);
-        Self { tip: network.committee.root(), network, ledger, runs: Vec::new() }
+        Self { tip: network.committee.root(), network, ledger, rolled: None, runs: Vec::new() }
     }
 
     /// A transfer that differs from all others by `serial`, with a deadline after [`START`].
@@ -85,16 +88,33 @@ impl Books {
         (executed, all_lines)
     }
 
-    /// The chunks of a snapshot of the head.
-    pub fn snapshot(&mut self, mut between_chunks: impl FnMut(&mut Self)) -> Vec<Chunk> {
-        let mut capture = self.ledger.pin().unwrap();
-        let mut chunks = Vec::new();
-        while let Some(chunk) = capture.next_chunk(&self.ledger) {
-            chunks.push(codec::decode(&codec::encode(&chunk)).unwrap());
-            between_chunks(self);
+    /// The state at the head, written in full. The rolling checkpoint is made too, and must hold the same.
+    pub fn snapshot(&mut self, mut between_steps: impl FnMut(&mut Self)) -> Checkpoint {
+        let capture = self.ledger.pin();
+        let full = self.write(&capture, None, &mut between_steps);
+        let rolled = self.write(&capture, self.rolled.clone().as_ref(), |_| {});
+        self.ledger.unpin();
+        let mut loaded = Self { ledger: restore(&rolled), ..self.clone() };
+        let capture = loaded.ledger.pin();
+        assert!(loaded.write(&capture, None, |_| {}) == full, "rolling has lost something");
+        self.rolled = Some(rolled);
+        full
+    }
+
+    pub fn write(
+        &mut self,
+        capture: &Capture,
+        previous: Option<&Checkpoint>,
+        mut between_steps: impl FnMut(&mut Self),
+    ) -> Checkpoint {
+        let mut writing = Writing::new(capture, previous);
+        loop {
+            match writing.step(&self.ledger) {
+                Progress::Advanced => between_steps(self),
+                Progress::File(bytes) => writing.name_file(bytes.into()),
+                Progress::Done => return codec::decode(&codec::encode(writing.layout())).unwrap(),
+            }
         }
-        self.ledger.unpin(&capture);
-        chunks
     }
 
     pub fn balance(&self, wallet: u64) -> u64 {
@@ -133,4 +153,11 @@ impl Books {
         };
         accounts.filter_map(read).collect()
     }
+}
+
+/// Each file is named by its bytes.
+pub type Checkpoint = Layout<Arc<[u8]>>;
+
+pub fn restore(checkpoint: &Checkpoint) -> Ledger {
+    Ledger::load(checkpoint, |bytes| Ok::<_, Malformed>(bytes.clone())).unwrap()
 }

@@ -1,10 +1,10 @@
 //! The rules of `docs/ledger.md`, tested through the ledger's public interface.
 
 mod books;
+mod checkpoints;
 mod governance;
 mod model;
 mod orders;
 mod replay;
 mod rules;
-mod snapshots;
 mod tentative;

@@ -5,7 +5,6 @@ use std::collections::HashSet;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_checker::{Entry, Log, Record, judge};
-use tidewater_ledger::ChunkError;
 use tidewater_protocol::{Currency, Height, Outcome, Parameters, Rejection};
 use tidewater_testkit::TestNetwork;
 
@@ -35,8 +34,8 @@ fn run(seed: u64, genesis: &Books) -> (Books, Vec<Entry>, Record) {
             record.settings.push((0, settings));
         }
         if height.0 % 16 == 0 {
-            let chunks = books.snapshot(|_| {}).into_iter().map(Ok::<_, ChunkError>);
-            books.ledger = genesis.ledger.clone().restore(*books.ledger.head(), chunks).unwrap();
+            let checkpoint = books.snapshot(|_| {});
+            books.ledger = crate::books::restore(&checkpoint);
         }
     }
     (books, entries, record)
@@ -84,9 +83,8 @@ fn e20_neither_rival_blocks_nor_snapshots_change_who_gets_the_last_place() {
                 shaken.execute_tentatively(at_ms, &[rival]);
             }
             if random.random_bool(0.3) {
-                let chunks = shaken.snapshot(|_| {}).into_iter().map(Ok::<_, ChunkError>);
-                let head = *shaken.ledger.head();
-                shaken.ledger = genesis.ledger.clone().restore(head, chunks).unwrap();
+                let checkpoint = shaken.snapshot(|_| {});
+                shaken.ledger = crate::books::restore(&checkpoint);
             }
             shaken.ledger.roll_back();
             shaken.tip = calm.tip;

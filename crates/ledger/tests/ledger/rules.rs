@@ -234,7 +234,7 @@ fn e11_the_past_stays_readable_for_five_seconds_or_back_to_a_pinned_block() {
     let latest = books.ledger.latest_movement(&books.network.wallet(1), Currency::USD);
     assert_eq!(latest, Some(Position(0)));
 
-    let _capture = books.ledger.pin().unwrap();
+    let _capture = books.ledger.pin();
     assert_eq!([20_000, 40_000, 60_000].map(|at_ms| horizon_after(&mut books, at_ms)), [1, 4, 4]);
 }
 

@@ -3,7 +3,7 @@
 use proptest::prelude::*;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tidewater_ledger::{Chunk, Sighting};
+use tidewater_ledger::Sighting;
 use tidewater_protocol::{Balance, Currency, Height, Position, Settings, Transfer};
 
 use crate::books::{Books, Route};
@@ -35,7 +35,7 @@ struct View {
     wallets: Vec<(bool, Option<Position>, Vec<Option<u64>>)>,
     settings: Vec<(Balance, Settings)>,
     sightings: Vec<(Sighting, bool)>,
-    snapshot: Vec<Chunk>,
+    snapshot: crate::books::Checkpoint,
 }
 
 fn view(books: &mut Books, transfers: &[Transfer]) -> View {

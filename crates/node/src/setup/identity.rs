@@ -4,10 +4,11 @@ use std::fs;
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Committee, Configuration, Epoch, Epochs, Genesis, LinkKey, OpeningBalances, ValidatorIndex,
+    Committee, Configuration, Epoch, Epochs, Genesis, LinkKey, ValidatorIndex,
 };
 use tidewater_signer::{Caller, Retirement};
 
+use super::OpeningFile;
 use super::files::{FileError, InFile, parse_file};
 use super::keyring::Keyring;
 use super::{Custody, NodeConfig, ValidatorKeys};
@@ -38,7 +39,7 @@ impl Identity {
     }
 
     /// Reads all the files that `config` names, and changes none.
-    pub(crate) fn read(config: &NodeConfig) -> Result<(Self, OpeningBalances), FileError> {
+    pub(crate) fn read(config: &NodeConfig) -> Result<(Self, OpeningFile), FileError> {
         let genesis = parse_file(&config.genesis, Genesis::from_json)?;
         let founders = genesis.committee().in_file(&config.genesis)?;
         let keyring = Keyring::read(&config.keys)?;
@@ -54,9 +55,8 @@ impl Identity {
             return Err(FileError::new(&config.keys, problem));
         }
 
-        let path = &config.opening_balances;
-        let opening = OpeningBalances::load(fs::read(path).in_file(path)?.into(), &genesis);
-        Ok((Self { genesis, founders, keyring }, opening.in_file(path)?))
+        let opening = OpeningFile::open(config, &genesis, !has_run_before)?;
+        Ok((Self { genesis, founders, keyring }, opening))
     }
 
     /// Under the keys that the newest committee names, or else as a follower with the latest keys.

@@ -8,6 +8,7 @@ mod identity;
 mod keyring;
 mod keys;
 mod network;
+mod opening;
 mod rehearsal;
 mod trust;
 
@@ -21,4 +22,5 @@ pub use files::FileError;
 pub(crate) use identity::{Identity, Seat};
 pub use keys::ValidatorKeys;
 pub use network::{Network, NetworkPlan, Site};
+pub(crate) use opening::OpeningFile;
 pub(crate) use trust::store_trusted_handovers;

@@ -57,11 +57,11 @@ fn w10_damage_that_an_auditor_meets_is_repaired() {
     let paid_at = testnet.pay(3, &early).unwrap().results.statement.results.height;
     let data = testnet.configs[3].data.clone();
     let segment = files(&data, "segment-").pop().unwrap();
-    let passed = data.join(format!("snapshot-{:020}", paid_at.0));
+    let passed = data.join(format!("checkpoint-{:020}", paid_at.0));
     wait_until("no start would read it", || {
         _ = testnet.pay(3, &testnet.transfer());
-        let snapshots = files(&data, "snapshot-");
-        snapshots.len() > 1 && snapshots[0] > passed && files(&data, "segment-")[0] > segment
+        let checkpoints = files(&data, "checkpoint-");
+        checkpoints.len() > 1 && checkpoints[0] > passed && files(&data, "segment-")[0] > segment
     });
     let page = testnet.ask(3, async |it| it.blocks(paid_at).await.unwrap());
     let named = page.blocks[0].batches().iter();
@@ -130,9 +130,11 @@ fn w11_a_validator_that_starts_before_its_archive_is_mounted_works_and_hides_not
 }
 
 #[test]
-fn w5_a_lone_validator_without_a_snapshot_replays_its_archive_once_that_is_there() {
+fn w5_a_lone_validator_without_a_checkpoint_replays_its_archive_once_that_is_there() {
     let (mut testnet, early, archive) = alone_with_an_archive();
-    files(&testnet.configs[0].data, "snapshot-").iter().for_each(|it| fs::remove_file(it).unwrap());
+    files(&testnet.configs[0].data, "checkpoint-")
+        .iter()
+        .for_each(|it| fs::remove_file(it).unwrap());
     fs::rename(&archive, archive.with_extension("volume")).unwrap();
     fs::create_dir(&archive).unwrap();
     testnet.start(0, Hooks::default());

@@ -6,8 +6,8 @@ use tidewater_ledger::{Bucket, Fingerprint};
 use tidewater_protocol::{BlockResults, Cut, CutNumber, Digest, Height, Position};
 use tidewater_storage::Error;
 
+use crate::checkpoint::Step;
 use crate::shared::Shared;
-use crate::snapshot::Step;
 use crate::uncut::Uncut;
 
 /// What one step writes. A larger write would hold up the log's syncs.

@@ -1,4 +1,4 @@
-//! Making cuts: each one's chunk, its checkpoint if it has one, and then its row in the table (E13).
+//! Making cuts: each one's chunk, its checkpoint, and then its row in the table (E13).
 //!
 //! None is skipped. A full disk or a lost batch makes the cutter wait where it is, and after a
 //! restart execution brings the same cut due again. A cut that the table has already is only
@@ -10,13 +10,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_history::Tail;
-use tidewater_protocol::{Block, Cut, CutNumber, Digest, Seal};
+use tidewater_history::{Checkpoint, Description, FileKind, Manifest, Tail};
+use tidewater_ledger::Capture;
+use tidewater_protocol::{Block, Cut, CutNumber, Height, Seal};
 use tidewater_storage::Error;
 
 use self::chunking::Chunking;
+use crate::checkpoint::{self, Files, Step, Taking};
 use crate::shared::{Shared, unless_fatal};
-use crate::snapshot::{self, Step, Taking};
 use crate::uncut::DueCut;
 
 /// Writes chunks and checkpoints in short steps.
@@ -29,11 +30,27 @@ pub struct Cutter {
     chunking: Chunking,
     /// The due cuts whose chunks are written, still without their checkpoints' hashes.
     chunked: VecDeque<Cut>,
+    base: Base,
     taking: Option<Taking>,
-    /// The size of the last checkpoint.
+    /// About how much a checkpoint writes.
     checkpoint_bytes: u64,
+    /// The checkpoint that was being fetched when files were last pruned.
+    pruned_for: Option<Height>,
     /// Whether the last finished cut has yet to be [taken](Self::take_seal).
     has_new_cut: bool,
+}
+
+/// What the next checkpoint builds on.
+enum Base {
+    /// Its files are written first, so that the first cut takes no longer than any other.
+    Genesis(Box<Capture>),
+    Files(Box<Files>),
+}
+
+impl Base {
+    fn files(&self) -> Option<&Files> {
+        if let Self::Files(files) = self { Some(files) } else { None }
+    }
 }
 
 impl Cutter {
@@ -41,18 +58,24 @@ impl Cutter {
         shared: Arc<Shared>,
         tail: Tail,
         recent: Vec<Arc<Block>>,
-        checkpoint_bytes: u64,
+        files: Option<Files>,
     ) -> Self {
         let chunking = Chunking::new(CutNumber(tail.count()), shared.head());
-        let (chunked, taking) = Default::default();
+        let genesis = || Base::Genesis(shared.ledger.write().pin().into());
+        let base = files.map_or_else(genesis, |files| Base::Files(files.into()));
+        let own = shared.checkpoints.at(shared.executed_height());
+        let checkpoint_bytes = own.map_or(0, |it| added_bytes(&it.description.manifest));
+        let (chunked, taking, pruned_for) = Default::default();
         Self {
             shared,
             tail,
             recent,
             chunking,
             chunked,
+            base,
             taking,
             checkpoint_bytes,
+            pruned_for,
             has_new_cut: false,
         }
     }
@@ -66,7 +89,10 @@ impl Cutter {
         let is_chunking = unless_fatal(self.step_chunk())? == Some(true);
         let owed_bytes = self.chunking.owed_bytes(&self.shared);
         self.shared.store.reserve_for_cut(owed_bytes + self.checkpoint_bytes);
-        let is_finishing = unless_fatal(self.step_oldest(is_chunking))? == Some(true);
+        let stepped = self.step_checkpoint();
+        let is_full = matches!(stepped, Err(Error::Full));
+        let is_finishing = unless_fatal(stepped)? == Some(true);
+        unless_fatal(self.tend_files(is_full))?;
         Ok(is_chunking || is_finishing)
     }
 
@@ -78,12 +104,8 @@ impl Cutter {
     /// How long to rest after a step that had nothing to do. Ask before [`Self::take_seal`]. Around
     /// a cut it is short: a validator that is catching up reaches the next one at once.
     pub fn rest(&self) -> Duration {
-        let is_pacing = self.taking.is_some() && !self.shared.uncut.read().is_awaited;
-        Duration::from_millis(if self.has_new_cut || (self.is_cut_due() && !is_pacing) {
-            5
-        } else {
-            100
-        })
+        let is_busy = self.has_new_cut || self.is_cut_due() || self.taking.is_some();
+        Duration::from_millis(if is_busy && !self.shared.store.is_full() { 5 } else { 100 })
     }
 
     /// Whether any cut is due and not finished.
@@ -112,57 +134,76 @@ impl Cutter {
         }
     }
 
-    /// Works on the oldest due cut. A checkpoint that is in no hurry lets the chunk go first.
-    fn step_oldest(&mut self, is_chunking: bool) -> Result<bool, Error> {
-        let Some(due) = self.shared.uncut.read().due.front().cloned() else { return Ok(false) };
-        let chunked = self.chunked.front().copied();
-        // Execution does not wait for a commit's sync, but a start needs the commit beside the cut.
-        let is_known = self.tail.count() < self.shared.history.table().count();
-        let cut = chunked.filter(|_| is_known || due.last.height <= self.shared.durable_height());
-        let cut = if let Some(checkpoint) = self.unwritten_checkpoint(&due) {
-            let Some(cut) = cut.map(|cut| Cut { checkpoint, ..cut }) else { return Ok(false) };
-            self.shared.history.table().append([cut])?;
-            cut
-        } else if is_chunking && !snapshot::must_hurry(&self.shared, &due.last) {
-            return Ok(false);
-        } else {
-            match self.step_checkpoint(&due, cut)? {
-                Step::Complete(cut) => cut,
-                step => return Ok(matches!(step, Step::Advanced)),
+    /// Works on the checkpoint of the oldest due cut, and then finishes that cut.
+    fn step_checkpoint(&mut self) -> Result<bool, Error> {
+        let (number, due) =
+            (CutNumber(self.tail.count()), self.shared.uncut.read().due.front().cloned());
+        let mut taking = match (self.taking.take(), &self.base, &due) {
+            (Some(taking), ..) => taking,
+            (None, Base::Genesis(capture), _) => Taking::begin(number, capture, None, Vec::new()),
+            (None, Base::Files(files), Some(due)) => {
+                Taking::begin(number, &due.capture, Some(files), self.recent_at(due))
             }
+            (None, Base::Files(_), None) => return Ok(false),
         };
-        self.finish(&due, cut);
-        Ok(true)
-    }
-
-    /// The hash of the checkpoint that the oldest due cut names, unless that has to be written.
-    fn unwritten_checkpoint(&self, due: &DueCut) -> Option<Digest> {
-        if due.capture.is_none() {
-            return Some(self.tail.newest().expect("the first cut makes one").checkpoint);
-        }
-        // A replay of chunks writes only the newest, and only if ordering could start from it.
-        let table = self.shared.history.table();
-        let known = self.shared.found(table.get(CutNumber(self.tail.count())))?.checkpoint;
-        let is_wanted = table.newest().is_some_and(|newest| newest.checkpoint == known)
-            && self.shared.anchor(due.last.height).is_ok();
-        (!is_wanted).then_some(known)
-    }
-
-    fn step_checkpoint(&mut self, due: &DueCut, cut: Option<Cut>) -> Result<Step<Cut>, Error> {
-        let mut taking = match self.taking.take() {
-            Some(taking) => taking,
-            None => Taking::begin(&self.shared, due, self.recent_at(due))?,
-        };
-        let step = taking.step(&self.shared, &self.tail, cut)?;
-        if let Step::Complete(cut) = step {
-            // The row comes first, so that no checkpoint names a sheet that was never written.
-            self.shared.history.table().append([cut])?;
-            self.checkpoint_bytes = taking.publish(&self.shared.store)?;
-            tracing::info!(height = cut.last_height.0, "took a snapshot");
+        let step = taking.step(&self.shared).and_then(|step| match (step, &self.base, &due) {
+            (Step::Complete(()), Base::Files(_), Some(due)) => self.finish(due, &mut taking),
+            (step, ..) => Ok(step),
+        });
+        if let Ok(Step::Complete(())) = step {
+            self.base = Base::Files(taking.files().into());
+            self.shared.ledger.write().unpin();
+            self.shared.prune_checkpoints(self.base.files(), false)?;
         } else {
             self.taking = Some(taking);
         }
-        Ok(step)
+        Ok(!matches!(step?, Step::Waiting))
+    }
+
+    fn finish(&mut self, due: &DueCut, taking: &mut Taking) -> Result<Step<()>, Error> {
+        let Shared { store, history, checkpoints, own_past, .. } = &*self.shared;
+        // Execution does not wait for a commit's sync, but a start needs the commit beside the cut.
+        let (height, is_known) = (due.last.height, self.tail.count() < history.table().count());
+        let is_durable = is_known || height <= self.shared.durable_height();
+        let Some(&cut) = self.chunked.front().filter(|_| is_durable) else {
+            return Ok(Step::Waiting);
+        };
+        let anchor = self.shared.anchor(height);
+        if anchor.is_err() && !is_known {
+            self.shared.report_damaged_commit(height);
+            return Ok(Step::Waiting);
+        }
+        let Some(manifest) = taking.end(&self.tail, cut) else { return Ok(Step::Advanced) };
+        let cut = Cut { checkpoint: manifest.offer().manifest, ..cut };
+        self.checkpoint_bytes = added_bytes(&manifest);
+        // The row comes first, so that no checkpoint names a sheet that was never written.
+        history.table().append([cut])?;
+        // A block that is replayed from its chunk has no proof, so ordering could not start from it.
+        if let Ok(anchor) = anchor {
+            let (description, own_past) = (Description { manifest, anchor }, *own_past.lock());
+            let checkpoint = Checkpoint { description, own_past, was_left_to_peers: false };
+            checkpoints.save(store, checkpoint.into())?;
+        }
+        (self.recent, self.has_new_cut) = (self.recent_at(due), true);
+        self.tail.push(cut);
+        self.chunked.pop_front();
+        let _forgotten = self.shared.uncut.write().finish_oldest();
+        tracing::debug!(number = cut.number.0, height = height.0, "made a cut");
+        Ok(Step::Complete(()))
+    }
+
+    /// Gives back space on a full disk and during a join, and mends what only memory may have.
+    fn tend_files(&mut self, is_full: bool) -> Result<(), Error> {
+        let target = self.shared.checkpoints.target().map(|it| it.height());
+        if std::mem::replace(&mut self.pruned_for, target) != target || is_full {
+            self.shared.prune_checkpoints(self.base.files(), is_full)?;
+        }
+        let Some(files) = self.base.files().filter(|_| self.taking.is_none()) else {
+            return Ok(());
+        };
+        let mut lost =
+            self.shared.doubts.lost().into_iter().filter(|it| it.kind == FileKind::State);
+        lost.try_for_each(|file| checkpoint::remake_keys(&self.shared, files, file))
     }
 
     fn recent_at(&self, DueCut { last, lifetime, .. }: &DueCut) -> Vec<Arc<Block>> {
@@ -173,16 +214,10 @@ impl Cutter {
         let old = blocks.partition_point(|it| it.timestamp() + *lifetime < last.timestamp);
         blocks.split_off(old.saturating_sub(1))
     }
+}
 
-    fn finish(&mut self, due: &DueCut, cut: Cut) {
-        (self.recent, self.taking) = (self.recent_at(due), None);
-        self.has_new_cut = true;
-        self.tail.push(cut);
-        self.chunked.pop_front();
-        if let Some(capture) = &due.capture {
-            self.shared.ledger.write().unpin(capture);
-        }
-        let _forgotten = self.shared.uncut.write().finish_oldest();
-        tracing::debug!(number = cut.number.0, height = cut.last_height.0, "made a cut");
-    }
+/// The size of the files that a checkpoint does not share with the one before.
+fn added_bytes(Manifest { files, .. }: &Manifest) -> u64 {
+    let newest = files.last().map(|root| root.number);
+    files.iter().filter(|it| Some(it.number) == newest).map(|it| it.size_bytes).sum()
 }

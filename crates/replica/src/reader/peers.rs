@@ -5,13 +5,11 @@ use std::sync::Arc;
 
 use tidewater_history::{Excerpt, Part};
 use tidewater_protocol::{Batch, BatchDigest, Block, Commit, Height, ValidatorIndex, codec};
-use tidewater_storage::{Error, SnapshotReader, Store};
-use tidewater_validator::{
-    Assignment, Description, HistoryReply, HistoryRequest, Loaded, OwnLog, Read,
-};
+use tidewater_storage::{Error, Store};
+use tidewater_validator::{Assignment, HistoryReply, HistoryRequest, Loaded, OwnLog, Read};
 
 use super::Reader;
-use crate::{Prepared, snapshot};
+use crate::Prepared;
 
 /// How much of its own log a validator is given at a time.
 const OWN_LOG_BYTES: usize = 64 << 10;
@@ -51,9 +49,7 @@ impl Reader {
                 let is_sound = self.shared.history.peers().deliver(part, excerpt);
                 Loaded::Delivered { peer, part, is_sound }
             }
-            Read::History { peer, request } => {
-                Loaded::History { peer, reply: self.past(peer, request) }
-            }
+            Read::History { peer, request } => Loaded::History { peer, reply: self.past(request) },
         }
     }
 
@@ -173,33 +169,14 @@ impl Reader {
         Loaded::Results { peer, certified, uncertified }
     }
 
-    fn past(&self, peer: ValidatorIndex, request: HistoryRequest) -> Option<HistoryReply> {
+    fn past(&self, request: HistoryRequest) -> Option<HistoryReply> {
+        let checkpoints = &self.shared.checkpoints;
         Some(match request {
-            HistoryRequest::Offers => {
-                let heights = self.shared.store.snapshots().ok()?.into_iter().rev();
-                let described = heights.filter_map(|height| self.description(height));
-                HistoryReply::Offers(described.map(|it| it.manifest.offer()).collect())
-            }
+            HistoryRequest::Offers => HistoryReply::Offers(checkpoints.offers()),
             HistoryRequest::Description(height) => {
-                HistoryReply::Description(Box::new(self.description(height)?))
-            }
-            HistoryRequest::Hold(height) => return self.lend(peer, height).and(None),
-            HistoryRequest::Piece(height, index) => {
-                let file = self.lend(peer, height)?;
-                HistoryReply::Piece(height, index, self.shared.found(file.chunk(index as usize))?)
+                HistoryReply::Description(checkpoints.at(height)?.description.clone().into())
             }
         })
-    }
-
-    fn lend(&self, peer: ValidatorIndex, height: Height) -> Option<Arc<SnapshotReader>> {
-        let now = self.head().timestamp;
-        let lent = self.shared.loans.lock().lend(&self.shared.store, now, peer, height);
-        self.shared.found(lent)
-    }
-
-    fn description(&self, height: Height) -> Option<Description> {
-        let file = self.shared.found(self.shared.store.snapshot(height))?;
-        snapshot::description(&file)
     }
 }
 

@@ -30,7 +30,7 @@ pub(super) fn home_of(history: &History, id: FileId) -> Place {
 pub(super) fn check(history: &History, id: FileId, place: Place, depth: Depth) -> Verdict {
     let Some(pages) = history.pages(id, place, Caching::Bypassed) else { return Verdict::Lacking };
     let read = match depth {
-        _ if id.kind == FileKind::Sheet => pages.check(),
+        _ if id.kind != FileKind::Chunk => pages.check(),
         Depth::Probe(choice) => Chunk::open(pages).and_then(|chunk| chunk.probe(choice)),
         Depth::Full => Chunk::open(pages).and_then(|chunk| chunk.check()),
     };
@@ -42,7 +42,7 @@ pub(super) fn check(history: &History, id: FileId, place: Place, depth: Depth) -
     }
 }
 
-/// Whether the local copy of a chunk gives back every byte.
+/// Whether the local copy of a file gives back every byte.
 pub(crate) fn reads_back(history: &History, id: FileId) -> bool {
     check(history, id, Place::Shelf, Depth::Full) == Verdict::Sound
 }

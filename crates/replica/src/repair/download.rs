@@ -110,7 +110,7 @@ impl Download {
     fn gather(&mut self, history: &History, now: Duration) -> bool {
         let [shelf, archive] = [Place::Shelf, Place::Archive]
             .map(|it| history.pages(self.file, it, Caching::Bypassed));
-        let archive = archive.filter(|_| self.file.kind == FileKind::Chunk);
+        let archive = archive.filter(|_| self.file.kind != FileKind::Sheet);
         let mut has_any = false;
         for Slot { part, bytes, seek_at } in self.window.iter_mut().filter(|it| it.bytes.is_none())
         {

@@ -1,4 +1,4 @@
-//! The one repair loop: it fetches what the table of cuts names and this validator lacks (W10).
+//! The one repair loop: it fetches what the table of cuts or a checkpoint names, and is lacking (W10).
 //!
 //! [Reviews](review), the [`Scrubber`] and failed reads put files in [doubt](crate::doubts). The loop reads
 //! each again. If neither the shelf nor the archive has a sound copy, it [fetches](download) one to
@@ -10,12 +10,13 @@ mod recent;
 mod review;
 mod room;
 mod scrub;
+mod target;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_history::FileId;
+use tidewater_history::{FileId, FileKind};
 use tidewater_storage::Error;
 
 pub(crate) use self::check::reads_back;
@@ -26,13 +27,16 @@ use self::review::Reviewer;
 use self::room::Room;
 pub use self::scrub::Scrubber;
 pub(crate) use self::scrub::is_overdue;
+use self::target::Target;
 use crate::doubts::Cause;
 use crate::shared::{Shared, unless_fatal};
 
 /// The rest before anything that has failed is tried again.
 const RETRY: Duration = Duration::from_secs(2);
-/// The most parts that are asked for or held, of all files together.
+/// The most parts that are asked for or held, of all history together.
 const WINDOW_PARTS: usize = 16;
+/// The same for state. A joiner must fetch it faster than it changes, from peers that are far away.
+const STATE_WINDOW_PARTS: usize = 40;
 /// A file of which nothing has come for this long gives its place to another.
 const GIVE_WAY_AFTER: Duration = Duration::from_secs(20);
 
@@ -44,18 +48,21 @@ pub struct Repairer {
     downloads: Vec<Download>,
     retry_at: BTreeMap<FileId, Duration>,
     room: Room,
+    target: Target,
 }
 
 impl Repairer {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
-        let (reviewer, downloads, retry_at, room) = Default::default();
-        Self { shared, reviewer, downloads, retry_at, room }
+        let (reviewer, downloads, retry_at, room, target) = Default::default();
+        Self { shared, reviewer, downloads, retry_at, room, target }
     }
 
     /// Does one step. Call it about ten times a second, and again at once while it returns `true`.
     /// `now` is by any clock that never goes back.
     pub fn step(&mut self, now: Duration) -> Result<bool, Error> {
         self.shared.doubts.collect(&self.shared.history);
+        self.target.step(&self.shared, now)?;
+        self.forget_needless_state();
         let is_busy = self.reviewer.step(&self.shared, now)?
             | self.examine_one(now)
             | self.advance_downloads(now)?;
@@ -69,18 +76,33 @@ impl Repairer {
         !self.downloads.is_empty()
     }
 
+    /// Files of state leave as checkpoints roll, and the cutter makes some of those that we fetch.
+    fn forget_needless_state(&mut self) {
+        let Shared { doubts, checkpoints, .. } = &*self.shared;
+        let state = doubts.files().into_iter().filter(|id| id.kind == FileKind::State);
+        state.filter(|&id| !checkpoints.name(id)).for_each(|id| doubts.dispel(id));
+        self.downloads.retain(|it| it.file().kind != FileKind::State || doubts.contains(it.file()));
+    }
+
+    /// How many more parts may be asked for, of state or else of history.
+    fn spare_parts(&self, is_state: bool) -> usize {
+        let alike =
+            self.downloads.iter().filter(|it| (it.file().kind == FileKind::State) == is_state);
+        let window = if is_state { STATE_WINDOW_PARTS } else { WINDOW_PARTS };
+        window.saturating_sub(alike.map(Download::parts_in_use).sum())
+    }
+
     /// Reads the most urgent file that is in doubt, and begins to fetch it unless it is sound.
     fn examine_one(&mut self, now: Duration) -> bool {
         let Shared { history, doubts, .. } = &*self.shared;
         self.retry_at.retain(|_, at| now < *at);
+        let has_room = [false, true].map(|is_state| self.spare_parts(is_state) > 0);
         let is_due = |id: &FileId| {
-            !self.retry_at.contains_key(id) && self.downloads.iter().all(|it| it.file() != *id)
+            has_room[usize::from(id.kind == FileKind::State)]
+                && !self.retry_at.contains_key(id)
+                && self.downloads.iter().all(|it| it.file() != *id)
         };
-        let used_parts: usize = self.downloads.iter().map(Download::parts_in_use).sum();
-        let Some((id, doubt)) = doubts.most_urgent(is_due).filter(|_| used_parts < WINDOW_PARTS)
-        else {
-            return false;
-        };
+        let Some((id, doubt)) = doubts.most_urgent(is_due) else { return false };
         let depth = if doubt.is_merely(Cause::Unlisted) { Depth::Probe(0) } else { Depth::Full };
         match check(history, id, home_of(history, id), depth) {
             Verdict::Sound => doubts.dispel_if_still(id, doubt),
@@ -96,7 +118,8 @@ impl Repairer {
                     tracing::debug!(file = id.name(), "fetching a file of history");
                     self.downloads.push(Download::new(id, now));
                 } else {
-                    self.retry_at.extend(doubts.files().into_iter().map(|id| (id, now + RETRY)));
+                    let chunks = doubts.files().into_iter().filter(|it| it.kind == FileKind::Chunk);
+                    self.retry_at.extend(chunks.map(|id| (id, now + RETRY)));
                 }
             }
         }
@@ -108,12 +131,12 @@ impl Repairer {
         let are_others_waiting = doubts.files().len() > self.downloads.len();
         let (mut index, mut has_advanced) = (0, false);
         while index < self.downloads.len() {
-            let used_parts: usize = self.downloads.iter().map(Download::parts_in_use).sum();
-            let download = &mut self.downloads[index];
-            let (id, spare_parts) = (download.file(), WINDOW_PARTS.saturating_sub(used_parts));
+            let id = self.downloads[index].file();
+            let is_state = id.kind == FileKind::State;
+            let (spare_parts, download) = (self.spare_parts(is_state), &mut self.downloads[index]);
             match unless_fatal(download.step(history, spare_parts, now))? {
                 Some(Progress::Done) if reads_back(history, id) => {
-                    history.archive().iter().for_each(|archive| archive.doubt(id));
+                    history.archive().iter().filter(|_| !is_state).for_each(|it| it.doubt(id));
                     doubts.dispel(id);
                 }
                 Some(Progress::Idle(time)) if time < GIVE_WAY_AFTER || !are_others_waiting => {
@@ -130,7 +153,7 @@ impl Repairer {
                         "no peer supplies a file, or the disk fails it"
                     );
                     self.room.release(id);
-                    self.retry_at.insert(id, now + GIVE_WAY_AFTER);
+                    self.retry_at.insert(id, now + if is_state { RETRY } else { GIVE_WAY_AFTER });
                 }
             }
             self.downloads.remove(index);

@@ -1,17 +1,17 @@
 //! A review compares listings of the shelf and the archive with the table, and then reads (W15).
 //!
-//! It reads the write log, the sheets, and all chunks or a sample of them. One follows every start
+//! It reads the write log, the sheets, and all chunks and state or a sample. One follows every start
 //! and every trouble, one comes before a peer's turn at maintenance, and one every ten minutes.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewater_history::{Caching, FileId, GROUP_CUTS};
+use tidewater_history::{Caching, FileId, FileKind, GROUP_CUTS};
 use tidewater_protocol::{Cut, CutNumber};
 use tidewater_storage::Error;
 
 use super::RETRY;
-use super::check::{Depth, Verdict, check, home_of};
+use super::check::{Depth, Verdict, check, home_of, reads_back};
 use crate::doubts::{Cause, Demands};
 use crate::shared::{Shared, unless_fatal};
 
@@ -32,6 +32,8 @@ pub(super) struct Reviewer {
     current: Option<Review>,
     retry_at: Duration,
     rested_at: Duration,
+    /// The last file of state that has been read.
+    last_state: Option<FileId>,
 }
 
 struct Review {
@@ -46,6 +48,8 @@ struct Review {
 
 enum Stage {
     Segments(Vec<u64>),
+    /// The files of checkpoints that are left to read.
+    State(Vec<FileId>),
     /// The groups below `end` are left. The shelf was listed first, because chunks leave it.
     Listing {
         local: BTreeSet<FileId>,
@@ -66,7 +70,7 @@ impl Reviewer {
         }
         let may_go_on = self.retry_at <= now && shared.doubts.has_room();
         let Some(review) = self.current.as_mut().filter(|_| may_go_on) else { return Ok(false) };
-        if unless_fatal(review.advance(shared, now))?.is_none() {
+        if unless_fatal(review.advance(shared, &mut self.last_state, now))?.is_none() {
             // The wait is no work, so it earns no rest.
             (self.retry_at, review.began_at) = (now + RETRY, review.began_at + RETRY);
         } else if let Stage::Done = review.stage {
@@ -94,14 +98,28 @@ impl Reviewer {
 
 impl Review {
     /// After an error that is not fatal, the same step is tried again.
-    fn advance(&mut self, shared: &Shared, now: Duration) -> Result<(), Error> {
+    fn advance(
+        &mut self,
+        shared: &Shared,
+        last_state: &mut Option<FileId>,
+        now: Duration,
+    ) -> Result<(), Error> {
         let Shared { store, history, doubts, .. } = shared;
         match &mut self.stage {
             Stage::Segments(left) if let Some(&segment) = left.last() => {
                 store.check_segment(segment)?;
                 left.pop();
             }
-            Stage::Segments(_) => {
+            Stage::Segments(_) => self.stage = Stage::State(list_state(shared, *last_state)?),
+            Stage::State(left) if let Some(&file) = left.last() => {
+                left.pop();
+                // It may have left meanwhile.
+                if !reads_back(history, file) && shared.checkpoints.name(file) {
+                    doubts.raise(history, file, Cause::FailedCheck);
+                }
+                *last_state = Some(file);
+            }
+            Stage::State(_) => {
                 unless_fatal(store.mend_handovers())?;
                 for sheet in history.table().missing_sheets(Caching::Bypassed) {
                     doubts.raise(history, sheet, Cause::Unlisted);
@@ -133,6 +151,27 @@ impl Review {
         }
         Ok(())
     }
+}
+
+/// Puts the checkpoints' unlisted files in doubt, and returns those to read, last first. If they are
+/// too many for one review, they take turns.
+fn list_state(shared: &Shared, last_read: Option<FileId>) -> Result<Vec<FileId>, Error> {
+    let Shared { store, history, doubts, checkpoints, .. } = shared;
+    let own = checkpoints.up_to(shared.executed_height());
+    own.iter().try_for_each(|it| checkpoints.read_back(store, it.height()).map(drop))?;
+    let files = BTreeSet::from_iter(own.iter().flat_map(|it| it.files()).copied());
+    let listed = BTreeSet::from_iter(history.shelf().names(FileKind::State)?);
+    for &file in files.iter().filter(|&&it| !listed.contains(&FileId { size_bytes: 0, ..it })) {
+        doubts.raise(history, file, Cause::FailedCheck);
+    }
+    let (earlier, later): (Vec<_>, Vec<_>) = files.iter().partition(|&&it| Some(it) <= last_read);
+    let within = |size_bytes: &mut u64, file: FileId| {
+        (std::mem::replace(size_bytes, *size_bytes + file.size_bytes) < FULL_READ_BYTES)
+            .then_some(file)
+    };
+    let mut due: Vec<_> = later.into_iter().chain(earlier).scan(0, within).collect();
+    due.reverse();
+    Ok(due)
 }
 
 /// Puts a group's unlisted chunks in doubt, and returns the size of all its chunks. The archive is

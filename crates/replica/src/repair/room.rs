@@ -23,7 +23,7 @@ impl Room {
     /// Whether this file may be fetched now. If so, it is counted.
     pub fn admits(&mut self, shared: &Shared, id: FileId) -> bool {
         let Shared { store, history, doubts, .. } = shared;
-        if id.kind == FileKind::Sheet || history.shelf().has(id) {
+        if id.kind != FileKind::Chunk || history.shelf().has(id) {
             return true;
         }
         if store.require_room_for_bulk(id.size_bytes).is_err() {

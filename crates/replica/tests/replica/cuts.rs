@@ -59,7 +59,7 @@ fn results_have_a_path_to_the_root_of_any_later_cut_even_before_that_is_written(
 fn e13_a_cut_resumes_after_a_power_loss_at_any_write() {
     let history = History::new();
     let peer = Rig::at(&history, 50);
-    let checkpoint = peer.store.snapshots().unwrap()[0];
+    let checkpoint = peer.store.checkpoints().unwrap()[0];
     for last in [checkpoint, peer.cuts()[1].last_height] {
         let finished_after = (0..100).find(|&operations| {
             let mut rig = Rig::at(&history, last.0 - 1);
@@ -81,7 +81,7 @@ fn e13_a_cut_resumes_after_a_power_loss_at_any_write() {
 fn e13_a_cut_resumes_after_the_disk_has_filled_at_any_write() {
     let history = History::new();
     let peer = Rig::at(&history, 50);
-    let last = peer.store.snapshots().unwrap()[0];
+    let last = peer.store.checkpoints().unwrap()[0];
     let finished_with = (0..200_000).step_by(1_000).find(|&room_bytes| {
         let options = Options { reserve_bytes: 0, ..Options::tiny() };
         let mut rig = Rig::open_with(&history, MemoryDisk::new(0), options);
@@ -99,10 +99,10 @@ fn e13_a_cut_resumes_after_the_disk_has_filled_at_any_write() {
 }
 
 #[test]
-fn e13_a_snapshot_that_finds_no_room_takes_that_of_the_oldest() {
+fn e13_a_checkpoint_that_finds_no_room_takes_that_of_the_oldest() {
     let history = History::new();
     let peer = Rig::at(&history, BLOCKS);
-    let last = peer.store.snapshots().unwrap()[1];
+    let last = peer.store.checkpoints().unwrap()[1];
     let mut rig = Rig::at(&history, last.0 - 1);
     assert!(rig.store_block(last));
     rig.execute_and_certify(last);
@@ -110,8 +110,8 @@ fn e13_a_snapshot_that_finds_no_room_takes_that_of_the_oldest() {
     let room_bytes = rig.store.options().reserve_bytes / 2 + chunk_bytes + 20_000;
     rig.disk.set_capacity(Some(rig.disk.used_bytes() + room_bytes));
     assert!((0..2).any(|_| rig.replica.cutter.finish_due_cuts().unwrap()));
-    let snapshot = rig.disk.open(&format!("snapshot-{:020}", last.0)).unwrap();
-    assert!(snapshot.size_bytes().unwrap() > 20_000, "it would have fitted anyway");
+    let checkpoint = rig.disk.open(&format!("checkpoint-{:020}", last.0)).unwrap();
+    assert!(checkpoint.size_bytes().unwrap() > 20_000, "it would have fitted anyway");
 }
 
 #[test]
@@ -125,10 +125,10 @@ fn e13_batches_leave_room_for_the_next_cut() {
     assert!(rig.store_block(Height(51)));
 }
 
-/// A replica whose write log has been trimmed as far as its older snapshot allows.
+/// A replica whose write log has been trimmed as far as its older checkpoint allows.
 fn trimmed(history: &History) -> Rig<'_> {
     let rig = Rig::at(history, BLOCKS);
-    let older = rig.store.snapshots().unwrap()[0];
+    let older = rig.store.checkpoints().unwrap()[0];
     let point = TrimPoint::new(
         &rig.reader().results_at(older).unwrap(),
         &history.blocks[..older.0 as usize],
@@ -180,10 +180,14 @@ fn peers_and_auditors_get_blocks_and_batches_that_only_chunks_hold() {
 }
 
 #[test]
-fn e13_a_start_without_any_snapshot_replays_its_chunks_and_needs_no_peer() {
+fn e13_a_start_without_any_checkpoint_replays_its_chunks_and_needs_no_peer() {
     let history = History::new();
     let (peer, rig) = (Rig::at(&history, BLOCKS), trimmed(&history));
-    rig.store.snapshots().unwrap().iter().for_each(|&it| rig.store.remove_snapshot(it).unwrap());
+    rig.store
+        .checkpoints()
+        .unwrap()
+        .iter()
+        .for_each(|&it| rig.store.remove_checkpoint(it).unwrap());
     let (name, hidden) = (FileId::chunk(&rig.cuts()[5]).name(), "elsewhere");
     rig.disk.rename(&name, hidden).and_then(|()| rig.disk.sync_names()).unwrap();
     let rig = rig.after_power_loss(0);
@@ -197,7 +201,7 @@ fn e13_a_start_without_any_snapshot_replays_its_chunks_and_needs_no_peer() {
     assert!(blocks.len() > 60 && history.blocks.ends_with(&blocks), "ordering has its blocks");
     rig.run_to(BLOCKS);
     assert_eq!(rig.reader().head(), peer.reader().head());
-    assert_eq!(rig.store.snapshots().unwrap(), peer.store.snapshots().unwrap()[1..]);
+    assert_eq!(rig.store.checkpoints().unwrap(), peer.store.checkpoints().unwrap()[1..]);
 }
 
 #[test]
@@ -220,7 +224,7 @@ fn e13_a_cut_that_is_executed_again_with_other_results_stops_the_validator() {
 
 /// Its blocks are four hours apart, so that each second one ends a cut.
 #[test]
-fn e13_an_idle_year_leaves_two_snapshots_and_its_last_payment_in_a_chunk() {
+fn e13_an_idle_year_leaves_two_checkpoints_and_its_last_payment_in_a_chunk() {
     let network = TestNetwork::new(4);
     let [paid, unpaid] = [1, 2].map(|amount| network.transfer(0, 1, amount));
     let batch = network.batch(0, START, std::slice::from_ref(&paid));
@@ -234,7 +238,7 @@ fn e13_an_idle_year_leaves_two_snapshots_and_its_last_payment_in_a_chunk() {
     let history = History { network, blocks, batches, logged: vec![], late: vec![] };
     let rig = Rig::at(&history, history.blocks.len() as u64).after_power_loss(0);
     assert_eq!(rig.cuts().len(), 365 * 3, "more than a sheet holds");
-    assert_eq!(rig.store.snapshots().unwrap().len(), 2);
+    assert_eq!(rig.store.checkpoints().unwrap().len(), 2);
     assert!(rig.cuts().iter().all(|cut| cut.chunk_size_bytes == 4_096));
     assert!(matches!(rig.reader().transfer(paid.id()), Ok(Lookup::Settled(_))));
     assert!(matches!(rig.reader().transfer(unpaid.id()), Ok(Lookup::Expired(_))));

@@ -36,12 +36,12 @@ fn random_damage_gives_no_wrong_answer_and_is_mended() {
 }
 
 #[test]
-fn a_damaged_snapshot_gives_way_to_the_one_before_and_then_to_genesis() {
+fn a_damaged_checkpoint_gives_way_to_the_one_before_and_then_to_genesis() {
     let history = History::new();
     let (peer, mut rig) = (Rig::at(&history, BLOCKS), Rig::at(&history, BLOCKS));
-    let [older, newer] = rig.store.snapshots().unwrap()[..] else { panic!("two are kept") };
+    let [older, newer] = rig.store.checkpoints().unwrap()[..] else { panic!("two are kept") };
     for (damaged, fallback) in [(newer, older), (older, Height(0))] {
-        rig.disk.tamper(&format!("snapshot-{:020}", damaged.0), |bytes| bytes[200] ^= 1).unwrap();
+        rig.disk.tamper(&format!("checkpoint-{:020}", damaged.0), |bytes| bytes[200] ^= 1).unwrap();
         rig = rig.after_power_loss(0);
         assert_eq!(rig.replica.restored.executed_height, fallback);
     }

@@ -14,10 +14,10 @@ use tidewater_protocol::{
 use tidewater_replica::{Entry, Error, Replica, UnprovenEntry};
 use tidewater_storage::{Disk, Identity, Options, Store};
 use tidewater_testkit::{TestNetwork, expect_failure};
-use tidewater_validator::{Carryover, Missing, SnapshotWrite, VotingRecord, Write};
+use tidewater_validator::{Carryover, Missing, VotingRecord, Write};
 
 use crate::history::{BLOCKS, History};
-use crate::joining::{join, snapshot_of};
+use crate::joining::{checkpoint_of, join};
 use crate::rig::{Rig, open_replica};
 use crate::taking_up::{rebuilt, stop};
 
@@ -114,7 +114,7 @@ fn h4_only_transfers_that_are_not_in_the_log_are_carried_over() {
 
 /// A committed batch that is forgotten can be pushed again, and is then erased when it expires (D11).
 #[test]
-fn h1_a_snapshot_of_the_last_block_remembers_batches_for_the_lifetime_of_their_own_epoch() {
+fn h1_a_checkpoint_of_the_last_block_remembers_batches_for_the_lifetime_of_their_own_epoch() {
     let shorter = Parameters { max_batch_lifetime_ms: 10_000, ..Parameters::for_committee_of(4) };
     let history = history_with(Change::SetParameters(shorter), Duration::from_secs(10));
     let mut rig = at_the_end(&history).0;
@@ -276,22 +276,19 @@ fn h8_an_old_statement_with_proofs_needs_no_new_certificate_for_each_block() {
     assert_eq!(rig.replica.keeper.take_missing(), []);
 }
 
-/// The vouchers speak for the snapshot's own block. The rest of the anchor is one peer's word.
+/// The vouchers speak for the checkpoint's own block. The rest of the anchor is one peer's word.
 #[test]
-fn h5_a_joiner_takes_an_ended_epochs_snapshot_but_no_block_that_a_liar_has_added_to_it() {
+fn h5_a_joiner_takes_an_ended_epochs_checkpoint_but_no_block_that_a_liar_has_added_to_it() {
     let history = history();
     let (peer, handover) = at_the_end(&history);
-    let (height, mut steps) = snapshot_of(&peer);
-    let Some(Write::Snapshot(SnapshotWrite::End(description))) = steps.last_mut() else {
-        unreachable!()
-    };
+    let (height, mut description) = checkpoint_of(&peer);
     for forged in [height - 1, height, height.next()].map(|it| history.block(it)) {
         let header = BlockHeader { draw: 666, ..*forged.header() };
         description.anchor.as_mut().unwrap().blocks.push(Arc::new(Block::new(header, Vec::new())));
     }
     let mut rig = Rig::open(&history, MemoryDisk::new(0));
     enter(&mut rig, &handover);
-    assert!(rig.write(steps));
+    rig.fetch(description, &peer);
 
     let mut rig = rig.after_power_loss(0);
     assert_eq!(rig.replica.restored.executed_height, height);
@@ -333,7 +330,7 @@ fn h10_a_block_that_does_not_extend_the_ledger_is_an_error() {
 }
 
 #[test]
-fn h10_a_snapshot_whose_history_does_not_lead_to_our_own_is_an_error() {
+fn h10_a_checkpoint_whose_history_does_not_lead_to_our_own_is_an_error() {
     let (fork, history) = (short_fork(), History::new());
     let peer = Rig::at(&history, BLOCKS);
     let mut rig = join(Rig { history: &history, ..Rig::at(&fork, 33) }, &peer);

@@ -35,7 +35,7 @@ impl History {
     /// Every fifth block is empty. The others hold two batches with a repeat and a late transfer
     /// among them, and between those a batch that adds nothing at all.
     pub fn new() -> Self {
-        // A cut every seventh block, and a snapshot at every third cut.
+        // A cut every seventh block.
         let network = TestNetwork::with_cuts(4, 700);
         let (blocks, batches, logged, late) = Default::default();
         let mut history = Self { network, blocks, batches, logged, late };

@@ -1,31 +1,26 @@
-//! E14: starting from a peer's snapshot, and filling in what lies behind it.
+//! E14: starting from a peer's checkpoint, and filling in what lies behind it.
+
+use std::time::Duration;
 
 use tidewater_protocol::{Height, Position};
 use tidewater_replica::ReadError;
-use tidewater_validator::{HistoryReply, HistoryRequest, Missing, SnapshotWrite, Write};
+use tidewater_storage::Disk;
+use tidewater_validator::{Description, HistoryReply, HistoryRequest, Missing, Write};
 
 use crate::history::{BLOCKS, History};
 use crate::rig::Rig;
 
-/// The steps that write the peer's oldest snapshot.
-pub fn snapshot_of(peer: &Rig) -> (Height, Vec<Write>) {
-    let height = peer.store.snapshots().unwrap()[0];
-    (height, snapshot_at(peer, height))
+/// The peer's checkpoint before its newest.
+pub fn checkpoint_of(peer: &Rig) -> (Height, Box<Description>) {
+    let height = peer.older_checkpoint();
+    (height, checkpoint_at(peer, height))
 }
 
-/// The steps that write one of the peer's snapshots.
-pub fn snapshot_at(peer: &Rig, height: Height) -> Vec<Write> {
-    let Some(HistoryReply::Description(end)) = peer.ask(HistoryRequest::Description(height)) else {
+pub fn checkpoint_at(peer: &Rig, height: Height) -> Box<Description> {
+    let Some(HistoryReply::Description(it)) = peer.ask(HistoryRequest::Description(height)) else {
         panic!("the peer has it")
     };
-    let piece = |index| match peer.ask(HistoryRequest::Piece(height, index)) {
-        Some(HistoryReply::Piece(height, index, bytes)) => {
-            SnapshotWrite::Piece(height, index, bytes)
-        }
-        other => panic!("unexpected {other:?}"),
-    };
-    let pieces = (0..end.manifest.pieces.len() as u32).map(piece);
-    pieces.chain([SnapshotWrite::End(end)]).map(Write::Snapshot).collect()
+    it
 }
 
 fn joined_from<'a>(peer: &Rig<'a>, own_height: u64) -> Rig<'a> {
@@ -33,8 +28,8 @@ fn joined_from<'a>(peer: &Rig<'a>, own_height: u64) -> Rig<'a> {
 }
 
 pub fn join<'a>(mut rig: Rig<'a>, peer: &Rig<'a>) -> Rig<'a> {
-    let (height, steps) = snapshot_of(peer);
-    assert!(rig.write(steps));
+    let (height, description) = checkpoint_of(peer);
+    rig.fetch(description, peer);
     let mut rig = rig.after_power_loss(0);
     assert_eq!(rig.replica.restored.executed_height, height);
     rig.run_to(BLOCKS);
@@ -47,7 +42,7 @@ fn a_joiner_executes_at_once_and_says_nothing_false_while_it_fills_in() {
     let peer = Rig::at(&history, BLOCKS);
     let mut rig = joined_from(&peer, 0);
     assert_eq!(rig.reader().head(), peer.reader().head());
-    assert_eq!(rig.ask(HistoryRequest::Offers), peer.ask(HistoryRequest::Offers));
+    assert_eq!(checkpoint_of(&rig), checkpoint_of(&peer));
 
     assert_eq!(rig.reader().log(Position(0), 1), Err(ReadError::Behind));
     for unknown in [&history.logged[0], &history.late[0]] {
@@ -63,11 +58,12 @@ fn a_joiner_executes_at_once_and_says_nothing_false_while_it_fills_in() {
 }
 
 #[test]
-fn only_the_first_start_from_a_peers_snapshot_counts_as_a_join() {
+fn only_the_first_start_from_a_peers_checkpoint_counts_as_a_join() {
     let history = History::new();
-    let (height, steps) = snapshot_of(&Rig::at(&history, BLOCKS));
+    let peer = Rig::at(&history, BLOCKS);
+    let (height, description) = checkpoint_of(&peer);
     let mut rig = Rig::at(&history, 0);
-    assert!(rig.write(steps));
+    rig.fetch(description, &peer);
     let mut rig = rig.after_power_loss(0);
     assert!(rig.replica.restored.has_just_joined);
 
@@ -110,37 +106,77 @@ fn a_validator_that_was_long_away_fetches_only_what_it_missed() {
 }
 
 #[test]
-fn a_snapshot_with_a_step_missing_or_that_we_have_overtaken_is_refused() {
+fn a_checkpoint_with_a_file_missing_or_that_we_have_overtaken_is_not_taken() {
     let history = History::new();
-    let (height, steps) = snapshot_of(&Rig::at(&history, BLOCKS));
-    let mut rig = Rig::at(&history, 0);
-    assert!(!rig.write(steps[1..].to_vec()));
-    assert_eq!(rig.store.snapshots().unwrap(), []);
+    let (peer, mut rig) = (Rig::at(&history, BLOCKS), Rig::at(&history, 0));
+    let (height, description) = checkpoint_of(&peer);
+    peer.disk.remove(&description.manifest.files[0].name()).unwrap();
+    rig.write([Write::Join(Some(description))]);
+    (0..60).for_each(|_| _ = rig.supply(&peer));
+    assert!(rig.store.checkpoints().unwrap().is_empty() && !rig.is_restartable);
 
-    assert!(rig.write(steps[..1].to_vec()));
     rig.run_to(height.0);
-    assert!(!rig.write(steps[1..].to_vec()) && !rig.write(steps));
+    rig.mend(&peer);
+    assert!(!rig.is_restartable);
     assert_eq!(rig.after_power_loss(0).replica.restored.executed_height, height);
 }
 
+/// The peer keeps nothing for the joiner, and sends a few parts for each cut that it makes.
 #[test]
-fn a_snapshot_is_kept_while_a_peer_asks_for_it_and_there_is_room() {
+fn e14_a_join_outlasts_turns_of_the_slices_and_fetches_no_file_twice() {
     let history = History::new();
-    for (is_renewed, is_disk_short, is_kept) in
-        [(true, false, true), (false, false, false), (true, true, false)]
-    {
-        let mut rig = Rig::at(&history, 30);
-        let height = rig.store.snapshots().unwrap()[0];
-        let piece = rig.ask(HistoryRequest::Piece(height, 0)).unwrap();
-        for reached in (40..=BLOCKS).step_by(10) {
-            rig.run_to(reached);
-            if is_renewed {
-                rig.ask(HistoryRequest::Hold(height));
+    let (mut peer, mut rig) = (Rig::at(&history, 42), Rig::at(&history, 0));
+    let first = checkpoint_of(&peer).1.manifest.files;
+    for height in (49..=BLOCKS).step_by(7) {
+        rig.write([Write::Join(Some(checkpoint_of(&peer).1))]);
+        rig.tend();
+        peer.run_to(height);
+        rig.supply_parts(&[&peer]);
+    }
+    let (height, description) = checkpoint_of(&peer);
+    assert!(first.iter().filter(|it| description.manifest.files.contains(it)).count() <= 3);
+    assert!(!rig.is_restartable);
+    rig.fetch(description, &peer);
+    rig.keep();
+    assert!(rig.files("state-").len() <= peer.files("state-").len() + 4, "old files have gone");
+    assert!(rig.asked.iter().all(|part| rig.asked.iter().filter(|it| *it == part).count() == 1));
+
+    let mut rig = rig.after_power_loss(0);
+    assert_eq!(rig.replica.restored.executed_height, height);
+    rig.run_to(BLOCKS);
+    assert_eq!(rig.cuts(), peer.cuts());
+}
+
+#[test]
+fn e14_a_join_resumes_after_a_power_loss_or_a_full_disk_at_any_write() {
+    let history = History::new();
+    let peer = Rig::at(&history, BLOCKS);
+    let (height, description) = checkpoint_of(&peer);
+    for is_disk_full in [false, true] {
+        let finished_at = (0..400).find(|&point| {
+            let mut rig = Rig::at(&history, 10);
+            let capacity = rig.disk.used_bytes() + rig.store.options().reserve_bytes / 2;
+            rig.disk.set_capacity(is_disk_full.then_some(capacity + point * 4_096));
+            rig.disk.fail_after((!is_disk_full).then_some(point));
+            rig.write([Write::Join(Some(description.clone()))]);
+            for second in 0..9 {
+                while let Ok(true) = rig.repairer.step(Duration::from_secs(second)) {}
+                rig.supply_parts(&[&peer]);
             }
-        }
-        rig.disk.set_capacity(is_disk_short.then(|| rig.disk.used_bytes()));
-        rig.keep();
-        assert!(!rig.store.snapshots().unwrap().contains(&height));
-        assert_eq!(rig.ask(HistoryRequest::Piece(height, 0)), is_kept.then_some(piece));
+            let is_finished = rig.is_restartable;
+            rig.disk.set_capacity(None);
+            let mut rig = rig.after_power_loss(point);
+            if rig.reader().head().height < height {
+                assert!(!is_finished && rig.reader().head().height == Height(7));
+                let held = rig.files("state-");
+                rig.fetch(description.clone(), &peer);
+                let is_new = |it: &Missing| !matches!(it, Missing::Part(it) if held.contains(&it.file.name()));
+                assert!(rig.asked.iter().all(is_new));
+                rig = rig.after_power_loss(point);
+            }
+            assert_eq!(rig.reader().head().height, height);
+            is_finished
+        });
+        assert!(finished_at >= Some(10));
     }
 }

@@ -28,7 +28,7 @@ fn harm(random: &mut ChaCha8Rng) -> Option<impl FnOnce(&mut Vec<u8>) + use<>> {
 }
 
 fn harm_a_file(rig: &Rig, random: &mut ChaCha8Rng) {
-    let prefixes = ["segment-", "segment-", "chunk-", "snapshot-", "cuts", "repair"];
+    let prefixes = ["segment-", "segment-", "chunk-", "checkpoint-", "state-", "cuts", "repair"];
     let mut names = rig.files(prefixes[random.random_range(0..prefixes.len())]);
     if random.random() {
         names.truncate(random.random_range(0..=names.len()));

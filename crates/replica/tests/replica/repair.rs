@@ -10,7 +10,7 @@ use tidewater_testkit::{START, TestNetwork};
 use tidewater_validator::{Missing, Write};
 
 use crate::history::{BLOCKS, History};
-use crate::joining::{join, snapshot_of};
+use crate::joining::{checkpoint_of, join};
 use crate::rig::Rig;
 
 pub const HARMS: [fn(&MemoryObjects, &str); 3] = [
@@ -244,7 +244,7 @@ fn w10_a_joiner_fetches_the_sheets_of_the_table_and_a_lost_one_again() {
         ));
     }
     let (peer, mut rig) = (Rig::at(&history, 1_040), Rig::at(&history, 0));
-    assert!(rig.write(snapshot_of(&peer).1));
+    rig.fetch(checkpoint_of(&peer).1, &peer);
     let mut rig = rig.after_power_loss(0);
     rig.run_to(1_040);
     rig.mend(&peer);

@@ -14,7 +14,7 @@ fn a_power_loss_at_any_height_costs_a_short_replay_and_changes_no_answer() {
     for height in (1..BLOCKS).step_by(9) {
         let mut rig = Rig::at(&history, height).after_power_loss(height);
         let restored = rig.replica.restored.clone();
-        assert!(height - restored.executed_height.0 <= 30, "the last snapshot is used");
+        assert!(height - restored.executed_height.0 <= 30, "the last checkpoint is used");
 
         let blocks: Vec<_> = restored.blocks().cloned().collect();
         assert_eq!(blocks, history.blocks[blocks[0].height().0 as usize - 1..height as usize]);
@@ -38,22 +38,23 @@ fn a_power_loss_at_any_height_costs_a_short_replay_and_changes_no_answer() {
 }
 
 #[test]
-fn a_passing_read_error_at_a_start_deletes_no_snapshot() {
+fn a_passing_read_error_at_a_start_deletes_no_checkpoint() {
     let history = History::new();
     let rig = Rig::at(&history, 50);
-    let snapshots = rig.store.snapshots().unwrap();
+    let checkpoints = rig.store.checkpoints().unwrap();
     let mut fallbacks = 0;
     for read in 0..12 {
         rig.disk.fail_one_read(read);
         let opened = open_replica(&history, &rig.store);
-        fallbacks += u32::from(opened.is_ok_and(|it| it.restored.executed_height == snapshots[0]));
-        assert_eq!(rig.store.snapshots().unwrap(), snapshots);
+        fallbacks +=
+            u32::from(opened.is_ok_and(|it| it.restored.executed_height == checkpoints[0]));
+        assert_eq!(rig.store.checkpoints().unwrap(), checkpoints);
     }
-    assert!(fallbacks > 0, "no failed read was of a snapshot");
+    assert!(fallbacks > 0, "no failed read was of a checkpoint");
 }
 
 #[test]
-fn a_snapshot_waits_for_its_block_to_be_written() {
+fn a_checkpoint_waits_for_its_block_to_be_written() {
     let history = History::new();
     let mut rig = Rig::open(&history, MemoryDisk::new(0));
     for block in &history.blocks[..25] {
@@ -61,7 +62,7 @@ fn a_snapshot_waits_for_its_block_to_be_written() {
         rig.execute_and_certify(block.height());
         rig.keep();
     }
-    assert_eq!(rig.store.snapshots().unwrap(), []);
+    assert_eq!(rig.store.checkpoints().unwrap(), []);
 
     rig.write([Write::Commit(history.network.commit(&history.blocks[..25]))]);
     rig.keep();
@@ -104,11 +105,15 @@ fn a_stretch_of_lost_signatures_is_asked_for_all_at_once() {
 }
 
 #[test]
-fn w5_a_start_without_a_snapshot_finds_all_in_a_write_log_that_was_never_trimmed() {
+fn w5_a_start_without_a_checkpoint_finds_all_in_a_write_log_that_was_never_trimmed() {
     let history = History::new();
     let rig = Rig::at(&history, BLOCKS);
-    rig.store.snapshots().unwrap().iter().for_each(|&it| rig.store.remove_snapshot(it).unwrap());
-    rig.store.write_snapshot(Height(1)).unwrap().finish().unwrap();
+    rig.store
+        .checkpoints()
+        .unwrap()
+        .iter()
+        .for_each(|&it| rig.store.remove_checkpoint(it).unwrap());
+    rig.store.save_checkpoint(Height(1), &()).unwrap();
     let rig = rig.after_power_loss(0);
     let restored = &rig.replica.restored;
     assert_eq!(restored.executed_height, Height(0));

@@ -11,8 +11,8 @@ use tidewater_protocol::{
 use tidewater_replica::{Entry, Error, Lookup, ReadError, Reader, Repairer, Replica, Tally};
 use tidewater_storage::{Disk, Identity, Options, Store};
 use tidewater_validator::{
-    Assignment, Executed, Execution, HistoryReply, HistoryRequest, Input, Loaded, Missing, Read,
-    Write,
+    Assignment, Description, Executed, Execution, HistoryReply, HistoryRequest, Input, Loaded,
+    Missing, Read, Write,
 };
 
 use crate::history::{BLOCKS, History};
@@ -32,6 +32,7 @@ pub struct Rig<'a> {
     pub now: Duration,
     /// The last review for a turn that has ended.
     pub reviewed: u64,
+    pub is_restartable: bool,
 }
 
 pub fn open_replica(History { network, .. }: &History, store: &Store) -> Result<Replica, Error> {
@@ -77,6 +78,7 @@ impl<'a> Rig<'a> {
             tally,
             now,
             reviewed,
+            is_restartable: false,
         }
     }
 
@@ -176,6 +178,24 @@ impl<'a> Rig<'a> {
         assert!((0..90).any(|_| !self.supply(peer)), "it does not get whole");
     }
 
+    /// Joins, up to the restart.
+    #[track_caller]
+    pub fn fetch(&mut self, description: Box<Description>, peer: &Rig) {
+        self.write([Write::Join(Some(description))]);
+        for _ in 0..30 {
+            self.tend();
+            self.supply_parts(&[peer]);
+            if self.is_restartable {
+                return;
+            }
+        }
+        panic!("the checkpoint does not come");
+    }
+
+    pub fn older_checkpoint(&self) -> Height {
+        self.store.checkpoints().unwrap().into_iter().nth_back(1).unwrap()
+    }
+
     pub fn ask(&self, request: HistoryRequest) -> Option<HistoryReply> {
         match self.reader().read(Read::History { peer: ValidatorIndex(1), request }) {
             Loaded::History { reply, .. } => reply,
@@ -211,6 +231,7 @@ impl<'a> Rig<'a> {
             if let Input::Reviewed(ticket) = news {
                 self.reviewed = ticket;
             }
+            self.is_restartable |= matches!(news, Input::Restartable);
             let Input::Missing(Missing::Part(part)) = news else { continue };
             self.asked.push(Missing::Part(part));
             for answer in peers.iter().map(|it| it.reader().read(Read::Part { peer, part })) {
@@ -229,7 +250,7 @@ impl<'a> Rig<'a> {
     /// The same rows give the same seals.
     pub fn assert_has_cuts_of(&self, peer: &Rig) {
         assert_eq!(self.cuts(), peer.cuts());
-        assert_eq!(self.store.snapshots().unwrap(), peer.store.snapshots().unwrap());
+        assert_eq!(self.older_checkpoint(), peer.older_checkpoint());
         for cut in self.cuts() {
             let shelf = self.reader().history().shelf();
             shelf.pages(FileId::chunk(&cut), Caching::Bypassed).check().unwrap();

@@ -2,15 +2,16 @@
 
 use std::sync::Arc;
 
-use tidewater_history::{Archive, Archiver, Item};
+use tidewater_history::{Archive, Archiver, Caching, Item};
 use tidewater_lab_disk::MemoryDisk;
-use tidewater_protocol::{BlockResults, CertifiedHandover, Digest, Height, ValidatorIndex, codec};
+use tidewater_protocol::{CertifiedHandover, Digest, Height, ValidatorIndex, codec};
 use tidewater_replica::take_up;
 use tidewater_storage::disk::Objects;
 use tidewater_storage::{Identity, Options, Store};
 use tidewater_validator::{Description, Loaded, Read};
 
 use crate::history::{BLOCKS, History};
+use crate::joining::checkpoint_of;
 use crate::rig::Rig;
 
 fn identity(rig: &Rig) -> Identity {
@@ -50,6 +51,14 @@ fn forge(rig: &Rig, name: &str, items: impl Iterator<Item = Item>) {
     rig.objects().put(&name, &mut &forged[..]).unwrap();
 }
 
+fn archive_files(rig: &Rig, description: &Description) {
+    for &file in &description.manifest.files {
+        let name = format!("{}/state/000000000/{}", Archive::prefix_of(identity(rig)), file.name());
+        let pages = rig.reader().history().shelf().pages(file, Caching::Allowed);
+        rig.objects().put(&name, &mut pages.reader()).unwrap();
+    }
+}
+
 #[test]
 fn a3_no_batch_is_taken_for_a_block_without_a_proof() {
     let history = History::new();
@@ -70,19 +79,14 @@ fn a3_no_batch_is_taken_for_a_block_without_a_proof() {
 fn a3_no_checkpoint_is_taken_with_the_commit_of_another_block() {
     let history = History::new();
     let rig = Rig::aged(&history);
-    let height = rig.store.snapshots().unwrap()[0];
-    let (cut, file) =
-        (rig.reader().history().table().by_height(height), rig.store.snapshot(height));
-    let name = format!("checkpoints/000000000/{:012}", cut.unwrap().unwrap().number.0);
-    let file = file.unwrap().unwrap();
-    let mut records = Vec::from_iter((0..).map_while(|index| file.chunk(index).unwrap()));
-    let (mut description, past): (Description, Option<BlockResults>) =
-        codec::decode(&records.pop().unwrap()).unwrap();
+    let (height, mut description) = checkpoint_of(&rig);
+    let cut = rig.reader().history().table().by_height(height).unwrap().unwrap();
+    archive_files(&rig, &description);
     for first in [height, height - 1] {
         description.anchor = Some(history.network.commit(&[history.block(first)]).into_inner());
-        let records = [codec::encode(&(&description, past))].into_iter().chain(records.clone());
-        forge(&rig, &name, records.map(Item::Record));
-        let taken = rebuilt(&rig, None).0.snapshots().unwrap();
+        let name = format!("checkpoints/000000000/{:012}", cut.number.0);
+        forge(&rig, &name, [Item::Record(codec::encode(&description))].into_iter());
+        let taken = rebuilt(&rig, None).0.checkpoints().unwrap();
         assert_eq!(taken.contains(&height), first == height);
     }
 }

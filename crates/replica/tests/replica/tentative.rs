@@ -48,7 +48,7 @@ fn a_block_whose_parent_or_batch_is_not_at_hand_is_left_for_later() {
 }
 
 #[test]
-fn abandoned_blocks_leave_no_trace_even_in_snapshots() {
+fn abandoned_blocks_leave_no_trace_even_in_checkpoints() {
     let history = History::new();
     let (peer, mut rig) = (Rig::at(&history, BLOCKS), Rig::at(&history, 0));
     for height in (1..=BLOCKS).map(Height) {
@@ -71,7 +71,7 @@ fn abandoned_blocks_leave_no_trace_even_in_snapshots() {
     rig.assert_has_cuts_of(&peer);
 
     let mut rig = rig.after_power_loss(1);
-    assert!(rig.reader().head().height > Height(0), "it starts from a snapshot");
+    assert!(rig.reader().head().height > Height(0), "it starts from a checkpoint");
     rig.run_to(BLOCKS);
     assert!(rig.answers_like(&peer));
 }

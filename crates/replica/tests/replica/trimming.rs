@@ -9,7 +9,7 @@ use tidewater_testkit::{START, expect_failure};
 use tidewater_validator::{Loaded, Read, Write};
 
 use crate::history::{BLOCKS, History};
-use crate::joining::{join, snapshot_of};
+use crate::joining::{checkpoint_of, join};
 use crate::rig::Rig;
 
 fn first_block(rig: &Rig) -> Height {
@@ -26,7 +26,7 @@ fn w12_the_log_is_trimmed_to_the_older_checkpoint_and_only_once_that_is_sealed()
 
     rig.seal();
     rig.tend();
-    let older = rig.store.snapshots().unwrap()[0];
+    let older = rig.older_checkpoint();
     assert!((older - 10..=older).contains(&first_block(&rig)), "{}", first_block(&rig));
     rig.assert_stands_alone();
 }
@@ -35,7 +35,7 @@ fn w12_the_log_is_trimmed_to_the_older_checkpoint_and_only_once_that_is_sealed()
 fn w12_nothing_is_trimmed_whose_chunk_or_checkpoint_does_not_read_back() {
     let history = History::new();
     let peer = Rig::at(&history, BLOCKS);
-    for prefix in [&peer.chunk_name(0), "snapshot-"] {
+    for prefix in [&peer.chunk_name(0), "checkpoint-"] {
         let mut rig = Rig::at(&history, BLOCKS);
         rig.seal();
         rig.store.sync().unwrap();
@@ -45,7 +45,7 @@ fn w12_nothing_is_trimmed_whose_chunk_or_checkpoint_does_not_read_back() {
         assert_eq!(first_block(&rig), Height(1), "{prefix}");
 
         rig.mend(&peer);
-        assert_eq!(first_block(&rig) > Height(1), prefix != "snapshot-");
+        assert_eq!(first_block(&rig) > Height(1), prefix != "checkpoint-");
     }
 }
 
@@ -197,7 +197,7 @@ fn w12_nor_does_one_that_has_lost_its_newest_checkpoint() {
     let history = History::new();
     let rig = Rig::aged(&history);
     rig.objects().faults.lock().is_unreachable = true;
-    rig.disk.tamper(&rig.files("snapshot-")[1], Vec::clear).unwrap();
+    rig.disk.tamper(rig.files("checkpoint-").last().unwrap(), Vec::clear).unwrap();
     assert_replays_to(&mut rig.after_power_loss(0), BLOCKS);
 }
 
@@ -206,12 +206,12 @@ fn w12_one_that_has_lost_both_goes_on_from_its_archive_or_else_from_a_peers_chec
     let history = History::new();
     for is_archive_down in [false, true] {
         let [rig, peer] = [(); 2].map(|()| Rig::aged(&history));
-        rig.files("snapshot-").iter().for_each(|it| rig.disk.tamper(it, Vec::clear).unwrap());
+        rig.files("checkpoint-").iter().for_each(|it| rig.disk.tamper(it, Vec::clear).unwrap());
         rig.objects().faults.lock().is_unreachable = is_archive_down;
         peer.objects().faults.lock().is_unreachable = true;
         let mut rig = rig.after_power_loss(0);
         if is_archive_down {
-            assert!(rig.write(snapshot_of(&peer).1));
+            rig.fetch(checkpoint_of(&peer).1, &peer);
             rig = rig.after_power_loss(0);
         }
         assert_replays_to(&mut rig, BLOCKS);

@@ -4,6 +4,7 @@ mod batches;
 mod cache;
 mod chain;
 mod checking;
+mod checkpoints;
 mod handovers;
 mod seal;
 mod trimming;
@@ -14,7 +15,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::BorshDeserialize;
 use parking_lot::{Mutex, RwLock};
-use tidewater_protocol::{CertifiedHandover, CertifiedSeal, Height, codec};
+use tidewater_protocol::{CertifiedHandover, CertifiedSeal, codec};
 
 pub use self::batches::Uncommitted;
 use self::cache::BatchCache;
@@ -22,10 +23,7 @@ pub use self::trimming::TrimPoint;
 use crate::log::Log;
 use crate::record::{Key, Record};
 use crate::volume::Volume;
-use crate::{
-    Disk, Error, Identity, Options, Recovery, SnapshotReader, SnapshotWriter, VotingEntry,
-    VotingHistory, VotingLog, snapshot,
-};
+use crate::{Disk, Error, Identity, Options, Recovery, VotingEntry, VotingHistory, VotingLog};
 
 /// A disk is short of space when less than this many times its reserve is free.
 const RESERVES_IN_PLENTY: u64 = 4;
@@ -151,34 +149,6 @@ impl Store {
     pub fn require_room_for_bulk(&self, bytes: u64) -> Result<(), Error> {
         let bytes = bytes + self.cut_bytes.load(Ordering::Relaxed);
         self.log.volume().require_space(self.log.options().reserve_bytes.saturating_add(bytes))
-    }
-
-    /// A snapshot is how the log gets trimmed, so it may go as far into the reserve as commits.
-    pub fn require_room_for_snapshot(&self, bytes: u64) -> Result<(), Error> {
-        self.log.volume().require_space((self.options().reserve_bytes / 2).saturating_add(bytes))
-    }
-
-    /// Starts the snapshot of the state after the block at `height`.
-    pub fn write_snapshot(&self, height: Height) -> Result<SnapshotWriter, Error> {
-        SnapshotWriter::new(self.clone(), self.log.volume(), height.0)
-    }
-
-    /// The heights of the finished snapshots, oldest first.
-    pub fn snapshots(&self) -> Result<Vec<Height>, Error> {
-        let numbers = self.log.volume().list_numbered(snapshot::FILE_PREFIX)?;
-        Ok(numbers.into_iter().map(Height).collect())
-    }
-
-    /// Opens the snapshot at `height`.
-    pub fn snapshot(&self, height: Height) -> Result<Option<SnapshotReader>, Error> {
-        let file = self.log.volume().open(&snapshot::file_name(height.0))?;
-        file.map(SnapshotReader::open).transpose()
-    }
-
-    /// Removes the snapshot at `height`, if there is one.
-    pub fn remove_snapshot(&self, height: Height) -> Result<(), Error> {
-        self.log.volume().remove(&snapshot::file_name(height.0))?;
-        self.log.volume().sync_names()
     }
 }
 

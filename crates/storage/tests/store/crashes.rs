@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::Height;
-use tidewater_storage::{Error, SnapshotWriter, Store};
+use tidewater_storage::{Error, Store};
 
 use crate::fixtures::*;
 use crate::script::Script;
@@ -59,18 +59,18 @@ fn crashes_may_follow_one_another_and_strike_during_recovery() {
 }
 
 #[test]
-fn a_snapshot_that_a_restart_has_shown_survives_a_later_power_loss() {
+fn a_checkpoint_that_a_restart_has_shown_survives_a_later_power_loss() {
     for (point, seed) in (0..8).flat_map(|point| (0..8).map(move |seed| (point, seed))) {
         let disk = MemoryDisk::new(0);
         let store = open(&disk);
         disk.fail_after(Some(point));
-        let finished = store.write_snapshot(Height(1)).and_then(SnapshotWriter::finish);
+        let finished = store.save_checkpoint(Height(1), &1);
         disk.fail_after(None);
 
-        let shown = open(&disk).snapshots().unwrap();
+        let shown = open(&disk).checkpoints().unwrap();
         assert!(finished.is_err() || shown == [Height(1)]);
         disk.power_loss(seed);
-        assert_eq!(open(&disk).snapshots().unwrap(), shown);
+        assert_eq!(open(&disk).checkpoints().unwrap(), shown);
     }
 }
 

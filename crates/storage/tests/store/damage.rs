@@ -94,25 +94,19 @@ fn random_damage_to_any_file_costs_only_the_records_that_it_hits() {
 }
 
 #[test]
-fn every_changed_byte_of_a_snapshot_is_noticed() {
+fn no_changed_byte_alters_a_checkpoint_and_one_in_each_copy_is_noticed() {
     let disk = MemoryDisk::new(0);
-    let store = open(&disk);
-    let mut writer = store.write_snapshot(Height(4)).unwrap();
-    (0..2).for_each(|byte| writer.write_chunk(vec![byte; 30]).unwrap());
-    writer.finish().unwrap();
-    let read_all = || {
-        let snapshot = store.snapshot(Height(4))?.unwrap();
-        (0..snapshot.chunk_count())
-            .map(|index| snapshot.chunk(index))
-            .collect::<Result<Vec<_>, _>>()
-    };
-    assert_eq!(read_all().unwrap(), [Some(vec![0; 30]), Some(vec![1; 30])]);
-
-    let file = &files(&disk, "snapshot-")[0];
-    for offset in 0..disk.open(file).unwrap().size_bytes().unwrap() as usize {
+    let (store, body) = (open(&disk), [7u8; 30]);
+    store.save_checkpoint(Height(4), &body).unwrap();
+    let file = &files(&disk, "checkpoint-")[0];
+    let second_copy = 4_096;
+    for offset in 0..disk.open(file).unwrap().size_bytes().unwrap() as usize - second_copy {
         flip(&disk, file, offset);
-        assert!(matches!(read_all(), Err(Error::Damaged { .. })), "byte {offset}");
-        flip(&disk, file, offset);
+        assert_eq!(store.checkpoint(Height(4)).unwrap(), Some(body), "byte {offset}");
+        flip(&disk, file, second_copy + offset);
+        let read = store.checkpoint::<[u8; 30]>(Height(4));
+        assert!(matches!(read, Err(Error::Damaged { .. })), "byte {offset}");
+        [offset, second_copy + offset].into_iter().for_each(|it| flip(&disk, file, it));
     }
 }
 

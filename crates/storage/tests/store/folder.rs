@@ -128,7 +128,7 @@ fn a_folder_that_is_opened_to_read_is_recovered_in_memory_and_not_changed() {
     let names = || files(&Folder::open(path).unwrap(), "");
     let runs = names().into_iter().filter(|name| name.starts_with("index-"));
     runs.for_each(|run| std::fs::remove_file(path.join(run)).unwrap());
-    std::fs::write(path.join("snapshot-1.draft"), "unfinished").unwrap();
+    std::fs::write(path.join("checkpoint-1.draft"), "unfinished").unwrap();
     let newest = path.join(names().iter().rfind(|name| name.starts_with("segment-")).unwrap());
     std::fs::write(&newest, [std::fs::read(&newest).unwrap(), b"torn".into()].concat()).unwrap();
 

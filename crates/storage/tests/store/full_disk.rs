@@ -75,11 +75,8 @@ fn a_disk_without_a_byte_to_spare_still_starts_and_reads() {
 
     let store = open(&disk);
     assert_holds(&store, &batches);
-    assert!(matches!(
-        store.write_snapshot(Height(1)).unwrap().write_chunk(vec![1]),
-        Err(Error::Full)
-    ));
-    assert_eq!(files(&disk, "snapshot-"), [""; 0]);
+    assert!(matches!(store.save_checkpoint(Height(1), &1), Err(Error::Full)));
+    assert_eq!(files(&disk, "checkpoint-"), [""; 0]);
 }
 
 #[test]

@@ -67,13 +67,21 @@ pub struct Script {
     /// How many of `items` were reported durable.
     durable: usize,
     votes: Vec<u64>,
-    snapshots: Vec<Height>,
+    checkpoints: Vec<Height>,
 }
 
 impl Script {
     pub fn new(seed: u64) -> Self {
         let (random, tip) = (ChaCha8Rng::seed_from_u64(seed), NETWORK.committee.root());
-        Self { random, steps: 0, tip, items: vec![], durable: 0, votes: vec![], snapshots: vec![] }
+        Self {
+            random,
+            steps: 0,
+            tip,
+            items: vec![],
+            durable: 0,
+            votes: vec![],
+            checkpoints: vec![],
+        }
     }
 
     /// Takes `count` steps, or stops at the first error.
@@ -107,7 +115,7 @@ impl Script {
                 store.put_blocks(&[block_at(height)])
             }
             7 => votes.append(vec![vote(number)]).map(|()| self.votes.push(number)),
-            8 => self.snapshot(store, Height(number)),
+            8 => self.checkpoint(store, Height(number)),
             _ => store.maintain().map(|_| self.durable = self.items.len()),
         }
     }
@@ -121,11 +129,9 @@ impl Script {
         write().map(|()| self.durable = self.items.len())
     }
 
-    fn snapshot(&mut self, store: &Store, height: Height) -> Result<(), Error> {
-        let mut writer = store.write_snapshot(height)?;
-        (0..3).try_for_each(|chunk| writer.write_chunk(bytes_of(height.0 + chunk)))?;
-        writer.finish()?;
-        self.snapshots.push(height);
+    fn checkpoint(&mut self, store: &Store, height: Height) -> Result<(), Error> {
+        store.save_checkpoint(height, &bytes_of(height.0))?;
+        self.checkpoints.push(height);
         self.durable = self.items.len();
         Ok(())
     }
@@ -148,12 +154,11 @@ impl Script {
         assert_eq!(history.damaged, 0);
         assert!(self.votes.iter().all(|number| history.entries.contains(&vote(*number))));
 
-        let snapshots = store.snapshots().unwrap();
-        assert!(self.snapshots.iter().all(|height| snapshots.contains(height)));
-        self.snapshots.clone_from(&snapshots);
-        for height in snapshots {
-            let snapshot = store.snapshot(height).unwrap().unwrap();
-            assert_eq!(snapshot.chunk(2).unwrap(), Some(bytes_of(height.0 + 2)));
+        let checkpoints = store.checkpoints().unwrap();
+        assert!(self.checkpoints.iter().all(|height| checkpoints.contains(height)));
+        self.checkpoints.clone_from(&checkpoints);
+        for height in checkpoints {
+            assert_eq!(store.checkpoint(height).unwrap(), Some(bytes_of(height.0)));
         }
     }
 }

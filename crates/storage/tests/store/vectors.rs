@@ -28,9 +28,7 @@ fn the_files_are_as_the_document_shows_them() {
     let disk = MemoryDisk::new(0).with_alignment(128);
     let store = open(&disk);
     store.put_blocks(&[block(5, 0, 0)]).unwrap();
-    let mut snapshot = store.write_snapshot(Height(5)).unwrap();
-    snapshot.write_chunk(b"wallets".to_vec()).unwrap();
-    snapshot.finish().unwrap();
+    store.save_checkpoint(Height(5), b"wallets").unwrap();
     let (mut votes, _) = open(&disk).open_voting_log().unwrap();
     votes
         .append(vec![VotingEntry {

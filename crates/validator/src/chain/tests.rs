@@ -103,7 +103,7 @@ fn c2_a_block_takes_up_room_until_it_is_both_executed_and_written() {
 }
 
 #[test]
-fn p3_after_a_restart_only_the_blocks_above_the_snapshot_execute() {
+fn p3_after_a_restart_only_the_blocks_above_the_checkpoint_execute() {
     let network = TestNetwork::new(4);
     let (blocks, batches) = branch(&network, 3, 0);
     let (executed_height, commits) = (Height(1), vec![network.commit(&blocks)]);

@@ -1,4 +1,7 @@
-//! Deciding to join from a snapshot, and from which.
+//! Deciding to join from a checkpoint, and from which (E14).
+//!
+//! The target is always the newest that f+1 peers vouch for. Checkpoints share most of their files,
+//! so moving on wastes little, and peers need keep nothing for us.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,42 +11,42 @@ use tidewater_protocol::{
     Committee, Height, Now, PeerPicker, Recipients, SignerSet, Uptime, ValidatorIndex,
 };
 
-use super::download::Download;
-use super::{Description, HistoryMessage, HistoryReply, HistoryRequest, Offer};
-use crate::{Action, Tip, Written};
+use super::{HistoryMessage, HistoryReply, HistoryRequest, Offer};
+use crate::{Action, Tip, Write};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// How many of a peer's snapshots are counted. Only a liar offers more.
-const OFFERS_PER_PEER: usize = 2;
+/// How many of a peer's newest checkpoints are counted.
+const OFFERS_PER_PEER: usize = 4;
 /// After a join, the next waits until the lag has not shrunk by `NOTABLE_GAIN` for this long. The lag
 /// is what the download and the start took, and another join would only take as long again.
 const PATIENCE: Duration = Duration::from_secs(20);
 const NOTABLE_GAIN: Duration = Duration::from_secs(1);
-/// If execution stands still for this long below a snapshot, any lead will do. Peers may have
+/// If execution stands still for this long below a checkpoint, any lead will do. Peers may have
 /// trimmed what it waits for, or the disk may have no room for that.
 const STALL: Duration = Duration::from_secs(4);
 
 pub(crate) struct Joiner {
     committee: Arc<Committee>,
     me: ValidatorIndex,
-    /// How far ahead of our execution a snapshot must be, to be worth a restart.
+    /// How far ahead of our execution a checkpoint must be, to be worth a restart.
     lead: Duration,
     executed: Tip,
     is_caught_up: bool,
     /// The executed height at the last poll of all peers.
     polled_at: Height,
-    /// Since when execution has stood still below a snapshot that f+1 peers vouch for.
+    /// Since when execution has stood still below a checkpoint that f+1 peers vouch for.
     stalled_since: Option<Uptime>,
     is_stalled: bool,
     /// The latest from each peer that has answered a poll.
     offers: BTreeMap<ValidatorIndex, Vec<Offer>>,
     /// Peers that may each answer the poll once.
     polled: SignerSet,
-    /// Peers that may each describe a snapshot once, since that costs us a signature check.
+    /// Peers that may each describe a checkpoint once, since that costs us a signature check.
     asked: SignerSet,
     picker: PeerPicker,
     next_poll: Uptime,
-    download: Option<Download>,
+    /// What the replica is fetching.
+    target: Option<Offer>,
     /// The least lag since a join, and when it was reached. It outlasts a handover.
     pub least_lag: Option<(Duration, Uptime)>,
 }
@@ -70,37 +73,36 @@ impl Joiner {
             polled: SignerSet::default(),
             asked: SignerSet::default(),
             next_poll: now + POLL_INTERVAL,
-            download: None,
+            target: None,
             least_lag: None,
         }
     }
 
-    /// Notes that this start is from a snapshot that peers have supplied.
+    /// Notes that this start is from a checkpoint that peers have supplied.
     pub fn on_joined(&mut self, now: Now) {
         self.least_lag = Some((now.ledger.since(self.executed.timestamp), now.uptime));
     }
 
     /// Follows the validator's progress. Catching up the ordinary way ends any attempt to join.
-    pub fn observe(&mut self, executed: Tip, is_caught_up: bool) {
-        if executed.timestamp > self.executed.timestamp {
+    pub fn observe(&mut self, executed: Tip, is_caught_up: bool, actions: &mut Vec<Action>) {
+        let has_moved = executed.timestamp > self.executed.timestamp;
+        let is_needless = |target: &mut Offer| {
             // It was only slow, and a restart would make that worse.
-            let is_near = |it: &mut Download| it.offer().timestamp < executed.timestamp + self.lead;
-            self.download.take_if(|download| self.is_stalled && is_near(download));
+            let is_near = target.timestamp < executed.timestamp + self.lead;
+            is_caught_up
+                || executed.height >= target.height
+                || (has_moved && self.is_stalled && is_near)
+        };
+        actions.extend(self.target.take_if(is_needless).map(|_| Action::Write(Write::Join(None))));
+        if has_moved {
             (self.stalled_since, self.is_stalled) = (None, false);
         }
         (self.executed, self.is_caught_up) = (executed, is_caught_up);
-        self.download.take_if(|download| is_caught_up || executed.height >= download.height());
     }
 
     pub fn tick(&mut self, clocks: Now, actions: &mut Vec<Action>) {
         let now = clocks.uptime;
-        if let Some(download) = &mut self.download
-            && !download.tick(now, actions)
-        {
-            self.download = None;
-            self.offers.clear();
-        }
-        if self.download.is_none() && !self.is_caught_up && self.next_poll <= now {
+        if self.next_wake() <= now {
             self.next_poll = now + POLL_INTERVAL;
             self.watch_for_a_stall(now);
             self.ask_for_description(now, actions);
@@ -123,7 +125,7 @@ impl Joiner {
         if let Some(least) = self.least_lag.as_mut().filter(|least| lag + NOTABLE_GAIN <= least.0) {
             *least = (lag, now);
         }
-        let is_far_behind = lag >= self.lead;
+        let is_far_behind = lag >= self.lead || self.target.is_some();
         let stands_still = self.polled_at == self.executed.height && lag >= STALL;
         if !self.is_caught_up && self.least_lag.is_none() && (is_far_behind || stands_still) {
             self.polled.extend(peers.resolve(self.me, self.committee.size()));
@@ -138,30 +140,35 @@ impl Joiner {
         reply: HistoryReply,
         actions: &mut Vec<Action>,
     ) {
-        match (reply, &mut self.download) {
-            (HistoryReply::Offers(mut offers), _) if self.polled.remove(peer) => {
-                let had_choice = self.vouched().next().is_some();
+        match reply {
+            HistoryReply::Offers(mut offers) if self.polled.remove(peer) => {
+                let newest_before = self.vouched().last();
                 offers.truncate(OFFERS_PER_PEER);
                 offers.shrink_to_fit();
                 self.offers.insert(peer, offers);
-                self.recruit(now, actions);
-                if !had_choice && self.download.is_none() {
+                if self.vouched().last() > newest_before {
                     self.ask_for_description(now, actions);
                 }
             }
-            (HistoryReply::Description(description), None) => {
-                self.on_description(now, peer, description, actions);
+            HistoryReply::Description(description) if self.asked.remove(peer) => {
+                let offer = description.manifest.offer();
+                if self.better().any(|it| it == offer) && description.is_anchored(&self.committee) {
+                    self.picker.answered(now, peer);
+                    self.target = Some(offer);
+                    actions.push(Action::Write(Write::Join(Some(description))));
+                }
             }
-            (HistoryReply::Piece(height, index, bytes), Some(download))
-                if height == download.height() =>
-            {
-                download.on_piece(now, peer, (index, bytes), actions);
-            }
-            _ => {}
+            HistoryReply::Offers(_) | HistoryReply::Description(_) => {}
         }
     }
 
-    /// The snapshots that f+1 peers vouch for and that are worth joining from, oldest first.
+    /// Those of [`Self::vouched`] that are newer than the target, or all once too few hold that.
+    fn better(&self) -> impl Iterator<Item = Offer> {
+        let held = self.ahead().find(|&offer| Some(offer) == self.target);
+        self.vouched().filter(move |&offer| Some(offer) > held)
+    }
+
+    /// The checkpoints that f+1 peers vouch for and that are worth joining from, oldest first.
     fn vouched(&self) -> impl Iterator<Item = Offer> {
         let leads = |offer: &Offer| offer.timestamp >= self.executed.timestamp + self.lead;
         self.ahead().filter(move |it| self.is_stalled || leads(it))
@@ -179,57 +186,14 @@ impl Joiner {
     }
 
     fn ask_for_description(&mut self, now: Uptime, actions: &mut Vec<Action>) {
-        let Some(newest) = self.vouched().last() else { return };
+        let Some(newest) = self.better().last() else { return };
         let peers = self.picker.next_attempt(now, |_| true);
         self.asked.extend(peers.iter().copied());
         let request = HistoryMessage::Request(HistoryRequest::Description(newest.height));
         actions.push(Action::send(Recipients::Some(peers), request));
     }
 
-    fn on_description(
-        &mut self,
-        now: Uptime,
-        peer: ValidatorIndex,
-        description: Box<Description>,
-        actions: &mut Vec<Action>,
-    ) {
-        if self.asked.remove(peer) && self.is_sound(&description) {
-            self.picker.answered(now, peer);
-            self.download = Some(Download::new(now, description));
-            self.recruit(now, actions);
-        }
-    }
-
-    fn is_sound(&self, description: &Description) -> bool {
-        let offer = description.manifest.offer();
-        self.vouched().any(|vouched| vouched == offer) && description.is_anchored(&self.committee)
-    }
-
-    /// Lets the download draw on every peer that offers its snapshot.
-    fn recruit(&mut self, now: Uptime, actions: &mut Vec<Action>) {
-        let Some(download) = &mut self.download else { return };
-        let offer = download.offer();
-        let holders = self.offers.iter().filter(|(_, offers)| offers.contains(&offer));
-        download.add_sources(now, holders.map(|(&peer, _)| peer), actions);
-    }
-
-    pub fn on_written(&mut self, now: Uptime, written: &Written, actions: &mut Vec<Action>) {
-        let Some(download) = &mut self.download else { return };
-        let height = download.height();
-        for &(_, index) in written.snapshot_steps.iter().filter(|step| step.0 == height) {
-            if !written.synced {
-                (self.download, self.next_poll) = (None, now + POLL_INTERVAL);
-                return;
-            }
-            download.on_written(now, index, actions);
-        }
-    }
-
     pub fn next_wake(&self) -> Uptime {
-        match &self.download {
-            Some(download) => download.next_wake(),
-            None if self.is_caught_up => Uptime::NEVER,
-            None => self.next_poll,
-        }
+        if self.is_caught_up { Uptime::NEVER } else { self.next_poll }
     }
 }

@@ -1,4 +1,4 @@
-//! Fetching parts of chunks and sheets from many peers at once.
+//! Fetching parts of files from many peers at once.
 //!
 //! Each peer owes one part at a time. So the fast do most of the work, and a silent or lying peer
 //! costs one wait. The replica checks each answer, and says again what it still wants.

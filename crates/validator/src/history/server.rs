@@ -7,7 +7,7 @@ use super::{HistoryMessage, HistoryReply, HistoryRequest};
 use crate::request_limiter::RequestLimiter;
 use crate::{Action, Read};
 
-/// What all peers together may have us send. A joiner draws on many peers at once, so a snapshot
+/// What all peers together may have us send. A joiner draws on many peers at once, so a checkpoint
 /// comes at about this rate whatever the committee's size.
 const TOTAL_BYTES_PER_S: f64 = 200e6;
 

@@ -1,7 +1,7 @@
 //! Whether this validator holds the whole history, and which peers say that they do (C7).
 //!
-//! A validator that joins from a snapshot is ready long before it holds the blocks below that
-//! snapshot. Until it does, it is no copy of them, and operators must not count it as one.
+//! A validator that joins from a checkpoint is ready long before it holds the blocks below that
+//! checkpoint. Until it does, it is no copy of them, and operators must not count it as one.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

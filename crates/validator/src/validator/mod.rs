@@ -168,14 +168,14 @@ impl Validator {
             }
             Input::Signed(it, signatures) => self.on_signed(it, signatures, actions),
             Input::Signer(contact) => self.on_contact(*contact, actions),
-            Input::Written(written) => self.on_written(now, &written, actions),
+            Input::Written(written) => self.on_written(now, &written),
             Input::Loaded(loaded) => self.on_loaded(now, loaded, actions),
             Input::Execution(execution) => self.on_execution(now, execution, actions),
             Input::Cut(seal) => {
                 self.chain.on_cut();
                 self.seals.on_cut(now, seal, actions);
             }
-            Input::Replayable => actions.push(Action::Restart),
+            Input::Restartable => actions.push(Action::Restart),
             Input::Missing(missing) => self.on_missing(now, missing, actions),
             Input::Refill(blocks_left) => self.wholeness.on_refill(blocks_left),
             Input::Reviewed(ticket) => self.wholeness.on_reviewed(now, ticket),
@@ -270,8 +270,7 @@ impl Validator {
         }
     }
 
-    fn on_written(&mut self, now: Uptime, written: &Written, actions: &mut Vec<Action>) {
-        self.joiner.on_written(now, written, actions);
+    fn on_written(&mut self, now: Uptime, written: &Written) {
         self.chain.on_written(now, written);
         if written.synced {
             self.dissemination.on_stored(self.now, &written.batches, &mut self.from_dissemination);

@@ -32,7 +32,7 @@ impl Validator {
         }
         self.review_readiness(now, actions);
         let is_caught_up = self.vitals.readiness().is_caught_up();
-        self.joiner.observe(self.chain.executed(), is_caught_up);
+        self.joiner.observe(self.chain.executed(), is_caught_up, actions);
         self.wholeness.turn.advance(now, self.committee.quorum(), actions);
         // Final blocks that the disk has refused are lost with this process, so they are no copy.
         self.wholeness.review(now, is_caught_up && !self.chain.is_refused(), actions);

@@ -84,7 +84,7 @@ fn swap_one(liar: &mut Liar, blocks: &mut [Arc<Block>], kind: FaultKind) {
     }
 }
 
-/// Vouches for a newer snapshot that does not exist, and for true ones, which it then spoils.
+/// Vouches for a newer checkpoint that does not exist, and for true ones, whose files it then swaps.
 fn rewrite_history(liar: &mut Liar, reply: &mut HistoryReply) {
     let bytes = match reply {
         HistoryReply::Offers(offers) => {
@@ -95,8 +95,9 @@ fn rewrite_history(liar: &mut Liar, reply: &mut HistoryReply) {
             }
             None
         }
-        HistoryReply::Piece(_, _, bytes) => Some(bytes),
-        HistoryReply::Description(_) => None,
+        HistoryReply::Description(description) => {
+            description.manifest.files.choose_mut(&mut liar.random).map(|file| &mut file.hash.0)
+        }
     };
     if let Some(byte) = bytes.and_then(|bytes| bytes.choose_mut(&mut liar.random)) {
         *byte ^= 1;

@@ -125,10 +125,9 @@ fn a_snapshot_of_any_step_of_a_handover_carries_on_like_the_original() {
     for taken in 0..=steps.len() {
         let mut original = Council::of(4);
         steps[..taken].iter().for_each(|step| step(&mut original));
-        let chunks = original.books.snapshot(|_| {}).into_iter().map(Ok::<_, ChunkError>);
+        let checkpoint = original.books.snapshot(|_| {});
         let mut restored = original.clone();
-        restored.books.ledger =
-            Books::new().ledger.restore(*original.books.ledger.head(), chunks).unwrap();
+        restored.books.ledger = crate::books::restore(&checkpoint);
         assert_eq!(restored.books.ledger.head_handover(), original.books.ledger.head_handover());
         for it in [&mut original, &mut restored] {
             steps[taken..].iter().for_each(|step| step(it));

@@ -192,12 +192,10 @@ fn e22_claims_survive_rival_blocks_and_snapshots_and_the_independent_replay_agre
             })
         });
         shaken.execute_tentatively(calm.now_ms + 20_000, &[&rivals]);
-        let chunks = shaken.snapshot(|_| {});
-        assert!(chunks == calm.books.snapshot(|_| {}));
+        let checkpoint = shaken.snapshot(|_| {});
+        assert!(checkpoint == calm.books.snapshot(|_| {}));
         if random.random_bool(0.3) {
-            let (head, chunks) =
-                (*shaken.ledger.head(), chunks.into_iter().map(Ok::<_, ChunkError>));
-            shaken.ledger = genesis.books.ledger.clone().restore(head, chunks).unwrap();
+            shaken.ledger = crate::books::restore(&checkpoint);
         }
         shaken.ledger.roll_back();
         shaken.tip = calm.books.tip;

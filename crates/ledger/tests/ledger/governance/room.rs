@@ -68,8 +68,8 @@ fn e20_a_snapshot_restores_the_room_that_is_left_whichever_state_it_is_put_on() 
     it.pay((EURO_ISSUER, EURO_ISSUER), 101, euro(), RESERVE).unwrap();
     for base in [genesis, earlier] {
         let mut it = it.clone();
-        let chunks = it.books.snapshot(|_| {}).into_iter().map(Ok::<_, ChunkError>);
-        it.books.ledger = base.restore(*it.books.ledger.head(), chunks).unwrap();
+        let checkpoint = it.books.snapshot(|_| {});
+        it.books.ledger = crate::books::restore(&checkpoint);
         assert_eq!([it.fill(0, USD, 200), it.fill(EURO_ISSUER, euro(), 200)], [1, 2]);
     }
 }
@@ -112,8 +112,8 @@ fn e20_a_refusal_stands_when_there_is_room_again_even_after_a_snapshot() {
     assert_eq!(it.execute(refused.clone()), Err(TooManyAccounts));
     it.amend(&[Change::SetParameters(room_for(5))]).unwrap();
     it.all_ready();
-    let chunks = it.books.snapshot(|_| {}).into_iter().map(Ok::<_, ChunkError>);
-    let restored = genesis.restore(*it.books.ledger.head(), chunks).unwrap();
+    let checkpoint = it.books.snapshot(|_| {});
+    let restored = crate::books::restore(&checkpoint);
     for ledger in [it.books.ledger.clone(), restored] {
         let mut it = Council { books: Books { ledger, ..it.books.clone() }, ..it.clone() };
         it.now_ms += 1;

@@ -1,0 +1,81 @@
+//! A checkpoint is a list of files. Most of them it shares with the checkpoint before it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_protocol::{BlockResults, Commit, Committee, Digest, Height, Timestamp, codec};
+
+use crate::FileId;
+
+/// "I hold this checkpoint, and it is the state that the log leads to."
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Offer {
+    /// The height of its block.
+    pub height: Height,
+    /// The timestamp of its block.
+    pub timestamp: Timestamp,
+    /// The hash of its [`Manifest`].
+    pub manifest: Digest,
+}
+
+/// A checkpoint's table of contents, which is the same on every validator.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Manifest {
+    /// The results of its block.
+    pub head: BlockResults,
+    /// Only the replica knows what is in them.
+    #[borsh(deserialize_with = "codec::read_list")]
+    pub files: Vec<FileId>,
+}
+
+impl Manifest {
+    /// The offer that vouches for exactly this.
+    pub fn offer(&self) -> Offer {
+        let BlockResults { height, timestamp, .. } = self.head;
+        Offer { height, timestamp, manifest: Digest::of("checkpoint", self) }
+    }
+}
+
+/// All of a checkpoint but its files.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Description {
+    /// What it holds.
+    pub manifest: Manifest,
+    /// From its block up to any later one with a proof, for ordering to start from. An epoch that has
+    /// ended needs none.
+    pub anchor: Option<Commit>,
+}
+
+impl Description {
+    /// Whether ordering could start from it, if `newest` is the newest committee.
+    pub fn is_anchored(&self, newest: &Committee) -> bool {
+        let head = &self.manifest.head;
+        let is_proven = |anchor: &Commit| {
+            anchor.blocks.first().is_some_and(|block| block.digest() == head.block)
+                && anchor.clone().verify(newest).is_ok()
+        };
+        head.height <= newest.root().height || self.anchor.as_ref().is_some_and(is_proven)
+    }
+}
+
+/// What a validator saves of a checkpoint, once all of its files are on the shelf.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Checkpoint {
+    /// What peers are told.
+    pub description: Description,
+    /// The last block that this validator executed before it joined, until history has shown that
+    /// the block is the network's (H10).
+    pub own_past: Option<BlockResults>,
+    /// Whether a start has found it damaged, and has left it to peers to mend.
+    pub was_left_to_peers: bool,
+}
+
+impl Checkpoint {
+    /// The height of its block.
+    pub fn height(&self) -> Height {
+        self.description.manifest.head.height
+    }
+
+    /// The files that it consists of.
+    pub fn files(&self) -> &[FileId] {
+        &self.description.manifest.files
+    }
+}

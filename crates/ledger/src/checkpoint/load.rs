@@ -1,0 +1,194 @@
+//! Reading a checkpoint on many threads.
+//!
+//! Every row says when it last changed, so the files can be read in any order: the later row wins.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Mutex;
+
+use borsh::BorshDeserialize;
+use rayon::prelude::*;
+use tidewater_protocol::{Position, Timestamp};
+
+use super::{Changed, Content, IdRun, Layout, PackedId, Summary, TableName};
+use crate::accounts::Accounts;
+use crate::controls::{Control, Controls};
+use crate::recent::RecentBlocks;
+use crate::references::{Claims, References};
+use crate::rows::{Rows, SLICE_ROWS, SliceMut, Standing};
+use crate::seen::{SeenId, SeenIds};
+use crate::table::RowNumber;
+use crate::{Bucket, Ledger};
+
+/// Each thread that indexes accounts reads every key, so more of them gain nothing.
+const MOST_INDEXERS: usize = 8;
+
+/// A file does not hold what the layout says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a file does not hold what the checkpoint says")]
+pub struct Malformed;
+
+/// The tables that are being filled, in parts that are locked one at a time.
+struct Tables<'a> {
+    accounts: Vec<Mutex<SliceMut<'a>>>,
+    controls: Vec<Mutex<&'a mut [Option<Control>]>>,
+    now: Timestamp,
+}
+
+/// What a file holds that has to be indexed in the order of the log.
+#[derive(Default)]
+struct Ordered {
+    ids: Vec<(Bucket, Vec<SeenId>)>,
+    claims: Vec<Claims>,
+}
+
+impl Ledger {
+    /// The ledger of a checkpoint. `read` is called for each file, on the threads of rayon's pool.
+    pub fn load<F: Sync, B: AsRef<[u8]>, E: From<Malformed> + Send>(
+        layout: &Layout<F>,
+        read: impl Fn(&F) -> Result<B, E> + Sync,
+    ) -> Result<Self, E> {
+        let Summary { head, governance, cuts, opening_count } = layout.summary.clone();
+        let mut rows = Rows::zeroed(layout.accounts.len);
+        let mut controls = vec![None; layout.controls.len as usize];
+        let tables = Tables {
+            accounts: rows.slices_mut().map(Mutex::new).collect(),
+            controls: controls.chunks_mut(SLICE_ROWS).map(Mutex::new).collect(),
+            now: head.timestamp,
+        };
+        let files = layout.files.par_iter().with_max_len(1).map(|(content, name)| {
+            Ok(tables.absorb(content, &mut read(name)?.as_ref()).ok_or(Malformed)?)
+        });
+        let ordered: Vec<Ordered> = files.collect::<Result<_, E>>()?;
+        drop(tables);
+
+        let (mut buckets, mut claims) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for file in ordered {
+            file.ids.into_iter().for_each(|(it, run)| buckets.entry(it).or_default().push(run));
+            claims.extend(file.claims);
+        }
+        let controls = controls.into_iter().collect::<Option<_>>().ok_or(Malformed)?;
+        let (currencies, threads) = (
+            &governance.configuration().currencies,
+            rayon::current_num_threads().min(MOST_INDEXERS),
+        );
+        let ((accounts, controls), (seen, references)) = rayon::join(
+            || {
+                let accounts = || Accounts::from_rows(rows, opening_count, currencies, threads);
+                rayon::join(accounts, || Controls::from_rows(controls))
+            },
+            || (SeenIds::of(buckets), References::of(claims)),
+        );
+        Ok(Self {
+            accounts: accounts.ok_or(Malformed)?,
+            controls,
+            governance,
+            cuts,
+            seen,
+            references,
+            recent: RecentBlocks::default(),
+            head,
+            tip: head,
+            horizon: (head.height, head.timestamp),
+            pinned: VecDeque::new(),
+            changed: Changed::since(head.next_position()),
+        })
+    }
+}
+
+impl Tables<'_> {
+    fn absorb(&self, content: &Content, bytes: &mut &[u8]) -> Option<Ordered> {
+        let mut ordered = Ordered::default();
+        match *content {
+            Content::Keys(ref rows) => {
+                let mut keys = rows.clone().zip(bytes.as_chunks().0.iter().copied());
+                fill(
+                    &self.accounts,
+                    rows.len(),
+                    || keys.next(),
+                    |slice, offset, key| (offset < slice.len()).then(|| slice.set_key(offset, key)),
+                )?;
+            }
+            Content::Slice { table, ref rows, .. } => {
+                let mut numbers = rows.clone();
+                self.absorb_rows(table, rows.len(), bytes, |_| numbers.next())?;
+            }
+            Content::Changes { table, count, .. } => {
+                let number = |bytes: &mut &[u8]| {
+                    Some(RowNumber::from_le_bytes(*bytes.split_off(..4)?.first_chunk()?))
+                };
+                self.absorb_rows(table, count as usize, bytes, number)?;
+            }
+            Content::Ids { .. } => {
+                while let Some((bucket, run)) = Option::<IdRun>::deserialize(bytes).ok()? {
+                    let unpack = |position: &mut Position, PackedId { fingerprint, gap }| {
+                        *position = *position + gap;
+                        Some((fingerprint, *position))
+                    };
+                    if bucket >= Bucket::at(self.now) {
+                        ordered
+                            .ids
+                            .push((bucket, run.into_iter().scan(Position(0), unpack).collect()));
+                    }
+                }
+            }
+            Content::Claims { .. } => {
+                while let Some(page) = Option::<Vec<Claims>>::deserialize(bytes).ok()? {
+                    ordered.claims.extend(page);
+                }
+            }
+        }
+        Some(ordered)
+    }
+
+    fn absorb_rows(
+        &self,
+        table: TableName,
+        count: usize,
+        bytes: &mut &[u8],
+        mut number: impl FnMut(&mut &[u8]) -> Option<RowNumber>,
+    ) -> Option<()> {
+        match table {
+            TableName::Accounts => {
+                let next = || Some((number(bytes)?, Standing::read(bytes)?));
+                fill(&self.accounts, count, next, |slice, offset, standing| {
+                    (offset < slice.len()).then(|| {
+                        if standing.statement_end >= slice.statement_end(offset) {
+                            slice.set_standing(offset, standing);
+                        }
+                    })
+                })
+            }
+            TableName::Controls => {
+                let next = || Some((number(bytes)?, Control::deserialize(bytes).ok()?));
+                fill(&self.controls, count, next, |part, offset, control| {
+                    let row = part.get_mut(offset)?;
+                    if row.as_ref().is_none_or(|it| control.changes_end >= it.changes_end) {
+                        *row = Some(control);
+                    }
+                    Some(())
+                })
+            }
+        }
+    }
+}
+
+/// Puts the `next` rows, which ascend, into the parts of a table.
+fn fill<P, R>(
+    parts: &[Mutex<P>],
+    count: usize,
+    mut next: impl FnMut() -> Option<(RowNumber, R)>,
+    put: impl Fn(&mut P, usize, R) -> Option<()>,
+) -> Option<()> {
+    let mut locked = None;
+    for _ in 0..count {
+        let (number, row) = next()?;
+        let (index, offset) = (number as usize / SLICE_ROWS, number as usize % SLICE_ROWS);
+        locked.take_if(|(held, _)| *held != index);
+        let (_, part) = match &mut locked {
+            Some(locked) => locked,
+            none => none.insert((index, parts.get(index)?.lock().ok()?)),
+        };
+        put(part, offset, row)?;
+    }
+    Some(())
+}

@@ -1,0 +1,51 @@
+//! The opening balances file. A validator that has a checkpoint does not read it, since it may be huge.
+
+use std::path::PathBuf;
+use std::{fs, io};
+
+use parking_lot::Mutex;
+use tidewater_protocol::{Genesis, OpeningBalances};
+use tidewater_replica::{Error, Opening};
+
+use super::NodeConfig;
+use super::files::{FileError, InFile};
+
+pub(crate) struct OpeningFile {
+    path: PathBuf,
+    genesis: Genesis,
+    /// How many balances it holds.
+    pub(crate) count: usize,
+    /// What a first start has read, so as to refuse a wrong file before it changes anything.
+    checked: Mutex<Option<OpeningBalances>>,
+}
+
+impl OpeningFile {
+    pub(crate) fn open(
+        config: &NodeConfig,
+        genesis: &Genesis,
+        is_first_start: bool,
+    ) -> Result<Self, FileError> {
+        let (path, genesis) = (config.opening_balances.clone(), genesis.clone());
+        let count =
+            fs::metadata(&path).in_file(&path)?.len() as usize / OpeningBalances::RECORD_BYTES;
+        let file = Self { path, genesis, count, checked: Mutex::default() };
+        *file.checked.lock() =
+            is_first_start.then(|| file.read()).transpose().in_file(&file.path)?;
+        Ok(file)
+    }
+
+    fn read(&self) -> io::Result<OpeningBalances> {
+        OpeningBalances::load(fs::read(&self.path)?.into(), &self.genesis).map_err(io::Error::other)
+    }
+}
+
+impl Opening for OpeningFile {
+    fn balances(&self) -> Result<OpeningBalances, Error> {
+        let read = self.checked.lock().take().map_or_else(|| self.read(), Ok);
+        read.map_err(|source| Error::Io {
+            operation: "use",
+            file: self.path.display().to_string(),
+            source,
+        })
+    }
+}

@@ -1,0 +1,42 @@
+//! Bringing a checkpoint back from the archive, which is not trusted.
+
+use tidewater_history::{Caching, Checkpoint, FileId, Pages, Remote, Shelf, Table};
+use tidewater_protocol::{Committee, CutNumber};
+use tidewater_storage::{Error, Store};
+
+/// How many are tried, if the newest are spoiled.
+const MOST_TRIES: usize = 16;
+
+/// Copies the newest sound checkpoint that the table names before cut `end`, and gives it.
+/// `pages` opens the archive's copy of a file.
+pub(crate) fn take_from_archive(
+    store: &Store,
+    table: &Table,
+    (archive, pages): (&dyn Remote, impl Fn(FileId) -> Pages),
+    newest: &Committee,
+    mut end: CutNumber,
+) -> Result<Option<Checkpoint>, Error> {
+    let shelf = Shelf::new(store.disk(), store.options().reserve_bytes / 2);
+    for _ in 0..MOST_TRIES {
+        let Some((number, description)) = archive.checkpoint_before(end)? else { break };
+        end = number;
+        let offer = description.manifest.offer();
+        let named = table.get(number)?.map(|cut| (cut.checkpoint, cut.last_height));
+        if named != Some((offer.manifest, offer.height)) || !description.is_anchored(newest) {
+            continue;
+        }
+        let checkpoint = Checkpoint { description, own_past: None, was_left_to_peers: false };
+        let is_lacking = |file: &&FileId| shelf.pages(**file, Caching::Bypassed).check().is_err();
+        let mut lacking = checkpoint.files().iter().filter(is_lacking);
+        match lacking.try_for_each(|&file| shelf.copy_from(&pages(file))) {
+            Err(error @ Error::Damaged { .. }) => {
+                tracing::error!(%error, "passing over a checkpoint in the archive");
+            }
+            copied => {
+                copied?;
+                return store.save_checkpoint(offer.height, &checkpoint).map(|()| Some(checkpoint));
+            }
+        }
+    }
+    Ok(None)
+}

@@ -1,0 +1,193 @@
+//! Which checkpoints the data folder holds, which one is being fetched, and which files may go.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewater_history::{Checkpoint, Description, FileId, FileKind, Offer};
+use tidewater_protocol::{CutNumber, Height};
+use tidewater_storage::{Error, Store};
+
+use super::Files;
+use crate::doubts::Cause;
+use crate::repair::reads_back;
+use crate::shared::{Shared, unless_fatal};
+
+/// While there is room, a checkpoint stays for this long in block time. A joiner needs a few seconds
+/// to hear of one, and to fetch what it adds.
+const KEPT_FOR: Duration = Duration::from_secs(10);
+
+/// For use on any thread.
+pub(crate) struct Checkpoints {
+    state: Mutex<State>,
+    /// Held while the folder changes, so that no file goes that is about to be named.
+    changing: Mutex<()>,
+}
+
+#[derive(Default)]
+struct State {
+    saved: BTreeMap<Height, (Offer, Arc<Checkpoint>)>,
+    /// The one whose files repair is fetching.
+    target: Option<Arc<Checkpoint>>,
+    /// What the validator has asked for since repair last looked.
+    order: Option<Option<Box<Description>>>,
+    /// The files of all of those.
+    named: BTreeSet<FileId>,
+}
+
+impl State {
+    fn name_files(&mut self) {
+        let all = self.saved.values().map(|(_, it)| it).chain(&self.target);
+        self.named = all.flat_map(|it| it.files()).copied().collect();
+    }
+
+    fn insert(&mut self, checkpoint: Arc<Checkpoint>) {
+        let offer = checkpoint.description.manifest.offer();
+        self.saved.insert(offer.height, (offer, checkpoint));
+        self.name_files();
+    }
+}
+
+impl Checkpoints {
+    /// One that cannot be read stays in the folder, because the error may pass.
+    pub fn read(store: &Store) -> Result<Self, Error> {
+        let mut state = State::default();
+        for height in store.checkpoints()? {
+            match store.checkpoint::<Checkpoint>(height) {
+                Ok(read) => read.into_iter().for_each(|it| state.insert(it.into())),
+                Err(error) => {
+                    tracing::warn!(height = height.0, %error, "passing over a checkpoint")
+                }
+            }
+        }
+        Ok(Self { state: state.into(), changing: Mutex::default() })
+    }
+
+    /// The saved ones up to `last`, newest first.
+    pub fn up_to(&self, last: Height) -> Vec<Arc<Checkpoint>> {
+        self.state.lock().saved.range(..=last).rev().map(|(_, (_, it))| it.clone()).collect()
+    }
+
+    pub fn at(&self, height: Height) -> Option<Arc<Checkpoint>> {
+        self.state.lock().saved.get(&height).map(|(_, it)| it.clone())
+    }
+
+    /// Newest first.
+    pub fn offers(&self) -> Vec<Offer> {
+        self.state.lock().saved.values().rev().map(|&(offer, _)| offer).collect()
+    }
+
+    /// Whether a saved checkpoint or the target has this file.
+    pub fn name(&self, file: FileId) -> bool {
+        self.state.lock().named.contains(&file)
+    }
+
+    /// All of its files must be on the shelf.
+    pub fn save(&self, store: &Store, checkpoint: Arc<Checkpoint>) -> Result<(), Error> {
+        let _changing = self.changing.lock();
+        store.save_checkpoint(checkpoint.height(), &*checkpoint)?;
+        self.state.lock().insert(checkpoint);
+        Ok(())
+    }
+
+    /// Says whether the list of a saved checkpoint's files reads back, and else saves it for next time.
+    pub fn read_back(&self, store: &Store, height: Height) -> Result<bool, Error> {
+        let _changing = self.changing.lock();
+        let Some(checkpoint) = self.at(height) else { return Ok(false) };
+        if store.checkpoint(height).is_ok_and(|read| read.as_ref() == Some(&*checkpoint)) {
+            return Ok(true);
+        }
+        tracing::warn!(height = height.0, "saving a damaged checkpoint again");
+        unless_fatal(store.save_checkpoint(height, &*checkpoint)).map(|_| false)
+    }
+
+    pub fn order(&self, description: Option<Box<Description>>) {
+        self.state.lock().order = Some(description);
+    }
+
+    pub fn take_order(&self) -> Option<Option<Box<Description>>> {
+        self.state.lock().order.take()
+    }
+
+    pub fn target(&self) -> Option<Arc<Checkpoint>> {
+        self.state.lock().target.clone()
+    }
+
+    pub fn set_target(&self, target: Option<Arc<Checkpoint>>) {
+        let (_changing, mut state) = (self.changing.lock(), self.state.lock());
+        state.target = target;
+        state.name_files();
+    }
+}
+
+impl Shared {
+    /// The newest checkpoint that execution has passed, and of which no file is in doubt.
+    pub fn newest_sound_checkpoint(&self) -> Option<Height> {
+        let (own, doubted) = (self.checkpoints.up_to(self.executed_height()), self.doubts.files());
+        let is_sound =
+            |it: &&Arc<Checkpoint>| it.files().iter().all(|it| doubted.binary_search(it).is_err());
+        own.iter().find(is_sound).map(|it| it.height())
+    }
+
+    /// Removes old checkpoints, and then the files of state that nothing needs. Only the cutter calls
+    /// this, with the files that it builds on. If `is_full`, nothing stays to fall back on.
+    pub fn prune_checkpoints(&self, own: Option<&Files>, is_full: bool) -> Result<(), Error> {
+        let Self { store, history, checkpoints, .. } = self;
+        let (is_short, next_cut) = (store.is_short_of_space(), self.uncut.read().next_cut);
+        if let Some(first) = self.first_checkpoint_to_keep(is_full, is_short)? {
+            let _changing = checkpoints.changing.lock();
+            for height in store.checkpoints()?.into_iter().filter(|&height| height < first) {
+                store.remove_checkpoint(height)?;
+            }
+            let mut state = checkpoints.state.lock();
+            state.saved.retain(|&height, _| height >= first);
+            state.name_files();
+        }
+
+        let _changing = checkpoints.changing.lock();
+        let mut needed = Vec::from_iter(checkpoints.state.lock().named.iter().copied());
+        needed.extend(own.into_iter().flat_map(Files::all));
+        needed.extend(history.files_being_archived().into_iter().filter(|_| !is_short));
+        let needed = BTreeSet::from_iter(needed.iter().map(|it| (it.number, it.hash)));
+        // Files of later cuts are left from a join, which may yet go on.
+        let is_join_over = is_short || checkpoints.target().is_some();
+        let is_ours = |number: CutNumber| number < next_cut || (number > next_cut && is_join_over);
+        let mut files = history.shelf().names(FileKind::State)?.into_iter();
+        files.try_for_each(|it| {
+            match is_ours(it.number) && !needed.contains(&(it.number, it.hash)) {
+                true => history.shelf().remove(it),
+                false => Ok(()),
+            }
+        })
+    }
+
+    /// One at a greater height than execution did not load, and must not push out those that would.
+    fn first_checkpoint_to_keep(
+        &self,
+        is_full: bool,
+        is_short: bool,
+    ) -> Result<Option<Height>, Error> {
+        let own = self.checkpoints.up_to(self.executed_height());
+        let [newest, before, ..] = &own[..] else { return Ok(None) };
+        let time_of = |it: &Checkpoint| it.description.manifest.head.timestamp;
+        let is_recent = |it: &&Arc<_>| !is_short && time_of(newest) < time_of(it) + KEPT_FOR;
+        let mut first = own[2..].iter().take_while(is_recent).last().unwrap_or(before).height();
+        if is_full && self.can_stand_alone(newest, before)? {
+            first = newest.height();
+        }
+        Ok(Some(self.newest_sound_checkpoint().map_or(first, |sound| first.min(sound))))
+    }
+
+    /// Reads what `newest` does not share with the one `before` it.
+    fn can_stand_alone(&self, newest: &Checkpoint, before: &Checkpoint) -> Result<bool, Error> {
+        let shared = BTreeSet::from_iter(before.files());
+        for &file in newest.files().iter().filter(|it| !shared.contains(it)) {
+            if self.doubts.contains(file) || !reads_back(&self.history, file) {
+                self.doubts.raise(&self.history, file, Cause::FailedCheck);
+                return Ok(false);
+            }
+        }
+        self.checkpoints.read_back(&self.store, newest.height())
+    }
+}

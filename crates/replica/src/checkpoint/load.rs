@@ -1,0 +1,74 @@
+//! Reading a checkpoint back.
+
+use std::sync::Arc;
+
+use borsh::BorshDeserialize;
+use tidewater_history::{Checkpoint, Description, FileId, History, Tail};
+use tidewater_ledger::{Ledger, Malformed};
+use tidewater_protocol::{Block, BlockResults, Commit, Committee, Cut};
+use tidewater_storage::{Error, Options};
+
+use super::{Files, Root};
+
+/// What a replica starts from.
+pub(crate) struct State {
+    pub ledger: Ledger,
+    /// Up to the ledger's cut.
+    pub tail: Tail,
+    /// From a batch lifetime before the ledger's block, to that block.
+    pub recent: Vec<Arc<Block>>,
+    /// From that block to one with a proof, unless its epoch has ended.
+    pub anchor: Option<Commit>,
+    pub own_past: Option<BlockResults>,
+    /// Genesis has none yet.
+    pub files: Option<Files>,
+}
+
+impl State {
+    pub fn at_genesis(ledger: Ledger) -> Self {
+        let (tail, recent, anchor, own_past, files) = Default::default();
+        Self { ledger, tail, recent, anchor, own_past, files }
+    }
+}
+
+/// Why a checkpoint cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum LoadError {
+    #[error(transparent)]
+    Storage(#[from] Error),
+    #[error("its commit is not this committee's, so a handover must have been lost")]
+    OtherEpoch,
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+}
+
+pub(crate) fn load(
+    history: &History,
+    options: &Options,
+    checkpoint: &Checkpoint,
+    newest: &Committee,
+) -> Result<State, LoadError> {
+    let Description { manifest, anchor } = &checkpoint.description;
+    let anchor = if manifest.head.height <= newest.root().height {
+        None
+    } else {
+        let verified = anchor.clone().and_then(|anchor| anchor.verify(newest).ok());
+        Some(verified.ok_or(LoadError::OtherEpoch)?.into_inner())
+    };
+    let Root { files, first_recent, mut tail, cut } =
+        read(history, *manifest.files.last().ok_or(Malformed)?)?;
+    tail.push(Cut { checkpoint: manifest.offer().manifest, ..cut });
+
+    let mut recent = Vec::new();
+    for &(_, file) in &files.blocks {
+        let blocks: Vec<Arc<Block>> = read(history, file)?;
+        recent.extend(blocks.into_iter().filter(|block| block.height() >= first_recent));
+    }
+    let read = |&file: &FileId| history.read_state(file).map_err(LoadError::from);
+    let ledger = options.on_start_threads(|| Ledger::load(&files.ledger, read))?;
+    Ok(State { ledger, tail, recent, anchor, own_past: checkpoint.own_past, files: Some(files) })
+}
+
+fn read<T: BorshDeserialize>(history: &History, file: FileId) -> Result<T, LoadError> {
+    Ok(T::deserialize(&mut &*history.read_state(file)?).map_err(|_| Malformed)?)
+}
