@@ -27,6 +27,12 @@ pub struct Manifest {
 }
 
 impl Manifest {
+    /// The files that its own cut has written.
+    pub fn added_files(&self) -> impl Iterator<Item = FileId> {
+        let newest = self.files.last().map(|file| file.number);
+        self.files.iter().copied().filter(move |file| Some(file.number) == newest)
+    }
+
     /// The offer that vouches for exactly this.
     pub fn offer(&self) -> Offer {
         let BlockResults { height, timestamp, .. } = self.head;

@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use tidewater_ledger::{
     ExecutedBatch, ExecutedBlock, Instruction, Ledger, Malformed, Progress, Writing,
 };
-use tidewater_protocol::{Batch, Block, Parameters, Timestamp, TransferOrder, codec};
+use tidewater_protocol::{Batch, Block, Parameters, Timestamp, TransferOrder};
 use tidewater_testkit::{START, TestNetwork};
 
 #[global_allocator]
@@ -71,7 +71,6 @@ fn main() -> Result<(), Malformed> {
     let started = Instant::now();
     let mut ledger = Ledger::new(&network.committee, &network.opening_balances);
     println!("opened {WALLETS} wallets in {:.2?}", started.elapsed());
-    let opening = ledger.clone();
 
     let (mut random, mut spent) = (ChaCha8Rng::seed_from_u64(1), Spent::default());
     let (mut tip, mut slowest) = (network.committee.root(), Duration::ZERO);

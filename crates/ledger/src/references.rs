@@ -139,7 +139,7 @@ impl References {
         self.generations.retain(|&number, _| number >= generation_of(time));
     }
 
-    /// The next claims of the blocks after `since` and up to `time`, and the cursor moved past them.
+    /// The next claims that were made after `since` and hold at `time`, and the cursor moved past them.
     /// Each claim and each term counts towards the `limit`.
     pub fn page(
         &self,
@@ -157,6 +157,10 @@ impl References {
             for &(term, end) in generation.terms_from(row) {
                 if term.start > time || limit == 0 {
                     break;
+                }
+                if term.end < time {
+                    row = end;
+                    continue;
                 }
                 let rows = row..end.min(row + limit);
                 (row, limit) = (rows.end, limit.saturating_sub(rows.end - rows.start + 1));

@@ -260,7 +260,7 @@ pub(crate) fn open_store(
     let secret = keys.storage_secret();
     let max_scrub_age = Duration::from_secs(config.scrub.max_age_s.get().into());
     // Half of them are waiting for the disk at any moment.
-    let start_threads = 2 * config.resources.planned_cores();
+    let start_threads = (2.0 * config.resources.planned_cores()).ceil() as usize;
     let options = Options {
         cache_bytes,
         secret,

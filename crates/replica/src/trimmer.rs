@@ -86,8 +86,7 @@ impl Trimmer {
             return Ok(false);
         };
         self.checked = next.height();
-        // Its files were read when they were written or loaded.
-        if !shared.checkpoints.read_back(&shared.store, self.checked)? {
+        if !shared.checkpoint_reads_back(next)? {
             return Ok(true);
         }
         // The oldest stays, or a seal that is always late would never be reached.

@@ -31,7 +31,7 @@ pub enum Kind {
 }
 
 impl Kind {
-    const LAST: u8 = Self::Seal as u8;
+    const LAST: u8 = Self::Checkpoint as u8;
 }
 
 /// What a record is found by.

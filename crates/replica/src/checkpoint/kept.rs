@@ -173,21 +173,23 @@ impl Shared {
         let time_of = |it: &Checkpoint| it.description.manifest.head.timestamp;
         let is_recent = |it: &&Arc<_>| !is_short && time_of(newest) < time_of(it) + KEPT_FOR;
         let mut first = own[2..].iter().take_while(is_recent).last().unwrap_or(before).height();
-        if is_full && self.can_stand_alone(newest, before)? {
+        if is_full && self.checkpoint_reads_back(newest)? {
             first = newest.height();
         }
         Ok(Some(self.newest_sound_checkpoint().map_or(first, |sound| first.min(sound))))
     }
 
-    /// Reads what `newest` does not share with the one `before` it.
-    fn can_stand_alone(&self, newest: &Checkpoint, before: &Checkpoint) -> Result<bool, Error> {
-        let shared = BTreeSet::from_iter(before.files());
-        for &file in newest.files().iter().filter(|it| !shared.contains(it)) {
+    /// Reads what a checkpoint does not share with the one before it.
+    pub fn checkpoint_reads_back(&self, checkpoint: &Checkpoint) -> Result<bool, Error> {
+        for file in checkpoint.description.manifest.added_files() {
             if self.doubts.contains(file) || !reads_back(&self.history, file) {
-                self.doubts.raise(&self.history, file, Cause::FailedCheck);
+                // It may have left meanwhile.
+                if self.checkpoints.name(file) {
+                    self.doubts.raise(&self.history, file, Cause::FailedCheck);
+                }
                 return Ok(false);
             }
         }
-        self.checkpoints.read_back(&self.store, newest.height())
+        self.checkpoints.read_back(&self.store, checkpoint.height())
     }
 }

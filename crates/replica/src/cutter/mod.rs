@@ -216,8 +216,6 @@ impl Cutter {
     }
 }
 
-/// The size of the files that a checkpoint does not share with the one before.
-fn added_bytes(Manifest { files, .. }: &Manifest) -> u64 {
-    let newest = files.last().map(|root| root.number);
-    files.iter().filter(|it| Some(it.number) == newest).map(|it| it.size_bytes).sum()
+fn added_bytes(manifest: &Manifest) -> u64 {
+    manifest.added_files().map(|file| file.size_bytes).sum()
 }

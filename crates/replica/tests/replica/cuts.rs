@@ -98,20 +98,41 @@ fn e13_a_cut_resumes_after_the_disk_has_filled_at_any_write() {
     assert!(finished_with >= Some(20_000));
 }
 
-#[test]
-fn e13_a_checkpoint_that_finds_no_room_takes_that_of_the_oldest() {
-    let history = History::new();
-    let peer = Rig::at(&history, BLOCKS);
-    let last = peer.store.checkpoints().unwrap()[1];
-    let mut rig = Rig::at(&history, last.0 - 1);
-    assert!(rig.store_block(last));
-    rig.execute_and_certify(last);
-    let chunk_bytes = peer.cuts()[rig.cuts().len()].chunk_size_bytes;
-    let room_bytes = rig.store.options().reserve_bytes / 2 + chunk_bytes + 20_000;
+/// Its next cut is due, and has room for its chunk but not for its checkpoint.
+fn short_of_room(history: &History) -> Rig<'_> {
+    let peer = Rig::at(history, BLOCKS);
+    let last = *peer.cuts().last().unwrap();
+    let mut rig = Rig::at(history, last.last_height.0 - 1);
+    assert!(rig.store_block(last.last_height));
+    rig.execute_and_certify(last.last_height);
+    let room_bytes = rig.store.options().reserve_bytes / 2 + last.chunk_size_bytes + 20_000;
     rig.disk.set_capacity(Some(rig.disk.used_bytes() + room_bytes));
-    assert!((0..2).any(|_| rig.replica.cutter.finish_due_cuts().unwrap()));
-    let checkpoint = rig.disk.open(&format!("checkpoint-{:020}", last.0)).unwrap();
-    assert!(checkpoint.size_bytes().unwrap() > 20_000, "it would have fitted anyway");
+    rig
+}
+
+#[test]
+fn e13_a_checkpoint_that_finds_no_room_takes_that_of_the_older_ones() {
+    let history = History::new();
+    let mut rig = short_of_room(&history);
+    let before = rig.store.checkpoints().unwrap().pop().unwrap();
+    assert!(!rig.replica.cutter.finish_due_cuts().unwrap(), "it would have fitted anyway");
+    assert_eq!(rig.store.checkpoints().unwrap(), [before]);
+    assert!(rig.replica.cutter.finish_due_cuts().unwrap());
+}
+
+#[test]
+fn e13_a_full_disk_never_drops_the_only_sound_checkpoint() {
+    let history = History::new();
+    let rig = short_of_room(&history);
+    let (older, newest) = (rig.older_checkpoint(), rig.files("checkpoint-").pop().unwrap());
+    let own_files = rig.files(&format!("state-{:012}", rig.cuts().len() - 1));
+    for name in own_files.iter().chain([&newest]) {
+        let mut rig = short_of_room(&history);
+        rig.disk.tamper(name, |bytes| bytes.fill(0)).unwrap();
+        rig.disk.set_capacity(Some(rig.disk.used_bytes() - 100_000));
+        (0..3).for_each(|_| rig.keep());
+        assert_eq!(rig.after_power_loss(0).reader().head().height, older, "{name}");
+    }
 }
 
 #[test]
@@ -201,7 +222,7 @@ fn e13_a_start_without_any_checkpoint_replays_its_chunks_and_needs_no_peer() {
     assert!(blocks.len() > 60 && history.blocks.ends_with(&blocks), "ordering has its blocks");
     rig.run_to(BLOCKS);
     assert_eq!(rig.reader().head(), peer.reader().head());
-    assert_eq!(rig.store.checkpoints().unwrap(), peer.store.checkpoints().unwrap()[1..]);
+    assert_eq!(rig.store.checkpoints().unwrap().pop(), peer.store.checkpoints().unwrap().pop());
 }
 
 #[test]
@@ -210,6 +231,7 @@ fn e13_a_cut_that_is_executed_again_with_other_results_stops_the_validator() {
     let mut rig = Rig::at(&history, 13);
     assert!(rig.store_block(Height(14)) && rig.execute(Height(14)).is_some());
     rig.keep();
+    rig.store.remove_checkpoint(Height(14)).unwrap();
     let last = history.block(Height(14));
     fork.blocks[13] = fork.network.block(fork.blocks[12].reference(), last.timestamp(), &{
         let mut batches = history.batches_of(&last);
@@ -239,6 +261,7 @@ fn e13_an_idle_year_leaves_two_checkpoints_and_its_last_payment_in_a_chunk() {
     let rig = Rig::at(&history, history.blocks.len() as u64).after_power_loss(0);
     assert_eq!(rig.cuts().len(), 365 * 3, "more than a sheet holds");
     assert_eq!(rig.store.checkpoints().unwrap().len(), 2);
+    assert!(rig.files("state-").len() <= 12);
     assert!(rig.cuts().iter().all(|cut| cut.chunk_size_bytes == 4_096));
     assert!(matches!(rig.reader().transfer(paid.id()), Ok(Lookup::Settled(_))));
     assert!(matches!(rig.reader().transfer(unpaid.id()), Ok(Lookup::Expired(_))));

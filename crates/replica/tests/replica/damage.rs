@@ -2,9 +2,10 @@
 
 use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::Height;
-use tidewater_validator::{Execution, Write};
+use tidewater_validator::{Execution, Missing, Write};
 
 use crate::history::{BLOCKS, History};
+use crate::joining::checkpoint_at;
 use crate::rig::Rig;
 
 #[test]
@@ -39,14 +40,66 @@ fn random_damage_gives_no_wrong_answer_and_is_mended() {
 fn a_damaged_checkpoint_gives_way_to_the_one_before_and_then_to_genesis() {
     let history = History::new();
     let (peer, mut rig) = (Rig::at(&history, BLOCKS), Rig::at(&history, BLOCKS));
-    let [older, newer] = rig.store.checkpoints().unwrap()[..] else { panic!("two are kept") };
-    for (damaged, fallback) in [(newer, older), (older, Height(0))] {
-        rig.disk.tamper(&format!("checkpoint-{:020}", damaged.0), |bytes| bytes[200] ^= 1).unwrap();
+    let heights = Vec::from_iter(rig.store.checkpoints().unwrap().into_iter().rev());
+    for (&damaged, &fallback) in heights.iter().zip(heights[1..].iter().chain([&Height(0)])) {
+        let root = checkpoint_at(&rig, damaged).manifest.files.pop().unwrap();
+        rig.disk.tamper(&root.name(), |bytes| bytes[200] ^= 1).unwrap();
         rig = rig.after_power_loss(0);
         assert_eq!(rig.replica.restored.executed_height, fallback);
     }
     rig.run_to(BLOCKS);
     assert!(rig.answers_like(&peer));
+}
+
+/// Spoils a file that every checkpoint has. The oldest two hold the controls and the keys.
+fn spoil_state(rig: &Rig, is_keys: bool) -> String {
+    let heights = rig.store.checkpoints().unwrap();
+    let has =
+        |file: &_| heights.iter().all(|&it| checkpoint_at(rig, it).manifest.files.contains(file));
+    let mut shared = checkpoint_at(rig, heights[0]).manifest.files.into_iter().filter(has);
+    let name = shared.nth(is_keys.into()).unwrap().name();
+    rig.disk.tamper(&name, |bytes| bytes[9] ^= 1).unwrap();
+    name
+}
+
+#[test]
+fn w10_a_running_validator_mends_its_checkpoint_from_a_peer_and_its_keys_from_memory() {
+    let history = History::new();
+    let peer = Rig::aged(&history);
+    for is_keys in [true, false] {
+        let mut rig = Rig::aged(&history);
+        let name = spoil_state(&rig, is_keys);
+        assert_eq!(rig.stays(), is_keys, "{name}");
+        rig.mend(&peer);
+        rig.objects().faults.lock().is_unreachable = true;
+        assert_eq!(rig.after_power_loss(0).reader().head().height, Height(119));
+    }
+}
+
+#[test]
+fn w10_a_start_has_a_damaged_checkpoint_mended_by_peers_or_else_by_its_archive() {
+    let history = History::new();
+    let peer = Rig::aged(&history);
+    for peers in [&[&peer][..], &[]] {
+        let rig = Rig::aged(&history);
+        let name = spoil_state(&rig, false);
+        let mut rig = rig.after_power_loss(0);
+        assert_eq!(rig.reader().head().height, Height(0));
+        assert!((0..30).any(|_| {
+            rig.tend();
+            rig.supply_parts(peers);
+            rig.is_restartable
+        }));
+        assert!(
+            rig.asked.iter().all(|it| matches!(it, Missing::Part(it) if it.file.name() == name))
+        );
+        rig.objects().faults.lock().is_unreachable = !peers.is_empty();
+        let mut rig = rig.after_power_loss(0);
+        assert_eq!(rig.reader().head().height, Height(119));
+        rig.objects().faults.lock().is_unreachable = false;
+        rig.run_to(BLOCKS);
+        rig.assert_stands_alone();
+    }
 }
 
 #[test]

@@ -110,7 +110,7 @@ fn a_checkpoint_with_a_file_missing_or_that_we_have_overtaken_is_not_taken() {
     let history = History::new();
     let (peer, mut rig) = (Rig::at(&history, BLOCKS), Rig::at(&history, 0));
     let (height, description) = checkpoint_of(&peer);
-    peer.disk.remove(&description.manifest.files[0].name()).unwrap();
+    peer.disk.remove(&description.manifest.files.last().unwrap().name()).unwrap();
     rig.write([Write::Join(Some(description))]);
     (0..60).for_each(|_| _ = rig.supply(&peer));
     assert!(rig.store.checkpoints().unwrap().is_empty() && !rig.is_restartable);

@@ -1,7 +1,8 @@
 //! Starting again after a power loss.
 
 use tidewater_lab_disk::MemoryDisk;
-use tidewater_protocol::Height;
+use tidewater_protocol::{Height, OpeningBalances};
+use tidewater_replica::{Error, Opening, Replica};
 use tidewater_validator::{HistoryRequest, Loaded, Read, VotingRecord, Write};
 
 use crate::history::{BLOCKS, History};
@@ -14,7 +15,7 @@ fn a_power_loss_at_any_height_costs_a_short_replay_and_changes_no_answer() {
     for height in (1..BLOCKS).step_by(9) {
         let mut rig = Rig::at(&history, height).after_power_loss(height);
         let restored = rig.replica.restored.clone();
-        assert!(height - restored.executed_height.0 <= 30, "the last checkpoint is used");
+        assert!(height - restored.executed_height.0 <= 7, "the last checkpoint is used");
 
         let blocks: Vec<_> = restored.blocks().cloned().collect();
         assert_eq!(blocks, history.blocks[blocks[0].height().0 as usize - 1..height as usize]);
@@ -43,11 +44,11 @@ fn a_passing_read_error_at_a_start_deletes_no_checkpoint() {
     let rig = Rig::at(&history, 50);
     let checkpoints = rig.store.checkpoints().unwrap();
     let mut fallbacks = 0;
-    for read in 0..12 {
+    for read in 0..40 {
         rig.disk.fail_one_read(read);
         let opened = open_replica(&history, &rig.store);
         fallbacks +=
-            u32::from(opened.is_ok_and(|it| it.restored.executed_height == checkpoints[0]));
+            u32::from(opened.is_ok_and(|it| it.restored.executed_height == rig.older_checkpoint()));
         assert_eq!(rig.store.checkpoints().unwrap(), checkpoints);
     }
     assert!(fallbacks > 0, "no failed read was of a checkpoint");
@@ -57,18 +58,35 @@ fn a_passing_read_error_at_a_start_deletes_no_checkpoint() {
 fn a_checkpoint_waits_for_its_block_to_be_written() {
     let history = History::new();
     let mut rig = Rig::open(&history, MemoryDisk::new(0));
-    for block in &history.blocks[..25] {
+    for block in &history.blocks[..20] {
         rig.write(history.batches_of(block).into_iter().map(Write::Batch));
         rig.execute_and_certify(block.height());
         rig.keep();
     }
     assert_eq!(rig.store.checkpoints().unwrap(), []);
 
-    rig.write([Write::Commit(history.network.commit(&history.blocks[..25]))]);
+    rig.write([Write::Commit(history.network.commit(&history.blocks[..20]))]);
     rig.keep();
     let restored = rig.after_power_loss(0).replica.restored;
     assert!(restored.executed_height > Height(0));
-    assert!(restored.blocks().eq(&history.blocks[..25]));
+    assert!(restored.blocks().eq(&history.blocks[..20]));
+}
+
+#[test]
+fn w5_a_start_from_a_checkpoint_never_reads_the_opening_balances() {
+    struct Unreadable;
+    impl Opening for Unreadable {
+        fn balances(&self) -> Result<OpeningBalances, Error> {
+            Err(Error::Stopped)
+        }
+    }
+    let history = History::new();
+    for (height, has_checkpoint) in [(6, false), (7, true)] {
+        let store = Rig::at(&history, height).store;
+        let chunks = tidewater_history::History::beside(&store, None);
+        let opened = Replica::open(store, chunks, history.network.committee.clone(), &Unreadable);
+        assert_eq!(opened.is_ok(), has_checkpoint);
+    }
 }
 
 #[test]

@@ -250,7 +250,10 @@ impl<'a> Rig<'a> {
     /// The same rows give the same seals.
     pub fn assert_has_cuts_of(&self, peer: &Rig) {
         assert_eq!(self.cuts(), peer.cuts());
-        assert_eq!(self.older_checkpoint(), peer.older_checkpoint());
+        assert_eq!(
+            self.store.checkpoints().unwrap().pop(),
+            peer.store.checkpoints().unwrap().pop()
+        );
         for cut in self.cuts() {
             let shelf = self.reader().history().shelf();
             shelf.pages(FileId::chunk(&cut), Caching::Bypassed).check().unwrap();

@@ -35,7 +35,7 @@ fn w12_the_log_is_trimmed_to_the_older_checkpoint_and_only_once_that_is_sealed()
 fn w12_nothing_is_trimmed_whose_chunk_or_checkpoint_does_not_read_back() {
     let history = History::new();
     let peer = Rig::at(&history, BLOCKS);
-    for prefix in [&peer.chunk_name(0), "checkpoint-"] {
+    for prefix in [&peer.chunk_name(0), "state-"] {
         let mut rig = Rig::at(&history, BLOCKS);
         rig.seal();
         rig.store.sync().unwrap();
@@ -45,7 +45,7 @@ fn w12_nothing_is_trimmed_whose_chunk_or_checkpoint_does_not_read_back() {
         assert_eq!(first_block(&rig), Height(1), "{prefix}");
 
         rig.mend(&peer);
-        assert_eq!(first_block(&rig) > Height(1), prefix != "checkpoint-");
+        assert_eq!(first_block(&rig) > Height(1), prefix != "state-");
     }
 }
 

@@ -57,21 +57,17 @@ fn e20_an_account_that_is_undone_gives_its_room_back() {
 }
 
 #[test]
-fn e20_a_snapshot_restores_the_room_that_is_left_whichever_state_it_is_put_on() {
+fn e20_a_checkpoint_restores_the_room_that_is_left() {
     let mut it = Council::with_room_for(3);
-    let genesis = it.books.ledger.clone();
     it.pay((0, 0), 100, USD, RESERVE).unwrap();
-    let earlier = it.books.ledger.clone();
+    it.books.snapshot(|_| {});
     it.amend(&[it.network.add_currency(it.euro(EURO_ISSUER), EURO_ISSUER)]).unwrap();
     it.all_ready();
     it.pay((0, 0), 101, USD, RESERVE).unwrap();
     it.pay((EURO_ISSUER, EURO_ISSUER), 101, euro(), RESERVE).unwrap();
-    for base in [genesis, earlier] {
-        let mut it = it.clone();
-        let checkpoint = it.books.snapshot(|_| {});
-        it.books.ledger = crate::books::restore(&checkpoint);
-        assert_eq!([it.fill(0, USD, 200), it.fill(EURO_ISSUER, euro(), 200)], [1, 2]);
-    }
+    let checkpoint = it.books.snapshot(|_| {});
+    it.books.ledger = crate::books::restore(&checkpoint);
+    assert_eq!([it.fill(0, USD, 200), it.fill(EURO_ISSUER, euro(), 200)], [1, 2]);
 }
 
 #[test]
@@ -106,7 +102,6 @@ fn e20_two_legs_to_one_new_wallet_take_one_place() {
 #[test]
 fn e20_a_refusal_stands_when_there_is_room_again_even_after_a_snapshot() {
     let mut it = Council::with_room_for(1);
-    let genesis = it.books.ledger.clone();
     let refused = it.books.transfer((0, 200, RESERVE), 0, 50_000);
     assert_eq!(it.fill(0, USD, 100), 1);
     assert_eq!(it.execute(refused.clone()), Err(TooManyAccounts));
