@@ -59,9 +59,9 @@ pub enum NodeError {
     /// The system refused a thread, a timer or a signal handler.
     #[error("the system refused a resource: {0}")]
     System(io::Error),
-    /// A peer's snapshot is on the disk.
+    /// A peer's checkpoint is on the disk.
     /// [`run`](crate::run) starts again by itself; whoever embeds a [`Node`](crate::Node) must start a new one.
-    #[error("the validator must start again, from a snapshot")]
+    #[error("the validator must start again, from a checkpoint")]
     Restart,
     /// [`accept_loss`](crate::accept_loss) was given another hash than the data folder's.
     #[error(

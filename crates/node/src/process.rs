@@ -69,7 +69,7 @@ fn serve(
     if signals.stop_catching() {
         return Ok(());
     }
-    tracing::info!("starting again from a snapshot that peers vouch for");
+    tracing::info!("starting again from a checkpoint that peers vouch for");
     log.flush();
     Err(NodeError::System(start_again()))
 }

@@ -418,7 +418,7 @@ fn a_wiped_validator_joins_from_a_snapshot_and_ends_with_the_whole_log() {
     embargo_files.iter().for_each(|file| files::write_json(file, &embargo).unwrap());
     std::thread::scope(|scope| {
         scope.spawn(|| {
-            lab.await_line("host1/validator-3/log", "starting again from a snapshot");
+            lab.await_line("host1/validator-3/log", "starting again from a checkpoint");
             embargo_files.iter().for_each(|file| std::fs::remove_file(file).unwrap());
         });
         assert_eq!(hosts.step("load", &format!("--start-at {} {load}", start.as_secs())), fine);

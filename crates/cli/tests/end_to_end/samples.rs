@@ -85,10 +85,10 @@ fn a_validator_carries_on_from_the_data_folder_of_every_release() {
         assert_eq!(ask("governance status")["epoch"], 2);
         ask(&format!("send --from {ALICE} --to {BOB} --amount 0.01"));
         ask("audit");
-        // A validator would carry on without a snapshot that it cannot read.
+        // A validator would carry on without a checkpoint that it cannot read.
         let log = folder.read("node.log");
         assert!(
-            !log.contains("passing over a snapshot")
+            !log.contains("passing over a checkpoint")
                 && !log.replace("damaged_places: 0", "").contains("damage"),
             "{log}"
         );

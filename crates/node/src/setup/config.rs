@@ -112,10 +112,10 @@ pub struct Resources {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct SnapshotsConfig {
-    /// Older files have it. It has no effect, because the log decides when a snapshot is taken.
+    /// Older files have it. It has no effect, because the log decides when a checkpoint is taken.
     #[serde(skip_serializing)]
     pub interval_mb: Option<u32>,
-    /// How far ahead peers' snapshots must be for this validator to join from one.
+    /// How far ahead peers' checkpoints must be for this validator to join from one.
     pub join_lead_s: u32,
 }
 
