@@ -1,47 +1,37 @@
-//! Times a restart and old reads on a real disk, at the target's size: 4,000,000 wallets, and
-//! 150,000 transfers a second with 50 s deadlines, up to just before the third checkpoint.
-//! It writes about 5 GB under the temporary folder.
+//! Ages a ledger, and times its checkpoints and a restart. Credits open half of the accounts, so that
+//! all have been written. Then come 20 s of 300,000 transfers a second, with hot and cold wallets.
 //!
-//! `cargo run --release -p tidewater-replica --example restart`
+//! `cargo run --release -p tidewater-replica --example restart -- ACCOUNTS SCRATCH DISK`
+//!
+//! It ages in the folder `SCRATCH`, which may be in memory, and restarts from a copy in `DISK`. Old chunks
+//! are deleted. A start reads past the page cache, so each is cold.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use std::{env, fs, thread};
 
-use rand::{Rng, RngExt, SeedableRng};
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_protocol::{
-    Basis, Batch, Currency, Epoch, Height, Parameters, Position, Timestamp, TransferOrder,
-};
-use tidewater_replica::{Error, History, Prepared, Reader, Replica};
+use tidewater_history::{Checkpoint, FileKind};
+use tidewater_protocol::{Basis, Epoch, Height, Parameters, Reference, TransferOrder};
+use tidewater_replica::{Error, History, Prepared, Replica};
 use tidewater_storage::{Folder, Identity, Options, Store};
 use tidewater_testkit::{START, TestNetwork};
 use tidewater_validator::{Assignment, Execution, Write};
 
-const WALLETS: u64 = 4_000_000;
-const BLOCKS: u32 = 535;
 const BLOCK_INTERVAL: Duration = Duration::from_millis(50);
-const BATCHES_PER_BLOCK: u32 = 50;
-const TRANSFERS_PER_BATCH: u32 = 150;
+const BLOCK_TRANSFERS: u64 = 15_000;
+const BUSY_BLOCKS: u64 = 400;
 
 fn open(network: &TestNetwork, folder: &Path) -> Result<(Replica, Store), Error> {
     let identity = Identity { network: network.committee.network(), owner: 0 };
-    let started = Instant::now();
-    let store = Store::open(Arc::new(Folder::open(folder)?), identity, Options::default())?;
+    let start_threads = 2 * thread::available_parallelism().map_or(1, usize::from);
+    let (options, started) = (Options { start_threads, ..Options::default() }, Instant::now());
+    let store = Store::open(Arc::new(Folder::open(folder)?), identity, options)?;
     println!("read {} segments in {:.2?}", store.recovery().scanned_segments, started.elapsed());
     let (committee, opening) = (network.committee.clone(), &network.opening_balances);
     Ok((Replica::open(store.clone(), History::beside(&store, None), committee, opening)?, store))
-}
-
-fn random_batch(network: &TestNetwork, now: Timestamp, random: &mut impl Rng) -> Batch {
-    let transfer = |_| {
-        // Even in the logarithm, which is close to Zipf's law.
-        let [from, to] = [(); 2].map(|()| (WALLETS as f64).powf(random.random()) as u64 - 1);
-        let order = network.order(to, random.random_range(1..1_000));
-        let (deadline, memo) = (now + Duration::from_secs(50), vec![7; 317]);
-        network.sign(from, &TransferOrder { deadline, memo, ..order })
-    };
-    network.batch(0, now, &(0..TRANSFERS_PER_BATCH).map(transfer).collect::<Vec<_>>())
 }
 
 fn execute(network: &TestNetwork, replica: &mut Replica, block: Prepared) -> Result<(), Error> {
@@ -58,12 +48,33 @@ fn execute(network: &TestNetwork, replica: &mut Replica, block: Prepared) -> Res
     Ok(())
 }
 
-fn fill(network: &TestNetwork, folder: &Path, random: &mut impl Rng) -> Result<(), Error> {
+fn age(network: &TestNetwork, folder: &Path, accounts: u64) -> Result<(), Error> {
     let (mut replica, store) = open(network, folder)?;
-    let (mut tip, mut cutting) = (network.committee.root(), Duration::ZERO);
-    for now in (0..BLOCKS).map(|number| START + BLOCK_INTERVAL * number) {
-        let batches: Vec<_> =
-            (0..BATCHES_PER_BLOCK).map(|_| random_batch(network, now, random)).collect();
+    replica.cutter.finish_due_cuts()?;
+    let (mut tip, mut random) = (network.committee.root(), ChaCha8Rng::seed_from_u64(1));
+    let opening_blocks = accounts / 2 / BLOCK_TRANSFERS;
+    for number in 0..opening_blocks + BUSY_BLOCKS {
+        let now = START + BLOCK_INTERVAL * number as u32;
+        let transfer = |serial: u64| {
+            let (from, to, amount, memo) = if number < opening_blocks {
+                (serial, accounts / 2 + serial, 1_000_000, Vec::new())
+            } else {
+                // Even in the logarithm, which is close to Zipf's law.
+                let hot = (accounts as f64).powf(random.random()) as u64 - 1;
+                let [one, other] = [(); 2].map(|()| random.random_range(0..accounts));
+                (one, if serial.is_multiple_of(4) { hot } else { other }, 100, vec![7; 317])
+            };
+            let (deadline, reference) =
+                (now + Duration::from_secs(50), Reference(u128::from(serial).to_le_bytes()));
+            network.sign(
+                from,
+                &TransferOrder { deadline, reference, memo, ..network.order(to, amount) },
+            )
+        };
+        let transfers = Vec::from_iter(
+            (number * BLOCK_TRANSFERS..).take(BLOCK_TRANSFERS as usize).map(transfer),
+        );
+        let batches = Vec::from_iter(transfers.chunks(300).map(|it| network.batch(0, now, it)));
         let block = network.block(tip, now, &batches);
         tip = block.reference();
         let commit = Write::Commit(network.commit(std::slice::from_ref(&block)));
@@ -71,54 +82,69 @@ fn fill(network: &TestNetwork, folder: &Path, random: &mut impl Rng) -> Result<(
         execute(network, &mut replica, block.into())?;
         let started = Instant::now();
         replica.cutter.finish_due_cuts()?;
-        cutting += started.elapsed();
-        if let Some(seal) = replica.cutter.take_seal() {
-            println!("cut {} ended in {:.2?}", seal.cut, started.elapsed());
-        }
+        let Some(seal) = replica.cutter.take_seal() else { continue };
+        report_cut(&replica, &store, started.elapsed())?;
+        replica.writer.write(vec![Write::Seal(network.certify(seal.vote(Epoch(0))))])?;
+        while replica.keeper.step()? {}
+        let shelf = replica.reader.history().shelf();
+        let mut old = shelf.names(FileKind::Chunk)?.into_iter().filter(|it| it.number < seal.cut);
+        old.try_for_each(|chunk| shelf.remove(chunk))?;
     }
-    println!("{cutting:.2?} of cutting for {:.2?} of traffic", BLOCK_INTERVAL * BLOCKS);
-    let cut = replica.reader.history().table().newest().expect("there have been cuts");
-    let transfers = cut.next_position.0 - cut.first_position.0;
-    println!("a chunk: {} bytes a transfer", cut.chunk_size_bytes / transfers);
     store.sync()
 }
 
-fn time_reads(network: &TestNetwork, reader: &Reader, random: &mut impl Rng) {
-    let (started, length) = (Instant::now(), reader.head().next_position().0);
-    for _ in 0..1_000 {
-        reader.entry(Position(random.random_range(0..length))).expect("it is in the log");
-    }
-    println!("an old entry with its receipt: {:.2?}", started.elapsed() / 1_000);
-    for wallet in [0, 1_000] {
-        let started = Instant::now();
-        let page = reader.statement(network.wallet(wallet), Currency::USD, None, 200);
-        let (count, elapsed) = (page.expect("it is whole").entries.len(), started.elapsed());
-        println!("a statement of {count} entries for the wallet of rank {wallet}: {elapsed:.2?}");
-    }
+fn report_cut(replica: &Replica, store: &Store, elapsed: Duration) -> Result<(), Error> {
+    let cut = replica.reader.history().table().newest().expect("there has been a cut");
+    let checkpoint: Checkpoint = store.checkpoint(cut.last_height)?.expect("each cut makes one");
+    let added: u64 = checkpoint.description.manifest.added_files().map(|it| it.size_bytes).sum();
+    let size_bytes: u64 = checkpoint.files().iter().map(|it| it.size_bytes).sum();
+    println!(
+        "cut {} ended in {elapsed:.2?}: {} bytes a transfer; {} files of {} MB",
+        cut.number,
+        added / (cut.next_position.0 - cut.first_position.0),
+        checkpoint.files().len(),
+        size_bytes / 1_000_000,
+    );
+    Ok(())
 }
 
-fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let network = TestNetwork::with(4, WALLETS, Parameters::for_committee_of(4));
-    let (folder, mut random) = (tempfile::tempdir()?, ChaCha8Rng::seed_from_u64(1));
-    fill(&network, folder.path(), &mut random)?;
-
+fn restart(network: &TestNetwork, folder: &Path) -> Result<(), Error> {
     let started = Instant::now();
-    let (mut replica, _) = open(&network, folder.path())?;
+    let (mut replica, _) = open(network, folder)?;
     let restored = std::mem::take(&mut replica.restored);
     let (Height(height), elapsed) = (restored.executed_height, started.elapsed());
-    println!("opened at the checkpoint of height {height} in {elapsed:.2?}");
+    println!("opened at the checkpoint of height {height} after {elapsed:.2?}");
 
-    let (started, first) = (Instant::now(), replica.reader.head().next_position());
+    let first = replica.reader.head().next_position();
     let blocks = restored.blocks().filter(|block| block.height() > restored.executed_height);
     let (reader, (prepared, ready)) = (replica.reader.clone(), std::sync::mpsc::sync_channel(1));
     // On two threads, as in a node.
-    std::thread::scope(|scope| {
+    thread::scope(|scope| {
         let mut blocks = blocks.map(move |block| reader.prepare(Assignment::Final(block.clone())));
         scope.spawn(move || blocks.try_for_each(|block| prepared.send(block)));
-        ready.into_iter().try_for_each(|block| execute(&network, &mut replica, block))
+        ready.into_iter().try_for_each(|block| execute(network, &mut replica, block))
     })?;
     let replayed = replica.reader.head().next_position().0 - first.0;
-    println!("replayed {replayed} transfers in {:.2?}", started.elapsed());
-    time_reads(&network, &replica.reader, &mut random);
+    println!("replayed {replayed} transfers after {:.2?}", started.elapsed());
     Ok(())
+}
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let [_, accounts, scratch, disk] = &Vec::from_iter(env::args())[..] else {
+        return Err("give the number of accounts, and two folders".into());
+    };
+    let accounts: u64 = accounts.parse()?;
+    let parameters =
+        Parameters { max_new_accounts: accounts.try_into()?, ..Parameters::for_committee_of(4) };
+    let network = TestNetwork::with(4, accounts / 2, parameters);
+    let [scratch, disk] = [scratch, disk].map(|it| tempfile::tempdir_in(PathBuf::from(it)));
+    let (scratch, disk) = (scratch?, disk?);
+    age(&network, scratch.path(), accounts)?;
+    for file in fs::read_dir(scratch.path())? {
+        let (file, copy) = file.map(|it| (it.path(), disk.path().join(it.file_name())))?;
+        fs::copy(file, &copy)?;
+        fs::File::open(copy)?.sync_all()?;
+    }
+    drop(scratch);
+    Ok((0..3).try_for_each(|_| restart(&network, disk.path()))?)
 }
