@@ -259,8 +259,11 @@ pub(crate) fn open_store(
     let keys = identity.keyring.first();
     let secret = keys.storage_secret();
     let max_scrub_age = Duration::from_secs(config.scrub.max_age_s.get().into());
+    /// These keep any disk busy, and each holds up to a segment.
+    const MOST_START_THREADS: f64 = 16.0;
     // Half of them are waiting for the disk at any moment.
-    let start_threads = (2.0 * config.resources.planned_cores()).ceil() as usize;
+    let start_threads =
+        (2.0 * config.resources.planned_cores()).ceil().min(MOST_START_THREADS) as usize;
     let options = Options {
         cache_bytes,
         secret,

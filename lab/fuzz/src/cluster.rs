@@ -2,7 +2,7 @@
 //!
 //! The simulator explores what timing can do. This is far smaller, so that a fuzzer
 //! can afford a whole run for each input. In the story every validator takes some transfers, and
-//! one is cut off at first and then joins from a snapshot, so that most kinds of message are sent.
+//! one is cut off at first and then joins from a checkpoint, so that most kinds of message are sent.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, LazyLock};
@@ -21,7 +21,7 @@ const LAGGARD: ValidatorIndex = ValidatorIndex(0);
 const CUT_OFF_FOR_MS: u64 = 3_500;
 /// A transfer is due this often, up to a little after the cut has healed.
 const TRANSFER_INTERVAL_MS: u64 = 500;
-/// Short enough that the laggard joins from a snapshot.
+/// Short enough that the laggard joins from a checkpoint.
 const JOIN_LEAD: Duration = Duration::from_secs(1);
 const LONGEST_STORY: Duration = Duration::from_secs(25);
 /// Something is tried again this often if it is refused.

@@ -58,7 +58,7 @@ pub struct Meter {
     pub traffic: Vec<Traffic>,
     pub bytes_by_kind: BTreeMap<&'static str, u64>,
     pub effects: Effects,
-    pub snapshot_joins: u64,
+    pub checkpoint_joins: u64,
     pub mutes: u64,
     pub changes_given_up: u64,
     /// How often some rare things happened, such as a fault at each step of a handover.
@@ -75,7 +75,7 @@ impl Meter {
             traffic: vec![Traffic::default(); size],
             bytes_by_kind: BTreeMap::new(),
             effects: Effects::new(),
-            snapshot_joins: 0,
+            checkpoint_joins: 0,
             mutes: 0,
             changes_given_up: 0,
             counts: BTreeMap::new(),

@@ -210,6 +210,17 @@ impl<'a> Surroundings<'a> {
         }
     }
 
+    /// The same for a step that is one of many alike, so that any of them may be struck.
+    pub fn on_repeated_step(&mut self, validator: ValidatorIndex, step: Step) {
+        let is_due = |it: &(Step, Vec<u16>, _)| it.0 == step && it.1.contains(&validator.0);
+        let first = self.ambushes.iter().position(is_due);
+        if let Some(first) = first.filter(|_| self.random.random_ratio(1, 8)) {
+            let (at, (_, _, event)) =
+                (self.soon(0..=self.scenario.hardware.sync_us), self.ambushes.remove(first));
+            self.agenda.schedule(at, Event::Fault(event));
+        }
+    }
+
     /// A host's links follow its epoch, as the node's do: an amendment may change the rate cap.
     pub fn set_epochs(&mut self, host: HostId, epochs: Epochs) {
         self.network.set_batch_rate(host.validator, epochs.newest().parameters());

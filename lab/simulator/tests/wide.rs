@@ -20,6 +20,16 @@ fn wide_seeds_keep_every_promise() {
 }
 
 #[test]
+fn e14_checkpoints_and_joins_outlast_power_losses_full_disks_and_liars() {
+    let summary = passing(8, |seed| Scenario::widened(7, seed, [Widening::Checkpoints].into()));
+    for deed in
+        ["struck while writing a checkpoint", "struck while joining", "joins from a checkpoint"]
+    {
+        assert!(summary.reached.contains_key(deed), "{:?}", summary.reached);
+    }
+}
+
+#[test]
 fn every_widening_is_drawn() {
     let pages: Vec<_> = (0..200).map(|seed| Scenario::wide(4, seed).to_string()).collect();
     for widening in Widening::ALL {

@@ -54,7 +54,8 @@ impl Taking {
     /// next step goes on from the same place.
     pub fn step(&mut self, shared: &Shared) -> Result<Step<()>, Error> {
         // Every validator writes at the same moment, so a burst would slow the syncs of a whole quorum.
-        let must_hurry = shared.uncut.read().is_cutter_late();
+        // But genesis is written whole, and the first cuts would have to wait for it.
+        let must_hurry = self.first_recent == Height(0) || shared.uncut.read().is_cutter_late();
         if let Some(file) = &mut self.file {
             if file.step(shared)? {
                 self.file = None;

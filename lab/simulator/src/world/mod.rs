@@ -188,7 +188,7 @@ impl<'a> World<'a> {
             log_length: watch.log_length_at(watch.chain.len()),
             reached: [
                 ("lies proven", watch.evidence_count),
-                ("joins from a snapshot", meter.snapshot_joins),
+                ("joins from a checkpoint", meter.checkpoint_joins),
                 ("authors muted", meter.mutes),
             ]
             .into_iter()

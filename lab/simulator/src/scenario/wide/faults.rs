@@ -1,13 +1,15 @@
 //! The faults that widenings add to a plan.
 
+use std::time::Duration;
+
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use tidewater_scenario::FaultKind::{self, *};
 use tidewater_scenario::{Fault, Who};
 
-use super::super::Scenario;
 use super::super::drawn::{Draw, LIES, is_grave, pick};
 use super::super::twins::Twins;
+use super::super::{Scenario, Step};
 
 /// The attacks that came after the drawn seeds were fixed.
 const LATER_LIES: [FaultKind; 9] = [
@@ -180,6 +182,28 @@ impl Scenario {
         let at_s = full.at_s + draw.random.random_range(0.0..for_s);
         self.add(full);
         self.add(Fault { at_s, for_s: Some(0.1), ..draw.fault(&[Crash, PowerLoss], who) });
+    }
+
+    /// One of the f is wiped, and the others spoil what it fetches.
+    pub(super) fn add_checkpoint_faults(&mut self, draw: &mut Draw) {
+        self.drop_grave_faults();
+        self.cut_at(500);
+        self.validator.join_lead = Duration::ZERO;
+        let Who::Listed(mut liars) = draw.any_f() else { unreachable!("they are listed") };
+        let (joiner, at_s) = (Who::Listed(liars.split_off(liars.len() - 1)), 10.0 + draw.moment());
+        self.add(Fault::new(Wipe, joiner.clone(), at_s, Some(0.5)));
+        if !liars.is_empty() {
+            self.add(Fault::new(SwapData, Who::Listed(liars), at_s, Some(12.0)));
+        }
+        for _ in 0..draw.random.random_range(1..=3) {
+            let writing = (Step::WritingCheckpoint, draw.anyone(), draw.moment());
+            for (step, who, at_s) in [writing, (Step::Joining, joiner.clone(), at_s)] {
+                let for_s = Some(*pick(&[0.02, 0.5, 3.0], &mut draw.random));
+                let number =
+                    self.add(Fault { at_s, for_s, ..draw.fault(&[PowerLoss, FullDisk], who) });
+                self.ambushes.insert(number, step);
+            }
+        }
     }
 
     pub(super) fn add_late_losses(&mut self, draw: &mut Draw) {

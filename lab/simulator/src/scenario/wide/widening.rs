@@ -97,7 +97,7 @@ widenings! {
     SlowSyncs = "slow-syncs", 12;
     /// Hosts have one or two cores, and thin uplinks.
     SmallHosts = "small-hosts", 6;
-    /// A validator takes a snapshot only when it is 20 or 60 s behind.
+    /// A validator takes a checkpoint only when it is 20 or 60 s behind.
     LongJoinLead = "long-join-lead", 20;
     /// A transfer comes only every few seconds.
     Idle = "idle", 8;
@@ -105,6 +105,8 @@ widenings! {
     Tail = "tail", 12;
     /// Some signers, or all, are away for up to 6 s. With amnesia and deeper losses, they lose their marks.
     SignerOutages = "signer-outages", 20;
+    /// The power fails or the disk fills at any step of a checkpoint, and of a join among liars.
+    Checkpoints = "checkpoints", 50;
 }
 
 impl Widening {
@@ -128,6 +130,9 @@ impl Widening {
             LateLosses => has(Handovers) && tolerates_faults && !has(Turns),
             ArchiveOutages => has(Archive),
             Tail => !has(Idle) && !has(Amnesia),
+            Checkpoints => {
+                tolerates_faults && ![Amnesia, Turns, Handovers, Rot].into_iter().any(has)
+            }
             _ => true,
         }
     }
@@ -162,6 +167,7 @@ impl Widening {
             Idle => scenario.idle(draw),
             Tail => scenario.prepare_tail(),
             SignerOutages => scenario.add_signer_outages(draw),
+            Checkpoints => scenario.add_checkpoint_faults(draw),
             // The run itself asks for these.
             ManyChanges | Moves | OddAmendments | MixedFiles | SuddenPowerLoss | LateThreads
             | FailingReads | Scrub => {}
