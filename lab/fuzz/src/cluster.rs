@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::{Position, Recipients, Timestamp, ValidatorIndex, Verified};
-use tidewater_replica::{Error, History, Replica};
+use tidewater_replica::{Error, History, Repairer, Replica, Tally};
 use tidewater_storage::{Identity, Options, Store};
 use tidewater_testkit::{START, TestNetwork};
 use tidewater_validator::{Action, ClientId, Input, Machine, Mark, Message, Validator};
@@ -59,6 +59,8 @@ pub struct Member {
     pub disk: MemoryDisk,
     pub store: Store,
     pub replica: Replica,
+    repairer: Repairer,
+    tally: Tally,
     validator: Validator,
     index: ValidatorIndex,
     mark: Mark,
@@ -68,7 +70,8 @@ impl Member {
     fn start(index: ValidatorIndex, disk: MemoryDisk, now: Timestamp) -> Self {
         let (store, replica) = open_replica(&disk, index).expect("the disk is sound");
         let validator = start_validator(&replica, index, now);
-        Self { validator, index, mark: Mark::default(), disk, store, replica }
+        let (repairer, tally) = (replica.keeper.repairer(), replica.keeper.tally());
+        Self { validator, index, mark: Mark::default(), disk, store, replica, repairer, tally }
     }
 
     fn log_length(&self) -> Position {
@@ -168,6 +171,9 @@ impl Cluster {
             while member.replica.keeper.step().expect("the disk is sound") {}
             let missing = member.replica.keeper.take_missing().into_iter();
             self.inputs.extend(missing.map(|missing| (index, Input::Missing(missing))));
+            while member.repairer.step(self.now.since(START)).expect("the disk is sound") {}
+            let news = member.tally.take_news(Duration::ZERO).into_iter();
+            self.inputs.extend(news.map(|input| (index, input)));
         }
     }
 
