@@ -18,7 +18,7 @@ impl Shares {
     /// How much of `room` this client may fill.
     pub fn of(&self, client: ClientId, room: &Room) -> i64 {
         let recent_bytes = self.recent_bytes.get(&client).copied().unwrap_or(0);
-        let modesty = 1.0 - recent_bytes as f64 / self.most_bytes.max(1) as f64;
+        let modesty = (self.most_bytes - recent_bytes) as f64 / self.most_bytes.max(1) as f64;
         room.free_bytes + (room.reserve_bytes as f64 * modesty) as i64
     }
 

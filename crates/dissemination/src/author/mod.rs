@@ -10,8 +10,8 @@ mod sealing;
 
 use hashbrown::HashSet;
 use tidewater_protocol::{
-    Batch, BatchDigest, BatchHeader, Now, Timestamp, Transfer, TransferId, Uptime, ValidatorIndex,
-    Verified,
+    Batch, BatchDigest, BatchHeader, CAP_BYTES_PER_TRANSFER, Now, Timestamp, Transfer, TransferId,
+    Uptime, ValidatorIndex, Verified,
 };
 
 use self::allowance::Allowance;
@@ -114,7 +114,8 @@ impl Author {
         let taken_bytes = self.clients_bytes() + self.hand_off.unseen_bytes();
         Room {
             free_bytes: most_bytes as i64 - taken_bytes as i64,
-            reserve_bytes: standing_bytes.min(limits.soon_bytes()).max(Transfer::MAX_BYTES as u64),
+            // The busiest client may have gone a transfer beyond its room.
+            reserve_bytes: standing_bytes.min(limits.soon_bytes()).max(2 * CAP_BYTES_PER_TRANSFER),
             retry_after: limits.retry_after(),
         }
     }
