@@ -190,7 +190,7 @@ fn d6_a_flooder_is_muted_and_an_honest_backlog_is_not() {
 #[test]
 fn d6_a_sudden_large_batch_is_neither_stored_nor_signed() {
     // The cap lets a batch of 1 MB follow another after 202 ms.
-    let mut cluster = Cluster::new(100);
+    let mut cluster = Cluster::with(100, |it| it.author_rate_bytes_per_s = 1_664_000);
     (1..=2).for_each(|author| flood(&mut cluster, author, 1, 150));
     for author in 1..=2 {
         cluster.wait(ms(150));
@@ -204,7 +204,7 @@ fn d6_a_sudden_large_batch_is_neither_stored_nor_signed() {
 
 #[test]
 fn d6_a_header_convicts_its_own_author_before_the_payload_has_come() {
-    let mut cluster = Cluster::new(100);
+    let mut cluster = Cluster::with(100, |it| it.author_rate_bytes_per_s = 1_664_000);
     (1..=3).for_each(|author| flood(&mut cluster, author, 1, 150));
     cluster.wait(ms(150));
     let batches = [(1, 2_000), (2, 1_500), (3, 2_000)].map(|(by, count)| cluster.batch(by, count));
