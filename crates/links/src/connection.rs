@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use bytes::{BufMut, Bytes};
+use parking_lot::Mutex;
 use rustls::AlertDescription;
 use tidewater_protocol::{Epoch, Lane, ValidatorIndex};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -13,7 +14,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use crate::frame::{EPOCH_BYTES, HEADER_BYTES, Header};
 use crate::heartbeat::Heartbeat;
 use crate::link::{Link, PeerLinks};
-use crate::socket::{ReceiveWindow, Stream};
+use crate::renewal::Renewal;
+use crate::socket::{Controls, Stream};
 use crate::{Credit, Delivery, Frame};
 
 /// A shorter frame is all on its way before anyone could stop it.
@@ -55,18 +57,28 @@ struct Connection<'a> {
     lane: Lane,
     link: &'a Link,
     heartbeat: Heartbeat,
+    controls: Controls,
+    /// Only on live lanes with BBR.
+    renewal: Option<Mutex<Renewal>>,
 }
 
 /// Runs `stream` as the connection of `lane` to `peer`. Dropping the future closes it.
 pub(crate) async fn carry(peer: &PeerLinks, lane: Lane, stream: Stream) {
     let link = peer.lane(lane);
-    let connection = Connection { peer, lane, link, heartbeat: Heartbeat::new() };
-    let window = ReceiveWindow::of(&stream);
+    let controls = match Controls::of(&stream) {
+        Ok(controls) => controls,
+        Err(error) => return tracing::warn!(peer = %peer.id(), %error, "cannot keep a connection"),
+    };
+    // Repair wants all that its path can carry, and nobody's vote waits for it.
+    let is_renewed = lane != Lane::Repair && controls.has_bbr();
+    let renewal = is_renewed.then(|| Mutex::new(Renewal::new(Instant::now())));
+    let connection =
+        Connection { peer, lane, link, heartbeat: Heartbeat::new(), controls, renewal };
     let (reader, writer) = tokio::io::split(stream);
     let reset = peer.reset.notified();
     let _up = peer.mark_up(lane);
     let reason = tokio::select! {
-        Err(reason) = connection.read_until_shut(reader, window) => reason,
+        Err(reason) = connection.read_until_shut(reader) => reason,
         Err(reason) = connection.write(writer) => reason,
         () = connection.heartbeat.until_dead(&link.outbox), if lane == Lane::Control => {
             peer.reset.notify_waiters();
@@ -90,7 +102,7 @@ impl Connection<'_> {
             self.link.counters.received_bytes.fetch_add(HEADER_BYTES as u64, Relaxed);
             match Header::from(header) {
                 Header::Ping => self.on_ping().await,
-                Header::Pong => self.on_pong().await,
+                Header::Pong => self.on_pong().await?,
                 Header::Message { size_bytes } => self.deliver(&mut reader, size_bytes).await?,
             }
             // One read from the socket can hold thousands of frames; other peers get their turns.
@@ -100,19 +112,14 @@ impl Connection<'_> {
 
     /// Not reading would still let a flooder fill the kernel's buffer, megabytes for each
     /// connection, at the cost of everyone who shares a link with either of us.
-    async fn read_until_shut(
-        &self,
-        reader: impl AsyncRead + Unpin,
-        window: io::Result<ReceiveWindow>,
-    ) -> Result<Infallible, Ended> {
-        let window = window?;
+    async fn read_until_shut(&self, reader: impl AsyncRead + Unpin) -> Result<Infallible, Ended> {
         let mut shut_until = self.link.shut_until.subscribe();
         let until = tokio::select! {
             biased;
             until = shut_until.wait_for(|&until| until > Instant::now()) => until.map(|it| *it),
             Err(reason) = self.read(reader) => return Err(reason),
         };
-        window.close()?;
+        self.controls.close_receive_window()?;
         tokio::time::sleep_until(until.expect("the link outlives its connections").into()).await;
         Err(Ended::Reopened)
     }
@@ -123,10 +130,15 @@ impl Connection<'_> {
         self.link.outbox.push(&Frame::PONG);
     }
 
-    async fn on_pong(&self) {
+    async fn on_pong(&self) -> io::Result<()> {
         self.take_credit(0).await;
-        if let Some(round_trip) = self.heartbeat.on_pong() {
+        let Some(round_trip) = self.heartbeat.on_pong() else { return Ok(()) };
+        if self.lane == Lane::Control {
             *self.peer.round_trip.lock() = Some(round_trip);
+        }
+        match &self.renewal {
+            Some(it) if it.lock().on_pong(Instant::now(), round_trip) => self.controls.renew_bbr(),
+            _ => Ok(()),
         }
     }
 
@@ -188,6 +200,14 @@ impl Connection<'_> {
         let mut frames = Vec::new();
         loop {
             self.link.outbox.take(&mut frames).await;
+            if let Some(renewal) = &self.renewal
+                && frames.iter().any(|frame| frame.message_bytes() > 0)
+                && let now = Instant::now()
+                && renewal.lock().wants_ping(now)
+                && self.heartbeat.begin_ping(now)
+            {
+                frames.insert(0, Frame::PING);
+            }
             write_together(&mut writer, &frames).await?;
             let size_bytes: usize = frames.drain(..).map(|frame| frame.size_bytes()).sum();
             self.link.counters.sent_bytes.fetch_add(size_bytes as u64, Relaxed);

@@ -46,6 +46,14 @@ impl Heartbeat {
         self.is_throttled.store(is_throttled, Relaxed);
     }
 
+    /// Notes that a ping is being sent, and says so, unless one is still unanswered.
+    pub(crate) fn begin_ping(&self, now: Instant) -> bool {
+        let mut unanswered = self.unanswered_ping.lock();
+        let is_first = unanswered.is_none();
+        unanswered.get_or_insert(now);
+        is_first
+    }
+
     /// Returns the round trip, if a ping was waiting for its answer.
     pub(crate) fn on_pong(&self) -> Option<Duration> {
         Some(self.unanswered_ping.lock().take()?.elapsed())
@@ -65,7 +73,7 @@ impl Heartbeat {
             }
             let is_due = phase == 0 || silent_beats >= SILENT_BEATS_UNTIL_PING;
             if is_due && outbox.push(&Frame::PING) {
-                self.unanswered_ping.lock().get_or_insert_with(Instant::now);
+                self.begin_ping(Instant::now());
             }
         }
     }

@@ -36,6 +36,7 @@ mod listener;
 mod lookups;
 mod outbox;
 mod private_line;
+mod renewal;
 mod socket;
 mod statistics;
 mod table;

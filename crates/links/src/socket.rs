@@ -68,16 +68,43 @@ pub(crate) fn adopt(stream: &mut Stream) -> io::Result<()> {
     Ok(())
 }
 
-/// A hold on a stream's socket, by which to stop the peer's sending while ours goes on.
-pub(crate) struct ReceiveWindow(Socket);
+/// A hold on a stream's socket, by which to change it while the stream is in use.
+pub(crate) struct Controls(Socket);
 
-impl ReceiveWindow {
+impl Controls {
     pub(crate) fn of(stream: &Stream) -> io::Result<Self> {
         SockRef::from(stream.get_ref().0.get_ref()).try_clone().map(Self)
     }
 
-    /// This is permanent, since the kernel never again tunes a buffer whose size was set.
-    pub(crate) fn close(&self) -> io::Result<()> {
+    /// Stops the peer's sending while ours goes on. This is permanent, since the kernel never again
+    /// tunes a buffer whose size was set.
+    pub(crate) fn close_receive_window(&self) -> io::Result<()> {
         self.0.set_recv_buffer_size(READ_BUFFER_BYTES)
+    }
+}
+
+#[cfg(target_os = "linux")]
+impl Controls {
+    pub(crate) fn has_bbr(&self) -> bool {
+        self.0.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr\0"))
+    }
+
+    /// The kernel ignores a change to the same algorithm, and lets any process choose Reno.
+    pub(crate) fn renew_bbr(&self) -> io::Result<()> {
+        match self.0.set_tcp_congestion(b"reno") {
+            Ok(()) => self.0.set_tcp_congestion(b"bbr"),
+            Err(_) => Ok(()),
+        }
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+impl Controls {
+    pub(crate) fn has_bbr(&self) -> bool {
+        false
+    }
+
+    pub(crate) fn renew_bbr(&self) -> io::Result<()> {
+        Ok(())
     }
 }
