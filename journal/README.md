@@ -78,6 +78,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [A hundred processes under faults](pooling-under-faults.md), about pooling, which we removed
 - [Liars within the caps, on validators with a third of a core](rations.md), a design that we removed
 - [What each transfer costs after its signature](cost-of-a-transfer.md)
+- [A leaner transfer: parsed once, hashed side by side, in reused memory](a-leaner-transfer.md)
 
 ## Ledger, disk and memory
 
@@ -112,6 +113,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 
 - [Peer links: lanes, credit, and what a wake-up costs](peer-links.md)
 - [BBR or CUBIC, and what the hosts' tunnels really cost](congestion-control.md)
+- [Links that stall every ten seconds](stalled-links.md)
 - [The shape of the client API](client-api.md)
 - [Who may read what](passes.md)
 - [The connector's feed](connector-feed.md)

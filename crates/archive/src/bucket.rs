@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredential, Checksum};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::multipart::MultipartStore;
@@ -66,7 +67,7 @@ impl Bucket {
         &self,
         name: &str,
         upload: &MultipartId,
-        mut part: Vec<u8>,
+        mut part: Bytes,
         source: &mut dyn Read,
     ) -> io::Result<()> {
         let (mut sent, timeout) = (Vec::new(), patience_for(PART_BYTES as u64));
@@ -100,15 +101,15 @@ impl Objects for Bucket {
         })
     }
 
-    fn get(&self, name: &str, range: Range<u64>, caching: Caching) -> io::Result<Vec<u8>> {
+    fn get(&self, name: &str, range: Range<u64>, caching: Caching) -> io::Result<Bytes> {
         let (client, path) = self.locate(name);
         self.caller.read(range.end.saturating_sub(range.start), caching, async move {
             match client.get_range(&path, range.clone()).await {
-                Ok(bytes) => Ok(bytes.into()),
+                Ok(bytes) => Ok(bytes),
                 Err(error @ object_store::Error::NotFound { .. }) => Err(error.into()),
                 // Stores refuse a range that has no byte of the object, each in its own words.
                 Err(error) => match client.head(&path).await {
-                    Ok(object) if object.size.min(range.end) <= range.start => Ok(Vec::new()),
+                    Ok(object) if object.size.min(range.end) <= range.start => Ok(Bytes::new()),
                     _ => Err(error.into()),
                 },
             }

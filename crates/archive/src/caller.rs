@@ -4,6 +4,7 @@ use std::io;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_storage::disk::Caching;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -67,8 +68,8 @@ impl Caller {
         &self,
         size_bytes: u64,
         caching: Caching,
-        read: impl Future<Output = io::Result<Vec<u8>>> + Send + 'static,
-    ) -> io::Result<Vec<u8>> {
+        read: impl Future<Output = io::Result<Bytes>> + Send + 'static,
+    ) -> io::Result<Bytes> {
         if caching == Caching::Bypassed {
             return self.call(patience_for(size_bytes), read);
         }

@@ -9,15 +9,18 @@
 
 use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
-use std::io::{self, Read, Write};
+use std::io::{self, Read};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags};
 use rustix::io::Errno;
-use tidewater_storage::disk::{Caching, Listed, Objects, create_folder, read_uncached};
+use tidewater_storage::disk::{
+    Buffer, Caching, Listed, Objects, create_folder, is_aligned, read_uncached,
+};
 
 use crate::caller::{Caller, LISTING_TIMEOUT, patience_for};
 use crate::{PART_BYTES, read_part};
@@ -75,7 +78,7 @@ impl Objects for Folder {
         }
     }
 
-    fn get(&self, name: &str, range: Range<u64>, caching: Caching) -> io::Result<Vec<u8>> {
+    fn get(&self, name: &str, range: Range<u64>, caching: Caching) -> io::Result<Bytes> {
         let (Range { start, end }, is_pinned) = (range, self.pinned.is_some());
         let read = self.enter(name, move |root, name| {
             let file = open(&root, name)?;
@@ -83,13 +86,14 @@ impl Objects for Folder {
             if let Some((folder, _)) = name.rsplit_once('/').filter(|_| is_pinned && start == 0) {
                 open(&root, folder)?.sync_all()?;
             }
-            let mut bytes = vec![0; end.min(file.metadata()?.len()).saturating_sub(start) as usize];
+            let size_bytes = end.min(file.metadata()?.len()).saturating_sub(start);
+            let mut bytes = Buffer::unfilled(size_bytes as usize);
             match caching {
                 _ if bytes.is_empty() => {}
                 Caching::Allowed => file.read_exact_at(&mut bytes, start)?,
                 Caching::Bypassed => read_uncached(&file, start, &mut bytes)?,
             }
-            Ok(bytes)
+            Ok(bytes.into())
         });
         self.caller.read(end.saturating_sub(start), caching, read)
     }
@@ -131,6 +135,7 @@ impl Objects for Folder {
 /// An object that is being written. Dropping it before it is published removes it.
 struct Draft {
     file: File,
+    size_bytes: u64,
     /// Its folder and name now, and once it is published.
     from: (File, String),
     to: (File, String),
@@ -149,14 +154,25 @@ impl Draft {
         let draft = format!("{writer}-{}", unique_name());
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
         let file = rustix::fs::openat(&drafts, &draft, flags, Mode::from_raw_mode(0o666))?.into();
-        Ok(Self { file, from: (drafts, draft), to })
+        Ok(Self { file, size_bytes: 0, from: (drafts, draft), to })
     }
 
     /// Each part is synced, so that no sync takes longer than its deadline, or holds up the votes of
     /// a validator that shares the disk.
     fn append(mut self, part: &[u8]) -> io::Result<Self> {
-        self.file.write_all(part)?;
+        let write = || self.file.write_all_at(part, self.size_bytes);
+        let is_direct = is_aligned(part) && set_direct(&self.file, true).is_ok();
+        let mut written = write();
+        if is_direct {
+            set_direct(&self.file, false)?;
+            // Some file systems take the flag, and refuse the write.
+            if written.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidInput) {
+                written = write();
+            }
+        }
+        written?;
         self.file.sync_data()?;
+        self.size_bytes += part.len() as u64;
         Ok(self)
     }
 
@@ -171,6 +187,17 @@ impl Drop for Draft {
     fn drop(&mut self) {
         _ = rustix::fs::unlinkat(&self.from.0, &self.from.1, AtFlags::empty());
     }
+}
+
+/// Whether writes bypass the page cache, which would only copy what nobody reads from there.
+#[cfg(target_os = "linux")]
+fn set_direct(file: &File, is_direct: bool) -> io::Result<()> {
+    Ok(rustix::fs::fcntl_setfl(file, if is_direct { OFlags::DIRECT } else { OFlags::empty() })?)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn set_direct(_: &File, _: bool) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
 }
 
 async fn blocking<T: Send + 'static>(

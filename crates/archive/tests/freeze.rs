@@ -31,5 +31,5 @@ fn time_that_the_validator_spent_frozen_is_not_held_against_the_store() {
         shell(format!("sleep 0.2; kill -STOP {us}; sleep 3; kill -CONT {us} {server}"));
     let read = archive.get("object", 0..3, Caching::Allowed);
     freezer.wait().unwrap();
-    assert_eq!(read.unwrap(), b"abc");
+    assert_eq!(read.unwrap()[..], *b"abc");
 }

@@ -47,7 +47,7 @@ impl Mount {
 }
 
 fn read(store: &dyn Objects, name: &str) -> Result<Vec<u8>, ErrorKind> {
-    store.get(name, 0..3, Caching::Bypassed).map_err(|error| error.kind())
+    store.get(name, 0..3, Caching::Bypassed).map(Vec::from).map_err(|error| error.kind())
 }
 
 #[test]

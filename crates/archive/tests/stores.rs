@@ -85,9 +85,9 @@ fn a_folder_and_a_bucket_keep_the_same_contract() {
 fn a_range_that_runs_past_the_end_is_cut_short(store: &dyn Objects) {
     put(store, "own/object", b"abcdef").unwrap();
     for caching in [Allowed, Bypassed] {
-        assert_eq!(store.get("own/object", 2..1 << 20, caching).unwrap(), b"cdef");
+        assert_eq!(store.get("own/object", 2..1 << 20, caching).unwrap()[..], *b"cdef");
         for range in [3..3, 6..2 << 20, 1 << 20..2 << 20] {
-            assert_eq!(store.get("own/object", range, caching).unwrap(), b"");
+            assert_eq!(store.get("own/object", range, caching).unwrap()[..], *b"");
         }
         assert_eq!(store.get("own/absent", 0..1, caching).unwrap_err().kind(), ErrorKind::NotFound);
     }

@@ -118,6 +118,8 @@ impl fmt::Debug for Job {
 
 fn check(batch: &Batch, committee: &Committee, with_signatures: bool) -> Result<(), BatchError> {
     batch.check_fields(committee)?;
+    // Execution will want them. Here they are hashed on a pool, and not by the log's one thread.
+    batch.ids();
     if with_signatures { batch.check_signatures(committee) } else { Ok(()) }
 }
 

@@ -30,8 +30,7 @@ impl Job {
         if batches.len() < 2 {
             return;
         }
-        let transfers: Vec<_> = batches.iter().flat_map(|batch| batch.transfers()).collect();
-        if committee.verifier().verify_transfers(&transfers) {
+        if committee.verifier().verify_batches(&Vec::from_iter(batches.iter().map(Arc::as_ref))) {
             findings.into_iter().for_each(|is_well_signed| *is_well_signed = true);
         }
     }

@@ -17,13 +17,16 @@ use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 use hashbrown::HashMap;
 use rand::RngExt;
 
-use crate::SignedMessage;
+use crate::number::Number;
 use crate::weighted_sum::WeightedSum;
+use crate::{Hint, SignedMessage};
 
 /// Points, each with the scalar `low + 2^128 × high`.
 pub(crate) struct Equation {
     /// The base point, each key once, and then every R.
     pub points: Vec<[u8; 32]>,
+    /// What each is said to have for x.
+    pub hints: Vec<Option<Number>>,
     pub low_halves: Vec<i128>,
     /// The Rs have none.
     pub high_halves: Vec<i128>,
@@ -31,29 +34,54 @@ pub(crate) struct Equation {
 
 impl Equation {
     /// `None` if some s is too large.
-    pub fn of(batch: &[SignedMessage]) -> Option<Self> {
+    pub fn of(batch: &[SignedMessage], hints: &[Option<&Hint>]) -> Option<Self> {
         // Messages are hashed side by side, so neighbours should be about equally long.
-        let mut batch: Vec<_> = batch.iter().collect();
-        batch.sort_unstable_by_key(|signed| signed.message.len());
+        let mut order: Vec<_> = batch.iter().map(|signed| signed.message.len()).zip(0..).collect();
+        order.sort_unstable_by_key(|&(size_bytes, _)| size_bytes);
+        let batch: Vec<_> = order.iter().map(|&(_, index)| &batch[index]).collect();
+        let hint = |place: usize, half: usize| {
+            let hint: &[[u8; 32]; 2] = bytemuck::cast_ref((*hints.get(order[place].1)?)?);
+            Some(Number::from_bytes(hint[half]))
+        };
         let mut random = rand::rng();
         let weights: Vec<i128> =
             batch.iter().map(|_| random.random::<i128>() & i128::MAX).collect();
 
         let mut base_sum = WeightedSum::default();
-        let mut key_sums = HashMap::<_, WeightedSum>::with_capacity(batch.len());
-        for ((signed, hash), &weight) in batch.iter().zip(hashes(&batch)).zip(&weights) {
+        let mut key_sums = HashMap::with_capacity(batch.len());
+        for (place, (signed, hash)) in batch.iter().zip(hashes(&batch)).enumerate() {
             let s = Some(halves(signed)[1]).filter(is_below_group_order)?;
-            base_sum.add(weight, &s);
-            key_sums.entry(&signed.key).or_default().add(weight, &hash);
+            base_sum.add(weights[place], &s);
+            let (_, sum) = key_sums.entry(&signed.key).or_insert((place, WeightedSum::default()));
+            sum.add(weights[place], &hash);
         }
 
-        let terms = key_sums.into_iter().map(|(&key, sum)| (key, sum.reduce()));
-        let terms = [(ED25519_BASEPOINT_COMPRESSED.0, -base_sum.reduce())].into_iter().chain(terms);
-        let (mut points, (mut low_halves, high_halves)): (Vec<_>, (Vec<_>, Vec<_>)) =
-            terms.map(|(point, scalar)| (point, split(&scalar))).unzip();
-        points.extend(batch.iter().map(|signed| halves(signed)[0]));
-        low_halves.extend(weights);
-        Some(Self { points, low_halves, high_halves })
+        let mut equation = Self::with_capacity(1 + key_sums.len() + batch.len());
+        equation.push(ED25519_BASEPOINT_COMPRESSED.0, Some(Number::BASE_X), &-base_sum.reduce());
+        for (key, (place, sum)) in &key_sums {
+            equation.push(**key, hint(*place, 0), &sum.reduce());
+        }
+        equation.points.extend(batch.iter().map(|signed| halves(signed)[0]));
+        equation.hints.extend((0..batch.len()).map(|place| hint(place, 1)));
+        equation.low_halves.extend(weights);
+        Some(equation)
+    }
+
+    fn with_capacity(count: usize) -> Self {
+        Self {
+            points: Vec::with_capacity(count),
+            hints: Vec::with_capacity(count),
+            low_halves: Vec::with_capacity(count),
+            high_halves: Vec::with_capacity(count),
+        }
+    }
+
+    fn push(&mut self, point: [u8; 32], hint: Option<Number>, scalar: &Scalar) {
+        let (low, high) = split(scalar);
+        self.points.push(point);
+        self.hints.push(hint);
+        self.low_halves.push(low);
+        self.high_halves.push(high);
     }
 }
 
@@ -63,7 +91,7 @@ fn is_below_group_order(s: &[u8; 32]) -> bool {
 }
 
 /// R and s.
-fn halves(signed: &SignedMessage) -> [[u8; 32]; 2] {
+pub(crate) fn halves(signed: &SignedMessage) -> [[u8; 32]; 2] {
     bytemuck::cast(signed.signature)
 }
 
@@ -101,7 +129,7 @@ mod tests {
     #[test]
     fn every_signature_gets_a_fresh_weight_of_127_bits() {
         let batch = [SignedMessage { key: [1; 32], signature: [2; 64], message: b"" }; 100];
-        let draw = |_| Equation::of(&batch).unwrap().low_halves.split_off(2);
+        let draw = |_| Equation::of(&batch, &[]).unwrap().low_halves.split_off(2);
         let weights: BTreeSet<_> = (0..2).flat_map(draw).collect();
         assert_eq!(weights.len(), 200);
         for bit in 0..127 {

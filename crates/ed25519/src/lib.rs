@@ -11,7 +11,7 @@
 //! | module | does |
 //! |---|---|
 //! | `equation`, `weighted_sum` | turn signatures into points and scalars whose sum must vanish |
-//! | `decode` | finds points from their encodings |
+//! | `decode`, `roots` | find points from their encodings |
 //! | `sum` | adds up their multiples |
 //! | `point`, `field` | the curve's formulas, on one point in each lane |
 //! | `backend` | arithmetic modulo 2^255 − 19, for AVX-512 IFMA and for AVX2 |
@@ -25,11 +25,13 @@ mod equation;
 mod field;
 mod number;
 mod point;
+mod roots;
 mod sum;
 mod weighted_sum;
 
 use backend::Backend;
 use equation::Equation;
+use number::Number;
 
 /// A message with the signature that is claimed for it.
 #[derive(Clone, Copy, Debug)]
@@ -41,6 +43,10 @@ pub struct SignedMessage<'a> {
     /// What was signed.
     pub message: &'a [u8],
 }
+
+/// The x coordinates of a signature's key and of its R, each with either sign. Finding them is a
+/// third of the work, and testing them next to none.
+pub type Hint = [u8; 64];
 
 /// One way to check batches, which this processor has the instructions for.
 #[derive(Clone, Copy, Debug)]
@@ -68,7 +74,26 @@ impl BatchVerifier {
 
     /// Whether every signature is valid.
     pub fn verify(self, batch: &[SignedMessage]) -> bool {
-        let Some(equation) = Equation::of(batch) else { return false };
+        self.verify_with_hints(batch, &[])
+    }
+
+    /// The hint for each signature.
+    pub fn hints(self, batch: &[SignedMessage]) -> Vec<Hint> {
+        let points = batch.iter().flat_map(|signed| [signed.key, equation::halves(signed)[0]]);
+        let points: Vec<_> = points.collect();
+        let xs = match self.0 {
+            #[cfg(target_arch = "x86_64")]
+            Instructions::Ifma(backend) => roots::of(backend, &points),
+            #[cfg(target_arch = "x86_64")]
+            Instructions::Avx2(backend) => roots::of(backend, &points),
+        };
+        let hint = |pair: &[Number; 2]| bytemuck::cast(pair.map(Number::least_residue));
+        xs.as_chunks().0.iter().map(hint).collect()
+    }
+
+    /// The verdict of [`Self::verify`], whatever the hints are. It comes sooner if they are true.
+    pub fn verify_with_hints(self, batch: &[SignedMessage], hints: &[Option<&Hint>]) -> bool {
+        let Some(equation) = Equation::of(batch, hints) else { return false };
         match self.0 {
             #[cfg(target_arch = "x86_64")]
             Instructions::Ifma(backend) => holds(backend, &equation),
@@ -79,7 +104,7 @@ impl BatchVerifier {
 }
 
 fn holds(backend: impl Backend, equation: &Equation) -> bool {
-    decode::all(backend, &equation.points).is_some_and(|points| {
+    decode::all(backend, &equation.points, &equation.hints).is_some_and(|points| {
         let high = sum::onto(point::Point::identity(backend), &points, &equation.high_halves);
         sum::onto(high, &points, &equation.low_halves).has_small_order()
     })

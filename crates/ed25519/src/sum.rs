@@ -171,7 +171,7 @@ mod tests {
         let wide = |it: i128| Scalar::from(it as u128 ^ (1 << 127)) - Scalar::from(1_u128 << 127);
         let expected: Scalar = factors().zip(scalars).map(|(factor, &it)| factor * wide(it)).sum();
         let encodings: Vec<_> = factors().chain([expected]).map(encode).collect();
-        let points = crate::decode::all(backend, &encodings).unwrap();
+        let points = crate::decode::all(backend, &encodings, &vec![None; encodings.len()]).unwrap();
         let vanishes_with = |last| {
             onto(Point::identity(backend), &points, &[scalars, &[last]].concat()).has_small_order()
         };

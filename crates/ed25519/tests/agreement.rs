@@ -5,8 +5,9 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use ed25519_consensus::{SigningKey, VerificationKey};
 use rand::RngExt;
+use rand::seq::IndexedMutRandom;
 use sha2::{Digest, Sha512};
-use tidewater_ed25519::{BatchVerifier, SignedMessage};
+use tidewater_ed25519::{BatchVerifier, Hint, SignedMessage};
 
 static TEXT: [u8; 5000] = [b'x'; 5000];
 
@@ -25,7 +26,33 @@ fn honest(count: usize) -> Vec<SignedMessage<'static>> {
 fn assert_verdict(batch: &[SignedMessage], expected: bool) {
     for verifier in BatchVerifier::available() {
         assert_eq!(verifier.verify(batch), expected, "{verifier:?}, {} signatures", batch.len());
+        let mut hints = verifier.hints(batch);
+        for spoil in [|_: &mut _| {}, negate, spell_with_p_added, |it: &mut _| *it = rand::random()]
+        {
+            if let Some(hint) = hints.choose_mut(&mut rand::rng()) {
+                hint.as_chunks_mut().0.iter_mut().for_each(spoil);
+            }
+            let count = batch.len() - rand::random_range(0..=batch.len().min(1));
+            let hints: Vec<Option<&Hint>> = hints.iter().take(count).map(Some).collect();
+            assert_eq!(verifier.verify_with_hints(batch, &hints), expected, "{verifier:?}, hinted");
+        }
     }
+}
+
+/// p − x, which is the other true hint.
+fn negate(x: &mut [u8; 32]) {
+    let [low, high] = bytemuck::cast::<_, [[u8; 16]; 2]>(*x).map(u128::from_le_bytes);
+    let (low, borrows) = (u128::MAX - 18).overflowing_sub(low);
+    *x =
+        bytemuck::cast([low, (u128::MAX >> 1) - high - u128::from(borrows)].map(u128::to_le_bytes));
+}
+
+/// x + p, which is read as x if it fits in 255 bits, and is a false hint otherwise.
+fn spell_with_p_added(x: &mut [u8; 32]) {
+    let [low, high] = bytemuck::cast::<_, [[u8; 16]; 2]>(*x).map(u128::from_le_bytes);
+    let (low, carries) = (u128::MAX - 18).overflowing_add(low);
+    *x =
+        bytemuck::cast([low, (u128::MAX >> 1) + high + u128::from(carries)].map(u128::to_le_bytes));
 }
 
 /// Judges a signature alone and somewhere in `company`, and returns the verdict that all share.

@@ -24,7 +24,7 @@ const MAX_FAILURES: usize = 1_024;
 /// The archive, as readers see it. It is not trusted.
 pub trait Remote: Send + Sync {
     /// A part of a file. One that is not there is [`io::ErrorKind::NotFound`].
-    fn read(&self, id: FileId, range: Range<u64>, caching: Caching) -> io::Result<Vec<u8>>;
+    fn read(&self, id: FileId, range: Range<u64>, caching: Caching) -> io::Result<Bytes>;
 
     /// The chunks that it lists among the [`GROUP_CUTS`](crate::GROUP_CUTS) cuts of a group.
     fn list(&self, group: u64) -> Result<BTreeSet<FileId>, Error>;

@@ -18,6 +18,7 @@ mod checkpoint;
 mod chunk;
 mod file_id;
 mod history;
+mod page_hashes;
 mod pages;
 mod peers;
 mod record;

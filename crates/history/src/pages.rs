@@ -14,8 +14,9 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use tidewater_protocol::{CutNumber, Digest, codec};
 use tidewater_storage::Error;
+use tidewater_storage::disk::Buffer;
 
-use crate::{FileId, FileKind};
+use crate::{FileId, FileKind, page_hashes};
 
 /// The size of a page. Every file is a whole number of them.
 pub const PAGE_BYTES: u64 = 4_096;
@@ -33,18 +34,19 @@ const STEP_BYTES: u64 = 4 << 20;
 /// Where a file's bytes come from. It is not trusted.
 pub trait Source: Send + Sync {
     /// The bytes in `range`, or fewer if the file ends first.
-    fn read(&self, range: Range<u64>) -> io::Result<Vec<u8>>;
+    fn read(&self, range: Range<u64>) -> io::Result<Bytes>;
 }
 
-impl<F: Fn(Range<u64>) -> io::Result<Vec<u8>> + Send + Sync> Source for F {
-    fn read(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
-        self(range)
+impl<B: Into<Bytes>, F: Fn(Range<u64>) -> io::Result<B> + Send + Sync> Source for F {
+    fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
+        self(range).map(Into::into)
     }
 }
 
 impl Source for Vec<u8> {
-    fn read(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
-        Ok(self.get(range.start as usize..range.end as usize).unwrap_or_default().to_vec())
+    fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
+        let part = self.get(range.start as usize..range.end as usize);
+        Ok(Bytes::copy_from_slice(part.unwrap_or_default()))
     }
 }
 
@@ -52,7 +54,7 @@ impl Source for Vec<u8> {
 #[derive(Default)]
 pub struct PageWriter {
     /// The end of the contents, which has not been taken yet.
-    buffer: Vec<u8>,
+    buffer: Buffer,
     /// Of the pages that have.
     hashes: Vec<Digest>,
 }
@@ -71,7 +73,7 @@ impl PageWriter {
     /// Adds a value's encoding, and says where it lies.
     pub(crate) fn encode(&mut self, value: &impl BorshSerialize) -> Range<u64> {
         let start = self.offset();
-        codec::encode_into(value, &mut self.buffer);
+        value.serialize(&mut self.buffer).expect("writing to memory cannot fail");
         start..self.offset()
     }
 
@@ -80,22 +82,28 @@ impl PageWriter {
     }
 
     /// The file's next pages, as far as they are full.
-    pub fn take(&mut self) -> Vec<u8> {
-        let rest = self.buffer.split_off(self.buffer.len() / PAGE * PAGE);
-        self.hashes.extend(self.buffer.chunks(PAGE).map(Digest::blake3));
-        std::mem::replace(&mut self.buffer, rest)
+    pub fn take(&mut self) -> Bytes {
+        let (full, rest) = self.buffer.as_chunks::<PAGE>();
+        let full_bytes = size_of_val(full);
+        self.hashes.extend(page_hashes::of(&self.buffer));
+        let mut next = Buffer::with_capacity(full_bytes);
+        next.extend_from_slice(rest);
+        self.buffer.truncate(full_bytes);
+        std::mem::replace(&mut self.buffer, next).into()
     }
 
     /// Fills the last page with zeros. Returns the file's name, and all of it that was not taken.
     pub fn finish(mut self, kind: FileKind, number: CutNumber) -> (FileId, Vec<u8>) {
         let padding = self.offset().max(1).next_multiple_of(PAGE_BYTES) - self.offset();
         self.write(&vec![0; padding as usize]);
-        let (mut rest, mut listed) = (self.take(), 0);
+        self.hashes.extend(page_hashes::of(&self.buffer));
+        let (mut rest, mut listed) = (std::mem::take(&mut self.buffer).to_vec(), 0);
         while listed + 1 < self.hashes.len() {
-            let end = self.hashes.len().min(listed + HASHES_PER_PAGE as usize);
-            self.buffer = self.hashes[listed..end].iter().flat_map(|hash| hash.0).collect();
-            self.buffer.resize(PAGE, 0);
-            rest.extend(self.take());
+            let (start, end) =
+                (rest.len(), self.hashes.len().min(listed + HASHES_PER_PAGE as usize));
+            rest.extend(self.hashes[listed..end].iter().flat_map(|hash| hash.0));
+            rest.resize(start + PAGE, 0);
+            self.hashes.push(Digest::blake3(&rest[start..]));
             listed = end;
         }
         let size_bytes = self.offset();
@@ -141,7 +149,7 @@ impl<'a> Span<'a> {
 
     /// Checks `bytes`, given the checked bytes of [`Self::parents`].
     fn check(self, bytes: &[u8], parents: &[u8]) -> Result<(), Error> {
-        let mut pages = bytes.chunks_exact(PAGE).map(Digest::blake3);
+        let mut pages = page_hashes::of(bytes);
         let mut listed = parents.chunks(HASH_BYTES).skip((self.first % HASHES_PER_PAGE) as usize);
         let mut is_sound = |number| match pages.next() {
             Some(hash) if number < last_page(self.file) => listed.next() == Some(&hash.0),
@@ -196,7 +204,7 @@ impl Pages {
             return Ok(Bytes::new());
         }
         let span = Span::covering(&self.id, &range)?;
-        Ok(span.cut_out(&self.read_span(span)?.into(), range))
+        Ok(span.cut_out(&self.read_span(span)?, range))
     }
 
     /// The value that fills `range`.
@@ -204,10 +212,10 @@ impl Pages {
         codec::decode(&self.read(range.clone())?).map_err(|_| self.id.damaged_at(range.start))
     }
 
-    fn read_span(&self, span: Span) -> Result<Vec<u8>, Error> {
+    fn read_span(&self, span: Span) -> Result<Bytes, Error> {
         let is_small = span.end - span.first <= MOST_PAGES_TO_CACHE;
         if is_small && let Some(bytes) = self.recall(span) {
-            return Ok(bytes);
+            return Ok(bytes.into());
         }
         let parents = span.parents().map(|it| self.read_span(it)).transpose()?;
         let start = span.first * PAGE_BYTES;

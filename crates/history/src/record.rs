@@ -45,9 +45,8 @@ impl BatchRecord {
     /// Finds where each group ends, in `batch` and in the lines.
     pub(crate) fn groups(&self, batch: &Batch) -> Vec<Group> {
         let (mut groups, mut rest) = (Vec::new(), &self.lines[..]);
-        let (mut payload_end, mut count) = (0, 0);
-        for transfer in batch.transfers() {
-            payload_end += transfer.bytes().len() as u32;
+        let mut count = 0;
+        for &payload_end in batch.ends() {
             if Line::deserialize(&mut rest).expect("each transfer has a line") == Line::Skipped {
                 continue;
             }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tidewater_storage::Error;
-use tidewater_storage::disk::{Caching, Disk, File, WriteMode};
+use tidewater_storage::disk::{Buffer, Caching, Disk, File, WriteMode};
 
 use crate::{FileId, FileKind, PAGE_BYTES, Pages};
 
@@ -30,7 +30,7 @@ impl Shelf {
         let (disk, name) = (self.disk.clone(), id.name());
         Pages::new(id, move |range: Range<u64>| {
             let (file, mut bytes) =
-                (disk.open(&name)?, vec![0; (range.end - range.start) as usize]);
+                (disk.open(&name)?, Buffer::unfilled((range.end - range.start) as usize));
             match caching {
                 Caching::Allowed => file.read_at(range.start, &mut bytes)?,
                 Caching::Bypassed => file.read_at_uncached(range.start, &mut bytes)?,

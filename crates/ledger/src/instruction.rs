@@ -34,9 +34,10 @@ pub(crate) enum Body {
 }
 
 impl Instruction {
-    /// A batch's instructions, in order. This hashes every transfer.
+    /// A batch's instructions, in order.
     pub fn all_of(batch: &Batch) -> Vec<Self> {
-        let mut all = Vec::from_iter(batch.transfers().map(|it| Self::without_parties(&it)));
+        let named = batch.views().zip(batch.ids());
+        let mut all = Vec::from_iter(named.map(|(it, &id)| Self::without_parties(it, id)));
         Self::hash_parties(&mut all);
         all
     }
@@ -85,14 +86,14 @@ impl Body {
 
 impl From<&Transfer> for Instruction {
     fn from(transfer: &Transfer) -> Self {
-        let mut instruction = Self::without_parties(transfer);
+        let mut instruction = Self::without_parties(transfer.view(), transfer.id());
         Self::hash_parties(std::slice::from_mut(&mut instruction));
         instruction
     }
 }
 
 impl Instruction {
-    fn without_parties(transfer: &Transfer) -> Self {
+    fn without_parties(transfer: Transfer<&[u8]>, id: TransferId) -> Self {
         let order = |action: Action| Body::Order {
             signers: transfer.signers().collect(),
             action: action.into(),
@@ -106,7 +107,7 @@ impl Instruction {
             },
             None => transfer.action().map_or(Body::Unreadable, order),
         };
-        Self { id: transfer.id(), body, parties: SmallVec::new() }
+        Self { id, body, parties: SmallVec::new() }
     }
 }
 

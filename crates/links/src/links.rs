@@ -97,22 +97,22 @@ impl Links {
 
     /// Queues `frame` for every member, and returns for how many it was not dropped.
     pub fn broadcast(&self, lane: Lane, frame: &Frame) -> usize {
-        self.multicast(lane, frame, |_| true)
+        self.multicast(lane, |_| Some(frame))
     }
 
-    /// The same, for only some members.
-    pub fn multicast(
+    /// The same, with a frame or none for each member.
+    pub fn multicast<'a>(
         &self,
         lane: Lane,
-        frame: &Frame,
-        is_recipient: impl Fn(ValidatorIndex) -> bool,
+        frame_for: impl Fn(ValidatorIndex) -> Option<&'a Frame>,
     ) -> usize {
         let table = self.table.read();
-        let mut peers: Vec<_> = table.members().filter(|&(index, _)| is_recipient(index)).collect();
+        let with_frame = |(index, peer)| Some((frame_for(index)?, peer));
+        let mut peers: Vec<_> = table.members().filter_map(with_frame).collect();
         if lane == Lane::Batches {
             most_urgent_first(&mut peers, table.member_count, |(_, peer)| peer.live_round_trip());
         }
-        peers.into_iter().filter(|(_, peer)| peer.lane(lane).send(frame)).count()
+        peers.into_iter().filter(|(frame, peer)| peer.lane(lane).send(frame)).count()
     }
 
     /// Stops reading one lane of `peer` for a time, after the frame that is under way. If the time

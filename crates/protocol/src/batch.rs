@@ -1,14 +1,16 @@
 //! Transfers in bulk, and the proof that enough validators hold them.
 
 use std::fmt;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::codec::{self, byte_string};
+use crate::payload::Payload;
 use crate::{
     Certified, Committee, Digest, Epoch, Kind, SignerSet, Statement, Threshold, Timestamp,
-    Transfer, TransferError, ValidatorIndex,
+    Transfer, TransferError, TransferId, ValidatorIndex,
 };
 
 byte_string! {
@@ -171,14 +173,17 @@ pub enum BatchError {
 /// well laid out and is the one that the header describes. Cloning shares it.
 /// Only the weight of governance entries is left to [`Self::check_fields`]: they must be decoded
 /// to be weighed, and by then their author has been charged.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone)]
 pub struct Batch {
     header: BatchHeader,
     digest: BatchDigest,
-    payload: Bytes,
+    payload: Arc<Payload>,
 }
 
 impl Batch {
+    /// Hints add at most one part in so many to a payload, which the links' rates leave room for.
+    const PAYLOAD_PER_HINT_BYTE: usize = 6;
+
     /// Packs transfers into a new batch, of epoch 0 unless [`Self::in_epoch`] follows.
     pub fn seal<'a>(
         author: ValidatorIndex,
@@ -200,7 +205,15 @@ impl Batch {
             payload_digest: Digest::blake3(&payload),
             excused: Excused::default(),
         };
-        Self { header, digest: header.digest(), payload }
+        let payload = Payload::parse(payload, header.transfer_count, Bytes::new());
+        Self { header, digest: header.digest(), payload: payload.expect("each is a transfer") }
+    }
+
+    /// Takes the [`Self::ids`] from a caller that has them already, and must be sure of them.
+    pub fn named(self, ids: &[TransferId]) -> Self {
+        debug_assert!(self.views().map(|transfer| transfer.id()).eq(ids.iter().copied()));
+        self.payload.ids.get_or_init(|| ids.into());
+        self
     }
 
     /// The same transfers in a batch, with another name, that excuses these validators.
@@ -217,10 +230,30 @@ impl Batch {
 
     /// Joins a header and a payload that came from a peer or a disk.
     pub fn from_parts(header: BatchHeader, payload: Bytes) -> Result<Self, BatchError> {
-        let matches = payload.len() == header.size_bytes as usize
-            && Digest::blake3(&payload) == header.payload_digest
-            && has_counts_of(&header, &payload)?;
-        if !matches {
+        Self::with_hints(header, payload, Bytes::new())
+    }
+
+    /// Reads a batch's encoding, and any [hints](Self::make_hints) after it, without a copy.
+    pub fn read_in_place(bytes: &Bytes) -> Option<Self> {
+        let mut rest = &bytes[..];
+        let (header, size_bytes) = <(BatchHeader, u32)>::deserialize(&mut rest).ok()?;
+        let (payload, hints) = rest.split_at_checked(size_bytes as usize)?;
+        if hints.len() > payload.len() / Self::PAYLOAD_PER_HINT_BYTE {
+            return None;
+        }
+        Self::with_hints(header, bytes.slice_ref(payload), bytes.slice_ref(hints)).ok()
+    }
+
+    fn with_hints(header: BatchHeader, bytes: Bytes, hints: Bytes) -> Result<Self, BatchError> {
+        if bytes.len() != header.size_bytes as usize
+            || Digest::blake3(&bytes) != header.payload_digest
+        {
+            return Err(BatchError::PayloadMismatch);
+        }
+        let payload = Payload::parse(bytes, header.transfer_count, hints)?;
+        if payload.ends.len() != header.transfer_count as usize
+            || payload.weight.is_some_and(|weight| weight != header.weight)
+        {
             return Err(BatchError::PayloadMismatch);
         }
         Ok(Self { header, digest: header.digest(), payload })
@@ -238,7 +271,12 @@ impl Batch {
 
     /// The transfers' bytes.
     pub fn payload(&self) -> &Bytes {
-        &self.payload
+        &self.payload.bytes
+    }
+
+    /// The memory that it keeps, beside a little that every batch does.
+    pub fn held_bytes(&self) -> usize {
+        self.payload.held_bytes()
     }
 
     /// The batch's encoding is this, and then its payload.
@@ -248,26 +286,52 @@ impl Batch {
 
     /// The transfers, in order. Each keeps the whole payload in memory.
     pub fn transfers(&self) -> impl ExactSizeIterator<Item = Transfer> + use<> {
-        let mut rest = self.payload.clone();
+        let mut rest = self.payload().clone();
         (0..self.header.transfer_count)
             .map(move |_| Transfer::split_from(&mut rest).expect("checked when the batch was made"))
     }
 
+    /// The transfers, borrowed, which is cheaper.
+    pub fn views(&self) -> impl ExactSizeIterator<Item = Transfer<&[u8]>> + Clone {
+        self.payload.views()
+    }
+
+    /// Where in the payload each transfer ends.
+    pub fn ends(&self) -> &[u32] {
+        &self.payload.ends
+    }
+
+    /// The transfers' names. The first call, on any clone, hashes them.
+    pub fn ids(&self) -> &[TransferId] {
+        self.payload.ids()
+    }
+
     /// Whether any of its transfers [governs](Transfer::governs).
     pub fn governs(&self) -> bool {
-        self.transfers().any(|transfer| transfer.governs())
+        self.payload.weight.is_none()
+    }
+
+    /// Works out what spares each checker two square roots a signature, for as many of the first
+    /// signatures as there is room. Hints are no part of the batch, and false ones change no verdict.
+    pub fn make_hints(&self) -> Vec<u8> {
+        let room_bytes = self.payload().len() / Self::PAYLOAD_PER_HINT_BYTE;
+        crate::signing::make_hints(&Vec::from_iter(self.views()), room_bytes)
+    }
+
+    pub(crate) fn hints(&self) -> &[u8] {
+        &self.payload.hints
     }
 
     /// Checks everything but the senders' signatures.
     pub fn check_fields(&self, committee: &Committee) -> Result<(), BatchError> {
         self.header.check_limits(committee)?;
         if self.governs()
-            && self.transfers().map(|it| it.weight()).sum::<usize>() != self.header.weight as usize
+            && self.views().map(|it| it.weight()).sum::<usize>() != self.header.weight as usize
         {
             return Err(BatchError::PayloadMismatch);
         }
         let latest_deadline = committee.latest_deadline(self.header.not_before);
-        self.transfers().try_for_each(|transfer| {
+        self.views().try_for_each(|transfer| {
             transfer.check_fields(committee)?;
             if transfer.deadline() > latest_deadline {
                 return Err(BatchError::DeadlineTooFar);
@@ -278,8 +342,7 @@ impl Batch {
 
     /// Checks the senders' signatures, all at once.
     pub fn check_signatures(&self, committee: &Committee) -> Result<(), BatchError> {
-        let transfers: Vec<Transfer> = self.transfers().collect();
-        if committee.verifier().verify_transfers(&transfers) {
+        if committee.verifier().verify_batches(&[self]) {
             Ok(())
         } else {
             Err(TransferError::BadSignature.into())
@@ -287,24 +350,18 @@ impl Batch {
     }
 }
 
-/// Whether the number of transfers is the header's, and their weight too unless one governs.
-fn has_counts_of(header: &BatchHeader, mut payload: &[u8]) -> Result<bool, TransferError> {
-    let (mut count, mut weight, mut governs) = (0, 0, false);
-    while !payload.is_empty() {
-        let (transfer, rest) = payload.split_at(Transfer::measure(payload)?);
-        if Transfer::is_governing(transfer) {
-            governs = true;
-        } else {
-            weight += Transfer::weigh(transfer) as u32;
-        }
-        (count, payload) = (count + 1, rest);
+/// The name covers all the rest.
+impl PartialEq for Batch {
+    fn eq(&self, other: &Self) -> bool {
+        self.digest == other.digest
     }
-    Ok(count == header.transfer_count && (governs || weight == header.weight))
 }
+
+impl Eq for Batch {}
 
 impl BorshSerialize for Batch {
     fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
-        (&self.header, &self.payload[..]).serialize(writer)
+        (&self.header, &self.payload()[..]).serialize(writer)
     }
 }
 

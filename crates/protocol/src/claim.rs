@@ -4,6 +4,7 @@
 //! That fraction also counts the payers, to whom the reference belongs. They are the first signers.
 //! Plain transfers never claim, whatever their deadline.
 
+use std::ops::Deref;
 use std::time::Duration;
 
 use crate::{Action, Configuration, Governance, Leg, Parameters, Timestamp, Transfer, WalletId};
@@ -40,7 +41,7 @@ impl Timestamp {
     }
 }
 
-impl Transfer {
+impl<B: Deref<Target = [u8]>> Transfer<B> {
     /// Whether it is a payment that asks to be rejected if another such has lately paid its reference.
     pub fn claims_reference(&self) -> bool {
         let is_debited = |wallet| self.legs().any(|leg| leg.from == wallet);

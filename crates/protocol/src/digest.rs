@@ -1,8 +1,6 @@
 //! Hashes: SHA-256 for what clients check, BLAKE3 for the bulk that validators check.
 
 use borsh::BorshSerialize;
-use commonware_cryptography::Hasher as _;
-use commonware_parallel::Sequential;
 use sha2::{Digest as _, Sha256};
 
 use crate::codec::{self, byte_string};
@@ -21,8 +19,8 @@ impl Digest {
 
     /// SHA-256 of each. With AVX-512, sixteen are hashed side by side.
     pub fn sha256_of_each<const SIZE: usize>(messages: &[[u8; SIZE]]) -> Vec<Self> {
-        let digests = commonware_cryptography::Sha256::hash_many(messages, &Sequential);
-        digests.into_iter().map(|digest| Self(digest.0)).collect()
+        let messages: Vec<_> = messages.iter().map(|message| &message[..]).collect();
+        tidewater_sha256::of_each(&messages).into_iter().map(Self).collect()
     }
 
     /// BLAKE3, several times faster on large inputs.

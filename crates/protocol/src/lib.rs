@@ -39,6 +39,7 @@ mod order;
 mod outcome;
 mod parameters;
 mod pass;
+mod payload;
 mod peer_picker;
 mod rate_limiter;
 mod receipt;

@@ -12,6 +12,7 @@
 //! Every signature is plain Ed25519 over everything before the signatures, judged by ZIP-215.
 
 use std::fmt;
+use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -133,9 +134,9 @@ impl TransferOrder {
     }
 }
 
-/// A transfer with a sound layout. Cloning shares the bytes.
-#[derive(Clone, PartialEq, Eq, Hash)]
-pub struct Transfer(Bytes);
+/// A transfer with a sound layout. Cloning shares the bytes. A `Transfer<&[u8]>` only borrows them.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Transfer<B = Bytes>(pub(crate) B);
 
 impl Transfer {
     /// The longest memo.
@@ -212,6 +213,28 @@ impl Transfer {
         signed_bytes[1..].split_at(usize::from(TAG[0]))
     }
 
+    #[inline]
+    pub(crate) fn is_governing(bytes: &[u8]) -> bool {
+        layout_of(bytes).is_some_and(|order| order.governs(bytes))
+    }
+
+    /// The weight of the transfer that `bytes` begins with, whose layout has been checked.
+    pub(crate) fn weigh(bytes: &[u8]) -> usize {
+        layout_of(bytes).map_or(1, |order| order.weight(bytes))
+    }
+
+    /// The whole transfer.
+    pub fn bytes(&self) -> &Bytes {
+        &self.0
+    }
+
+    /// The same transfer, borrowed.
+    pub fn view(&self) -> Transfer<&[u8]> {
+        Transfer(&self.0)
+    }
+}
+
+impl<B: Deref<Target = [u8]>> Transfer<B> {
     /// Checks all that needs neither a signature, nor a clock, nor the ledger.
     pub fn check_fields(&self, committee: &Committee) -> Result<(), TransferError> {
         if self.network() != committee.network() {
@@ -229,9 +252,20 @@ impl Transfer {
 
     /// The transfer's name. Each call hashes the transfer.
     pub fn id(&self) -> TransferId {
+        self.id_from(Digest::sha256(self.signed_bytes()).0)
+    }
+
+    /// The [`Self::id`] of each. Many at once take half the time.
+    pub fn ids(transfers: &[Self]) -> Vec<TransferId> {
+        let signed: Vec<_> = transfers.iter().map(Self::signed_bytes).collect();
+        let hashes = tidewater_sha256::of_each(&signed);
+        transfers.iter().zip(hashes).map(|(transfer, hash)| transfer.id_from(hash)).collect()
+    }
+
+    fn id_from(&self, hash: [u8; 32]) -> TransferId {
         let mut id = [0; 32];
         id[..8].copy_from_slice(&self.deadline().0.to_be_bytes());
-        id[8..].copy_from_slice(&Digest::sha256(self.signed_bytes()).0[..24]);
+        id[8..].copy_from_slice(&hash[..24]);
         TransferId(id)
     }
 
@@ -286,27 +320,18 @@ impl Transfer {
 
     /// Whether its action is of the kind that holds a governance entry, well formed or not.
     pub fn governs(&self) -> bool {
-        Self::is_governing(&self.0)
-    }
-
-    pub(crate) fn is_governing(bytes: &[u8]) -> bool {
-        layout_of(bytes).is_some_and(|order| order.governs(bytes))
+        Transfer::is_governing(&self.0)
     }
 
     /// How many plain transfers it counts as in quotas and limits. If it [governs](Self::governs),
     /// this decodes the entry, so its bytes must have been charged to their sender first.
     pub fn weight(&self) -> usize {
-        Self::weigh(&self.0)
+        Transfer::weigh(&self.0)
     }
 
     /// At least its weight, found without decoding anything. It is exact unless it governs.
     pub fn weight_bound(&self) -> usize {
         if self.governs() { self.0.len() / LEAST_BYTES_PER_WEIGHT } else { self.weight() }
-    }
-
-    /// The weight of the transfer that `bytes` begins with, whose layout has been checked.
-    pub(crate) fn weigh(bytes: &[u8]) -> usize {
-        layout_of(bytes).map_or(1, |order| order.weight(bytes))
     }
 
     /// Who must sign. There is at least one.
@@ -371,18 +396,15 @@ impl Transfer {
     fn order(&self) -> Option<Layout> {
         layout_of(&self.0)
     }
-
-    /// The whole transfer.
-    pub fn bytes(&self) -> &Bytes {
-        &self.0
-    }
 }
 
+#[inline]
 fn layout_of(bytes: &[u8]) -> Option<Layout> {
     bytes.starts_with(&order::TAG).then(|| Layout::of(bytes))?
 }
 
 /// `None` if the currency is not a code. A plain transfer holds its leg in these same bytes.
+#[inline]
 fn leg(bytes: &[u8; Leg::BYTES]) -> Option<Leg> {
     Some(Leg {
         from: WalletId(field(bytes, 0)),
@@ -392,6 +414,7 @@ fn leg(bytes: &[u8; Leg::BYTES]) -> Option<Leg> {
     })
 }
 
+#[inline]
 pub(crate) fn field<const SIZE: usize>(bytes: &[u8], offset: usize) -> [u8; SIZE] {
     *bytes[offset..].first_chunk().expect("the length was checked first")
 }
@@ -408,7 +431,7 @@ impl BorshDeserialize for Transfer {
     }
 }
 
-impl fmt::Debug for Transfer {
+impl<B: Deref<Target = [u8]>> fmt::Debug for Transfer<B> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "Transfer({:?})", self.id())
     }

@@ -1,10 +1,11 @@
 //! Everything that validators say to each other.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use tidewater_dissemination as dissemination;
 use tidewater_history::Part;
 use tidewater_ordering as ordering;
-use tidewater_protocol::{BatchHeader, Lane, codec};
+use tidewater_protocol::{Batch, BatchHeader, Lane, codec};
 
 use crate::{
     CatchUpMessage, ClockMessage, HandoverMessage, HistoryMessage, ReadIndexMessage,
@@ -59,10 +60,15 @@ impl Message {
     }
 
     /// Decodes what came by `lane`. A message on the wrong lane would dodge the limits of its own, so
-    /// it counts as malformed, and a bulky one is not even read.
-    pub fn decode(lane: Lane, bytes: &[u8]) -> Option<Self> {
+    /// it counts as malformed, and a bulky one is not even read. A push keeps `bytes`, and may end
+    /// with [hints](Batch::make_hints).
+    pub fn decode(lane: Lane, bytes: &Bytes) -> Option<Self> {
         if BULK_TAGS.iter().any(|(tags, own)| bytes.starts_with(tags) && lane != *own) {
             return None;
+        }
+        if bytes.starts_with(&PUSH_TAGS) {
+            let batch = Batch::read_in_place(&bytes.slice(PUSH_TAGS.len()..))?;
+            return Some(Self::Dissemination(dissemination::Message::Push(batch)));
         }
         codec::decode::<Self>(bytes).ok().filter(|message| message.lane() == lane)
     }
@@ -74,6 +80,12 @@ impl Message {
             Lane::Control | Lane::Repair => encoded_bytes * 5 / 2,
             Lane::Batches => encoded_bytes * 3 / 2,
         }
+    }
+
+    /// The batch, if this is a push.
+    pub fn pushed_batch(&self) -> Option<&Batch> {
+        let Self::Dissemination(dissemination::Message::Push(batch)) = self else { return None };
+        Some(batch)
     }
 
     /// The header of the batch, if these are the first bytes of a push.
@@ -185,7 +197,7 @@ mod tests {
     #[test]
     fn bulk_is_known_by_its_tags_and_decoded_only_on_its_own_lane() {
         for (message, (tags, own)) in bulky_messages(&TestNetwork::new(4)).iter().zip(BULK_TAGS) {
-            let bytes = codec::encode(message);
+            let bytes = Bytes::from(codec::encode(message));
             assert!(bytes.starts_with(&tags));
             for lane in Lane::ALL {
                 assert_eq!(

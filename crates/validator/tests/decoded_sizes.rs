@@ -113,7 +113,7 @@ fn no_message_takes_more_memory_than_the_plan_counts_for_its_bytes() {
         for message in [0, 1, 26].into_iter().flat_map(|inner| lists(count, inner)) {
             let (lane, bytes) = (message.lane(), codec::encode(&message));
             let before = HELD_BYTES.get();
-            let decoded = Message::decode(lane, &bytes);
+            let decoded = Message::decode(lane, &bytes.clone().into());
             let held_bytes = (HELD_BYTES.get() - before) as u64;
             assert!(decoded.is_none_or(|it| it == message));
             let charged_bytes = bytes.len().max(MIN_CHARGE_BYTES) as u64;

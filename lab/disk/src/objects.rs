@@ -5,6 +5,7 @@ use std::io::{self, Read};
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_storage::disk::{Caching, Listed, Objects};
 
@@ -140,8 +141,8 @@ impl Objects for MemoryObjects {
         self.store(self.is_mounted(), name, source)
     }
 
-    fn get(&self, name: &str, range: Range<u64>, caching: Caching) -> io::Result<Vec<u8>> {
-        self.read(self.is_mounted(), name, range, caching)
+    fn get(&self, name: &str, range: Range<u64>, caching: Caching) -> io::Result<Bytes> {
+        self.read(self.is_mounted(), name, range, caching).map(Bytes::from)
     }
 
     fn list(&self, folder: &str, after: &str) -> io::Result<Vec<Listed>> {
@@ -168,8 +169,8 @@ impl Objects for Pinned {
         self.0.store(true, name, source)
     }
 
-    fn get(&self, name: &str, range: Range<u64>, caching: Caching) -> io::Result<Vec<u8>> {
-        self.0.read(true, name, range, caching)
+    fn get(&self, name: &str, range: Range<u64>, caching: Caching) -> io::Result<Bytes> {
+        self.0.read(true, name, range, caching).map(Bytes::from)
     }
 
     fn list(&self, folder: &str, after: &str) -> io::Result<Vec<Listed>> {

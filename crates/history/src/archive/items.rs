@@ -159,7 +159,7 @@ impl Read for Ranges {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let range = self.offset..self.offset + buffer.len() as u64;
         let count =
-            self.objects.get(&self.name, range, Caching::Bypassed)?.as_slice().read(buffer)?;
+            self.objects.get(&self.name, range, Caching::Bypassed)?.as_ref().read(buffer)?;
         self.offset += count as u64;
         Ok(count)
     }

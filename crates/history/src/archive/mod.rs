@@ -14,6 +14,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_protocol::{CertifiedHandover, Cut, CutNumber, Epoch, Height, NetworkId, codec};
 use tidewater_storage::disk::{Caching, Listed, Objects};
@@ -188,7 +189,7 @@ impl Archive {
 }
 
 impl Remote for Archive {
-    fn read(&self, id: FileId, range: Range<u64>, caching: Caching) -> io::Result<Vec<u8>> {
+    fn read(&self, id: FileId, range: Range<u64>, caching: Caching) -> io::Result<Bytes> {
         self.objects.get(&self.locate(&file_name(id)), range, caching)
     }
 

@@ -1,5 +1,6 @@
 //! Writing a chunk in one pass, with little of it in memory.
 
+use bytes::Bytes;
 use tidewater_ledger::{Bucket, Fingerprint};
 use tidewater_protocol::{
     Batch, BlockResults, Cut, CutNumber, Digest, Epoch, MerkleTree, Position,
@@ -79,7 +80,7 @@ impl ChunkWriter {
     }
 
     /// The chunk's next pages.
-    pub fn take(&mut self) -> Vec<u8> {
+    pub fn take(&mut self) -> Bytes {
         self.out.take()
     }
 

@@ -126,7 +126,7 @@ impl Remote for Counting {
         unreachable!("readers list nothing")
     }
 
-    fn read(&self, _: FileId, range: Range<u64>, _: Caching) -> io::Result<Vec<u8>> {
+    fn read(&self, _: FileId, range: Range<u64>, _: Caching) -> io::Result<bytes::Bytes> {
         self.1.lock().push(range.end - range.start);
         self.0.read(range)
     }

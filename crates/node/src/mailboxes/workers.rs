@@ -12,7 +12,6 @@ use crate::queues::{Closed, Mailbox};
 /// More busy workers would check signatures faster than the one executor can use them.
 const MAX_CORES: usize = 12;
 
-#[expect(clippy::large_enum_variant, reason = "nearly every task is a job")]
 pub(crate) enum Task {
     Job(Job, Epoch, Hold),
     /// Check whatever waits in admission's queue.

@@ -15,6 +15,10 @@ use crate::parts::Parts;
 use crate::setup::Seat;
 use crate::{NodeError, PeersConfig};
 
+/// Hints cost the core thread what they save one checker. With fewer checkers than this, an author
+/// has so much of the traffic that its core would be the limit.
+const LEAST_CHECKERS_FOR_HINTS: usize = 6;
+
 /// Starts the links, delivering to the core.
 pub(crate) fn connect(
     roster: Roster,
@@ -42,15 +46,42 @@ pub(super) fn send(parts: &Parts, seat: &Seat, to: &Recipients, message: &Messag
             links.invite(peer, Lane::Repair, answer_bytes);
         }
     }
-    let (epoch, size_bytes) = (seat.committee.epoch(), codec::encoded_size(message));
-    let frame = Frame::encode(epoch, size_bytes, |it| codec::encode_into(message, it));
-    let lane = message.lane();
-    let copies = match to {
-        Recipients::All => links.broadcast(lane, &frame),
-        Recipients::One(peer) => links.send(*peer, lane, &frame).into(),
-        Recipients::Some(peers) => links.multicast(lane, &frame, |peer| peers.contains(&peer)),
+    let encode = |hints: &[u8]| {
+        Frame::encode(seat.committee.epoch(), codec::encoded_size(message) + hints.len(), |bytes| {
+            codec::encode_into(message, bytes);
+            bytes.extend_from_slice(hints);
+        })
     };
+    let (lane, frame) = (message.lane(), encode(&[]));
+    let hinted = hints_for(seat, to, message).map(|(checkers, hints)| (checkers, encode(&hints)));
+    let frame_for = |peer| match &hinted {
+        Some((checkers, hinted)) if checkers.contains(&peer) => hinted,
+        _ => &frame,
+    };
+    let mut copies = match to {
+        Recipients::All => links.multicast(lane, |peer| Some(frame_for(peer))),
+        Recipients::One(peer) => links.send(*peer, lane, &frame).into(),
+        Recipients::Some(peers) => {
+            links.multicast(lane, |peer| peers.contains(&peer).then(|| frame_for(peer)))
+        }
+    };
+    if let Some((checkers, hinted)) = &hinted {
+        metrics.sent.count(message, checkers.len().min(copies), hinted.size_bytes());
+        copies = copies.saturating_sub(checkers.len());
+    }
     metrics.sent.count(message, copies, frame.size_bytes());
+}
+
+/// Who checks a batch that is being pushed, and their hints.
+fn hints_for(
+    seat: &Seat,
+    to: &Recipients,
+    message: &Message,
+) -> Option<(Vec<ValidatorIndex>, Vec<u8>)> {
+    let batch = message.pushed_batch()?;
+    let mut checkers = to.resolve(seat.me(), seat.committee.size());
+    checkers.retain(|&peer| !batch.header().excused.contains(peer));
+    (checkers.len() >= LEAST_CHECKERS_FOR_HINTS).then(|| (checkers, batch.make_hints()))
 }
 
 /// Decodes on the lane's own thread, which for a batch includes hashing it.

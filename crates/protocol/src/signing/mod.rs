@@ -14,6 +14,7 @@ mod tally;
 mod verified;
 
 pub use certified::{Certified, Share, SignatureError, Signed};
+pub(crate) use production::make_hints;
 pub use production::{ProductionVerifier, ValidatorKey, ValidatorPublicKey, verify_key_proofs};
 pub use scheme::{Claim, Signature, Signer, Verifier};
 pub use signer_set::SignerSet;

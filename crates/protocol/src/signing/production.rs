@@ -1,6 +1,7 @@
 //! The real cryptography: BLS12-381 for validators, with signatures in G1 and
 //! proofs of possession, and Ed25519 under the ZIP-215 rules for wallets.
 
+use std::ops::Deref;
 use std::sync::Arc;
 
 use blst::min_sig::{self as bls, AggregatePublicKey, AggregateSignature};
@@ -9,12 +10,12 @@ use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing as ed25519;
 use commonware_parallel::Sequential;
-use tidewater_ed25519::SignedMessage;
+use tidewater_ed25519::{Hint, SignedMessage};
 
 use crate::codec::byte_string;
 use crate::{
-    Claim, GenesisError, KeyProof, Member, Signature, Signer, SignerSet, Transfer, ValidatorIndex,
-    Verifier,
+    Batch, Claim, GenesisError, KeyProof, Member, Signature, Signer, SignerSet, Transfer,
+    ValidatorIndex, Verifier,
 };
 
 const SIGNATURE_SUITE: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -198,15 +199,39 @@ impl Verifier for ProductionVerifier {
     fn verify_transfers(&self, transfers: &[Transfer]) -> bool {
         let mut messages = Vec::with_capacity(transfers.len());
         messages.extend(transfers.iter().flat_map(signed_messages));
-        verify_ed25519(&messages) && transfers.iter().all(|it| verify_key_proofs(&it.key_proofs()))
+        verify_ed25519(&messages, &[])
+            && transfers.iter().all(|it| verify_key_proofs(&it.key_proofs()))
+    }
+
+    fn verify_batches(&self, batches: &[&Batch]) -> bool {
+        let views: Vec<_> = batches.iter().map(|batch| Vec::from_iter(batch.views())).collect();
+        let count = views.iter().map(Vec::len).sum();
+        let (mut messages, mut hints) = (Vec::with_capacity(count), Vec::with_capacity(count));
+        for (batch, transfers) in batches.iter().zip(&views) {
+            transfers.iter().for_each(|transfer| messages.extend(signed_messages(transfer)));
+            hints.extend(batch.hints().as_chunks().0.iter().map(Some));
+            hints.resize(messages.len(), None);
+        }
+        let mut governing = batches.iter().filter(|it| it.governs()).flat_map(|it| it.views());
+        verify_ed25519(&messages, &hints) && governing.all(|it| verify_key_proofs(&it.key_proofs()))
     }
 }
 
-fn verify_ed25519(messages: &[SignedMessage]) -> bool {
-    match tidewater_ed25519::BatchVerifier::available().next() {
-        Some(verifier) if messages.len() >= MIN_SIGNATURES_IN_BULK => verifier.verify(messages),
-        _ => verify_by_library(messages),
-    }
+fn verify_ed25519(messages: &[SignedMessage], hints: &[Option<&Hint>]) -> bool {
+    bulk_verifier(messages)
+        .map_or_else(|| verify_by_library(messages), |it| it.verify_with_hints(messages, hints))
+}
+
+fn bulk_verifier(messages: &[SignedMessage]) -> Option<tidewater_ed25519::BatchVerifier> {
+    let fastest = tidewater_ed25519::BatchVerifier::available().next();
+    fastest.filter(|_| messages.len() >= MIN_SIGNATURES_IN_BULK)
+}
+
+/// There are none for so few signatures that a checker would not use them.
+pub(crate) fn make_hints(transfers: &[Transfer<&[u8]>], room_bytes: usize) -> Vec<u8> {
+    let messages = transfers.iter().flat_map(signed_messages).take(room_bytes / size_of::<Hint>());
+    let messages: Vec<_> = messages.collect();
+    bulk_verifier(&messages).map_or_else(Vec::new, |it| it.hints(&messages).into_flattened())
 }
 
 /// Whether all of these real signatures are good. The cheap ones are checked first.
@@ -220,11 +245,13 @@ pub fn verify_key_proofs(proofs: &[KeyProof]) -> bool {
             KeyProof::Possession(key, message, proof) => possessions.push((key, message, proof)),
         }
     }
-    (messages.is_empty() || verify_ed25519(&messages))
+    (messages.is_empty() || verify_ed25519(&messages, &[]))
         && possessions.iter().all(|(key, message, proof)| key.proven_by(message, proof).is_some())
 }
 
-fn signed_messages(transfer: &Transfer) -> impl Iterator<Item = SignedMessage<'_>> {
+fn signed_messages<B: Deref<Target = [u8]>>(
+    transfer: &Transfer<B>,
+) -> impl Iterator<Item = SignedMessage<'_>> {
     let message = transfer.signed_bytes();
     transfer.signatures().map(move |(signer, signature)| SignedMessage {
         key: signer.key.0,

@@ -2,7 +2,8 @@
 
 use crate::codec::byte_string;
 use crate::{
-    Committee, GenesisError, Member, Share, Signed, SignerSet, Statement, Transfer, ValidatorIndex,
+    Batch, Committee, GenesisError, Member, Share, Signed, SignerSet, Statement, Transfer,
+    ValidatorIndex,
 };
 
 byte_string! {
@@ -62,4 +63,9 @@ pub trait Verifier: Send + Sync {
     /// Whether every transfer is signed by all of its signers, and its
     /// [key proofs](Transfer::key_proofs) are good.
     fn verify_transfers(&self, transfers: &[Transfer]) -> bool;
+
+    /// The same for all the transfers of these batches.
+    fn verify_batches(&self, batches: &[&Batch]) -> bool {
+        self.verify_transfers(&Vec::from_iter(batches.iter().flat_map(|batch| batch.transfers())))
+    }
 }

@@ -1,6 +1,7 @@
 //! Writing one chunk while its blocks are still being executed. Their batches are then in the
 //! store's cache, and the disk sees a steady trickle in place of a burst at the cut.
 
+use bytes::Bytes;
 use tidewater_history::{Caching, ChunkWriter, Draft, FileId};
 use tidewater_ledger::{Bucket, Fingerprint};
 use tidewater_protocol::{BlockResults, Cut, CutNumber, Digest, Height, Position};
@@ -29,7 +30,7 @@ pub(super) struct Chunking {
     bucket: Bucket,
     ids: Option<Ids>,
     /// Pages stay here until the disk has taken them.
-    unwritten: Vec<u8>,
+    unwritten: Bytes,
     draft: Option<Draft>,
 }
 
@@ -47,7 +48,7 @@ impl Chunking {
             next: (before.height.next(), 0),
             bucket: Bucket::at(before.timestamp),
             ids: None,
-            unwritten: Vec::new(),
+            unwritten: Bytes::new(),
             draft: None,
         }
     }
@@ -92,7 +93,7 @@ impl Chunking {
         };
         if !self.unwritten.is_empty() {
             draft.append(&self.unwritten)?;
-            self.unwritten.clear();
+            self.unwritten = Bytes::new();
         }
         let Stage::Publishing(cut) = &self.stage else { return Ok(Step::Advanced) };
         draft.publish(FileId::chunk(cut))?;
@@ -149,7 +150,7 @@ impl Chunking {
         } else {
             let fresh = ChunkWriter::new(self.number, &self.before);
             let (cut, rest) = std::mem::replace(&mut **writer, fresh).finish(due.epoch);
-            (self.stage, self.unwritten) = (Stage::Publishing(cut.into()), rest);
+            (self.stage, self.unwritten) = (Stage::Publishing(cut.into()), rest.into());
         }
         Some(())
     }

@@ -9,13 +9,9 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use parking_lot::Mutex;
-
+use super::buffer::{BLOCK_BYTES, Buffer, is_aligned};
 use super::{Disk, File, Overlay, WriteMode};
 use crate::Error;
-
-/// Direct writes must be aligned to the device's block, and no common device has a larger one.
-const BLOCK_BYTES: usize = 4096;
 
 /// The most that one direct write carries, which bounds the aligned copy of it.
 const DIRECT_WRITE_BYTES: usize = 4 << 20;
@@ -97,7 +93,7 @@ impl Disk for Folder {
         let file = OpenOptions::new().read(true).append(true).create(true).open(&path)?;
         file.set_len(0)?;
         let direct = match mode {
-            WriteMode::Direct => platform::open_direct(&path).map(DirectWriter::new),
+            WriteMode::Direct => platform::open_direct(&path),
             WriteMode::Buffered => None,
         };
         Ok(Arc::new(RealFile { file, direct }))
@@ -143,7 +139,8 @@ impl Disk for Folder {
 
 struct RealFile {
     file: fs::File,
-    direct: Option<DirectWriter>,
+    /// A second handle, for appends that bypass the page cache.
+    direct: Option<fs::File>,
 }
 
 impl File for RealFile {
@@ -165,7 +162,12 @@ impl File for RealFile {
 
     fn append(&self, bytes: &[u8]) -> io::Result<()> {
         match &self.direct {
-            Some(direct) => direct.append(bytes),
+            Some(direct) if is_aligned(bytes) => (&*direct).write_all(bytes),
+            Some(direct) => bytes.chunks(DIRECT_WRITE_BYTES).try_for_each(|part| {
+                let mut aligned = Buffer::with_capacity(part.len());
+                aligned.extend_from_slice(part);
+                (&*direct).write_all(&aligned)
+            }),
             None => (&self.file).write_all(bytes),
         }
     }
@@ -187,35 +189,6 @@ impl File for RealFile {
 
     fn sync(&self) -> io::Result<()> {
         self.file.sync_data()
-    }
-}
-
-/// A second handle on a file, for appends that bypass the page cache.
-struct DirectWriter {
-    file: fs::File,
-    scratch: Mutex<Vec<u8>>,
-}
-
-impl DirectWriter {
-    fn new(file: fs::File) -> Self {
-        Self { file, scratch: Mutex::default() }
-    }
-
-    fn append(&self, bytes: &[u8]) -> io::Result<()> {
-        if bytes.as_ptr().addr().is_multiple_of(BLOCK_BYTES) {
-            return (&self.file).write_all(bytes);
-        }
-        let mut scratch = self.scratch.lock();
-        for part in bytes.chunks(DIRECT_WRITE_BYTES) {
-            // The kernel wants the memory aligned too, so leave room to slide to a boundary.
-            let needed = scratch.len().max(part.len() + BLOCK_BYTES);
-            scratch.resize(needed, 0);
-            let start = scratch.as_ptr().align_offset(BLOCK_BYTES);
-            let aligned = &mut scratch[start..start + part.len()];
-            aligned.copy_from_slice(part);
-            (&self.file).write_all(aligned)?;
-        }
-        Ok(())
     }
 }
 

@@ -5,6 +5,7 @@
 //! rest, any part may survive, in any order. Everything above this module assumes no more,
 //! and the simulated disk takes every liberty that this leaves.
 
+mod buffer;
 mod folder;
 mod objects;
 mod overlay;
@@ -14,6 +15,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+pub use buffer::{Buffer, is_aligned};
 pub use folder::{Folder, create_folder};
 pub use objects::{Caching, Listed, Objects};
 pub use overlay::Overlay;

@@ -4,6 +4,8 @@ use std::io::{self, Read};
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
+
 /// Whether a read may be answered from memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Caching {
@@ -34,7 +36,7 @@ pub trait Objects: Send + Sync {
 
     /// Reads a part of an object. A range that runs past its end is cut short. An object that does
     /// not exist is [`io::ErrorKind::NotFound`], and no other failure is.
-    fn get(&self, name: &str, range: Range<u64>, caching: Caching) -> io::Result<Vec<u8>>;
+    fn get(&self, name: &str, range: Range<u64>, caching: Caching) -> io::Result<Bytes>;
 
     /// The next objects and folders right inside `folder` whose names sort after `after`, in order. The listing
     /// has ended when this is empty.

@@ -3,8 +3,7 @@
 use std::os::unix::fs::FileExt;
 use std::{fs, io};
 
-/// Direct reads must be aligned to the device's block, and no common device has a larger one.
-const BLOCK_BYTES: usize = 4096;
+use super::buffer::{BLOCK_BYTES, Buffer, is_aligned};
 
 /// Fills `buffer` from `offset`, past the page cache, or fails with [`io::ErrorKind::UnexpectedEof`].
 pub fn read_uncached(file: &fs::File, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
@@ -12,21 +11,26 @@ pub fn read_uncached(file: &fs::File, offset: u64, buffer: &mut [u8]) -> io::Res
         return file.read_exact_at(buffer, offset);
     };
     let skipped = (offset % BLOCK_BYTES as u64) as usize;
+    if skipped == 0 && is_aligned(buffer) {
+        return read_blocks(&direct, offset, buffer, buffer.len());
+    }
     let wanted = skipped + buffer.len();
-    // The kernel wants the memory aligned too, so leave room to slide to a boundary.
-    let mut memory = vec![0; wanted.next_multiple_of(BLOCK_BYTES) + BLOCK_BYTES];
-    let start = memory.as_ptr().align_offset(BLOCK_BYTES);
-    let aligned = &mut memory[start..][..wanted.next_multiple_of(BLOCK_BYTES)];
+    let mut aligned = Buffer::unfilled(wanted.next_multiple_of(BLOCK_BYTES));
+    read_blocks(&direct, offset - skipped as u64, &mut aligned, wanted)?;
+    buffer.copy_from_slice(&aligned[skipped..wanted]);
+    Ok(())
+}
+
+/// The file may end inside the last block, after the `wanted` bytes.
+fn read_blocks(direct: &fs::File, offset: u64, blocks: &mut [u8], wanted: usize) -> io::Result<()> {
     let mut filled = 0;
     while filled < wanted {
-        let count =
-            direct.read_at(&mut aligned[filled..], offset - skipped as u64 + filled as u64)?;
+        let count = direct.read_at(&mut blocks[filled..], offset + filled as u64)?;
         filled += count;
         if filled < wanted && (count == 0 || !count.is_multiple_of(BLOCK_BYTES)) {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
     }
-    buffer.copy_from_slice(&aligned[skipped..wanted]);
     Ok(())
 }
 

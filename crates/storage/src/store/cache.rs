@@ -53,7 +53,7 @@ struct Shelf {
 }
 
 fn cost_bytes(batch: &Batch) -> usize {
-    batch.payload().len() + OVERHEAD_BYTES
+    batch.held_bytes() + OVERHEAD_BYTES
 }
 
 impl Shelf {

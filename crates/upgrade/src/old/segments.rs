@@ -30,7 +30,7 @@ impl Archive {
         let Some(objects) = &self.0 else { return Ok(None) };
         let range = number * WINDOW_BYTES..(number + 1) * WINDOW_BYTES;
         match objects.get(object, range, Caching::Allowed) {
-            Ok(bytes) => Ok(Some(bytes)),
+            Ok(bytes) => Ok(Some(bytes.into())),
             Err(error) if is_absent(&error) || is_bad_sector(&error) => Ok(None),
             Err(source) => Err(Error::Archive { object: object.into(), source }),
         }

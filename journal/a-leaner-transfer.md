@@ -1,0 +1,1 @@
+# A leaner transfer
