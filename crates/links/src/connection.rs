@@ -150,12 +150,15 @@ impl Connection<'_> {
         if size_bytes > self.link.frame_limit_bytes {
             return Err(Ended::Oversized(size_bytes));
         }
-        let credit = self.take_credit(size_bytes).await;
+        let mut credit = self.take_credit(size_bytes).await;
         let epoch = Epoch(reader.read_u32_le().await?);
         let sender = self.peer.on_heard_in(epoch).map(|index| (epoch, index));
         let bytes = self.read_message(reader, sender, size_bytes).await?;
         self.link.counters.received_bytes.fetch_add((EPOCH_BYTES + size_bytes) as u64, Relaxed);
         if let Some((epoch, from)) = sender {
+            if self.lane == Lane::Repair && self.link.allowance.is_outsize(size_bytes) {
+                credit.outsize_place = self.peer.outsize_places.clone().acquire_owned().await.ok();
+            }
             let delivery = Delivery { epoch, from, lane: self.lane, bytes, credit };
             self.peer.receiver.on_delivery(delivery);
         }

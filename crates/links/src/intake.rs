@@ -18,6 +18,9 @@ const MIN_RATED_BYTES: usize = 256;
 /// The most that a peer may send beyond its rate because we asked, so that unanswered requests do
 /// not add up for ever.
 const MAX_INVITED_BYTES: usize = 256 << 20;
+/// How many frames of the repair lane that are larger than a peer's whole allowance are delivered
+/// at once, from all peers together. They can decode to several times their size.
+pub const MAX_OUTSIZE_REPAIRS: usize = 4;
 
 /// Takes what the links receive. It is called on the lanes' threads and must not block.
 pub trait Receiver: Send + Sync + 'static {
@@ -62,6 +65,9 @@ pub struct Delivery {
 #[derive(Debug)]
 pub struct Credit {
     _permit: OwnedSemaphorePermit,
+    /// One of [`MAX_OUTSIZE_REPAIRS`]. It is taken only once the frame has arrived, so no peer can
+    /// keep it by sending slowly.
+    pub(crate) outsize_place: Option<OwnedSemaphorePermit>,
 }
 
 /// One peer's allowance on one lane. It outlives connections, so reconnecting earns nothing.
@@ -117,6 +123,10 @@ impl Allowance {
         *invited_bytes = invited_bytes.saturating_add(size_bytes).min(MAX_INVITED_BYTES);
     }
 
+    pub(crate) fn is_outsize(&self, size_bytes: usize) -> bool {
+        size_bytes > self.limit_bytes.load(Relaxed)
+    }
+
     pub(crate) fn taken_bytes(&self) -> usize {
         let taken = self.permits - self.available.available_permits();
         taken * self.limit_bytes.load(Relaxed) / self.permits
@@ -137,7 +147,7 @@ impl Allowance {
         let free_bytes = rated_bytes.min(*invited_bytes);
         *invited_bytes -= free_bytes;
         self.rate.lock().spend(now, (rated_bytes - free_bytes) as u64);
-        Credit { _permit: permit }
+        Credit { _permit: permit, outsize_place: None }
     }
 
     fn charge(&self, size_bytes: usize) -> u32 {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewater_protocol::{Epoch, Lane, ValidatorIndex};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::incumbent::{Incumbent, Verdict};
 use crate::intake::Allowance;
@@ -20,6 +20,8 @@ const MIN_MUTE_TO_SHUT: Duration = Duration::from_secs(20);
 pub(crate) struct PeerLinks {
     place: Mutex<Place>,
     pub(crate) receiver: Arc<dyn Receiver>,
+    /// Shared by all peers.
+    pub(crate) outsize_places: Arc<Semaphore>,
     pub(crate) round_trip: Mutex<Option<Duration>>,
     /// Ends the connections of all lanes.
     pub(crate) reset: Notify,
@@ -66,11 +68,13 @@ impl PeerLinks {
         index: ValidatorIndex,
         limits: [LaneLimits; 3],
         to: Arc<dyn Receiver>,
+        outsize_places: Arc<Semaphore>,
     ) -> Self {
         let lanes = limits.map(Link::new);
         Self {
             place: Mutex::new(Place { epoch, index, heard: None, is_in_step: epoch == Epoch(0) }),
             receiver: to,
+            outsize_places,
             round_trip: Mutex::new(None),
             reset: Notify::new(),
             incumbent: Mutex::default(),

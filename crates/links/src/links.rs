@@ -7,8 +7,10 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::{Committee, Lane, ValidatorIndex};
 use tokio::runtime::{Builder, Runtime};
+use tokio::sync::Semaphore;
 
 use crate::greeting::Greeter;
+use crate::intake::MAX_OUTSIZE_REPAIRS;
 use crate::listener::Listener;
 use crate::table::{SharedTable, TableMaker};
 use crate::{Config, Frame, PeerStatistics, Receiver, Roster};
@@ -57,6 +59,7 @@ impl Links {
         let maker = TableMaker {
             network,
             receiver: receiver.clone(),
+            outsize_places: Arc::new(Semaphore::new(MAX_OUTSIZE_REPAIRS)),
             congestion_control: congestion_control.clone(),
             process: rand::random(),
             lanes: runtimes.iter().map(|runtime| runtime.handle().clone()).collect(),

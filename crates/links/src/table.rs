@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use tidewater_protocol::{Epoch, Lane, ValidatorIndex};
 use tokio::runtime::Handle;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::task::AbortHandle;
 
 use crate::dialer::Dialer;
@@ -82,6 +82,7 @@ impl Table {
 pub(crate) struct TableMaker {
     pub(crate) network: [u8; 32],
     pub(crate) receiver: Arc<dyn Receiver>,
+    pub(crate) outsize_places: Arc<Semaphore>,
     pub(crate) congestion_control: Option<String>,
     /// See [`crate::incumbent`].
     pub(crate) process: u64,
@@ -115,8 +116,8 @@ impl TableMaker {
                 *entry.peer.write() = peer.clone();
                 Some(entry)
             } else {
-                let links =
-                    Arc::new(PeerLinks::new(epoch, index, roster.limits, self.receiver.clone()));
+                let (to, places) = (self.receiver.clone(), self.outsize_places.clone());
+                let links = Arc::new(PeerLinks::new(epoch, index, roster.limits, to, places));
                 let shared = Arc::new(RwLock::new(peer.clone()));
                 let entry = Entry { peer: shared, links, inlets: Vec::new(), tasks: Vec::new() };
                 let entry =

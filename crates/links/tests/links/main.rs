@@ -161,6 +161,22 @@ fn what_was_invited_is_read_at_once_and_the_rest_is_not() {
 }
 
 #[test]
+fn only_a_few_outsize_repairs_are_delivered_at_once_and_smaller_ones_pass_them() {
+    const PLACES: usize = tidewater_links::MAX_OUTSIZE_REPAIRS;
+    let mut configs = configs::<{ PLACES + 3 }>();
+    configs[0].roster.limits[Lane::Repair as usize].intake_bytes = 10_000;
+    let [receiver, modest, greedy @ ..] = connect(configs);
+    assert!(greedy.iter().all(|it| it.send(0, Lane::Repair, &[0; 10_001])));
+    let delivered = || receiver.mailbox.deliveries.lock().len();
+    wait_until("the places are taken", || delivered() >= PLACES);
+    assert!(modest.send(0, Lane::Repair, &[0; 10_000]));
+    wait_until("the smaller one has passed", || delivered() > PLACES);
+    std::thread::sleep(Duration::from_millis(300));
+    assert_eq!(delivered(), PLACES + 1);
+    assert_eq!(receiver.receive(PLACES + 2).len(), PLACES + 2);
+}
+
+#[test]
 fn an_oversized_frame_ends_the_connection_unread() {
     let mut configs = configs();
     configs[1].roster.limits[Lane::Repair as usize].frame_bytes = 100;

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use tidewater_links::MAX_OUTSIZE_REPAIRS;
 use tidewater_protocol::{
     AddedParameter, CAP_BYTES_PER_TRANSFER, Configuration, Epochs, Handover, Lane, Timestamp,
 };
@@ -134,11 +135,18 @@ fn peers_bytes(sizes: &Sizes, configuration: &Configuration, guests: u64) -> u64
         let (limits, frame_bytes) = (sizes.lanes[lane as usize], HONEST_FRAME_BYTES[lane as usize]);
         let (largest_bytes, intake_bytes) =
             (lane.max_message_bytes() as u64, limits.intake_bytes as u64);
-        let taken_bytes = (peers - liars) * frame_bytes.max(intake_bytes)
-            + liars * largest_bytes.max(intake_bytes);
+        // Only a few of the repair lane's largest frames are decoded at once.
+        let decoded_liars = match lane {
+            Lane::Repair => liars.min(MAX_OUTSIZE_REPAIRS as u64),
+            Lane::Control | Lane::Batches => liars,
+        };
+        let (usual_bytes, most_bytes) =
+            (frame_bytes.max(intake_bytes), largest_bytes.max(intake_bytes));
+        let decoded = |bytes| Message::most_decoded_bytes(lane, bytes);
         // The lane's thread holds one frame beside what it decodes to, and a list while that grows.
         peers * (LINK_BYTES + limits.outbox_bytes as u64 + frame_bytes)
-            + Message::most_decoded_bytes(lane, taken_bytes + largest_bytes)
+            + decoded((peers - liars) * usual_bytes + decoded_liars * most_bytes + largest_bytes)
+            + (liars - decoded_liars) * most_bytes.max(decoded(intake_bytes))
     };
     Lane::ALL.into_iter().map(lane_bytes).sum()
 }

@@ -357,10 +357,14 @@ mod tests {
     /// A list of empty blocks takes 2.33 times its bytes.
     #[test]
     fn the_largest_frames_of_liars_are_counted_at_what_they_decode_to() {
-        let genesis = TestNetwork::new(100).genesis;
-        let needs = Needs::new(&NodeConfig::default(), &genesis.configuration(), 0, 0);
-        let [with_liar, without] = [1, 0].map(|guests| MemoryPlan::with(&needs, 0.0, guests, None));
-        assert!(with_liar.total_mib() - without.total_mib() >= (1 + 16) * 233 / 100 + 4);
+        // With many liars, the repair lane's largest frames wait for their turns to be decoded.
+        for (validators, least_mib) in [(4, (1 + 16) * 233 / 100 + 4), (100, 233 / 100 + 16 + 4)] {
+            let genesis = TestNetwork::new(validators).genesis;
+            let needs = Needs::new(&NodeConfig::default(), &genesis.configuration(), 0, 0);
+            let [with_liar, without] =
+                [1, 0].map(|guests| MemoryPlan::with(&needs, 0.0, guests, None));
+            assert!(with_liar.total_mib() - without.total_mib() >= least_mib);
+        }
     }
 
     #[test]
