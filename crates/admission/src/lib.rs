@@ -22,10 +22,8 @@ mod held;
 mod job;
 mod queue;
 mod shares;
-mod turns;
 mod waiters;
 
 pub use action::Action;
 pub use admission::{Admission, Limits, SWEEP_INTERVAL};
 pub use job::{Check, Checked, LookUp, LookedUp, Screen, Screened};
-pub use turns::Turns;

@@ -1,9 +1,8 @@
 //! Transfers that wait for their signatures to be checked: bounded, and fair among clients.
 
 use tidewater_protocol::{Transfer, TransferId, Uptime};
+use tidewater_scheduler::Turns;
 use tidewater_validator::{ClientId, Room};
-
-use crate::Turns;
 
 /// Checking more signatures at once than this gains little, and keeps a worker from urgent jobs.
 pub(crate) const GROUP_TRANSFERS: usize = 512;

@@ -170,7 +170,7 @@ impl AdmissionDriver {
             Action::Answer(answers, answer) => {
                 match &answer {
                     Answer::Settled(_) => _ = self.metrics.receipts.inc(),
-                    Answer::Refused(_, refusal) => self.metrics.count_refusal(refusal.reason),
+                    Answer::Refused(_, refusal) => self.metrics.count_refusals(refusal.reason, 1),
                     Answer::Pending(_) | Answer::Behind(_) => {}
                 }
                 answers.send(answer);

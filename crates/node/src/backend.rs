@@ -100,8 +100,11 @@ impl Backend for NodeBackend {
         self.0.admission.submit(tidewater_validator::ClientId(client.0), transfers, answers);
     }
 
-    fn refusal(&self, client: ClientId, _count: usize) -> Option<Refusal> {
-        self.0.admission.refusal(tidewater_validator::ClientId(client.0))
+    fn refusal(&self, client: ClientId, count: usize) -> Option<Refusal> {
+        let refusal = self.0.admission.refusal(tidewater_validator::ClientId(client.0))?;
+        self.0.metrics.submitted.inc_by(count as u64);
+        self.0.metrics.count_refusals(refusal.reason, count as u64);
+        Some(refusal)
     }
 
     async fn transfer(&self, caller: &Caller, id: TransferId) -> Result<Lookup, Unavailable> {

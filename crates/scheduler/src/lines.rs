@@ -10,6 +10,9 @@ use crate::{FLOOR_BURST, Turns};
 /// Clients' reads are sure of one of this many parts of the cores. Each kind of peers' reads gets
 /// as much.
 pub const READ_PARTS: u32 = 16;
+/// Above their floor, reads get at most one of this many parts of the cores. The rest is for the
+/// threads that the scheduler does not see, and for reads that run on beyond their slices.
+const IDLE_PARTS: f64 = 2.0;
 /// A read holds its core for at most this long. It may go on, since it may only be waiting for the
 /// archive, and pays for the CPU that it has used when it ends.
 pub(crate) const SLICE: Duration = Duration::from_millis(20);
@@ -56,12 +59,14 @@ pub(crate) struct Lines<Waiter> {
     lines: BTreeMap<LineId, Line<Waiter>>,
     /// The reads that hold a core, the oldest first.
     running: VecDeque<Grant>,
+    ceiling: RateLimiter<Instant>,
     serial: u64,
 }
 
 impl<Waiter> Lines<Waiter> {
     pub fn new(cores: f64) -> Self {
-        Self { cores, taken_cores: 0, lines: BTreeMap::new(), running: VecDeque::new(), serial: 0 }
+        let ((lines, running), ceiling) = (Default::default(), RateLimiter::of_time(FLOOR_BURST));
+        Self { cores, taken_cores: 0, lines, running, ceiling, serial: 0 }
     }
 
     pub fn waiting_of(&mut self, party: Party) -> &mut Turns<Party, Waiter> {
@@ -80,7 +85,8 @@ impl<Waiter> Lines<Waiter> {
         while let Some(overdue) = self.running.pop_front_if(|it| it.began + SLICE <= now) {
             self.charge(now, overdue, SLICE);
         }
-        let has_idle_core = self.taken_cores + self.running.len() < self.cores.ceil() as usize;
+        let has_idle_core = self.taken_cores + self.running.len() < self.cores.ceil() as usize
+            && self.ceiling.debt(now).is_zero();
         let is_on_floor = |id: LineId, line: &Line<Waiter>| {
             line.floor.debt(now).is_zero()
                 && !self.running.iter().any(|it| it.line == id && it.is_on_floor)
@@ -99,6 +105,9 @@ impl<Waiter> Lines<Waiter> {
 
     /// The read has ended, and has used so much `cpu`.
     pub fn end(&mut self, now: Instant, grant: Grant, cpu: Duration) {
+        if !grant.is_on_floor {
+            self.ceiling.spend_time(now, cpu.mul_f64(IDLE_PARTS / self.cores));
+        }
         let held = cpu.div_f64(self.cores.min(1.0));
         let unpaid = match self.running.iter().position(|it| *it == grant) {
             Some(place) => {
@@ -160,10 +169,15 @@ mod tests {
     }
 
     #[test]
-    fn reads_get_the_cores_that_are_idle() {
-        let lines = Lines { taken_cores: 1, ..Lines::new(4.0) };
-        let cores: f64 = cores_of(lines, &[(Party::Credential(1), MILLISECOND); 8]).iter().sum();
-        assert!((2.99..3.3).contains(&cores), "{cores}");
+    fn reads_get_the_cores_that_are_idle_up_to_half_of_all_however_long_each_takes() {
+        for (taken_cores, read_ms, expected) in
+            [(3, 1, 0.99..1.3), (0, 1, 2.0..2.3), (3, 200, 1.0..2.4)]
+        {
+            let lines = Lines { taken_cores, ..Lines::new(4.0) };
+            let readers = [(Party::Credential(1), read_ms * MILLISECOND); 16];
+            let cores: f64 = cores_of(lines, &readers).iter().sum();
+            assert!(expected.contains(&cores), "{cores} with {taken_cores} taken");
+        }
     }
 
     #[test]

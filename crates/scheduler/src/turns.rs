@@ -27,11 +27,6 @@ impl<Owner: Copy + Eq + Hash, Item> Turns<Owner, Item> {
         queue.push_back(item);
     }
 
-    /// The item that `owner` has had waiting the longest.
-    pub fn oldest_of(&self, owner: Owner) -> Option<&Item> {
-        self.queues.get(&owner)?.front()
-    }
-
     /// Whether nothing waits.
     pub fn is_empty(&self) -> bool {
         self.order.is_empty()

@@ -157,7 +157,7 @@ impl Metrics {
         self.work.get_or_create(&[("kind", kind)]).observe(took.as_secs_f64());
     }
 
-    pub(crate) fn count_refusal(&self, reason: Reason) {
+    pub(crate) fn count_refusals(&self, reason: Reason, count: u64) {
         let reason = match reason {
             Reason::Busy | Reason::OverLimit => "busy",
             Reason::Behind => "behind",
@@ -166,7 +166,7 @@ impl Metrics {
             Reason::DeadlinePassed | Reason::DeadlineTooFar => "deadline",
             _ => "invalid",
         };
-        self.refused.get_or_create(&[("reason", reason)]).inc();
+        self.refused.get_or_create(&[("reason", reason)]).inc_by(count);
     }
 
     pub(crate) fn count_malformed(&self, peer: ValidatorIndex) {
