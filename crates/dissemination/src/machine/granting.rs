@@ -19,9 +19,13 @@ pub(super) struct Waits {
 }
 
 impl Dissemination {
-    /// What admission may still take from clients (D1).
+    /// What admission may still take from clients (D1). While its own checks are late, more than a
+    /// step would only wait for them.
     pub fn room(&self, now: Uptime) -> Room {
-        self.author.room(now, &self.limits)
+        let room = self.author.room(now, &self.limits);
+        let is_late = now < self.waits.admission_late_until;
+        let most_bytes = if is_late { room.reserve_bytes as i64 } else { i64::MAX };
+        Room { free_bytes: room.free_bytes.min(most_bytes), ..room }
     }
 
     /// Says how far apart the dates are of the blocks that wait for the executor. Blocks that wait
