@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use tidewater_protocol::TransferId;
 
-use super::MARGIN;
 use super::flight::Flight;
+use super::{MARGIN, ROUND};
 
 type Entry = (Instant, TransferId);
 
@@ -18,6 +18,8 @@ type Entry = (Instant, TransferId);
 pub(super) struct Backlog {
     first_attempts: BTreeSet<Entry>,
     repeats: BTreeSet<Entry>,
+    /// The first and the latest of the ticks in a row at which it was not empty.
+    seen: Option<(Instant, Instant)>,
 }
 
 /// The transfer that is to leave next.
@@ -29,6 +31,15 @@ pub(super) struct Turn {
 impl Backlog {
     pub fn len(&self) -> usize {
         self.first_attempts.len() + self.repeats.len()
+    }
+
+    pub fn pass_time(&mut self, now: Instant) {
+        self.seen = (self.len() > 0).then(|| (self.seen.map_or(now, |(since, _)| since), now));
+    }
+
+    /// On a slow network, even a short backlog is a long wait.
+    pub fn has_lasted(&self) -> bool {
+        self.len() > 0 && self.seen.is_some_and(|(since, latest)| latest - since > ROUND)
     }
 
     pub fn hold<W>(&mut self, id: TransferId, flight: &Flight<W>) {

@@ -161,9 +161,10 @@ impl<W> Dispatcher<W> {
         self.flights.is_empty()
     }
 
-    /// Whether so many wait for room that new ones should stay with their callers (F2).
+    /// Whether transfers wait for room in such numbers, or for so long, that new ones should stay
+    /// with their callers (F2).
     pub fn is_backed_up(&self) -> bool {
-        self.backlog.len() >= MAX_BACKLOG
+        self.backlog.len() >= MAX_BACKLOG || self.backlog.has_lasted()
     }
 
     /// Takes on a transfer.
@@ -191,6 +192,7 @@ impl<W> Dispatcher<W> {
             self.make_last_calls(now);
         }
         self.release(now);
+        self.backlog.pass_time(now);
         // Last, so that it finds a transfer which liars hand back between any two ticks.
         self.probe(now);
     }

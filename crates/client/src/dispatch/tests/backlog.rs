@@ -89,6 +89,18 @@ fn f2_a_caller_that_waits_for_room_loses_no_transfer_to_a_lasting_overload() {
 }
 
 #[test]
+fn f2_nor_does_one_on_a_slow_network() {
+    let mut world = crowded(4, 0, 50);
+    for _ in 0..60_000 {
+        let is_due = !world.dispatcher.is_backed_up() && world.now_ms.is_multiple_of(4);
+        world.pour(usize::from(is_due), 1);
+    }
+    world.drain();
+    println!("paced: {} acked, worst {} ms", world.endings.len(), world.latency_ms(1.0, 0));
+    assert!(world.endings.len() > 60 * 45 && world.latency_ms(1.0, 0) < 10_000);
+}
+
+#[test]
 fn f6_a_repeat_passes_a_first_attempt_only_on_the_budget() {
     let (now, [repeat, first]) = (Instant::now(), [1, 2].map(|it| TransferId([it; 32])));
     for (has_budget, expected) in [(true, [repeat, first]), (false, [first, repeat])] {
