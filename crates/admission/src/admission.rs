@@ -57,7 +57,7 @@ pub struct Admission<C> {
     room: Room,
     refusal: Refusal,
     shares: Shares,
-    /// Until when somebody is waiting to come back.
+    /// Until when room counts as scarce, because somebody has found none.
     busy_until: Uptime,
     waiters: Waiters<C>,
     held: Held<C>,
@@ -78,7 +78,12 @@ impl<C: Clone> Admission<C> {
         Self {
             queue: Queue::new(limits.group_transfers),
             queue_bytes: limits.queue_bytes,
-            room: Room { free_bytes: 1, reserve_bytes: 0, retry_after: RETRY_WHEN_BEHIND },
+            room: Room {
+                free_bytes: 1,
+                reserve_bytes: 0,
+                retry_after: RETRY_WHEN_BEHIND,
+                horizon: Duration::ZERO,
+            },
             refusal: Refusal::behind(RETRY_WHEN_BEHIND),
             shares: Shares::default(),
             busy_until: Uptime(0),
@@ -109,19 +114,33 @@ impl<C: Clone> Admission<C> {
 
     /// What this client's next transfer would hear for lack of room, if anything. A request need
     /// not be read to be refused.
-    pub fn refusal(&self, client: ClientId) -> Option<Refusal> {
-        (self.free_bytes(client) <= 0).then_some(self.refusal)
+    pub fn refusal(&mut self, now: Uptime, client: ClientId) -> Option<Refusal> {
+        (self.free_bytes(client) <= 0).then(|| {
+            self.busy_until = now + self.room.horizon;
+            self.refusal
+        })
     }
 
     /// A client has sent transfers, which are given here each with its id. Those for which it has no
     /// room are refused at once.
     pub fn submit(
         &mut self,
-        now: Uptime,
+        clocks: Now,
         client: ClientId,
         connection: C,
         mut transfers: Vec<(TransferId, Transfer)>,
     ) {
+        let (now, in_time_from) = (clocks.uptime, clocks.ledger + self.room.horizon);
+        if now < self.busy_until {
+            // Scarce room is not for what would expire on the way.
+            for (id, _) in transfers.extract_if(.., |(id, _)| id.deadline() < in_time_from) {
+                self.refuse(
+                    id,
+                    &connection,
+                    Refusal { retry_after: Duration::ZERO, ..self.refusal },
+                );
+            }
+        }
         let (free_bytes, mut taken_bytes) = (self.free_bytes(client), 0);
         let fits = |(_, transfer): &&(_, Transfer)| {
             let fits = taken_bytes < free_bytes;
@@ -130,7 +149,7 @@ impl<C: Clone> Admission<C> {
         };
         let fitting = transfers.iter().take_while(fits).count();
         for (id, _) in transfers.drain(fitting..) {
-            self.busy_until = now + self.room.retry_after;
+            self.busy_until = now + self.room.horizon;
             self.refuse(id, &connection, self.refusal);
         }
         if fitting > 0 {

@@ -73,7 +73,7 @@ impl AdmissionDriver {
 
     /// What the client's next request is to hear without being read, if it has no room.
     pub(crate) fn refusal(self: &Arc<Self>, client: ClientId) -> Option<tidewater_api::Refusal> {
-        self.step(|machine, _| machine.refusal(client))
+        self.step(|machine, now| machine.refusal(now.uptime, client))
     }
 
     /// Queues transfers for their check.
@@ -85,7 +85,7 @@ impl AdmissionDriver {
     ) {
         self.metrics.submitted.inc_by(transfers.len() as u64);
         let transfers = transfers.into_iter().map(|transfer| (transfer.id(), transfer)).collect();
-        self.step(|machine, now| machine.submit(now.uptime, client, answers, transfers));
+        self.step(|machine, now| machine.submit(now, client, answers, transfers));
     }
 
     /// Checks the next group in the queue. It takes milliseconds, and belongs on a worker.

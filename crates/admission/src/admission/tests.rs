@@ -1,4 +1,4 @@
-use tidewater_protocol::Timestamp;
+use tidewater_protocol::{Timestamp, TransferOrder};
 use tidewater_testkit::{START, START_UPTIME, TestNetwork};
 
 use super::*;
@@ -6,7 +6,7 @@ use super::*;
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 fn room(free_bytes: i64, reserve_bytes: u64) -> Room {
-    Room { free_bytes, reserve_bytes, retry_after: RETRY_AFTER }
+    Room { free_bytes, reserve_bytes, retry_after: RETRY_AFTER, horizon: 8 * RETRY_AFTER }
 }
 
 fn with_room(limits: Limits) -> Admission<()> {
@@ -17,7 +17,7 @@ fn with_room(limits: Limits) -> Admission<()> {
 
 /// Submits copies of a transfer, and returns the refusals that come at once.
 fn offer(admission: &mut Admission<()>, client: u64, it: &Transfer, count: usize) -> Vec<Refusal> {
-    admission.submit(START_UPTIME, ClientId(client), (), vec![(it.id(), it.clone()); count]);
+    admission.submit(START.into(), ClientId(client), (), vec![(it.id(), it.clone()); count]);
     let refusal = |action| match action {
         Action::Answer((), Answer::Refused(_, refusal)) => Some(refusal),
         _ => None,
@@ -30,13 +30,25 @@ fn d1_what_finds_no_room_is_refused_at_once_and_never_checked() {
     let (mut admission, transfer) =
         (with_room(Limits::default()), TestNetwork::new(1).transfer(0, 1, 5));
     admission.on_room(room(10 * transfer.bytes().len() as i64, 0), None);
-    assert_eq!(admission.refusal(ClientId(1)), None);
+    assert_eq!(admission.refusal(START_UPTIME, ClientId(1)), None);
     assert_eq!(offer(&mut admission, 1, &transfer, 13), [Refusal::busy(RETRY_AFTER); 3]);
-    assert_eq!(admission.refusal(ClientId(1)), Some(Refusal::busy(RETRY_AFTER)));
+    assert_eq!(admission.refusal(START_UPTIME, ClientId(1)), Some(Refusal::busy(RETRY_AFTER)));
     assert_eq!(admission.next_check(START.into()).group_sizes().sum::<usize>(), 10);
 
     admission.on_room(room(0, 0), Some(validator::Refusal::Behind));
     assert_eq!(offer(&mut admission, 2, &transfer, 1), [Refusal::behind(RETRY_WHEN_BEHIND)]);
+}
+
+#[test]
+fn d1_what_would_expire_on_the_way_gets_room_only_while_nobody_is_refused() {
+    let (mut admission, network) = (with_room(Limits::default()), TestNetwork::new(1));
+    let order = TransferOrder { deadline: START + RETRY_AFTER, ..network.order(1, 5) };
+    let (urgent, usual) = (network.sign(0, &order), network.transfer(0, 1, 5));
+    assert_eq!(offer(&mut admission, 1, &urgent, 1), []);
+    assert!(!offer(&mut admission, 2, &usual, 10_000).is_empty());
+    admission.on_room(room(2 << 20, 0), None);
+    assert_eq!(offer(&mut admission, 1, &urgent, 1), [Refusal::busy(Duration::ZERO)]);
+    assert_eq!(offer(&mut admission, 1, &usual, 1), []);
 }
 
 #[test]
@@ -71,7 +83,7 @@ fn lower_limits_keep_new_transfers_out_and_drop_none_that_are_held() {
         let mut admission = with_room(usual);
         for amount in 1..4 {
             let transfer = network.transfer(0, 1, amount);
-            admission.submit(START_UPTIME, ClientId(1), (), vec![(transfer.id(), transfer)]);
+            admission.submit(START.into(), ClientId(1), (), vec![(transfer.id(), transfer)]);
             let checked = admission.next_check(START.into()).run(&network.committee, START);
             admission.on_checked(START_UPTIME, checked);
             if amount == 2 {
@@ -87,7 +99,7 @@ fn a_validator_that_leaves_the_committee_answers_all_who_wait() {
     let (network, limits) = (TestNetwork::new(1), Limits::default());
     let mut admission = with_room(limits);
     let transfer = network.transfer(0, 1, 5);
-    admission.submit(START_UPTIME, ClientId(1), (), vec![(transfer.id(), transfer.clone())]);
+    admission.submit(START.into(), ClientId(1), (), vec![(transfer.id(), transfer.clone())]);
     let checked = admission.next_check(START.into()).run(&network.committee, START);
     admission.on_checked(START_UPTIME, checked);
     admission.leave_committee();
@@ -137,7 +149,12 @@ fn clients_are_checked_together_but_for_a_while_after_a_forgery() {
     let forged = Transfer::assemble(sound.signed_bytes().to_vec(), &other_signature).unwrap();
     let check_at = |admission: &mut Admission<()>, now| {
         for (client, transfer) in [(1, &sound), (2, &forged)] {
-            admission.submit(now, ClientId(client), (), vec![(sound.id(), transfer.clone())]);
+            admission.submit(
+                Timestamp(now.0).into(),
+                ClientId(client),
+                (),
+                vec![(sound.id(), transfer.clone())],
+            );
         }
         admission.next_check(Timestamp(now.0).into())
     };

@@ -94,6 +94,11 @@ impl Sdk {
     }
 
     /// The first attempt goes to all of `via`, or if that is empty, where the SDK likes.
+    /// Whether a caller's `submit` would wait now (F2).
+    pub fn is_backed_up(&self) -> bool {
+        self.dispatcher.is_backed_up()
+    }
+
     pub fn submit(
         &mut self,
         flight: usize,

@@ -41,10 +41,13 @@ impl Door {
     /// Answers a request without reading it if its client has no room, and says whether it did.
     pub(super) fn refuses_unread(
         &mut self,
+        now: Now,
         request: &Request,
         world: &mut Surroundings<'_>,
     ) -> bool {
-        let Some(refusal) = self.admission.refusal(request.client) else { return false };
+        let Some(refusal) = self.admission.refusal(now.uptime, request.client) else {
+            return false;
+        };
         let answer = tidewater_rpc::Answer::refused(request.transfer.id(), refusal);
         self.pass_on(request.caller, answer, world);
         true
@@ -58,7 +61,7 @@ impl Door {
         {
             self.answer(caller, Answer::Receipt(lie.into()), world);
         }
-        self.admission.submit(now.uptime, client, caller, vec![(id, transfer)]);
+        self.admission.submit(now, client, caller, vec![(id, transfer)]);
     }
 
     /// Checks the signatures of the next group in the queue.
