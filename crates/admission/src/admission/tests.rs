@@ -147,7 +147,7 @@ fn clients_are_checked_together_but_for_a_while_after_a_forgery() {
     let sound = network.transfer(0, 1, 5);
     let other_signature = network.transfer(0, 1, 6).signature();
     let forged = Transfer::assemble(sound.signed_bytes().to_vec(), &other_signature).unwrap();
-    let check_at = |admission: &mut Admission<()>, now| {
+    let check_at = |admission: &mut Admission<()>, now: Uptime| {
         for (client, transfer) in [(1, &sound), (2, &forged)] {
             admission.submit(
                 Timestamp(now.0).into(),
