@@ -52,8 +52,7 @@ fn p6_nor_while_slow_disks_and_small_windows_carry_less_than_is_offered() {
     (limits.max_batch_bytes, limits.author_rate_bytes_per_s) = (8_192, 8_000);
     (scenario.workload.rate_per_s, scenario.workload.seconds) = (400.0, 20.0);
     scenario.uses_sdk = true;
-    let run = simulate(&scenario, None);
-    expect_failure("batches-4", "on a stable network", || assert_sound(&run));
+    assert_sound(&simulate(&scenario, None));
 }
 
 /// The same on idle machines, with the least rate cap and a batch interval for very slow ones.

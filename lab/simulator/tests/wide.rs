@@ -109,18 +109,9 @@ fn p6_no_transfer_waits_long_behind_a_backlog_that_a_small_quota_cannot_clear() 
     roomier.parameters.author_window_batches = 16;
     passing(1, |_| roomier.clone());
 
-    // A change to the protocol changes the luck, and with some luck the wait stays just under the limit.
-    let violations = (0..8)
-        .map(|luck| {
-            let mut scenario = drawn.clone();
-            scenario.seed += 2 * luck;
-            simulate(&scenario, None).violations
-        })
-        .find(|violations| !violations.is_empty())
-        .unwrap_or_default();
-    let is_one_transfers_wait = |it| format!("{it:?}").contains("on a stable network");
-    assert!(violations.iter().all(is_one_transfers_wait), "{violations:?}");
-    expect_failure("batches-4", "on a stable network", || {
-        assert!(violations.is_empty(), "{violations:?}");
-    });
+    for luck in 0..8 {
+        let mut scenario = drawn.clone();
+        scenario.seed += 2 * luck;
+        assert_eq!(simulate(&scenario, None).violations, [], "with luck {luck}");
+    }
 }
