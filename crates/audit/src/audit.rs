@@ -142,8 +142,7 @@ impl Audit {
         if block.timestamp() <= parent.timestamp || block.timestamp() < block.date() {
             return Err(Finding::Timestamp);
         }
-        if block.batches().len()
-            > self.chain.committee.parameters().max_block_certificates as usize
+        if block.batches().len() > self.chain.committee.parameters().max_block_certificates as usize
         {
             return Err(Finding::Oversized);
         }

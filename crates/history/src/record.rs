@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use tidewater_ledger::{ExecutedBatch, ExecutedBlock, Line};
-use tidewater_protocol::{Batch, Block, BlockResults, BatchHeader, Digest, Position, codec};
+use tidewater_protocol::{Batch, BatchHeader, Block, BlockResults, Digest, Position, codec};
 
 use crate::run::{GROUP_ENTRIES, Group, Run, Spot, Tally};
 

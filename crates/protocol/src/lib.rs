@@ -44,6 +44,7 @@ mod reference;
 mod routing;
 mod sealed_cut;
 mod signing;
+mod statements;
 mod time;
 mod transfer;
 mod wallet;
@@ -58,8 +59,8 @@ pub use attestation::{
 pub use bans::Bans;
 pub use batch::{Batch, BatchDigest, BatchError, BatchHeader, Certificate, Excused};
 pub use block::{
-    Block, BlockDigest, BlockHeader, BlockRef, Commit, CommitCertificate, CommitError, CommitVote,
-    QuorumCertificate, Rank, Vote,
+    Block, BlockBody, BlockDigest, BlockHeader, BlockRef, Bundled, Commit, CommitCertificate,
+    CommitError, CommitVote, QuorumCertificate, Rank, Vote,
 };
 pub use bundle::{Bundle, BundleCertificate, BundleDigest};
 pub use committee::Committee;
@@ -92,6 +93,7 @@ pub use signing::{
     SignerSet, Statement, Tally, Threshold, ValidatorKey, ValidatorPublicKey, Verified, Verifier,
     verify_key_proofs,
 };
+pub use statements::{LinkSigner, Row, Sheet, SheetRow, Statements, StorageStatement};
 pub use time::{Now, Timestamp, Uptime};
 pub use transfer::{Reference, Transfer, TransferError, TransferId, TransferOrder};
 pub use wallet::{Currency, CurrencyError, WalletKey};

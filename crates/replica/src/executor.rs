@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use tidewater_history::{BatchRecord, BlockRecord};
 use tidewater_ledger::{ExecutedBatch, ExecutedBlock, Instruction, Sighting};
-use tidewater_protocol::{Block, BlockResults, BatchHeader, Epoch, Handover};
+use tidewater_protocol::{BatchHeader, Block, BlockResults, Epoch, Handover};
 use tidewater_storage::{Error, VotingEntry};
 use tidewater_validator::{Assignment, Carryover, Executed, Execution, Restored};
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tidewater_history::{Caching, Chunk, FileId, Run};
 use tidewater_ledger::{Bucket, Fingerprint, Instruction};
 use tidewater_protocol::{
-    Batch, BatchDigest, Block, BlockResults, BatchHeader, Commit, Cut, CutNumber, Epoch, Height,
+    Batch, BatchDigest, BatchHeader, Block, BlockResults, Commit, Cut, CutNumber, Epoch, Height,
     MerklePath, Position, Seal,
 };
 use tidewater_storage::Error;

@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use tidewater_history::{Excerpt, Part};
 use tidewater_protocol::{
-    Batch, BatchDigest, BatchHeader, Block, BlockDigest, BlockResults, BatchHeader,
-    CertifiedHandover, CertifiedResults, CertifiedSeal, Commit, CommitCertificate, Digest, Epoch,
-    Handover, Height, Seal, Timestamp, ValidatorIndex, Verified,
+    Batch, BatchDigest, BatchHeader, Block, BlockDigest, BlockResults, CertifiedHandover,
+    CertifiedResults, CertifiedSeal, Commit, CommitCertificate, Digest, Epoch, Handover, Height,
+    Seal, Timestamp, ValidatorIndex, Verified,
 };
 
 use crate::{Carryover, Contact, HistoryReply, HistoryRequest, SnapshotWrite};

@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use tidewater_dissemination::Message::{HandOff, Push, Served};
 use tidewater_protocol::{
-    Batch, BatchDigest, Claim, Committee, Genesis, GenesisError, Member, Recipients, Signature,
-    Signer, Timestamp, Transfer, ValidatorIndex, Verifier,
+    Batch, BatchDigest, Claim, Committee, Genesis, GenesisError, KeyProof, Member, Recipients,
+    Signature, Signer, Timestamp, Transfer, ValidatorIndex, Verifier,
 };
 use tidewater_scenario::FaultKind;
 use tidewater_testkit::stand_in::StandInVerifier;
@@ -211,6 +211,12 @@ impl Verifier for Counted<StandInVerifier> {
         self.1.checks.fetch_add(u64::from(!claims.is_empty()), Relaxed);
         self.1.claims.fetch_add(claims.len() as u64, Relaxed);
         self.0.verify(claims)
+    }
+
+    fn verify_key_proofs(&self, proofs: &[KeyProof]) -> bool {
+        self.1.transfer_checks.fetch_add(u64::from(!proofs.is_empty()), Relaxed);
+        self.1.transfers.fetch_add(proofs.len() as u64, Relaxed);
+        self.0.verify_key_proofs(proofs)
     }
 
     fn verify_transfers(&self, transfers: &[Transfer]) -> bool {

@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Action, AddedParameter, Batch, Block, BlockHeader, BlockRef, Certified, Commit, CommitVote,
-    Committee, Currency, CurrencyRules, Digest, Genesis, Handover, Leg, Member, NEWEST_VERSION,
-    OpeningBalance, OpeningBalances, Order, Parameters, Reference, Signatory, Signature, Signer,
-    Statement, Tally, Timestamp, Transfer, TransferOrder, Uptime, ValidatorIndex, ValidatorKey,
-    Verified, WalletId, WalletKey,
+    Action, AddedParameter, Batch, BatchHeader, Block, BlockHeader, BlockRef, Certified, Commit,
+    CommitVote, Committee, Currency, CurrencyRules, Digest, Genesis, Handover, Leg, LinkSigner,
+    Member, NEWEST_VERSION, OpeningBalance, OpeningBalances, Order, Parameters, Reference, Row,
+    Sheet, SheetRow, Signatory, Signature, Signer, SignerSet, Statement, Statements,
+    StorageStatement, Tally, Timestamp, Transfer, TransferOrder, Uptime, ValidatorIndex,
+    ValidatorKey, Verified, WalletId, WalletKey,
 };
 
 use crate::chosen_key;
@@ -313,6 +314,34 @@ impl TestNetwork {
             tally.add(self.signer(signer).share(&self.committee, tally.statement()));
         }
         tally.sum(&self.committee).expect("somebody signed")
+    }
+
+    /// The link key of a founder.
+    pub fn link_signer(&self, index: ValidatorIndex) -> Arc<dyn LinkSigner> {
+        match self.keys {
+            Keys::Real => Arc::new(wallet_key(Self::LINK_KEYS + u64::from(index.0))),
+            Keys::StandIn => stand_in::link_signer(&self.committee, index),
+        }
+    }
+
+    /// The statements of `signers`, each of whom holds exactly `batches`.
+    pub fn statements(
+        &self,
+        batches: &[BatchHeader],
+        signers: impl IntoIterator<Item = ValidatorIndex>,
+    ) -> Statements {
+        let signers = SignerSet::from_iter(signers);
+        let (mut rows, mut sheets) = (Vec::new(), Vec::new());
+        for ordered in batches.chunk_by(|first, second| first.author == second.author) {
+            rows.push(Row::new(ordered[0].author, ordered.iter().map(|it| it.digest().hash())));
+            let rows = vec![(signers.clone(), SheetRow::Open((1 << ordered.len()) - 1))];
+            sheets.push(Sheet { ordered: ordered.to_vec(), others: Vec::new(), rows });
+        }
+        let sign = |signer| {
+            let key = self.link_signer(signer);
+            StorageStatement::new(rows.clone(), &*key, &self.committee).signature
+        };
+        Statements { signatures: signers.iter().map(sign).collect(), signers, sheets }
     }
 
     /// A child of `parent`, in the next round, that orders `batches`.

@@ -6,8 +6,9 @@
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Claim, Digest, Genesis, GenesisError, KeyProof, Member, Signature, Signer, Transfer,
-    TransferOrder, ValidatorIndex, ValidatorPublicKey, Verifier, WalletId,
+    Claim, Committee, Digest, Ed25519Signature, Genesis, GenesisError, KeyProof, LinkSigner,
+    Member, Signature, Signer, Transfer, TransferOrder, ValidatorIndex, ValidatorPublicKey,
+    Verifier, WalletId,
 };
 
 /// The signer for one validator.
@@ -47,6 +48,20 @@ pub fn sign_transfer(sender: WalletId, order: &TransferOrder) -> Transfer {
     let signed_bytes = order.signed_bytes(sender).expect("the memo fits");
     let signature = transfer_signature(sender, &signed_bytes);
     Transfer::assemble(signed_bytes, &signature).expect("the layout is sound")
+}
+
+/// The link key of a member. That of a guest signs nothing that counts.
+pub fn link_signer(committee: &Committee, index: ValidatorIndex) -> Arc<dyn LinkSigner> {
+    let member = committee.configuration().validators.get(index.as_usize());
+    Arc::new(StandInLinkKey(member.map_or(wallet(0), |it| it.link_key.into())))
+}
+
+struct StandInLinkKey(WalletId);
+
+impl LinkSigner for StandInLinkKey {
+    fn sign_message(&self, message: &[u8]) -> Ed25519Signature {
+        Ed25519Signature(transfer_signature(self.0, message))
+    }
 }
 
 struct StandInSigner {
@@ -108,6 +123,10 @@ impl Verifier for StandInVerifier {
             let sign = |key| to_signature(checksum(&claim.message).wrapping_mul(key));
             self.joint_key(claim).map(sign) == Some(claim.signature)
         })
+    }
+
+    fn verify_key_proofs(&self, proofs: &[KeyProof]) -> bool {
+        proofs.iter().all(is_good)
     }
 
     fn verify_transfers(&self, transfers: &[Transfer]) -> bool {

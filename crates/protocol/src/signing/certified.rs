@@ -98,14 +98,7 @@ impl<S: Statement> Certified<S> {
 
     /// Checks the signers, and says what must be true of the signature.
     pub fn claim(&self, committee: &Committee) -> Result<Claim, SignatureError> {
-        let (signers, required) =
-            (self.signers.len(), committee.required(self.statement.threshold()));
-        if signers < required {
-            return Err(SignatureError::TooFewSigners { signers, required });
-        }
-        if !self.statement.is_vouched_for_by(&self.signers, committee) {
-            return Err(SignatureError::TooFewCheckers);
-        }
+        self.statement.check_signers(&self.signers, committee)?;
         let message = committee.message(&self.statement);
         Ok(Claim { signers: self.signers.clone(), message, signature: self.signature })
     }

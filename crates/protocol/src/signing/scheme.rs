@@ -2,7 +2,8 @@
 
 use crate::codec::byte_string;
 use crate::{
-    Committee, GenesisError, Member, Share, Signed, SignerSet, Statement, Transfer, ValidatorIndex,
+    Committee, GenesisError, KeyProof, Member, Share, Signed, SignerSet, Statement, Transfer,
+    ValidatorIndex,
 };
 
 byte_string! {
@@ -62,4 +63,9 @@ pub trait Verifier: Send + Sync {
     /// Whether every transfer is signed by all of its signers, and its
     /// [key proofs](Transfer::key_proofs) are good.
     fn verify_transfers(&self, transfers: &[Transfer]) -> bool;
+
+    /// Whether all of these signatures are good.
+    fn verify_key_proofs(&self, proofs: &[KeyProof]) -> bool {
+        crate::verify_key_proofs(proofs)
+    }
 }

@@ -43,6 +43,12 @@ impl SignerSet {
         is_new
     }
 
+    /// Adds all of another set.
+    pub fn insert_all(&mut self, other: &Self) {
+        self.0.resize(self.0.len().max(other.0.len()), 0);
+        self.0.iter_mut().zip(&other.0).for_each(|(bits, more)| *bits |= more);
+    }
+
     /// Takes a validator out, and says whether it was there.
     pub fn remove(&mut self, validator: ValidatorIndex) -> bool {
         let was_there = self.contains(validator);

@@ -2,7 +2,7 @@
 
 use borsh::BorshSerialize;
 
-use crate::{Committee, Epoch, NetworkId, SignerSet, codec};
+use crate::{Committee, Epoch, NetworkId, SignatureError, SignerSet, codec};
 
 /// Every kind of thing that a validator signs. The kind is part of the signed
 /// bytes, and this one list keeps two kinds from sharing a number.
@@ -75,5 +75,14 @@ pub trait Statement: BorshSerialize {
     /// Whether these signers, who are enough in number, are also the right ones.
     fn is_vouched_for_by(&self, _signers: &SignerSet, _committee: &Committee) -> bool {
         true
+    }
+
+    /// Checks that these signers would certify it.
+    fn check_signers(&self, set: &SignerSet, committee: &Committee) -> Result<(), SignatureError> {
+        let (signers, required) = (set.len(), committee.required(self.threshold()));
+        if signers < required {
+            return Err(SignatureError::TooFewSigners { signers, required });
+        }
+        self.is_vouched_for_by(set, committee).then_some(()).ok_or(SignatureError::TooFewCheckers)
     }
 }

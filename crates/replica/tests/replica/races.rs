@@ -50,8 +50,7 @@ impl Race<'_> {
                 {
                     Some(Execution::Done(executed)) => self.unsigned.push(executed.results),
                     Some(Execution::Blocked { lost, .. }) => {
-                        let batches =
-                            lost.iter().map(|it| &history.batches[&it.digest()]);
+                        let batches = lost.iter().map(|it| &history.batches[&it.digest()]);
                         rig.write(batches.cloned().map(Write::Batch));
                     }
                     _ => {}

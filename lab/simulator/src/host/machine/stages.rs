@@ -80,9 +80,8 @@ impl Stages {
     }
 
     fn named_by(&mut self, block: &Block) -> impl Iterator<Item = &mut Followed> {
-        let is_named = |it: &&mut Followed| {
-            block.batches().iter().any(|named| named.statement == it.header)
-        };
+        let is_named =
+            |it: &&mut Followed| block.batches().iter().any(|named| named.statement == it.header);
         self.batches.iter_mut().filter(is_named)
     }
 
