@@ -4,8 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    BatchDigest, Block, Certificate, Commit, CommitCertificate, Height, Recipients, Round, Uptime,
-    ValidatorIndex, Verified,
+    Block, Commit, CommitCertificate, Height, Recipients, Round, Uptime, ValidatorIndex, Verified,
 };
 
 use crate::{DoubleVote, Job, Message, Past, Unsigned, VotingRecord};
@@ -26,14 +25,12 @@ pub enum Action {
     Persist(VotingRecord),
     /// Have the signer sign this, and hand it back, with or without a signature.
     Sign(Unsigned),
-    /// The leader proposed this block, and this validator has found no fault in its certificates.
+    /// The leader proposed this block, and this validator has found no fault in its proofs.
     Seen(Arc<Block>),
     /// This validator has found the block valid, and votes for it.
     Voted(Arc<Block>),
-    /// These certificates are sound and have been proposed: their batches may be fetched.
-    Named(Vec<Certificate>),
-    /// What was given to `offer_sum` for this batch did not verify.
-    FalseSum(BatchDigest),
+    /// The proofs of this block's batches are sound, so those may be fetched.
+    Named(Arc<Block>),
     /// These blocks are final. They follow on from the last commit, adopted ones included.
     Commit(Verified<Commit>),
     /// Blocks are proven final that ordering cannot get by itself. Repeated while that lasts.
@@ -86,7 +83,7 @@ pub struct Status {
     pub has_forgotten: bool,
     /// How many rounds have timed out, not counting those given up at the start (S6).
     pub failed_rounds: u64,
-    /// How many certificates wait here for a block.
+    /// How many bundles wait here for a block.
     pub waiting_certificates: usize,
     /// The round trip to a quorum, once it is measured.
     pub quorum_round_trip: Option<Duration>,

@@ -5,12 +5,18 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{Now, Timestamp};
+use tidewater_protocol::{Now, Timestamp, Vote};
 
 /// A liar can date a block this many tolerances ahead of an honest clock: two by giving it no date
 /// of its own while the ledger is a little ahead, and one by V2 and the clocks' skew together.
 const LIARS_REACH: u32 = 3;
-const TICK: Duration = Duration::from_micros(1);
+/// The least step of any clock.
+pub(crate) const INSTANT: Duration = Duration::from_micros(1);
+
+/// V2: the earliest timestamp that a child of `parent` can have.
+pub(crate) fn earliest_child_of(parent: &Vote) -> Timestamp {
+    parent.timestamp + INSTANT
+}
 
 /// One validator's view of the child of one block.
 pub(crate) struct Dating {
@@ -25,7 +31,7 @@ impl Dating {
         let date = if self.is_parent_ahead_by(LIARS_REACH + 1) {
             self.now.date
         } else {
-            self.now.date.max(self.parent_date + TICK)
+            self.now.date.max(self.parent_date + INSTANT)
         };
         (self.lead() > self.tolerance && date < timestamp).then_some(date)
     }
@@ -36,7 +42,7 @@ impl Dating {
         // A block that was long on its way is late by both of its times.
         let earliest = self.now.date.min(timestamp - self.lead()) - self.tolerance;
         let is_waiting =
-            date == self.parent_date + TICK && !self.is_parent_ahead_by(LIARS_REACH + 2);
+            date == self.parent_date + INSTANT && !self.is_parent_ahead_by(LIARS_REACH + 2);
         !self.lead().is_zero()
             && (earliest..timestamp).contains(&date)
             && (date <= self.now.date + self.tolerance || is_waiting)
@@ -89,7 +95,7 @@ mod tests {
             assert!(!accepts(-100, Some(at(date_ms))), "{date_ms}");
         }
         assert!(!accepts(-100, None) && !accepts(-60_000, Some(at(-2_001))));
-        assert!(!accepts(60_000, Some(at(60_000) + TICK)));
+        assert!(!accepts(60_000, Some(at(60_000) + INSTANT)));
     }
 
     #[test]

@@ -16,16 +16,18 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use borsh::BorshSerialize;
 use tidewater_protocol::{
-    Block, BlockHeader, BlockRef, Committee, Digest, Kind, Recipients, Round, Signature, SignerSet,
-    Statement, Threshold, ValidatorIndex, Verified,
+    Block, BlockBody, BlockHeader, BlockRef, Digest, Recipients, Round, Signature, SignerSet,
+    ValidatorIndex, Verified,
 };
 
 use crate::blocks::{BlockStore, Gap};
-use crate::context::{Outbox, View};
+use crate::dating::earliest_child_of;
 use crate::job::Task;
-use crate::pool::{Pool, earliest_child_of};
+use crate::outbox::Outbox;
+use crate::pool::Pool;
+use crate::ticket::{Ticket, takes_turns};
+use crate::view::View;
 use crate::votes::VoteCollector;
 use crate::{Action, Message, Proposal, Unsigned};
 
@@ -33,55 +35,8 @@ use crate::{Action, Message, Proposal, Unsigned};
 /// down, about one election in 40,000 has no such candidate, which costs one more election.
 const FULL_CANDIDATES: usize = 16;
 
-/// The most groups that take turns. With more, the wins that liars are still allowed would already
-/// break P6, and liars that filled whole groups would be sure of them.
-const MAX_GROUPS: usize = 5;
-
 /// Everyone gives up an epoch's first two rounds (S6), so this is its first election.
 const FIRST_ELECTION: Round = Round(3);
-
-/// Whether the committee is small enough to be split into groups that take turns.
-pub(crate) fn takes_turns(committee: &Committee) -> bool {
-    committee.one_honest() <= MAX_GROUPS
-}
-
-/// What a validator signs to draw its lot: the number of the draw.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
-pub struct Ticket(pub u64);
-
-impl Statement for Ticket {
-    const KIND: Kind = Kind::Ticket;
-    const THRESHOLD: Threshold = Threshold::OneHonest;
-    /// Otherwise each handover that a liar forces would bring new lots. A ticket promises nothing.
-    const IS_BOUND_TO_EPOCH: bool = false;
-}
-
-impl Ticket {
-    /// The lot that a signature draws. The lowest wins.
-    pub fn lot(signature: &Signature) -> Digest {
-        Digest::of("ticket", signature)
-    }
-
-    /// The lot of a validator with this `signature`. That counts only if its key is a founder's.
-    pub fn lot_of(
-        self,
-        validator: ValidatorIndex,
-        signature: &Signature,
-        committee: &Committee,
-    ) -> Digest {
-        if committee.has_founding_key(validator) {
-            Self::lot(signature)
-        } else {
-            Digest::of("seat", &(committee.network(), self, validator))
-        }
-    }
-
-    /// Whether a validator has priority in this draw, and so beats all that have none.
-    pub fn favours(self, validator: ValidatorIndex, committee: &Committee) -> bool {
-        let groups = committee.one_honest() as u64;
-        !takes_turns(committee) || u64::from(validator.0) % groups == self.0 % groups
-    }
-}
 
 /// Where a candidate stands. The least is the best.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -165,18 +120,10 @@ impl Election {
     }
 
     /// Proposes this validator's candidate, once. One that lacks blocks could not go on to lead.
-    pub fn stand(
-        &mut self,
-        blocks: &mut BlockStore,
-        pool: &mut Pool,
-        view: &View,
-        out: &mut Outbox,
-    ) {
+    pub fn stand(&mut self, blocks: &mut BlockStore, pool: &Pool, view: &View, out: &mut Outbox) {
         let parent = view.safety.certified();
         let is_free = matches!(self.candidacy, Candidacy::Open | Candidacy::Drawn(..));
-        if !is_free
-            || self.entered.contains(view.me)
-            || blocks.follow(parent.block, pool, view).is_err()
+        if !is_free || self.entered.contains(view.me) || blocks.follow(parent.block, view).is_err()
         {
             return;
         }
@@ -186,10 +133,11 @@ impl Election {
             _ => return out.push(Action::Sign(Unsigned::Ticket(view.round, Ticket(draw)))),
         };
         // A candidate is never dated ahead, or a validator with a slow clock would pass it over.
-        let (timestamp, mut certificates) = pool.fill_at(view.clocks.ledger, &parent, view);
+        let timestamp = view.clocks.ledger.max(earliest_child_of(&parent));
+        let mut body = BlockBody::default();
         let lot = Ticket(draw).lot_of(view.me, &ticket, &view.committee);
-        if self.incumbent != Some(view.me) && !is_likely_to_win(lot, view.committee.size()) {
-            certificates.clear();
+        if self.incumbent == Some(view.me) || is_likely_to_win(lot, view.committee.size()) {
+            body.bundles = pool.bundles.select(timestamp, blocks.chain());
         }
         let header = BlockHeader {
             round: view.round,
@@ -201,7 +149,7 @@ impl Election {
             successor: None,
             draw,
         };
-        let block = Arc::new(Block::new(header, certificates));
+        let block = Arc::new(Block::with_body(header, body));
         out.push(Action::Sign(Unsigned::Proposal(block, view.sync_info().clone(), Some(ticket))));
     }
 
@@ -236,8 +184,7 @@ impl Election {
             return;
         }
         let with_unknown_certificates = |candidate: &Proposal| {
-            let unknown = candidate.block.certificates().iter().filter(|it| !pool.holds(it));
-            (candidate.clone(), unknown.cloned().collect())
+            (candidate.clone(), pool.bundles.unknown_among(&candidate.block.body().bundles))
         };
         let best_first: Vec<_> = (self.candidates.values())
             .filter(|candidate| is_in_place(candidate, view))
@@ -268,13 +215,12 @@ impl Election {
     pub fn take_favourite(
         &mut self,
         blocks: &mut BlockStore,
-        pool: &mut Pool,
         view: &View,
     ) -> Option<Verified<Proposal>> {
         let Proposal { block, sync_info, .. } = &**self.favourite.as_ref()?;
         let parent = sync_info.certified_vote(&view.committee).block;
-        let is_valid = block.certificates().is_empty()
-            || match blocks.follow(parent, pool, view) {
+        let is_valid = *block.body() == BlockBody::default()
+            || match blocks.follow(parent, view) {
                 Ok(()) => blocks.chain().admits(block),
                 Err(Gap::Missing(_)) => return None,
                 Err(Gap::OnAnotherBranch) => false,

@@ -2,9 +2,17 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{Committee, SignatureError, Signed, ValidatorIndex, Verified, Vote};
+use tidewater_protocol::{
+    BlockRef, Committee, Kind, SignatureError, Signed, Statement, ValidatorIndex, Verified, Vote,
+};
 
-use crate::Proposed;
+/// "I propose this block, and no other of its rank."
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proposed(pub BlockRef);
+
+impl Statement for Proposed {
+    const KIND: Kind = Kind::Proposal;
+}
 
 /// Two different votes by one validator for the same round and height, which S1 forbids.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

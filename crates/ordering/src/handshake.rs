@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidewater_protocol::ValidatorIndex;
 
-use crate::context::View;
+use crate::view::View;
 use crate::{Reach, SyncInfo};
 
 /// The time between pings until the handshake is complete.

@@ -1,11 +1,14 @@
 //! Signature checks, which are too slow for the thread that runs the protocol.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use tidewater_protocol::{
-    Certificate, CommitCertificate, CommitVote, Committee, QuorumCertificate, Round, Share, Signed,
-    SignerSet, Tally, Uptime, ValidatorIndex, Verified, Vote,
+    Block, BundleCertificate, CommitCertificate, CommitVote, Committee, Digest, Ed25519Signature,
+    QuorumCertificate, Round, Row, Share, Signed, SignerSet, StorageStatement, Tally, Uptime,
+    ValidatorIndex, Verified, Vote,
 };
 
-use crate::blocks::BatchKey;
 use crate::{
     DoubleProposal, DoubleVote, Proposal, Proposed, SyncInfo, Ticket, Timeout, TimeoutCertificate,
 };
@@ -49,15 +52,17 @@ pub(crate) enum Task {
     /// Each candidate comes with those of its certificates that have not been verified here.
     Candidates {
         round: Round,
-        best_first: Vec<(Proposal, Vec<Certificate>)>,
+        best_first: Vec<(Proposal, Vec<BundleCertificate>)>,
     },
-    BlockPart {
-        from: ValidatorIndex,
+    Block {
         slot: u64,
+        block: Arc<Block>,
         proposed: Option<Signed<Proposed>>,
-        certificates: Vec<Certificate>,
+        unknown: Vec<BundleCertificate>,
     },
-    Certificates(Vec<(ValidatorIndex, Certificate)>),
+    /// Of each list, the first that is sound is wanted. Each comes with its sender.
+    Bundles(Vec<Vec<(ValidatorIndex, BundleCertificate)>>),
+    Statements(BTreeMap<ValidatorIndex, StorageStatement>),
     DoubleVote(DoubleVote),
     DoubleProposal {
         from: ValidatorIndex,
@@ -73,11 +78,31 @@ pub(crate) enum Finding {
     Timeouts(Option<Verified<TimeoutCertificate>>),
     SyncInfo(Option<Verified<SyncInfo>>),
     Candidate(Round, Option<Verified<Proposal>>),
-    BlockPart { slot: u64, is_sound: bool },
-    Certificates { sound: Vec<Verified<Certificate>>, forged: Vec<(ValidatorIndex, BatchKey)> },
+    Block { slot: u64, is_sound: bool },
+    Bundles(Vec<Verified<BundleCertificate>>),
+    Statements(Vec<(ValidatorIndex, Digested)>),
     DoubleVote(ValidatorIndex, Option<Verified<DoubleVote>>),
     DoubleProposal(Option<Verified<DoubleProposal>>),
     Probe,
+}
+
+/// A statement, and the digests of its rows.
+#[derive(Clone, Debug)]
+pub(crate) struct Digested(StorageStatement, Vec<Digest>);
+
+impl Digested {
+    pub fn new(statement: StorageStatement) -> Self {
+        let digests = statement.rows.iter().map(Row::digest).collect();
+        Self(statement, digests)
+    }
+
+    pub fn rows(&self) -> impl Iterator<Item = (Digest, &Row)> {
+        self.1.iter().copied().zip(&self.0.rows)
+    }
+
+    pub fn signature(&self) -> Ed25519Signature {
+        self.0.signature
+    }
 }
 
 impl Job {
@@ -89,7 +114,7 @@ impl Job {
         Outcome { issued_at: self.issued_at, finding, has_checked, liars: inquiry.liars }
     }
 
-    /// How many signatures it verifies if nobody has lied: a measure of its cost.
+    /// How many BLS signatures it verifies if nobody has lied: a measure of its cost.
     pub fn signature_checks(&self) -> usize {
         match &*self.task {
             Task::Votes { .. } | Task::CommitVotes { .. } | Task::SyncInfo { .. } => 1,
@@ -100,10 +125,9 @@ impl Job {
             Task::Candidates { best_first, .. } => {
                 5 + best_first.first().map_or(0, |it| it.1.len())
             }
-            Task::BlockPart { proposed, certificates, .. } => {
-                proposed.iter().len() + certificates.len()
-            }
-            Task::Certificates(certificates) => certificates.len(),
+            Task::Block { proposed, unknown, .. } => proposed.iter().len() + unknown.len(),
+            Task::Bundles(choices) => choices.len(),
+            Task::Statements(_) => 0,
         }
     }
 }
@@ -141,11 +165,13 @@ impl Inquiry<'_> {
                 });
                 Finding::Candidate(round, winner)
             }
-            Task::BlockPart { from, slot, proposed, certificates } => {
-                let checked = self.block_part(proposed, &certificates);
-                Finding::BlockPart { slot, is_sound: self.or_blame(from, checked).is_some() }
+            Task::Block { slot, block, proposed, unknown } => {
+                let checked = self.block(&block, proposed, &unknown);
+                let is_sound = self.or_blame(block.header().proposer, checked).is_some();
+                Finding::Block { slot, is_sound }
             }
-            Task::Certificates(offers) => self.certificates(offers),
+            Task::Bundles(choices) => Finding::Bundles(self.bundles(choices)),
+            Task::Statements(statements) => Finding::Statements(self.statements(statements)),
             Task::Probe(sync_info) => {
                 _ = sync_info.verify(committee);
                 Finding::Probe
@@ -176,40 +202,69 @@ impl Inquiry<'_> {
     }
 
     /// The proposer's signature joins the certificates in one check, where it costs half as much.
-    fn block_part(
+    fn block(
         &self,
+        block: &Block,
         proposed: Option<Signed<Proposed>>,
-        certificates: &[Certificate],
+        certificates: &[BundleCertificate],
     ) -> Option<()> {
         let committee = self.committee;
         let claims = certificates.iter().map(|certificate| certificate.claim(committee).ok());
         let claims: Vec<_> =
             claims.chain(proposed.map(|it| Some(it.claim(committee)))).collect::<Option<_>>()?;
-        committee.verifier().verify(&claims).then_some(())
+        committee.verifier().verify(&claims).then_some(())?;
+        block.body().statements.check(committee).ok()
     }
 
-    fn candidate(&self, proposal: Proposal, unknown: &[Certificate]) -> Option<Verified<Proposal>> {
+    fn candidate(
+        &self,
+        proposal: Proposal,
+        unknown: &[BundleCertificate],
+    ) -> Option<Verified<Proposal>> {
         let header = proposal.block.header();
         let share = Share { signer: header.proposer, signature: proposal.ticket? };
         Signed { statement: Ticket(header.draw), share }.check(self.committee).ok()?;
         SyncInfo::clone(&proposal.sync_info).verify(self.committee).ok()?;
-        self.block_part(Some(proposal.signed()), unknown)?;
+        self.block(&proposal.block, Some(proposal.signed()), unknown)?;
         Some(Verified::assume(proposal))
     }
 
-    fn certificates(&mut self, offers: Vec<(ValidatorIndex, Certificate)>) -> Finding {
-        let all = offers.iter().map(|(_, certificate)| certificate);
-        let are_all_sound = Certificate::check_all(all, self.committee).is_ok();
-        let (mut sound, mut forged) = (Vec::new(), Vec::new());
-        for (sender, certificate) in offers {
-            if are_all_sound || certificate.check(self.committee).is_ok() {
-                sound.push(Verified::assume(certificate));
-            } else {
-                self.liars.insert(sender);
-                forged.push((sender, BatchKey::of(&certificate.statement)));
-            }
+    /// All first choices are checked together. If that fails, each liar costs one more check.
+    fn bundles(
+        &mut self,
+        choices: Vec<Vec<(ValidatorIndex, BundleCertificate)>>,
+    ) -> Vec<Verified<BundleCertificate>> {
+        let firsts = choices.iter().filter_map(|it| it.first()).map(|(_, certificate)| certificate);
+        let are_all_sound = BundleCertificate::check_all(firsts, self.committee).is_ok();
+        let mut is_sound = |(sender, certificate): &(ValidatorIndex, BundleCertificate)| {
+            are_all_sound
+                || (!self.liars.contains(*sender)
+                    && self.or_blame(*sender, certificate.check(self.committee).ok()).is_some())
+        };
+        let sound = choices.into_iter().filter_map(|it| it.into_iter().find(&mut is_sound));
+        sound.map(|(_, certificate)| Verified::assume(certificate)).collect()
+    }
+
+    fn statements(
+        &mut self,
+        statements: BTreeMap<ValidatorIndex, StorageStatement>,
+    ) -> Vec<(ValidatorIndex, Digested)> {
+        let (committee, verifier) = (self.committee, self.committee.verifier());
+        let with_proof = |(signer, statement)| {
+            let digested = Digested::new(statement);
+            let proof =
+                StorageStatement::proof(signer, &digested.1, digested.signature(), committee);
+            Some(((signer, digested), proof?))
+        };
+        let (mut sound, proofs): (Vec<_>, Vec<_>) =
+            statements.into_iter().filter_map(with_proof).unzip();
+        if !verifier.verify_key_proofs(&proofs) {
+            let is_false = |(_, proof): &(_, &[_])| !verifier.verify_key_proofs(proof);
+            let forged = sound.iter().zip(proofs.chunks(1)).filter(is_false);
+            self.liars.extend(forged.map(|((signer, _), _)| *signer));
+            sound.retain(|(signer, _)| !self.liars.contains(*signer));
         }
-        Finding::Certificates { sound, forged }
+        sound
     }
 }
 

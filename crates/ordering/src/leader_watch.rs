@@ -9,13 +9,15 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Block, Certificate, Height, Recipients, Round, SignerSet, Timestamp, Uptime, ValidatorIndex,
-    Verified,
+    Block, Height, Recipients, Round, SignerSet, Timestamp, Uptime, ValidatorIndex, Verified,
 };
 
-use crate::context::{Outbox, View};
+use crate::blocks::Chain;
+use crate::dating::INSTANT;
 use crate::job::Task;
+use crate::outbox::Outbox;
 use crate::pool::Pool;
+use crate::view::View;
 use crate::votes::{TimeoutCollector, VoteCollector};
 use crate::{DoubleProposal, Message};
 
@@ -29,6 +31,7 @@ const CLOSING_TIMEOUT: Duration = Duration::from_secs(4);
 /// What the other parts know of the round.
 #[derive(Clone, Copy)]
 pub(crate) struct Findings<'a> {
+    pub chain: &'a Chain,
     pub votes: &'a VoteCollector,
     pub timeouts: &'a TimeoutCollector,
     /// Whether this validator is too far behind to tell what the leader has left out.
@@ -162,9 +165,9 @@ impl LeaderWatch {
         let is_stalled = out.is_due(if view.is_electing() {
             self.election_deadline(findings, view)
         } else {
-            self.progress_deadline(timeout, view)
+            self.progress_deadline(timeout, pool, view)
         });
-        let overdue = overdue_certificate(timeout, findings, pool, view, out).cloned();
+        let is_overdue = is_bundle_overdue(timeout, findings, pool, view, out);
         let has_resigned =
             view.leader.is_some_and(|it| findings.timeouts.has_given_up(it, view.round));
         // A complaint is joined for longer than it counts towards a timeout, so whoever hears
@@ -173,14 +176,14 @@ impl LeaderWatch {
         let is_rejected =
             self.complainers(recently * 3 / 2, view).count() >= view.committee.one_honest();
         if is_stalled
-            || overdue.is_some()
+            || is_overdue
             || self.is_round_held_open(findings, view, out)
             || has_resigned
             || is_hopeless(findings, view)
             || self.has_equivocated
             || is_rejected
         {
-            self.complain(overdue, pool, view, out);
+            self.complain(pool, view, out);
         }
         // Whoever has just started gives up the round whatever its leader has done. So timeouts are
         // not added to complaints to make f+1, or after f restarts one complaint would do.
@@ -224,10 +227,11 @@ impl LeaderWatch {
     }
 
     /// When a block that we voted for should be final, or the next should have come.
-    fn progress_deadline(&self, timeout: Duration, view: &View) -> Uptime {
+    fn progress_deadline(&self, timeout: Duration, pool: &Pool, view: &View) -> Uptime {
         let is_unopened = view.tip().block.round < view.round;
         let pause = if is_unopened { Duration::ZERO } else { view.timing.idle_interval() };
-        self.oldest_vote_at().unwrap_or(Uptime::NEVER).min(self.progressed_at + pause) + timeout
+        let awaited = [self.oldest_vote_at(), pool.stater.unanswered_since()];
+        awaited.into_iter().flatten().fold(self.progressed_at + pause, Uptime::min) + timeout
     }
 
     /// When a candidate should have its QC, or with that, should be final.
@@ -266,21 +270,16 @@ impl LeaderWatch {
         out.is_due(since + 2 * view.peers.interval() + timeout)
     }
 
-    /// Everyone who gets the overdue certificate passes it on and times it, so that
-    /// censoring one author draws complaints from all.
-    fn complain(
-        &mut self,
-        overdue: Option<Certificate>,
-        pool: &mut Pool,
-        view: &View,
-        out: &mut Outbox,
-    ) {
+    /// The leader may be late only because a message was lost, so all is sent again.
+    fn complain(&mut self, pool: &mut Pool, view: &View, out: &mut Outbox) {
         let interval = view.timing.leader_timeout() / 2;
         if self.complaints.get(&view.me).is_none_or(|&(_, last)| out.is_due(last + interval)) {
             self.on_complaint(view.me, view.round, view.now);
             out.wake_after(interval);
-            overdue.iter().for_each(|certificate| pool.on_own_complaint(certificate, view));
-            out.send(Recipients::All, Message::Complaint { round: view.round, overdue });
+            pool.repeat();
+            pool.bundles.own(view).for_each(|message| out.send(Recipients::All, message));
+            out.send(Recipients::All, Message::Complaint(view.round));
+            out.wake_after(INSTANT);
         }
     }
 }
@@ -326,30 +325,22 @@ fn is_worth_waiting_for(findings: Findings<'_>, view: &View) -> bool {
     is_unanimous || (view.timing.is_patient() && !lacks_quorum(findings, view))
 }
 
-/// A certificate that the leader should have proposed by now.
-fn overdue_certificate<'a>(
+/// Whether the leader should have proposed a bundle by now.
+fn is_bundle_overdue(
     timeout: Duration,
     findings: Findings<'_>,
-    pool: &'a Pool,
+    pool: &Pool,
     view: &View,
     out: &mut Outbox,
-) -> Option<&'a Certificate> {
+) -> bool {
     if findings.is_lagging {
-        return None;
-    }
-    if let Some(owed) = pool.owed_after_decoy(view) {
-        return Some(owed);
+        return false;
     }
     let can_judge_winner = findings.has_followed && view.leader.is_some_and(|it| it != view.me);
-    if let Some(owed) = pool.owed_by_winner(view).filter(|_| can_judge_winner) {
-        return Some(owed);
-    }
     // A candidate can propose nothing more until its slowest voter has voted.
-    if view.is_electing() {
-        return None;
-    }
-    let (since, certificate) = pool.longest_waiting(view)?;
-    out.is_due(since + timeout).then_some(certificate)
+    let since = pool.bundles.owed_since(findings.chain, view).filter(|_| !view.is_electing());
+    (can_judge_winner && pool.bundles.is_left_out_by_winner(findings.chain, view))
+        || since.is_some_and(|since| out.is_due(since + timeout))
 }
 
 /// An honest leader dates a block up to half the skew ahead, and a slow clock must wait that out.

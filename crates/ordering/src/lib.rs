@@ -3,7 +3,8 @@
 //!
 //! With at most f of 3f+1 validators faulty, the blocks that honest validators
 //! commit form one chain (P1), whatever the network does. Once the network is
-//! stable, every certificate given to [`Ordering::offer`] is committed (P6).
+//! stable, the batches of every bundle given to [`Ordering::offer`] are committed,
+//! unless a newer bundle takes its place (P6).
 //!
 //! ```text
 //! leader ── block ──► everyone votes ──► QC ──► everyone commit-votes ──► final
@@ -25,7 +26,6 @@
 mod action;
 mod blocks;
 mod config;
-mod context;
 mod dating;
 mod election;
 mod evidence;
@@ -35,6 +35,7 @@ mod lag;
 mod leader_watch;
 mod machine;
 mod message;
+mod outbox;
 mod peers;
 mod pool;
 mod proposals;
@@ -42,21 +43,23 @@ mod proposer;
 mod safety;
 mod succession;
 mod sync_info;
+mod ticket;
 mod timeout;
 mod timing;
 mod unsigned;
+mod view;
 mod votes;
 
 pub use action::{Action, Restored, Status};
 pub use config::Config;
-pub use election::Ticket;
-pub use evidence::{DoubleProposal, DoubleVote, DoubleVoteError};
+pub use evidence::{DoubleProposal, DoubleVote, DoubleVoteError, Proposed};
 pub use job::{Job, Outcome};
 pub use machine::Ordering;
-pub use message::{Fetch, Message, Pong, Proposal, Proposed};
+pub use message::{Fetch, Message, Pong, Proposal};
 pub use safety::{
     Anchor, Entry, Ground, Held, Mark, Past, Pledge, Reach, Rules, Unsafe, VotingRecord,
 };
 pub use sync_info::SyncInfo;
+pub use ticket::Ticket;
 pub use timeout::{Timeout, TimeoutCertificate};
 pub use unsigned::Unsigned;

@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{
-    Block, BlockDigest, BlockRef, Certificate, CommitVote, Committee, Height, Kind, Lane, Round,
-    Share, Signature, Signed, Signer, Statement, Timestamp, ValidatorIndex, Vote, codec,
+    BatchHeader, Block, BlockDigest, Bundle, BundleCertificate, CommitVote, Committee, Height,
+    Lane, Round, Row, Share, Signature, Signed, Signer, StorageStatement, Timestamp,
+    ValidatorIndex, Vote, codec,
 };
 
-use crate::{DoubleProposal, SyncInfo, Timeout};
+use crate::{DoubleProposal, Proposed, SyncInfo, Timeout};
 
 /// A message of the ordering protocol.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -21,13 +22,8 @@ pub enum Message {
     Vote(Signed<Vote>),
     /// A vote to commit a certified block.
     CommitVote(Signed<CommitVote>),
-    /// "The leader is late." Binds the sender to nothing, and lapses unless repeated.
-    Complaint {
-        /// The leader's round.
-        round: Round,
-        /// A certificate that the leader has left out, for everyone to watch.
-        overdue: Option<Certificate>,
-    },
+    /// "The leader of this round is late." Binds the sender to nothing, and lapses unless repeated.
+    Complaint(Round),
     /// "I will sign nothing more for this round."
     Timeout {
         /// The promise.
@@ -37,10 +33,16 @@ pub enum Message {
     },
     /// Sent in place of a vote that a certificate has made needless.
     SyncInfo(Arc<SyncInfo>),
-    /// Certificates that wait for a block.
-    Certificates(#[borsh(deserialize_with = "codec::read_list")] Vec<Certificate>),
-    /// A certificate for everyone to watch, and for every candidate to carry.
-    Waiting(Certificate),
+    /// Bundles that wait for a block: from their author to all, or from anyone to the leader.
+    Bundles(#[borsh(deserialize_with = "codec::read_list")] Vec<BundleCertificate>),
+    /// To the leader: "I vouch for these batches."
+    Statement {
+        /// Signed by the sender.
+        statement: StorageStatement,
+        /// The headers of those that are the sender's own.
+        #[borsh(deserialize_with = "codec::read_list")]
+        own: Vec<BatchHeader>,
+    },
     /// Asks for a [`Pong`], and says when by the sender's clock.
     Ping(Timestamp),
     /// Answers a ping.
@@ -69,14 +71,6 @@ pub struct Proposal {
     pub sync_info: Arc<SyncInfo>,
     /// The proposer's signature on a [`crate::Ticket`], if the block is a candidate.
     pub ticket: Option<Signature>,
-}
-
-/// "I propose this block, and no other of its rank."
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Proposed(pub BlockRef);
-
-impl Statement for Proposed {
-    const KIND: Kind = Kind::Proposal;
 }
 
 impl Proposal {
@@ -129,11 +123,11 @@ impl Message {
     }
 
     /// Whether an honest `sender` could have sent it, as far as shows without checking a signature.
-    pub(crate) fn is_well_formed(&self, sender: ValidatorIndex, block_capacity: usize) -> bool {
+    pub(crate) fn is_well_formed(&self, sender: ValidatorIndex, committee: &Committee) -> bool {
         match self {
             Self::Proposal(Proposal { block, sync_info, ticket, .. }) => {
                 block.header().proposer == sender
-                    && block.certificates().len() <= block_capacity
+                    && may_be_proposed(block, committee)
                     && block.header().round == sync_info.round()
                     && ticket.is_some() == sync_info.timed_out.is_some()
                     && sync_info.is_coherent()
@@ -146,6 +140,18 @@ impl Message {
             }
             Self::SyncInfo(sync_info) | Self::Pong(Pong { sync_info, .. }) => {
                 sync_info.is_coherent()
+            }
+            Self::Bundles(certificates) => {
+                let is_sound = |Bundle { author, batches, .. }: &Bundle| {
+                    committee.contains(*author) && batches.len() <= Bundle::MAX_BATCHES
+                };
+                certificates.len() <= committee.size()
+                    && certificates.iter().all(|certificate| is_sound(&certificate.statement))
+            }
+            Self::Statement { statement, own } => {
+                statement.is_well_formed(committee)
+                    && own.len() <= Row::MAX_BATCHES
+                    && own.iter().all(|header| header.author == sender)
             }
             _ => true,
         }
@@ -169,11 +175,11 @@ impl Message {
             Self::Proposal(_) => "proposal",
             Self::Vote(_) => "vote",
             Self::CommitVote(_) => "commit-vote",
-            Self::Complaint { .. } => "complaint",
+            Self::Complaint(_) => "complaint",
             Self::Timeout { .. } => "timeout",
             Self::SyncInfo(_) => "sync-info",
-            Self::Certificates(_) => "certificates",
-            Self::Waiting(_) => "waiting",
+            Self::Bundles(_) => "bundles",
+            Self::Statement { .. } => "statement",
             Self::Ping(_) => "ping",
             Self::Pong(_) => "pong",
             Self::Fetch(_) => "fetch-blocks",
@@ -183,6 +189,11 @@ impl Message {
             Self::Abstention(_) => "abstention",
         }
     }
+}
+
+/// Whether a block keeps to its limits, and has the form of this version.
+pub(crate) fn may_be_proposed(block: &Block, committee: &Committee) -> bool {
+    block.certificates().is_empty() && block.fits(committee)
 }
 
 #[cfg(test)]

@@ -8,12 +8,9 @@ use std::time::Duration;
 
 use tidewater_protocol::{Committee, Now, Recipients, Timestamp, Uptime, ValidatorIndex};
 
-use crate::context::Outbox;
 use crate::lag::Lag;
+use crate::outbox::Outbox;
 use crate::{Message, Pong};
-
-/// Machines that need this many times the usual intervals have CPU for only half as many pings.
-const SLOWDOWN_FOR_FEWER_PINGS: f64 = 4.0;
 
 /// On a busy machine, a leader keeps each certificate about this many times as long as it takes
 /// to verify one QC there.
@@ -89,13 +86,11 @@ pub(crate) struct Peers {
 
 impl Peers {
     pub fn new(committee: &Committee, now: Uptime) -> Self {
-        let usual = Duration::from_millis(10 * committee.size().max(100) as u64);
-        let slowdown = committee.parameters().slowdown(committee.size());
         Self {
             peers: vec![None; committee.size()],
             clock_lags: vec![Duration::ZERO; committee.size()],
             quorum: committee.quorum(),
-            interval: if slowdown < SLOWDOWN_FOR_FEWER_PINGS { usual } else { usual * 2 },
+            interval: Duration::from_millis(10 * committee.size().max(100) as u64),
             pings: VecDeque::new(),
             greetings: BTreeMap::new(),
             ping_at: now,

@@ -4,22 +4,20 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_protocol::{Block, BlockHeader, Uptime, ValidatorIndex};
+use tidewater_protocol::{Block, BlockBody, BlockHeader, Uptime, ValidatorIndex};
 
-use crate::context::{Outbox, View};
+use crate::blocks::Chain;
+use crate::outbox::Outbox;
 use crate::pool::Pool;
-use crate::succession::MIN_TENURE;
+use crate::timing::{MAX_UNCERTIFIED, MAX_UNPROVEN, SHORTEST_STAY};
+use crate::view::View;
 use crate::{Action, Proposal, Unsigned};
 
-/// How many blocks a leader may propose beyond its highest QC.
-pub(crate) const MAX_UNCERTIFIED: u64 = 16;
-/// How far it may run ahead of its commits.
-pub(crate) const MAX_UNPROVEN: u64 = 2 * MAX_UNCERTIFIED;
 /// Closing a round stalls the pipeline, so it is done at most once in this many block intervals,
 /// or in the shortest tenure: whoever has just started must not wait long.
 const MIN_ROUND_BLOCKS: u32 = 20;
 /// The most that slow commits can stretch the time between blocks to, less two round trips.
-pub(crate) const LONGEST_NEAR_INTERVAL: Duration = Duration::from_millis(100);
+const LONGEST_NEAR_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
 pub(crate) struct Proposer {
@@ -46,7 +44,8 @@ impl Proposer {
     /// `successor` names another validator if the lead is to change.
     pub fn next_block(
         &self,
-        pool: &Pool,
+        pool: &mut Pool,
+        chain: &Chain,
         successor: impl FnOnce() -> Option<ValidatorIndex>,
         view: &View,
         out: &mut Outbox,
@@ -56,17 +55,20 @@ impl Proposer {
         if !may_propose(view) || self.proposed_at.is_some_and(|last| !out.is_due(last + spacing)) {
             return None;
         }
-        let shortest_round = (interval * MIN_ROUND_BLOCKS).min(MIN_TENURE);
+        let shortest_round = (interval * MIN_ROUND_BLOCKS).min(SHORTEST_STAY);
         let may_close_from = (self.round_began_at + shortest_round).max(view.may_close_from());
         let must_close = self.is_closing_asked && out.is_due(may_close_from);
         let is_idle_due =
             self.proposed_at.is_none_or(|last| out.is_due(last + view.timing.idle_interval()));
-        if !(pool.has_waiting() || is_idle_due || must_close) {
+        // L4: whoever has sent a statement awaits a block, and this leaves time for both trips.
+        let answer_at = pool.collector.asked_at().map(|at| at + view.timing.leader_timeout() / 4);
+        let is_owed = is_idle_due || must_close || answer_at.is_some_and(|at| out.is_due(at));
+        if !is_owed && !pool.may_fill(chain, view, out) {
             return None;
         }
         let tip = view.tip();
-        let (timestamp, certificates) = pool.fill_block(&tip, view);
-        if certificates.is_empty() && !is_idle_due && !must_close {
+        let (timestamp, body) = pool.fill_block(&tip, chain, view);
+        if !is_owed && body == BlockBody::default() {
             out.wake_after(interval);
             return None;
         }
@@ -81,7 +83,7 @@ impl Proposer {
             successor: successor.or(must_close.then_some(view.me)),
             draw: tip.draw,
         };
-        Some(Arc::new(Block::new(header, certificates)))
+        Some(Arc::new(Block::with_body(header, body)))
     }
 
     /// A block that is not committed after two round trips shows that the quorum is short of CPU,

@@ -10,14 +10,18 @@ use std::time::Duration;
 
 use tidewater_protocol::{Committee, Uptime, ValidatorIndex};
 
-use crate::context::View;
+use crate::timing::SHORTEST_STAY;
+use crate::view::View;
 
-/// A badly placed leader stays this long, so that noisy measurements cannot keep the lead moving.
-pub(crate) const MIN_TENURE: Duration = Duration::from_secs(2);
 /// How long an election's winner stays, by the number of leaders deposed in the last day. Each time
 /// that liars get the lead they have a small chance to break P6, so they must not get it often.
-const STAYS: [Duration; 5] =
-    [MIN_TENURE, Duration::from_secs(32), Duration::from_secs(128), Duration::from_hours(1), DAY];
+const STAYS: [Duration; 5] = [
+    SHORTEST_STAY,
+    Duration::from_secs(32),
+    Duration::from_secs(128),
+    Duration::from_hours(1),
+    DAY,
+];
 const DAY: Duration = Duration::from_hours(24);
 /// How long a leader that has failed is not chosen as a successor.
 const MEMORY: Duration = Duration::from_secs(600);
@@ -85,7 +89,7 @@ impl Succession {
 
     fn least_stay(&self, view: &View) -> Duration {
         if !self.was_elected {
-            return view.timing.config().tenure.min(MIN_TENURE);
+            return view.timing.config().tenure.min(SHORTEST_STAY);
         }
         STAYS[self.deposed_at(view).count().min(STAYS.len() - 1)]
     }

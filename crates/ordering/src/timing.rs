@@ -12,10 +12,15 @@ use std::time::Duration;
 use tidewater_protocol::{Committee, Uptime};
 
 use crate::Config;
-use crate::election::takes_turns;
 use crate::lag::Lag;
-use crate::proposer::LONGEST_NEAR_INTERVAL;
+use crate::ticket::takes_turns;
 
+/// How many blocks a leader may propose beyond its highest QC.
+pub(crate) const MAX_UNCERTIFIED: u64 = 16;
+/// How far it may run ahead of its commits.
+pub(crate) const MAX_UNPROVEN: u64 = 2 * MAX_UNCERTIFIED;
+/// A leader stays this long at least, so that noisy measurements cannot keep the lead moving.
+pub(crate) const SHORTEST_STAY: Duration = Duration::from_secs(2);
 /// Of the elections that fail in a row, every one of this many is *patient*. Liars can spoil a few,
 /// and can make any number fail during an outage. If all were patient from then on, two or three
 /// that liars won after the outage would break P6. In a small committee it is every (f+2)th, since
@@ -42,9 +47,6 @@ pub(crate) struct Timing {
     config: Config,
     least_window: Duration,
     rounds_per_patient_election: u32,
-    /// The least time between an author's batches, and how many of each author's fill a block.
-    batch_spacing: Duration,
-    batches_per_block: f64,
     least_block_interval: Duration,
     least_grace: Duration,
     idle_interval: Duration,
@@ -75,10 +77,6 @@ impl Timing {
             config,
             least_window: config.election_window.max(sending_time),
             rounds_per_patient_election,
-            batch_spacing: parameters
-                .batch_interval()
-                .max(parameters.batch_spacing_for_blocks(size)),
-            batches_per_block: parameters.block_capacity(size) as f64 / size as f64,
             least_block_interval: parameters.block_interval(),
             least_grace: parameters.block_interval().min(longest_grace),
             idle_interval,
@@ -170,25 +168,6 @@ impl Timing {
 
     fn timeout_with(&self, pause: Duration) -> Duration {
         self.back_off(self.config.leader_timeout.max(self.step() * 2 + pause))
-    }
-
-    /// The time that a leader gets for each certificate of an author's backlog. It must verify
-    /// them first, which takes about as long as our own checks.
-    pub fn time_for_a_certificate(&self) -> Duration {
-        self.pace().max(self.time_for_checks() / BLOCKS_PER_STEP).min(self.block_interval())
-    }
-
-    /// The time that it earns with a full block.
-    pub fn time_for_a_full_block(&self) -> Duration {
-        let longest_interval = self.block_interval().max(LONGEST_NEAR_INTERVAL);
-        self.pace().mul_f64(self.batches_per_block).max(longest_interval * 3 / 2)
-    }
-
-    /// A leader must order an author's batches faster than that can make them, or it could let a
-    /// backlog grow for ever. On slow machines this stretches as the timeout does.
-    fn pace(&self) -> Duration {
-        let stretch = self.election_timeout().div_duration_f64(self.config.leader_timeout);
-        self.batch_spacing.mul_f64(stretch) * 3 / 4
     }
 
     /// How long a slow voter is waited for. It does not stretch with our own slowness.

@@ -8,7 +8,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    BatchDigest, BatchHeader, Block, BlockDigest, BlockRef, Height, Timestamp,
+    BatchDigest, BatchHeader, Block, BlockDigest, BlockRef, Bundle, Digest, Height, Timestamp,
+    ValidatorIndex,
 };
 
 /// Committed blocks are kept this long for peers that are slightly behind.
@@ -24,8 +25,9 @@ impl BatchKey {
         Self(header.expiry, header.digest())
     }
 
-    pub fn digest(self) -> BatchDigest {
-        self.1
+    /// By which statements name it.
+    pub fn hash(&self) -> Digest {
+        self.1.hash()
     }
 
     /// Sorts before every batch that is still in force at `time`.
@@ -58,13 +60,6 @@ pub(crate) enum Gap {
     OnAnotherBranch,
 }
 
-/// How the branch changed.
-#[derive(Debug, Default)]
-pub(crate) struct Move {
-    pub left: Vec<Arc<Block>>,
-    pub joined: Vec<Arc<Block>>,
-}
-
 pub(crate) struct Chain {
     committed: BlockRef,
     blocks: BTreeMap<BlockKey, Arc<Block>>,
@@ -74,6 +69,9 @@ pub(crate) struct Chain {
     proposed: BTreeSet<BatchKey>,
     /// The committed batches that have not expired.
     ordered: BTreeSet<BatchKey>,
+    /// The date of each author's newest bundle that is committed, and that is on the branch.
+    committed_bundles: BTreeMap<ValidatorIndex, Timestamp>,
+    proposed_bundles: BTreeMap<ValidatorIndex, Timestamp>,
     /// The timestamp of the last commit.
     time: Timestamp,
 }
@@ -87,8 +85,11 @@ impl Chain {
             branch: VecDeque::new(),
             proposed: BTreeSet::new(),
             ordered: recent.iter().flat_map(|block| batches_of(block)).collect(),
+            committed_bundles: BTreeMap::new(),
+            proposed_bundles: BTreeMap::new(),
             time: recent.last().map_or(Timestamp(0), |block| block.timestamp()),
         };
+        note_bundles(recent, &mut chain.committed_bundles);
         recent.iter().rev().take(KEPT_BLOCKS as usize).for_each(|block| chain.insert(block));
         chain
     }
@@ -107,15 +108,45 @@ impl Chain {
         self.proposed.contains(batch) || self.ordered.contains(batch)
     }
 
-    /// V3, for a child of the tip: its batches are in force, and none is a repeat.
+    /// The timestamp of the last commit.
+    pub fn time(&self) -> Timestamp {
+        self.time
+    }
+
+    /// Whether a bundle of the same author, and as new, is committed.
+    pub fn has_committed(&self, bundle: &Bundle) -> bool {
+        self.committed_bundles.get(&bundle.author) >= Some(&bundle.sealed_at)
+    }
+
+    /// Whether one is committed or on the branch.
+    pub fn covers(&self, bundle: &Bundle) -> bool {
+        self.has_committed(bundle)
+            || self.proposed_bundles.get(&bundle.author) >= Some(&bundle.sealed_at)
+    }
+
+    /// A bit for each batch of the bundle that a child of the tip, of this timestamp, can order.
+    pub fn left_to_order(&self, bundle: &Bundle, timestamp: Timestamp) -> u8 {
+        let is_left =
+            |it: &BatchHeader| it.is_in_force_at(timestamp) && !self.names(&BatchKey::of(it));
+        let places = (0..u8::BITS).zip(&bundle.batches).filter(|(_, header)| is_left(header));
+        places.fold(0, |bits, (place, _)| bits | 1 << place)
+    }
+
+    /// V3, for a child of the tip: its batches are in force, and none is a repeat. Its bundles are
+    /// due, and it orders all that it can of each, since that pays the leader's debt.
     pub fn admits(&self, block: &Block) -> bool {
+        let (timestamp, bundles) = (block.timestamp(), &block.body().bundles);
         let mut named = BTreeSet::new();
-        block.certificates().iter().all(|certificate| {
-            let batch = BatchKey::of(&certificate.statement);
-            certificate.statement.is_in_force_at(block.timestamp())
-                && !self.names(&batch)
-                && named.insert(batch)
-        })
+        let is_new = |header: &BatchHeader| {
+            let batch = BatchKey::of(header);
+            header.is_in_force_at(timestamp) && !self.names(&batch) && named.insert(batch)
+        };
+        block.batches().iter().all(is_new)
+            && bundles.iter().map(|it| it.certificate.statement.author).is_sorted_by(|a, b| a < b)
+            && bundles.iter().all(|it| {
+                let bundle = &it.certificate.statement;
+                bundle.sealed_at <= timestamp && it.ordered == self.left_to_order(bundle, timestamp)
+            })
     }
 
     /// Whether the batch is committed, or has expired and never can be.
@@ -161,7 +192,7 @@ impl Chain {
     }
 
     /// Makes `tip` the end of the branch. Changes nothing if it cannot be reached.
-    pub fn follow(&mut self, tip: BlockRef) -> Result<Move, Gap> {
+    pub fn follow(&mut self, tip: BlockRef) -> Result<(), Gap> {
         let mut joined = Vec::new();
         let mut fork = (tip.height, tip.digest);
         while !self.leads_through(fork) {
@@ -178,8 +209,13 @@ impl Chain {
             self.proposed.remove(&batch);
         }
         self.proposed.extend(joined.iter().flat_map(|block| batches_of(block)));
-        self.branch.extend(joined.iter().cloned());
-        Ok(Move { left, joined })
+        if !left.is_empty() {
+            self.proposed_bundles.clear();
+            note_bundles(&self.branch, &mut self.proposed_bundles);
+        }
+        note_bundles(&joined, &mut self.proposed_bundles);
+        self.branch.extend(joined);
+        Ok(())
     }
 
     /// Commits the branch up to `height`, and returns the newly committed blocks.
@@ -189,6 +225,7 @@ impl Chain {
             self.proposed.remove(&batch);
             self.ordered.insert(batch);
         }
+        note_bundles(&blocks, &mut self.committed_bundles);
         if let Some(last) = blocks.last() {
             (self.committed, self.time) = (last.reference(), last.timestamp());
             self.ordered = self.ordered.split_off(&BatchKey::first_at(self.time));
@@ -203,7 +240,17 @@ impl Chain {
 }
 
 fn batches_of(block: &Block) -> impl Iterator<Item = BatchKey> {
-    block.certificates().iter().map(|certificate| BatchKey::of(&certificate.statement))
+    block.batches().iter().map(BatchKey::of)
+}
+
+fn note_bundles<'a>(
+    blocks: impl IntoIterator<Item = &'a Arc<Block>>,
+    newest: &mut BTreeMap<ValidatorIndex, Timestamp>,
+) {
+    for bundled in blocks.into_iter().flat_map(|block| &block.body().bundles) {
+        let Bundle { author, sealed_at, .. } = bundled.certificate.statement;
+        newest.entry(author).and_modify(|it| *it = sealed_at.max(*it)).or_insert(sealed_at);
+    }
 }
 
 #[cfg(test)]

@@ -10,7 +10,8 @@ use std::time::Duration;
 use tidewater_protocol::{Block, Recipients, Uptime, ValidatorIndex};
 
 use super::chain::{BlockKey, key_of};
-use crate::context::{Outbox, View};
+use crate::outbox::Outbox;
+use crate::view::View;
 use crate::{Fetch, Message};
 
 /// How long a feed lasts after it was last asked for.
@@ -54,7 +55,7 @@ impl Feeds {
     pub fn on_blocks(&mut self, from: ValidatorIndex, blocks: &[Arc<Block>], view: &View) -> bool {
         if let [block] = blocks
             && self.feeder.as_ref().is_some_and(|it| it.peer == from)
-            && block.certificates().len() <= view.block_capacity()
+            && block.fits(&view.committee)
         {
             if self.kept.len() == MAX_KEPT {
                 self.kept.pop_front();

@@ -10,7 +10,9 @@ use tidewater_protocol::{
 
 use super::chain::{BlockKey, Chain, key_of, parent_of};
 use super::feed::Feeds;
-use crate::context::{Outbox, View};
+use crate::dating::INSTANT;
+use crate::outbox::Outbox;
+use crate::view::View;
 use crate::{Fetch, Message};
 
 const MAX_WANTED: usize = 32;
@@ -69,7 +71,7 @@ impl BlockFetcher {
         self.wanted.retain(|&block, _| {
             let Some(fed) = self.feeds.take(block, view.now, out) else { return true };
             chain.insert(&fed);
-            out.wake_after(Duration::from_micros(1));
+            out.wake_after(INSTANT);
             false
         });
         if self.asked.take_if(|(block, _)| !self.wanted.contains_key(block)).is_some() {

@@ -17,9 +17,9 @@ use tidewater_protocol::{
 use self::chain::KEPT_BLOCKS;
 pub(crate) use self::chain::{BatchKey, BlockKey, Chain, Gap, key_of, parent_of};
 use self::fetcher::BlockFetcher;
-use crate::context::{Outbox, View};
-use crate::pool::Pool;
-use crate::proposer::MAX_UNCERTIFIED;
+use crate::outbox::Outbox;
+use crate::timing::MAX_UNCERTIFIED;
+use crate::view::View;
 use crate::{Action, Fetch, Restored};
 
 /// How long ordering tries to fill a gap by itself, and then how often it asks catch-up to do so.
@@ -110,16 +110,13 @@ impl BlockStore {
     }
 
     /// Moves the branch to `tip`, or sets out to get what is missing.
-    pub fn follow(&mut self, tip: BlockRef, pool: &mut Pool, view: &View) -> Result<(), Gap> {
-        let moved = self.chain.follow(tip).inspect_err(|gap| {
+    pub fn follow(&mut self, tip: BlockRef, view: &View) -> Result<(), Gap> {
+        self.chain.follow(tip).inspect_err(|gap| {
             if let Gap::Missing(block) = gap {
                 let signers = view.sync_info().certified.as_ref().map(|qc| qc.signers.clone());
                 self.fetcher.want(*block, &signers.unwrap_or_default(), view);
             }
-        })?;
-        pool.on_left(&moved.left, moved.joined.first(), view);
-        moved.joined.iter().for_each(|block| pool.on_joined(block, view));
-        Ok(())
+        })
     }
 
     pub fn want(&mut self, block: BlockKey, voters: &SignerSet, view: &View) {
@@ -166,19 +163,19 @@ impl BlockStore {
     }
 
     /// Commits blocks from catch-up, if they follow on from the last commit.
-    pub fn adopt(&mut self, commit: &Commit, pool: &mut Pool, view: &View, out: &mut Outbox) {
+    pub fn adopt(&mut self, commit: &Commit, view: &View, out: &mut Outbox) {
         let committed = self.chain.committed();
         if commit.blocks.iter().any(|block| block.is_child_of(&committed)) {
             commit.blocks.iter().for_each(|block| self.chain.insert(block));
-            self.commit_through(commit.proof.clone(), pool, view, out);
+            self.commit_through(commit.proof.clone(), view, out);
         }
     }
 
     /// Commits all that is proven and here.
-    pub fn commit(&mut self, pool: &mut Pool, view: &View, out: &mut Outbox) {
+    pub fn commit(&mut self, view: &View, out: &mut Outbox) {
         while let Some((height, proof)) = self.proofs.pop_first() {
             let is_new = height > self.chain.committed().height;
-            if is_new && !self.commit_through(proof.clone(), pool, view, out) {
+            if is_new && !self.commit_through(proof.clone(), view, out) {
                 self.proofs.insert(height, proof);
                 return self.ask_for_help(view, out);
             }
@@ -187,16 +184,10 @@ impl BlockStore {
     }
 
     /// Commits the proven block and its ancestors, and says whether they were all here.
-    fn commit_through(
-        &mut self,
-        proof: CommitCertificate,
-        pool: &mut Pool,
-        view: &View,
-        out: &mut Outbox,
-    ) -> bool {
+    fn commit_through(&mut self, proof: CommitCertificate, view: &View, out: &mut Outbox) -> bool {
         let tip = proof.statement.0;
         if !self.chain.leads_through((tip.height, tip.digest)) {
-            match self.follow(tip, pool, view) {
+            match self.follow(tip, view) {
                 Ok(()) => {}
                 Err(Gap::Missing(_)) => return false,
                 Err(Gap::OnAnotherBranch) => {
@@ -206,7 +197,6 @@ impl BlockStore {
             }
         }
         let blocks = self.chain.commit(tip.height);
-        blocks.iter().for_each(|block| pool.on_committed(block));
         if view.safety.fence().is_some_and(|fence| tip.round > fence) {
             self.rejoined_at.get_or_insert(tip.height);
         }

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Certificate, Commit, CommitCertificate, Now, QuorumCertificate, Recipients, Round, Signed,
-    Timestamp, ValidatorIndex, Verified, Vote,
+    BatchHeader, BundleCertificate, Commit, CommitCertificate, Now, QuorumCertificate, Recipients,
+    Round, Signed, Timestamp, ValidatorIndex, Verified, Vote,
 };
 
 use super::{Ordering, own_claim};
+use crate::blocks::BatchKey;
 use crate::job::Finding;
 use crate::{Action, DoubleProposal, Message, Outcome, Pong, Proposal, SyncInfo, Unsigned};
 
@@ -26,7 +27,7 @@ impl Ordering {
             && view.committee.contains(from)
             && !view.suspects.banned().contains(from)
         {
-            if message.is_well_formed(from, view.block_capacity()) {
+            if message.is_well_formed(from, &view.committee) {
                 self.dispatch(from, message);
             } else {
                 self.suspect(from);
@@ -35,25 +36,33 @@ impl Ordering {
         self.out.end_input(actions);
     }
 
-    /// Takes a certificate, and ensures that it is committed unless it expires first.
+    /// Notes that this validator vouches for a batch: it is synced, and checked unless we are excused.
+    pub fn on_vouched(&mut self, now: Now, header: BatchHeader, actions: &mut Vec<Action>) {
+        self.begin(now);
+        let batch = BatchKey::of(&header);
+        if !self.blocks.chain().is_settled(&batch) {
+            self.pool.stater.on_vouched(batch, header);
+            self.pool.collector.on_header(batch, header);
+        }
+        // There is one of these for every batch, and only a statement can follow from it.
+        if self.pool.stater.is_due(&mut self.out) {
+            self.advance();
+        }
+        self.out.end_input(actions);
+    }
+
+    /// Takes the certificate of our own bundle. Its batches will be committed, unless they expire
+    /// first or a newer bundle takes its place.
     pub fn offer(
         &mut self,
         now: Now,
-        certificate: Verified<Certificate>,
+        certificate: Verified<BundleCertificate>,
         actions: &mut Vec<Action>,
     ) {
         self.begin(now);
-        self.pool.add(certificate.clone(), self.blocks.chain());
-        if certificate.statement.author == self.view.me {
-            self.pool.on_own_certificate(&certificate, &self.view, &mut self.out);
-        }
-        self.finish(actions);
-    }
-
-    /// Takes a certificate that this validator has summed as leader, and not verified (D9).
-    pub fn offer_sum(&mut self, now: Now, sum: Certificate, actions: &mut Vec<Action>) {
-        self.begin(now);
-        self.pool.on_passed(self.view.me, vec![sum]);
+        let message = Message::Bundles(vec![BundleCertificate::clone(&certificate)]);
+        self.out.send(Recipients::All, message);
+        self.pool.bundles.add(certificate, &self.view);
         self.finish(actions);
     }
 
@@ -67,7 +76,6 @@ impl Ordering {
         if matches!(*outcome.finding, Finding::Votes(..) | Finding::CommitVotes(..)) {
             self.view.peers.on_votes_checked(outcome.issued_at, now.uptime);
         }
-        // A false sum of our own is the fault of whoever sent one of its shares.
         let me = self.view.me;
         for liar in outcome.liars.iter().filter(|&liar| liar != me) {
             self.suspect(liar);
@@ -95,9 +103,12 @@ impl Ordering {
             .into_iter()
             .chain(self.proposer.uncertified(view).cloned().map(Message::Proposal))
             .chain(self.votes.cast_by(view.me))
-            .chain(self.timeouts.own_message(view));
+            .chain(self.timeouts.own_message(view))
+            .chain(self.pool.bundles.own(view));
         messages.for_each(|message| self.out.send(Recipients::One(peer), message));
-        self.pool.on_connected(peer);
+        if view.next_proposer() == Some(peer) {
+            self.pool.repeat();
+        }
         self.finish(actions);
     }
 
@@ -105,7 +116,7 @@ impl Ordering {
     /// the last commit come back as an [`Action::Commit`].
     pub fn adopt(&mut self, now: Now, commit: Verified<Commit>, actions: &mut Vec<Action>) {
         self.begin(now);
-        self.blocks.adopt(&commit, &mut self.pool, &self.view, &mut self.out);
+        self.blocks.adopt(&commit, &self.view, &mut self.out);
         self.note_final(Verified::assume(commit.into_inner().proof));
         self.finish(actions);
     }
@@ -137,6 +148,9 @@ impl Ordering {
             Message::Fetch(fetch) => return self.blocks.on_fetch(from, fetch, view, out),
 
             Message::Proposal(proposal) => {
+                if view.next_proposer() == Some(from) {
+                    self.pool.stater.on_proposal(view.now);
+                }
                 self.on_sync_info(from, proposal.sync_info.clone());
                 self.proposals.push(proposal);
             }
@@ -146,18 +160,24 @@ impl Ordering {
                 }
             }
             Message::DoubleProposal(proof) => self.watch.on_accusation(from, *proof, view, out),
-            Message::Complaint { round, overdue } => {
-                self.watch.on_complaint(from, round, view.now);
-                overdue.into_iter().for_each(|overdue| self.pool.on_overdue(from, overdue, view));
-            }
+            Message::Complaint(round) => self.watch.on_complaint(from, round, view.now),
             Message::Timeout { timeout, sync_info } => {
                 self.timeouts.add(timeout, view.round);
                 self.on_sync_info(from, sync_info);
             }
             Message::Abstention(round) => self.timeouts.on_abstention(round, view.round),
             Message::SyncInfo(sync_info) => self.on_sync_info(from, sync_info),
-            Message::Certificates(certificates) => self.pool.on_passed(from, certificates),
-            Message::Waiting(certificate) => self.pool.on_announced(from, certificate, view),
+            Message::Bundles(certificates) => {
+                certificates.into_iter().for_each(|it| self.pool.bundles.on_received(from, it));
+            }
+            Message::Statement { statement, own } => {
+                for (batch, header) in own.into_iter().map(|it| (BatchKey::of(&it), it)) {
+                    if !self.blocks.chain().is_settled(&batch) {
+                        self.pool.collector.on_header(batch, header);
+                    }
+                }
+                self.pool.collector.on_statement(from, statement, view.now);
+            }
             Message::Pong(pong) => self.on_pong(from, pong),
             Message::Blocks(blocks) => self.blocks.on_blocks(from, &blocks, view),
         }
@@ -231,15 +251,9 @@ impl Ordering {
                 sync_info.into_iter().for_each(|sync_info| self.absorb(sync_info));
             }
             Finding::Candidate(round, candidate) => self.on_candidate_checked(round, candidate),
-            Finding::BlockPart { slot, is_sound } => {
-                self.slots.on_part_checked(slot, is_sound, view, out);
-            }
-            Finding::Certificates { sound, forged } => {
-                let own = forged.iter().filter(|&&(sender, _)| sender == view.me);
-                own.for_each(|(_, batch)| out.push(Action::FalseSum(batch.digest())));
-                let forged: Vec<_> = forged.into_iter().map(|(_, batch)| batch).collect();
-                self.pool.on_checked(sound, &forged, self.blocks.chain());
-            }
+            Finding::Block { slot, is_sound } => self.slots.on_checked(slot, is_sound, out),
+            Finding::Bundles(sound) => self.pool.bundles.on_checked(sound, view),
+            Finding::Statements(sound) => self.pool.collector.on_checked(sound),
             Finding::DoubleVote(_, Some(evidence)) => out.push(Action::Evidence(evidence)),
             Finding::DoubleVote(accused, None) => self.votes.acquit(accused),
             Finding::DoubleProposal(Some(proof)) => self.watch.on_equivocation(proof, view, out),
@@ -275,7 +289,7 @@ impl Ordering {
         if !self.votes.note_certified(block.rank()) {
             return self.view.safety.observe_certified(qc);
         }
-        self.slots.on_certified(block, &self.view, &mut self.out);
+        self.slots.on_certified(block, &mut self.out);
         let is_open = self.view.leader.is_none();
         let election = self.election.as_ref().filter(|_| is_open);
         if let Some(winner) = election.and_then(|election| election.block(&block)) {
@@ -286,6 +300,7 @@ impl Ordering {
         }
         if block.round == self.view.round {
             self.watch.on_progress(timestamp, &self.view);
+            self.pool.stater.on_answered();
         }
         // L7: after a split vote, a candidate's QC may rest on votes that liars showed only to us.
         let is_disputed =

@@ -12,14 +12,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Bans, Committee, Height, Now, SignerSet, Uptime, ValidatorIndex, Verified,
+    Bans, Committee, Height, LinkSigner, Now, SignerSet, Uptime, ValidatorIndex, Verified,
 };
 
 use crate::blocks::BlockStore;
-use crate::context::{Outbox, View};
 use crate::election::Election;
 use crate::handshake::Handshake;
 use crate::leader_watch::LeaderWatch;
+use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::pool::Pool;
 use crate::proposals::{ProposalInbox, Slots};
@@ -27,6 +27,7 @@ use crate::proposer::Proposer;
 use crate::safety::Safety;
 use crate::succession::{Contender, Succession};
 use crate::timing::Timing;
+use crate::view::View;
 use crate::votes::{SyncInbox, TimeoutCollector, VoteCollector};
 use crate::{Config, Restored, Status};
 
@@ -66,6 +67,7 @@ impl Ordering {
     pub fn new(
         committee: Arc<Committee>,
         me: ValidatorIndex,
+        link_key: Arc<dyn LinkSigner>,
         config: Config,
         restored: Restored,
         clocks: Now,
@@ -95,7 +97,7 @@ impl Ordering {
             out: Outbox::new(now),
             handshake: Some(Handshake::default()),
             blocks: BlockStore::new(&restored, &view),
-            pool: Pool::new(&view.committee),
+            pool: Pool::new(link_key),
             proposals: ProposalInbox::default(),
             slots: Slots::default(),
             votes,
@@ -118,7 +120,7 @@ impl Ordering {
 
     /// Who will propose the next block, as far as this validator can tell.
     pub fn next_proposer(&self) -> Option<ValidatorIndex> {
-        self.pool.next_proposer()
+        self.view.next_proposer()
     }
 
     /// Tells how far this validator's execution trails the chain. A lag that lasts makes
@@ -163,7 +165,7 @@ impl Ordering {
             committed: self.blocks.chain().committed().height,
             has_forgotten: self.view.safety.has_forgotten(),
             failed_rounds: self.failed_rounds,
-            waiting_certificates: self.pool.waiting_count(),
+            waiting_certificates: self.pool.bundles.waiting_count(self.blocks.chain()),
             quorum_round_trip: self.quorum_round_trip(),
             leader_timeout: self.view.timing.leader_timeout(),
         }

@@ -9,7 +9,8 @@ use crate::election::Election;
 use crate::handshake::HANDSHAKE_RETRY;
 use crate::job::Task;
 use crate::leader_watch::Findings;
-use crate::proposer::{MAX_UNPROVEN, Proposer};
+use crate::proposer::Proposer;
+use crate::timing::MAX_UNPROVEN;
 use crate::{Action, Message, Proposal, SyncInfo, VotingRecord};
 
 impl Ordering {
@@ -20,15 +21,13 @@ impl Ordering {
         self.sync_inbox.check(&self.votes, &self.view, &mut self.out);
         self.enter_round();
         self.place_proposals();
-        self.blocks.commit(&mut self.pool, &self.view, &mut self.out);
+        self.blocks.commit(&self.view, &mut self.out);
         self.elect();
         self.vote();
+        self.pool.advance(self.blocks.chain(), &self.view, &mut self.out);
         self.lead();
-        self.pool.pass(&self.view, &mut self.out);
-        self.pool.check(self.blocks.chain(), &self.view, &mut self.out);
         self.probe();
         self.watch_leader();
-        self.pool.deal(&self.view, &mut self.out);
         self.timeouts.check(&self.view, &mut self.out);
         self.blocks.fetch(&self.view, &mut self.out);
     }
@@ -94,6 +93,8 @@ impl Ordering {
         let view = &self.view;
         self.proposer = Proposer::new(view.now);
         self.watch.on_new_round(view);
+        self.pool.bundles.on_new_round(view);
+        self.pool.stater.on_answered();
         self.slots.on_new_round(&mut self.blocks, view);
         self.blocks.on_new_round();
         self.timeouts.on_new_round(view.round);
@@ -106,8 +107,9 @@ impl Ordering {
         view.timing.set_rounds_without_commit(view.round.0.saturating_sub(last_committed.0));
         view.election_began_at = Some(view.now);
         self.succession.on_election(blamed, was_electing, view.now);
-        self.pool.on_election();
-        self.watch.on_election(view.safety.certified().draw_in(view.round), view);
+        let draw = view.safety.certified().draw_in(view.round);
+        self.pool.bundles.on_election(draw);
+        self.watch.on_election(draw, view);
         // L5: the leader that has failed sits out this one election. Validators can differ on who
         // that is, and a longer bar would split every vote for as long as it lasted.
         let barred = blamed.filter(|_| view.committee.max_faulty() > 0);
@@ -150,9 +152,9 @@ impl Ordering {
         if view.vote_in_round().is_some() || !view.takes_part() {
             return election.keep_backed(&self.votes, &mut self.blocks, view);
         }
-        election.stand(&mut self.blocks, &mut self.pool, view, out);
+        election.stand(&mut self.blocks, &self.pool, view, out);
         election.announce(view, out);
-        if let Some(candidate) = election.take_favourite(&mut self.blocks, &mut self.pool, view)
+        if let Some(candidate) = election.take_favourite(&mut self.blocks, view)
             && let Some(record) = self.view.safety.vote_for_candidate(&candidate, self.view.now)
         {
             return self.on_voted_unslotted(&candidate.block, record);
@@ -164,7 +166,7 @@ impl Ordering {
     fn vote(&mut self) {
         self.slots.take_backed(&self.votes, &mut self.blocks, &self.view);
         self.slots.check(&self.pool, &self.view, &mut self.out);
-        while self.blocks.follow(self.view.tip().block, &mut self.pool, &self.view).is_ok() {
+        while self.blocks.follow(self.view.tip().block, &self.view).is_ok() {
             match self.slots.next_to_vote_for(self.blocks.chain(), &self.view, &mut self.out) {
                 Ok(Some(block)) => match self.view.safety.vote(&block, self.view.now) {
                     Some(record) => self.on_voted(&block, record),
@@ -189,12 +191,15 @@ impl Ordering {
         let view = &self.view;
         let contenders = || contenders(&self.blocks, &self.votes, &self.timeouts, view);
         let successor = || self.succession.successor(contenders, view);
-        if let Some(block) = self.proposer.next_block(&self.pool, successor, view, &mut self.out)
+        let (pool, chain) = (&mut self.pool, self.blocks.chain());
+        if let Some(block) = self.proposer.next_block(pool, chain, successor, view, &mut self.out)
             && let Some(record) = self.view.safety.vote(&block, self.view.now)
         {
             self.proposer.propose(block.clone(), &self.view, &mut self.out);
+            self.pool.collector.on_proposed();
+            self.pool.stater.on_proposal(self.view.now);
             self.on_voted_unslotted(&block, record);
-            let followed = self.blocks.follow(block.reference(), &mut self.pool, &self.view);
+            let followed = self.blocks.follow(block.reference(), &self.view);
             followed.expect("the block is a child of the tip");
         }
     }
@@ -208,14 +213,15 @@ impl Ordering {
         self.out.push(Action::Persist(record));
         self.out.push(Action::Voted(block.clone()));
         self.watch.on_voted(block, &self.view);
+        self.pool.stater.on_answered();
         self.blocks.on_voted(block, &self.view, &mut self.out);
     }
 
-    /// For a candidate or a block of our own, all of whose certificates have been verified here.
+    /// For a candidate or a block of our own, all of whose proofs have been verified here.
     fn on_voted_unslotted(&mut self, block: &Arc<Block>, record: VotingRecord) {
         self.blocks.insert(block);
         self.on_voted(block, record);
-        self.out.push(Action::Named(block.certificates().to_vec()));
+        self.out.push(Action::Named(block.clone()));
         self.out.push(Action::Seen(block.clone()));
     }
 
@@ -247,6 +253,7 @@ impl Ordering {
             return;
         }
         let findings = Findings {
+            chain: self.blocks.chain(),
             votes: &self.votes,
             timeouts: &self.timeouts,
             is_lagging: self.blocks.is_lagging(&self.view),
@@ -269,14 +276,16 @@ impl Ordering {
 
     pub(super) fn send_timeout(&mut self) {
         if let Some(timeout) = self.timeouts.own_message(&self.view) {
-            self.pool.announce_one(&self.view, &mut self.out);
+            let own = self.pool.bundles.own(&self.view);
+            own.for_each(|message| self.out.send(Recipients::All, message));
             self.out.send(Recipients::All, timeout);
         }
     }
 
     pub(super) fn suspect(&mut self, liar: ValidatorIndex) {
         self.view.suspects.ban(liar, self.view.now);
-        self.pool.forget(liar);
+        self.pool.collector.forget(liar);
+        self.pool.bundles.forget(liar);
         self.sync_inbox.forget(liar);
         self.timeouts.forget(liar);
         self.proposals.forget(liar);

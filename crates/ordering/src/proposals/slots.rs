@@ -1,29 +1,25 @@
 //! The leader's blocks on their way to a vote, and the checks of V1 to V4.
 //!
-//! Verifying certificates is most of ordering's work. It is enough that one honest voter of every
-//! possible QC has verified each. So each validator is excused a third of every block, and all of
-//! a block that is certified before it gets to it. Voting never waits for a batch itself.
+//! A block that is certified before this validator gets to it needs no check. Voting never waits
+//! for a batch itself.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidewater_protocol::{
-    Block, BlockRef, Certificate, Committee, Height, Signed, ValidatorIndex, Vote,
-};
+use tidewater_protocol::{Block, BlockRef, Committee, Height, Signed, ValidatorIndex, Vote};
 
 use crate::blocks::{BlockStore, Chain, key_of, parent_of};
-use crate::context::{Outbox, View};
 use crate::job::Task;
+use crate::message::may_be_proposed;
+use crate::outbox::Outbox;
 use crate::pool::Pool;
-use crate::proposer::{MAX_UNCERTIFIED, MAX_UNPROVEN};
+use crate::timing::{MAX_UNCERTIFIED, MAX_UNPROVEN};
+use crate::view::View;
 use crate::votes::VoteCollector;
 use crate::{Action, Proposal, Proposed};
 
-/// Fewer certificates than this in one check would waste its fixed cost.
-const MIN_PART: usize = 12;
-const MAX_PARTS: usize = 4;
-/// No block is begun while this many parts are being checked, so a slow validator skips blocks.
-const MAX_RUNNING_PARTS: usize = 6;
+/// No block is begun while this many are being checked, so a slow validator skips blocks.
+const MAX_RUNNING: usize = 6;
 /// We vote no further ahead of our commits than this. A lying leader could otherwise have us cast
 /// more votes than our peers keep, and our vote in the election would be dropped.
 const MAX_VOTED_AHEAD: u64 = MAX_UNPROVEN * 3 / 2;
@@ -35,14 +31,14 @@ struct Slot {
     proposed: Option<Signed<Proposed>>,
     /// Tells this slot from an earlier one for the same height, whose checks may still be running.
     number: u64,
-    /// How many checks are still running, once they have begun.
-    running_parts: Option<usize>,
+    is_begun: bool,
+    is_checked: bool,
     is_rejected: bool,
 }
 
 impl Slot {
     fn is_sound(&self) -> bool {
-        self.running_parts == Some(0) && !self.is_rejected
+        self.is_checked && !self.is_rejected
     }
 }
 
@@ -51,7 +47,7 @@ impl Slot {
 pub(crate) struct Slots {
     slots: BTreeMap<Height, Slot>,
     opened: u64,
-    running_parts: usize,
+    running: usize,
 }
 
 impl Slots {
@@ -97,7 +93,8 @@ impl Slots {
             block: block.clone(),
             proposed,
             number: self.opened,
-            running_parts: None,
+            is_begun: false,
+            is_checked: false,
             is_rejected: false,
         };
         if let Some(replaced) = self.slots.insert(block.height(), slot) {
@@ -136,46 +133,31 @@ impl Slots {
     /// Begins the checks of the lowest blocks that are not certified yet.
     pub fn check(&mut self, pool: &Pool, view: &View, out: &mut Outbox) {
         let above = view.sync_info().certified_rank().height.next();
-        let unchecked = self.slots.range_mut(above..).filter(|(_, it)| it.running_parts.is_none());
-        for (_, slot) in unchecked {
-            if self.running_parts >= MAX_RUNNING_PARTS {
-                return;
-            }
-            let (mut unknown, _) = split_duty(&slot.block, view);
-            unknown.retain(|certificate| !pool.holds(certificate));
-            let count = (unknown.len() / MIN_PART).clamp(1, MAX_PARTS);
-            let mut parts = unknown.chunks(unknown.len().div_ceil(count).max(1));
-            let (from, mut proposed) = (slot.block.header().proposer, slot.proposed);
-            for _ in 0..count {
-                let (certificates, proposed) =
-                    (parts.next().unwrap_or(&[]).to_vec(), proposed.take());
-                out.run(Task::BlockPart { from, slot: slot.number, proposed, certificates });
-            }
-            self.running_parts += count;
-            slot.running_parts = Some(count);
+        let unchecked = self.slots.range_mut(above..).filter(|(_, it)| !it.is_begun);
+        for (_, slot) in unchecked.take(MAX_RUNNING - self.running) {
+            let unknown = pool.bundles.unknown_among(&slot.block.body().bundles);
+            let (block, proposed) = (slot.block.clone(), slot.proposed);
+            out.run(Task::Block { slot: slot.number, block, proposed, unknown });
+            (slot.is_begun, self.running) = (true, self.running + 1);
         }
     }
 
-    pub fn on_part_checked(&mut self, number: u64, is_sound: bool, view: &View, out: &mut Outbox) {
-        self.running_parts -= 1;
+    pub fn on_checked(&mut self, number: u64, is_sound: bool, out: &mut Outbox) {
+        self.running -= 1;
         let Some(slot) = self.slots.values_mut().find(|slot| slot.number == number) else { return };
-        slot.running_parts = slot.running_parts.map(|running| running - 1);
-        slot.is_rejected |= !is_sound;
-        if slot.is_sound() {
+        (slot.is_checked, slot.is_rejected) = (true, !is_sound);
+        if is_sound {
             out.push(Action::Seen(slot.block.clone()));
-            out.push(Action::Named(split_duty(&slot.block, view).0));
+            out.push(Action::Named(slot.block.clone()));
         }
     }
 
-    /// A QC vouches for the certificates that this validator did not verify itself.
-    pub fn on_certified(&self, block: BlockRef, view: &View, out: &mut Outbox) {
+    /// A QC vouches for a block that this validator has not verified itself.
+    pub fn on_certified(&self, block: BlockRef, out: &mut Outbox) {
         let slot = self.slots.get(&block.height).filter(|slot| slot.block.reference() == block);
-        let Some(slot) = slot else { return };
-        out.push(Action::Named(if slot.is_sound() {
-            split_duty(&slot.block, view).1
-        } else {
-            slot.block.certificates().to_vec()
-        }));
+        if let Some(slot) = slot.filter(|slot| !slot.is_sound()) {
+            out.push(Action::Named(slot.block.clone()));
+        }
     }
 
     /// The tip's child, if it is here, valid and due. The branch must end at the tip.
@@ -214,7 +196,7 @@ fn is_leaders(block: &Block, view: &View) -> bool {
     header.round == view.round
         && Some(header.proposer) == view.leader
         && header.height > view.sync_info().certified_rank().height
-        && block.certificates().len() <= view.block_capacity()
+        && may_be_proposed(block, &view.committee)
 }
 
 /// V1, and the first half of V2.
@@ -224,42 +206,4 @@ fn is_in_place(block: &Block, parent: &Vote, committee: &Committee) -> bool {
         && header.draw == parent.draw
         && header.timestamp > parent.timestamp
         && header.successor.is_none_or(|successor| committee.contains(successor))
-}
-
-/// The certificates of `block` that this validator must verify, and those that it need not.
-fn split_duty(block: &Block, view: &View) -> (Vec<Certificate>, Vec<Certificate>) {
-    let (mut ours, mut others) = (Vec::new(), Vec::new());
-    for (index, certificate) in block.certificates().iter().enumerate() {
-        let is_ours = must_verify(&view.committee, view.me, block.height(), index);
-        if is_ours { &mut ours } else { &mut others }.push(certificate.clone());
-    }
-    (ours, others)
-}
-
-/// V4: whether `voter` must verify the certificate at `index` in a block of this height.
-/// So few are excused that with f liars they are still one short of a quorum.
-fn must_verify(committee: &Committee, voter: ValidatorIndex, height: Height, index: usize) -> bool {
-    let (size, excused) = (committee.size(), committee.quorum() - committee.one_honest());
-    let turn = (height.0 % size as u64) as usize + index;
-    (voter.as_usize() + turn * excused) % size >= excused
-}
-
-#[cfg(test)]
-mod tests {
-    use tidewater_testkit::TestNetwork;
-
-    use super::*;
-
-    #[test]
-    fn v4_those_excused_and_f_liars_never_make_a_quorum() {
-        for size in (1..=20).chain([100, 101, 102]) {
-            let committee = TestNetwork::new(size).committee;
-            for (height, index) in (0..size as u64 + 2).chain([u64::MAX]).zip((0..400).step_by(3)) {
-                let is_excused =
-                    |&voter: &_| !must_verify(&committee, voter, Height(height), index);
-                let excused = committee.members().filter(is_excused).count();
-                assert_eq!(excused + committee.max_faulty(), committee.quorum() - 1);
-            }
-        }
-    }
 }

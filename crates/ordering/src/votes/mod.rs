@@ -12,8 +12,9 @@ use tidewater_protocol::{
 use self::ballots::Ballots;
 pub(crate) use self::sync_inbox::SyncInbox;
 pub(crate) use self::timeouts::TimeoutCollector;
-use crate::context::{Outbox, View};
 use crate::job::Task;
+use crate::outbox::Outbox;
+use crate::view::View;
 use crate::{DoubleVote, Message, SyncInfo};
 
 /// Votes of older rounds than this are dropped.

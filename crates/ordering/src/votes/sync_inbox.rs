@@ -10,8 +10,9 @@ use tidewater_protocol::ValidatorIndex;
 
 use super::VoteCollector;
 use crate::SyncInfo;
-use crate::context::{Outbox, View};
 use crate::job::Task;
+use crate::outbox::Outbox;
+use crate::view::View;
 
 /// The latest sync info of each peer, until it is verified or no longer news.
 #[derive(Debug, Default)]

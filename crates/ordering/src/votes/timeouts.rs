@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use tidewater_protocol::{Round, Signed, ValidatorIndex};
 
-use crate::context::{Outbox, View};
 use crate::job::Task;
+use crate::outbox::Outbox;
+use crate::view::View;
 use crate::{Message, Timeout};
 
 /// Each validator's latest timeout. The caller makes sure that it came from its signer.

@@ -1,18 +1,16 @@
-//! What every part is handed: a [`View`] to read, and an [`Outbox`] to write.
+//! What every part reads.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tidewater_protocol::{
-    Bans, Block, Committee, Height, Now, Recipients, Round, Uptime, ValidatorIndex, Vote,
+    Bans, Block, Committee, Height, Now, Round, Timestamp, Uptime, ValidatorIndex, Vote,
 };
 
 use crate::dating::Dating;
-use crate::job::Task;
 use crate::peers::Peers;
 use crate::safety::Safety;
-use crate::timing::Timing;
-use crate::{Action, Job, Message, SyncInfo};
+use crate::sync_info::SyncInfo;
+use crate::timing::{SHORTEST_STAY, Timing};
 
 /// The facts that all parts go by. They get it read-only, so only the machine changes it.
 pub(crate) struct View {
@@ -84,16 +82,21 @@ impl View {
     /// that liars made in private. And an election's winner that could close its round at once
     /// could pass the lead back to a deposed leader, and could choose between two draws each time.
     pub fn may_close_from(&self) -> Uptime {
-        const SHORTEST_ELECTED_ROUND: Duration = Duration::from_secs(2);
         if self.is_recovering() {
             return Uptime::NEVER;
         }
-        self.election_began_at.map_or(Uptime(0), |began_at| began_at + SHORTEST_ELECTED_ROUND)
+        self.election_began_at.map_or(Uptime(0), |began_at| began_at + SHORTEST_STAY)
     }
 
-    /// The most certificates in a block.
-    pub fn block_capacity(&self) -> usize {
-        self.committee.parameters().block_capacity(self.committee.size())
+    /// Who will propose the next block. Nobody knows while an election is open.
+    pub fn next_proposer(&self) -> Option<ValidatorIndex> {
+        let tip = self.tip();
+        (self.leader.is_some() || tip.block.round >= self.round).then_some(tip.next_proposer)
+    }
+
+    /// The latest timestamp that this validator would give a block now.
+    pub fn horizon(&self) -> Timestamp {
+        self.clocks.ledger + self.committee.parameters().max_clock_skew() / 2
     }
 
     /// T2, for a child of `parent`.
@@ -105,71 +108,5 @@ impl View {
     /// V2: nobody votes for a block that is dated too far ahead of its own clock.
     pub fn earliest_vote_for(&self, block: &Block) -> Uptime {
         self.clocks.uptime_at(block.timestamp() - self.committee.parameters().max_clock_skew())
-    }
-}
-
-/// Collects the actions of one input, and the time at which there is next something to do.
-pub(crate) struct Outbox {
-    now: Uptime,
-    wake: Uptime,
-    actions: Vec<Action>,
-    running_jobs: usize,
-}
-
-impl Outbox {
-    pub fn new(now: Uptime) -> Self {
-        Self { now, wake: now, actions: Vec::new(), running_jobs: 0 }
-    }
-
-    pub fn begin_input(&mut self, now: Uptime) {
-        self.now = now;
-    }
-
-    pub fn end_input(&mut self, actions: &mut Vec<Action>) {
-        actions.append(&mut self.actions);
-    }
-
-    pub fn next_wake(&self) -> Uptime {
-        self.wake
-    }
-
-    /// Call it only before every part is asked to set its alarms again.
-    pub fn clear_alarms(&mut self) {
-        self.wake = Uptime::NEVER;
-    }
-
-    /// Whether `time` has come. If not, this validator will wake then.
-    pub fn is_due(&mut self, time: Uptime) -> bool {
-        if time > self.now {
-            self.wake = self.wake.min(time);
-        }
-        time <= self.now
-    }
-
-    /// Sets an alarm, and returns its time.
-    pub fn wake_after(&mut self, wait: Duration) -> Uptime {
-        self.wake = self.wake.min(self.now + wait);
-        self.now + wait
-    }
-
-    pub fn push(&mut self, action: Action) {
-        self.actions.push(action);
-    }
-
-    pub fn send(&mut self, to: Recipients, message: Message) {
-        self.push(Action::Send { to, message });
-    }
-
-    pub fn run(&mut self, task: Task) {
-        self.running_jobs += 1;
-        self.push(Action::Run(Job { issued_at: self.now, task: Box::new(task) }));
-    }
-
-    pub fn on_job_done(&mut self) {
-        self.running_jobs = self.running_jobs.saturating_sub(1);
-    }
-
-    pub fn has_running_jobs(&self) -> bool {
-        self.running_jobs > 0
     }
 }
