@@ -15,7 +15,7 @@ pub struct BlockRecord {
     pub block: Arc<Block>,
     /// What validators sign about it.
     pub results: BlockResults,
-    /// One for each of its certificates.
+    /// One for each of its batches.
     pub batches: Vec<BatchRecord>,
 }
 

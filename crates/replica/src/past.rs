@@ -153,7 +153,7 @@ impl Shared {
     pub fn committed_batch(&self, header: &BatchHeader) -> Option<Batch> {
         let batch = self.batch(header.digest());
         if batch.is_none() {
-            self.report(Missing::Batch(header.clone()));
+            self.report(Missing::Batch(*header));
         }
         batch
     }
