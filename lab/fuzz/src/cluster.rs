@@ -52,7 +52,8 @@ pub fn open_replica(
 
 pub fn start_validator(replica: &Replica, index: ValidatorIndex, now: Timestamp) -> Validator {
     let config = tidewater_validator::Config { join_lead: JOIN_LEAD, ..Default::default() };
-    Validator::new(NETWORK.committee.clone(), index, config, replica.restored.clone(), now.into())
+    let (committee, link_key) = (NETWORK.committee.clone(), NETWORK.link_signer(index));
+    Validator::new(committee, index, link_key, config, replica.restored.clone(), now.into())
 }
 
 pub struct Member {

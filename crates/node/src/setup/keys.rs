@@ -176,7 +176,7 @@ impl ValidatorKeys {
         self.link_seed.into()
     }
 
-    /// The same key, for signing the declaration that this validator is ready.
+    /// The same key, for signing statements, and the declaration that this validator is ready.
     pub fn declaring_key(&self) -> WalletKey {
         WalletKey::from_seed(&self.link_seed)
     }

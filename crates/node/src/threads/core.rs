@@ -48,7 +48,8 @@ impl Machines {
             Config { dissemination: memory.sizes.dissemination, ..self.settings.clone() };
         let handover_hashes = seat.epochs.hashes().collect();
         let restored = Restored { signer: self.signer, handover_hashes, ..restored };
-        let make = |me| Validator::new(committee.clone(), me, settings, restored, now);
+        let link_key = Arc::new(seat.keys.declaring_key());
+        let make = |me| Validator::new(committee.clone(), me, link_key, settings, restored, now);
         if let Some(too_old) = TooOld::for_epoch(committee, self.newest_version) {
             tracing::error!("{too_old}");
             return match too_old {

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use tidewater_protocol::{
     BlockDigest, BlockResults, CertifiedHandover, Digest, Epoch, Epochs, Handover, Height,
-    Position, ValidatorIndex,
+    Position, ValidatorIndex, WalletKey,
 };
 use tidewater_testkit::{START, START_UPTIME, TestNetwork};
 
@@ -140,7 +140,14 @@ fn h2_the_share_is_still_repeated_while_the_disk_does_not_take_the_handover() {
     let restored =
         Restored { executed_height: LAST, handover: Some(handover.into()), ..Restored::default() };
     let (committee, me) = (network.committee.clone(), ValidatorIndex(0));
-    let mut validator = Validator::new(committee, me, Config::default(), restored, START.into());
+    let mut validator = Validator::new(
+        committee,
+        me,
+        Arc::new(WalletKey::from_seed(&[0; 32])),
+        Config::default(),
+        restored,
+        START.into(),
+    );
     validator.handle(START.into(), Input::Tick, &mut actions);
     validator.handle(START.into(), Input::Epochs(epochs), &mut actions);
     for action in std::mem::take(&mut actions) {
@@ -162,8 +169,14 @@ fn h2_the_share_is_still_repeated_while_the_disk_does_not_take_the_handover() {
 fn h7_one_declaration_reaches_more_members_than_can_be_lying() {
     let (network, me, mut actions) = (TestNetwork::new(7), ValidatorIndex(7), Vec::new());
     let committee = network.committee.clone();
-    let mut guest =
-        Validator::new(committee, me, Config::default(), Restored::default(), START.into());
+    let mut guest = Validator::new(
+        committee,
+        me,
+        Arc::new(WalletKey::from_seed(&[0; 32])),
+        Config::default(),
+        Restored::default(),
+        START.into(),
+    );
     guest.handle(START.into(), Input::Declare(network.sign(0, &network.order(1, 1))), &mut actions);
     let told = actions.iter().flat_map(|action| match action {
         Action::Send { to, message: Message::Handover(_) } => to.resolve(me, 7),
@@ -180,7 +193,14 @@ fn a_handover_does_not_end_the_wait_between_two_joins() {
         epochs.extend(network.certify(handover(&network, 1)).into_inner()).unwrap();
         let start = |committee, restored| {
             let me = ValidatorIndex(0);
-            Validator::new(committee, me, Config::default(), restored, START.into())
+            Validator::new(
+                committee,
+                me,
+                Arc::new(WalletKey::from_seed(&[0; 32])),
+                Config::default(),
+                restored,
+                START.into(),
+            )
         };
         let restored = Restored { has_just_joined, ..Restored::default() };
         let mut validator = start(network.committee.clone(), restored);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_dissemination::{self as dissemination, Dissemination};
 use tidewater_ordering::{self as ordering, Ordering};
-use tidewater_protocol::{Committee, Epoch, Now, Uptime, ValidatorIndex, codec};
+use tidewater_protocol::{Committee, Epoch, LinkSigner, Now, Uptime, ValidatorIndex, codec};
 
 use super::Validator;
 use crate::chain::{Chain, EarlyCommits};
@@ -17,6 +17,7 @@ impl Validator {
     pub fn new(
         committee: Arc<Committee>,
         me: ValidatorIndex,
+        link_key: Arc<dyn LinkSigner>,
         config: Config,
         restored: Restored,
         now: Now,
@@ -34,7 +35,7 @@ impl Validator {
         );
         let ordering = committee.contains(me).then(|| {
             let restored = for_ordering(&restored, committee.epoch());
-            Ordering::new(committee.clone(), me, config.ordering, restored, now)
+            Ordering::new(committee.clone(), me, link_key, config.ordering, restored, now)
         });
         let last_blocks = &restored.last_blocks;
         let mut validator = Self {

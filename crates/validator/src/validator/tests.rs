@@ -14,6 +14,7 @@ fn start(index: u16, restored: Restored) -> Validator {
     Validator::new(
         network.committee.clone(),
         ValidatorIndex(index),
+        network.link_signer(ValidatorIndex(index)),
         Config::default(),
         restored,
         START.into(),

@@ -99,9 +99,16 @@ impl Equivocate {
             sync_info =
                 Arc::new(SyncInfo { certified: Some(old.clone()), timed_out, committed: None });
         }
-        // The same batches in another order, less one: a fork that changes who gets paid.
-        let certificates = proposal.block.certificates().iter().skip(1).rev().cloned().collect();
-        let block = Block::new(header, certificates);
+        // The same batches less one: a fork that changes who gets paid. It has the same statements.
+        let mut body = proposal.block.body().clone();
+        match body.statements.sheets.iter_mut().find(|sheet| !sheet.ordered.is_empty()) {
+            Some(sheet) => sheet
+                .others
+                .splice(..0, sheet.ordered.pop().map(|it| it.digest().hash()))
+                .for_each(drop),
+            None => _ = body.bundles.pop(),
+        }
+        let block = Block::with_body(header, body);
         self.siblings.truncate(REMEMBERED);
         self.siblings.push_front((proposal.block.digest(), block.digest()));
         Proposal { sync_info, ..liar.swap_block(proposal, block) }

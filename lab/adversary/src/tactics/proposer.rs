@@ -1,17 +1,16 @@
 //! Proposes in the honest machine's place, for tactics that decide what goes in each block.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_ordering::Message::{Complaint, Waiting};
+use tidewater_ordering::Message::{Bundles, Complaint};
 use tidewater_ordering::{self as ordering, Proposal, SyncInfo};
-use tidewater_protocol::{
-    BatchDigest, Block, BlockHeader, Certificate, Round, Timestamp, ValidatorIndex,
-};
+use tidewater_protocol::{Block, BlockHeader, BundleCertificate, Round, Timestamp, ValidatorIndex};
 use tidewater_scenario::FaultKind;
 use tidewater_validator::Message;
 
+use super::branches::Branches;
 use super::{Heed, Outgoing, bid_for_lead};
 use crate::liar::Liar;
 
@@ -19,18 +18,19 @@ use crate::liar::Liar;
 pub(crate) const BLOCK_INTERVAL: Duration = Duration::from_millis(100);
 /// By now the honest validators take those who ignore their pings to be gone.
 const TAKES_OVER_AFTER: Duration = Duration::from_millis(4_200);
-/// Every committee takes a block of this many, unless its genesis says fewer.
-const MOST_CERTIFICATES: usize = 256;
 
-/// Holds one round's state. The blocks that it makes are valid, and never close the round.
+/// Holds one round's state. The blocks that it makes are valid, order only bundles, and never close
+/// the round.
 #[derive(Default)]
 pub(crate) struct Proposer {
     began_at: Option<Timestamp>,
     round: Round,
     /// The header of the next block, and the proofs to send with it.
     next: Option<(BlockHeader, Arc<SyncInfo>)>,
-    waiting: VecDeque<(Timestamp, Certificate)>,
-    seen: BTreeSet<BatchDigest>,
+    waiting: VecDeque<(Timestamp, BundleCertificate)>,
+    /// The date of each author's newest bundle.
+    seen: BTreeMap<ValidatorIndex, Timestamp>,
+    branches: Branches,
     /// The empty candidate that went out in place of the honest machine's.
     candidate: Option<Arc<Block>>,
 }
@@ -39,7 +39,8 @@ impl Proposer {
     pub fn enter(&mut self, liar: &Liar, round: Round) {
         let began_at = Some(*self.began_at.get_or_insert(liar.now));
         if round > self.round {
-            *self = Self { began_at, round, ..Self::default() };
+            let branches = std::mem::take(&mut self.branches);
+            *self = Self { began_at, round, branches, ..Self::default() };
         }
     }
 
@@ -47,8 +48,8 @@ impl Proposer {
     pub fn say(&mut self, liar: &mut Liar, kind: FaultKind, outgoing: &mut Outgoing) {
         play_dead(liar, kind, outgoing);
         self.stand_empty(liar, outgoing);
-        let is_grievance =
-            matches!(outgoing.message, Message::Ordering(Complaint { .. } | Waiting(_)));
+        self.branches.note(liar, &outgoing.message);
+        let is_grievance = matches!(outgoing.message, Message::Ordering(Complaint(_) | Bundles(_)));
         if is_grievance || self.overrules(liar, &outgoing.message) {
             outgoing.to.clear();
         }
@@ -97,18 +98,22 @@ impl Proposer {
     /// Keeps the lead among the liars, and notes the certificates that it is passed.
     pub fn hear(&mut self, liar: &Liar, from: ValidatorIndex, message: &mut Message) -> Heed {
         bid_for_lead(liar, from, message);
-        if let Message::Ordering(ordering::Message::Certificates(certificates)) = message {
-            self.keep(liar.now, certificates);
+        self.branches.note(liar, message);
+        if let Message::Ordering(Bundles(certificates)) = message {
+            certificates.iter().for_each(|certificate| self.keep(liar.now, certificate));
         }
         Heed::Pass
     }
 
     /// Notes a proposal of the honest machine's that went out as it was.
     fn witness(&mut self, proposal: &Proposal) {
-        let batches = proposal.block.certificates().iter().map(|it| it.statement.digest());
-        let batches: BTreeSet<_> = batches.collect();
-        self.waiting.retain(|(_, held)| !batches.contains(&held.statement.digest()));
-        self.seen.extend(batches);
+        for bundle in proposal.block.body().bundles.iter().map(|it| &it.certificate.statement) {
+            self.waiting.retain(|(_, BundleCertificate { statement: held, .. })| {
+                held.author != bundle.author || held.sealed_at > bundle.sealed_at
+            });
+            let newest = self.seen.entry(bundle.author).or_default();
+            *newest = bundle.sealed_at.max(*newest);
+        }
     }
 
     /// Takes the round over at a proposal of the honest machine's, which must not be sent.
@@ -116,13 +121,21 @@ impl Proposer {
         if self.next.is_none() {
             let header = BlockHeader { successor: None, ..*proposal.block.header() };
             self.next = Some((header, proposal.sync_info.clone()));
-            self.keep(liar.now, proposal.block.certificates());
+            proposal
+                .block
+                .body()
+                .bundles
+                .iter()
+                .for_each(|it| self.keep(liar.now, &it.certificate));
         }
     }
 
-    fn keep(&mut self, now: Timestamp, certificates: &[Certificate]) {
-        let new = certificates.iter().filter(|it| self.seen.insert(it.statement.digest()));
-        self.waiting.extend(new.map(|certificate| (now, certificate.clone())));
+    fn keep(&mut self, now: Timestamp, certificate: &BundleCertificate) {
+        let newest = self.seen.entry(certificate.statement.author).or_default();
+        if *newest < certificate.statement.sealed_at {
+            *newest = certificate.statement.sealed_at;
+            self.waiting.push_back((now, certificate.clone()));
+        }
     }
 
     /// Whether it has taken this round over.
@@ -154,13 +167,9 @@ impl Proposer {
         least_wait: Duration,
     ) -> Option<Proposal> {
         let timestamp = self.next.as_ref()?.0.timestamp.max(time);
-        let capacity = liar.committee().parameters().max_block_certificates as usize;
         let is_due = |(since, _): &mut (Timestamp, _)| liar.now.since(*since) >= least_wait;
-        let certificates = std::iter::from_fn(|| self.waiting.pop_front_if(is_due))
-            .map(|(_, certificate)| certificate)
-            .filter(|certificate| certificate.statement.is_in_force_at(timestamp))
-            .take(capacity.min(MOST_CERTIFICATES))
-            .collect();
+        let due = std::iter::from_fn(|| self.waiting.pop_front_if(is_due));
+        let certificates = due.map(|(_, certificate)| certificate).collect();
         self.extend(liar, timestamp, certificates)
     }
 
@@ -173,13 +182,13 @@ impl Proposer {
         &mut self,
         liar: &Liar,
         timestamp: Timestamp,
-        certificates: Vec<Certificate>,
+        certificates: Vec<BundleCertificate>,
     ) -> Option<Proposal> {
         let (next, sync_info) = self.next.as_mut()?;
-        let block = Block::new(BlockHeader { timestamp, ..*next }, certificates);
+        let block = self.branches.block(BlockHeader { timestamp, ..*next }, certificates);
         (next.height, next.parent) = (block.height().next(), block.digest());
         next.timestamp = timestamp + Duration::from_micros(1);
-        Some(Proposal::new(Arc::new(block), sync_info.clone(), &*liar.kit.signer, liar.committee()))
+        Some(Proposal::new(block, sync_info.clone(), &*liar.kit.signer, liar.committee()))
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tidewater_dissemination::Message::Push;
-use tidewater_ordering::Message::{Certificates, Proposal};
+use tidewater_ordering::Message::Proposal;
 use tidewater_protocol::{Transfer, ValidatorIndex};
 use tidewater_scenario::FaultKind::Replay as KIND;
 use tidewater_validator::{Machine, Message};
@@ -54,9 +54,11 @@ impl Tactic for Replay {
                 batch.transfers().take(1).for_each(|first| self.transfers.offer(liar, || first));
             }
             Message::Ordering(Proposal(proposal)) => {
-                let certificates = proposal.block.certificates().iter().take(8).cloned();
-                let again = || Message::Ordering(Certificates(certificates.collect()));
-                self.messages.offer(liar, again);
+                let bundles = proposal.block.body().bundles.iter().take(8);
+                let again = tidewater_ordering::Message::Bundles(
+                    bundles.map(|it| it.certificate.clone()).collect(),
+                );
+                self.messages.offer(liar, || Message::Ordering(again));
             }
             Message::Ordering(_) if liar.random.random_ratio(1, 16) => {
                 self.messages.offer(liar, || message.clone());

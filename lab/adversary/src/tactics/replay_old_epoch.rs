@@ -2,13 +2,15 @@
 //!
 //! Links drop the frames of an ended epoch, so the liar wraps them anew. It also pushes its old
 //! batches, which were committed: a validator that took one would erase it when it expired. And
-//! as leader it proposes certificates of the old committee.
+//! as leader it proposes statements and bundles of the old committee.
 
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 use tidewater_dissemination::Message::Push;
-use tidewater_ordering::Message::{Certificates, CommitVote, Proposal, SyncInfo, Vote};
+use tidewater_ordering::Message::{
+    Blocks, Bundles, CommitVote, Proposal, Statement, SyncInfo, Vote,
+};
 use tidewater_protocol::{Block, ValidatorIndex};
 use tidewater_scenario::FaultKind::ReplayOldEpoch as KIND;
 use tidewater_validator::{Machine, Message};
@@ -37,17 +39,17 @@ impl Tactic for ReplayOldEpoch {
         | Message::Results(_)
         | Message::Handover(_)
         | Message::ReadIndex(_)
-        | Message::Ordering(Vote(_) | CommitVote(_)) = &outgoing.message
+        | Message::Ordering(Vote(_) | CommitVote(_) | Statement { .. }) = &outgoing.message
         {
             liar.plot.keep(liar.committee().epoch(), outgoing.message.clone());
         }
         let stale = self.old.iter().flatten().find_map(|old| match old {
-            Message::Ordering(Certificates(certificates)) => certificates.first(),
+            Message::Ordering(Blocks(blocks)) => blocks.first(),
             _ => None,
         });
         if let (Message::Ordering(Proposal(proposal)), Some(stale)) = (&mut outgoing.message, stale)
         {
-            let block = Block::new(*proposal.block.header(), vec![stale.clone()]);
+            let block = Block::with_body(*proposal.block.header(), stale.body().clone());
             *proposal = liar.swap_block(proposal, block);
             liar.count(KIND, "old certificates proposed");
         }
@@ -70,7 +72,10 @@ fn keep_proofs(liar: &Liar, message: &Message) {
     let Message::Ordering(Proposal(proposal)) = message else { return };
     let keep = |proofs| liar.plot.keep(liar.committee().epoch(), Message::Ordering(proofs));
     keep(SyncInfo(proposal.sync_info.clone()));
-    if !proposal.block.certificates().is_empty() {
-        keep(Certificates(proposal.block.certificates().to_vec()));
+    if !proposal.block.batches().is_empty() {
+        keep(Blocks(vec![proposal.block.clone()]));
+    }
+    if let bundles @ [_, ..] = &proposal.block.body().bundles[..] {
+        keep(Bundles(bundles.iter().map(|it| it.certificate.clone()).collect()));
     }
 }

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use tidewater_ordering::Message::{
-    Blocks, Certificates, CommitVote, Complaint, Pong, Proposal, SyncInfo, Timeout, Vote,
+    Blocks, Bundles, CommitVote, Complaint, Pong, Proposal, SyncInfo, Timeout, Vote,
 };
 use tidewater_protocol::{Round, ValidatorIndex};
 use tidewater_scenario::FaultKind::SplitVotes as KIND;
@@ -70,7 +70,7 @@ impl Tactic for SplitVotes {
             Vote(_) => (play.votes, "votes withheld"),
             CommitVote(_) => (play.commit_votes, "votes withheld"),
             // With the liars' timeouts a few enter the next round early, and vote too soon.
-            Timeout { .. } | Certificates(_) => (play.proposals, "proofs shown to a few"),
+            Timeout { .. } | Bundles(_) => (play.proposals, "proofs shown to a few"),
             SyncInfo(_) | Blocks(_) => (play.commit_votes, "proofs shown to a few"),
             Pong(pong) => return pong.sync_info = Default::default(),
             _ => return,
@@ -84,7 +84,7 @@ impl Tactic for SplitVotes {
     fn strike(&mut self, liar: &mut Liar, honest: &dyn Machine) -> Option<Duration> {
         let status = honest.status().ordering;
         if status.leader.is_some_and(|leader| !liar.colludes_with(leader)) {
-            let complaint = Complaint { round: status.round, overdue: None };
+            let complaint = Complaint(status.round);
             liar.send(liar.everyone(), Message::Ordering(complaint));
             liar.count(KIND, "false complaints");
         }

@@ -95,7 +95,7 @@ impl SpoilElections {
         let round = self.election;
         let timeout = liar.sign(tidewater_ordering::Timeout { round, highest: Rank::default() });
         let timeout = Timeout { timeout, sync_info: Default::default() };
-        for message in [timeout, Complaint { round, overdue: None }] {
+        for message in [timeout, Complaint(round)] {
             liar.send(liar.everyone(), Message::Ordering(message));
         }
         liar.count(self.kind, "honest winners opposed");

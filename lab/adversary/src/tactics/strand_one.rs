@@ -46,7 +46,7 @@ impl Tactic for StrandOne {
             {
                 self.stranded = timeout.statement.round;
                 if liar.colludes_with(from) {
-                    let complaint = Complaint { round: self.stranded, overdue: None };
+                    let complaint = Complaint(self.stranded);
                     let victim = liar.circle(self.stranded.0, 1);
                     let to = victim.iter().filter(|&it| !liar.colludes_with(it)).collect();
                     liar.send(to, Message::Ordering(complaint));

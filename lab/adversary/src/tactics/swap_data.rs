@@ -78,7 +78,7 @@ fn swap_one(liar: &mut Liar, blocks: &mut [Arc<Block>], kind: FaultKind) {
     if !blocks.is_empty() {
         let block = &mut blocks[liar.random.random_range(0..blocks.len())];
         let mut header = *block.header();
-        header.timestamp.0 += u64::from(block.certificates().is_empty());
+        header.timestamp.0 += u64::from(*block.body() == Default::default());
         *block = Arc::new(Block::new(header, Vec::new()));
         liar.count(kind, "blocks swapped");
     }

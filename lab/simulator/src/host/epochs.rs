@@ -60,7 +60,9 @@ impl Seat {
         }
         let (committee, config) = (self.roster.committee.clone(), world.scenario.validator.clone());
         let restored = Restored { handover_hashes: self.epochs.hashes().collect(), ..restored };
-        let honest = Validator::new(committee, self.kit.signer.index(), config, restored, now);
+        let me = self.kit.signer.index();
+        let link_key = stand_in::link_signer(&committee, me);
+        let honest = Validator::new(committee, me, link_key, config, restored, now);
         Adversary::new(Box::new(honest), self.kit.clone(), plot)
     }
 
