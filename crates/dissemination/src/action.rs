@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Batch, BatchDigest, BatchHeader, Certificate, Now, Recipients, Uptime, ValidatorIndex, Verified,
+    Batch, BatchDigest, BatchHeader, Bundle, BundleCertificate, Now, Recipients, Uptime, ValidatorIndex, Verified,
 };
 
 use crate::job::Work;
@@ -22,11 +22,11 @@ pub enum Action {
     },
     /// Run a job on any thread, and pass what it returns to `on_outcome`.
     Run(Job),
-    /// Have the signer sign a header, and pass its answer to `on_signed`.
-    Sign(BatchHeader),
+    /// Have the signer sign a bundle, and pass its answer to `on_signed`.
+    Sign(Bundle),
     /// Write a batch and sync it, then call `on_stored` or `on_store_failed`.
     Store(Batch),
-    /// Read one of our own batches back, and pass it to `on_loaded` if it is there.
+    /// Read a stored batch back, and pass what is found to `on_loaded`.
     Load(BatchDigest),
     /// These batches expired without being committed: reclaim their space.
     Release(Vec<BatchDigest>),
@@ -45,11 +45,11 @@ pub enum Action {
         /// For how long.
         time: Duration,
     },
-    /// A batch is ready to be ordered.
-    Certified(Verified<Certificate>),
-    /// As leader, we have summed a quorum's shares for another author's batch. The sum is not
-    /// verified. If it turns out to be false, call `on_false_sum`.
-    Summed(Certificate),
+    /// This batch is synced to our disk, and checked unless we are excused. That stays true until
+    /// it expires, so ordering may state it (D7).
+    Vouch(BatchHeader),
+    /// Our bundle is ready to be ordered.
+    Certified(Verified<BundleCertificate>),
 }
 
 /// The answer to a submitted transfer.

@@ -1,75 +1,107 @@
-//! Gathers shares until they make a certificate (D9).
+//! Our own bundle: when a new one is needed, and the shares that make its certificate (D9).
 
-use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Bans, BatchDigest, BatchHeader, Certificate, Committee, Share, SignerSet, Tally, Uptime,
-    ValidatorIndex,
+    Bans, Bundle, BundleDigest, Committee, Share, SignerSet, Tally, Uptime, ValidatorIndex,
 };
 
-use crate::Action;
 use crate::action::Step;
+use crate::author::Unordered;
 use crate::job::Work;
-
-/// While this many jobs run, full tallies wait and are then checked together, for less.
-const MAX_JOBS: usize = 3;
-const MAX_TALLIES_IN_A_JOB: usize = 16;
+use crate::limits::Limits;
 
 /// How long a liar's shares are ignored (D9). It is long, because finding f liars again delays
-/// every batch for about a second.
+/// a bundle for about a second.
 const LIARS_BAN: Duration = Duration::from_secs(600);
+/// A certified bundle is made anew after this many times the time for being late. Ordering keeps
+/// it until it is final, but may have taken a bundle from before our restart to be newer.
+const PERIODS_FOR_A_CERTIFICATE: u32 = 4;
 
 pub(crate) struct Collector {
-    counts: BTreeMap<BatchDigest, Count>,
-    full: VecDeque<BatchDigest>,
-    sums: Vec<Certificate>,
-    jobs: usize,
+    last: Option<Attempt>,
+    /// When a bundle last went out, and when we last looked whether one should.
+    sent_at: Option<Uptime>,
+    reviewed_at: Option<Uptime>,
     /// Each has sent a false signature. Links are authenticated, so that is certain.
     liars: Bans,
 }
 
-struct Count {
-    tally: Tally<BatchHeader>,
-    /// Whether it is in `full`, in a job or with ordering. Shares still join it, in case some are bad.
-    is_submitted: bool,
-    /// Whether the first sum goes to ordering unverified. A leader also gets most certificates
-    /// from their authors, and only ordering can make sure that each batch costs one check.
-    is_left_to_ordering: bool,
+struct Attempt {
+    digest: BundleDigest,
+    tally: Tally<Bundle>,
+    sealed_at: Uptime,
+    quorum_at: Option<Uptime>,
+    progress: Progress,
+}
+
+#[derive(PartialEq)]
+enum Progress {
+    Collecting,
+    /// A job has the tally. Shares still join it, in case some are bad.
+    Assembling,
+    Certified,
+}
+
+/// What late batches need.
+pub(crate) enum Need {
+    Nothing,
+    /// The last bundle will do, once more have signed it.
+    Shares,
+    Bundle,
+    /// A bundle that names more checkers (D8).
+    Checkers,
 }
 
 impl Collector {
     pub fn new() -> Self {
-        Self {
-            counts: BTreeMap::new(),
-            full: VecDeque::new(),
-            sums: Vec::new(),
-            jobs: 0,
-            liars: Bans::new(LIARS_BAN),
-        }
+        Self { last: None, sent_at: None, reviewed_at: None, liars: Bans::new(LIARS_BAN) }
     }
 
-    /// Adds a share, and says whether it is the one that makes a quorum.
-    pub fn add(
-        &mut self,
-        committee: &Committee,
-        is_ours: bool,
-        digest: BatchDigest,
-        header: &BatchHeader,
-        share: Share,
-    ) -> bool {
-        if self.liars().contains(share.signer) {
-            return false;
-        }
-        let new = || Count {
-            tally: Tally::new(*header),
-            is_submitted: false,
-            is_left_to_ordering: !is_ours,
+    /// The earliest time for the next [`Self::review`].
+    pub fn review_at(&self, limits: &Limits) -> Uptime {
+        self.reviewed_at.map_or(Uptime(0), |at| at + limits.late_after())
+    }
+
+    /// A batch has been proposed, so the next bundle may have room for another.
+    pub fn review_soon(&mut self) {
+        self.reviewed_at = self.sent_at;
+    }
+
+    /// Says what the oldest unordered batches need. The caller then sends that.
+    pub fn review(&mut self, step: &Step, committee: &Committee, oldest: &[Unordered]) -> Need {
+        let need = match &self.last {
+            _ if !oldest.iter().any(|it| it.is_late) => Need::Nothing,
+            None => Need::Bundle,
+            Some(last) => last.need(step, committee, oldest),
         };
-        let tally = &mut self.counts.entry(digest).or_insert_with(new).tally;
-        let makes_quorum = tally.add(share) && tally.signers().len() == committee.quorum();
-        self.submit_if_full(committee, digest);
-        makes_quorum
+        self.reviewed_at = Some(step.now);
+        if !matches!(need, Need::Nothing) {
+            self.sent_at = Some(step.now);
+        }
+        need
+    }
+
+    pub fn begin(&mut self, now: Uptime, bundle: Bundle) {
+        let (digest, tally, progress) = (bundle.digest(), Tally::new(bundle), Progress::Collecting);
+        self.last = Some(Attempt { digest, tally, sealed_at: now, quorum_at: None, progress });
+    }
+
+    /// The bundle that still needs shares, and those whose share we have or do not want.
+    pub fn uncertified(&self) -> Option<(&Bundle, SignerSet)> {
+        let last = self.last.as_ref().filter(|last| last.progress != Progress::Certified)?;
+        let heard = self.liars().iter().chain(last.tally.signers().iter());
+        Some((last.tally.statement(), heard.collect()))
+    }
+
+    pub fn add(&mut self, now: Uptime, committee: &Committee, digest: BundleDigest, share: Share) {
+        let is_welcome = !self.liars().contains(share.signer);
+        if let Some(last) = self.last.as_mut().filter(|last| is_welcome && last.digest == digest) {
+            last.tally.add(share);
+            if last.tally.signers().len() >= committee.quorum() {
+                last.quorum_at.get_or_insert(now);
+            }
+        }
     }
 
     /// Those whose shares are ignored.
@@ -77,75 +109,59 @@ impl Collector {
         self.liars.banned()
     }
 
-    /// Drops a liar's shares, and says whether it is news that it lies.
+    /// Drops a liar's share, and says whether it is news that it lies.
     pub fn ban(&mut self, now: Uptime, liar: ValidatorIndex) -> bool {
         let is_news = self.liars.ban(liar, now);
-        if is_news {
-            self.counts.values_mut().for_each(|count| count.tally.remove(self.liars.banned()));
+        if let Some(last) = &mut self.last {
+            last.tally.remove(self.liars.banned());
         }
         is_news
     }
 
-    /// Those whose share we have for a batch, or do not want.
-    pub fn heard_from(&self, digest: &BatchDigest) -> SignerSet {
-        let mut heard = self.liars().clone();
-        heard.extend(self.signers(digest).into_iter().flat_map(SignerSet::iter));
-        heard
-    }
-
-    pub fn signers(&self, digest: &BatchDigest) -> Option<&SignerSet> {
-        self.counts.get(digest).map(|count| count.tally.signers())
-    }
-
-    /// Whether a quorum has signed a batch, and it still lacks the shares of its checkers.
-    pub fn lacks_checkers(&self, committee: &Committee, digest: &BatchDigest) -> bool {
-        self.counts.get(digest).is_some_and(|Count { tally, .. }| {
-            tally.signers().len() >= committee.quorum() && !tally.is_full(committee)
-        })
-    }
-
-    pub fn forget(&mut self, digest: &BatchDigest) {
-        self.counts.remove(digest);
-    }
-
-    pub fn start_jobs(&mut self, step: &mut Step) {
+    pub fn start_job(&mut self, step: &mut Step, committee: &Committee) {
         self.liars.end_bans(step.now);
-        step.out.extend(self.sums.drain(..).map(Action::Summed));
-        while self.jobs < MAX_JOBS && !self.full.is_empty() {
-            let digests = self.full.drain(..self.full.len().min(MAX_TALLIES_IN_A_JOB));
-            let tallies: Vec<_> = digests
-                .filter_map(|digest| Some(self.counts.get(&digest)?.tally.clone()))
-                .collect();
-            if !tallies.is_empty() {
-                self.jobs += 1;
-                step.run(Work::Assemble(tallies));
-            }
+        if let Some(last) = &mut self.last
+            && last.progress == Progress::Collecting
+            && last.tally.is_full(committee)
+        {
+            last.progress = Progress::Assembling;
+            step.run(Work::Assemble(last.tally.clone()));
         }
     }
 
     /// The caller has banned the liars that the job found.
-    pub fn job_finished(&mut self, committee: &Committee, spoiled: &[BatchDigest]) {
-        self.jobs -= 1;
-        spoiled.iter().for_each(|&digest| self.submit_again(committee, digest));
+    pub fn job_finished(&mut self, digest: BundleDigest, is_certified: bool) {
+        if let Some(last) = self.last.as_mut().filter(|last| last.digest == digest) {
+            last.progress = if is_certified { Progress::Certified } else { Progress::Collecting };
+        }
     }
+}
 
-    /// The last sum held a bad share. A job makes the next, and finds who sent that share.
-    pub fn submit_again(&mut self, committee: &Committee, digest: BatchDigest) {
-        if let Some(count) = self.counts.get_mut(&digest) {
-            count.is_submitted = false;
-            self.submit_if_full(committee, digest);
+impl Attempt {
+    /// A bundle that can still be certified is not replaced, so slow signers get fewer of them.
+    fn need(&self, step: &Step, committee: &Committee, oldest: &[Unordered]) -> Need {
+        let batches = &self.tally.statement().batches;
+        let is_named = |it: &Unordered| batches.contains(&it.header);
+        if self.progress == Progress::Certified {
+            let stale_at = self.sealed_at + PERIODS_FOR_A_CERTIFICATE * step.limits.late_after();
+            let is_enough = step.now < stale_at && oldest.iter().all(|it| !it.is_late || is_named(it));
+            return if is_enough { Need::Nothing } else { Need::Bundle };
+        }
+        let has_expired = batches.iter().any(|header| header.expiry < step.clocks.ledger);
+        if has_expired || !oldest.iter().any(is_named) {
+            Need::Bundle
+        } else if self.has_lost_checkers(step.now, committee) {
+            Need::Checkers
+        } else {
+            Need::Shares
         }
     }
 
-    fn submit_if_full(&mut self, committee: &Committee, digest: BatchDigest) {
-        let Some(count) = self.counts.get_mut(&digest) else { return };
-        if !count.is_submitted && count.tally.is_full(committee) {
-            count.is_submitted = true;
-            let is_left_to_ordering = std::mem::take(&mut count.is_left_to_ordering);
-            match is_left_to_ordering.then(|| count.tally.sum(committee)).flatten() {
-                Some(sum) => self.sums.push(sum),
-                None => self.full.push_back(digest),
-            }
-        }
+    /// Checkers get as long again as the quorum took. Under overload that is long, so no more
+    /// checks are asked for then. Liars cannot lengthen it, since a quorum needs none of them.
+    fn has_lost_checkers(&self, now: Uptime, committee: &Committee) -> bool {
+        self.quorum_at.is_some_and(|at| at + at.since(self.sealed_at) <= now)
+            && self.tally.signers().len() >= committee.quorum()
+            && !self.tally.is_full(committee)
     }
 }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Batch, BatchDigest, BatchHeader, Epoch, Signature, Timestamp, ValidatorIndex,
+    Batch, BatchDigest, BatchHeader, Epoch, Timestamp, ValidatorIndex,
 };
 
 /// Where a batch's payload is.
@@ -27,25 +27,28 @@ pub(crate) enum Payload {
 /// How far ordering has taken a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Stage {
-    Uncertified,
-    Certified,
+    Unordered,
+    /// A block has been seen that proves it certified.
+    Proposed,
     Committed,
     Executed,
 }
 
-/// Our own signature on a batch. It may be made early, but leaves only after the sync (D7).
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum OwnShare {
-    Unsigned,
-    Signing,
-    Signed(Signature),
+/// What we know of a stored batch's client signatures.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Signatures {
+    Unchecked,
+    Good,
+    /// One is forged, or the batch could not be read back.
+    Doubted,
 }
 
 #[derive(Debug)]
 pub(crate) struct Holding {
     pub header: BatchHeader,
     pub payload: Payload,
-    pub share: OwnShare,
+    /// What a check found that a bundle asked for.
+    found: Signatures,
     /// The timestamp of the block that committed it, if we have seen that since our start.
     pub committed_at: Timestamp,
     stage: Stage,
@@ -56,6 +59,19 @@ pub(crate) struct Holding {
 impl Holding {
     pub fn stage(&self) -> Stage {
         self.stage
+    }
+
+    /// Only a batch that is ours, checked or certified is ever stored, so after a restart the
+    /// header alone says whether we have checked it (D7).
+    pub fn signatures(&self, me: ValidatorIndex) -> Signatures {
+        let is_known = !self.header.excused.contains(me)
+            || self.header.author == me
+            || self.stage >= Stage::Proposed;
+        if is_known { Signatures::Good } else { self.found }
+    }
+
+    pub fn note_signatures(&mut self, are_good: bool) {
+        self.found = if are_good { Signatures::Good } else { Signatures::Doubted };
     }
 
     pub fn is_stored(&self) -> bool {
@@ -112,15 +128,6 @@ impl Holdings {
         self.usage.get(&(self.epoch, author)).copied().unwrap_or_default()
     }
 
-    pub fn uncertified_of(&self, author: ValidatorIndex) -> Vec<BatchDigest> {
-        let is_wanted = |it: &Holding| {
-            (it.header.epoch, it.header.author, it.stage())
-                == (self.epoch, author, Stage::Uncertified)
-        };
-        let digests = self.by_expiry.iter().map(|&(_, digest)| digest);
-        digests.filter(|digest| self.get(digest).is_some_and(is_wanted)).collect()
-    }
-
     pub fn stored_and_unexecuted(&self) -> Vec<BatchHeader> {
         let held = self.batches.values().filter(|it| it.is_stored() && it.stage < Stage::Executed);
         let mut headers: Vec<_> = held.map(|holding| holding.header).collect();
@@ -150,9 +157,9 @@ impl Holdings {
         let holding = self.batches.entry(digest).or_insert_with(|| {
             self.by_expiry.insert((header.expiry, digest));
             usage.add(header);
-            let (payload, share) = (Payload::Absent, OwnShare::Unsigned);
-            let (committed_at, stage) = (Timestamp(0), Stage::Uncertified);
-            Holding { header: *header, payload, share, committed_at, stage, is_counted: true }
+            let (payload, found) = (Payload::Absent, Signatures::Unchecked);
+            let (committed_at, stage) = (Timestamp(0), Stage::Unordered);
+            Holding { header: *header, payload, found, committed_at, stage, is_counted: true }
         });
         if stage >= Stage::Committed && std::mem::take(&mut holding.is_counted) {
             usage.subtract(header);

@@ -5,7 +5,6 @@ use std::time::Duration;
 use tidewater_protocol::{BatchDigest, BatchHeader, Timestamp, Uptime, ValidatorIndex};
 
 use crate::action::Step;
-use crate::bucket::Bucket;
 use crate::holdings::Usage;
 use crate::limits::Limits;
 use crate::queue::FairQueue;
@@ -17,10 +16,6 @@ pub(crate) const BAN_TIME: Duration = Duration::from_secs(60);
 /// An author's window has room for about this much of its traffic.
 const WINDOW_TIME: Duration = Duration::from_secs(3);
 const MAX_WINDOWS: u64 = 40;
-
-/// An author may offer its whole quota of batches in this time. An honest one has half of it in
-/// flight, and offers that every 750 ms at most.
-const OFFERING_TIME: Duration = Duration::from_secs(1);
 
 pub(crate) struct Intake {
     authors: Vec<Account>,
@@ -43,8 +38,6 @@ struct Account {
     /// Batches dated before this do not count towards the cap by date.
     connected_at: Timestamp,
     banned_until: Uptime,
-    /// How many headers it may offer.
-    offers: Bucket,
 }
 
 impl Intake {
@@ -57,7 +50,6 @@ impl Intake {
             last_date: never,
             connected_at: never,
             banned_until: Uptime(0),
-            offers: Bucket::new(most_offered(limits), OFFERING_TIME),
         };
         let own_rooms_bytes = limits.config.intake_bytes / 4;
         Self {
@@ -115,17 +107,6 @@ impl Intake {
         account.last_date = account.last_date.max(date);
     }
 
-    /// How many of the headers in an offer are looked at (D10). Each costs a hash and a share.
-    pub fn take_offered(&mut self, step: &Step, author: ValidatorIndex, count: usize) -> usize {
-        let offers = &mut self.authors[author.as_usize()].offers;
-        if step.now < offers.opens_at() {
-            return 0;
-        }
-        let count = (count as u64).min(most_offered(&step.limits));
-        offers.spend(step.now, count);
-        count as usize
-    }
-
     /// Whether an author that has `used` so much of its window may send this batch now.
     pub fn has_room(&self, step: &Step, header: &BatchHeader, mut used: Usage) -> bool {
         used.add(header);
@@ -157,7 +138,3 @@ impl Intake {
     }
 }
 
-/// The quota, within limits: the shares that answer an offer must fit one message.
-fn most_offered(limits: &Limits) -> u64 {
-    limits.window_batches.clamp(64, 1_024)
-}

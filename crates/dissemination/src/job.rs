@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::{Arc, Weak};
 
 use tidewater_protocol::{
-    Batch, BatchDigest, BatchError, BatchHeader, Certificate, Certified, Committee, SignerSet,
+    Batch, BatchDigest, BatchError, BatchHeader, Bundle, BundleCertificate, BundleDigest, Committee, SignerSet,
     Tally, Transfer, TransferId, ValidatorIndex, Verified,
 };
 
@@ -27,8 +27,10 @@ pub(crate) enum Work {
         /// Whether a joint check has already found its client signatures good.
         is_well_signed: bool,
     },
-    /// Turn full tallies into certificates.
-    Assemble(Vec<Tally<BatchHeader>>),
+    /// Check the client signatures of a batch that was stored without that.
+    CheckLate(Batch),
+    /// Turn a full tally into a certificate.
+    Assemble(Tally<Bundle>),
     /// Check transfers that a peer handed to us. Together they may count as `reserved_bytes`, and
     /// each as `largest_bytes`.
     CheckParcel { from: ValidatorIndex, parcel: Parcel, reserved_bytes: u64, largest_bytes: u64 },
@@ -39,6 +41,7 @@ pub(crate) enum Work {
 #[derive(Debug)]
 pub(crate) enum Finding {
     Checked { header: BatchHeader, verdict: Option<Result<(), BatchError>> },
+    CheckedLate { digest: BatchDigest, is_well_signed: bool },
     Assembled(Assembled),
     ParcelChecked { from: ValidatorIndex, reserved_bytes: u64, verdict: ParcelVerdict },
     Listed { digest: BatchDigest, ids: Vec<TransferId> },
@@ -53,12 +56,12 @@ pub(crate) enum ParcelFault {
     Invalid,
 }
 
-/// What became of some full tallies.
-#[derive(Debug, Default)]
+/// What became of a full tally.
+#[derive(Debug)]
 pub(crate) struct Assembled {
-    pub certificates: Vec<Verified<Certificate>>,
-    /// Those that held too few good shares.
-    pub spoiled: Vec<BatchDigest>,
+    pub digest: BundleDigest,
+    /// There is none if it held too few good shares.
+    pub certificate: Option<Verified<BundleCertificate>>,
     /// Who sent a bad share.
     pub liars: SignerSet,
 }
@@ -72,7 +75,15 @@ impl Job {
                 let judge = |it: Arc<Batch>| check(&it, committee, has_unchecked_signatures);
                 Finding::Checked { header, verdict: batch.upgrade().map(judge) }
             }
-            Work::Assemble(tallies) => Finding::Assembled(assemble(tallies, committee)),
+            Work::CheckLate(batch) => Finding::CheckedLate {
+                digest: batch.digest(),
+                is_well_signed: batch.check_signatures(committee).is_ok(),
+            },
+            Work::Assemble(mut tally) => {
+                let (digest, mut liars) = (tally.statement().digest(), SignerSet::default());
+                let certificate = tally.certify(committee, &mut liars);
+                Finding::Assembled(Assembled { digest, certificate, liars })
+            }
             Work::CheckParcel { from, parcel, reserved_bytes, largest_bytes } => {
                 let verdict = if fits(&parcel, reserved_bytes, largest_bytes) {
                     check_parcel(parcel.transfers, committee).ok_or(ParcelFault::Invalid)
@@ -93,6 +104,7 @@ impl Job {
     pub fn origin(&self) -> Option<ValidatorIndex> {
         match &self.0 {
             Work::Check { header, .. } => Some(header.author),
+            Work::CheckLate(batch) => Some(batch.header().author),
             Work::CheckParcel { from, .. } => Some(*from),
             Work::Assemble(_) | Work::List(_) => None,
         }
@@ -101,7 +113,7 @@ impl Job {
     /// A name for metrics and traces.
     pub fn kind(&self) -> &'static str {
         match self.0 {
-            Work::Check { .. } => "check-batch",
+            Work::Check { .. } | Work::CheckLate(_) => "check-batch",
             Work::Assemble(_) => "assemble-certificates",
             Work::CheckParcel { .. } => "check-parcel",
             Work::List(_) => "list-batch",
@@ -132,49 +144,4 @@ fn check_parcel(transfers: Vec<Transfer>, committee: &Committee) -> Option<Vec<P
     let is_sound = transfers.iter().all(|transfer| transfer.check_fields(committee).is_ok())
         && committee.verifier().verify_transfers(&transfers);
     is_sound.then(|| transfers.into_iter().map(Verified::assume).map(Pending::new).collect())
-}
-
-/// Checks all the sums at once, and looks closer only if that fails (D9).
-fn assemble(tallies: Vec<Tally<BatchHeader>>, committee: &Committee) -> Assembled {
-    let mut assembled = Assembled::default();
-    let sums: Option<Vec<_>> = tallies.iter().map(|tally| tally.sum(committee)).collect();
-    if let Some(sums) = sums.filter(|sums| Certified::check_all(sums, committee).is_ok()) {
-        assembled.certificates = sums.into_iter().map(Verified::assume).collect();
-        return assembled;
-    }
-    for mut tally in tallies {
-        match tally.certify(committee, &mut assembled.liars) {
-            Some(certificate) => assembled.certificates.push(certificate),
-            None => assembled.spoiled.push(tally.statement().digest()),
-        }
-    }
-    assembled
-}
-
-#[cfg(test)]
-mod tests {
-    use tidewater_testkit::{START, TestNetwork};
-
-    use super::*;
-
-    #[test]
-    fn d9_a_forged_share_is_found_in_whichever_tally_it_stands() {
-        let network = TestNetwork::new(4);
-        let header = |amount| *network.batch(0, START, &[network.transfer(0, 1, amount)]).header();
-        for spoiled in 1..=3 {
-            let tally = |amount| {
-                let mut tally = Tally::new(header(amount));
-                for signer in network.committee.members().take(3) {
-                    let signed =
-                        header(if (amount, signer.0) == (spoiled, 1) { 9 } else { amount });
-                    tally.add(network.signer(signer).share(&network.committee, &signed));
-                }
-                tally
-            };
-            let found = assemble((1..=3).map(tally).collect(), &network.committee);
-            assert!(found.spoiled.contains(&header(spoiled).digest()));
-            assert!(found.certificates.iter().all(|it| it.check(&network.committee).is_ok()));
-            assert_eq!(Vec::from(found.liars), [ValidatorIndex(1)]);
-        }
-    }
 }

@@ -1,8 +1,9 @@
-//! Turns transfers into certified batches, and gets every committed batch onto
+//! Turns transfers into batches that a quorum holds, and gets every committed batch onto
 //! the local disk. The rules, D1 to D21, are in `docs/dissemination.md`.
 //!
 //! ```text
-//! submit ─► fair queue ─► seal ─► push ─► peers check, store, sync, sign ─► certificate
+//! submit ─► fair queue ─► seal ─► push ─► peers check, store, sync ─► vouch to ordering
+//!               │         └─► if late: bundle ─► peers sign ─► certificate
 //!               └─► hand the excess to other authors
 //! proposed or committed, and not here ─► fetch ─► store ─► available
 //! ```
@@ -10,7 +11,7 @@
 //! [`Dissemination`] is a state machine without sockets, files, clocks or
 //! threads: inputs and the time go in, and [`Action`]s come out. It guarantees:
 //!
-//! - A share leaves only for a batch that is synced to the disk, and a batch is
+//! - A batch is vouched for only once it is synced to the disk, and a batch is
 //!   released only once no block can name it.
 //! - A committed batch is fetched until it is here.
 //! - An accepted transfer is batched again and again until it is executed or
@@ -32,13 +33,13 @@ mod holdings;
 mod intake;
 mod job;
 mod joint_check;
-mod leader_shares;
 mod limits;
 mod machine;
 mod message;
 mod presence;
 mod queue;
 mod rate_cap;
+mod requests;
 mod throttle;
 mod writes;
 
@@ -47,7 +48,7 @@ pub use config::Config;
 pub use holdings::Usage;
 pub use job::{Job, Outcome};
 pub use machine::{Dissemination, Restored, Status};
-pub use message::{BatchShare, Message, Parcel};
+pub use message::{BundleShare, Message, Parcel};
 
 /// Tells one client from another, so that each gets its fair turn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

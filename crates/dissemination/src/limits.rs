@@ -15,9 +15,13 @@ const SMALL_BATCH_BYTES: u64 = 64 << 10;
 /// About 160 usual transfers a second.
 const LEAST_PACE_BYTES_PER_S: u64 = 80_000;
 
+/// No batch is late sooner than this, so an author seals at most two bundles a second (D9).
+pub(crate) const LEAST_LATE_AFTER: Duration = Duration::from_millis(500);
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Limits {
     pub config: Config,
+    block_interval: Duration,
     /// The time between one author's batches (D3).
     pub batch_interval: Duration,
     /// The least time between them, even if they are full, so that blocks can carry them (D3).
@@ -44,6 +48,7 @@ impl Limits {
         let spacing_for_blocks = parameters.batch_spacing_for_blocks(committee.size());
         Self {
             config,
+            block_interval: parameters.block_interval(),
             batch_interval: parameters.batch_interval().max(spacing_for_blocks),
             spacing_for_blocks,
             slowdown: parameters.slowdown(committee.size()),
@@ -119,6 +124,12 @@ impl Limits {
         let half_batches = self.max_uncertified_bytes() as f64 / 2.0;
         let per_s = (half_batches / self.batch_interval.as_secs_f64()).ceil() as u64;
         (self.rate_bytes_per_s * 2).div_ceil(3).min(per_s)
+    }
+
+    /// How long a batch may wait for a proposal, and then for its commit (D9). On the fast way it
+    /// needs three one-way trips, and waits up to a block interval for statements and one for a block.
+    pub fn late_after(&self) -> Duration {
+        (3 * (self.quorum_round_trip / 2 + self.block_interval)).max(LEAST_LATE_AFTER)
     }
 
     /// Whether we follow the committee without being in it.

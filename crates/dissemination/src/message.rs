@@ -1,20 +1,20 @@
 //! What validators say to each other about batches.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Lane, Signature, Transfer, codec};
+use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Bundle, BundleDigest, Lane, Signature, Transfer, codec};
 
 /// One message. Its sender is known from the link that it came by.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
-    /// "Store and sign this batch of mine."
+    /// "Store this batch of mine."
     Push(Batch),
-    /// "I have synced these batches."
-    Shares(#[borsh(deserialize_with = "codec::read_list")] Vec<BatchShare>),
-    /// "I still lack your share for these batches of mine."
-    Offer(#[borsh(deserialize_with = "codec::read_list")] Vec<BatchHeader>),
-    /// "I lack these offered batches, and have room for them."
-    Credit(#[borsh(deserialize_with = "codec::read_list")] Vec<BatchDigest>),
-    /// "Send me these certified batches." Headers, so that the cost is known before any read.
+    /// "I can vouch for this bundle of yours."
+    Share(BundleShare),
+    /// "These batches of mine are late: sign for them."
+    Bundle(Bundle),
+    /// "I lack these batches of your bundle, and have room for them."
+    Resend(#[borsh(deserialize_with = "codec::read_list")] Vec<BatchDigest>),
+    /// "Send me these ordered batches." Headers, so that the cost is known before any read.
     Fetch(#[borsh(deserialize_with = "codec::read_list")] Vec<BatchHeader>),
     /// The answer to a [`Self::Fetch`].
     Served {
@@ -31,11 +31,11 @@ pub enum Message {
     Decline(u64),
 }
 
-/// The sender's signature on one batch's header.
+/// The sender's signature on a bundle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct BatchShare {
-    /// Which batch.
-    pub digest: BatchDigest,
+pub struct BundleShare {
+    /// Which bundle.
+    pub digest: BundleDigest,
     /// The signature.
     pub signature: Signature,
 }
@@ -54,9 +54,9 @@ impl Message {
     /// The connection that it travels by.
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Shares(_) | Self::Credit(_) | Self::Fetch(_) | Self::Decline(_) => Lane::Control,
-            // An offer must not overtake its batch, or it would ask for a second copy.
-            Self::Push(_) | Self::Offer(_) | Self::HandOff(_) => Lane::Batches,
+            Self::Share(_) | Self::Resend(_) | Self::Fetch(_) | Self::Decline(_) => Lane::Control,
+            // A bundle must not overtake its batches, or they would be sent again.
+            Self::Push(_) | Self::Bundle(_) | Self::HandOff(_) => Lane::Batches,
             Self::Served { .. } => Lane::Repair,
         }
     }
@@ -65,9 +65,9 @@ impl Message {
     pub fn kind(&self) -> &'static str {
         match self {
             Self::Push(_) => "push",
-            Self::Shares(_) => "shares",
-            Self::Offer(_) => "offer",
-            Self::Credit(_) => "credit",
+            Self::Share(_) => "share",
+            Self::Bundle(_) => "bundle",
+            Self::Resend(_) => "resend",
             Self::Fetch(_) => "fetch",
             Self::Served { .. } => "served",
             Self::HandOff(_) => "hand-off",

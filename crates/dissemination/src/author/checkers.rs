@@ -4,10 +4,7 @@
 //! were not excused. The choice decides only how much work the committee does,
 //! and whether the batch gets its certificate.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
-
-use tidewater_protocol::{Committee, Excused, SignerSet, Uptime, ValidatorIndex};
+use tidewater_protocol::{BatchHeader, Committee, Excused, SignerSet, Uptime, ValidatorIndex};
 
 use crate::action::Step;
 use crate::presence::Presence;
@@ -18,46 +15,38 @@ const NEEDED_FOR_EACH_SPARE: usize = 5;
 
 #[derive(Default)]
 pub(crate) struct Checkers {
-    /// It has everyone's certificates to make, and is spared the checking if others can do it.
+    /// It has everyone's statements to verify, and is spared the checking if others can do it.
     pub leader: Option<ValidatorIndex>,
-    /// The first quorum to sign our last batch, which is likely to be up and near.
+    /// Those on whose word our last batch was ordered. They are likely to be up and near.
     prompt: Vec<ValidatorIndex>,
     prompt_until: Uptime,
-    /// How much longer than a round trip each peer's last share took.
-    lateness: BTreeMap<ValidatorIndex, Duration>,
-    /// When each peer's last share came.
-    signed_at: BTreeMap<ValidatorIndex, Uptime>,
     cautious_until: Uptime,
     /// Where the next choice begins, so that the work goes round.
     start: usize,
 }
 
 impl Checkers {
-    pub fn signed(&mut self, now: Uptime, signer: ValidatorIndex, lateness: Duration) {
-        self.lateness.insert(signer, lateness);
-        self.signed_at.insert(signer, now);
-    }
-
-    /// How many of a batch's checkers have signed it, or any other of ours since `since`.
-    pub fn count_working(&self, excused: Excused, signers: &SignerSet, since: Uptime) -> usize {
-        let is_working = |&(&peer, &signed_at): &(&ValidatorIndex, &Uptime)| {
-            !excused.contains(peer) && (signers.contains(peer) || since <= signed_at)
-        };
-        self.signed_at.iter().filter(is_working).count()
-    }
-
     pub fn answered(&mut self, step: &Step, signers: &SignerSet) {
         self.prompt = signers.iter().filter(|&signer| signer != step.limits.me).collect();
         self.prompt_until = step.now + step.limits.target_delay();
     }
 
-    /// A batch has a quorum of shares and too few from its checkers. It takes up our window at
-    /// our peers until it expires, and until then we risk no more of them.
+    /// Checkers have fallen silent. Liars can do that whenever they are named, so for a while we
+    /// rely on none.
     pub fn failed(&mut self, step: &Step) {
         self.cautious_until = step.now + step.limits.batch_lifetime;
     }
 
-    pub fn is_cautious(&self, now: Uptime) -> bool {
+    /// Whether a bundle of these batches must name more checkers, so that any quorum holds enough.
+    pub fn are_too_few(&self, now: Uptime, committee: &Committee, batches: &[BatchHeader]) -> bool {
+        let excuses_many = |header: &BatchHeader| {
+            let excused = committee.members().filter(|&member| header.excused.contains(member));
+            excused.count() > committee.quorum() - committee.one_honest()
+        };
+        self.is_cautious(now) && batches.iter().any(excuses_many)
+    }
+
+    fn is_cautious(&self, now: Uptime) -> bool {
         now < self.cautious_until
     }
 
@@ -73,8 +62,7 @@ impl Checkers {
     fn all_but_a_few(&self, step: &Step, committee: &Committee) -> Excused {
         let others = committee.max_faulty() + committee.one_honest() / NEEDED_FOR_EACH_SPARE;
         let is_spared = |peer| Some(peer) == self.leader && self.prompt.len() > others;
-        let (slow, quick) = self.slow_and_quick(&self.prompt);
-        let free = self.in_turn(&quick, step).chain(slow).filter(|&peer| !is_spared(peer));
+        let free = self.in_turn(&self.prompt, step).filter(|&peer| !is_spared(peer));
         let named = free.take(others).chain([step.limits.me]);
         Excused::all_but(named)
     }
@@ -95,23 +83,8 @@ impl Checkers {
             .filter(is_other)
             .partition(|&peer| presence.is_live(step.now, peer));
         let leader = self.leader.filter(|&leader| leader != step.limits.me);
-        let (slow, quick) = self.slow_and_quick(&live);
-        let others =
-            slow.into_iter().chain(self.in_turn(&quick, step)).chain(self.in_turn(&absent, step));
+        let others = self.in_turn(&live, step).chain(self.in_turn(&absent, step));
         Excused::only(leader.into_iter().chain(others).take(spare / places))
-    }
-
-    /// A peer is slow if its last share was over twice as late as the median. With a third down,
-    /// every certificate and every block waits for the slowest peer, so it is spared the work.
-    fn slow_and_quick(
-        &self,
-        peers: &[ValidatorIndex],
-    ) -> (Vec<ValidatorIndex>, Vec<ValidatorIndex>) {
-        let lateness = |peer: &ValidatorIndex| self.lateness.get(peer).copied().unwrap_or_default();
-        let mut all: Vec<_> = peers.iter().map(lateness).collect();
-        all.sort_unstable();
-        let middle = all.get(all.len() / 2).copied().unwrap_or_default();
-        peers.iter().partition(|peer| lateness(peer) > 2 * middle)
     }
 
     /// Neighbouring authors and consecutive batches begin far apart.

@@ -7,7 +7,6 @@ mod checkers;
 mod hand_off;
 mod own_batches;
 mod parcel_checks;
-mod quorum_delay;
 mod recent_use;
 mod sealing;
 mod spare;
@@ -25,7 +24,8 @@ use tidewater_protocol::{
 use self::allowance::Allowance;
 use self::checkers::Checkers;
 use self::hand_off::HandOff;
-pub(crate) use self::own_batches::OwnBatches;
+use self::own_batches::OwnBatches;
+pub(crate) use self::own_batches::Unordered;
 use self::parcel_checks::ParcelChecks;
 use self::recent_use::RecentUse;
 use self::spare::Spare;

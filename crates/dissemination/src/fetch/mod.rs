@@ -7,7 +7,7 @@ mod sources;
 
 use std::time::Duration;
 
-use tidewater_protocol::{BatchHeader, SignerSet};
+use tidewater_protocol::{BatchHeader, Block, SignerSet};
 
 pub(crate) use fetcher::{Fetcher, Urgency};
 pub(crate) use server::Server;
@@ -18,6 +18,12 @@ pub(crate) struct Ordered {
     pub header: BatchHeader,
     /// Who has vouched for it. At least f+1 of them are honest, and have it.
     pub holders: SignerSet,
+}
+
+impl Ordered {
+    pub fn of(block: &Block, index: usize) -> Self {
+        Self { header: block.batches()[index], holders: block.holders(index) }
+    }
 }
 
 /// An older batch is part of a backlog: only a validator that has been away still lacks it.

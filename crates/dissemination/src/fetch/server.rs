@@ -1,7 +1,7 @@
 //! Answers fetches in equal turns, within a budget that spares live traffic (D14).
 //!
 //! A backlog is guaranteed half of the budget, and gets what fresh batches leave of the rest. While
-//! our own batches are slow to reach a quorum, it gets a floor and no more.
+//! our own batches are late, it gets a floor and no more.
 //!
 //! A request is charged the sizes that it claims, and what was not there is given back after the
 //! read. No peer's requests take room from another's, so a holder never denies a batch for lack of it.
@@ -25,13 +25,6 @@ const MAX_READS_PER_PEER: usize = 2;
 
 /// By now the asker has turned to someone else.
 const STALE_AFTER: Duration = Duration::from_secs(10);
-
-/// What a batch of ours may take to be certified, beyond the round trip to a quorum: the time to
-/// send it to everyone, and to check, sync and sign it.
-const USUAL_CERTIFYING: Duration = Duration::from_millis(150);
-
-/// One late batch holds the backlog to its floor for this long.
-const YIELD_FOR: Duration = Duration::from_millis(500);
 
 struct Request {
     peer: ValidatorIndex,
@@ -122,11 +115,9 @@ impl Server {
         has_room
     }
 
-    /// Notes that a batch of ours took this much longer than a round trip to be certified.
-    pub fn own_batch_certified(&mut self, step: &Step, queueing_delay: Duration) {
-        if queueing_delay > step.limits.scaled(USUAL_CERTIFYING) {
-            self.yields_until = step.now + YIELD_FOR;
-        }
+    /// Holds the backlog to its floor, because a batch of ours is late.
+    pub fn yield_to_live_traffic(&mut self, step: &Step) {
+        self.yields_until = step.now + step.limits.late_after();
     }
 
     /// Ends a read, and gives back what was charged for payload that was not found.

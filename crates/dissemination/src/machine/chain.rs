@@ -1,7 +1,7 @@
 //! What follows from blocks being proposed, committed and executed (D11, D12).
 
 use tidewater_protocol::{
-    Batch, BatchDigest, BatchHeader, Block, Certificate, Now, Timestamp, TransferId, Uptime,
+    Batch, BatchDigest, BatchHeader, Block, Now, Timestamp, TransferId, Uptime,
 };
 
 use super::Dissemination;
@@ -11,19 +11,13 @@ use crate::fetch::{Ordered, Urgency};
 use crate::holdings::{Payload, Stage};
 
 impl Dissemination {
-    /// Makes sure of batches that have been proposed, and whose certificates are sound.
-    pub fn on_seen(&mut self, now: Now, certificates: &[Certificate], out: &mut Vec<Action>) {
+    /// Makes sure of the batches of a proposal, all of whose proofs have been verified.
+    pub fn on_proposed(&mut self, now: Now, block: &Block, out: &mut Vec<Action>) {
         self.step(now, out, |this, step| {
-            for certificate in certificates {
-                let header = &certificate.statement;
-                let digest = header.digest();
-                // Our own batch stays uncertified here until ordering has had its
-                // certificate from us, since this proposal may come to nothing.
-                let is_ours = this.limits.is_ours(header) && this.holdings.get(&digest).is_some();
-                if !is_ours && !this.holdings.has_expired(header) {
-                    this.certified(step, digest, header, Stage::Certified);
-                    let batch = Ordered { header: *header, holders: certificate.signers.clone() };
-                    this.want(step, digest, &batch, Urgency::Seen);
+            for (index, header) in block.batches().iter().enumerate() {
+                if !this.holdings.has_expired(header) {
+                    let digest = this.ordered(step, (block, index), Stage::Proposed);
+                    this.want(step, digest, || Ordered::of(block, index), Urgency::Seen);
                 }
             }
         });
@@ -34,14 +28,13 @@ impl Dissemination {
     pub fn on_committed(&mut self, now: Now, block: &Block, out: &mut Vec<Action>) {
         self.step(now, out, |this, step| {
             for (index, header) in block.batches().iter().enumerate() {
-                let digest = header.digest();
-                this.certified(step, digest, header, Stage::Committed);
+                let digest = this.ordered(step, (block, index), Stage::Committed);
                 let holding = this.holdings.get_mut(&digest).expect("it has just been noted");
                 holding.committed_at = block.timestamp();
-                let batch = Ordered { header: *header, holders: block.holders(index) };
-                this.want(step, digest, &batch, Urgency::Committed);
+                this.want(step, digest, || Ordered::of(block, index), Urgency::Committed);
                 this.fetcher.committed(now.ledger, &digest, block.timestamp());
                 if this.limits.is_ours(header) {
+                    this.author.batches.committed(&digest);
                     this.author.recall(&step.limits, header);
                     if this.fetcher.has_been_away() {
                         this.author.batch_committed_while_catching_up(now.uptime, &digest);
@@ -51,6 +44,7 @@ impl Dissemination {
             this.author.stall.block_committed(now.uptime, block);
             this.intake.set_lag(now.ledger.since(block.timestamp()));
             this.expire(step, block.timestamp());
+            this.committee.members().for_each(|author| this.sign_if_ready(step, author));
         });
     }
 
@@ -68,7 +62,19 @@ impl Dissemination {
         });
     }
 
-    /// Notes that a batch has a certificate, and so needs neither shares nor a check.
+    /// Notes that a block orders the batch at `index`, and returns the batch's name.
+    fn ordered(&mut self, step: &mut Step, (block, index): (&Block, usize), stage: Stage) -> BatchDigest {
+        let header = &block.batches()[index];
+        let digest = header.digest();
+        if self.limits.is_ours(header) && self.author.batches.proposed(step.now, &digest) {
+            self.author.checkers.answered(step, &block.holders(index));
+            self.collector.review_soon();
+        }
+        self.certified(step, digest, header, stage);
+        digest
+    }
+
+    /// Notes that a batch has a certificate, and so needs no check.
     pub(super) fn certified(
         &mut self,
         step: &mut Step,
@@ -76,14 +82,6 @@ impl Dissemination {
         header: &BatchHeader,
         stage: Stage,
     ) {
-        self.collector.forget(&digest);
-        if self.author.batches.is_uncertified(&digest) {
-            let delay = step.clocks.ledger.since(header.not_before + step.limits.quorum_round_trip);
-            self.author.batches.queueing_delay = delay;
-            self.author.batches.signed_by_quorum(step.now, &digest);
-            self.server.own_batch_certified(step, delay);
-        }
-        self.author.batches.certified(&digest);
         if let Payload::Unchecked(batch) = &self.holdings.raise(digest, header, stage).payload {
             let batch = Batch::clone(batch);
             self.store(step, batch);
@@ -101,7 +99,6 @@ impl Dissemination {
     fn expire(&mut self, step: &mut Step, committed_at: Timestamp) {
         let mut released = Vec::new();
         for (digest, holding) in self.holdings.expire(committed_at) {
-            self.collector.forget(&digest);
             self.fetcher.forget(&digest);
             self.author.batch_expired(step.clocks, &digest);
             if holding.is_stored() {

@@ -2,6 +2,7 @@
 
 mod certifying;
 mod chain;
+mod countersigning;
 mod repair;
 mod signing;
 
@@ -20,10 +21,10 @@ use crate::fetch::{Fetcher, Server};
 use crate::holdings::{Holding, Holdings, Payload, Stage, Usage};
 use crate::intake::Intake;
 use crate::job::{Finding, ParcelFault, ParcelVerdict, Work};
-use crate::leader_shares::{EarlyShares, LeaderShares};
 use crate::limits::Limits;
 use crate::presence::Presence;
 use crate::queue::Pending;
+use crate::requests::Requests;
 use crate::throttle::Throttle;
 use crate::writes::Writes;
 use crate::{Action, Admission, ClientId, Config, Message, Outcome, Parcel};
@@ -57,7 +58,7 @@ pub struct Status {
     pub handed_off_bytes: u64,
     /// Peers' batches that wait for their check or are in it.
     pub intake_bytes: u64,
-    /// Certified batches that we lack.
+    /// Ordered batches that we lack.
     pub wanted_batches: usize,
     /// Whether the last write failed.
     pub is_disk_full: bool,
@@ -75,8 +76,7 @@ pub struct Dissemination {
     throttle: Throttle,
     writes: Writes,
     collector: Collector,
-    leader_shares: LeaderShares,
-    early_shares: EarlyShares,
+    requests: Requests,
     fetcher: Fetcher,
     server: Server,
     presence: Presence,
@@ -99,7 +99,8 @@ impl Dissemination {
             holdings.raise(header.digest(), header, Stage::Executed).payload = Payload::Stored;
         }
         for header in &restored.unexecuted {
-            holdings.raise(header.digest(), header, Stage::Uncertified).payload = Payload::Stored;
+            holdings.raise(header.digest(), header, Stage::Unordered).payload = Payload::Stored;
+            out.extend(limits.author_of(header).map(|_| Action::Vouch(*header)));
         }
         let mut author = Author::new(now, &limits);
         let is_ours = |header: &&BatchHeader| limits.is_ours(header);
@@ -120,8 +121,7 @@ impl Dissemination {
             throttle: Throttle::new(limits.size, committee.max_faulty()),
             writes: Writes::new(limits.config.unsynced_bytes),
             collector: Collector::new(),
-            leader_shares: LeaderShares::default(),
-            early_shares: EarlyShares::new(limits.size),
+            requests: Requests::new(limits.size),
             fetcher: Fetcher::new(&limits),
             server: Server::new(&limits),
             presence: Presence::new(limits.size),
@@ -157,9 +157,9 @@ impl Dissemination {
         self.on_heard(now.uptime, from);
         self.step(now, out, |this, step| match message {
             Message::Push(batch) => this.on_push(step, from, batch),
-            Message::Shares(shares) => this.on_shares(step, from, &shares),
-            Message::Offer(headers) => this.on_offer(step, from, &headers),
-            Message::Credit(digests) => this.author.batches.on_credit(step, from, &digests),
+            Message::Share(share) => this.on_share(step, from, share),
+            Message::Bundle(bundle) => this.on_bundle(step, from, bundle),
+            Message::Resend(digests) => this.author.batches.resend(step, from, &digests),
             Message::Fetch(headers) => this.on_fetch(step, from, &headers),
             Message::Served { batches, lacking } => this.on_reply(step, from, batches, &lacking),
             Message::HandOff(parcel) => this.on_parcel(step, from, parcel),
@@ -224,6 +224,9 @@ impl Dissemination {
     pub fn on_outcome(&mut self, now: Now, outcome: Outcome, out: &mut Vec<Action>) {
         self.step(now, out, |this, step| match outcome.0 {
             Finding::Checked { header, verdict } => this.on_checked(step, &header, verdict),
+            Finding::CheckedLate { digest, is_well_signed } => {
+                this.on_checked_late(step, &digest, Some(is_well_signed));
+            }
             Finding::Assembled(assembled) => this.on_assembled(step, assembled),
             Finding::Listed { digest, ids } => this.on_listed(step.now, digest, ids),
             Finding::ParcelChecked { from, reserved_bytes, verdict } => {
@@ -241,8 +244,9 @@ impl Dissemination {
             if step.limits.is_guest() {
                 this.fetcher.ask_others_than(peer);
             }
-            let digests = this.author.batches.uncertified();
-            this.author.batches.offer(step, &this.collector, [peer].into_iter(), &digests);
+            if this.author.batches.late_at(&step.limits) <= step.now {
+                this.ask_for_shares(step, vec![peer]);
+            }
         });
     }
 
@@ -268,10 +272,8 @@ impl Dissemination {
             .for_each(|peer| self.presence.set_round_trip(peer, round_trip_to(peer)));
     }
 
-    /// Names who will propose the next block. It gets every share, and makes
-    /// certificates itself instead of waiting for the authors' (D9).
+    /// Names who will propose the next block. It is spared the checking (D8).
     pub fn set_leader(&mut self, leader: Option<ValidatorIndex>) {
-        self.leader_shares.leader = leader;
         self.author.checkers.leader = leader;
     }
 
@@ -335,8 +337,8 @@ impl Dissemination {
         self.author.take_parcel(step.now, from, reserved_bytes, transfers);
     }
 
-    /// Our own batch goes to our peers and to our disk at the same time. A push asks for a share, so
-    /// those whose shares we ignore get none: a third of them would take a third of our uplink (D9).
+    /// Our own batch goes to our peers and to our disk at the same time. Proven liars get none, since a third
+    /// of them would take a third of our uplink (D9).
     fn publish(&mut self, step: &mut Step, batch: Batch) {
         let liars = self.collector.liars();
         let peers: Vec<_> = self.limits.peers().filter(|&peer| !liars.contains(peer)).collect();
@@ -345,10 +347,8 @@ impl Dissemination {
             step.out.push(Action::Send { to, message });
         }
         self.throttle.sealed(step, batch.header());
-        let digest = batch.digest();
-        self.holdings.raise(digest, batch.header(), Stage::Uncertified);
+        self.holdings.raise(batch.digest(), batch.header(), Stage::Unordered);
         self.store(step, batch);
-        self.start_signing(step, &digest);
     }
 
     /// Handles one input, and then does everything that is due.
@@ -365,7 +365,7 @@ impl Dissemination {
         }
         let answer = handle(self, step);
         self.writes.retry(step);
-        self.chase_overdue(step);
+        self.chase_late_batches(step);
         self.author.held = self.holdings.usage(self.limits.me);
         if self.writes.has_room()
             && let Some(batch) = self.author.drain(step, &self.committee, &mut self.presence)
@@ -373,8 +373,8 @@ impl Dissemination {
             self.publish(step, batch);
         }
         self.start_checks(step);
-        self.leader_shares.advance(step);
-        self.collector.start_jobs(step);
+        self.start_late_checks(step);
+        self.collector.start_job(step, &self.committee);
         self.fetcher.advance(step, &self.presence, self.writes.has_room());
         self.server.advance(step);
         self.next_wake = self.earliest_timer(now);
@@ -382,8 +382,7 @@ impl Dissemination {
     }
 
     fn earliest_timer(&self, now: Now) -> Uptime {
-        let always = (self.author.batches.next_wake(&self.limits))
-            .min(self.leader_shares.next_wake())
+        let always = self.chase_at()
             .min(self.writes.next_wake())
             .min(self.fetcher.next_wake())
             .min(self.server.next_wake());

@@ -25,8 +25,8 @@ impl Dissemination {
             if holding.is_stored() {
                 holding.payload = Payload::Absent;
             }
-            let batch = Ordered { header: *header, holders: this.committee.members().collect() };
-            this.want(step, digest, &batch, urgency);
+            let holders = this.committee.members().collect();
+            this.want(step, digest, || Ordered { header: *header, holders }, urgency);
         });
     }
 
@@ -70,11 +70,11 @@ impl Dissemination {
         &mut self,
         step: &Step,
         digest: BatchDigest,
-        batch: &Ordered,
+        batch: impl FnOnce() -> Ordered,
         urgency: Urgency,
     ) {
         if self.is_wanted(&digest) {
-            self.fetcher.want(step, digest, batch, urgency);
+            self.fetcher.want(step, digest, &batch(), urgency);
         }
     }
 

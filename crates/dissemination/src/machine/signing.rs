@@ -1,35 +1,36 @@
-//! A batch's way from a push to our share: check, store, sync, sign (D5 to D7).
+//! A batch's way from a push to our word for it: check, store, sync, vouch (D5 to D7).
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Batch, BatchDigest, BatchError, BatchHeader, Now, Signature, Timestamp, Uptime, ValidatorIndex,
+    Batch, BatchDigest, BatchError, BatchHeader, Now, Timestamp, Uptime, ValidatorIndex,
 };
 
 use super::Dissemination;
 use crate::action::Step;
-use crate::holdings::{OwnShare, Payload, Stage};
+use crate::holdings::{Holding, Payload, Stage};
 use crate::intake::BAN_TIME;
 use crate::job::Work;
 use crate::throttle::Verdict;
-use crate::{Action, BatchShare, Message};
+use crate::Action;
 
 impl Dissemination {
-    /// Notes that these batches are synced to the disk. Only now may our shares leave (D7).
+    /// Notes that these batches are synced to the disk. Only now may we vouch for them (D7).
     pub fn on_stored(&mut self, now: Now, digests: &[BatchDigest], out: &mut Vec<Action>) {
         self.step(now, out, |this, step| {
             for digest in digests {
-                if let Some(holding) = this.holdings.get_mut(digest)
-                    && let Payload::Storing(batch) = &holding.payload
-                {
-                    this.writes.succeeded(batch);
-                    holding.payload = Payload::Stored;
-                    this.holdings.retire(digest);
+                let Some(holding) = this.holdings.get_mut(digest) else { continue };
+                let Payload::Storing(batch) = &holding.payload else { continue };
+                this.writes.succeeded(batch);
+                holding.payload = Payload::Stored;
+                let (header, is_uncommitted) = (holding.header, holding.stage() < Stage::Committed);
+                this.holdings.retire(digest);
+                if is_uncommitted && let Some(author) = this.limits.author_of(&header) {
+                    step.out.push(Action::Vouch(header));
+                    this.sign_if_ready(step, author);
                 }
             }
-            this.send_shares(step, digests);
         });
     }
 
@@ -44,14 +45,24 @@ impl Dissemination {
         });
     }
 
-    /// Takes back a batch of ours from before a restart, to have it certified anew (D10).
-    pub fn on_loaded(&mut self, now: Now, batch: Batch, out: &mut Vec<Action>) {
-        self.step(now, out, |this, step| {
-            let digest = batch.digest();
-            if this.holdings.get(&digest).is_some_and(|held| held.stage() == Stage::Uncertified) {
-                let ids = batch.transfers().map(|transfer| transfer.id()).collect();
-                this.author.adopt(now, batch, ids, false);
-                this.start_signing(step, &digest);
+    /// Takes what an [`Action::Load`] found: a peer's batch that is to be checked after all (D8), or
+    /// one of ours from before a restart (D10).
+    pub fn on_loaded(
+        &mut self,
+        now: Now,
+        digest: BatchDigest,
+        batch: Option<Batch>,
+        out: &mut Vec<Action>,
+    ) {
+        self.step(now, out, |this, step| match batch {
+            None => this.on_checked_late(step, &digest, None),
+            Some(batch) if this.requests.is_checking(&digest) => step.run(Work::CheckLate(batch)),
+            Some(batch) => {
+                let is_open = |held: &Holding| held.stage() < Stage::Committed;
+                if this.limits.is_ours(batch.header()) && this.holdings.get(&digest).is_some_and(is_open) {
+                    let ids = batch.transfers().map(|transfer| transfer.id()).collect();
+                    this.author.adopt(now, batch, ids, false);
+                }
             }
         });
     }
@@ -86,11 +97,8 @@ impl Dissemination {
             self.author.allowance.saw_batch(&self.limits, &header, live_validators);
             self.intake.admit(step, digest, &header);
             self.look_for_parcels(step, &batch);
-            self.holdings.raise(digest, &header, Stage::Uncertified).payload =
+            self.holdings.raise(digest, &header, Stage::Unordered).payload =
                 Payload::Unchecked(Arc::new(batch));
-            for share in self.early_shares.take(&digest) {
-                self.collector.add(&self.committee, false, digest, &header, share);
-            }
         }
     }
 
@@ -98,7 +106,7 @@ impl Dissemination {
     fn restrain(&mut self, step: &mut Step, header: &BatchHeader) {
         self.stop_flood(step, header);
         // One date far ahead would make all the author's next batches look out of order.
-        if self.is_dated_in_time(step.clocks.ledger, header) {
+        if self.is_dated_in_time(step.clocks.ledger, header.not_before) {
             self.intake.note_date(&step.limits, header);
         }
         match self.throttle.judge(step, header) {
@@ -127,51 +135,17 @@ impl Dissemination {
         self.fetcher.pushed(Uptime(0), peer, Timestamp(0));
     }
 
-    /// Signs again what we hold, and gives credit for what we lack and have room for.
-    pub(super) fn on_offer(
-        &mut self,
-        step: &mut Step,
-        from: ValidatorIndex,
-        headers: &[BatchHeader],
-    ) {
-        let (mut held, mut credit) = (Vec::new(), Vec::new());
-        let mut used = self.holdings.usage(from);
-        let count = self.intake.take_offered(step, from, headers.len());
-        let (headers, limits) = (headers.iter().take(count), self.limits);
-        for header in headers.filter(|header| limits.author_of(header) == Some(from)) {
-            let digest = header.digest();
-            if self.holdings.get(&digest).is_some() {
-                self.start_signing(step, &digest);
-                held.push(digest);
-            } else if self.is_acceptable(step.clocks.ledger, header)
-                && self.intake.has_room(step, header, used)
-            {
-                used.add(header);
-                credit.push(digest);
-            }
-        }
-        // To the author alone, or its offers could fill every link that leads to the leader.
-        let shares: Vec<_> = held.iter().filter_map(|it| Some(self.share_for(it)?.1)).collect();
-        if !shares.is_empty() {
-            step.send(from, Message::Shares(shares));
-        }
-        if !credit.is_empty() {
-            self.fetcher.pushed(step.now, from, Timestamp(0));
-            step.send(from, Message::Credit(credit));
-        }
-    }
-
     /// What can be told from a header alone (D5).
-    fn is_acceptable(&self, now: Timestamp, header: &BatchHeader) -> bool {
+    pub(super) fn is_acceptable(&self, now: Timestamp, header: &BatchHeader) -> bool {
         header.check_limits(&self.committee).is_ok()
-            && self.is_dated_in_time(now, header)
+            && self.is_dated_in_time(now, header.not_before)
             && now <= header.expiry
             && !self.holdings.has_expired(header)
             && !self.writes.is_disk_full()
     }
 
-    fn is_dated_in_time(&self, now: Timestamp, header: &BatchHeader) -> bool {
-        header.not_before <= now + self.committee.parameters().max_clock_skew()
+    pub(super) fn is_dated_in_time(&self, now: Timestamp, date: Timestamp) -> bool {
+        date <= now + self.committee.parameters().max_clock_skew()
     }
 
     pub(super) fn start_checks(&mut self, step: &mut Step) {
@@ -205,7 +179,6 @@ impl Dissemination {
         if verdict.is_ok() {
             let batch = Batch::clone(batch);
             self.store(step, batch);
-            self.start_signing(step, &digest);
         } else {
             self.reject(&digest);
             self.ban(step.now, header.author);
@@ -215,7 +188,6 @@ impl Dissemination {
     fn reject(&mut self, digest: &BatchDigest) {
         self.holdings.remove(digest);
         self.author.hand_off.batch_dropped(digest);
-        self.collector.forget(digest);
     }
 
     /// Writes a batch that is ours, or checked, or certified.
@@ -234,67 +206,4 @@ impl Dissemination {
         }
     }
 
-    /// Signs without a check, which is sound because only [`Self::store`] writes batches.
-    pub(super) fn start_signing(&mut self, step: &mut Step, digest: &BatchDigest) {
-        if let Some(holding) = self.holdings.get_mut(digest)
-            && holding.stage() < Stage::Committed
-            && matches!(holding.payload, Payload::Storing(_) | Payload::Stored)
-            && matches!(holding.share, OwnShare::Unsigned)
-        {
-            holding.share = OwnShare::Signing;
-            step.out.push(Action::Sign(holding.header));
-        }
-    }
-
-    /// Takes the answer to an [`Action::Sign`], which has no signature if the signer is away.
-    pub fn on_signed(
-        &mut self,
-        now: Now,
-        digest: BatchDigest,
-        signature: Option<Signature>,
-        out: &mut Vec<Action>,
-    ) {
-        self.step(now, out, |this, step| {
-            if let Some(holding) = this.holdings.get_mut(&digest) {
-                holding.share = signature.map_or(OwnShare::Unsigned, OwnShare::Signed);
-                this.send_shares(step, &[digest]);
-            }
-        });
-    }
-
-    /// Has our own batches signed that the signer missed. Other authors offer theirs again (D10).
-    pub fn on_signer_back(&mut self, now: Now, out: &mut Vec<Action>) {
-        self.step(now, out, |this, step| {
-            for digest in this.holdings.uncertified_of(step.limits.me) {
-                this.start_signing(step, &digest);
-            }
-        });
-    }
-
-    /// A batch's author and our share, if that may leave: it must be both signed and synced.
-    fn share_for(&self, &digest: &BatchDigest) -> Option<(ValidatorIndex, BatchShare)> {
-        if let Some(holding) = self.holdings.get(&digest)
-            && holding.is_stored()
-            && holding.stage() < Stage::Committed
-            && let OwnShare::Signed(signature) = holding.share
-        {
-            return Some((holding.header.author, BatchShare { digest, signature }));
-        }
-        None
-    }
-
-    /// Sends the shares that have just become ready to their authors, and to the leader.
-    fn send_shares(&mut self, step: &mut Step, digests: &[BatchDigest]) {
-        let mut by_author: BTreeMap<ValidatorIndex, Vec<BatchShare>> = BTreeMap::new();
-        for (author, share) in digests.iter().filter_map(|digest| self.share_for(digest)) {
-            by_author.entry(author).or_default().push(share);
-        }
-        for (author, shares) in by_author {
-            self.leader_shares.share(&shares);
-            self.on_shares(step, self.limits.me, &shares);
-            if author != self.limits.me {
-                step.send(author, Message::Shares(shares));
-            }
-        }
-    }
 }
