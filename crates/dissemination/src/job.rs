@@ -43,7 +43,7 @@ pub(crate) enum Finding {
     Checked { header: BatchHeader, verdict: Option<Result<(), BatchError>> },
     CheckedLate { digest: BatchDigest, is_well_signed: bool },
     Assembled(Assembled),
-    ParcelChecked { from: ValidatorIndex, reserved_bytes: u64, verdict: ParcelVerdict },
+    ParcelChecked { from: ValidatorIndex, number: u64, reserved_bytes: u64, verdict: ParcelVerdict },
     Listed { digest: BatchDigest, ids: Vec<TransferId> },
 }
 
@@ -51,8 +51,8 @@ pub(crate) type ParcelVerdict = Result<Vec<Pending>, ParcelFault>;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum ParcelFault {
-    /// The parcel with this number weighs more than a helper takes (D18).
-    TooHeavy(u64),
+    /// It weighs more than a helper takes (D18).
+    TooHeavy,
     Invalid,
 }
 
@@ -85,12 +85,13 @@ impl Job {
                 Finding::Assembled(Assembled { digest, certificate, liars })
             }
             Work::CheckParcel { from, parcel, reserved_bytes, largest_bytes } => {
+                let number = parcel.number;
                 let verdict = if fits(&parcel, reserved_bytes, largest_bytes) {
                     check_parcel(parcel.transfers, committee).ok_or(ParcelFault::Invalid)
                 } else {
-                    Err(ParcelFault::TooHeavy(parcel.number))
+                    Err(ParcelFault::TooHeavy)
                 };
-                Finding::ParcelChecked { from, reserved_bytes, verdict }
+                Finding::ParcelChecked { from, number, reserved_bytes, verdict }
             }
             Work::List(batch) => Finding::Listed {
                 digest: batch.digest(),

@@ -1,7 +1,7 @@
 //! What validators say to each other about batches.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Bundle, BundleDigest, Lane, Signature, Transfer, codec};
+use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Bundle, BundleDigest, Height, Lane, Signature, Transfer, codec};
 
 /// One message. Its sender is known from the link that it came by.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -29,6 +29,17 @@ pub enum Message {
     HandOff(Parcel),
     /// "I cannot take the parcel with this number."
     Decline(u64),
+    /// "You may have this much unexecuted."
+    Grant(Grant),
+}
+
+/// One validator's window for one author (D4).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Grant {
+    /// The last block that the sender has executed.
+    pub height: Height,
+    /// The most that the author may have in batches that were not ordered by then.
+    pub window_bytes: u64,
 }
 
 /// The sender's signature on a bundle.
@@ -54,7 +65,7 @@ impl Message {
     /// The connection that it travels by.
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Share(_) | Self::Resend(_) | Self::Fetch(_) | Self::Decline(_) => Lane::Control,
+            Self::Share(_) | Self::Resend(_) | Self::Fetch(_) | Self::Decline(_) | Self::Grant(_) => Lane::Control,
             // A bundle must not overtake its batches, or they would be sent again.
             Self::Push(_) | Self::Bundle(_) | Self::HandOff(_) => Lane::Batches,
             Self::Served { .. } => Lane::Repair,
@@ -72,6 +83,7 @@ impl Message {
             Self::Served { .. } => "served",
             Self::HandOff(_) => "hand-off",
             Self::Decline(_) => "decline",
+            Self::Grant(_) => "grant",
         }
     }
 }
@@ -82,7 +94,7 @@ impl Parcel {
         self.transfers.iter().map(|transfer| transfer.bytes().len() as u64).sum()
     }
 
-    /// At least what its transfers count as (D2), found without decoding any.
+    /// At least what its transfers count as (D1), found without decoding any.
     pub(crate) fn most_counted_bytes(&self) -> u64 {
         let bound = |it: &Transfer| it.bytes().len().max(it.weight_bound() * Transfer::MIN_BYTES);
         self.transfers.iter().map(bound).sum::<usize>() as u64

@@ -28,7 +28,7 @@ pub(crate) struct Checkers {
 impl Checkers {
     pub fn answered(&mut self, step: &Step, signers: &SignerSet) {
         self.prompt = signers.iter().filter(|&signer| signer != step.limits.me).collect();
-        self.prompt_until = step.now + step.limits.target_delay();
+        self.prompt_until = step.now + step.limits.timely_within();
     }
 
     /// Checkers have fallen silent. Liars can do that whenever they are named, so for a while we
