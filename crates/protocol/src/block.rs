@@ -1,6 +1,7 @@
 //! The order of batches, and the proofs that it is agreed and final.
 
-use std::sync::Arc;
+use std::io::Read as _;
+use std::sync::{Arc, LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -8,12 +9,13 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{self, byte_string};
 use crate::time::dated;
 use crate::{
-    BatchHeader, Certificate, Certified, Committee, Digest, Height, Kind, Round, SignatureError,
-    SignerSet, Statement, Threshold, Timestamp, ValidatorIndex, Verified,
+    BatchHeader, Bundle, BundleCertificate, Certificate, Certified, Committee, Digest, Height,
+    Kind, Round, SignatureError, SignerSet, Statement, Statements, Threshold, Timestamp,
+    ValidatorIndex, Verified,
 };
 
 byte_string! {
-    /// A block's name: the hash of its header and its certificates.
+    /// A block's name: the hash of its encoding.
     BlockDigest, 32
 }
 
@@ -72,22 +74,71 @@ pub struct BlockHeader {
 
 dated!(BlockHeader, [round, height, parent], [proposer, successor, draw]);
 
-/// Certificates in the order in which their batches execute.
+/// What a block orders, with the proofs that it is stored. They need no other block to be checked.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct BlockBody {
+    /// At most one of each author.
+    #[borsh(deserialize_with = "codec::read_list")]
+    pub bundles: Vec<Bundled>,
+    /// The batches that need no bundle.
+    pub statements: Statements,
+}
+
+/// A bundle in a block.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Bundled {
+    /// Its certificate.
+    pub certificate: BundleCertificate,
+    /// A bit for each of its batches: whether the block orders that one.
+    pub ordered: u8,
+}
+
+impl Bundled {
+    /// The batches that the block orders.
+    pub fn batches(&self) -> impl Iterator<Item = &BatchHeader> {
+        let batches = (0..u8::BITS).zip(&self.certificate.statement.batches);
+        batches.filter(|(place, _)| self.ordered >> place & 1 == 1).map(|(_, header)| header)
+    }
+}
+
+/// Begins a body, where a block without one has its number of certificates.
+const BODY_MARKER: [u8; 4] = [u8::MAX; 4];
+
+/// Batches in the order in which they execute. Its digest covers their proofs too, so a validator
+/// that catches up can store them without checking them again.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Block {
     header: BlockHeader,
+    /// Only before version 3.
     certificates: Vec<Certificate>,
+    body: Option<Box<BlockBody>>,
     batches: Vec<BatchHeader>,
     digest: BlockDigest,
 }
 
+static EMPTY_BODY: LazyLock<BlockBody> = LazyLock::new(BlockBody::default);
+
 impl Block {
-    /// Makes a block. Its digest covers the certificates' signatures too, so a
-    /// validator that catches up can store them without checking them again.
+    /// A block as versions 1 and 2 made them, with a certificate for each batch. An empty block is
+    /// the same in every version.
     pub fn new(header: BlockHeader, certificates: Vec<Certificate>) -> Self {
         let digest = BlockDigest(Digest::of("block", &(&header, &certificates)).0);
         let batches = certificates.iter().map(|certificate| certificate.statement).collect();
-        Self { header, certificates, batches, digest }
+        Self { header, certificates, body: None, batches, digest }
+    }
+
+    /// A block whose batches execute in the order of their dates, whichever proof they have.
+    pub fn with_body(header: BlockHeader, body: BlockBody) -> Self {
+        if body == *EMPTY_BODY {
+            return Self::new(header, Vec::new());
+        }
+        let digest = BlockDigest(Digest::of("block", &(&header, BODY_MARKER, &body)).0);
+        let stated = body.statements.sheets.iter().flat_map(|sheet| &sheet.ordered);
+        let bundled = body.bundles.iter().flat_map(Bundled::batches);
+        let mut batches: Vec<_> = bundled.chain(stated).copied().collect();
+        batches.sort_by_key(|header| header.not_before);
+        batches.shrink_to_fit();
+        Self { header, certificates: Vec::new(), body: Some(body.into()), batches, digest }
     }
 
     /// Its place in the chain.
@@ -102,12 +153,41 @@ impl Block {
 
     /// Who has vouched for the batch at this place in [`Self::batches`].
     pub fn holders(&self, index: usize) -> SignerSet {
-        self.certificates[index].signers.clone()
+        let Some(body) = &self.body else { return self.certificates[index].signers.clone() };
+        let batch = &self.batches[index];
+        let stated = body.statements.sheets.iter().find_map(|sheet| {
+            Some(sheet.holders(sheet.ordered.iter().position(|it| it == batch)?))
+        });
+        let bundled = || body.bundles.iter().find(|it| it.batches().any(|it| it == batch));
+        stated.or_else(|| Some(bundled()?.certificate.signers.clone())).unwrap_or_default()
     }
 
-    /// The proofs that its batches are stored.
+    /// The proofs of a block from before version 3.
     pub fn certificates(&self) -> &[Certificate] {
         &self.certificates
+    }
+
+    /// The proofs of any later block.
+    pub fn body(&self) -> &BlockBody {
+        self.body.as_deref().unwrap_or(&EMPTY_BODY)
+    }
+
+    /// Whether it keeps to the limits on a block's size.
+    pub fn fits(&self, committee: &Committee) -> bool {
+        let BlockBody { bundles, statements } = self.body();
+        let is_short = |it: &Bundled| it.certificate.statement.batches.len() <= Bundle::MAX_BATCHES;
+        self.certificates.len() <= committee.parameters().block_capacity(committee.size())
+            && bundles.len() <= committee.size()
+            && bundles.iter().all(is_short)
+            && statements.fit(committee)
+    }
+
+    /// Checks that a quorum has vouched for each of its batches (P2).
+    pub fn check_proofs(&self, committee: &Committee) -> Result<(), SignatureError> {
+        let BlockBody { bundles, statements } = self.body();
+        Certificate::check_all(&self.certificates, committee)?;
+        BundleCertificate::check_all(bundles.iter().map(|it| &it.certificate), committee)?;
+        statements.check(committee)
     }
 
     /// Its name.
@@ -155,14 +235,22 @@ impl Block {
 
 impl BorshSerialize for Block {
     fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
-        BorshSerialize::serialize(&(&self.header, &self.certificates), writer)
+        match &self.body {
+            Some(body) => BorshSerialize::serialize(&(&self.header, BODY_MARKER, body), writer),
+            None => BorshSerialize::serialize(&(&self.header, &self.certificates), writer),
+        }
     }
 }
 
 impl BorshDeserialize for Block {
     fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
         let header = BlockHeader::deserialize_reader(reader)?;
-        Ok(Self::new(header, codec::read_list(reader)?))
+        let start = <[u8; 4]>::deserialize_reader(reader)?;
+        if start != BODY_MARKER {
+            return Ok(Self::new(header, codec::read_list(&mut start.chain(reader))?));
+        }
+        let block = Self::with_body(header, BlockBody::deserialize_reader(reader)?);
+        if block.body.is_some() { Ok(block) } else { Err(codec::second_encoding()) }
     }
 }
 
