@@ -1,8 +1,9 @@
-//! Turns transfers into certified batches, and gets every committed batch onto
-//! the local disk. The rules, D1 to D21, are in `docs/dissemination.md`.
+//! Turns transfers into batches that a quorum holds, and gets every committed batch onto
+//! the local disk. The rules, D1 to D20, are in `docs/dissemination.md`.
 //!
 //! ```text
-//! submit ─► fair queue ─► seal ─► push ─► peers check, store, sync, sign ─► certificate
+//! submit ─► fair queue ─► seal ─► push ─► peers check, store, sync ─► vouch to ordering
+//!               │         └─► if late: bundle ─► peers sign ─► certificate
 //!               └─► hand the excess to other authors
 //! proposed or committed, and not here ─► fetch ─► store ─► available
 //! ```
@@ -10,44 +11,43 @@
 //! [`Dissemination`] is a state machine without sockets, files, clocks or
 //! threads: inputs and the time go in, and [`Action`]s come out. It guarantees:
 //!
-//! - A share leaves only for a batch that is synced to the disk, and a batch is
+//! - A batch is vouched for only once it is synced to the disk, and a batch is
 //!   released only once no block can name it.
 //! - A committed batch is fetched until it is here.
 //! - An accepted transfer is batched again and again until it is executed or
-//!   past its deadline. One that cannot be taken is refused at once.
+//!   past its deadline. Its room is known before it is checked.
 //! - Whatever clients and peers send, memory stays bounded, and none of them
 //!   can take another's turn.
 //!
 //! Batches are independent of one another, as in Aptos's Quorum Store. Unlike
-//! there, an author's window follows the delay that it measures, and a busy
+//! there, an author's window is granted by those who do the work, and a busy
 //! author shares its load.
 
 mod action;
 mod author;
-mod bucket;
 mod collector;
 mod config;
 mod fetch;
+mod flow;
 mod holdings;
 mod intake;
 mod job;
 mod joint_check;
-mod leader_shares;
 mod limits;
 mod machine;
 mod message;
 mod presence;
 mod queue;
 mod rate_cap;
-mod throttle;
+mod requests;
 mod writes;
 
-pub use action::{Action, Admission};
+pub use action::{Action, Room};
 pub use config::Config;
 pub use holdings::Usage;
 pub use job::{Job, Outcome};
 pub use machine::{Dissemination, Restored, Status};
-pub use message::{BatchShare, Message, Parcel};
+pub use message::{BundleShare, Grant, Message, Parcel};
 
 /// Tells one client from another, so that each gets its fair turn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -1,20 +1,20 @@
 //! What validators say to each other about batches.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Lane, Signature, Transfer, codec};
+use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Bundle, BundleDigest, Height, Lane, Signature, Transfer, codec};
 
 /// One message. Its sender is known from the link that it came by.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
-    /// "Store and sign this batch of mine."
+    /// "Store this batch of mine."
     Push(Batch),
-    /// "I have synced these batches."
-    Shares(#[borsh(deserialize_with = "codec::read_list")] Vec<BatchShare>),
-    /// "I still lack your share for these batches of mine."
-    Offer(#[borsh(deserialize_with = "codec::read_list")] Vec<BatchHeader>),
-    /// "I lack these offered batches, and have room for them."
-    Credit(#[borsh(deserialize_with = "codec::read_list")] Vec<BatchDigest>),
-    /// "Send me these certified batches." Headers, so that the cost is known before any read.
+    /// "I can vouch for this bundle of yours."
+    Share(BundleShare),
+    /// "These batches of mine are late: sign for them."
+    Bundle(Bundle),
+    /// "I lack these batches of your bundle, and have room for them."
+    Resend(#[borsh(deserialize_with = "codec::read_list")] Vec<BatchDigest>),
+    /// "Send me these ordered batches." Headers, so that the cost is known before any read.
     Fetch(#[borsh(deserialize_with = "codec::read_list")] Vec<BatchHeader>),
     /// The answer to a [`Self::Fetch`].
     Served {
@@ -29,13 +29,24 @@ pub enum Message {
     HandOff(Parcel),
     /// "I cannot take the parcel with this number."
     Decline(u64),
+    /// "You may have this much unexecuted."
+    Grant(Grant),
 }
 
-/// The sender's signature on one batch's header.
+/// One validator's window for one author (D4).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct BatchShare {
-    /// Which batch.
-    pub digest: BatchDigest,
+pub struct Grant {
+    /// The last block that the sender has executed.
+    pub height: Height,
+    /// The most that the author may have in batches that were not ordered by then.
+    pub window_bytes: u64,
+}
+
+/// The sender's signature on a bundle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BundleShare {
+    /// Which bundle.
+    pub digest: BundleDigest,
     /// The signature.
     pub signature: Signature,
 }
@@ -54,9 +65,9 @@ impl Message {
     /// The connection that it travels by.
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Shares(_) | Self::Credit(_) | Self::Fetch(_) | Self::Decline(_) => Lane::Control,
-            // An offer must not overtake its batch, or it would ask for a second copy.
-            Self::Push(_) | Self::Offer(_) | Self::HandOff(_) => Lane::Batches,
+            Self::Share(_) | Self::Resend(_) | Self::Fetch(_) | Self::Decline(_) | Self::Grant(_) => Lane::Control,
+            // A bundle must not overtake its batches, or they would be sent again.
+            Self::Push(_) | Self::Bundle(_) | Self::HandOff(_) => Lane::Batches,
             Self::Served { .. } => Lane::Repair,
         }
     }
@@ -65,13 +76,14 @@ impl Message {
     pub fn kind(&self) -> &'static str {
         match self {
             Self::Push(_) => "push",
-            Self::Shares(_) => "shares",
-            Self::Offer(_) => "offer",
-            Self::Credit(_) => "credit",
+            Self::Share(_) => "share",
+            Self::Bundle(_) => "bundle",
+            Self::Resend(_) => "resend",
             Self::Fetch(_) => "fetch",
             Self::Served { .. } => "served",
             Self::HandOff(_) => "hand-off",
             Self::Decline(_) => "decline",
+            Self::Grant(_) => "grant",
         }
     }
 }
@@ -82,7 +94,7 @@ impl Parcel {
         self.transfers.iter().map(|transfer| transfer.bytes().len() as u64).sum()
     }
 
-    /// At least what its transfers count as (D2), found without decoding any.
+    /// At least what its transfers count as (D1), found without decoding any.
     pub(crate) fn most_counted_bytes(&self) -> u64 {
         let bound = |it: &Transfer| it.bytes().len().max(it.weight_bound() * Transfer::MIN_BYTES);
         self.transfers.iter().map(bound).sum::<usize>() as u64

@@ -1,7 +1,7 @@
 //! Answers fetches in equal turns, within a budget that spares live traffic (D14).
 //!
 //! A backlog is guaranteed half of the budget, and gets what fresh batches leave of the rest. While
-//! our own batches are slow to reach a quorum, it gets a floor and no more.
+//! our own batches are late, it gets a floor and no more.
 //!
 //! A request is charged the sizes that it claims, and what was not there is given back after the
 //! read. No peer's requests take room from another's, so a holder never denies a batch for lack of it.
@@ -9,14 +9,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Uptime, ValidatorIndex};
+use tidewater_protocol::{RateLimiter, Batch, BatchDigest, BatchHeader, Uptime, ValidatorIndex};
 
 use crate::Action;
 use crate::action::Step;
-use crate::bucket::Bucket;
 use crate::holdings::Holdings;
 use crate::limits::Limits;
-use crate::presence::Presence;
 use crate::queue::FairQueue;
 
 const BURST: Duration = Duration::from_millis(100);
@@ -25,13 +23,6 @@ const MAX_READS_PER_PEER: usize = 2;
 
 /// By now the asker has turned to someone else.
 const STALE_AFTER: Duration = Duration::from_secs(10);
-
-/// What a batch of ours may take to be certified, beyond the round trip to a quorum: the time to
-/// send it to everyone, and to check, sync and sign it.
-const USUAL_CERTIFYING: Duration = Duration::from_millis(150);
-
-/// One late batch holds the backlog to its floor for this long.
-const YIELD_FOR: Duration = Duration::from_millis(500);
 
 struct Request {
     peer: ValidatorIndex,
@@ -59,11 +50,11 @@ pub(crate) struct Server {
     /// For batches that the execution of an up-to-date validator may be waiting for.
     fresh: Requests,
     backlog: Requests,
-    budget: Bucket,
+    budget: RateLimiter,
     /// The part of the budget that the backlog is guaranteed.
-    floor: Bucket,
+    floor: RateLimiter,
     /// The most of it that those who get no pushes (D9) may have, all together.
-    liars_budget: Bucket,
+    liars_budget: RateLimiter,
     yields_until: Uptime,
     /// When each guest last asked.
     guests: BTreeMap<ValidatorIndex, Uptime>,
@@ -75,9 +66,9 @@ impl Server {
         Self {
             fresh: Requests::new(),
             backlog: Requests::new(),
-            budget: Bucket::new(limits.serve_bytes_per_s(), BURST),
-            floor: Bucket::new(limits.backlog_floor_bytes_per_s(), BURST),
-            liars_budget: Bucket::new(limits.rate_bytes_per_s, BURST),
+            budget: RateLimiter::new(limits.serve_bytes_per_s(), BURST),
+            floor: RateLimiter::new(limits.backlog_floor_bytes_per_s(), BURST),
+            liars_budget: RateLimiter::new(limits.rate_bytes_per_s, BURST),
             yields_until: Uptime(0),
             guests: BTreeMap::new(),
             reads: BTreeMap::new(),
@@ -88,7 +79,6 @@ impl Server {
         &mut self,
         step: &Step,
         holdings: &Holdings,
-        presence: &mut Presence,
         peer: ValidatorIndex,
         headers: &[BatchHeader],
     ) {
@@ -104,9 +94,6 @@ impl Server {
         let (fresh, backlog): (Vec<_>, Vec<_>) = named.partition(|(digest, header)| {
             fresh_from < header.not_before || holdings.was_uncommitted_at(digest, fresh_from)
         });
-        if !backlog.is_empty() {
-            presence.asked_for_backlog(step.now, peer);
-        }
         self.fresh.push(step, peer, &fresh);
         self.backlog.push(step, peer, &backlog);
     }
@@ -122,11 +109,9 @@ impl Server {
         has_room
     }
 
-    /// Notes that a batch of ours took this much longer than a round trip to be certified.
-    pub fn own_batch_certified(&mut self, step: &Step, queueing_delay: Duration) {
-        if queueing_delay > step.limits.scaled(USUAL_CERTIFYING) {
-            self.yields_until = step.now + YIELD_FOR;
-        }
+    /// Holds the backlog to its floor, because a batch of ours is late.
+    pub fn yield_to_live_traffic(&mut self, step: &Step) {
+        self.yields_until = step.now + step.limits.late_after();
     }
 
     /// Ends a read, and gives back what was charged for payload that was not found.

@@ -25,8 +25,8 @@ impl Dissemination {
             if holding.is_stored() {
                 holding.payload = Payload::Absent;
             }
-            let batch = Ordered { header: *header, holders: this.committee.members().collect() };
-            this.want(step, digest, &batch, urgency);
+            let holders = this.committee.members().collect();
+            this.want(step, digest, || Ordered { header: *header, holders }, urgency);
         });
     }
 
@@ -62,7 +62,7 @@ impl Dissemination {
 
     pub(super) fn on_fetch(&mut self, step: &Step, from: ValidatorIndex, headers: &[BatchHeader]) {
         if !self.collector.liars().contains(from) || self.server.has_room_for_liar(step, headers) {
-            self.server.on_fetch(step, &self.holdings, &mut self.presence, from, headers);
+            self.server.on_fetch(step, &self.holdings, from, headers);
         }
     }
 
@@ -70,11 +70,11 @@ impl Dissemination {
         &mut self,
         step: &Step,
         digest: BatchDigest,
-        batch: &Ordered,
+        batch: impl FnOnce() -> Ordered,
         urgency: Urgency,
     ) {
         if self.is_wanted(&digest) {
-            self.fetcher.want(step, digest, batch, urgency);
+            self.fetcher.want(step, digest, &batch(), urgency);
         }
     }
 
