@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use tidewater_protocol::{
-    Epoch, Now, Receipt, Transfer, TransferError, TransferId, Uptime,
-};
+use tidewater_protocol::{Epoch, Now, Receipt, Transfer, TransferError, TransferId, Uptime};
 use tidewater_replica::Screening;
 use tidewater_rpc::{Answer, Reason, Refusal};
 use tidewater_validator::{self as validator, ClientId, Room};
@@ -47,11 +45,7 @@ pub struct Limits {
 
 impl Default for Limits {
     fn default() -> Self {
-        Self {
-            queue_bytes: 32 << 20,
-            waiting_transfers: 600_000,
-            group_transfers: GROUP_TRANSFERS,
-        }
+        Self { queue_bytes: 32 << 20, waiting_transfers: 600_000, group_transfers: GROUP_TRANSFERS }
     }
 }
 
@@ -149,7 +143,8 @@ impl<C: Clone> Admission<C> {
     fn free_bytes(&self, client: ClientId) -> i64 {
         // Half of our own memory is the reserve.
         let half_bytes = self.queue_bytes.div_ceil(2);
-        let own = Room { free_bytes: half_bytes as i64, reserve_bytes: half_bytes as u64, ..self.room };
+        let own =
+            Room { free_bytes: half_bytes as i64, reserve_bytes: half_bytes as u64, ..self.room };
         let most_bytes = self.shares.of(client, &self.room).min(self.shares.of(client, &own));
         most_bytes - self.queue.used_bytes() as i64
     }

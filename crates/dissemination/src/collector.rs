@@ -144,7 +144,8 @@ impl Attempt {
         let is_named = |it: &Unordered| batches.contains(&it.header);
         if self.progress == Progress::Certified {
             let stale_at = self.sealed_at + PERIODS_FOR_A_CERTIFICATE * step.limits.late_after();
-            let is_enough = step.now < stale_at && oldest.iter().all(|it| !it.is_late || is_named(it));
+            let is_enough =
+                step.now < stale_at && oldest.iter().all(|it| !it.is_late || is_named(it));
             return if is_enough { Need::Nothing } else { Need::Bundle };
         }
         let has_expired = batches.iter().any(|header| header.expiry < step.clocks.ledger);

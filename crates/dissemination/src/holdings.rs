@@ -8,9 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use tidewater_protocol::{
-    Batch, BatchDigest, BatchHeader, Epoch, Timestamp, ValidatorIndex,
-};
+use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Epoch, Timestamp, ValidatorIndex};
 
 use crate::queue::counted_batch_bytes;
 
@@ -162,7 +160,8 @@ impl Holdings {
         stage: Stage,
     ) -> &mut Holding {
         let usage = self.usage.entry((header.epoch, header.author)).or_default();
-        let unexecuted_bytes = self.unexecuted_bytes.entry((header.epoch, header.author)).or_default();
+        let unexecuted_bytes =
+            self.unexecuted_bytes.entry((header.epoch, header.author)).or_default();
         let holding = self.batches.entry(digest).or_insert_with(|| {
             self.by_expiry.insert((header.expiry, digest));
             usage.add(header);

@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidewater_protocol::{RateLimiter, BatchDigest, BatchHeader, Timestamp, Uptime, ValidatorIndex};
+use tidewater_protocol::{
+    BatchDigest, BatchHeader, RateLimiter, Timestamp, Uptime, ValidatorIndex,
+};
 
 use crate::action::Step;
 use crate::holdings::Usage;
@@ -124,7 +126,8 @@ impl Intake {
         let age = step.clocks.ledger.since(header.not_before);
         let is_late = age > round_trip + step.limits.patience();
         let late_at = &mut self.authors[header.author.as_usize()].late_at;
-        self.late_authors = self.late_authors + usize::from(is_late) - usize::from(late_at.is_some());
+        self.late_authors =
+            self.late_authors + usize::from(is_late) - usize::from(late_at.is_some());
         *late_at = is_late.then_some(step.now);
     }
 
@@ -198,4 +201,3 @@ impl Intake {
         self.started_at.pop_front();
     }
 }
-

@@ -4,8 +4,8 @@ use std::fmt;
 use std::sync::{Arc, Weak};
 
 use tidewater_protocol::{
-    Batch, BatchDigest, BatchError, BatchHeader, Bundle, BundleCertificate, BundleDigest, Committee, SignerSet,
-    Tally, Transfer, TransferId, ValidatorIndex, Verified,
+    Batch, BatchDigest, BatchError, BatchHeader, Bundle, BundleCertificate, BundleDigest,
+    Committee, SignerSet, Tally, Transfer, TransferId, ValidatorIndex, Verified,
 };
 
 use crate::Parcel;

@@ -196,5 +196,4 @@ impl Limits {
             self.time_for_a_batch
         }
     }
-
 }

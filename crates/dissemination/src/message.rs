@@ -1,7 +1,9 @@
 //! What validators say to each other about batches.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Bundle, BundleDigest, Height, Lane, Signature, Transfer, codec};
+use tidewater_protocol::{
+    Batch, BatchDigest, BatchHeader, Bundle, BundleDigest, Height, Lane, Signature, Transfer, codec,
+};
 
 /// One message. Its sender is known from the link that it came by.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -65,7 +67,11 @@ impl Message {
     /// The connection that it travels by.
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Share(_) | Self::Resend(_) | Self::Fetch(_) | Self::Decline(_) | Self::Grant(_) => Lane::Control,
+            Self::Share(_)
+            | Self::Resend(_)
+            | Self::Fetch(_)
+            | Self::Decline(_)
+            | Self::Grant(_) => Lane::Control,
             // A bundle must not overtake its batches, or they would be sent again.
             Self::Push(_) | Self::Bundle(_) | Self::HandOff(_) => Lane::Batches,
             Self::Served { .. } => Lane::Repair,

@@ -69,7 +69,8 @@ impl Requests {
 
     /// Queues a batch to be read back and checked, unless one of its author's already is.
     pub fn check_later(&mut self, header: BatchHeader) {
-        if self.unchecked.iter().chain(self.checking.values()).all(|it| it.author != header.author) {
+        if self.unchecked.iter().chain(self.checking.values()).all(|it| it.author != header.author)
+        {
             self.unchecked.push_back(header);
         }
     }

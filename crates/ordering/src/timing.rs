@@ -64,9 +64,9 @@ impl Timing {
             .clamp(config.idle_interval, config.idle_interval * MAX_IDLE_STRETCH);
         let (parameters, size) = (committee.parameters(), committee.size());
         // A candidate holds about one certificate of each author, and pings do not show how long it
-        // takes to send that to everyone. But any machine that can lead does so in a batch interval.
+        // takes to send that to everyone. But any machine that can lead does so in two ticks.
         let sending_time =
-            parameters.batch_interval().min(LONGEST_WINDOW_PER_VALIDATOR * size as u32);
+            (parameters.block_interval() * 2).min(LONGEST_WINDOW_PER_VALIDATOR * size as u32);
         let rounds_per_patient_election = if takes_turns(committee) {
             committee.one_honest() as u32 + 1
         } else {

@@ -9,7 +9,8 @@ use tidewater_protocol::{
 };
 
 use crate::{
-    Assignment, Carryover, Evidence, Job, Message, Read, Readiness, Room, Unsigned, VotingRecord, Write,
+    Assignment, Carryover, Evidence, Job, Message, Read, Readiness, Room, Unsigned, VotingRecord,
+    Write,
 };
 
 /// One thing to do. Only a `Send` may be dropped; the validator itself bounds

@@ -154,8 +154,15 @@ impl Cluster {
             let transfer = NETWORK.transfer(0, 1, 1 + next);
             let transfers = vec![(transfer.id(), Verified::assume(transfer))];
             let entry = ValidatorIndex((self.elapsed_ms() / 100 % 4) as u16);
-            self.inputs
-                .push_back((entry, Input::Submit { ticket: 0, client: ClientId(0), arrived_at: Uptime::NEVER, transfers }));
+            self.inputs.push_back((
+                entry,
+                Input::Submit {
+                    ticket: 0,
+                    client: ClientId(0),
+                    arrived_at: Uptime::NEVER,
+                    transfers,
+                },
+            ));
         }
         for (index, member) in NETWORK.committee.members().zip(&mut self.members) {
             member.replica.cutter.finish_due_cuts().expect("the disk is sound");

@@ -6,19 +6,12 @@ use super::*;
 #[test]
 fn lower_limits_keep_new_transfers_out_and_drop_none_that_are_held() {
     let (network, usual) = (TestNetwork::new(1), Limits::default());
-    for lower in [Limits { queue_bytes: 1, ..usual }, Limits { waiting_transfers: 1, ..usual }]
-    {
+    for lower in [Limits { queue_bytes: 1, ..usual }, Limits { waiting_transfers: 1, ..usual }] {
         let mut admission =
             Admission::new(ValidatorIndex(0), network.committee.parameters(), usual);
         for amount in 1..4 {
             let transfer = network.transfer(0, 1, amount);
-            admission.submit(
-                START_UPTIME,
-                ClientId(1),
-                (),
-                vec![(transfer.id(), transfer)],
-                false,
-            );
+            admission.submit(START_UPTIME, ClientId(1), (), vec![(transfer.id(), transfer)], false);
             let checked = admission.next_check(START.into()).run(&network.committee, START);
             admission.on_checked(START_UPTIME, checked);
             if amount == 2 {
@@ -32,16 +25,9 @@ fn lower_limits_keep_new_transfers_out_and_drop_none_that_are_held() {
 #[test]
 fn a_validator_that_leaves_the_committee_answers_all_who_wait() {
     let (network, limits) = (TestNetwork::new(1), Limits::default());
-    let mut admission =
-        Admission::new(ValidatorIndex(0), network.committee.parameters(), limits);
+    let mut admission = Admission::new(ValidatorIndex(0), network.committee.parameters(), limits);
     let transfer = network.transfer(0, 1, 5);
-    admission.submit(
-        START_UPTIME,
-        ClientId(1),
-        (),
-        vec![(transfer.id(), transfer.clone())],
-        false,
-    );
+    admission.submit(START_UPTIME, ClientId(1), (), vec![(transfer.id(), transfer.clone())], false);
     let checked = admission.next_check(START.into()).run(&network.committee, START);
     admission.on_checked(START_UPTIME, checked);
     admission.leave_committee();
@@ -87,8 +73,7 @@ fn c9_a_wait_ends_with_pending_only_if_the_log_lacked_the_transfer_after_a_poll(
 fn a_slow_refusal_is_repeated_unchecked_for_a_while_and_its_client_is_read_more_slowly() {
     let (network, client) = (TestNetwork::new(1), ClientId(1));
     let limits = Limits { refusals_per_s: 10.0, ..Limits::default() };
-    let mut admission =
-        Admission::new(ValidatorIndex(0), network.committee.parameters(), limits);
+    let mut admission = Admission::new(ValidatorIndex(0), network.committee.parameters(), limits);
     let transfer = network.transfer(0, 1, 5);
     let check_at = |admission: &mut Admission<()>, now| {
         admission.submit(now, client, (), vec![(transfer.id(), transfer.clone())], false);

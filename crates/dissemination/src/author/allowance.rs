@@ -76,8 +76,8 @@ impl Allowance {
     }
 
     fn add(&mut self, limits: &Limits, bytes: f64) {
-        let most =
-            (limits.bytes_in(limits.horizon / 2) as f64).max(OPENING_BYTES) * limits.peer_count() as f64;
+        let most = (limits.bytes_in(limits.horizon / 2) as f64).max(OPENING_BYTES)
+            * limits.peer_count() as f64;
         self.balance_bytes = (self.balance_bytes + bytes).clamp(-most, most);
     }
 }

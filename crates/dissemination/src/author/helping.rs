@@ -3,7 +3,9 @@
 //! A liar's junk looks like a busy bank's transfers, and goes out under our name. If it could fill
 //! every honest author's cap, the committee would carry three times what liars can send themselves.
 
-use tidewater_protocol::{RateLimiter, BatchHeader, CAP_BYTES_PER_TRANSFER, Uptime, ValidatorIndex};
+use tidewater_protocol::{
+    BatchHeader, CAP_BYTES_PER_TRANSFER, RateLimiter, Uptime, ValidatorIndex,
+};
 
 use crate::limits::Limits;
 

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{Batch, Bundle, Committee, Now, Timestamp, Uptime, ValidatorIndex, Verified};
+use tidewater_protocol::{
+    Batch, Bundle, Committee, Now, Timestamp, Uptime, ValidatorIndex, Verified,
+};
 
 use super::{Author, Source};
 use crate::action::Step;
@@ -163,8 +165,10 @@ impl Author {
         if self.allowance.is_busier_than_others() {
             let soon = step.clocks.ledger + 2 * limits.batch_interval;
             let by_rate = limits.bytes_in(soon.since(self.rate.opens_at()));
-            kept_bytes =
-                kept_bytes.min(by_rate).min(self.sealable_bytes(limits)).min(limits.soon_bytes() / 2);
+            kept_bytes = kept_bytes
+                .min(by_rate)
+                .min(self.sealable_bytes(limits))
+                .min(limits.soon_bytes() / 2);
         }
         self.clients_bytes().saturating_sub(kept_bytes)
     }

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_protocol::{RateLimiter, Batch, BatchDigest, BatchHeader, Uptime, ValidatorIndex};
+use tidewater_protocol::{Batch, BatchDigest, BatchHeader, RateLimiter, Uptime, ValidatorIndex};
 
 use crate::Action;
 use crate::action::Step;

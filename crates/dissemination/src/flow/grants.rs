@@ -90,7 +90,11 @@ impl Grants {
     pub fn own_batch_executed(&mut self, step: &Step, height: Height, header: &BatchHeader) {
         let forgotten_before = step.now - step.limits.batch_lifetime;
         while self.executed.pop_front_if(|it| it.at < forgotten_before).is_some() {}
-        self.executed.push_back(Executed { at: step.now, height, after_bytes: self.executed_bytes });
+        self.executed.push_back(Executed {
+            at: step.now,
+            height,
+            after_bytes: self.executed_bytes,
+        });
         self.executed_bytes += counted_batch_bytes(header);
     }
 

@@ -60,7 +60,12 @@ impl Dissemination {
     }
 
     /// Notes that a block orders the batch at `index`, and returns the batch's name.
-    fn ordered(&mut self, step: &mut Step, (block, index): (&Block, usize), stage: Stage) -> BatchDigest {
+    fn ordered(
+        &mut self,
+        step: &mut Step,
+        (block, index): (&Block, usize),
+        stage: Stage,
+    ) -> BatchDigest {
         let header = &block.batches()[index];
         let digest = header.digest();
         if self.limits.is_ours(header) && self.author.batches.proposed(step.now, &digest) {

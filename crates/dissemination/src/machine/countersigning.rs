@@ -50,7 +50,8 @@ impl Dissemination {
 
     /// Looks again at the batches that an author's bundle waits for.
     pub(super) fn sign_if_ready(&mut self, step: &mut Step, author: ValidatorIndex) {
-        let Some(request) = self.requests.of(author).filter(|it| it.share == OwnShare::Unsigned) else {
+        let Some(request) = self.requests.of(author).filter(|it| it.share == OwnShare::Unsigned)
+        else {
             return;
         };
         let mut unchecked = None;

@@ -12,8 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Batch, BatchDigest, BatchHeader, Committee, Height, Now, Recipients, Timestamp, Transfer, TransferId, Uptime,
-    ValidatorIndex, Verified,
+    Batch, BatchDigest, BatchHeader, Committee, Height, Now, Recipients, Timestamp, Transfer,
+    TransferId, Uptime, ValidatorIndex, Verified,
 };
 
 use self::granting::Waits;
@@ -375,7 +375,7 @@ impl Dissemination {
 
     fn earliest_timer(&self, now: Now) -> Uptime {
         let always = (self.chase_at())
-.min(self.capacity.next_wake(&self.limits))
+            .min(self.capacity.next_wake(&self.limits))
             .min(self.writes.next_wake())
             .min(self.fetcher.next_wake())
             .min(self.server.next_wake());

@@ -8,11 +8,11 @@ use tidewater_protocol::{
 };
 
 use super::Dissemination;
+use crate::Action;
 use crate::action::Step;
 use crate::holdings::{Holding, Payload, Stage};
 use crate::intake::BAN_TIME;
 use crate::job::Work;
-use crate::Action;
 
 impl Dissemination {
     /// Notes that these batches are synced to the disk. Only now may we vouch for them (D7).
@@ -58,7 +58,9 @@ impl Dissemination {
             Some(batch) if this.requests.is_checking(&digest) => step.run(Work::CheckLate(batch)),
             Some(batch) => {
                 let is_open = |held: &Holding| held.stage() < Stage::Committed;
-                if this.limits.is_ours(batch.header()) && this.holdings.get(&digest).is_some_and(is_open) {
+                if this.limits.is_ours(batch.header())
+                    && this.holdings.get(&digest).is_some_and(is_open)
+                {
                     let ids = batch.transfers().map(|transfer| transfer.id()).collect();
                     this.author.adopt(now, batch, ids);
                 }
@@ -210,5 +212,4 @@ impl Dissemination {
             step.run(Work::List(batch.clone()));
         }
     }
-
 }

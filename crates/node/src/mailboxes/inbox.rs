@@ -4,7 +4,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tidewater_links::Credit;
-use tidewater_protocol::{Epoch, Epochs, Lane, Transfer, TransferId, Uptime, ValidatorIndex, Verified};
+use tidewater_protocol::{
+    Epoch, Epochs, Lane, Transfer, TransferId, Uptime, ValidatorIndex, Verified,
+};
 use tidewater_validator::{ClientId, Input, Message};
 
 use crate::queues::Turns;

@@ -39,8 +39,7 @@ impl Sizes {
         let cut = |full: usize| (full as f64 * part).ceil() as usize;
         let sharers = config.resources.validators_on_machine.max(1);
         let cache_bytes = (HOST_CACHE_BYTES / sharers).clamp(CACHE_BYTES / 8, CACHE_BYTES);
-        let Limits { queue_bytes, waiting_transfers, group_transfers } =
-            Limits::default();
+        let Limits { queue_bytes, waiting_transfers, group_transfers } = Limits::default();
         let mut dissemination =
             DisseminationConfig::default().for_cores(config.resources.planned_cores());
         for limit_bytes in dissemination.memory_limits() {

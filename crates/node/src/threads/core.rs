@@ -243,7 +243,9 @@ impl<'a> Core<'a> {
 
     fn report(&mut self, event: Event) {
         match event {
-            Event::Admission { ticket, verdict } => self.parts.admission.on_verdict(ticket, verdict),
+            Event::Admission { ticket, verdict } => {
+                self.parts.admission.on_verdict(ticket, verdict)
+            }
             Event::Room(room, refusal) => self.parts.admission.on_room(room, refusal),
             Event::ResultsCertified(it) => {
                 self.parts.mailboxes.receipts.push((it.statement.results, Some(it)))

@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use tidewater_protocol::Signature;
+use tidewater_protocol::{BatchHeader, Bundle, Signature};
 use tidewater_testkit::{START, START_UPTIME, TestNetwork};
 
 use super::*;
@@ -14,14 +14,16 @@ fn run(task: Task, keys: &TestNetwork) -> (Finding, Vec<ValidatorIndex>) {
 #[test]
 fn among_certificates_only_the_forged_one_is_dropped_and_only_its_sender_blamed() {
     let keys = TestNetwork::new(4);
-    let batch = |amount| keys.batch(0, START, &[keys.transfer(0, 1, amount)]);
+    let bundle = |author| {
+        let batches = vec![*keys.batch(author, START, &[keys.transfer(0, 1, 1)]).header()];
+        let BatchHeader { epoch, author, excused, .. } = batches[0];
+        keys.certify(Bundle { epoch, author, sealed_at: START, excused, batches }).into_inner()
+    };
     for liar in 0..3 {
-        let mut offered =
-            Vec::from([1, 2, 3].map(|it| keys.certify(*batch(it).header()).into_inner()));
+        let mut offered = Vec::from([1, 2, 3].map(bundle));
         offered[liar].signature = Signature([0; 96]);
-        let offers = keys.committee.members().zip(offered.clone()).collect();
-        let (Finding::Certificates { sound, .. }, liars) = run(Task::Certificates(offers), &keys)
-        else {
+        let offers = keys.committee.members().zip(offered.clone()).map(|it| vec![it]).collect();
+        let (Finding::Bundles(sound), liars) = run(Task::Bundles(offers), &keys) else {
             unreachable!()
         };
         offered.remove(liar);

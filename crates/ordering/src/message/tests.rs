@@ -29,20 +29,20 @@ fn what_no_honest_sender_would_say_is_refused_before_any_signature_is_checked() 
         Message::Timeout { timeout, sync_info: sync_info.clone() }
     };
     for (message, expected) in [
-        (proposal(sender, 1, 1, &in_round_1, false), true),
-        (proposal(other, 1, 1, &in_round_1, false), false),
-        (proposal(sender, 2, 1, &in_round_1, false), false),
-        (proposal(sender, 1, 2, &in_round_1, false), false),
-        (proposal(sender, 1, 1, &in_round_1, true), false),
-        (proposal(sender, 2, 1, &in_round_2, true), true),
-        (proposal(sender, 2, 1, &in_round_2, false), false),
-        (proposal(sender, 2, 1, &lacks_qc, true), false),
+        (proposal(sender, 1, 0, &in_round_1, false), true),
+        (proposal(other, 1, 0, &in_round_1, false), false),
+        (proposal(sender, 2, 0, &in_round_1, false), false),
+        (proposal(sender, 1, 1, &in_round_1, false), false),
+        (proposal(sender, 1, 0, &in_round_1, true), false),
+        (proposal(sender, 2, 0, &in_round_2, true), true),
+        (proposal(sender, 2, 0, &in_round_2, false), false),
+        (proposal(sender, 2, 0, &lacks_qc, true), false),
         (timeout(sender, &in_round_2), true),
         (timeout(other, &in_round_2), false),
         (timeout(sender, &lacks_qc), false),
         (Message::SyncInfo(in_round_2.clone()), true),
         (Message::SyncInfo(lacks_qc.clone()), false),
     ] {
-        assert_eq!(message.is_well_formed(sender, 1), expected, "{message:?}");
+        assert_eq!(message.is_well_formed(sender, &keys.committee), expected, "{message:?}");
     }
 }

@@ -1,28 +1,29 @@
 //! Leaders that let a backlog grow, so that it seems to excuse them.
 
-use std::sync::Arc;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use tidewater_ordering::Message;
-use tidewater_protocol::{Block, BlockHeader, Certificate, Parameters};
+use tidewater_protocol::{Block, BlockHeader, BundleCertificate, Parameters};
 use tidewater_testkit::TestNetwork;
 
-use crate::network::{Network, ms};
+use crate::network::{Network, body_of, ms};
 
-const CAPACITY: usize = 64;
 const BATCH_INTERVAL: Duration = ms(20);
 
 /// Three busy authors, and a lying leader that gives each its fair share of every block.
 struct Backlog {
     network: Network,
-    /// What the leader has not proposed, oldest first.
-    waiting: Vec<Certificate>,
+    leader: u16,
+    sent: mpsc::Receiver<BundleCertificate>,
+    /// The bundles that the leader has not proposed, by author and oldest first.
+    waiting: BTreeMap<u16, VecDeque<BundleCertificate>>,
 }
 
 impl Backlog {
     fn new() -> Self {
         let parameters = Parameters {
-            max_block_certificates: CAPACITY as u32,
             batch_interval_ms: BATCH_INTERVAL.as_millis() as u32,
             block_interval_ms: 100,
             ..Parameters::for_committee_of(4)
@@ -33,27 +34,42 @@ impl Backlog {
         network.run(ms(50));
         network.crash(leader);
         network.waits.clear();
-        Self { network, waiting: Vec::new() }
+        let (sender, sent) = mpsc::sync_channel(100_000);
+        network.meddle(move |letter| match &letter.message {
+            Message::Bundles(all) if letter.to == leader => {
+                all.iter().for_each(|it| sender.send(it.clone()).unwrap());
+            }
+            _ => {}
+        });
+        Self { network, leader, sent, waiting: BTreeMap::new() }
     }
 
     /// Has each author make one batch in every `interval`.
     fn grow(&mut self, duration: Duration, interval: Duration) {
         let end = self.network.now + duration;
         while self.network.now < end {
-            for author in self.network.running() {
-                let certificate = self.network.certificate(author);
-                self.waiting.push(Certificate::clone(&certificate));
-                self.network.offer_to(author, certificate);
-            }
+            self.network.running().into_iter().for_each(|author| _ = self.network.offer(author));
             self.network.run(interval);
+        }
+        for certificate in self.sent.try_iter() {
+            let queue = self.waiting.entry(certificate.statement.author.0).or_default();
+            if queue
+                .back()
+                .is_none_or(|it| it.statement.sealed_at < certificate.statement.sealed_at)
+            {
+                queue.push_back(certificate);
+            }
         }
     }
 
-    /// Proposes the oldest `count` in the name of `leader`, unless that has been deposed.
-    fn propose(&mut self, leader: u16, count: usize) {
+    /// Proposes the bundle that `choose` takes of each author, unless the leader has been deposed.
+    fn propose(
+        &mut self,
+        choose: impl FnMut(&mut VecDeque<BundleCertificate>) -> Option<BundleCertificate>,
+    ) {
         let sync_info = self.network.sync_info(self.network.running()[0]);
         let parent = sync_info.certified.as_ref().unwrap().statement;
-        if parent.next_proposer.0 != leader || sync_info.timed_out.is_some() {
+        if parent.next_proposer.0 != self.leader || sync_info.timed_out.is_some() {
             return;
         }
         let header = BlockHeader {
@@ -66,9 +82,14 @@ impl Backlog {
             successor: None,
             draw: parent.draw,
         };
-        let block = Block::new(header, self.waiting.drain(..count).collect());
-        let proposal = self.network.proposal(Arc::new(block), sync_info);
-        self.network.inject_everywhere(leader, Message::Proposal(proposal));
+        let mut body = body_of(self.waiting.values_mut().filter_map(choose).collect());
+        for bundled in &mut body.bundles {
+            for (place, batch) in bundled.certificate.statement.batches.iter().enumerate() {
+                bundled.ordered ^= u8::from(self.network.is_ordered(&batch.digest())) << place;
+            }
+        }
+        let proposal = self.network.proposal(Arc::new(Block::with_body(header, body)), sync_info);
+        self.network.inject_everywhere(self.leader, Message::Proposal(proposal));
     }
 
     fn longest_wait(&self) -> Duration {
@@ -77,34 +98,34 @@ impl Backlog {
 }
 
 #[test]
-fn l4_full_blocks_do_not_excuse_a_leader_that_proposes_too_few_of_them() {
+fn l4_a_leader_that_orders_only_old_bundles_is_deposed_since_a_newer_one_restarts_no_time() {
     let mut backlog = Backlog::new();
-    let leader = backlog.network.leader();
+    let failed_rounds = backlog.network.failed_rounds();
     for _ in 0..30 {
         backlog.grow(ms(700), BATCH_INTERVAL);
-        backlog.propose(leader, CAPACITY);
+        backlog.propose(VecDeque::pop_front);
     }
     assert!(backlog.longest_wait() < ms(3_000), "{:?}", backlog.longest_wait());
+    assert_eq!(backlog.network.failed_rounds(), failed_rounds + 1);
 }
 
 #[test]
-fn l4_nor_does_one_batch_of_each_author_in_every_block() {
+fn l4_nor_does_one_batch_of_each_author_in_every_block_excuse_it() {
     let mut backlog = Backlog::new();
-    let leader = backlog.network.leader();
     for _ in 0..100 {
         backlog.grow(ms(100), BATCH_INTERVAL);
-        backlog.propose(leader, 3);
+        backlog.propose(VecDeque::pop_front);
     }
     assert!(backlog.longest_wait() < ms(3_000), "{:?}", backlog.longest_wait());
 }
 
 #[test]
-fn l4_but_full_blocks_excuse_a_leader_that_keeps_up_with_what_authors_may_make() {
+fn l4_but_each_authors_newest_bundle_pays_for_all_before_it() {
     let mut backlog = Backlog::new();
-    let (leader, failed_rounds) = (backlog.network.leader(), backlog.network.failed_rounds());
+    let failed_rounds = backlog.network.failed_rounds();
     backlog.grow(ms(300), ms(1));
     for _ in 0..30 {
-        backlog.propose(leader, CAPACITY);
+        backlog.propose(|queue| queue.back().cloned());
         backlog.grow(ms(240), BATCH_INTERVAL);
     }
     assert!(backlog.longest_wait() > ms(2_000));
@@ -112,13 +133,13 @@ fn l4_but_full_blocks_excuse_a_leader_that_keeps_up_with_what_authors_may_make()
 }
 
 #[test]
-fn l4_they_are_no_excuse_for_passing_over_an_authors_oldest_batch() {
+fn l4_the_others_bundles_are_no_excuse_for_passing_over_one_authors() {
     let mut backlog = Backlog::new();
-    let leader = backlog.network.leader();
+    let victim = backlog.network.running()[0];
+    let censored = backlog.network.offer(victim);
     backlog.grow(ms(300), ms(1));
-    let censored = backlog.waiting.remove(0).statement.digest();
     for _ in 0..12 {
-        backlog.propose(leader, CAPACITY);
+        backlog.propose(|queue| queue.back().filter(|it| it.statement.author.0 != victim).cloned());
         backlog.grow(ms(240), BATCH_INTERVAL);
     }
     assert!(backlog.network.is_ordered(&censored));

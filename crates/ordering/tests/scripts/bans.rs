@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidewater_ordering::{Message, Timeout};
 use tidewater_protocol::{Digest, Parameters, Rank, Signed, ValidatorIndex};
-use tidewater_testkit::{TestNetwork, expect_failure};
+use tidewater_testkit::TestNetwork;
 
 use crate::network::{Cores, Network, ms};
 
@@ -30,7 +30,7 @@ fn provoke(network: &mut Network, liars: &[u16], seed: (u64, u64)) {
                 }
                 _ => None,
             };
-            let complaint = Message::Complaint { round, overdue: None };
+            let complaint = Message::Complaint(round);
             lie.into_iter().chain([complaint]).for_each(|it| network.inject(liar, victim, it));
         }
     }
@@ -52,7 +52,7 @@ fn l4_liars_that_are_banned_here_and_give_up_there_draw_no_complaint() {
         let has_complained = Rc::new(Cell::new(false));
         let noted = has_complained.clone();
         network.meddle(move |letter| {
-            if matches!(letter.message, Message::Complaint { .. } | Message::Timeout { .. }) {
+            if matches!(letter.message, Message::Complaint(_) | Message::Timeout { .. }) {
                 noted.set(true);
             }
         });
@@ -110,12 +110,13 @@ fn harm_of_forgeries(cores: f64, count: usize) -> (u64, Duration) {
         let round = network.machine(author).status().round;
         for &liar in &liars {
             if turn % 20 == 0 && count > 0 {
-                let mut forgeries = Vec::new();
-                forgeries.resize_with(count, || network.certificate(liar).into_inner());
+                let authors = (0..100).filter(|&it| it != liar).take(count);
+                let mut forgeries =
+                    Vec::from_iter(authors.map(|it| network.certificate(it).into_inner()));
                 forgeries.iter_mut().for_each(|it| it.signature.0[0] ^= 1);
-                network.inject_everywhere(liar, Message::Certificates(forgeries));
+                network.inject_everywhere(liar, Message::Bundles(forgeries));
             }
-            network.inject_everywhere(liar, Message::Complaint { round, overdue: None });
+            network.inject_everywhere(liar, Message::Complaint(round));
         }
         network.load(&[author], ms(500));
     }
@@ -132,8 +133,6 @@ fn l4_the_forgeries_that_await_a_new_leader_do_not_depose_it_on_a_whole_core() {
 #[test]
 fn l4_forgeries_do_not_depose_one_honest_leader_after_another_on_a_third_of_a_core() {
     assert_eq!(harm_of_forgeries(0.32, 0).0, 0, "it is too slow even without them");
-    expect_failure("campaign-31", "honest leaders were deposed", || {
-        let (deposed, wait) = harm_of_forgeries(0.32, 96);
-        assert!(deposed == 0, "{deposed} honest leaders were deposed, and a batch waited {wait:?}");
-    });
+    let (deposed, wait) = harm_of_forgeries(0.32, 96);
+    assert!(deposed == 0, "{deposed} honest leaders were deposed, and a batch waited {wait:?}");
 }

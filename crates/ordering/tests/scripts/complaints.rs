@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use tidewater_ordering::{Message, SyncInfo, Timeout};
 use tidewater_protocol::{
-    BatchHeader, Block, BlockHeader, Certificate, Parameters, Rank, Timestamp, ValidatorIndex, Vote,
+    BatchHeader, Block, BlockHeader, BundleCertificate, Parameters, Rank, Timestamp,
+    ValidatorIndex, Vote,
 };
 use tidewater_testkit::TestNetwork;
 
-use crate::network::{Letter, Network, ms};
+use crate::network::{Letter, Network, block_of, ms};
 
 /// The one of seven validators whose clock is behind. It does not win the first election.
 const SLOW: u16 = 5;
@@ -36,7 +37,7 @@ fn child(
     parent: Vote,
     timestamp: Timestamp,
     closes: bool,
-    contents: Vec<Certificate>,
+    contents: Vec<BundleCertificate>,
 ) -> Arc<Block> {
     let header = BlockHeader {
         round: parent.next_round(),
@@ -48,7 +49,7 @@ fn child(
         successor: closes.then_some(parent.next_proposer),
         draw: parent.draw,
     };
-    Arc::new(Block::new(header, contents))
+    Arc::new(block_of(header, contents))
 }
 
 fn propose(network: &mut Network, block: &Arc<Block>, to: &[u16]) {
@@ -88,7 +89,7 @@ fn l4_nothing_that_is_shown_to_one_validator_makes_it_time_out_alone() {
     let has_timed_out = watch_for(&mut network, |it| matches!(it.message, Message::Timeout { .. }));
     network.inject(leader, victim, bare_timeout(&network, leader));
     for liar in [leader, followers[1]] {
-        network.inject(liar, victim, Message::Complaint { round, overdue: None });
+        network.inject(liar, victim, Message::Complaint(round));
     }
     network.load(&followers, ms(3_000));
     assert!(!has_timed_out.get());
@@ -106,15 +107,15 @@ fn l4_a_leader_gets_no_time_for_a_block_that_it_drops() {
     propose(&mut network, &decoy, &[victim]);
     network.run(ms(20));
 
-    let has_announced = watch_for(&mut network, |it| {
-        matches!(it.message, Message::Complaint { overdue: Some(_), .. })
+    let has_complained = watch_for(&mut network, move |it| {
+        it.from == victim && matches!(it.message, Message::Complaint(_))
     });
     let certified = Some(network.keys.certify(closing.vote()).into_inner());
     let proof = Arc::new(SyncInfo { certified, ..SyncInfo::default() });
     network.inject(leader, victim, Message::SyncInfo(proof));
     network.run(ms(5));
     network.inject(leader, victim, Message::Blocks(vec![closing]));
-    network.within(ms(130), |_| has_announced.get());
+    network.within(ms(130), |_| has_complained.get());
 }
 
 #[test]
@@ -136,7 +137,7 @@ fn l4_closing_rounds_does_not_excuse_block_time_that_stands_still() {
 fn l4_a_leader_cannot_outrun_complaints_by_closing_rounds() {
     let (mut network, _) = Network::with_leader_taken_over();
     network.meddle(|letter| {
-        if matches!(letter.message, Message::Complaint { .. }) {
+        if matches!(letter.message, Message::Complaint(_)) {
             letter.delay = ms(150);
         }
     });
@@ -188,9 +189,9 @@ fn assert_elects_at_once(network: &mut Network, leader: u16) {
 #[test]
 fn l5_a_batch_that_is_dated_ahead_does_not_hide_candidates_from_a_slow_clock() {
     let (mut network, leader) = bare_quorum_with_a_slow_clock();
-    let mut header = network.certificate(leader).statement;
+    let mut header = network.header(leader);
     header.not_before = header.not_before + ms(500);
-    let post_dated = network.keys.certify(header);
+    let post_dated = network.bundle(header);
     network.running().into_iter().for_each(|it| network.offer_to(it, post_dated.clone()));
     assert_elects_at_once(&mut network, leader);
 }
@@ -223,13 +224,11 @@ fn l5_a_validator_that_votes_early_waits_for_the_others() {
         }
         Message::Timeout { .. } => {}
         _ if letter.to == victim => letter.delay = ms(175),
-        Message::Complaint { round: of, .. } if letter.from == victim => {
-            noted.set(noted.get() || *of > round)
-        }
+        Message::Complaint(of) if letter.from == victim => noted.set(noted.get() || *of > round),
         _ => {}
     });
     for &from in &followers {
-        network.inject_everywhere(from, Message::Complaint { round, overdue: None });
+        network.inject_everywhere(from, Message::Complaint(round));
     }
     network.within(ms(1_000), |network| network.machine(victim).status().round > round);
     network.inject(liar, victim, bare_timeout(&network, liar));
@@ -247,19 +246,18 @@ fn l5_nor_does_it_hold_a_certificate_against_the_winner_meanwhile() {
     let (deposed, liar, victim) = (network.leader(), followers[0], followers[2]);
     let has_complained = Rc::new(Cell::new(false));
     let noted = has_complained.clone();
+    let mut has_voted = false;
     network.meddle(move |letter| match &letter.message {
         Message::Proposal(_) => letter.is_lost = letter.from == liar && letter.to != victim,
-        Message::Waiting(_) => letter.is_lost = true,
-        Message::Certificates(_) => letter.is_lost = letter.to == deposed,
-        Message::Complaint { round: of, .. } if letter.from == victim => {
-            noted.set(noted.get() || *of > round)
-        }
+        Message::Bundles(_) => letter.is_lost = letter.to == deposed || !has_voted,
+        Message::Vote(_) if letter.from == victim => has_voted = true,
+        Message::Complaint(of) if letter.from == victim => noted.set(noted.get() || *of > round),
         _ => {}
     });
-    // It announces this with its timeout, so the next leader has less time for it.
+    // No candidate has this, and the next leader has less time for it.
     let batch = network.offer(victim);
     for &from in &followers {
-        network.inject_everywhere(from, Message::Complaint { round, overdue: None });
+        network.inject_everywhere(from, Message::Complaint(round));
     }
     network.run(ms(50));
     network.inject(liar, victim, bare_timeout(&network, liar));
@@ -278,7 +276,7 @@ fn l5_a_deposed_leader_does_not_begin_the_election_alone() {
     });
     let followers = network.followers();
     for &from in &followers {
-        network.inject_everywhere(from, Message::Complaint { round, overdue: None });
+        network.inject_everywhere(from, Message::Complaint(round));
     }
     network.within(ms(30), |network| network.machine(followers[0]).status().round > round);
 }
@@ -317,7 +315,7 @@ fn l4_a_slow_clock_does_not_blame_the_leader_for_dating_blocks_ahead() {
     let has_complained = Rc::new(Cell::new(false));
     let noted = has_complained.clone();
     network.meddle(move |letter| {
-        let is_complaint = matches!(letter.message, Message::Complaint { .. });
+        let is_complaint = matches!(letter.message, Message::Complaint(_));
         noted.set(noted.get() || (letter.from == SLOW && is_complaint));
         letter.is_lost = matches!(letter.message, Message::Vote(_))
             && [letter.from, letter.to].iter().any(|it| silent.contains(it));
@@ -328,9 +326,9 @@ fn l4_a_slow_clock_does_not_blame_the_leader_for_dating_blocks_ahead() {
     for turn in 0..1_000 {
         let now = network.now;
         let mut dated = |author, not_before| {
-            let header = network.certificate(author).statement;
+            let header = network.header(author);
             let header = BatchHeader { not_before, expiry: not_before + ms(20_000), ..header };
-            network.offer_to(author, network.keys.certify(header));
+            network.offer_to(author, network.bundle(header));
         };
         dated(leader, now + ms(500));
         if turn % 51 == 0 {
@@ -351,7 +349,7 @@ fn l4_the_leader_of_a_large_committee_may_be_late_by_a_whole_long_block_interval
     network.load(&[leader], ms(2_000));
     let failed_rounds = network.failed_rounds();
     network.meddle(|letter| {
-        if matches!(letter.message, Message::Certificates(_)) {
+        if matches!(letter.message, Message::Bundles(_)) {
             letter.delay = ms(850);
         }
     });

@@ -3,9 +3,9 @@
 use std::sync::{Arc, mpsc};
 
 use tidewater_ordering::{DoubleProposal, Message, Proposal, SyncInfo, Timeout};
-use tidewater_protocol::{Block, BlockHeader, Rank, Signature};
+use tidewater_protocol::{Block, BlockHeader, Rank, Signature, ValidatorIndex};
 
-use crate::network::{Network, ms};
+use crate::network::{Network, block_of, ms};
 
 /// Four validators whose leader has been stopped, and that leader's next block.
 fn taken_over() -> (Network, u16, Proposal) {
@@ -13,7 +13,7 @@ fn taken_over() -> (Network, u16, Proposal) {
     let parent = network.log.last().unwrap().clone();
     let (height, timestamp) = (parent.height().next(), network.now);
     let header = BlockHeader { height, timestamp, parent: parent.digest(), ..*parent.header() };
-    let block = Arc::new(Block::new(header, vec![network.certificate(leader).into_inner()]));
+    let block = Arc::new(block_of(header, vec![network.certificate(leader).into_inner()]));
     let proposal = network.proposal(block, network.sync_info(network.running()[0]));
     (network, leader, proposal)
 }
@@ -65,7 +65,7 @@ fn l7_a_voter_that_is_shown_rubbish_votes_for_the_block_that_the_others_have() {
     }
 }
 
-/// One voter is excused from the forged certificate, and with the leader's vote that makes f+1.
+/// A second liar, one more than four validators tolerate, votes for it too, which makes f+1.
 #[test]
 fn l4_a_block_that_others_have_voted_for_earns_no_long_timeout_if_it_is_invalid() {
     for forged in 0..4 {
@@ -73,11 +73,13 @@ fn l4_a_block_that_others_have_voted_for_earns_no_long_timeout_if_it_is_invalid(
         let mut certificates: Vec<_> =
             (0..4).map(|it| network.certificate(it).into_inner()).collect();
         certificates[forged].signature.0[0] ^= 1;
-        let block = Arc::new(Block::new(*proposal.block.header(), certificates));
+        let block = Arc::new(block_of(*proposal.block.header(), certificates));
         let failed_rounds = network.failed_rounds();
-        let signer = network.keys.signer(block.header().proposer);
-        let vote = signer.sign(&network.keys.committee, block.vote());
-        network.inject_everywhere(leader, Message::Vote(vote));
+        for liar in [leader, network.running()[0]] {
+            let signer = network.keys.signer(ValidatorIndex(liar));
+            let vote = signer.sign(&network.keys.committee, block.vote());
+            network.inject_everywhere(liar, Message::Vote(vote));
+        }
         network.inject_everywhere(
             leader,
             Message::Proposal(network.proposal(block, proposal.sync_info)),
@@ -128,7 +130,7 @@ fn strand_one(network: &mut Network, proposal: &Proposal) -> u16 {
     let (BlockHeader { round, proposer, .. }, voters) =
         (*proposal.block.header(), network.running());
     for from in [proposer.0, voters[1]] {
-        network.inject(from, voters[0], Message::Complaint { round, overdue: None });
+        network.inject(from, voters[0], Message::Complaint(round));
     }
     network.inject_everywhere(proposer.0, Message::Proposal(proposal.clone()));
     voters[0]
@@ -156,7 +158,7 @@ fn l4_a_leader_whose_block_can_get_no_quorum_earns_no_long_timeout() {
     network.load(&followers, ms(4_000));
     let (failed_rounds, round) = (network.failed_rounds(), network.machine(leader).status().round);
     for from in [leader, followers[1]] {
-        network.inject(from, followers[0], Message::Complaint { round, overdue: None });
+        network.inject(from, followers[0], Message::Complaint(round));
     }
     network.run(ms(1));
     network.offer(leader);
@@ -166,16 +168,19 @@ fn l4_a_leader_whose_block_can_get_no_quorum_earns_no_long_timeout() {
 /// Otherwise the next winner would owe nothing, and could play the same again.
 #[test]
 fn l4_a_certificate_in_a_block_that_is_not_final_is_announced_with_the_timeout() {
-    let (mut network, _, proposal) = taken_over();
+    let (mut network, leader, proposal) = taken_over();
     let (author, failed_rounds) = (network.running()[1], network.failed_rounds());
     let certificate = network.certificate(author);
     network.offer_to(author, certificate.clone());
-    let block = Block::new(*proposal.block.header(), vec![certificate.clone().into_inner()]);
+    let block = block_of(*proposal.block.header(), vec![certificate.clone().into_inner()]);
     let proposal = network.proposal(Arc::new(block), proposal.sync_info);
     let (announced, heard) = mpsc::sync_channel(1);
     network.meddle(move |letter| {
-        if let Message::Waiting(certificate) = &letter.message {
-            _ = announced.try_send(certificate.clone());
+        if let Message::Bundles(certificates) = &letter.message
+            && letter.from == author
+            && letter.to != leader
+        {
+            _ = announced.try_send(certificates[0].clone());
         }
     });
     strand_one(&mut network, &proposal);

@@ -161,7 +161,7 @@ fn a_flood_of_forged_certificates_costs_a_bounded_number_of_checks() {
     for _ in 0..1_000 {
         let mut forged = network.certificate(liar).into_inner();
         forged.signature.0[0] ^= 1;
-        network.inject(liar, leader, Message::Certificates(vec![forged; 10]));
+        network.inject(liar, leader, Message::Bundles(vec![forged; 4]));
         network.run(ms(1));
     }
     assert!(network.node(leader).signature_checks - checks < 100);
@@ -268,7 +268,7 @@ fn p6_two_liars_whose_keys_cancel_do_not_stop_the_timeout_certificate() {
             network.inject_everywhere(liar, Message::Timeout { timeout, sync_info });
         }
         for from in 0..3 {
-            network.inject_everywhere(from, Message::Complaint { round, overdue: None });
+            network.inject_everywhere(from, Message::Complaint(round));
         }
         network.within(ms(100), |network| network.machine(0).status().round > round);
         network.order_within(ms(2_000), 0);
@@ -284,7 +284,7 @@ fn p6_forged_timeouts_one_after_another_do_not_put_off_the_timeout_certificate()
     liars.iter().for_each(|&liar| network.crash(liar));
     network.nodes.iter_mut().for_each(|node| node.slowness = ms(200));
     for &from in honest {
-        network.inject_everywhere(from, Message::Complaint { round, overdue: None });
+        network.inject_everywhere(from, Message::Complaint(round));
     }
     for &liar in &liars[..3] {
         let mut timeout = timeout_of(&network.keys, liar, round, Rank::default());

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use tidewater_ordering::{Message, SyncInfo};
 use tidewater_protocol::{
-    BatchHeader, Block, BlockHeader, Certificate, Parameters, Signed, ValidatorIndex, Verified,
+    BatchHeader, Block, BlockHeader, BundleCertificate, Parameters, Signed, ValidatorIndex,
+    Verified,
 };
 use tidewater_testkit::TestNetwork;
 
@@ -43,10 +44,10 @@ impl Frame {
         frame.network.meddle(move |letter| {
             let ends = [letter.from, letter.to];
             match letter.message {
-                Message::Complaint { .. } if letter.from != liar => noted.set(noted.get() + 1),
+                Message::Complaint(_) if letter.from != liar => noted.set(noted.get() + 1),
                 Message::Vote(Signed { statement, .. })
                     if ends == [liar, near] && statement.next_round() > statement.block.round => {}
-                Message::Complaint { .. }
+                Message::Complaint(_)
                 | Message::Vote(_)
                 | Message::CommitVote(_)
                 | Message::SyncInfo(_) => letter.is_lost = ends.contains(&liar),
@@ -77,11 +78,11 @@ impl Frame {
     }
 
     /// A certificate that comes into force after `wait`, by its author's clock.
-    fn dated(&mut self, author: u16, wait: Duration) -> Verified<Certificate> {
+    fn dated(&mut self, author: u16, wait: Duration) -> Verified<BundleCertificate> {
         let not_before = self.network.now - self.network.node(author).clock_lag + wait;
-        let header = self.network.certificate(author).statement;
+        let header = self.network.header(author);
         let expiry = not_before + ms(20_000);
-        self.network.keys.certify(BatchHeader { not_before, expiry, ..header })
+        self.network.bundle(BatchHeader { not_before, expiry, ..header })
     }
 
     /// Has the leader date any block of the next 111 ms as far ahead as it will.
@@ -115,7 +116,7 @@ fn l4_nor_for_a_certificate_that_is_not_yet_in_force_on_its_own_slow_clock() {
                 frame.ask_for_closing();
             }
             let post_dated = frame.dated(frame.liar, ms(500)).into_inner();
-            frame.network.inject(frame.liar, frame.far, Message::Waiting(post_dated));
+            frame.network.inject(frame.liar, frame.far, Message::Bundles(vec![post_dated]));
         });
         assert_eq!(complaints, 0);
     }
@@ -138,10 +139,10 @@ fn l4_nor_for_opening_a_round_with_a_block_that_waits_for_a_slow_clock() {
 fn l4_nor_for_a_certificate_that_has_expired_by_the_date_of_its_next_block() {
     let complaints = Frame::new(200, |it| it.far).complaints_despite(|frame| {
         frame.post_date_next_block();
-        let header = frame.dated(frame.far, Duration::ZERO).statement;
+        let header = frame.dated(frame.far, Duration::ZERO).statement.batches[0];
         let (author, expiry) = (ValidatorIndex(frame.liar), header.not_before + ms(1_760));
-        let dying = frame.network.keys.certify(BatchHeader { author, expiry, ..header });
-        frame.network.inject(frame.liar, frame.far, Message::Waiting(dying.into_inner()));
+        let dying = frame.network.bundle(BatchHeader { author, expiry, ..header });
+        frame.network.inject(frame.liar, frame.far, Message::Bundles(vec![dying.into_inner()]));
     });
     assert_eq!(complaints, 0);
 }
@@ -165,7 +166,7 @@ fn l4_even_the_greatest_skew_and_the_shortest_lifetime_let_no_leader_censor() {
     let (leader, author) = (network.leader(), network.followers()[0]);
     network.meddle(move |letter| match &mut letter.message {
         Message::Ping(sent_at) if letter.from == leader => *sent_at = *sent_at - ms(60_000),
-        Message::Certificates(_) | Message::Waiting(_) | Message::Complaint { .. } => {
+        Message::Bundles(_) | Message::Complaint(_) => {
             letter.is_lost = letter.to == leader;
         }
         _ => {}
@@ -193,17 +194,22 @@ fn l4_nor_let_a_liar_frame_one_with_a_certificate_that_has_expired_on_its_clock(
     let complaints = Rc::new(Cell::new(0));
     let noted = complaints.clone();
     network.meddle(move |letter| {
-        let is_complaint = matches!(letter.message, Message::Complaint { overdue: Some(_), .. });
+        let is_complaint = matches!(letter.message, Message::Complaint(_));
         noted.set(noted.get() + usize::from(is_complaint));
         if [letter.from, letter.to].contains(&slow) {
             letter.delay = ms(175);
         }
     });
     for life_ms in [4_700; 30].into_iter().chain((1_000..10_000).step_by(250)) {
-        let (header, not_before) = (network.certificate(liar).statement, network.now - lag);
+        let (header, not_before) = (network.header(liar), network.now - lag);
         let dying = BatchHeader { not_before, expiry: not_before + ms(life_ms), ..header };
-        network.inject(liar, slow, Message::Waiting(network.keys.certify(dying).into_inner()));
-        network.run(ms(610));
+        // The bundle itself is as near to its end as the batch.
+        let lifetime = network.keys.committee.parameters().max_batch_lifetime();
+        let old = BatchHeader { not_before: dying.expiry - lifetime, ..dying };
+        for header in [old, dying] {
+            network.inject(liar, slow, Message::Bundles(vec![network.bundle(header).into_inner()]));
+            network.run(ms(305));
+        }
     }
     assert!(complaints.get() == 0, "{} complaints of an honest leader", complaints.get());
 }
@@ -212,7 +218,7 @@ fn l4_nor_let_a_liar_frame_one_with_a_certificate_that_has_expired_on_its_clock(
 fn depose(network: &mut Network, witness: u16) {
     let round = network.machine(witness).status().round;
     for from in network.followers() {
-        network.inject_everywhere(from, Message::Complaint { round, overdue: None });
+        network.inject_everywhere(from, Message::Complaint(round));
     }
     network.within(ms(100), |network| network.machine(witness).status().round > round);
 }
@@ -226,8 +232,8 @@ fn l4_a_candidate_that_has_lost_is_no_decoy() {
     let has_complained = Rc::new(Cell::new(false));
     let (is_deaf, noted) = (is_cut_off.clone(), has_complained.clone());
     network.meddle(move |letter| match letter.message {
-        Message::Complaint { overdue: Some(_), .. } => noted.set(true),
-        Message::Complaint { .. } | Message::Timeout { .. } => {}
+        Message::Complaint(_) if !is_deaf.get() => noted.set(true),
+        Message::Complaint(_) | Message::Timeout { .. } => {}
         _ => letter.is_lost = is_deaf.get() && [letter.from, letter.to].contains(&victim),
     });
     depose(&mut network, victim);
@@ -270,21 +276,21 @@ fn l5_a_winner_is_not_blamed_for_an_announcement_that_it_had_to_pass_over() {
         let has_complained = Rc::new(Cell::new(false));
         let noted = has_complained.clone();
         network.meddle(move |letter| match letter.message {
-            Message::Certificates(_) => letter.is_lost = letter.to == leader,
-            Message::Complaint { round: of, .. } => noted.set(noted.get() || of > round),
+            Message::Bundles(_) => letter.is_lost = letter.to == leader,
+            Message::Complaint(of) => noted.set(noted.get() || of > round),
             _ => {}
         });
         for author in [leader, liar] {
-            let header = network.certificate(author).statement;
+            let header = network.header(author);
             let (not_before, expiry) = (header.not_before - ms(2_000), header.expiry - ms(2_000));
-            let old = network.keys.certify(BatchHeader { not_before, expiry, ..header });
-            network.inject(author, victim, Message::Waiting(old.into_inner()));
+            let old = network.bundle(BatchHeader { not_before, expiry, ..header });
+            network.inject(author, victim, Message::Bundles(vec![old.into_inner()]));
             network.run(ms(100));
         }
         network.run(ms(1_270));
         network.offer(victim);
         for from in [leader, liar] {
-            network.inject_everywhere(from, Message::Complaint { round, overdue: None });
+            network.inject_everywhere(from, Message::Complaint(round));
         }
         network.run(ms(500));
         assert_ne!(network.leader(), leader);
@@ -322,7 +328,7 @@ fn is_winner_blamed(slowness: Duration, wait: Duration) -> bool {
                 letter.delay = ms(1);
             }
             _ if letter.from == liar => letter.is_lost = true,
-            Message::Complaint { round: of, .. } => noted.set(noted.get() || of > round),
+            Message::Complaint(of) => noted.set(noted.get() || of > round),
             _ => {}
         }
     });
@@ -333,7 +339,7 @@ fn is_winner_blamed(slowness: Duration, wait: Duration) -> bool {
         }
         if tick % 4 == 0 {
             let junk = network.certificate(liar).into_inner();
-            network.inject(liar, winner, Message::Certificates(vec![junk]));
+            network.inject(liar, winner, Message::Bundles(vec![junk]));
         }
         network.run(ms(10));
     }

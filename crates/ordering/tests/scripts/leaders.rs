@@ -63,9 +63,10 @@ fn l4_the_next_f_leaders_drag() {
 fn censor(network: &mut Network, censors: Vec<u16>, victim: u16) {
     network.meddle(move |letter| match &mut letter.message {
         _ if !censors.contains(&letter.to) => {}
-        Message::Certificates(all) => all.retain(|it| it.statement.author.0 != victim),
-        Message::Complaint { overdue, .. } => *overdue = None,
-        Message::Waiting(waiting) => letter.is_lost = waiting.statement.author.0 == victim,
+        Message::Bundles(all) => all.retain(|it| it.statement.author.0 != victim),
+        Message::Statement { statement, .. } => {
+            letter.is_lost = statement.rows.iter().any(|row| row.author.0 == victim);
+        }
         _ => {}
     });
 }
@@ -85,10 +86,7 @@ fn l4_a_leader_that_censors_a_single_author_is_deposed() {
 fn ignore(network: &mut Network, victims: Vec<u16>, liars: Vec<u16>, drag: Duration) {
     let leader = network.leader();
     network.meddle(move |letter| {
-        let is_offer = matches!(
-            letter.message,
-            Message::Certificates(_) | Message::Complaint { .. } | Message::Waiting(_)
-        );
+        let is_offer = matches!(letter.message, Message::Bundles(_) | Message::Complaint(_));
         if is_offer && letter.to == leader {
             letter.is_lost = victims.contains(&letter.from);
             letter.delay += drag;
@@ -167,10 +165,10 @@ fn l4_but_they_excuse_a_leader_that_takes_the_oldest_first() {
     let (liar, failed_rounds) = (followers[0], network.failed_rounds());
     let old = network.certificate(liar).into_inner();
     fill_small_blocks(&mut network, &followers[1..]);
-    let header = network.certificate(liar).statement;
-    let new = BatchHeader { expiry: old.statement.expiry - ms(1), ..header };
-    network.offer_to(leader, network.keys.certify(new));
-    network.inject_everywhere(liar, Message::Waiting(old));
+    let header = network.header(liar);
+    let new = BatchHeader { expiry: old.statement.expiry() - ms(1), ..header };
+    network.offer_to(leader, network.bundle(new));
+    network.inject_everywhere(liar, Message::Bundles(vec![old]));
     fill_small_blocks(&mut network, &followers[1..]);
     assert_eq!(network.failed_rounds(), failed_rounds);
 }
@@ -182,7 +180,7 @@ fn l4_f_complaints_depose_nobody() {
     let complain = |network: &mut Network, complainers: &[u16]| {
         let round = network.machine(0).status().round;
         for &from in complainers {
-            network.inject_everywhere(from, Message::Complaint { round, overdue: None });
+            network.inject_everywhere(from, Message::Complaint(round));
         }
         network.load(&network.everyone(), ms(200));
     };

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use tidewater_ordering::{Message, Proposal, Ticket};
 use tidewater_protocol::{
-    Block, BlockDigest, BlockHeader, BlockResults, Certificate, Committee, Digest, Epochs,
+    Block, BlockDigest, BlockHeader, BlockResults, BundleCertificate, Committee, Digest, Epochs,
     Handover, Height, Parameters, Round, Signature, ValidatorIndex, Vote,
 };
 use tidewater_testkit::{START, TestNetwork, expect_failure};
 
-use crate::network::{Network, ms};
+use crate::network::{Network, batch_of, block_of, ms};
 
 fn just_recovered() -> Network {
     let mut network = Network::local(4);
@@ -24,7 +24,7 @@ fn just_recovered() -> Network {
 fn depose(network: &mut Network) -> u16 {
     let round = network.machine(0).status().round;
     (0..2).for_each(|from| {
-        network.inject_everywhere(from, Message::Complaint { round, overdue: None });
+        network.inject_everywhere(from, Message::Complaint(round));
     });
     network.run(ms(100));
     network.leader()
@@ -163,29 +163,29 @@ fn recovery_if_liars_win(mut network: Network, count: usize) -> Duration {
     network.within(ms(30_000), |network| network.is_ordered(&batch))
 }
 
-/// The same liars announce junk just before a bank's batch, so that the others announce the junk in
-/// their turn. Their candidates carry only that. Every message takes 175 ms.
+/// The same liars bundle junk just before a bank's batch. Their candidates carry only that. Every message takes 175 ms.
 fn recovery_if_winners_carry_junk(mut network: Network, count: usize) -> Duration {
     network.meddle(|letter| letter.delay = ms(175));
     network.run(ms(10_000));
     let liars = leader_and_next_winners(&network, count);
     let honest: Vec<_> = network.everyone().into_iter().filter(|it| !liars.contains(it)).collect();
-    let (author, junk_author) = (*honest.last().unwrap(), *liars.first().unwrap());
+    let author = *honest.last().unwrap();
     for &liar in &liars {
-        let junk = Message::Waiting(network.certificate(junk_author).into_inner());
+        let junk = Message::Bundles(vec![network.certificate(liar).into_inner()]);
         honest.iter().for_each(|&to| network.inject(liar, to, junk.clone()));
         network.run(ms(1));
     }
     network.meddle(move |letter| {
         letter.delay = ms(175);
-        letter.is_lost = match &letter.message {
-            Message::Proposal(it) => liars.contains(&letter.from) && it.ticket.is_none(),
-            Message::Certificates(_) => liars.contains(&letter.to),
-            Message::Waiting(it) | Message::Complaint { overdue: Some(it), .. } => {
-                liars.contains(&letter.to) && it.statement.author.0 == author
+        match &mut letter.message {
+            Message::Proposal(it) => {
+                letter.is_lost = liars.contains(&letter.from) && it.ticket.is_none();
             }
-            _ => false,
-        };
+            Message::Bundles(all) if liars.contains(&letter.to) => {
+                all.retain(|it| it.statement.author.0 != author);
+            }
+            _ => {}
+        }
     });
     let failed_rounds = network.failed_rounds();
     let took = network.order_within(ms(30_000), author);
@@ -274,7 +274,7 @@ fn l5_in_a_small_committee_no_f_validators_win_more_than_f_elections_in_a_row() 
 fn depose_by_all(network: &mut Network) -> u16 {
     let round = network.machine(0).status().round;
     for from in network.followers() {
-        network.inject_everywhere(from, Message::Complaint { round, overdue: None });
+        network.inject_everywhere(from, Message::Complaint(round));
     }
     network.run(ms(100));
     network.leader()
@@ -329,7 +329,7 @@ fn assert_never_voted_for(choose_liar: impl Fn(u16) -> u16, ahead: Range<u64>) {
         });
         let round = network.machine(0).status().round;
         for from in 0..2 {
-            network.inject_everywhere(from, Message::Complaint { round, overdue: None });
+            network.inject_everywhere(from, Message::Complaint(round));
         }
         network.run(ms(20));
         let candidate = rival(&network, &seen.try_recv().unwrap(), liar, ahead.clone());
@@ -358,7 +358,7 @@ fn l5_the_winning_candidate_carries_the_certificates_that_wait() {
     let batches: Vec<_> = network.running().into_iter().map(|it| network.offer(it)).collect();
     let height = network.log.len();
     network.within(ms(2_000), |network| network.log.len() > height);
-    assert_eq!(network.log[height].certificates().len(), batches.len());
+    assert_eq!(network.log[height].batches().len(), batches.len());
 }
 
 /// If all carried them, each validator would send and receive n² certificates in one election.
@@ -372,20 +372,20 @@ fn l5_only_the_candidates_that_may_win_carry_certificates() {
         if let Message::Proposal(Proposal { ticket: Some(_), block, .. }) = &letter.message
             && letter.to == witness
         {
-            sizes.send(block.certificates().len()).unwrap();
+            sizes.send(block.batches().len()).unwrap();
         }
     });
     network.running().into_iter().for_each(|author| _ = network.offer(author));
     let height = network.log.len();
     network.within(ms(2_000), |network| network.log.len() > height);
-    assert_ne!(network.log[height].certificates(), []);
+    assert_ne!(network.log[height].batches(), []);
     let (empty, full): (Vec<_>, Vec<_>) = seen.try_iter().partition(|&size| size == 0);
     assert!(empty.len() > full.len(), "{} of the candidates were full", full.len());
 }
 
 /// Every candidate is replaced by one that holds `contents`, well signed.
-fn replace_candidates(network: &mut Network, contents: Vec<Certificate>) {
-    rewrite_candidates(network, move |it| Block::new(*it.block.header(), contents.clone()));
+fn replace_candidates(network: &mut Network, contents: Vec<BundleCertificate>) {
+    rewrite_candidates(network, move |it| block_of(*it.block.header(), contents.clone()));
 }
 
 /// Every candidate's block is replaced and well signed, and no other block arrives.
@@ -426,9 +426,12 @@ fn v3_a_candidate_with_a_forged_or_repeated_certificate_is_never_certified() {
             0 => network.certificate(2).into_inner(),
             1 => committed.into_inner(),
             2 => sound.clone(),
-            _ => Certificate { signature: sound.signature, ..network.certificate(2).into_inner() },
+            _ => BundleCertificate {
+                signature: sound.signature,
+                ..network.certificate(2).into_inner()
+            },
         };
-        let batch = sound.statement.digest();
+        let batch = batch_of(&sound);
         replace_candidates(&mut network, vec![sound, bad]);
         depose(&mut network);
         network.run(ms(500));
@@ -459,11 +462,7 @@ fn l5_if_the_best_candidate_repeats_a_batch_the_next_wins_the_same_round() {
         let repeated = vec![network.certificate(0).into_inner(); 2];
         rewrite_candidates(&mut network, move |Proposal { block, .. }| {
             let is_liars = block.header().proposer == liar;
-            if is_liars {
-                Block::new(*block.header(), repeated.clone())
-            } else {
-                Block::clone(block)
-            }
+            if is_liars { block_of(*block.header(), repeated.clone()) } else { Block::clone(block) }
         });
         let round = network.machine(0).status().round;
         depose(&mut network);
@@ -475,7 +474,7 @@ fn l5_if_the_best_candidate_repeats_a_batch_the_next_wins_the_same_round() {
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// A handover that changes nothing, after one of many versions of a last block of `days_ago`.
-fn handover(committee: &Committee, days_ago: u64, version: u64) -> Handover {
+pub fn handover(committee: &Committee, days_ago: u64, version: u64) -> Handover {
     let last = BlockResults {
         height: Height(0),
         block: BlockDigest(Digest::of("block", &(days_ago, version)).0),

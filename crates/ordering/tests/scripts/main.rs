@@ -17,4 +17,5 @@ mod network;
 mod normal;
 mod restarts;
 mod sabotage;
+mod statements;
 mod timeouts;

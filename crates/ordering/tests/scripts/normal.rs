@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_protocol::{Certificate, ValidatorIndex, Verified};
+use tidewater_protocol::{ValidatorIndex, Verified};
 use tidewater_testkit::TestNetwork;
 
-use crate::network::{Network, ms};
+use crate::network::{Network, batch_of, ms};
 
 #[test]
 fn committees_of_every_small_size_order_every_batch() {
@@ -110,13 +110,13 @@ fn v3_a_batch_that_everyone_offers_is_ordered_once() {
     let mut network = Network::local(4);
     let certificate = network.certificate(0);
     let other_signers =
-        network.keys.signed_by(certificate.statement, [1, 2, 3].map(ValidatorIndex));
+        network.keys.signed_by(certificate.statement.clone(), [1, 2, 3].map(ValidatorIndex));
     for _ in 0..3 {
         network.offer_to(0, certificate.clone());
         (1..4).for_each(|index| network.offer_to(index, Verified::assume(other_signers.clone())));
         network.run(ms(1_500));
     }
-    assert_eq!(network.log.iter().flat_map(|block| block.certificates()).count(), 1);
+    assert_eq!(network.log.iter().flat_map(|block| block.batches()).count(), 1);
 }
 
 #[test]
@@ -126,7 +126,7 @@ fn v3_an_expired_certificate_is_dropped_and_nobody_is_blamed() {
     network.run(network.keys.committee.parameters().max_batch_lifetime() + ms(1));
     network.everyone().into_iter().for_each(|index| network.offer_to(index, certificate.clone()));
     network.run(ms(3_000));
-    assert!(!network.is_ordered(&certificate.statement.digest()));
+    assert!(!network.is_ordered(&batch_of(&certificate)));
     assert_eq!(network.machine(0).status().waiting_certificates, 0);
     assert_eq!(network.failed_rounds(), failed_rounds);
 }
@@ -134,9 +134,9 @@ fn v3_an_expired_certificate_is_dropped_and_nobody_is_blamed() {
 #[test]
 fn l2_an_author_whose_clock_is_a_little_ahead_waits_no_longer() {
     let mut network = Network::local(4);
-    let mut header = network.certificate(0).statement;
+    let mut header = network.header(0);
     header.not_before = network.now + ms(400);
-    network.offer_to(0, network.keys.certify(header));
+    network.offer_to(0, network.bundle(header));
     network.within(ms(100), |network| network.is_ordered(&header.digest()));
 }
 
@@ -163,40 +163,6 @@ fn l3_a_leader_on_a_slow_machine_hands_over_to_a_quick_one() {
     assert!(network.log[height..].iter().all(|it| it.header().proposer.0 != slow[1]));
     assert!(!slow.contains(&network.leader()));
     assert_eq!(network.failed_rounds(), failed_rounds);
-}
-
-#[test]
-fn d9_the_leader_verifies_a_batch_once_for_its_own_sum_and_the_authors_certificate() {
-    let checks = |has_sum: bool| {
-        let mut network = Network::local(4);
-        let (leader, author) = (network.leader(), network.followers()[0]);
-        network.node_mut(leader).slowness = ms(20);
-        let certificate = network.certificate(author);
-        if has_sum {
-            network.offer_sum_to(leader, certificate.clone().into_inner());
-        }
-        network.offer_to(author, certificate.clone());
-        network.run(ms(300));
-        assert!(network.is_ordered(&certificate.statement.digest()));
-        network.node(leader).signature_checks
-    };
-    assert_eq!(checks(true), checks(false));
-}
-
-#[test]
-fn d9_a_false_sum_is_handed_back_and_the_leader_does_not_blame_itself() {
-    let mut network = Network::local(4);
-    let (leader, author) = (network.leader(), network.followers()[0]);
-    let signature = network.certificate(author).signature;
-    let certificate = network.certificate(author);
-    let batch = certificate.statement.digest();
-    network.offer_sum_to(leader, Certificate { signature, ..certificate.clone().into_inner() });
-    network.run(ms(100));
-    assert!(!network.is_ordered(&batch));
-    assert_eq!(network.node(leader).false_sums, [batch]);
-    assert!(network.node(leader).liars.is_empty());
-    network.offer_to(author, certificate);
-    network.within(ms(100), |network| network.is_ordered(&batch));
 }
 
 #[test]

@@ -176,7 +176,7 @@ fn l4_f_restarts_and_one_complaint_depose_nobody() {
     followers[..3].iter().for_each(|&index| network.start(index));
     for _ in 0..50 {
         let round = network.machine(followers[3]).status().round;
-        network.inject_everywhere(followers[3], Message::Complaint { round, overdue: None });
+        network.inject_everywhere(followers[3], Message::Complaint(round));
         network.load(&followers[3..], ms(100));
     }
     assert!(network.have_all_rejoined());
@@ -193,7 +193,7 @@ fn v3_a_restart_forgets_no_committed_batch() {
     network.everyone().into_iter().for_each(|index| network.start(index));
     network.everyone().into_iter().for_each(|index| network.offer_to(index, certificate.clone()));
     network.order_within(ms(2_000), 0);
-    assert_eq!(network.log.iter().flat_map(|block| block.certificates()).count(), 2);
+    assert_eq!(network.log.iter().flat_map(|block| block.batches()).count(), 2);
 }
 
 #[test]

@@ -86,11 +86,10 @@ fn l4_a_leader_that_drags_under_a_light_load_is_deposed() {
     let mut network = Network::local(31);
     let (leader, failed_rounds) = (network.leader(), network.failed_rounds());
     network.meddle(move |letter| {
-        if letter.to == leader && matches!(letter.message, Message::Certificates(_)) {
+        if letter.to == leader && matches!(letter.message, Message::Bundles(_)) {
             letter.delay += ms(1_100);
         }
-        letter.is_lost = letter.to == leader
-            && matches!(letter.message, Message::Complaint { .. } | Message::Waiting(_));
+        letter.is_lost = letter.to == leader && matches!(letter.message, Message::Complaint(_));
     });
     for author in network.followers().into_iter().take(8) {
         network.offer(author);

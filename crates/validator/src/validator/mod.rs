@@ -20,8 +20,8 @@ use crate::chain::{Chain, EarlyCommits};
 use crate::read_index::ReadIndex;
 use crate::readiness::ReadinessTracker;
 use crate::{
-    Action, Contact, Event, Execution, HandoverMessage, Input, JobOutcome, Loaded,
-    Machine, Missing, Refusal, Room, Status, Written, catch_up, handover, history, results, seals,
+    Action, Contact, Event, Execution, HandoverMessage, Input, JobOutcome, Loaded, Machine,
+    Missing, Refusal, Room, Status, Written, catch_up, handover, history, results, seals,
 };
 
 /// An honest validator, for the length of one epoch.

@@ -39,7 +39,11 @@ impl Door {
     }
 
     /// Answers a request without reading it if its client has no room, and says whether it did.
-    pub(super) fn refuses_unread(&mut self, request: &Request, world: &mut Surroundings<'_>) -> bool {
+    pub(super) fn refuses_unread(
+        &mut self,
+        request: &Request,
+        world: &mut Surroundings<'_>,
+    ) -> bool {
         let Some(refusal) = self.admission.refusal(request.client) else { return false };
         let answer = tidewater_rpc::Answer::refused(request.transfer.id(), refusal);
         self.pass_on(request.caller, answer, world);

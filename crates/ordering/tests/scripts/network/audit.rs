@@ -34,13 +34,14 @@ impl Network {
         assert_eq!(commit.blocks[0].height(), previous.next(), "commits must be contiguous");
         Commit::clone(&commit).verify(&self.keys.committee).unwrap();
         for block in &commit.blocks {
-            let headers = block.certificates().iter().map(|certificate| certificate.statement);
+            let headers = block.batches().iter();
             if let Some(known) = self.log.get(block.height().0 as usize - 1) {
                 assert_eq!(known, block, "P1: validator {index} committed another block");
             } else {
                 self.log.push(block.clone());
                 assert!(headers.clone().all(|it| self.ordered.insert(it.digest())), "V3: a repeat");
             }
+            self.on_own_commit(index, block);
             let own = headers.filter(|header| header.author.0 == index);
             self.waits.extend(own.map(|it| (it.not_before, self.now.since(it.not_before))));
         }

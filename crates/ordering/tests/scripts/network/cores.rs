@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use tidewater_ordering::{Job, Outcome};
 use tidewater_protocol::{
-    Claim, Committee, GenesisError, Member, Signature, Timestamp, Transfer, Verifier,
+    Claim, Committee, GenesisError, KeyProof, Member, Signature, Timestamp, Transfer, Verifier,
 };
 use tidewater_testkit::TestNetwork;
 
 /// What a check costs on a whole core, and each claim in it, as in the simulator.
 const CHECK_US: u64 = 900;
 const CLAIM_US: u64 = 570;
+const ED25519_US: u64 = 40;
 
 pub struct Cores {
     share: f64,
@@ -56,6 +57,11 @@ impl Verifier for Meter {
             self.1.fetch_add(CHECK_US + CLAIM_US * claims.len() as u64, Relaxed);
         }
         self.0.verifier().verify(claims)
+    }
+
+    fn verify_key_proofs(&self, proofs: &[KeyProof]) -> bool {
+        self.1.fetch_add(ED25519_US * proofs.len() as u64, Relaxed);
+        self.0.verifier().verify_key_proofs(proofs)
     }
 
     fn verify_transfers(&self, transfers: &[Transfer]) -> bool {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_ordering::{Action, Message, Ordering, Outcome, Unsigned, VotingRecord};
-use tidewater_protocol::{Certificate, Commit, Signature, Timestamp, ValidatorIndex, Verified};
+use tidewater_protocol::{BatchHeader, Commit, Signature, Timestamp, ValidatorIndex, Verified};
 
 use super::{Letter, Network, ms};
 
@@ -17,6 +17,7 @@ pub(super) enum Event {
     Signed(Unsigned, Option<Signature>),
     CaughtUp(Verified<Commit>),
     Connected(u16),
+    Vouched(BatchHeader),
     Tick,
 }
 
@@ -61,6 +62,7 @@ impl Network {
             Event::Outcome(outcome) => machine.on_outcome(now.into(), outcome, actions),
             Event::Synced(record) => machine.on_persisted(now.into(), record.sequence, actions),
             Event::Signed(it, signature) => machine.on_signed(now.into(), it, signature, actions),
+            Event::Vouched(header) => machine.on_vouched(now.into(), header, actions),
             Event::CaughtUp(commit) => machine.adopt(now.into(), commit, actions),
             Event::Connected(peer) => {
                 machine.on_connected(now.into(), ValidatorIndex(peer), actions)
@@ -88,6 +90,7 @@ impl Network {
             self.schedule(wake.since(now), index, Event::Tick);
         }
         actions.into_iter().for_each(|action| self.carry_out(index, action));
+        self.bundle_oldest(index);
     }
 
     fn carry_out(&mut self, index: u16, action: Action) {
@@ -131,12 +134,10 @@ impl Network {
                 newer.into_iter().for_each(|it| self.schedule(ms(100), index, Event::CaughtUp(it)));
             }
             Action::Evidence(evidence) => self.node_mut(index).evidence.push(evidence),
-            Action::Named(certificates) => {
-                Certificate::check_all(&certificates, &self.keys.committee)
-                    .expect("V4: they are sound");
+            Action::Named(block) => {
+                block.check_proofs(&self.keys.committee).expect("V4: they are sound");
             }
             Action::Liar(liar) => self.node_mut(index).liars.push(liar.0),
-            Action::FalseSum(batch) => self.node_mut(index).false_sums.push(batch),
             Action::Seen(_) | Action::Voted(_) => {}
         }
     }

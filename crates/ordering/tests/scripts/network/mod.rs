@@ -1,6 +1,7 @@
 //! A committee of ordering machines, with their links, disks and workers, in virtual time.
 
 mod audit;
+mod authors;
 mod cores;
 mod events;
 
@@ -12,12 +13,13 @@ use tidewater_ordering::{
     Config, DoubleVote, Message, Ordering, Past, Proposal, Restored, SyncInfo, VotingRecord,
 };
 use tidewater_protocol::{
-    BatchDigest, BatchHeader, Block, Certificate, Commit, Digest, Rank, Timestamp, ValidatorIndex,
-    Verified, Vote,
+    BatchDigest, Block, Commit, Rank, Timestamp, ValidatorIndex, Verified, Vote,
 };
 use tidewater_scenario::Wan;
 use tidewater_testkit::{START, TestNetwork};
 
+use self::authors::Author;
+pub use self::authors::{batch_of, block_of, body_of};
 pub use self::cores::Cores;
 use self::events::Event;
 
@@ -49,7 +51,6 @@ pub struct Node {
     pub evidence: Vec<Verified<DoubleVote>>,
     /// Whom it has reported for a false signature.
     pub liars: Vec<u16>,
-    pub false_sums: Vec<BatchDigest>,
     pub signature_checks: usize,
     /// Added to the time of every sync, and of every job that checks anything.
     pub slowness: Duration,
@@ -57,6 +58,7 @@ pub struct Node {
     pub disk_slowness: Duration,
     /// How far its clock is behind. Set it only while the validator is stopped.
     pub clock_lag: Duration,
+    author: Author,
     life: u32,
     tick_at: Option<Timestamp>,
     votes: BTreeMap<Rank, Vote>,
@@ -185,7 +187,14 @@ impl Network {
         let restored = Restored { records, blocks, proof, past, incumbent, ..Restored::default() };
         let (committee, me) = (self.keys.committee.clone(), ValidatorIndex(index));
         let now = self.now - self.node(index).clock_lag;
-        let machine = Ordering::new(committee, me, self.config, restored, now.into());
+        let machine = Ordering::new(
+            committee,
+            me,
+            self.keys.link_signer(me),
+            self.config,
+            restored,
+            now.into(),
+        );
         self.node_mut(index).machine = Some(machine);
         self.schedule(Duration::ZERO, index, Event::Tick);
         for peer in self.running().into_iter().filter(|&peer| peer != index) {
@@ -198,6 +207,7 @@ impl Network {
     pub fn crash(&mut self, index: u16) {
         let node = self.node_mut(index);
         (node.machine, node.tick_at, node.life) = (None, None, node.life + 1);
+        node.author = Author::default();
     }
 
     /// Lets `meddler` see and change every message from now on, in place of the last one.
@@ -227,37 +237,6 @@ impl Network {
     pub fn proposal(&self, block: Arc<Block>, sync_info: Arc<SyncInfo>) -> Proposal {
         let signer = self.keys.signer(block.header().proposer);
         Proposal::new(block, sync_info, &*signer, &self.keys.committee)
-    }
-
-    /// A certificate for a new batch.
-    pub fn certificate(&mut self, author: u16) -> Verified<Certificate> {
-        self.counter += 1;
-        self.keys.certify(BatchHeader {
-            epoch: self.keys.committee.epoch(),
-            author: ValidatorIndex(author),
-            not_before: self.now,
-            expiry: self.now + self.keys.committee.parameters().max_batch_lifetime(),
-            transfer_count: 1,
-            weight: 1,
-            size_bytes: 200,
-            payload_digest: Digest::of("payload", &self.counter),
-            excused: Default::default(),
-        })
-    }
-
-    /// Has `author` ask for a new batch to be ordered.
-    pub fn offer(&mut self, author: u16) -> BatchDigest {
-        let certificate = self.certificate(author);
-        self.offer_to(author, certificate.clone());
-        certificate.statement.digest()
-    }
-
-    pub fn offer_to(&mut self, index: u16, certificate: Verified<Certificate>) {
-        self.drive(index, |machine, now, actions| machine.offer(now.into(), certificate, actions));
-    }
-
-    pub fn offer_sum_to(&mut self, index: u16, sum: Certificate) {
-        self.drive(index, |machine, now, actions| machine.offer_sum(now.into(), sum, actions));
     }
 
     pub fn is_ordered(&self, batch: &BatchDigest) -> bool {
