@@ -75,7 +75,7 @@ impl Signer {
         let (queue, kind) = match &unsigned {
             Unsigned::Entry(..) => (Queue::Votes, "sign-vote"),
             Unsigned::Polls(_) => (Queue::Votes, "read-mark"),
-            Unsigned::Batch(_) => (Queue::Batches, "sign-batch"),
+            Unsigned::Bundle(_) => (Queue::Batches, "sign-batch"),
             _ => (Queue::Blocks, "sign-block"),
         };
         let request = match &unsigned {

@@ -185,7 +185,7 @@ fn the_guide_explains_exactly_the_metrics_and_alerts_that_there_are() {
 fn a_transfer_is_timed_once_in_every_stage() {
     let testnet = Testnet::running(4);
     testnet.pay(0, &testnet.transfer()).unwrap();
-    for stage in ["door", "queue", "certify", "order", "commit", "fetch", "execute", "sign"] {
+    for stage in ["door", "queue", "order", "commit", "fetch", "execute", "sign"] {
         let series = format!(r#"tidewater_stage_seconds_count{{stage="{stage}"}}"#);
         assert_eq!((stage, testnet.metric(0, &series)), (stage, Some(1.0)));
     }

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use tidewater_dissemination::{self as dissemination, BatchShare, Parcel};
+use tidewater_dissemination::{self as dissemination, BundleShare, Parcel};
 use tidewater_history::{Excerpt, FileId, FileKind, Part};
 use tidewater_ordering::{
     self as ordering, DoubleProposal, Fetch, Pong, Proposal, SyncInfo, Timeout, TimeoutCertificate,
@@ -60,11 +60,13 @@ impl Story {
     fn dissemination(&self) -> Vec<Message> {
         use dissemination::Message::*;
         let (batch, header, digest) = (&self.batch, *self.batch.header(), self.batch.digest());
+        let bundle = self.network.bundle(&[header]);
+        let signature = self.signed(bundle.clone()).share.signature;
         let messages = [
             Push(batch.clone()),
-            Shares(vec![BatchShare { digest, signature: self.signed(header).share.signature }]),
-            Offer(vec![header]),
-            Credit(vec![digest]),
+            Share(BundleShare { digest: bundle.digest(), signature }),
+            Bundle(bundle),
+            Resend(vec![digest]),
             Fetch(vec![header]),
             Served { batches: vec![batch.clone()], lacking: vec![digest] },
             HandOff(Parcel { number: 7, transfers: batch.transfers().take(1).collect() }),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    BatchHeader, Block, BlockResults, CertifiedResults, Height, Recipients, Uptime, ValidatorIndex,
+    Block, BlockResults, CertifiedResults, Height, Recipients, Uptime, ValidatorIndex,
     Verified,
 };
 
@@ -69,8 +69,6 @@ pub enum Event {
     },
     /// What admission may take from clients has changed (D1), or why it would be refused here.
     Room(Room, Option<Refusal>),
-    /// One of our own batches has its certificate.
-    BatchCertified(BatchHeader),
     /// A leader proposed a sound block.
     Proposed(Arc<Block>),
     /// A block is final in its epoch. If it lies beyond the epoch's last, it never enters the log.

@@ -69,8 +69,8 @@ pub struct Written {
 /// Something to read back. Each is answered by exactly one [`Loaded`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Read {
-    /// One of our own batches, to send again.
-    OwnBatch(BatchDigest),
+    /// A stored batch, to send again or to check.
+    StoredBatch(BatchDigest),
     /// Our own log from this height on, if the start was not given [all of it](Restored::is_partial).
     OwnLog(Height),
     /// Batches that a peer is fetching.
@@ -135,8 +135,8 @@ pub enum Read {
 /// The answer to a [`Read`], without whatever was absent or damaged.
 #[derive(Clone, Debug)]
 pub enum Loaded {
-    /// Answers [`Read::OwnBatch`].
-    OwnBatch(BatchDigest, Option<Batch>),
+    /// Answers [`Read::StoredBatch`].
+    StoredBatch(BatchDigest, Option<Batch>),
     /// Answers [`Read::OwnLog`], unless the disk cannot read that just now.
     OwnLog(Option<Box<OwnLog>>),
     /// Answers [`Read::Batches`].

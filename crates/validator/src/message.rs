@@ -216,7 +216,7 @@ mod tests {
         let push = encode(dissemination::Message::Push(batch));
         assert_eq!(Message::pushed_header(&push[..100]), Some(header));
         assert_eq!(Message::pushed_header(&push[..50]), None);
-        let offer = encode(dissemination::Message::Offer(vec![header; 2]));
-        assert_eq!(Message::pushed_header(&offer), None);
+        let fetch = encode(dissemination::Message::Fetch(vec![header; 2]));
+        assert_eq!(Message::pushed_header(&fetch), None);
     }
 }

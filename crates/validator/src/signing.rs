@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tidewater_ordering::{self as ordering, Anchor, Entry, Mark, Past};
 use tidewater_protocol::{
-    BatchHeader, Committee, Epoch, Handover, ResultsVote, SealVote, Signature, Signer, Uptime,
+    Bundle, Committee, Epoch, Handover, ResultsVote, SealVote, Signature, Signer, Uptime,
     ValidatorIndex,
 };
 
@@ -15,8 +15,8 @@ pub enum Unsigned {
     Entry(Box<Entry>, Option<ordering::Unsigned>),
     /// A proposal or a ticket.
     Ordering(ordering::Unsigned),
-    /// A batch that is being stored.
-    Batch(BatchHeader),
+    /// A bundle whose batches are synced.
+    Bundle(Bundle),
     /// Blocks' results.
     Results(Vec<ResultsVote>),
     /// A cut that is synced.
@@ -34,7 +34,7 @@ impl Unsigned {
         match self {
             Self::Entry(_, None) | Self::Polls(_) => Vec::new(),
             Self::Entry(_, Some(it)) | Self::Ordering(it) => Vec::from_iter(it.message(committee)),
-            Self::Batch(header) => vec![committee.message(header)],
+            Self::Bundle(bundle) => vec![committee.message(bundle)],
             Self::Results(votes) => votes.iter().map(|vote| committee.message(vote)).collect(),
             Self::Seal(vote) => vec![committee.message(vote)],
             Self::Handover(handover) => vec![committee.message(&**handover)],

@@ -4,7 +4,7 @@ use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 use std::sync::Arc;
 
-use tidewater_dissemination::{self as dissemination, BatchShare, Parcel};
+use tidewater_dissemination::{self as dissemination, Parcel};
 use tidewater_ordering::{self as ordering, SyncInfo, Timeout, TimeoutCertificate};
 use tidewater_protocol::{
     Basis, Block, BlockResults, Certified, Commit, Digest, Height, Position, ValidatorIndex, codec,
@@ -72,15 +72,15 @@ fn lists(count: usize, inner: usize) -> Vec<Message> {
     };
     let vote = results.vote(Basis::Committed, network.committee.epoch());
     let share = network.signer(ValidatorIndex(0)).sign(&network.committee, vote);
-    let (round, signature) = (first.header().round, share.share.signature);
+    let round = first.header().round;
     let group: Certified<_> =
         network.certify(Timeout { round, highest: Default::default() }).into_inner();
     let timed_out = Some(TimeoutCertificate { round, groups: vec![group; count] });
     let offer = Offer { height: Height(1), timestamp: START, manifest: Digest::default() };
+    let bundle = tidewater_protocol::Bundle { batches: vec![header; inner], ..network.bundle(&[header]) };
     let batches = [
-        Shares(vec![BatchShare { digest, signature }; count]),
-        dissemination::Message::Offer(vec![header; count]),
-        Credit(vec![digest; count]),
+        dissemination::Message::Bundle(bundle.clone()),
+        Resend(vec![digest; count]),
         Fetch(vec![header; count]),
         Served { batches: vec![batch; count], lacking: vec![digest; inner] },
         HandOff(Parcel { number: 0, transfers: vec![transfer; count] }),

@@ -16,7 +16,6 @@ const BESIDE_THE_NODE: [&str; 3] = ["tunnel", "kernel", "client"];
 pub enum Stage {
     Admit,
     Queue,
-    Certify,
     Order,
     Commit,
     Execute,
@@ -24,10 +23,9 @@ pub enum Stage {
 }
 
 impl Stage {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 6] = [
         Self::Admit,
         Self::Queue,
-        Self::Certify,
         Self::Order,
         Self::Commit,
         Self::Execute,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Action, AddedParameter, Batch, BatchHeader, Block, BlockHeader, BlockRef, Certified, Commit,
+    Action, AddedParameter, Batch, BatchHeader, Block, BlockHeader, BlockRef, Bundle, Excused, Certified, Commit,
     CommitVote, Committee, Currency, CurrencyRules, Digest, Genesis, Handover, Leg, LinkSigner,
     Member, NEWEST_VERSION, OpeningBalance, OpeningBalances, Order, Parameters, Reference, Row,
     Sheet, SheetRow, Signatory, Signature, Signer, SignerSet, Statement, Statements,
@@ -342,6 +342,13 @@ impl TestNetwork {
             StorageStatement::new(rows.clone(), &*key, &self.committee).signature
         };
         Statements { signatures: signers.iter().map(sign).collect(), signers, sheets }
+    }
+
+    /// A bundle of one author's batches that is dated like the newest, and names no more checkers.
+    pub fn bundle(&self, batches: &[BatchHeader]) -> Bundle {
+        let newest = batches.iter().max_by_key(|header| header.not_before);
+        let &BatchHeader { epoch, author, not_before, .. } = newest.expect("a bundle has a batch");
+        Bundle { epoch, author, sealed_at: not_before, excused: Excused::ALL, batches: batches.to_vec() }
     }
 
     /// A child of `parent`, in the next round, that orders `batches`.

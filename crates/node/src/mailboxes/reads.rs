@@ -43,7 +43,7 @@ pub(crate) enum Line {
 impl Line {
     fn of(read: &Read) -> Self {
         match *read {
-            Read::OwnBatch(_) | Read::OwnLog(_) | Read::Delivered { .. } => Self::Own,
+            Read::StoredBatch(_) | Read::OwnLog(_) | Read::Delivered { .. } => Self::Own,
             Read::Batches { peer, .. } => Self::Batches(peer),
             Read::Chain { peer, .. }
             | Read::Ancestors { peer, .. }

@@ -22,9 +22,7 @@ pub(crate) enum Stage {
     Door,
     /// Until its batch is sealed.
     Queue,
-    /// Until a quorum has stored and signed the batch.
-    Certify,
-    /// Until a leader's proposal with that certificate arrives.
+    /// Until a quorum has stored the batch, and a leader's proposal that orders it arrives.
     Order,
     /// Until the block is final.
     Commit,
@@ -37,10 +35,9 @@ pub(crate) enum Stage {
 }
 
 impl Stage {
-    pub(crate) const ALL: [(Self, &str); 8] = [
+    pub(crate) const ALL: [(Self, &str); 7] = [
         (Self::Door, "door"),
         (Self::Queue, "queue"),
-        (Self::Certify, "certify"),
         (Self::Order, "order"),
         (Self::Commit, "commit"),
         (Self::Fetch, "fetch"),
@@ -85,10 +82,6 @@ impl Tracer {
         match action {
             Action::Write(Write::Batch(batch)) if batch.header().author == self.me => {
                 self.on_sealed(now, batch, metrics);
-            }
-            Action::Report(Event::BatchCertified(header)) => {
-                let traces = self.batched.iter_mut().filter(|trace| trace.batch == *header);
-                traces.for_each(|trace| trace.finish(Stage::Certify, now, metrics));
             }
             Action::Report(Event::Proposed(block)) => {
                 self.ordered_by(block).for_each(|trace| trace.finish(Stage::Order, now, metrics));
@@ -144,7 +137,7 @@ impl Tracer {
 }
 
 impl Trace {
-    /// An end that went unseen, as when the leader made the certificate itself, counts as now.
+    /// An end that went unseen, as when a block comes by catch-up, counts as now.
     fn finish(&mut self, last: Stage, now: Uptime, metrics: &Metrics) {
         for (stage, _) in Stage::ALL {
             if self.finished < stage && stage <= last {

@@ -263,7 +263,7 @@ impl<'a> Core<'a> {
                 tracing::debug!(%peer, ?time, "not reading a peer that sends too many batches");
                 self.parts.links.mute(peer, Lane::Batches, time);
             }
-            Event::BatchCertified(_) | Event::Proposed(_) => {}
+            Event::Proposed(_) => {}
         }
     }
 

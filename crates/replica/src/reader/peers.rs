@@ -31,7 +31,7 @@ impl Reader {
     /// An answer's size does not bound its cost: each small item may be a read from the archive.
     pub fn read_while(&self, read: Read, has_time: HasTime) -> Loaded {
         match read {
-            Read::OwnBatch(digest) => Loaded::OwnBatch(digest, self.shared.batch(digest)),
+            Read::StoredBatch(digest) => Loaded::StoredBatch(digest, self.shared.batch(digest)),
             Read::OwnLog(from) => Loaded::OwnLog(self.own_log(from).ok().map(Box::new)),
             Read::Batches { peer, digests, budget_bytes } => Loaded::Batches {
                 peer,

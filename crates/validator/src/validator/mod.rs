@@ -287,9 +287,8 @@ impl Validator {
 
     fn on_loaded(&mut self, now: Uptime, loaded: Loaded, actions: &mut Vec<Action>) {
         match loaded {
-            Loaded::OwnBatch(_, None) => {}
-            Loaded::OwnBatch(_, Some(batch)) => {
-                self.dissemination.on_loaded(self.now, batch, &mut self.from_dissemination);
+            Loaded::StoredBatch(digest, batch) => {
+                self.dissemination.on_loaded(self.now, digest, batch, &mut self.from_dissemination);
             }
             Loaded::OwnLog(log) => {
                 self.own_log.on_loaded(now, log.as_deref());

@@ -66,23 +66,20 @@ impl Validator {
                 actions.push(Action::send(to, Message::Dissemination(message)));
             }
             Asked::Run(job) => actions.push(Action::Run(Job::Dissemination(job))),
-            Asked::Sign(header) => actions.push(Action::Sign(Unsigned::Batch(header))),
+            Asked::Sign(bundle) => actions.push(Action::Sign(Unsigned::Bundle(bundle))),
             Asked::Store(batch) => actions.push(Action::Write(Write::Batch(batch))),
             Asked::Release(digests) => actions.push(Action::Write(Write::Release(digests))),
             Asked::Mute { peer, time } => actions.push(Action::Report(Event::Flood(peer, time))),
-            Asked::Load(digest) => actions.push(Action::Read(Read::OwnBatch(digest))),
+            Asked::Load(digest) => actions.push(Action::Read(Read::StoredBatch(digest))),
             Asked::Serve { peer, digests } => {
                 let budget_bytes = Lane::Repair.max_message_bytes() / 2;
                 actions.push(Action::Read(Read::Batches { peer, digests, budget_bytes }));
             }
             Asked::Certified(certificate) => {
-                if certificate.statement.author == self.me {
-                    actions.push(Action::Report(Event::BatchCertified(certificate.statement)));
-                }
                 self.order(|ordering, now, out| ordering.offer(now, certificate, out));
             }
-            Asked::Summed(sum) => {
-                self.order(|ordering, now, out| ordering.offer_sum(now, sum, out))
+            Asked::Vouch(header) => {
+                self.order(|ordering, now, out| ordering.on_vouched(now, header, out));
             }
         }
     }
@@ -118,11 +115,8 @@ impl Validator {
             Asked::Sign(unsigned) => actions.push(Action::Sign(self.for_signer(unsigned))),
             Asked::Seen(block) => actions.push(Action::Report(Event::Proposed(block))),
             Asked::Voted(block) => self.chain.on_voted(block),
-            Asked::Named(certificates) => {
-                self.dissemination.on_seen(self.now, &certificates, &mut self.from_dissemination);
-            }
-            Asked::FalseSum(digest) => {
-                self.dissemination.on_false_sum(self.now, digest, &mut self.from_dissemination);
+            Asked::Named(block) => {
+                self.dissemination.on_proposed(self.now, &block, &mut self.from_dissemination);
             }
             Asked::Commit(commit) => self.on_commit(commit, actions),
             Asked::Behind { proven } => self.catch_up.on_behind(now, proven),

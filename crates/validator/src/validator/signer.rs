@@ -19,9 +19,9 @@ impl Validator {
             Unsigned::Entry(_, Some(it)) | Unsigned::Ordering(it) => {
                 self.order(|ordering, now, out| ordering.on_signed(now, it, first, out));
             }
-            Unsigned::Batch(header) => {
+            Unsigned::Bundle(bundle) => {
                 let out = &mut self.from_dissemination;
-                self.dissemination.on_signed(self.now, header.digest(), first, out);
+                self.dissemination.on_signed(self.now, &bundle, first, out);
             }
             Unsigned::Results(votes) => self.results.on_signed(votes, signatures, actions),
             Unsigned::Seal(vote) => {
@@ -53,7 +53,6 @@ impl Validator {
             self.read_index.request_as_guest();
         }
         if self.ordering.is_some() && signer.is_present() && !before.is_present() {
-            self.dissemination.on_signer_back(self.now, &mut self.from_dissemination);
             self.results.on_signer_back(actions);
         }
     }

@@ -48,10 +48,6 @@ impl Stages {
             Action::Write(Write::Batch(batch)) if batch.header().author == self.me => {
                 self.on_sealed(now, batch, profile);
             }
-            Action::Report(Event::BatchCertified(header)) => {
-                let certified = self.batches.iter_mut().filter(|it| it.header == *header);
-                certified.for_each(|it| it.finish(Stage::Certify, now, profile));
-            }
             Action::Report(Event::Proposed(block)) => {
                 self.named_by(block).for_each(|it| it.finish(Stage::Order, now, profile));
             }
@@ -92,7 +88,7 @@ impl Stages {
 }
 
 impl Followed {
-    /// An end that went unseen, as when the leader made the certificate itself, counts as now.
+    /// An end that went unseen, as when a block comes by catch-up, counts as now.
     fn finish(&mut self, last: Stage, now: Timestamp, profile: &mut Profile) {
         for stage in Stage::ALL {
             if self.finished.0 < stage && stage <= last {
