@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use rayon::prelude::*;
 use serde::Serialize;
 use tidewater_ledger::{ExecutedBatch, ExecutedBlock, Ledger};
 use tidewater_protocol::{
@@ -24,7 +25,7 @@ pub struct Summary {
     pub block: BlockDigest,
     /// The epoch that has begun by then. Each handover was the one that replay gave.
     pub epoch: Epoch,
-    /// Batches, each with its certificate.
+    /// Batches, each with its proof that a quorum stored it.
     pub batches: u64,
     /// Transfers in those batches, repeats and late ones included.
     pub transfers: u64,
@@ -104,10 +105,12 @@ impl Audit {
             self.chain.fetch(source, self.summary.height.next())?;
         let committee = self.chain.committee.clone();
         let blocks = &blocks[..blocks.len().min((last.0 - self.summary.height.0) as usize)];
-        let certificates: Vec<_> = blocks.iter().flat_map(|block| block.certificates()).collect();
-        let mut batches = CheckedBatches::new(&committee, &certificates);
-        for block in blocks {
+        let headers: Vec<_> = blocks.iter().flat_map(|block| block.batches()).collect();
+        let mut batches = CheckedBatches::new(&committee, &headers);
+        let proofs: Vec<_> = blocks.par_iter().map(|block| block.check_proofs(&committee)).collect();
+        for (block, proof) in blocks.iter().zip(proofs) {
             self.check_place(block)?;
+            proof.map_err(Finding::Certificate)?;
             let executed = self.execute(block, &mut batches, source)?;
             let signed = results.get(&block.height()).copied().transpose();
             let signed = signed.map_err(Finding::ResultsSignature)?;
@@ -142,8 +145,12 @@ impl Audit {
         if block.timestamp() <= parent.timestamp || block.timestamp() < block.date() {
             return Err(Finding::Timestamp);
         }
-        if block.batches().len() > self.chain.committee.parameters().max_block_certificates as usize
-        {
+        let committee = &self.chain.committee;
+        let fits = match block.certificates().len() {
+            0 => block.fits(committee),
+            count => count <= committee.parameters().max_block_certificates as usize,
+        };
+        if !fits {
             return Err(Finding::Oversized);
         }
         self.ordered = self.ordered.split_off(&(block.timestamp(), BatchDigest::MIN));

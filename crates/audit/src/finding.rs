@@ -53,11 +53,11 @@ pub enum Finding {
     #[error("the block is not later than the block before it")]
     Timestamp,
     /// The block is over its epoch's limit.
-    #[error("the block names more batches than its epoch allows")]
+    #[error("the block is larger than its epoch allows")]
     Oversized,
-    /// A certificate is not a quorum's.
-    #[error("the certificate of batch {0} is bad: {1}")]
-    Certificate(BatchDigest, SignatureError),
+    /// The statements or certificates in the block are not a quorum's.
+    #[error("the block does not prove that a quorum has stored its batches: {0}")]
+    Certificate(SignatureError),
     /// The block names a batch too early or too late.
     #[error("batch {0} is not in force at the block's timestamp")]
     OutOfForce(BatchDigest),

@@ -10,7 +10,7 @@ use tidewater_audit::{
 };
 use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::{
-    Action, Basis, Batch, BatchDigest, BatchError, Block, BlockResults, CertifiedHandover, Commit,
+    Action, Basis, Batch, BatchDigest, BatchError, Block, BlockBody, Bundled, BlockResults, CertifiedHandover, Commit,
     CommitVote, Currency, Cut, CutRanges, Epoch, Height, LogEntry, MerkleTree, Outcome, Position,
     SealedCut, Timestamp, Transfer, TransferError, ValidatorIndex, codec,
 };
@@ -199,7 +199,32 @@ fn a_certificate_must_be_a_quorum_s_signature_on_its_own_batch() {
     let mut certificates = sound.certificates().to_vec();
     certificates[1].signature = certificates[0].signature;
     let finding = history.finding(Arc::new(Block::new(*sound.header(), certificates)));
-    assert!(matches!(finding, Finding::Certificate(digest, _) if digest == batch(&[8]).digest()));
+    assert!(matches!(finding, Finding::Certificate(_)));
+}
+
+#[test]
+fn statements_and_bundles_must_be_a_quorum_s() {
+    let header = *batch(&[7]).header();
+    let body = |is_bundle, signer_count| {
+        let signers = NETWORK.committee.members().take(signer_count);
+        if is_bundle {
+            let certificate = NETWORK.signed_by(NETWORK.bundle(&[header]), signers);
+            BlockBody { bundles: vec![Bundled { certificate, ordered: 1 }], ..BlockBody::default() }
+        } else {
+            BlockBody { statements: NETWORK.statements(&[header], signers), ..BlockBody::default() }
+        }
+    };
+    for is_bundle in [false, true] {
+        for signer_count in [2, 3] {
+            let history = History::new();
+            let place = *history.second(at(2), &[batch(&[7])]).header();
+            let block = Block::with_body(place, body(is_bundle, signer_count));
+match history.audit_commit(&NETWORK.commit(&[block.into()])) {
+                Ok(summary) => assert_eq!((signer_count, summary.height), (3, Height(2))),
+                Err(error) => assert!(signer_count == 2 && matches!(error.finding, Finding::Certificate(_))),
+            }
+        }
+    }
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidewater_protocol::{RateLimiter, BatchDigest, BatchHeader, Timestamp, Uptime, ValidatorIndex};
+use tidewater_protocol::{BatchDigest, BatchHeader, Timestamp, Uptime, ValidatorIndex};
 
 use crate::action::Step;
 use crate::holdings::Usage;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
-use tidewater_dissemination::Message::{Push, Shares};
-use tidewater_ordering::Message::{Certificates, CommitVote, SyncInfo, Timeout, Vote};
+use tidewater_dissemination::Message::{Push, Share};
+use tidewater_ordering::Message::{Bundles, CommitVote, SyncInfo, Timeout, Vote};
 use tidewater_ordering::{self as ordering, TimeoutCertificate};
 use tidewater_protocol::{
     self as protocol, Block, BlockHeader, Certified, Commit, Currency, Excused, Rank, Signature,
@@ -59,7 +59,7 @@ impl Tactic for Forge {
             Message::CatchUp(CatchUpMessage::Reply(commits)) => {
                 return rewrite_chain(liar, commits, KIND);
             }
-            Message::Dissemination(Shares(shares)) => shares.first_mut().map(|s| &mut s.signature),
+            Message::Dissemination(Share(share)) => Some(&mut share.signature),
             Message::Ordering(Vote(vote)) => Some(&mut vote.share.signature),
             Message::Ordering(CommitVote(vote)) => Some(&mut vote.share.signature),
             Message::Ordering(Timeout { timeout, .. }) => Some(&mut timeout.share.signature),
@@ -79,10 +79,10 @@ impl Tactic for Forge {
         let is_brazen = self.strikes > DISCREET_STRIKES;
         if let Some(seen) = &self.transfer {
             let batch = liar.seal([&theft(liar, seen)]).excusing(dupes(liar));
-            let certificate = counterfeit(liar, *batch.header());
+            let certificate = counterfeit(liar, liar.bundle(vec![*batch.header()]));
             liar.publish(batch);
             if is_brazen {
-                liar.send(liar.everyone(), Message::Ordering(Certificates(vec![certificate])));
+                liar.send(liar.everyone(), Message::Ordering(Bundles(vec![certificate])));
             }
             liar.count(KIND, "badly signed batches");
         }

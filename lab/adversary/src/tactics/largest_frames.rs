@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_dissemination::Message::{Credit, Fetch, HandOff, Offer, Served};
+use tidewater_dissemination::Message::{Resend, Fetch, HandOff, Bundle, Served};
 use tidewater_dissemination::Parcel;
 use tidewater_ordering as ordering;
 use tidewater_protocol::{Block, Lane, Transfer, ValidatorIndex, codec};
@@ -61,8 +61,8 @@ fn messages(liar: &mut Liar, empty_block: Block) -> Vec<Message> {
     vec![
         largest(|count| Message::Ordering(ordering::Message::Blocks(vec![block.clone(); count]))),
         largest(|count| Message::Dissemination(Fetch(vec![header; count]))),
-        largest(|count| Message::Dissemination(Credit(vec![digest; count]))),
-        largest(|count| Message::Dissemination(Offer(vec![header; count]))),
+        largest(|count| Message::Dissemination(Resend(vec![digest; count]))),
+        largest(|count| Message::Dissemination(Bundle(liar.bundle(vec![header; count])))),
         largest(|count| Message::Dissemination(HandOff(parcel(count)))),
         largest(|count| Message::Dissemination(served(count))),
         largest(|count| CatchUpMessage::Ancestors(vec![block.clone(); count]).into()),

@@ -1,6 +1,6 @@
 //! Gets its batches certified by as few honest validators as it can, and serves nobody.
 
-use tidewater_dissemination::Message::{Fetch, Offer, Push};
+use tidewater_dissemination::Message::{Bundle, Fetch, Push};
 use tidewater_ordering as ordering;
 use tidewater_protocol::ValidatorIndex;
 use tidewater_scenario::FaultKind;
@@ -42,7 +42,7 @@ impl Tactic for Withhold {
 
 /// Shows a batch to no more honest validators than its certificate needs.
 pub(super) fn hoard(liar: &Liar, outgoing: &mut Outgoing, kind: FaultKind) {
-    if matches!(outgoing.message, Message::Dissemination(Push(_) | Offer(_))) {
+    if matches!(outgoing.message, Message::Dissemination(Push(_) | Bundle(_))) {
         let holders = liar.circle(liar.now.0 / FAVOUR_US, liar.fewest_honest());
         if !outgoing.confine(&holders).is_empty() {
             liar.count(kind, "batches withheld");

@@ -199,6 +199,10 @@ impl Watch {
             {
                 self.accuse(sender, Promise::OneLog, "voted for a block that ignores its TC");
             }
+            Message::Ordering(ordering::Message::Statement { statement, .. }) => {
+                let check = watch.pledges.on_statement(sender, statement, store);
+                self.require(sender, Promise::AckedIsSaved, if remembers { check } else { Ok(()) });
+            }
             Message::Ordering(message) if is_honest => {
                 let check = watch.ballots(sender).on_send(message);
                 self.require(sender, Promise::OneLog, check);

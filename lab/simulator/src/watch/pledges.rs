@@ -1,11 +1,11 @@
-//! Who has signed for which batch, until that batch is committed or expires.
+//! Who has vouched for which batch, until that batch is committed or expires.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewater_dissemination::Message;
 use tidewater_protocol::{
-    BatchDigest, BatchHeader, Block, Committee, Parameters, SignerSet, Timestamp, ValidatorIndex,
+    BatchDigest, BatchHeader, Block, Bundle, BundleDigest, StorageStatement, Committee, Parameters, SignerSet, Timestamp, ValidatorIndex,
 };
 use tidewater_storage::Store;
 
@@ -16,6 +16,7 @@ const MOST_WINDOWS: u64 = 40;
 #[derive(Default)]
 pub struct Pledges {
     open: BTreeMap<BatchDigest, Pledge>,
+    bundles: BTreeMap<BundleDigest, Bundle>,
     /// Those open batches that a block has been proposed with. They wait for no quota (D6).
     proposed: BTreeSet<BatchDigest>,
     /// Those who signed for them only after that.
@@ -72,37 +73,63 @@ impl Pledges {
                 self.open.entry(batch.digest()).or_insert(pledge);
                 Ok(())
             }
-            Message::Shares(shares) => shares.iter().try_for_each(|share| {
-                let until = self.committed_until;
-                let open =
-                    self.open.get_mut(&share.digest).filter(|open| open.header.expiry >= until);
-                let is_new = open.is_some_and(|open| open.signers.insert(sender));
-                if is_new && self.proposed.contains(&share.digest) {
-                    self.uncharged.insert((share.digest, sender));
-                }
-                if is_new { holds(store, share.digest) } else { Ok(()) }
-            }),
+            Message::Bundle(bundle) => {
+                self.bundles.insert(bundle.digest(), bundle.clone());
+                Ok(())
+            }
+            Message::Share(share) => {
+                let bundle = self.bundles.get(&share.digest);
+                let headers = bundle.map(|it| it.batches.clone()).unwrap_or_default();
+                headers.iter().try_for_each(|header| self.pledge(sender, header.digest(), store))
+            }
             _ => Ok(()),
         }
     }
 
-    /// A liar's proposal excuses no batch whose certificate it has forged.
+    pub fn on_statement(
+        &mut self,
+        sender: ValidatorIndex,
+        statement: &StorageStatement,
+        store: &Store,
+    ) -> Result<(), String> {
+        statement.rows.iter().flat_map(|row| &row.batches).try_for_each(|hash| {
+            let mut first = BatchDigest::MIN;
+            first.0[..hash.0.len()].copy_from_slice(&hash.0);
+            match self.open.range(first..).next().filter(|(digest, _)| digest.hash() == *hash) {
+                Some((&digest, _)) => self.pledge(sender, digest, store),
+                None => Ok(()),
+            }
+        })
+    }
+
+    fn pledge(&mut self, sender: ValidatorIndex, digest: BatchDigest, store: &Store) -> Result<(), String> {
+        let until = self.committed_until;
+        let open = self.open.get_mut(&digest).filter(|open| open.header.expiry >= until);
+        let is_new = open.is_some_and(|open| open.signers.insert(sender));
+        if is_new && self.proposed.contains(&digest) {
+            self.uncharged.insert((digest, sender));
+        }
+        if is_new { holds(store, digest) } else { Ok(()) }
+    }
+
+    /// A liar's proposal excuses no batch if it has forged a proof.
     pub fn on_proposed(&mut self, block: &Block, committee: &Committee) {
-        let genuine = block.certificates().iter().filter(|it| it.check(committee).is_ok());
-        self.proposed.extend(genuine.map(|it| it.statement.digest()));
+        if block.check_proofs(committee).is_ok() {
+            self.proposed.extend(block.batches().iter().map(BatchHeader::digest));
+        }
     }
 
     /// Closes the pledges that a block settles, and checks that it was entitled to name them.
     pub fn on_committed(&mut self, block: &Block, committee: &Committee) -> Result<(), String> {
         self.committed_until = block.timestamp();
-        block.certificates().iter().try_for_each(|certificate| {
-            let digest = certificate.statement.digest();
+        block.check_proofs(committee).map_err(|error| format!("committed a bad proof: {error}"))?;
+        block.batches().iter().enumerate().try_for_each(|(index, header)| {
+            let digest = header.digest();
             self.open.remove(&digest);
             let is_sound = self.committed.insert(digest)
-                && certificate.statement.epoch == committee.epoch()
-                && certificate.statement.is_in_force_at(block.timestamp())
-                && certificate.signers.len() > 2 * committee.max_faulty()
-                && certificate.check(committee).is_ok();
+                && header.epoch == committee.epoch()
+                && header.is_in_force_at(block.timestamp())
+                && block.holders(index).len() > 2 * committee.max_faulty();
             let complaint = || format!("committed {digest:?} twice, late or uncertified");
             is_sound.then_some(()).ok_or_else(complaint)
         })
@@ -128,6 +155,7 @@ impl Pledges {
 
     pub fn over_quota(&mut self, parameters: &Parameters) -> Vec<(ValidatorIndex, String)> {
         self.open.retain(|_, pledge| pledge.header.expiry >= self.committed_until);
+        self.bundles.retain(|_, bundle| bundle.expiry() >= self.committed_until);
         self.proposed.retain(|digest| self.open.contains_key(digest));
         self.uncharged.retain(|(digest, _)| self.open.contains_key(digest));
         let mut usage = BTreeMap::<(ValidatorIndex, ValidatorIndex), (u64, u64, usize)>::new();
