@@ -48,6 +48,8 @@ pub struct Restored {
     pub executed: Vec<BatchHeader>,
     /// The timestamp of the last executed block.
     pub executed_at: Timestamp,
+    /// The capacity that the last epoch ended with (D2).
+    pub capacity_bytes_per_s: Option<u64>,
 }
 
 /// A summary for operators.
@@ -113,7 +115,8 @@ impl Dissemination {
             holdings.raise(header.digest(), header, Stage::Unordered).payload = Payload::Stored;
             out.extend(limits.author_of(header).map(|_| Action::Vouch(*header)));
         }
-        let capacity = Capacity::new(now.uptime, config.first_capacity_bytes_per_s);
+        let bytes_per_s = restored.capacity_bytes_per_s.unwrap_or(limits.first_bytes_per_s());
+        let capacity = Capacity::new(now.uptime, bytes_per_s);
         let grants = Grants::new(&limits, committee.quorum(), capacity.window_bytes(&limits));
         let mut author = Author::new(now, &limits, grants);
         let is_ours = |header: &&BatchHeader| limits.is_ours(header);

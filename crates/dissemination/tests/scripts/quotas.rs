@@ -7,7 +7,7 @@ use tidewater_protocol::{Action, Currency, ValidatorIndex};
 
 use crate::cluster::{Cluster, Sent, ms};
 
-fn flood(cluster: &mut Cluster, author: u16, batches: usize, transfers: usize) {
+pub fn flood(cluster: &mut Cluster, author: u16, batches: usize, transfers: usize) {
     for _ in 0..batches {
         let batch = cluster.batch(author, transfers);
         cluster.deliver(author, 0, Message::Push(batch));
@@ -27,25 +27,26 @@ fn d6_an_author_gets_no_more_than_its_window_in_count_or_in_bytes() {
     assert_eq!(cluster.nodes[0].stored.len(), 8 + 4);
 
     cluster.submit_one(3);
-    assert!(cluster.sent_of("shares").any(|sent| (sent.from, sent.to) == (0, 3)));
+    assert!(cluster.vouches.iter().any(|(signer, header)| (*signer, header.author.0) == (0, 3)));
 }
 
 #[test]
 fn d6_credit_is_given_only_as_commits_make_room() {
     let mut cluster = Cluster::with(4, |limits| limits.author_window_batches = 2);
+    cluster.has_statements = false;
     let batches: Vec<_> = (0..4).map(|_| cluster.batch(1, 1)).collect();
-    let offer = Message::Offer(batches.iter().map(|batch| *batch.header()).collect());
+    let offer = Message::Bundle(cluster.network.bundle(&Vec::from_iter(batches.iter().map(|it| *it.header()))));
     for to in [0, 2, 3] {
         batches.iter().for_each(|batch| cluster.deliver(1, to, Message::Push(batch.clone())));
     }
     cluster.deliver(1, 0, offer.clone());
-    assert_eq!(cluster.sent_of("credit").count(), 0);
+    assert_eq!(cluster.sent_of("resend").count(), 0);
 
     cluster.certified.push((1, cluster.network.certify(*batches[0].header()).into_inner()));
     cluster.commit();
     cluster.deliver(1, 0, offer);
-    let credits: Vec<_> = cluster.sent_of("credit").map(|sent| &sent.message).collect();
-    assert_eq!(credits, [&Message::Credit(vec![batches[2].digest()])]);
+    let credits: Vec<_> = cluster.sent_of("resend").map(|sent| &sent.message).collect();
+    assert_eq!(credits, [&Message::Resend(vec![batches[2].digest()])]);
 }
 
 #[test]
@@ -137,7 +138,7 @@ fn d6_an_honest_author_under_overload_stays_within_every_quota() {
         }
         cluster.run(ms(100));
     }
-    assert_eq!(cluster.sent_of("offer").count() + cluster.sent_of("fetch").count(), 0);
+    assert_eq!(cluster.sent_of("bundle").count() + cluster.sent_of("fetch").count(), 0);
     assert!(cluster.nodes.iter().all(|node| node.muted.is_empty()));
     let at_the_cap = 4 * 10 * 1_000;
     assert!(cluster.nodes[0].log.len() > at_the_cap * 9 / 10, "{}", cluster.nodes[0].log.len());
@@ -145,25 +146,19 @@ fn d6_an_honest_author_under_overload_stays_within_every_quota() {
 
 /// Were each answer copied to the leader, one liar could fill every honest link that leads there.
 #[test]
-fn d9_offers_cannot_turn_a_signer_against_the_leader() {
+fn d10_bundles_cannot_turn_a_signer_against_the_leader() {
     let mut cluster = Cluster::new(4);
     cluster.input(0, |machine, _, _| machine.set_leader(Some(ValidatorIndex(2))));
     let batch = cluster.batch(1, 1);
-    let offer = Message::Offer(vec![*batch.header(); 1_000]);
+    let offer = Message::Bundle(cluster.network.bundle(&[*batch.header()]));
     cluster.deliver(1, 0, Message::Push(batch));
     for _ in 0..20 {
         cluster.deliver(1, 0, offer.clone());
         cluster.wait(ms(10));
     }
-    let shares_to = |peer| {
-        let count = |sent: &Sent| match &sent.message {
-            Message::Shares(shares) if sent.to == peer => shares.len(),
-            _ => 0,
-        };
-        cluster.sent.iter().map(count).sum::<usize>()
-    };
-    assert_eq!(shares_to(2), 1);
-    assert!(shares_to(1) > 20, "the author is still answered");
+    let shares_to = |peer| cluster.sent_of("share").filter(|sent| sent.to == peer).count();
+    assert_eq!(shares_to(2), 0);
+    assert!(shares_to(1) > 1, "the author is still answered");
 }
 
 #[test]
@@ -199,7 +194,7 @@ fn d6_a_sudden_large_batch_is_neither_stored_nor_signed() {
     assert_eq!(cluster.nodes[0].muted, [1]);
     let windows = cluster.status(0).windows;
     assert_eq!((windows[1].bytes, windows[2].bytes), (75_000, 1_075_000));
-    assert_eq!(cluster.sent_of("shares").filter(|sent| sent.to == 1).count(), 1);
+    assert_eq!(cluster.vouches.iter().filter(|(_, header)| header.author.0 == 1).count(), 1);
 }
 
 #[test]
@@ -328,7 +323,7 @@ fn d6_an_author_whose_clock_was_less_than_a_lifetime_ahead_seals_again_at_once()
 fn d10_a_clock_that_is_seconds_behind_at_a_restart_loses_no_batch() {
     let mut cluster = Cluster::new(4);
     cluster.wait(ms(5_000));
-    cluster.lose(|sent| sent.message.kind() == "shares");
+    cluster.lose(|sent| sent.message.kind() == "share");
     let id = cluster.submit_one(1);
     cluster.heal();
     cluster.now = cluster.now - ms(2_500);
@@ -363,37 +358,3 @@ fn d6_the_rate_cap_counts_a_payment_by_its_legs() {
     assert_eq!(cluster.nodes[0].stored.len(), 6, "the first six weigh 1,080");
 }
 
-#[test]
-fn d20_a_heavy_author_within_its_cap_is_slowed_only_when_cpu_is_short() {
-    for (interval_ms, slowed) in [(6, vec![]), (13, vec![1])] {
-        let mut cluster = Cluster::with(4, |limits| {
-            (limits.author_rate_bytes_per_s, limits.batch_interval_ms) = (100_000, interval_ms);
-        });
-        for _ in 0..30 {
-            for (author, transfers) in [(1, 190), (2, 40), (3, 15)] {
-                flood(&mut cluster, author, 1, transfers);
-            }
-            cluster.wait(ms(1_000));
-        }
-        cluster.nodes[0].muted.dedup();
-        assert_eq!(cluster.nodes[0].muted, slowed);
-    }
-}
-
-#[test]
-fn d20_a_heavy_author_that_seals_faster_than_small_machines_do_is_banned() {
-    for (interval_ms, is_banned) in [(6, false), (400, true)] {
-        let mut cluster = Cluster::with(4, |limits| {
-            (limits.author_rate_bytes_per_s, limits.batch_interval_ms) = (100_000, interval_ms);
-        });
-        let mut stored = Vec::new();
-        for _ in 0..5 {
-            flood(&mut cluster, 2, 1, 10);
-            let before = cluster.nodes[0].stored.len();
-            flood(&mut cluster, 1, 1, 190);
-            stored.push(cluster.nodes[0].stored.len() - before);
-            cluster.wait(ms(1_000));
-        }
-        assert_eq!(stored, if is_banned { [1, 0, 0, 0, 0] } else { [1; 5] });
-    }
-}
