@@ -201,5 +201,4 @@ impl Limits {
             self.time_for_a_batch
         }
     }
-
 }
