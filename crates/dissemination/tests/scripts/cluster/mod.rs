@@ -3,15 +3,15 @@
 
 mod plumbing;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_dissemination::{
-    Action, Admission, ClientId, Config, Dissemination, Job, Message, Restored, Status,
+    Action, ClientId, Config, Dissemination, Job, Message, Restored, Room, Status,
 };
 use tidewater_protocol::{
-    Batch, BatchDigest, Block, BlockHeader, Certificate, Now, Parameters, Timestamp, Transfer,
+    Batch, BatchDigest, BatchHeader, BundleCertificate, SignerSet, Block, BlockHeader, Certificate, Now, Parameters, Timestamp, Transfer,
     TransferId, TransferOrder, ValidatorIndex, Verified, codec,
 };
 use tidewater_testkit::{START, TestNetwork};
@@ -26,6 +26,14 @@ pub enum Disk {
     /// Writes wait for [`Cluster::set_disk`].
     Stuck,
     Full,
+}
+
+/// What a client hears.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Admission {
+    Accepted,
+    Busy,
+    DiskFull,
 }
 
 /// A message that was sent, whether or not it arrived.
@@ -44,6 +52,7 @@ pub struct Node {
     pub log: Vec<TransferId>,
     pub muted: Vec<u16>,
     executed: usize,
+    clients: BTreeSet<u64>,
 }
 
 pub struct Cluster {
@@ -51,8 +60,13 @@ pub struct Cluster {
     pub now: Timestamp,
     pub nodes: Vec<Node>,
     pub sent: Vec<Sent>,
-    /// Certificates that have not been committed, and who made each.
+    /// The batches that a block could order, by either way, with their authors and holders.
     pub certified: Vec<(u16, Certificate)>,
+    /// Whether the leader takes statements. Each is lost if a share for the author would be.
+    pub has_statements: bool,
+    pub vouches: Vec<(u16, BatchHeader)>,
+    pub bundles: Vec<BundleCertificate>,
+    stated: BTreeMap<BatchDigest, SignerSet>,
     /// While this is set, jobs wait in it.
     pub waiting_jobs: Option<VecDeque<(u16, Job)>>,
     pub is_executing: bool,
@@ -82,6 +96,7 @@ impl Cluster {
             log: Vec::new(),
             muted: Vec::new(),
             executed: 0,
+            clients: BTreeSet::new(),
         };
         Self {
             nodes: (0..network.committee.size() as u16).map(node).collect(),
@@ -89,6 +104,10 @@ impl Cluster {
             now: START,
             sent: Vec::new(),
             certified: Vec::new(),
+has_statements: true,
+vouches: Vec::new(),
+bundles: Vec::new(),
+stated: BTreeMap::new(),
             waiting_jobs: None,
             is_executing: true,
             blocks: Vec::new(),
@@ -127,9 +146,25 @@ impl Cluster {
         self.network.batch(author, self.now, &transfers)
     }
 
+    /// Submits as many as there is room for. Only a new client gets the reserve.
     pub fn submit(&mut self, at: u16, client: u64, transfers: &[Transfer]) -> Vec<Admission> {
-        let transfers = transfers.iter().cloned().map(Verified::assume).collect();
-        self.input(at, |machine, now, out| machine.submit(now, ClientId(client), transfers, out))
+        let node = &mut self.nodes[usize::from(at)];
+        if node.machine.is_disk_full() {
+            return vec![Admission::DiskFull; transfers.len()];
+        }
+        let room = node.machine.room(Now::from(self.now).uptime);
+        let mut free_bytes =
+            room.free_bytes + room.reserve_bytes as i64 * i64::from(node.clients.insert(client));
+        let fits = |it: &&Transfer| {
+            free_bytes -= Room::bytes_for(it) as i64;
+            free_bytes + Room::bytes_for(it) as i64 > 0
+        };
+        let checked = |it: &Transfer| (it.id(), Verified::assume(it.clone()));
+        let taken: Vec<_> = transfers.iter().take_while(fits).map(checked).collect();
+        let mut answers = vec![Admission::Accepted; taken.len()];
+        answers.resize(transfers.len(), Admission::Busy);
+        self.input(at, |it, now, out| it.submit(now, (ClientId(client), now.uptime), taken, out));
+        answers
     }
 
     /// Submits one new transfer, which must be accepted.
@@ -198,12 +233,13 @@ impl Cluster {
         let node = &mut self.nodes[usize::from(at)];
         let (done, undone) = self.blocks.split_at(node.executed);
         let executed: Vec<_> =
-            done.iter().flat_map(|block| block.certificates()).map(|it| it.statement).collect();
+            done.iter().flat_map(|block| block.batches()).copied().collect();
         let stored = node.stored.values().map(|batch| *batch.header());
         let restored = Restored {
             unexecuted: stored.filter(|header| !executed.contains(header)).collect(),
             executed,
             executed_at: done.last().map_or(Timestamp(0), |block| block.timestamp()),
+            capacity_bytes_per_s: None,
         };
         let mut out = Vec::new();
         node.unsynced.clear();
@@ -223,14 +259,13 @@ impl Cluster {
         let executed: Vec<_> = self
             .blocks
             .iter()
-            .flat_map(|block| block.certificates())
-            .map(|it| it.statement)
+            .flat_map(|block| block.batches()).copied()
             .collect();
         let mut carried = Vec::new();
         for (at, node) in (0..).zip(&mut self.nodes) {
             let stored = node.stored.values().map(|batch| *batch.header());
             let unexecuted = stored.filter(|header| !executed.contains(header)).collect();
-            let restored = Restored { unexecuted, executed: Vec::new(), executed_at: self.now };
+            let restored = Restored { unexecuted, executed_at: self.now, ..Restored::default() };
             carried.push((at, node.machine.unfinished()));
             node.machine = start(&self.network, at, restored, self.now, &mut Vec::new());
         }
@@ -263,7 +298,7 @@ impl Cluster {
         for (_, certificate) in self.certified.drain(..) {
             let header = certificate.statement;
             let is_ordered =
-                |block: &Arc<Block>| block.certificates().iter().any(|it| it.statement == header);
+                |block: &Arc<Block>| block.batches().contains(&header);
             if header.is_in_force_at(self.now)
                 && !self.blocks.iter().rev().take(100).any(is_ordered)
             {
@@ -294,6 +329,11 @@ impl Cluster {
 
     pub fn sent_of(&self, kind: &'static str) -> impl Iterator<Item = &Sent> {
         self.sent.iter().filter(move |sent| sent.message.kind() == kind)
+    }
+
+    /// How many batches a validator has vouched for.
+    pub fn vouches_by(&self, at: u16) -> usize {
+        self.vouches.iter().filter(|(signer, _)| *signer == at).count()
     }
 
     /// The batches that an author has pushed, each once, in order.
