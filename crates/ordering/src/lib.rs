@@ -42,6 +42,7 @@ mod proposals;
 mod proposer;
 mod safety;
 mod succession;
+mod sync_inbox;
 mod sync_info;
 mod ticket;
 mod timeout;
@@ -57,9 +58,9 @@ pub use job::{Job, Outcome};
 pub use machine::Ordering;
 pub use message::{Fetch, Message, Pong, Proposal};
 pub use safety::{
-    Anchor, Entry, Ground, Held, Mark, Past, Pledge, Reach, Rules, Unsafe, VotingRecord,
+    Anchor, Entry, Ground, Held, Mark, Past, Pledge, Rules, Unsafe, VotingRecord,
 };
-pub use sync_info::SyncInfo;
+pub use sync_info::{Reach, SyncInfo};
 pub use ticket::Ticket;
 pub use timeout::{Timeout, TimeoutCertificate};
 pub use unsigned::Unsigned;

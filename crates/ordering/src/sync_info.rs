@@ -5,7 +5,24 @@ use tidewater_protocol::{
     CommitCertificate, Committee, QuorumCertificate, Rank, Round, SignatureError, Verified, Vote,
 };
 
-use crate::{Reach, TimeoutCertificate};
+use crate::TimeoutCertificate;
+
+/// How far a validator has come. Neither part ever falls while it keeps its disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Reach {
+    /// The round in progress.
+    pub round: Round,
+    /// The rank of the highest certified block.
+    pub certified: Rank,
+}
+
+impl Reach {
+    /// Whether it is at least as far as `other` in both parts.
+    pub fn covers(self, other: Self) -> bool {
+        self.round >= other.round && self.certified >= other.certified
+    }
+}
 
 /// How far ordering has provably come. Genesis needs no proof, so it has none to forge.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

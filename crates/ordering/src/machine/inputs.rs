@@ -169,6 +169,7 @@ impl Ordering {
             Message::SyncInfo(sync_info) => self.on_sync_info(from, sync_info),
             Message::Bundles(certificates) => {
                 certificates.into_iter().for_each(|it| self.pool.bundles.on_received(from, it));
+                return self.pool.bundles.check(self.blocks.chain(), view, out);
             }
             Message::Statement { statement, own } => {
                 for (batch, header) in own.into_iter().map(|it| (BatchKey::of(&it), it)) {
@@ -176,7 +177,11 @@ impl Ordering {
                         self.pool.collector.on_header(batch, header);
                     }
                 }
+                let is_first = self.pool.collector.asked_at().is_none();
                 self.pool.collector.on_statement(from, statement, view.now);
+                if !is_first {
+                    return self.pool.collector.check(view, out);
+                }
             }
             Message::Pong(pong) => self.on_pong(from, pong),
             Message::Blocks(blocks) => self.blocks.on_blocks(from, &blocks, view),

@@ -204,10 +204,11 @@ impl Bundles {
     /// Since when another validator, as next proposer, has owed a certificate.
     pub fn owed_since(&self, chain: &Chain, view: &View) -> Option<Uptime> {
         view.next_proposer().filter(|&proposer| proposer != view.me)?;
-        let since = |entry: &Entry| {
-            entry.since.filter(|&since| entry.is_owed(chain) && lasts(entry.bundle(), since, view))
-        };
-        self.entries().filter_map(since).min()
+        self.entries().fold(None, |earliest, entry| {
+            let is_earlier = |&since: &Uptime| earliest.is_none_or(|it| since < it);
+            let counts = |&since: &_| entry.is_owed(chain) && lasts(entry.bundle(), since, view);
+            entry.since.filter(is_earlier).filter(counts).or(earliest)
+        })
     }
 
     /// L5: whether the branch lacks a certificate of ours that every honest candidate has had. One

@@ -3,6 +3,7 @@
 //! One job runs at a time, and verifies only each author's newest. So however many certificates
 //! liars have hoarded, a leader needs n checks, and one more for each liar.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use tidewater_protocol::{Bundle, BundleCertificate, Uptime, ValidatorIndex};
@@ -13,47 +14,55 @@ use crate::view::View;
 
 #[derive(Debug, Default)]
 pub(super) struct Intake {
-    /// By author, and then by sender.
-    unchecked: BTreeMap<ValidatorIndex, BTreeMap<ValidatorIndex, BundleCertificate>>,
+    /// What each author has sent last.
+    own: BTreeMap<ValidatorIndex, BundleCertificate>,
+    /// What others have passed on last, by author and then by sender. A follower leaves these alone,
+    /// or liars could keep it busy.
+    passed: BTreeMap<ValidatorIndex, BTreeMap<ValidatorIndex, BundleCertificate>>,
     is_checking: bool,
     checked_at: Uptime,
 }
 
 impl Intake {
-    /// Keeps the last that each peer has sent of each author.
     pub fn push(&mut self, from: ValidatorIndex, certificate: BundleCertificate) {
-        self.unchecked.entry(certificate.statement.author).or_default().insert(from, certificate);
+        match certificate.statement.author {
+            author if author == from => self.own.insert(from, certificate),
+            author => self.passed.entry(author).or_default().insert(from, certificate),
+        };
     }
 
     pub fn forget(&mut self, peer: ValidatorIndex) {
-        self.unchecked.values_mut().for_each(|senders| _ = senders.remove(&peer));
+        self.own.remove(&peer);
+        self.passed.values_mut().for_each(|senders| _ = senders.remove(&peer));
     }
 
     /// Starts a job, at most twice a tick, since certificates cost half as much in groups.
-    /// A follower takes certificates only from their authors, or liars could keep it busy.
     pub fn check(&mut self, is_news: impl Fn(&Bundle) -> bool, view: &View, out: &mut Outbox) {
+        let takes_passed = view.next_proposer() == Some(view.me) && !self.passed.is_empty();
         let pause = view.timing.block_interval().min(view.timing.config().election_window) / 2;
         if self.is_checking
-            || self.unchecked.is_empty()
+            || (self.own.is_empty() && !takes_passed)
             || !(view.is_electing() || out.is_due(self.checked_at + pause))
         {
             return;
         }
-        let is_proposer = view.next_proposer() == Some(view.me);
-        let mut choices = Vec::new();
-        self.unchecked.retain(|&author, senders| {
-            senders.retain(|_, certificate| is_news(&certificate.statement));
-            let is_due = |it: &BundleCertificate| it.statement.sealed_at <= view.horizon();
-            let is_taken = |&from: &_, it: &mut _| from == author || (is_proposer && is_due(it));
-            let (mut due, early): (Vec<_>, _) =
-                senders.extract_if(.., is_taken).partition(|(_, it)| is_due(it));
-            due.sort_by_key(|(_, it)| std::cmp::Reverse(it.statement.sealed_at));
-            choices.extend([due, early].into_iter().filter(|it| !it.is_empty()));
-            !senders.is_empty()
-        });
+        // One that is dated ahead must not stand for one that is due.
+        let is_due = |it: &BundleCertificate| it.statement.sealed_at <= view.horizon();
+        let mut taken = Vec::from_iter(std::mem::take(&mut self.own));
+        if takes_passed {
+            self.passed.retain(|_, senders| {
+                taken.extend(senders.extract_if(.., |_, it| is_due(it)));
+                !senders.is_empty()
+            });
+        }
+        taken.sort_by_key(|(_, it)| Reverse(it.statement.sealed_at));
+        let mut choices = BTreeMap::<_, Vec<_>>::new();
+        for (sender, it) in taken.into_iter().filter(|(_, it)| is_news(&it.statement)) {
+            choices.entry((it.statement.author, is_due(&it))).or_default().push((sender, it));
+        }
         if !choices.is_empty() {
             (self.is_checking, self.checked_at) = (true, view.now);
-            out.run(Task::Bundles(choices));
+            out.run(Task::Bundles(choices.into_values().collect()));
         }
     }
 

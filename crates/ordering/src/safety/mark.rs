@@ -11,8 +11,8 @@ use tidewater_protocol::{
     BlockDigest, CommitVote, Digest, Epoch, Epochs, NetworkId, Round, Statement, Vote,
 };
 
-use super::{Ground, Past, Reach, Rules, Unsafe};
-use crate::Timeout;
+use super::{Ground, Past, Rules, Unsafe};
+use crate::{Reach, Timeout};
 
 /// A statement that limits what its signer may sign later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -4,25 +4,9 @@
 //! validator that has forgotten. So it keeps silent until they would be true again, and thus never
 //! signs what a validator with its memory could not.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{Rank, Round};
+use tidewater_protocol::Round;
 
-/// How far a validator has come. Neither part ever falls while it keeps its disk.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[derive(BorshSerialize, BorshDeserialize)]
-pub struct Reach {
-    /// The round in progress.
-    pub round: Round,
-    /// The rank of the highest certified block.
-    pub certified: Rank,
-}
-
-impl Reach {
-    /// Whether it is at least as far as `other` in both parts.
-    pub fn covers(self, other: Self) -> bool {
-        self.round >= other.round && self.certified >= other.certified
-    }
-}
+use crate::Reach;
 
 /// What a validator knows of its own signatures, from a source other than its data folder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -17,10 +17,10 @@ use tidewater_protocol::{
 };
 
 pub use mark::{Anchor, Entry, Mark, Pledge};
-pub use memory::{Past, Reach};
+pub use memory::Past;
 pub use rules::{Ground, Rules, Unsafe};
 
-use crate::{Proposal, SyncInfo, Timeout, TimeoutCertificate};
+use crate::{Proposal, Reach, SyncInfo, Timeout, TimeoutCertificate};
 
 /// A validator whose disk has stalled stops signing once this many signatures wait for it.
 const MAX_HELD: usize = 256;

@@ -1,8 +1,6 @@
-//! Making QCs of votes, commit certificates of commit votes, and TCs of timeouts, and taking
-//! such certificates from peers.
+//! Making QCs of votes, commit certificates of commit votes, and TCs of timeouts.
 
 mod ballots;
-mod sync_inbox;
 mod timeouts;
 
 use tidewater_protocol::{
@@ -10,7 +8,6 @@ use tidewater_protocol::{
 };
 
 use self::ballots::Ballots;
-pub(crate) use self::sync_inbox::SyncInbox;
 pub(crate) use self::timeouts::TimeoutCollector;
 use crate::job::Task;
 use crate::outbox::Outbox;
