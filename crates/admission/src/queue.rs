@@ -78,7 +78,8 @@ impl<C: Clone> Queue<C> {
         let mut rest = transfers.into_iter();
         while rest.len() > 0 {
             let part = first_group(rest.as_slice());
-            let size_bytes: usize = part.iter().map(|(_, transfer)| Room::bytes_for(transfer)).sum();
+            let size_bytes: usize =
+                part.iter().map(|(_, transfer)| Room::bytes_for(transfer)).sum();
             self.used_bytes += size_bytes;
             self.waiting_weight += weight(part);
             let origin =

@@ -107,7 +107,8 @@ impl Audit {
         let blocks = &blocks[..blocks.len().min((last.0 - self.summary.height.0) as usize)];
         let headers: Vec<_> = blocks.iter().flat_map(|block| block.batches()).collect();
         let mut batches = CheckedBatches::new(&committee, &headers);
-        let proofs: Vec<_> = blocks.par_iter().map(|block| block.check_proofs(&committee)).collect();
+        let proofs: Vec<_> =
+            blocks.par_iter().map(|block| block.check_proofs(&committee)).collect();
         for (block, proof) in blocks.iter().zip(proofs) {
             self.check_place(block)?;
             proof.map_err(Finding::Certificate)?;

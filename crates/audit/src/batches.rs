@@ -44,8 +44,7 @@ impl<'a> CheckedBatches<'a> {
         batches: &mut Vec<Batch>,
     ) -> Result<(), Finding> {
         let window = self.unfetched.iter().take(WINDOW_BATCHES);
-        let digests: Vec<BatchDigest> =
-            window.map(|header| header.digest()).collect();
+        let digests: Vec<BatchDigest> = window.map(|header| header.digest()).collect();
         let mut size_bytes = 0;
         while size_bytes < WINDOW_BYTES && batches.len() < digests.len() {
             let wanted = &digests[batches.len()..];
@@ -62,7 +61,6 @@ impl<'a> CheckedBatches<'a> {
         }
         Ok(())
     }
-
 }
 
 fn check_batch(committee: &Committee, batch: &Batch) -> Result<Vec<Instruction>, Finding> {

@@ -10,9 +10,10 @@ use tidewater_audit::{
 };
 use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::{
-    Action, Basis, Batch, BatchDigest, BatchError, Block, BlockBody, Bundled, BlockResults, CertifiedHandover, Commit,
-    CommitVote, Currency, Cut, CutRanges, Epoch, Height, LogEntry, MerkleTree, Outcome, Position,
-    SealedCut, Timestamp, Transfer, TransferError, ValidatorIndex, codec,
+    Action, Basis, Batch, BatchDigest, BatchError, Block, BlockBody, BlockResults, Bundled,
+    CertifiedHandover, Commit, CommitVote, Currency, Cut, CutRanges, Epoch, Height, LogEntry,
+    MerkleTree, Outcome, Position, SealedCut, Timestamp, Transfer, TransferError, ValidatorIndex,
+    codec,
 };
 use tidewater_storage::{Identity, Options, Store};
 use tidewater_testkit::{OPENING_BALANCE, START, TestNetwork};
@@ -219,9 +220,11 @@ fn statements_and_bundles_must_be_a_quorum_s() {
             let history = History::new();
             let place = *history.second(at(2), &[batch(&[7])]).header();
             let block = Block::with_body(place, body(is_bundle, signer_count));
-match history.audit_commit(&NETWORK.commit(&[block.into()])) {
+            match history.audit_commit(&NETWORK.commit(&[block.into()])) {
                 Ok(summary) => assert_eq!((signer_count, summary.height), (3, Height(2))),
-                Err(error) => assert!(signer_count == 2 && matches!(error.finding, Finding::Certificate(_))),
+                Err(error) => {
+                    assert!(signer_count == 2 && matches!(error.finding, Finding::Certificate(_)))
+                }
             }
         }
     }

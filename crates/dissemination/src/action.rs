@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Batch, BatchDigest, BatchHeader, Bundle, BundleCertificate, Now, Recipients, Transfer, Uptime, ValidatorIndex, Verified,
+    Batch, BatchDigest, BatchHeader, Bundle, BundleCertificate, Now, Recipients, Transfer, Uptime,
+    ValidatorIndex, Verified,
 };
 
 use crate::job::Work;

@@ -124,7 +124,8 @@ impl Intake {
         let age = step.clocks.ledger.since(header.not_before);
         let is_late = age > round_trip + step.limits.patience();
         let late_at = &mut self.authors[header.author.as_usize()].late_at;
-        self.late_authors = self.late_authors + usize::from(is_late) - usize::from(late_at.is_some());
+        self.late_authors =
+            self.late_authors + usize::from(is_late) - usize::from(late_at.is_some());
         *late_at = is_late.then_some(step.now);
     }
 
@@ -198,4 +199,3 @@ impl Intake {
         self.started_at.pop_front();
     }
 }
-

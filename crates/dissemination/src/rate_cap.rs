@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{RateLimiter, Time, BatchHeader, Timestamp, Uptime};
+use tidewater_protocol::{BatchHeader, RateLimiter, Time, Timestamp, Uptime};
 
 use crate::limits::Limits;
 

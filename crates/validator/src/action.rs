@@ -4,8 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Block, BlockResults, CertifiedResults, Height, Recipients, Uptime, ValidatorIndex,
-    Verified,
+    Block, BlockResults, CertifiedResults, Height, Recipients, Uptime, ValidatorIndex, Verified,
 };
 
 use crate::{

@@ -77,7 +77,8 @@ fn lists(count: usize, inner: usize) -> Vec<Message> {
         network.certify(Timeout { round, highest: Default::default() }).into_inner();
     let timed_out = Some(TimeoutCertificate { round, groups: vec![group; count] });
     let offer = Offer { height: Height(1), timestamp: START, manifest: Digest::default() };
-    let bundle = tidewater_protocol::Bundle { batches: vec![header; inner], ..network.bundle(&[header]) };
+    let bundle =
+        tidewater_protocol::Bundle { batches: vec![header; inner], ..network.bundle(&[header]) };
     let batches = [
         dissemination::Message::Bundle(bundle.clone()),
         Resend(vec![digest; count]),

@@ -23,14 +23,8 @@ pub enum Stage {
 }
 
 impl Stage {
-    pub const ALL: [Self; 6] = [
-        Self::Admit,
-        Self::Queue,
-        Self::Order,
-        Self::Commit,
-        Self::Execute,
-        Self::Sign,
-    ];
+    pub const ALL: [Self; 6] =
+        [Self::Admit, Self::Queue, Self::Order, Self::Commit, Self::Execute, Self::Sign];
 }
 
 /// What one validator used while the load lasted, after the warm-up.

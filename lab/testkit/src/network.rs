@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Action, AddedParameter, Batch, BatchHeader, Block, BlockHeader, BlockRef, Bundle, Excused, Certified, Commit,
-    CommitVote, Committee, Currency, CurrencyRules, Digest, Genesis, Handover, Leg, LinkSigner,
-    Member, NEWEST_VERSION, OpeningBalance, OpeningBalances, Order, Parameters, Reference, Row,
-    Sheet, SheetRow, Signatory, Signature, Signer, SignerSet, Statement, Statements,
-    StorageStatement, Tally, Timestamp, Transfer, TransferOrder, Uptime, ValidatorIndex,
-    ValidatorKey, Verified, WalletId, WalletKey,
+    Action, AddedParameter, Batch, BatchHeader, Block, BlockHeader, BlockRef, Bundle, Certified,
+    Commit, CommitVote, Committee, Currency, CurrencyRules, Digest, Excused, Genesis, Handover,
+    Leg, LinkSigner, Member, NEWEST_VERSION, OpeningBalance, OpeningBalances, Order, Parameters,
+    Reference, Row, Sheet, SheetRow, Signatory, Signature, Signer, SignerSet, Statement,
+    Statements, StorageStatement, Tally, Timestamp, Transfer, TransferOrder, Uptime,
+    ValidatorIndex, ValidatorKey, Verified, WalletId, WalletKey,
 };
 
 use crate::chosen_key;
@@ -348,7 +348,13 @@ impl TestNetwork {
     pub fn bundle(&self, batches: &[BatchHeader]) -> Bundle {
         let newest = batches.iter().max_by_key(|header| header.not_before);
         let &BatchHeader { epoch, author, not_before, .. } = newest.expect("a bundle has a batch");
-        Bundle { epoch, author, sealed_at: not_before, excused: Excused::ALL, batches: batches.to_vec() }
+        Bundle {
+            epoch,
+            author,
+            sealed_at: not_before,
+            excused: Excused::ALL,
+            batches: batches.to_vec(),
+        }
     }
 
     /// A child of `parent`, in the next round, that orders `batches`.

@@ -27,7 +27,8 @@ fn offer(admission: &mut Admission<()>, client: u64, it: &Transfer, count: usize
 
 #[test]
 fn d1_what_finds_no_room_is_refused_at_once_and_never_checked() {
-    let (mut admission, transfer) = (with_room(Limits::default()), TestNetwork::new(1).transfer(0, 1, 5));
+    let (mut admission, transfer) =
+        (with_room(Limits::default()), TestNetwork::new(1).transfer(0, 1, 5));
     admission.on_room(room(10 * transfer.bytes().len() as i64, 0), None);
     assert_eq!(admission.refusal(ClientId(1)), None);
     assert_eq!(offer(&mut admission, 1, &transfer, 13), [Refusal::busy(RETRY_AFTER); 3]);
@@ -40,7 +41,8 @@ fn d1_what_finds_no_room_is_refused_at_once_and_never_checked() {
 
 #[test]
 fn d1_under_overload_clients_get_equal_shares_however_much_they_offer() {
-    let (mut admission, transfer) = (with_room(Limits::default()), TestNetwork::new(1).transfer(0, 1, 5));
+    let (mut admission, transfer) =
+        (with_room(Limits::default()), TestNetwork::new(1).transfer(0, 1, 5));
     let (size_bytes, mut queued, mut taken) = (transfer.bytes().len() as i64, 0, [0; 3]);
     for round in 0..2_000 {
         admission.on_room(room((600 - queued) * size_bytes, 600 * size_bytes as u64), None);
@@ -65,18 +67,11 @@ fn d1_under_overload_clients_get_equal_shares_however_much_they_offer() {
 #[test]
 fn lower_limits_keep_new_transfers_out_and_drop_none_that_are_held() {
     let (network, usual) = (TestNetwork::new(1), Limits::default());
-    for lower in [Limits { queue_bytes: 1, ..usual }, Limits { waiting_transfers: 1, ..usual }]
-    {
-        let mut admission =
-            with_room(usual);
+    for lower in [Limits { queue_bytes: 1, ..usual }, Limits { waiting_transfers: 1, ..usual }] {
+        let mut admission = with_room(usual);
         for amount in 1..4 {
             let transfer = network.transfer(0, 1, amount);
-            admission.submit(
-                START_UPTIME,
-                ClientId(1),
-                (),
-                vec![(transfer.id(), transfer)],
-            );
+            admission.submit(START_UPTIME, ClientId(1), (), vec![(transfer.id(), transfer)]);
             let checked = admission.next_check(START.into()).run(&network.committee, START);
             admission.on_checked(START_UPTIME, checked);
             if amount == 2 {
@@ -90,15 +85,9 @@ fn lower_limits_keep_new_transfers_out_and_drop_none_that_are_held() {
 #[test]
 fn a_validator_that_leaves_the_committee_answers_all_who_wait() {
     let (network, limits) = (TestNetwork::new(1), Limits::default());
-    let mut admission =
-        with_room(limits);
+    let mut admission = with_room(limits);
     let transfer = network.transfer(0, 1, 5);
-    admission.submit(
-        START_UPTIME,
-        ClientId(1),
-        (),
-        vec![(transfer.id(), transfer.clone())],
-    );
+    admission.submit(START_UPTIME, ClientId(1), (), vec![(transfer.id(), transfer.clone())]);
     let checked = admission.next_check(START.into()).run(&network.committee, START);
     admission.on_checked(START_UPTIME, checked);
     admission.leave_committee();
@@ -142,19 +131,13 @@ fn c9_a_wait_ends_with_pending_only_if_the_log_lacked_the_transfer_after_a_poll(
 #[test]
 fn clients_are_checked_together_but_for_a_while_after_a_forgery() {
     let network = TestNetwork::new(1);
-    let mut admission =
-        with_room(Limits::default());
+    let mut admission = with_room(Limits::default());
     let sound = network.transfer(0, 1, 5);
     let other_signature = network.transfer(0, 1, 6).signature();
     let forged = Transfer::assemble(sound.signed_bytes().to_vec(), &other_signature).unwrap();
     let check_at = |admission: &mut Admission<()>, now| {
         for (client, transfer) in [(1, &sound), (2, &forged)] {
-            admission.submit(
-                now,
-                ClientId(client),
-                (),
-                vec![(sound.id(), transfer.clone())],
-            );
+            admission.submit(now, ClientId(client), (), vec![(sound.id(), transfer.clone())]);
         }
         admission.next_check(Timestamp(now.0).into())
     };

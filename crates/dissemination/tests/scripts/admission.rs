@@ -125,7 +125,10 @@ fn d15_a_full_disk_stops_admitting_and_signing_until_there_is_room_again() {
     assert_eq!(cluster.submit(3, 0, &transfers), [Admission::DiskFull]);
     let second = cluster.submit_one(1);
     cluster.run(ms(3_000));
-    assert_eq!(cluster.vouches_by(3) + cluster.sent_of("share").filter(|sent| sent.from == 3).count(), 0);
+    assert_eq!(
+        cluster.vouches_by(3) + cluster.sent_of("share").filter(|sent| sent.from == 3).count(),
+        0
+    );
     assert_eq!((cluster.nodes[0].log.len(), cluster.nodes[3].log.len()), (2, 0));
 
     cluster.set_disk(3, Disk::Prompt);

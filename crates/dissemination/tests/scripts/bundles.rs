@@ -225,7 +225,8 @@ fn d8_a_bundle_cannot_pass_an_excused_validator_off_as_a_checker() {
             let batch = batch.excusing(Excused::all_but([ValidatorIndex(0)]));
             let lenient = cluster.network.bundle(&[*batch.header()]);
             let strict = Bundle { excused: Excused::default(), ..lenient.clone() };
-            let steps = [Message::Push(batch), Message::Bundle(lenient), Message::Bundle(strict.clone())];
+            let steps =
+                [Message::Push(batch), Message::Bundle(lenient), Message::Bundle(strict.clone())];
             for (index, message) in steps.into_iter().enumerate() {
                 cluster.sent.clear();
                 for to in 1..4 {
@@ -247,7 +248,8 @@ fn d8_a_bundle_cannot_pass_an_excused_validator_off_as_a_checker() {
 fn d8_a_checker_that_cannot_read_a_batch_back_does_not_sign_for_it() {
     let mut cluster = without_statements(Cluster::new(4));
     let batch = cluster.batch(0, 1).excusing(Excused::ALL);
-    let bundle = Bundle { excused: Excused::default(), ..cluster.network.bundle(&[*batch.header()]) };
+    let bundle =
+        Bundle { excused: Excused::default(), ..cluster.network.bundle(&[*batch.header()]) };
     (1..3).for_each(|to| cluster.deliver(0, to, Message::Push(batch.clone())));
     cluster.nodes[1].stored.clear();
     (1..3).for_each(|to| cluster.deliver(0, to, Message::Bundle(bundle.clone())));
@@ -262,7 +264,11 @@ fn d10_a_bundle_does_not_wait_for_a_batch_that_is_committed() {
     cluster.deliver(1, 0, Message::Push(held));
     cluster.deliver(1, 0, Message::Bundle(bundle));
     assert!(signers(&cluster).is_empty());
-    cluster.finalize(cluster.network.block(cluster.network.committee.root(), cluster.now, &[absent]));
+    cluster.finalize(cluster.network.block(
+        cluster.network.committee.root(),
+        cluster.now,
+        &[absent],
+    ));
     assert_eq!(signers(&cluster), [0]);
 }
 

@@ -26,12 +26,18 @@ fn h3_a_batch_that_was_cut_off_is_never_signed_again_and_is_released_when_it_exp
     cluster.deliver(3, 0, Message::Push(batch.clone()));
     cluster.hand_over();
     cluster.vouches.clear();
-    let bundle = Bundle { epoch: cluster.network.committee.epoch(), ..cluster.network.bundle(&[*batch.header()]) };
+    let bundle = Bundle {
+        epoch: cluster.network.committee.epoch(),
+        ..cluster.network.bundle(&[*batch.header()])
+    };
     for bundle in [bundle, cluster.network.bundle(&[*batch.header()])] {
         cluster.deliver(3, 0, Message::Bundle(bundle));
         cluster.run(ms(100));
     }
-    assert_eq!((cluster.sent_of("share").count() + cluster.vouches.len(), cluster.nodes[0].stored.len()), (0, 1));
+    assert_eq!(
+        (cluster.sent_of("share").count() + cluster.vouches.len(), cluster.nodes[0].stored.len()),
+        (0, 1)
+    );
     assert_eq!(cluster.status(0).windows[3].batches, 0, "it counts against nobody");
     cluster.run(ms(31_000));
     assert!(cluster.nodes[0].stored.is_empty());

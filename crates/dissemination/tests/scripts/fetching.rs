@@ -454,7 +454,9 @@ fn d13_a_silent_peer_whose_round_trip_is_unknown_costs_seconds_at_the_longest_in
     let mut cluster = Cluster::new(4);
     certify_among(&mut cluster, 0..4, 1);
     let (block, now) = (cluster.propose(), cluster.now);
-    let network = Cluster::with(4, |it| (it.batch_interval_ms, it.block_interval_ms) = (2_000, 1_000)).network;
+    let network =
+        Cluster::with(4, |it| (it.batch_interval_ms, it.block_interval_ms) = (2_000, 1_000))
+            .network;
     let (me, out) = (ValidatorIndex(4), &mut Vec::new());
     let (committee, restored) = (network.committee.clone(), Restored::default());
     let mut guest = Dissemination::new(committee, me, Config::default(), restored, now.into(), out);

@@ -12,7 +12,9 @@ use crate::quotas::flood;
 const CAP_BYTES_PER_S: u64 = 1_000_000;
 
 fn four() -> Cluster {
-    Cluster::with(4, |it| (it.author_rate_bytes_per_s, it.batch_interval_ms) = (CAP_BYTES_PER_S, 20))
+    Cluster::with(4, |it| {
+        (it.author_rate_bytes_per_s, it.batch_interval_ms) = (CAP_BYTES_PER_S, 20)
+    })
 }
 
 /// Offers each of these authors half of its cap for so many tenths of a second. Returns how many

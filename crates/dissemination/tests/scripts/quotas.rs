@@ -35,7 +35,9 @@ fn d6_credit_is_given_only_as_commits_make_room() {
     let mut cluster = Cluster::with(4, |limits| limits.author_window_batches = 2);
     cluster.has_statements = false;
     let batches: Vec<_> = (0..4).map(|_| cluster.batch(1, 1)).collect();
-    let offer = Message::Bundle(cluster.network.bundle(&Vec::from_iter(batches.iter().map(|it| *it.header()))));
+    let offer = Message::Bundle(
+        cluster.network.bundle(&Vec::from_iter(batches.iter().map(|it| *it.header()))),
+    );
     for to in [0, 2, 3] {
         batches.iter().for_each(|batch| cluster.deliver(1, to, Message::Push(batch.clone())));
     }
@@ -357,4 +359,3 @@ fn d6_the_rate_cap_counts_a_payment_by_its_legs() {
     }
     assert_eq!(cluster.nodes[0].stored.len(), 6, "the first six weigh 1,080");
 }
-

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_dissemination::Message::{Resend, Fetch, HandOff, Bundle, Served};
+use tidewater_dissemination::Message::{Bundle, Fetch, HandOff, Resend, Served};
 use tidewater_dissemination::Parcel;
 use tidewater_ordering as ordering;
 use tidewater_protocol::{Block, Lane, Transfer, ValidatorIndex, codec};

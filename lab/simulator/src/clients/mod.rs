@@ -420,11 +420,7 @@ impl Clients {
         let is_open = world.network.is_open(home, host);
         if is_open {
             let Flight { client, transfer, .. } = &self.flights[caller.flight];
-            let request = Request {
-                caller,
-                client: *client,
-                transfer: transfer.clone(),
-            };
+            let request = Request { caller, client: *client, transfer: transfer.clone() };
             let arrival = world.now().0 + world.network.one_way_us(caller.home, validator);
             world.assign(Timestamp(arrival), host, Task::Request(Box::new(request)));
         }

@@ -191,11 +191,7 @@ impl Sdk {
             } else if stream.given_up_at.is_none() && world.life(stream.host) == stream.life {
                 let (flight, transfer) = find(id);
                 let caller = Caller { flight, attempt: stream.number, home };
-                let request = Request {
-                    caller,
-                    client: ClientId(2 * u64::from(home.0)),
-                    transfer,
-                };
+                let request = Request { caller, client: ClientId(2 * u64::from(home.0)), transfer };
                 let arrival = world.now().max(stream.open_at) + self.one_way(slot, world);
                 world.assign(arrival, stream.host, Task::Request(request.into()));
             }

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use tidewater_dissemination::Message;
 use tidewater_protocol::{
-    BatchDigest, BatchHeader, Block, Bundle, BundleDigest, StorageStatement, Committee, Parameters, SignerSet, Timestamp, ValidatorIndex,
+    BatchDigest, BatchHeader, Block, Bundle, BundleDigest, Committee, Parameters, SignerSet,
+    StorageStatement, Timestamp, ValidatorIndex,
 };
 use tidewater_storage::Store;
 
@@ -102,7 +103,12 @@ impl Pledges {
         })
     }
 
-    fn pledge(&mut self, sender: ValidatorIndex, digest: BatchDigest, store: &Store) -> Result<(), String> {
+    fn pledge(
+        &mut self,
+        sender: ValidatorIndex,
+        digest: BatchDigest,
+        store: &Store,
+    ) -> Result<(), String> {
         let until = self.committed_until;
         let open = self.open.get_mut(&digest).filter(|open| open.header.expiry >= until);
         let is_new = open.is_some_and(|open| open.signers.insert(sender));

@@ -11,8 +11,9 @@ use tidewater_dissemination::{
     Action, ClientId, Config, Dissemination, Job, Message, Restored, Room, Status,
 };
 use tidewater_protocol::{
-    Batch, BatchDigest, BatchHeader, BundleCertificate, SignerSet, Block, BlockHeader, Certificate, Now, Parameters, Timestamp, Transfer,
-    TransferId, TransferOrder, ValidatorIndex, Verified, codec,
+    Batch, BatchDigest, BatchHeader, Block, BlockHeader, BundleCertificate, Certificate, Now,
+    Parameters, SignerSet, Timestamp, Transfer, TransferId, TransferOrder, ValidatorIndex,
+    Verified, codec,
 };
 use tidewater_testkit::{START, TestNetwork};
 
@@ -104,10 +105,10 @@ impl Cluster {
             now: START,
             sent: Vec::new(),
             certified: Vec::new(),
-has_statements: true,
-vouches: Vec::new(),
-bundles: Vec::new(),
-stated: BTreeMap::new(),
+            has_statements: true,
+            vouches: Vec::new(),
+            bundles: Vec::new(),
+            stated: BTreeMap::new(),
             waiting_jobs: None,
             is_executing: true,
             blocks: Vec::new(),
@@ -232,8 +233,7 @@ stated: BTreeMap::new(),
     pub fn restart(&mut self, at: u16) {
         let node = &mut self.nodes[usize::from(at)];
         let (done, undone) = self.blocks.split_at(node.executed);
-        let executed: Vec<_> =
-            done.iter().flat_map(|block| block.batches()).copied().collect();
+        let executed: Vec<_> = done.iter().flat_map(|block| block.batches()).copied().collect();
         let stored = node.stored.values().map(|batch| *batch.header());
         let restored = Restored {
             unexecuted: stored.filter(|header| !executed.contains(header)).collect(),
@@ -256,11 +256,8 @@ stated: BTreeMap::new(),
         let handover = self.network.hand_over(committee, 1, &members, |_| ());
         self.network.committee = Arc::new(committee.after(&handover.statement).unwrap());
         self.certified.clear();
-        let executed: Vec<_> = self
-            .blocks
-            .iter()
-            .flat_map(|block| block.batches()).copied()
-            .collect();
+        let executed: Vec<_> =
+            self.blocks.iter().flat_map(|block| block.batches()).copied().collect();
         let mut carried = Vec::new();
         for (at, node) in (0..).zip(&mut self.nodes) {
             let stored = node.stored.values().map(|batch| *batch.header());
@@ -297,8 +294,7 @@ stated: BTreeMap::new(),
         let mut certificates = BTreeMap::new();
         for (_, certificate) in self.certified.drain(..) {
             let header = certificate.statement;
-            let is_ordered =
-                |block: &Arc<Block>| block.batches().contains(&header);
+            let is_ordered = |block: &Arc<Block>| block.batches().contains(&header);
             if header.is_in_force_at(self.now)
                 && !self.blocks.iter().rev().take(100).any(is_ordered)
             {

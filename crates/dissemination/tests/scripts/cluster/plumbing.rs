@@ -1,7 +1,7 @@
 //! Carries out the machines' actions.
 
 use tidewater_dissemination::{Action, BundleShare, Dissemination, Message};
-use tidewater_protocol::{Batch, BatchHeader, SignerSet, Now, Timestamp, ValidatorIndex, codec};
+use tidewater_protocol::{Batch, BatchHeader, Now, SignerSet, Timestamp, ValidatorIndex, codec};
 
 use super::{Cluster, Disk, Sent};
 
@@ -37,8 +37,7 @@ impl Cluster {
         for at in 0..self.nodes.len() {
             while let Some(block) = self.blocks.get(self.nodes[at].executed).cloned() {
                 let node = &mut self.nodes[at];
-                let digests: Vec<_> =
-                    block.batches().iter().map(BatchHeader::digest).collect();
+                let digests: Vec<_> = block.batches().iter().map(BatchHeader::digest).collect();
                 if !digests.iter().all(|digest| node.machine.holds(digest)) {
                     break;
                 }
