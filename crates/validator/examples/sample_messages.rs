@@ -10,7 +10,7 @@ use tidewater_ordering::{
 };
 use tidewater_protocol::{
     Basis, Batch, Block, BlockResults, CommitVote, CutNumber, Digest, Governance, Height, Position,
-    Ready, Round, Seal, Signed, Statement, ValidatorIndex, Vote, codec,
+    Ready, Round, Row, Seal, Signed, Statement, StorageStatement, ValidatorIndex, Vote, codec,
 };
 use tidewater_testkit::{START, START_UPTIME, TestNetwork};
 use tidewater_validator::{
@@ -98,16 +98,20 @@ impl Story {
         let propose = |block| Proposal::new(block, sync_info.clone(), &*signer, &network.committee);
         let proposal = propose(self.block.clone());
         let rival = propose(network.block(network.committee.root(), START, &[])).signed();
-        let certificate = &self.block.certificates()[0];
+        let own = self.block.batches().to_vec();
+        let certificate = network.certify(network.bundle(&own)).into_inner();
+        let rows = vec![Row::new(own[0].author, own.iter().map(|it| it.digest().hash()))];
+        let link_key = network.link_signer(own[0].author);
+        let statement = StorageStatement::new(rows, &*link_key, &network.committee);
         let messages = [
             Ordering::Proposal(Proposal { ticket: Some(proposal.signature), ..proposal.clone() }),
             Ordering::Vote(self.signed(vote)),
             Ordering::CommitVote(self.signed(CommitVote(block))),
-            Ordering::Complaint { round, overdue: Some(certificate.clone()) },
+            Ordering::Complaint(round),
             Ordering::Timeout { timeout: self.signed(timeout), sync_info: sync_info.clone() },
             Ordering::SyncInfo(sync_info.clone()),
-            Ordering::Certificates(vec![certificate.clone()]),
-            Ordering::Waiting(certificate.clone()),
+            Ordering::Bundles(vec![certificate]),
+            Ordering::Statement { statement, own },
             Ordering::Ping(START),
             Ordering::Pong(Pong {
                 pinged_at: START,

@@ -51,7 +51,7 @@ unsafe impl GlobalAlloc for Counting {
 /// Each list that a peer can send, filled with `count` of its smallest items. Lists within them
 /// have `inner` items, and every signer set has one byte.
 fn lists(count: usize, inner: usize) -> Vec<Message> {
-    use dissemination::Message::{Credit, Fetch, HandOff, Served, Shares};
+    use dissemination::Message::{Fetch, HandOff, Resend, Served};
     let network = TestNetwork::new(1);
     let transfer = network.transfer(0, 1, 1);
     let batch = network.batch(0, START, &vec![transfer.clone(); inner]);
@@ -59,7 +59,7 @@ fn lists(count: usize, inner: usize) -> Vec<Message> {
     let certificate = network.certify(header).into_inner();
     let first = network.block(network.committee.root(), START, &[]);
     let proof = network.commit(std::slice::from_ref(&first)).into_inner().proof;
-    let block = Arc::new(Block::new(*first.header(), vec![certificate.clone(); inner]));
+    let block = Arc::new(Block::new(*first.header(), vec![certificate; inner]));
     let commit = Commit { blocks: vec![first.clone(); inner], proof };
     let results = BlockResults {
         height: Height(1),
@@ -87,7 +87,7 @@ fn lists(count: usize, inner: usize) -> Vec<Message> {
         HandOff(Parcel { number: 0, transfers: vec![transfer; count] }),
     ];
     let blocks = [
-        ordering::Message::Certificates(vec![certificate; count]),
+        ordering::Message::Bundles(vec![network.certify(bundle).into_inner(); count]),
         ordering::Message::Blocks(vec![block.clone(); count]),
         ordering::Message::SyncInfo(Arc::new(SyncInfo { timed_out, ..SyncInfo::default() })),
     ];

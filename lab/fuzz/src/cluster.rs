@@ -9,7 +9,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use tidewater_lab_disk::MemoryDisk;
-use tidewater_protocol::{Position, Recipients, Timestamp, ValidatorIndex, Verified};
+use tidewater_protocol::{Position, Recipients, Timestamp, Uptime, ValidatorIndex, Verified};
 use tidewater_replica::{Error, History, Replica};
 use tidewater_storage::{Identity, Options, Store};
 use tidewater_testkit::{START, TestNetwork};

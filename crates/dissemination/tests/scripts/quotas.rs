@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use tidewater_dissemination::{Message, Parcel};
 use tidewater_protocol::{Action, Currency, ValidatorIndex};
 
-use crate::cluster::{Cluster, Sent, ms};
+use crate::cluster::{Cluster, ms};
 
 pub fn flood(cluster: &mut Cluster, author: u16, batches: usize, transfers: usize) {
     for _ in 0..batches {

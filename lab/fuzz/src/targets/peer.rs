@@ -28,7 +28,7 @@ static TRUTHS: LazyLock<Vec<Lie>> = LazyLock::new(|| {
 });
 
 /// The kinds of message that hold no signature but their sender's.
-const SIGNED_ALONE: [&str; 4] = ["vote", "commit-vote", "shares", "result-shares"];
+const SIGNED_ALONE: [&str; 4] = ["vote", "commit-vote", "share", "result-shares"];
 
 /// The moment at which a signature is first sent, and who could have made it at any time.
 type Origin = (u16, Option<u8>);

@@ -1,7 +1,9 @@
 //! Carries out the machines' actions.
 
 use tidewater_dissemination::{Action, BundleShare, Dissemination, Message};
-use tidewater_protocol::{Batch, BatchHeader, Now, SignerSet, Timestamp, ValidatorIndex, codec};
+use tidewater_protocol::{
+    Batch, BatchHeader, Now, SignerSet, Statement, Timestamp, ValidatorIndex, codec,
+};
 
 use super::{Cluster, Disk, Sent};
 
@@ -105,7 +107,10 @@ impl Cluster {
             && (self.is_lost)(&Sent { from: at, to: header.author.0, message });
         if self.has_statements && !is_lost {
             let signers = self.stated.entry(header.digest()).or_default();
-            let is_enough = |it: &_| header.check_signers(it, &self.network.committee).is_ok();
+            let committee = &self.network.committee;
+            let is_enough = |it: &SignerSet| {
+                it.len() >= committee.quorum() && header.is_vouched_for_by(it, committee)
+            };
             if !is_enough(signers) && signers.insert(ValidatorIndex(at)) && is_enough(signers) {
                 let signers = signers.clone();
                 self.certify(header, &signers);
