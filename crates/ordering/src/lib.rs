@@ -42,7 +42,6 @@ mod proposals;
 mod proposer;
 mod safety;
 mod succession;
-mod sync_inbox;
 mod sync_info;
 mod ticket;
 mod timeout;
@@ -57,9 +56,7 @@ pub use evidence::{DoubleProposal, DoubleVote, DoubleVoteError, Proposed};
 pub use job::{Job, Outcome};
 pub use machine::Ordering;
 pub use message::{Fetch, Message, Pong, Proposal};
-pub use safety::{
-    Anchor, Entry, Ground, Held, Mark, Past, Pledge, Rules, Unsafe, VotingRecord,
-};
+pub use safety::{Anchor, Entry, Ground, Held, Mark, Past, Pledge, Rules, Unsafe, VotingRecord};
 pub use sync_info::{Reach, SyncInfo};
 pub use ticket::Ticket;
 pub use timeout::{Timeout, TimeoutCertificate};

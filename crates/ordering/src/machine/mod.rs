@@ -28,8 +28,7 @@ use crate::safety::Safety;
 use crate::succession::{Contender, Succession};
 use crate::timing::Timing;
 use crate::view::View;
-use crate::sync_inbox::SyncInbox;
-use crate::votes::{TimeoutCollector, VoteCollector};
+use crate::votes::{SyncInbox, TimeoutCollector, VoteCollector};
 use crate::{Config, Restored, Status};
 
 /// How long the sender of a false signature is ignored. It is short, so that a validator which has

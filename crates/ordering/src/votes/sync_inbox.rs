@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tidewater_protocol::ValidatorIndex;
 
-use crate::votes::VoteCollector;
+use super::collector::VoteCollector;
 use crate::SyncInfo;
 use crate::job::Task;
 use crate::outbox::Outbox;
