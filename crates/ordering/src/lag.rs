@@ -42,7 +42,11 @@ impl Lag {
             if now.since(self.paused_until) < took / WEIGHT {
                 return;
             }
-            self.paused_until = now;
+            // Nor does one pause say anything of the time to come. A second one does.
+            let last_pause = std::mem::replace(&mut self.paused_until, now);
+            if now.since(last_pause) > took * WEIGHT && !was_stale && took > self.average * WEIGHT {
+                return;
+            }
         }
         let sample = took.min(LONGEST_SAMPLE + self.average * 2);
         self.average = (self.average * (WEIGHT - 1) + sample) / WEIGHT;

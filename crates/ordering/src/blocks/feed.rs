@@ -45,7 +45,12 @@ impl Feeds {
         now: Uptime,
         out: &mut Outbox,
     ) {
-        if self.feeder.as_ref().is_none_or(|it| now.since(it.chosen_at) >= TRIAL_TIME) {
+        let has_failed = |it: &Feeder| it.peer != peer && now.since(it.chosen_at) >= TRIAL_TIME;
+        if self
+            .feeder
+            .as_ref()
+            .is_none_or(|it| has_failed(it) || now.since(it.asked_at) >= FEED_TIME)
+        {
             self.feeder = Some(Feeder { peer, chosen_at: now, asked_at: now });
             ask_for_feed(peer, block, out);
         }

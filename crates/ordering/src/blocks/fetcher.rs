@@ -89,7 +89,8 @@ impl BlockFetcher {
         let is_likely = |peer| want.voters.contains(peer) && !view.peers.is_gone(peer, view.now);
         let peers = self.picker.next_attempt(view.now, is_likely);
         let fetch = Fetch { height, digest, above: above.min(height - 1) };
-        let feeder = peers.first().copied();
+        // A leader feeds none of its own blocks.
+        let feeder = peers.iter().copied().find(|&peer| Some(peer) != view.leader);
         out.send(Recipients::Some(peers), Message::Fetch(fetch));
         if let Some(peer) = feeder {
             self.feeds.on_overdue((height, digest), peer, view.now, out);

@@ -42,7 +42,6 @@ impl Ordering {
         let batch = BatchKey::of(&header);
         if !self.blocks.chain().is_settled(&batch) {
             self.pool.stater.on_vouched(batch, header);
-            self.pool.collector.on_header(batch, header);
         }
         // There is one of these for every batch, and only a statement can follow from it.
         if self.pool.stater.is_due(&mut self.out) {
@@ -149,7 +148,7 @@ impl Ordering {
 
             Message::Proposal(proposal) => {
                 if view.next_proposer() == Some(from) {
-                    self.pool.stater.on_proposal(view.now);
+                    self.pool.stater.on_proposal(proposal.block.reference().rank(), view.now);
                 }
                 self.on_sync_info(from, proposal.sync_info.clone());
                 self.proposals.push(proposal);
@@ -172,10 +171,12 @@ impl Ordering {
                 return self.pool.bundles.check(self.blocks.chain(), view, out);
             }
             Message::Statement { statement, own } => {
-                for (batch, header) in own.into_iter().map(|it| (BatchKey::of(&it), it)) {
-                    if !self.blocks.chain().is_settled(&batch) {
-                        self.pool.collector.on_header(batch, header);
-                    }
+                for header in own {
+                    self.pool.collector.on_header(
+                        BatchKey::of(&header),
+                        header,
+                        self.blocks.chain(),
+                    );
                 }
                 let is_first = self.pool.collector.asked_at().is_none();
                 self.pool.collector.on_statement(from, statement, view.now);
@@ -305,7 +306,7 @@ impl Ordering {
         }
         if block.round == self.view.round {
             self.watch.on_progress(timestamp, &self.view);
-            self.pool.stater.on_answered();
+            self.pool.stater.on_progress(block.rank());
         }
         // L7: after a split vote, a candidate's QC may rest on votes that liars showed only to us.
         let is_disputed =

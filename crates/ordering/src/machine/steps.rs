@@ -94,7 +94,7 @@ impl Ordering {
         self.proposer = Proposer::new(view.now);
         self.watch.on_new_round(view);
         self.pool.bundles.on_new_round(view);
-        self.pool.stater.on_answered();
+        self.pool.stater.on_new_round();
         self.slots.on_new_round(&mut self.blocks, view);
         self.blocks.on_new_round();
         self.timeouts.on_new_round(view.round);
@@ -197,7 +197,7 @@ impl Ordering {
         {
             self.proposer.propose(block.clone(), &self.view, &mut self.out);
             self.pool.collector.on_proposed();
-            self.pool.stater.on_proposal(self.view.now);
+            self.pool.stater.on_proposal(block.reference().rank(), self.view.now);
             self.on_voted_unslotted(&block, record);
             let followed = self.blocks.follow(block.reference(), &self.view);
             followed.expect("the block is a child of the tip");
@@ -213,7 +213,7 @@ impl Ordering {
         self.out.push(Action::Persist(record));
         self.out.push(Action::Voted(block.clone()));
         self.watch.on_voted(block, &self.view);
-        self.pool.stater.on_answered();
+        self.pool.stater.on_progress(block.reference().rank());
         self.blocks.on_voted(block, &self.view, &mut self.out);
     }
 

@@ -172,10 +172,14 @@ impl Bundles {
         self.reopen(|_| {});
     }
 
-    /// Any liar can have a round closed, and that stalls even a leader that stays.
-    pub fn on_closed(&mut self) {
+    /// Any liar can have a round closed, and that stalls even a leader that stays. What is on the
+    /// branch needs no more time: only a liar would drop its own block.
+    pub fn on_closed(&mut self, chain: &Chain) {
         self.reopen(|entry| {
-            if entry.since.is_some() && !std::mem::replace(&mut entry.is_extended, true) {
+            if entry.since.is_some()
+                && !std::mem::replace(&mut entry.is_extended, true)
+                && !chain.covers(entry.bundle())
+            {
                 entry.since = None;
             }
         });

@@ -18,8 +18,17 @@ use crate::view::View;
 struct Known {
     /// The oldest that are not committed.
     headers: BTreeMap<BatchKey, BatchHeader>,
-    /// The last to be committed, which a signer that is a little behind still names.
+    /// The last to be ordered, which a signer that is a little behind still names.
     settled: VecDeque<Digest>,
+}
+
+impl Known {
+    fn retire(&mut self, is_over: impl Fn(&BatchKey) -> bool) {
+        for (batch, _) in self.headers.extract_if(.., |batch, _| is_over(batch)) {
+            self.settled.truncate(Row::MAX_BATCHES - 1);
+            self.settled.push_front(batch.hash());
+        }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -36,11 +45,17 @@ pub(crate) struct Collector {
 
 impl Collector {
     /// Takes a header from its author, or from our own disk. Only statements vouch for it.
-    pub fn on_header(&mut self, batch: BatchKey, header: BatchHeader) {
-        let headers = &mut self.authors.entry(header.author).or_default().headers;
-        headers.insert(batch, header);
-        if headers.len() > Sheet::MAX_BATCHES - Row::MAX_BATCHES {
-            headers.pop_last();
+    pub fn on_header(&mut self, batch: BatchKey, header: BatchHeader, chain: &Chain) {
+        if chain.is_settled(&batch) {
+            return;
+        }
+        let known = self.authors.entry(header.author).or_default();
+        known.headers.insert(batch, header);
+        if known.headers.len() > Sheet::MAX_BATCHES - Row::MAX_BATCHES {
+            known.retire(|batch| chain.names(batch));
+        }
+        if known.headers.len() > Sheet::MAX_BATCHES - Row::MAX_BATCHES {
+            known.headers.pop_last();
         }
     }
 
@@ -74,12 +89,7 @@ impl Collector {
     }
 
     pub fn prune(&mut self, chain: &Chain) {
-        for Known { headers, settled } in self.authors.values_mut() {
-            for (batch, _) in headers.extract_if(.., |batch, _| chain.is_settled(batch)) {
-                settled.truncate(Row::MAX_BATCHES - 1);
-                settled.push_front(batch.hash());
-            }
-        }
+        self.authors.values_mut().for_each(|known| known.retire(|batch| chain.is_settled(batch)));
     }
 
     pub fn asked_at(&self) -> Option<Uptime> {

@@ -47,11 +47,9 @@ impl Pool {
         let turn = (view.next_proposer(), view.tip().next_round());
         if std::mem::replace(&mut self.turn, turn) != turn {
             self.stater.repeat();
-            self.bundles.on_closed();
+            self.bundles.on_closed(chain);
         }
-        if let Some(own) = self.stater.state(chain, view, out) {
-            self.collector.add(view.me, own);
-        }
+        self.stater.state(&mut self.collector, chain, view, out);
         self.collector.check(view, out);
         self.bundles.check(chain, view, out);
         self.bundles.pass(chain, view, out);

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    BatchHeader, LinkSigner, Recipients, Row, StorageStatement, Uptime, ValidatorIndex,
+    BatchHeader, LinkSigner, Rank, Recipients, Row, StorageStatement, Uptime, ValidatorIndex,
 };
 
+use super::collector::Collector;
 use crate::blocks::{BatchKey, Chain};
 use crate::job::Digested;
 use crate::message::Message;
@@ -23,16 +24,18 @@ pub(crate) struct Stater {
     /// Whether the last statement left batches out, which will move up as others are ordered.
     was_cut_short: bool,
     next_at: Uptime,
-    /// When the leader's last block came, or was made here.
+    /// When the leader's last proposal came, or was made here, and which block it had.
     block_at: Uptime,
+    block: Rank,
     /// When the first statement was sent that no block has followed.
     unanswered_since: Option<Uptime>,
 }
 
 impl Stater {
     pub fn new(key: Arc<dyn LinkSigner>) -> Self {
-        let (vouched, has_news, was_cut_short, next_at, block_at) = Default::default();
-        Self { key, vouched, has_news, was_cut_short, next_at, block_at, unanswered_since: None }
+        let (vouched, has_news, was_cut_short, next_at, block_at, block) = Default::default();
+        let unanswered_since = None;
+        Self { key, vouched, has_news, was_cut_short, next_at, block_at, block, unanswered_since }
     }
 
     pub fn on_vouched(&mut self, batch: BatchKey, header: BatchHeader) {
@@ -40,15 +43,19 @@ impl Stater {
         self.has_news |= known.is_none();
     }
 
-    /// The leader's block has come. It sets the beat for the next statements.
-    pub fn on_proposal(&mut self, now: Uptime) {
-        self.block_at = now;
+    /// The leader's block has come. It answers our statements, and sets the beat for the next.
+    pub fn on_proposal(&mut self, block: Rank, now: Uptime) {
+        (self.block, self.block_at, self.unanswered_since) = (block, now, None);
     }
 
-    /// A block has had our vote or a QC, or a round has begun.
-    pub fn on_answered(&mut self) {
-        self.unanswered_since = None;
+    /// A block has had our vote or a QC. That is an answer too, if its proposal has not come.
+    pub fn on_progress(&mut self, block: Rank) {
+        self.unanswered_since.take_if(|_| block > self.block);
         self.has_news |= self.was_cut_short;
+    }
+
+    pub fn on_new_round(&mut self) {
+        self.unanswered_since = None;
     }
 
     pub fn unanswered_since(&self) -> Option<Uptime> {
@@ -70,34 +77,42 @@ impl Stater {
         self.has_news && out.is_due(self.next_at)
     }
 
-    /// Makes a statement if one is due. It is sent, or returned if this validator proposes next.
-    pub fn state(&mut self, chain: &Chain, view: &View, out: &mut Outbox) -> Option<Digested> {
-        let proposer = view.next_proposer()?;
-        if !self.is_due(out) {
-            return None;
-        }
+    /// Makes a statement if one is due. If this validator proposes next, it goes to `collector`.
+    pub fn state(
+        &mut self,
+        collector: &mut Collector,
+        chain: &Chain,
+        view: &View,
+        out: &mut Outbox,
+    ) {
+        let Some(proposer) = view.next_proposer().filter(|_| self.is_due(out)) else { return };
         (self.has_news, self.was_cut_short) = (false, false);
         let (mut rows, mut own) = (Vec::new(), Vec::new());
         for (&author, batches) in &self.vouched {
             let mut waiting = batches.iter().filter(|(batch, _)| !chain.names(batch));
             let oldest: Vec<_> = waiting.by_ref().take(Row::MAX_BATCHES).collect();
             self.was_cut_short |= waiting.next().is_some();
-            if author == view.me {
+            if proposer == view.me {
+                oldest
+                    .iter()
+                    .for_each(|&(&batch, &header)| collector.on_header(batch, header, chain));
+            } else if author == view.me {
                 own.extend(oldest.iter().map(|&(_, header)| *header));
             }
             if !oldest.is_empty() {
                 rows.push(Row::new(author, oldest.iter().map(|(batch, _)| batch.hash())));
             }
         }
-        rows.first()?;
+        if rows.is_empty() {
+            return;
+        }
         let statement = StorageStatement::new(rows, &*self.key, &view.committee);
         self.next_at = self.next_beat(proposer, view);
         if proposer == view.me {
-            return Some(Digested::new(statement));
+            return collector.add(view.me, Digested::new(statement));
         }
         self.unanswered_since.get_or_insert(view.now);
         out.send(Recipients::One(proposer), Message::Statement { statement, own });
-        None
     }
 
     /// A statement that leaves a round trip before a block comes has just made it into that block.

@@ -246,11 +246,13 @@ fn l5_nor_does_it_hold_a_certificate_against_the_winner_meanwhile() {
     let (deposed, liar, victim) = (network.leader(), followers[0], followers[2]);
     let has_complained = Rc::new(Cell::new(false));
     let noted = has_complained.clone();
-    let mut has_voted = false;
+    let mut has_anyone_stood = false;
     network.meddle(move |letter| match &letter.message {
-        Message::Proposal(_) => letter.is_lost = letter.from == liar && letter.to != victim,
-        Message::Bundles(_) => letter.is_lost = letter.to == deposed || !has_voted,
-        Message::Vote(_) if letter.from == victim => has_voted = true,
+        Message::Proposal(it) => {
+            letter.is_lost = letter.from == liar && letter.to != victim;
+            has_anyone_stood |= it.ticket.is_some();
+        }
+        Message::Bundles(_) => letter.is_lost = letter.to == deposed || !has_anyone_stood,
         Message::Complaint(of) if letter.from == victim => noted.set(noted.get() || *of > round),
         _ => {}
     });

@@ -86,7 +86,10 @@ fn l4_a_leader_that_censors_a_single_author_is_deposed() {
 fn ignore(network: &mut Network, victims: Vec<u16>, liars: Vec<u16>, drag: Duration) {
     let leader = network.leader();
     network.meddle(move |letter| {
-        let is_offer = matches!(letter.message, Message::Bundles(_) | Message::Complaint(_));
+        let is_offer = matches!(
+            letter.message,
+            Message::Bundles(_) | Message::Complaint(_) | Message::Statement { .. }
+        );
         if is_offer && letter.to == leader {
             letter.is_lost = victims.contains(&letter.from);
             letter.delay += drag;
@@ -119,7 +122,10 @@ fn l4_nor_hold_back_f_authors_that_make_batches_as_fast_as_they_may() {
         let (end, mut batches) = (network.now + ms(8_000), Vec::new());
         while network.now < end {
             batches.extend(victims.iter().map(|&victim| network.offer(victim)));
-            network.run(network.keys.committee.parameters().batch_interval());
+            // D3: an author whose batches wait makes fewer and larger ones.
+            let unordered = batches.iter().filter(|it| !network.is_ordered(it)).count() / f;
+            let stretch = unordered.saturating_sub(7).max(1) as u32;
+            network.run(network.keys.committee.parameters().batch_interval() * stretch);
         }
         network.run(ms(5_000));
         assert!(batches.iter().all(|batch| network.is_ordered(batch)), "among {size}");

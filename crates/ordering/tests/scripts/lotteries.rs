@@ -124,22 +124,22 @@ fn l3_after_three_leaders_have_been_deposed_the_next_stays_for_an_hour() {
     network.within(ms(20_000), |network| network.leader() != winner);
 }
 
-/// The leader, and others that happen to win the next draws: `count` in all.
-fn leader_and_next_winners(network: &Network, count: usize) -> BTreeSet<u16> {
+/// The leader, and then whoever has the best ticket in each draw to come.
+fn leader_and_winners(network: &Network) -> impl Iterator<Item = u16> {
     let parent = network.sync_info(0).certified.as_ref().unwrap().statement;
-    let (keys, leader) = (network.keys.clone(), network.leader());
-    let standing = |it, ticket: Ticket| {
+    let keys = &network.keys;
+    let standing = move |it, ticket: Ticket| {
         let lot = Ticket::lot(&keys.signer(it).share(&keys.committee, &ticket).signature);
         (!ticket.favours(it, &keys.committee), lot)
     };
-    let winner = |draw| keys.committee.members().min_by_key(|&it| standing(it, Ticket(draw)));
-    let mut liars = BTreeSet::from([leader]);
-    for draw in parent.draw + 1.. {
-        if liars.len() == count {
-            break;
-        }
-        liars.insert(winner(draw).unwrap().0);
-    }
+    let winner = move |draw| keys.committee.members().min_by_key(|&it| standing(it, Ticket(draw)));
+    [network.leader()].into_iter().chain((parent.draw + 1..).filter_map(winner).map(|it| it.0))
+}
+
+/// The leader, and others that happen to win the next draws: `count` in all.
+fn leader_and_next_winners(network: &Network, count: usize) -> BTreeSet<u16> {
+    let mut liars = BTreeSet::new();
+    leader_and_winners(network).find(|&it| liars.insert(it) && liars.len() == count);
     liars
 }
 
@@ -232,7 +232,16 @@ fn with_the_longest_accepted_intervals(size: usize) -> Network {
     let longest_first = || (1..=40).rev().map(|it| it * 50);
     let batch_ms = longest_first().find(|&it| is_accepted(keys(it, 50))).unwrap();
     let block_ms = longest_first().find(|&it| is_accepted(keys(batch_ms, it))).unwrap();
-    Network::unstarted(keys(batch_ms, block_ms)).started()
+    // The lots follow from the network's id, and a liar that won twice would count only once.
+    let parameters = keys(batch_ms, block_ms).genesis.parameters;
+    let network =
+        |wallets| Network::unstarted(TestNetwork::with(size, wallets, parameters.clone()));
+    let wins_twice = |mut network: Network| {
+        network.meddle(|letter| letter.delay = ms(175));
+        network.run(ms(10_000));
+        BTreeSet::from_iter(leader_and_winners(&network).take(6)).len() < 6
+    };
+    network((1..).find(|&wallets| !wins_twice(network(wallets).started())).unwrap()).started()
 }
 
 #[test]

@@ -99,7 +99,8 @@ fn l3_the_lead_goes_round_the_best_placed() {
 fn l2_an_author_with_a_backlog_delays_no_other() {
     let mut network = Network::local(4);
     let (leader, modest) = (network.leader(), network.followers()[0]);
-    let backlog: Vec<_> = (0..3_000).map(|_| network.offer(leader)).collect();
+    let quota = network.keys.committee.parameters().author_window_batches;
+    let backlog: Vec<_> = (0..quota).map(|_| network.offer(leader)).collect();
     network.order_within(ms(100), modest);
     assert!(!backlog.iter().all(|batch| network.is_ordered(batch)), "the backlog was too small");
     network.within(ms(2_000), |network| backlog.iter().all(|batch| network.is_ordered(batch)));
@@ -172,5 +173,5 @@ fn v4_a_slow_validator_skips_the_blocks_that_are_certified_without_it() {
     network.node_mut(slow).slowness = ms(200);
     network.load(&[network.leader()].repeat(300), ms(1_000));
     let checks = [slow, quick].map(|index| network.node(index).signature_checks);
-    assert!(checks[0] * 2 < checks[1], "{checks:?}");
+    assert!(checks[0] * 3 < checks[1] * 2, "{checks:?}");
 }

@@ -117,7 +117,7 @@ fn l4_a_batch_that_everyone_passes_is_verified_once() {
     for follower in followers {
         network.inject(follower, leader, Message::Bundles(certificates.clone()));
     }
-    network.run(ms(5));
+    network.run(ms(1));
     assert_eq!(network.node(leader).signature_checks, checks + certificates.len());
 }
 
