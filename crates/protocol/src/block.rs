@@ -172,6 +172,11 @@ impl Block {
         self.body.as_deref().unwrap_or(&EMPTY_BODY)
     }
 
+    /// About the memory that it takes, in units of 256 bytes.
+    pub fn weight(&self) -> usize {
+        1 + self.batches.len() + codec::encoded_size(self.body()) / 256
+    }
+
     /// Whether it keeps to the limits on a block's size.
     pub fn fits(&self, committee: &Committee) -> bool {
         let BlockBody { bundles, statements } = self.body();

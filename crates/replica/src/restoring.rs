@@ -8,7 +8,7 @@ use tidewater_validator::Restored;
 
 use crate::shared::{Shared, unless_fatal};
 
-/// The most blocks and batch headers to load. There are far fewer after a snapshot, unless the
+/// The most weight of blocks to load. There is far less after a snapshot, unless the
 /// snapshots are lost; the rest is then read as execution makes room for it.
 const MAX_RESTORED_WEIGHT: usize = 200_000;
 
@@ -67,7 +67,7 @@ fn add_stored_blocks(store: &Store, restored: &mut Restored) -> Result<Height, E
         if blocks.is_empty() {
             return Ok(newest);
         }
-        weight += blocks.iter().map(|block| 1 + block.batches().len()).sum::<usize>();
+        weight += blocks.iter().map(|block| block.weight()).sum::<usize>();
         newest = newest + blocks.len() as u64;
         match proof {
             Some(proof) => restored.commits.push(Verified::assume(Commit { blocks, proof })),

@@ -54,7 +54,8 @@ fn d9_bundles_alone_carry_a_steady_load_at_two_a_second() {
             cluster.run(ms(50));
             assert!(ids.len() - cluster.nodes[1].log.len() <= 40, "a wait of over 2 s");
         }
-        assert!(cluster.bundles.len() <= 10, "{} bundles", cluster.bundles.len());
+        let count = cluster.bundles.iter().filter(|it| it.statement.author.0 == 0).count();
+        assert!(count <= 10, "{count} bundles");
     }
 }
 

@@ -3,6 +3,7 @@
 //! meant, run this test with `UPDATE_VECTORS=1` and revise `docs/formats.md`.
 
 mod anchors;
+mod blocks;
 mod dates;
 mod governance;
 mod handovers;
@@ -223,6 +224,7 @@ fn vectors() -> Value {
         "governance": governance::entries(&committee),
         "epochs": handovers::vectors(&committee, &receipts[0]),
         "anchors": anchors::vectors(&committee, &receipts[0]),
+        "blocks": blocks::vectors(&committee, &transfers[0].1),
         "dates": dates::vectors(&committee),
         "outcomes": payments::outcomes(),
         "addresses": payments::addresses(),

@@ -22,8 +22,8 @@ use crate::{Action, Assignment, Restored, Write, Written};
 /// The most blocks that are given to the executor at once. That keeps it busy while its answers
 /// travel back.
 const MAX_EXECUTING: usize = 8;
-/// The most blocks and batch headers that wait in memory: about 64 MB, or four minutes at 150,000
-/// transfers a second. Beyond it ordering is held back (C2).
+/// The most [weight](Block::weight) that waits in memory: about 64 MB, or two minutes of 100 busy
+/// validators' blocks. Beyond it ordering is held back (C2).
 const MAX_BACKLOG: usize = 250_000;
 /// How long to wait before a failed write or execution is tried again.
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(500);
@@ -95,12 +95,8 @@ pub(crate) struct Chain {
     backlog: usize,
 }
 
-fn weight(block: &Block) -> usize {
-    1 + block.batches().len()
-}
-
 fn total_weight(blocks: &[Arc<Block>]) -> usize {
-    blocks.iter().map(|block| weight(block)).sum()
+    blocks.iter().map(|block| block.weight()).sum()
 }
 
 impl Chain {
@@ -196,7 +192,7 @@ impl Chain {
     fn push(&mut self, block: Arc<Block>) {
         assert_eq!(block.height(), self.committed.height.next(), "commits must be consecutive");
         self.committed = Tip::of(&block);
-        self.backlog += weight(&block);
+        self.backlog += block.weight();
         let is_tentative = self.tentative.on_committed(&block);
         self.unexecuted.push_back(Unexecuted { is_tentative, ..Unexecuted::new(block) });
     }
@@ -268,7 +264,7 @@ impl Chain {
         self.executing = self.executing.saturating_sub(1);
         self.executed = Tip::of(&block);
         self.executed_proposer = Some(block.header().proposer);
-        self.backlog -= weight(&block);
+        self.backlog -= block.weight();
         block
     }
 
