@@ -56,10 +56,8 @@ pub use evidence::{DoubleProposal, DoubleVote, DoubleVoteError, Proposed};
 pub use job::{Job, Outcome};
 pub use machine::Ordering;
 pub use message::{Fetch, Message, Pong, Proposal};
-pub use safety::{
-    Anchor, Entry, Ground, Held, Mark, Past, Pledge, Reach, Rules, Unsafe, VotingRecord,
-};
-pub use sync_info::SyncInfo;
+pub use safety::{Anchor, Entry, Ground, Held, Mark, Past, Pledge, Rules, Unsafe, VotingRecord};
+pub use sync_info::{Reach, SyncInfo};
 pub use ticket::Ticket;
 pub use timeout::{Timeout, TimeoutCertificate};
 pub use unsigned::Unsigned;
