@@ -41,6 +41,7 @@ struct SignatureWork {
     claims: AtomicU64,
     transfer_checks: AtomicU64,
     transfers: AtomicU64,
+    statements: AtomicU64,
 }
 
 /// A reading of [`SignatureWork`].
@@ -52,6 +53,7 @@ pub struct SignatureCounts {
     pub claims: u64,
     pub transfer_checks: u64,
     pub transfers: u64,
+    pub statements: u64,
 }
 
 pub struct Meter {
@@ -137,13 +139,31 @@ impl Meter {
     /// Does `work`, and counts the signatures that it makes and checks.
     pub fn count_signatures<T>(&self, work: impl FnOnce() -> T) -> (T, SignatureCounts) {
         let it = &self.work;
-        let all =
-            [&it.signed, &it.summed, &it.checks, &it.claims, &it.transfer_checks, &it.transfers];
+        let all = [
+            &it.signed,
+            &it.summed,
+            &it.checks,
+            &it.claims,
+            &it.transfer_checks,
+            &it.transfers,
+            &it.statements,
+        ];
         let before = all.map(|counter| counter.load(Relaxed));
         let result = work();
-        let [signed, summed, checks, claims, transfer_checks, transfers] =
+        let [signed, summed, checks, claims, transfer_checks, transfers, statements] =
             std::array::from_fn(|index| all[index].load(Relaxed) - before[index]);
-        (result, SignatureCounts { signed, summed, checks, claims, transfer_checks, transfers })
+        (
+            result,
+            SignatureCounts {
+                signed,
+                summed,
+                checks,
+                claims,
+                transfer_checks,
+                transfers,
+                statements,
+            },
+        )
     }
 
     /// The whole committee's.
@@ -214,8 +234,7 @@ impl Verifier for Counted<StandInVerifier> {
     }
 
     fn verify_key_proofs(&self, proofs: &[KeyProof]) -> bool {
-        self.1.transfer_checks.fetch_add(u64::from(!proofs.is_empty()), Relaxed);
-        self.1.transfers.fetch_add(proofs.len() as u64, Relaxed);
+        self.1.statements.fetch_add(proofs.len() as u64, Relaxed);
         self.0.verify_key_proofs(proofs)
     }
 

@@ -31,6 +31,8 @@ const BLS_SIGN_US: f64 = 190.0;
 const BLS_ADD_US: f64 = 2.0;
 /// For each claim.
 const BLS_CHECK: Cost = cost(900.0, 570.0);
+/// To hash a statement's rows and check its signature.
+const STATEMENT_US: f64 = 20.0;
 /// For each transfer.
 const CLIENT_SIGNATURES: Cost = cost(150.0, 4.4);
 
@@ -71,9 +73,11 @@ pub fn measure<T>(world: &Surroundings<'_>, work: impl FnOnce() -> T) -> (T, f64
 }
 
 fn of_signatures(counts: SignatureCounts, weight: f64) -> f64 {
-    let SignatureCounts { signed, summed, checks, claims, transfer_checks, transfers } = counts;
+    let SignatureCounts { signed, summed, checks, claims, transfer_checks, transfers, statements } =
+        counts;
     BLS_SIGN_US * signed as f64
         + BLS_ADD_US * summed as f64
         + BLS_CHECK.calls(checks as f64, claims as f64)
+        + STATEMENT_US * statements as f64
         + CLIENT_SIGNATURES.calls(transfer_checks as f64, transfers as f64 * weight)
 }
