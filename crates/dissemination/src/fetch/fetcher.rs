@@ -17,7 +17,6 @@ use crate::presence::Presence;
 /// Wants gather for this long, so that one request names many.
 const ASK_INTERVAL: Duration = Duration::from_millis(5);
 const WATCH_INTERVAL: Duration = Duration::from_millis(25);
-const PAUSE_AFTER_ASKING_EVERYONE: Duration = Duration::from_millis(500);
 
 /// After this many peers have failed, a batch is asked of twice as many as have been tried. The
 /// attempts then reach 1, 2, 6, 18 and 54 peers, so liars can hold it up for four timeouts at most.
@@ -237,7 +236,12 @@ impl Fetcher {
             && let Some((rank, digest)) = self.ready.pop_first()
         {
             let want = self.wants.get_mut(&digest).expect("what is ready is wanted");
-            match self.sources.choose(step, (presence, &self.pushes), &want.batch, &want.tried) {
+            match self.sources.choose(
+                step,
+                (presence, &self.pushes),
+                &want.batch,
+                (&want.tried, want.is_backlog),
+            ) {
                 Choice::Ask(peer) => {
                     let asked = want.ask(step, &mut self.sources, peer, hedged < MAX_HEDGED);
                     for Asked { peer, .. } in &asked {
@@ -249,7 +253,7 @@ impl Fetcher {
                 Choice::AllBusy => passed_over.push((rank, digest)),
                 Choice::AllTried => {
                     want.tried = SignerSet::default();
-                    want.due_at = step.now + PAUSE_AFTER_ASKING_EVERYONE;
+                    want.due_at = step.now + step.limits.late_after();
                     self.waiting.insert((want.due_at, digest));
                 }
             }

@@ -10,9 +10,6 @@ use crate::action::Step;
 use crate::limits::Limits;
 use crate::presence::Presence;
 
-/// By this age everyone who is up has the batch, by push or by fetch.
-const WIDESPREAD_AFTER: Duration = Duration::from_secs(10);
-
 /// The most that a peer gets to answer, besides the time that all our requests would take at a
 /// poor rate. Nothing that a peer does can lengthen it.
 const LONGEST_TIMEOUT: Duration = Duration::from_millis(700);
@@ -22,8 +19,8 @@ const MIN_MARGIN: Duration = Duration::from_millis(80);
 const POOR_LINK_BYTES_PER_S: f64 = 2_000_000.0;
 /// A peer may be this many times as late as the median peer.
 const LATENESS_TOLERANCE: u32 = 3;
-/// The most that a guest waits beyond `LONGEST_TIMEOUT` because the median peer is late.
-const LONGEST_CROWDING: Duration = Duration::from_secs(5);
+/// How long an answer's lateness counts. It is also the most that a guest waits beyond
+/// `LONGEST_TIMEOUT` because the median peer is late.
 const LATENESS_MEMORY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Default)]
@@ -149,7 +146,7 @@ impl Sources {
         let longest = step.limits.scaled(LONGEST_TIMEOUT) + queueing;
         // Guests may outnumber the members, and only the usual wait tells a guest by how much.
         let crowding = if step.limits.is_guest() { self.usual_lateness } else { Duration::ZERO };
-        let longest = longest + (crowding * LATENESS_TOLERANCE).min(LONGEST_CROWDING);
+        let longest = longest + (crowding * LATENESS_TOLERANCE).min(LATENESS_MEMORY);
         let margin = step.limits.scaled(MIN_MARGIN) + self.usual_lateness * LATENESS_TOLERANCE;
         // Slow machines do not lengthen the way, so only the margin grows with them.
         let unmeasured = LONGEST_TIMEOUT - MIN_MARGIN + margin + queueing;
@@ -173,7 +170,7 @@ impl Sources {
         step: &Step,
         (presence, pushes): (&Presence, &Pushes),
         batch: &Ordered,
-        tried: &SignerSet,
+        (tried, is_backlog): (&SignerSet, bool),
     ) -> Choice {
         let age = step.clocks.ledger.since(batch.header.not_before);
         let is_fresh = age < BACKLOG_AFTER;
@@ -191,7 +188,8 @@ impl Sources {
         let drawbacks = |peer: ValidatorIndex| {
             let source = &self.peers[peer.as_usize()];
             [
-                age <= WIDESPREAD_AFTER && !batch.holders.contains(peer),
+                // Everyone who is up has a backlog, by push or by fetch.
+                !is_backlog && !batch.holders.contains(peer),
                 // Half of the signers may be faulty, and one timeout is enough for one batch.
                 !tried.is_empty() && source.delivered_at == Uptime(0),
                 // A guest hears only from those whom it asks, so silence tells it nothing (H6).

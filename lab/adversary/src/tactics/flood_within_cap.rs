@@ -23,6 +23,9 @@ const INTERVAL_PER_VALIDATOR: Duration = Duration::from_millis(1);
 const MOST_SAVED: Duration = Duration::from_millis(100);
 /// What one batch may hold of the cap for the time since the last, and an interval more (D6).
 const TIMES_THE_CAP: f64 = 2.0;
+/// Statements name 16 batches of an author at a time, so across the world no more get ordered than
+/// one in this time. More would only fill its quota, and end the flood.
+const ORDERED_EVERY: Duration = Duration::from_millis(40);
 /// What one thread can sign beside its other work. At 100 validators that is the whole flood.
 const FRESH_PER_S: f64 = 5_000.0;
 
@@ -91,5 +94,5 @@ fn rate_bytes_per_s(liar: &Liar) -> f64 {
 }
 
 fn batch_interval(liar: &Liar) -> Duration {
-    liar.committee().parameters().time_for_a_batch().div_f64(SHARE_OF_CAP)
+    liar.committee().parameters().time_for_a_batch().div_f64(SHARE_OF_CAP).max(ORDERED_EVERY)
 }
