@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, stream};
 use tidewater_protocol::{
-    Batch, BatchDigest, CertifiedHandover, Digest, Epoch, EpochShare, Expired, Governance, Height,
-    LatestGovernance, LatestHeight, Outcome, Position, PublicKey, Receipt, Signed, Statement,
-    Transfer, TransferId, ValidatorIndex,
+    Batch, BatchDigest, CertifiedHandover, DebitCount, Digest, Epoch, EpochShare, Expired,
+    Governance, Height, LatestGovernance, LatestHeight, Outcome, Position, PublicKey, Receipt,
+    Signed, Statement, Transfer, TransferId, ValidatorIndex,
 };
 use tidewater_rpc::{
     Answer, BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus,
@@ -22,7 +22,7 @@ use tonic::Streaming;
 use crate::ReadError;
 use crate::connection::Connection;
 use crate::error::{bad, expect};
-use crate::link::TRANSFERS_PER_MESSAGE;
+use crate::link::{self, TRANSFERS_PER_MESSAGE};
 use crate::owed::Owed;
 
 /// A page of blocks must reach a proof, and those can lie far apart.
@@ -77,10 +77,7 @@ impl Validator {
 
     /// Sends transfers once, and waits for this validator's answer to each.
     pub async fn submit(&self, transfers: &[Transfer]) -> Result<Vec<Answer>, ReadError> {
-        let request = |chunk: &[Transfer]| proto::SubmitRequest {
-            transfers: chunk.iter().map(|transfer| transfer.bytes().clone()).collect(),
-            sheddable: false,
-        };
+        let request = |chunk: &[Transfer]| link::request(chunk.iter().map(|it| it.bytes().clone()));
         let requests: Vec<_> = transfers.chunks(TRANSFERS_PER_MESSAGE).map(request).collect();
         let mut responses = self.connection.open_submissions(stream::iter(requests)).await?;
         let (mut answers, mut owed) = (Vec::new(), Owed::new(Duration::MAX));
@@ -135,6 +132,9 @@ impl Validator {
         match query.challenge {
             Some(challenge) => {
                 self.check_share(LatestHeight { challenge, height }, answer.share).await?
+            }
+            None if query.debits => {
+                self.check_share(DebitCount(answer.balance), answer.share).await?
             }
             None => self.check_share(answer.balance, answer.share).await?,
         }
@@ -201,6 +201,8 @@ impl Validator {
         let concerns_wallet =
             |LogRecord { transfer, .. }: &LogRecord| transfer.touches(query.wallet, query.currency);
         expect(page.records.iter().all(concerns_wallet), "a record is another wallet's")?;
+        let is_debit = |it: &LogRecord| it.transfer.debits(query.wallet, query.currency);
+        expect(!query.debits || page.records.iter().all(is_debit), "a record is not a debit")?;
         let is_applied = |record: &LogRecord| record.outcome == Outcome::Applied;
         expect(page.records.iter().all(is_applied), "a record was rejected, and moved nothing")?;
         // The cursor is the first position of its page. Every page must lead further back.

@@ -5,6 +5,7 @@
 
 mod auditors;
 mod balances;
+mod debits;
 mod entries;
 mod guests;
 mod ids;
@@ -105,6 +106,11 @@ impl Reader {
     /// The last executed block. Its `next_position` is the length of the log.
     pub fn head(&self) -> BlockResults {
         *self.shared.ledger.read().head()
+    }
+
+    /// How much of each currency's room is taken (E20).
+    pub fn rooms(&self) -> Vec<tidewater_ledger::Room> {
+        self.shared.ledger.read().rooms()
     }
 
     /// The chunks, and the table of cuts.

@@ -71,7 +71,7 @@ impl Load {
     /// Refuses what could not be run.
     pub fn check(&self, validators: usize) -> Result<()> {
         source::workload(self)?;
-        let hot_spot = self.workload.hot_spot.map(|hot| hot.validator);
+        let hot_spot = self.workload.hot_spot.map(|hot| hot.last());
         let mut named = self.clients.iter().flatten().copied().chain(hot_spot);
         let stranger = named.find(|&validator| usize::from(validator) >= validators);
         ensure!(stranger.is_none(), "a committee of {validators} has no validator {stranger:?}");
@@ -164,6 +164,8 @@ pub(crate) fn saved(layout: &Layout) -> Result<(Option<Run>, Vec<Submission>)> {
         return Ok((None, Vec::new()));
     }
     let mut file = BufReader::new(File::open(layout.folder.join(RECORD_FILE))?);
-    let by_client: Vec<Vec<Submission>> = borsh::from_reader(&mut file)?;
-    Ok((Some(files::read_json(&layout.folder.join(RUN_FILE))?), by_client.concat()))
+    let pages: Vec<Vec<Submission>> = borsh::from_reader(&mut file)?;
+    let mut submissions = Vec::with_capacity(pages.iter().map(Vec::len).sum());
+    pages.into_iter().for_each(|page| submissions.extend(page));
+    Ok((Some(files::read_json(&layout.folder.join(RUN_FILE))?), submissions))
 }
