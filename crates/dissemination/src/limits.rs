@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use tidewater_protocol::{
-    BatchHeader, CAP_BYTES_PER_TRANSFER, Committee, Epoch, Parameters, Transfer, ValidatorIndex,
+    BatchHeader, CAP_BYTES_PER_TRANSFER, Committee, Epoch, Parameters, Timestamp, Transfer,
+    ValidatorIndex,
 };
 
 use crate::Config;
@@ -34,6 +35,8 @@ pub(crate) struct Limits {
     /// See [`Parameters::time_for_a_batch`].
     pub time_for_a_batch: Duration,
     pub quorum_round_trip: Duration,
+    /// A batch that is sealed whole block intervals after this waits least for a block.
+    pub beat: Option<Timestamp>,
     pub epoch: Epoch,
     /// Beyond the committee, if this validator only follows it.
     pub me: ValidatorIndex,
@@ -60,6 +63,7 @@ impl Limits {
             max_clock_skew: parameters.max_clock_skew(),
             time_for_a_batch: parameters.time_for_a_batch(),
             quorum_round_trip: Duration::ZERO,
+            beat: None,
             epoch: committee.epoch(),
             me,
             size: committee.size(),
@@ -168,6 +172,15 @@ impl Limits {
     /// needs three one-way trips, and waits up to a block interval for statements and one for a block.
     pub fn late_after(&self) -> Duration {
         (3 * (self.quorum_round_trip / 2 + self.block_interval)).max(LEAST_LATE_AFTER)
+    }
+
+    /// The beat that is nearest to `time`, unless batches come faster than blocks (D3).
+    pub fn on_beat(&self, time: Timestamp) -> Timestamp {
+        let tick = self.block_interval;
+        let Some(beat) = self.beat.filter(|_| self.batch_interval >= tick) else { return time };
+        let (latest, tick_us) = (time + tick / 2, tick.as_micros().max(1) as u64);
+        let past_beat_us = (latest.0 % tick_us + tick_us - beat.0 % tick_us) % tick_us;
+        latest - Duration::from_micros(past_beat_us)
     }
 
     /// Whether we follow the committee without being in it.

@@ -101,6 +101,8 @@ pub struct Pong {
     pub sync_info: Arc<SyncInfo>,
     /// The sender's round trip to a quorum, if it is fit to lead.
     pub quorum_round_trip_us: Option<u32>,
+    /// Its round trip to the leader, from which authors tell when to seal (L10).
+    pub leader_round_trip_us: Option<u32>,
     /// Whether anyone has told the sender that it gives up the round of `sync_info` (L8).
     pub asks_for_closing: bool,
 }

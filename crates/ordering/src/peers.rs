@@ -43,6 +43,7 @@ struct Peer {
     pinged_at: Uptime,
     /// The quorum round trip that it claims, if it is fit to lead.
     claim: Option<Duration>,
+    to_leader: Option<Duration>,
 }
 
 impl Peer {
@@ -154,8 +155,9 @@ impl Peers {
         if newest <= self.memory() {
             let known = &mut self.peers[peer.as_usize()];
             let [last, older, _] = known.map_or([newest; 3], |known| known.round_trips);
-            let claim = pong.quorum_round_trip_us.map(|it| Duration::from_micros(it.into()));
-            *known = Some(Peer { round_trips: [newest, last, older], pinged_at, claim });
+            let [claim, to_leader] = [pong.quorum_round_trip_us, pong.leader_round_trip_us]
+                .map(|it| it.map(|it| Duration::from_micros(it.into())));
+            *known = Some(Peer { round_trips: [newest, last, older], pinged_at, claim, to_leader });
         }
         true
     }
@@ -211,6 +213,14 @@ impl Peers {
         let distance = self.quorum_round_trip?.best;
         let slowness = (self.check_time.value * CHECKS_IN_LEADERS_DELAY).min(distance / 2);
         Some(distance + slowness + self.execution_lag.value)
+    }
+
+    /// How long news of ours takes to reach the leader by way of a quorum, by their word.
+    pub fn way_to_leader(&self, own_round_trip: Duration, now: Uptime) -> Option<Duration> {
+        let by_peers = self.all_live(now).filter_map(|it| Some(it.sorted()[1] + it.to_leader?));
+        let mut ways: Vec<_> = by_peers.chain([own_round_trip]).collect();
+        ways.sort_unstable();
+        ways.get(self.quorum - 1).map(|there_and_back| *there_and_back / 2)
     }
 
     /// The last measurement.

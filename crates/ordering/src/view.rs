@@ -1,6 +1,7 @@
 //! What every part reads.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_protocol::{
     Bans, Block, Committee, Height, Now, Round, Timestamp, Uptime, ValidatorIndex, Vote,
@@ -92,6 +93,14 @@ impl View {
     pub fn next_proposer(&self) -> Option<ValidatorIndex> {
         let tip = self.tip();
         (self.leader.is_some() || tip.block.round >= self.round).then_some(tip.next_proposer)
+    }
+
+    /// The usual round trip to the next proposer.
+    pub fn leader_round_trip(&self) -> Option<Duration> {
+        match self.next_proposer()? {
+            proposer if proposer == self.me => Some(Duration::ZERO),
+            proposer => self.peers.round_trip(proposer, self.now),
+        }
     }
 
     /// The latest timestamp that this validator would give a block now.

@@ -118,6 +118,7 @@ impl Story {
                 pinged_at: START,
                 sync_info,
                 quorum_round_trip_us: Some(160_000),
+                leader_round_trip_us: Some(90_000),
                 asks_for_closing: true,
             }),
             Ordering::Fetch(Fetch { height: block.height, digest: block.digest, above: Height(0) }),

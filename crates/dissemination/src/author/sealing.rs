@@ -31,8 +31,11 @@ impl Author {
         let usual_bytes = size_bytes.min(limits.batch_bytes(self.interval(limits)));
         let earliest = earliest.max(self.spaced_from() + limits.spacing_for(usual_bytes));
         let is_full = usual_bytes == limits.max_batch_bytes;
-        let interval = if is_full { limits.spacing_for_blocks } else { self.interval(limits) };
-        earliest.max(self.sealed_at + interval)
+        earliest.max(if is_full {
+            self.sealed_at + limits.spacing_for_blocks
+        } else {
+            limits.on_beat(self.sealed_at + self.interval(limits))
+        })
     }
 
     /// We may have sealed a batch just before a restart, and know nothing of it.

@@ -293,6 +293,11 @@ impl Dissemination {
         self.limits.quorum_round_trip = round_trip;
     }
 
+    /// Says when a batch had to be sealed to just make it into the last block (D3).
+    pub fn set_beat(&mut self, now: Now, beat: Option<Uptime>) {
+        self.limits.beat = beat.map(|beat| now.ledger - now.uptime.since(beat));
+    }
+
     /// Says how long a round trip usually takes to each peer that has answered recently (D8, D13).
     pub fn set_round_trips(&mut self, round_trip_to: impl Fn(ValidatorIndex) -> Option<Duration>) {
         self.limits

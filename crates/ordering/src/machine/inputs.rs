@@ -1,6 +1,7 @@
 //! One handler for each kind of input.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_protocol::{
     BatchHeader, BundleCertificate, Commit, CommitCertificate, Now, QuorumCertificate, Recipients,
@@ -214,10 +215,12 @@ impl Ordering {
             return;
         }
         let claim = own_claim(&self.blocks, &self.view);
+        let microseconds = |time: Duration| time.as_micros().try_into().ok();
         let pong = Pong {
             pinged_at,
             sync_info: self.view.sync_info().clone(),
-            quorum_round_trip_us: claim.and_then(|claim| claim.as_micros().try_into().ok()),
+            quorum_round_trip_us: claim.and_then(microseconds),
+            leader_round_trip_us: self.view.leader_round_trip().and_then(microseconds),
             asks_for_closing: self.timeouts.has_anyone_given_up(),
         };
         self.out.send(Recipients::One(from), Message::Pong(pong));

@@ -150,6 +150,11 @@ impl Ordering {
         self.view.peers.quorum_round_trip().map(|measured| measured.best)
     }
 
+    /// When a batch had to be sealed here to just make it into the last block, if that is known.
+    pub fn sealing_beat(&self) -> Option<Uptime> {
+        self.pool.stater.sealing_beat(&self.view)
+    }
+
     /// When leaders were lately deposed, for the next epoch's [`Restored`] (L3).
     pub fn deposed_at(&self) -> Vec<Uptime> {
         self.succession.deposed_at(&self.view).collect()

@@ -107,7 +107,7 @@ impl Stater {
             return;
         }
         let statement = StorageStatement::new(rows, &*self.key, &view.committee);
-        self.next_at = self.next_beat(proposer, view);
+        self.next_at = self.next_beat(view);
         if proposer == view.me {
             return collector.add(view.me, Digested::new(statement));
         }
@@ -116,13 +116,28 @@ impl Stater {
     }
 
     /// A statement that leaves a round trip before a block comes has just made it into that block.
-    /// Keeping to that beat, with an eighth of a tick to spare, saves half a tick on average.
-    fn next_beat(&self, proposer: ValidatorIndex, view: &View) -> Uptime {
+    /// Keeping to that beat saves half a tick on average.
+    fn next_beat(&self, view: &View) -> Uptime {
         let tick = view.timing.block_interval();
-        let lead = view.peers.round_trip(proposer, view.now).unwrap_or_default() + tick / 8;
+        let lead = view.leader_round_trip().unwrap_or_default() + time_to_spare(view);
         let earliest = view.now + tick / 2;
         let tick_us = tick.as_micros().max(1);
         let past_beat_us = (earliest + lead).since(self.block_at).as_micros() % tick_us;
         earliest + Duration::from_micros((tick_us - past_beat_us) as u64)
     }
+
+    /// When a batch of ours had to be sealed for a quorum's statements to just make it into the last
+    /// block. Keeping to that beat saves another half.
+    pub fn sealing_beat(&self, view: &View) -> Option<Uptime> {
+        let (timing, round_trip) = (&view.timing, view.leader_round_trip()?);
+        let way = view.peers.way_to_leader(round_trip, view.now)?;
+        let storing = timing.step() - timing.quorum_round_trip();
+        let is_steady = timing.block_interval() == view.committee.parameters().block_interval();
+        is_steady.then(|| self.block_at - round_trip / 2 - way - storing - 2 * time_to_spare(view))
+    }
+}
+
+/// What each hop may be late by, and still keep to the beat.
+fn time_to_spare(view: &View) -> Duration {
+    view.timing.block_interval() / 8
 }

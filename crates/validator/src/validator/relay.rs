@@ -170,6 +170,7 @@ impl Validator {
         if let Some(own) = ordering.quorum_round_trip() {
             self.dissemination.set_quorum_round_trip(own);
         }
+        self.dissemination.set_beat(self.now, ordering.sealing_beat());
         self.dissemination.set_round_trips(|peer| ordering.round_trip_to(peer));
     }
 
