@@ -1,7 +1,8 @@
 //! The order of batches, and the proofs that it is agreed and final.
 
+use std::hash::{Hash, Hasher};
 use std::io::Read as _;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -10,7 +11,7 @@ use crate::codec::{self, byte_string};
 use crate::time::dated;
 use crate::{
     BatchHeader, Bundle, BundleCertificate, Certificate, Certified, Committee, Digest, Height,
-    Kind, Round, SignatureError, SignerSet, Statement, Statements, Threshold, Timestamp,
+    Kind, Lane, Round, SignatureError, SignerSet, Statement, Statements, Threshold, Timestamp,
     ValidatorIndex, Verified,
 };
 
@@ -106,14 +107,20 @@ const BODY_MARKER: [u8; 4] = [u8::MAX; 4];
 
 /// Batches in the order in which they execute. Its digest covers their proofs too, so a validator
 /// that catches up can store them without checking them again.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug)]
 pub struct Block {
     header: BlockHeader,
-    /// Only before version 3.
-    certificates: Vec<Certificate>,
-    body: Option<Box<BlockBody>>,
-    batches: Vec<BatchHeader>,
+    batches: Box<[BatchHeader]>,
+    proofs: Option<Box<Proofs>>,
     digest: BlockDigest,
+}
+
+#[derive(Clone, Debug)]
+enum Proofs {
+    /// Only before version 3.
+    Certificates(Box<[Certificate]>),
+    /// It is decoded when it is needed, since a liar can make that take six times the memory.
+    Body(Box<[u8]>, OnceLock<Box<BlockBody>>),
 }
 
 static EMPTY_BODY: LazyLock<BlockBody> = LazyLock::new(BlockBody::default);
@@ -123,8 +130,10 @@ impl Block {
     /// the same in every version.
     pub fn new(header: BlockHeader, certificates: Vec<Certificate>) -> Self {
         let digest = BlockDigest(Digest::of("block", &(&header, &certificates)).0);
-        let batches = certificates.iter().map(|certificate| certificate.statement).collect();
-        Self { header, certificates, body: None, batches, digest }
+        let batches: Box<[_]> = certificates.iter().map(|it| it.statement).collect();
+        let proofs =
+            (!batches.is_empty()).then(|| Proofs::Certificates(certificates.into()).into());
+        Self { header, batches, proofs, digest }
     }
 
     /// A block whose batches execute in the order of their dates, whichever proof they have.
@@ -132,13 +141,13 @@ impl Block {
         if body == *EMPTY_BODY {
             return Self::new(header, Vec::new());
         }
-        let digest = BlockDigest(Digest::of("block", &(&header, BODY_MARKER, &body)).0);
         let stated = body.statements.sheets.iter().flat_map(|sheet| &sheet.ordered);
         let bundled = body.bundles.iter().flat_map(Bundled::batches);
-        let mut batches: Vec<_> = bundled.chain(stated).copied().collect();
+        let mut batches: Box<[_]> = bundled.chain(stated).copied().collect();
         batches.sort_by_key(|header| header.not_before);
-        batches.shrink_to_fit();
-        Self { header, certificates: Vec::new(), body: Some(body.into()), batches, digest }
+        let proofs = Some(Proofs::Body(codec::encode(&body).into(), OnceLock::new()).into());
+        let block = Self { header, batches, proofs, digest: BlockDigest([0; 32]) };
+        Self { digest: BlockDigest(Digest::of("block", &block).0), ..block }
     }
 
     /// Its place in the chain.
@@ -153,8 +162,10 @@ impl Block {
 
     /// Who has vouched for the batch at this place in [`Self::batches`].
     pub fn holders(&self, index: usize) -> SignerSet {
-        let Some(body) = &self.body else { return self.certificates[index].signers.clone() };
-        let batch = &self.batches[index];
+        if let Some(certificate) = self.certificates().get(index) {
+            return certificate.signers.clone();
+        }
+        let (body, batch) = (self.body(), &self.batches[index]);
         let stated = body.statements.sheets.iter().find_map(|sheet| {
             Some(sheet.holders(sheet.ordered.iter().position(|it| it == batch)?))
         });
@@ -164,24 +175,32 @@ impl Block {
 
     /// The proofs of a block from before version 3.
     pub fn certificates(&self) -> &[Certificate] {
-        &self.certificates
+        match self.proofs.as_deref() {
+            Some(Proofs::Certificates(certificates)) => certificates,
+            _ => &[],
+        }
     }
 
     /// The proofs of any later block.
     pub fn body(&self) -> &BlockBody {
-        self.body.as_deref().unwrap_or(&EMPTY_BODY)
+        let Some(Proofs::Body(bytes, body)) = self.proofs.as_deref() else { return &EMPTY_BODY };
+        body.get_or_init(|| codec::decode(bytes).expect("it was encoded here"))
+    }
+
+    fn encoded_body(&self) -> Option<&[u8]> {
+        if let Proofs::Body(bytes, _) = self.proofs.as_deref()? { Some(bytes) } else { None }
     }
 
     /// About the memory that it takes, in units of 256 bytes.
     pub fn weight(&self) -> usize {
-        1 + self.batches.len() + codec::encoded_size(self.body()) / 256
+        1 + self.batches.len() + self.encoded_body().map_or(0, <[u8]>::len) / 128
     }
 
     /// Whether it keeps to the limits on a block's size.
     pub fn fits(&self, committee: &Committee) -> bool {
         let BlockBody { bundles, statements } = self.body();
         let is_short = |it: &Bundled| it.certificate.statement.batches.len() <= Bundle::MAX_BATCHES;
-        self.certificates.len() <= committee.parameters().block_capacity(committee.size())
+        self.certificates().len() <= committee.parameters().block_capacity(committee.size())
             && bundles.len() <= committee.size()
             && bundles.iter().all(is_short)
             && statements.fit(committee)
@@ -190,7 +209,7 @@ impl Block {
     /// Checks that a quorum has vouched for each of its batches (P2).
     pub fn check_proofs(&self, committee: &Committee) -> Result<(), SignatureError> {
         let BlockBody { bundles, statements } = self.body();
-        Certificate::check_all(&self.certificates, committee)?;
+        Certificate::check_all(self.certificates(), committee)?;
         BundleCertificate::check_all(bundles.iter().map(|it| &it.certificate), committee)?;
         statements.check(committee)
     }
@@ -238,11 +257,26 @@ impl Block {
     }
 }
 
+impl PartialEq for Block {
+    fn eq(&self, other: &Self) -> bool {
+        self.digest == other.digest
+    }
+}
+
+impl Eq for Block {}
+
+impl Hash for Block {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.digest.hash(state);
+    }
+}
+
 impl BorshSerialize for Block {
     fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
-        match &self.body {
-            Some(body) => BorshSerialize::serialize(&(&self.header, BODY_MARKER, body), writer),
-            None => BorshSerialize::serialize(&(&self.header, &self.certificates), writer),
+        BorshSerialize::serialize(&self.header, writer)?;
+        match self.encoded_body() {
+            Some(body) => writer.write_all(&BODY_MARKER).and_then(|()| writer.write_all(body)),
+            None => BorshSerialize::serialize(self.certificates(), writer),
         }
     }
 }
@@ -254,8 +288,10 @@ impl BorshDeserialize for Block {
         if start != BODY_MARKER {
             return Ok(Self::new(header, codec::read_list(&mut start.chain(reader))?));
         }
+        // Every block was once a proposal.
+        let reader = &mut reader.take(Lane::Control.max_message_bytes() as u64);
         let block = Self::with_body(header, BlockBody::deserialize_reader(reader)?);
-        if block.body.is_some() { Ok(block) } else { Err(codec::second_encoding()) }
+        if block.proofs.is_some() { Ok(block) } else { Err(codec::second_encoding()) }
     }
 }
 

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use tidewater_dissemination::{self as dissemination, Parcel};
 use tidewater_ordering::{self as ordering, SyncInfo, Timeout, TimeoutCertificate};
 use tidewater_protocol::{
-    Basis, Block, BlockResults, Certified, Commit, Digest, Height, Position, ValidatorIndex, codec,
+    Basis, Block, BlockBody, BlockResults, Certified, Commit, Digest, Height, Position, Sheet,
+    Statements, ValidatorIndex, codec,
 };
 use tidewater_testkit::{START, TestNetwork};
 use tidewater_validator::{
@@ -86,7 +87,14 @@ fn lists(count: usize, inner: usize) -> Vec<Message> {
         Served { batches: vec![batch; count], lacking: vec![digest; inner] },
         HandOff(Parcel { number: 0, transfers: vec![transfer; count] }),
     ];
+    let sheets = vec![Sheet::default(); inner + 2];
+    let body = BlockBody {
+        statements: Statements { sheets, ..Statements::default() },
+        bundles: Vec::new(),
+    };
+    let hollow = Arc::new(Block::with_body(*first.header(), body));
     let blocks = [
+        ordering::Message::Blocks(vec![hollow; count]),
         ordering::Message::Bundles(vec![network.certify(bundle).into_inner(); count]),
         ordering::Message::Blocks(vec![block.clone(); count]),
         ordering::Message::SyncInfo(Arc::new(SyncInfo { timed_out, ..SyncInfo::default() })),

@@ -22,7 +22,7 @@ use crate::{Action, Assignment, Restored, Write, Written};
 /// The most blocks that are given to the executor at once. That keeps it busy while its answers
 /// travel back.
 const MAX_EXECUTING: usize = 8;
-/// The most [weight](Block::weight) that waits in memory: about 64 MB, or two minutes of 100 busy
+/// The most [weight](Block::weight) that waits in memory: about 64 MB, or over a minute of 100 busy
 /// validators' blocks. Beyond it ordering is held back (C2).
 const MAX_BACKLOG: usize = 250_000;
 /// How long to wait before a failed write or execution is tried again.

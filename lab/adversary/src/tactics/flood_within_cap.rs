@@ -85,7 +85,7 @@ impl Tactic for FloodWithinCap {
             liar.publish(batch);
             liar.count(KIND, "batches pushed");
         }
-        Some(batch_interval(liar))
+        Some(batch_interval(liar).max(ORDERED_EVERY))
     }
 }
 
@@ -94,5 +94,5 @@ fn rate_bytes_per_s(liar: &Liar) -> f64 {
 }
 
 fn batch_interval(liar: &Liar) -> Duration {
-    liar.committee().parameters().time_for_a_batch().div_f64(SHARE_OF_CAP).max(ORDERED_EVERY)
+    liar.committee().parameters().time_for_a_batch().div_f64(SHARE_OF_CAP)
 }
