@@ -215,12 +215,12 @@ impl Peers {
         Some(distance + slowness + self.execution_lag.value)
     }
 
-    /// How long news of ours takes to reach the leader by way of a quorum, by their word.
-    pub fn way_to_leader(&self, own_round_trip: Duration, now: Uptime) -> Option<Duration> {
-        let by_peers = self.all_live(now).filter_map(|it| Some(it.sorted()[1] + it.to_leader?));
-        let mut ways: Vec<_> = by_peers.chain([own_round_trip]).collect();
-        ways.sort_unstable();
-        ways.get(self.quorum - 1).map(|there_and_back| *there_and_back / 2)
+    /// How long news of ours takes to reach the leader by way of each peer, by their word.
+    pub fn ways_to_leader(&self, now: Uptime) -> impl Iterator<Item = (Duration, ValidatorIndex)> {
+        (0..).map(ValidatorIndex).take(self.peers.len()).filter_map(move |peer| {
+            let known = self.live(peer, now)?;
+            Some(((known.sorted()[1] + known.to_leader?) / 2, peer))
+        })
     }
 
     /// The last measurement.

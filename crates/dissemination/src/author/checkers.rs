@@ -17,6 +17,8 @@ const NEEDED_FOR_EACH_SPARE: usize = 5;
 pub(crate) struct Checkers {
     /// It has everyone's statements to verify, and is spared the checking if others can do it.
     pub leader: Option<ValidatorIndex>,
+    /// A quorum whose statements on our batches reach the leader first, by their own account.
+    pub quickest: SignerSet,
     /// Those on whose word our last batch was ordered. They are likely to be up and near.
     prompt: Vec<ValidatorIndex>,
     prompt_until: Uptime,
@@ -27,7 +29,10 @@ pub(crate) struct Checkers {
 
 impl Checkers {
     pub fn answered(&mut self, step: &Step, signers: &SignerSet) {
-        self.prompt = signers.iter().filter(|&signer| signer != step.limits.me).collect();
+        let are_quickest_sound = self.quickest.iter().all(|it| signers.contains(it));
+        let is_known = are_quickest_sound && !self.quickest.is_empty();
+        let prompt = if is_known { &self.quickest } else { signers };
+        self.prompt = prompt.iter().filter(|&signer| signer != step.limits.me).collect();
         self.prompt_until = step.now + step.limits.timely_within();
     }
 

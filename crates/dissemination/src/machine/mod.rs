@@ -12,8 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Batch, BatchDigest, BatchHeader, Committee, Height, Now, Recipients, Timestamp, Transfer,
-    TransferId, Uptime, ValidatorIndex, Verified,
+    Batch, BatchDigest, BatchHeader, Committee, Height, Now, Recipients, SignerSet, Timestamp,
+    Transfer, TransferId, Uptime, ValidatorIndex, Verified,
 };
 
 use self::granting::Waits;
@@ -293,8 +293,11 @@ impl Dissemination {
         self.limits.quorum_round_trip = round_trip;
     }
 
-    /// Says when a batch had to be sealed to just make it into the last block (D3).
-    pub fn set_beat(&mut self, now: Now, beat: Option<Uptime>) {
+    /// Says when a batch had to be sealed to just make it into the last block, and on whose word
+    /// (D3, D8).
+    pub fn set_beat(&mut self, now: Now, beat: Option<(Uptime, SignerSet)>) {
+        let (beat, quickest) = beat.unzip();
+        self.author.checkers.quickest = quickest.unwrap_or_default();
         self.limits.beat = beat.map(|beat| now.ledger - now.uptime.since(beat));
     }
 

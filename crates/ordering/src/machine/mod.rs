@@ -150,8 +150,8 @@ impl Ordering {
         self.view.peers.quorum_round_trip().map(|measured| measured.best)
     }
 
-    /// When a batch had to be sealed here to just make it into the last block, if that is known.
-    pub fn sealing_beat(&self) -> Option<Uptime> {
+    /// When a batch had to be sealed here to just make it into the last block, and on whose word.
+    pub fn sealing_beat(&self) -> Option<(Uptime, SignerSet)> {
         self.pool.stater.sealing_beat(&self.view)
     }
 

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    BatchHeader, LinkSigner, Rank, Recipients, Row, StorageStatement, Uptime, ValidatorIndex,
+    BatchHeader, LinkSigner, Rank, Recipients, Row, SignerSet, StorageStatement, Uptime,
+    ValidatorIndex,
 };
 
 use super::collector::Collector;
@@ -127,13 +128,19 @@ impl Stater {
     }
 
     /// When a batch of ours had to be sealed for a quorum's statements to just make it into the last
-    /// block. Keeping to that beat saves another half.
-    pub fn sealing_beat(&self, view: &View) -> Option<Uptime> {
+    /// block. Keeping to that beat saves another half, if its checkers are in that quorum.
+    pub fn sealing_beat(&self, view: &View) -> Option<(Uptime, SignerSet)> {
         let (timing, round_trip) = (&view.timing, view.leader_round_trip()?);
-        let way = view.peers.way_to_leader(round_trip, view.now)?;
+        let own = (round_trip / 2, view.me);
+        let mut ways: Vec<_> = view.peers.ways_to_leader(view.now).chain([own]).collect();
+        ways.sort_unstable();
+        let (way, _) = *ways.get(view.committee.quorum() - 1)?;
+        let quickest =
+            ways.iter().filter(|(it, _)| *it <= way).map(|&(_, signer)| signer).collect();
         let storing = timing.step() - timing.quorum_round_trip();
         let is_steady = timing.block_interval() == view.committee.parameters().block_interval();
-        is_steady.then(|| self.block_at - round_trip / 2 - way - storing - 2 * time_to_spare(view))
+        let beat = self.block_at - round_trip / 2 - way - storing - 2 * time_to_spare(view);
+        is_steady.then_some((beat, quickest))
     }
 }
 
