@@ -1,6 +1,6 @@
 # campaign-31: forged certificates wait for each new leader
 
-Open.
+Fixed; see the end.
 
 **How it showed.** While we traced [campaign-30](campaign-30-rounds-that-cannot-be-won.md), up to twelve leaders in a row were deposed. Each had a tenth of a core, and liars sent certificates of an ended epoch.
 
@@ -24,3 +24,6 @@ The model charges only for the ordering's signature checks, at the simulator's p
 It would also have to spare the leader's own sums, of which one can be false and the next sound (D9). We did not keep it.
 
 **Not tried.** A new leader could run one job at a time until it has found the liars. That would also slow it on the honest backlog of an election, so it needs measuring with 100 validators.
+
+**Fixed** by [statements and bundles](../statements.md). A new leader now verifies one bundle of each author in one job, and that job skips a sender once it has forged.
+So all liars together cost one failed joint check, and one check each. The test has lost its mark. Its forgeries now name 96 different authors, since a leader keeps only one of each author from each peer.

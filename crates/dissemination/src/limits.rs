@@ -174,6 +174,11 @@ impl Limits {
         (3 * (self.quorum_round_trip / 2 + self.block_interval)).max(LEAST_LATE_AFTER)
     }
 
+    /// The time between batches at which half of the quota lasts until the first is executed (D3).
+    pub fn spacing_for_quota(&self) -> Duration {
+        2 * self.late_after() / self.window_batches.div_ceil(2).max(1) as u32
+    }
+
     /// The beat that is nearest to `time`, unless batches come faster than blocks (D3).
     pub fn on_beat(&self, time: Timestamp) -> Timestamp {
         let tick = self.block_interval;

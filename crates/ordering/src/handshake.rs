@@ -4,15 +4,11 @@
 //! has been answered itself.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use tidewater_protocol::ValidatorIndex;
 
 use crate::view::View;
 use crate::{Reach, SyncInfo};
-
-/// The time between pings until the handshake is complete.
-pub(crate) const HANDSHAKE_RETRY: Duration = Duration::from_millis(400);
 
 #[derive(Debug, Default)]
 pub(crate) struct Handshake {

@@ -17,16 +17,10 @@ use crate::dating::INSTANT;
 use crate::job::Task;
 use crate::outbox::Outbox;
 use crate::pool::Pool;
+use crate::timing::{RESEND, SHORTEST_STAY};
 use crate::view::View;
 use crate::votes::{TimeoutCollector, VoteCollector};
 use crate::{DoubleProposal, Message};
-
-/// How often a timeout is sent again. It never backs off, so that a healed network moves on at
-/// once, however long it was cut.
-const TIMEOUT_RESEND: Duration = Duration::from_millis(500);
-/// How long a leader has to close a round that someone has given up (L8), on top of the two ping
-/// intervals that it may take to hear of that.
-const CLOSING_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// What the other parts know of the round.
 #[derive(Clone, Copy)]
@@ -145,11 +139,11 @@ impl LeaderWatch {
     /// Notes that this validator gives up now, or says so again.
     pub fn on_timed_out(&mut self, view: &View, out: &mut Outbox) {
         self.timed_out_at = Some(view.now);
-        out.wake_after(TIMEOUT_RESEND);
+        out.wake_after(RESEND);
     }
 
     pub fn is_resend_due(&self, view: &View, out: &mut Outbox) -> bool {
-        self.timed_out_at.is_some_and(|at| out.is_due(at + view.timing.step().max(TIMEOUT_RESEND)))
+        self.timed_out_at.is_some_and(|at| out.is_due(at + view.timing.step().max(RESEND)))
     }
 
     /// Complains if the leader is late, and says whether to time out.
@@ -266,7 +260,8 @@ impl LeaderWatch {
             return false;
         }
         let since = *self.closing_owed_since.get_or_insert(view.now);
-        let timeout = CLOSING_TIMEOUT.max(3 * view.timing.leader_timeout());
+        // It may take two ping intervals to hear of that, and may not close a round that is new.
+        let timeout = (2 * SHORTEST_STAY).max(3 * view.timing.leader_timeout());
         out.is_due(since + 2 * view.peers.interval() + timeout)
     }
 

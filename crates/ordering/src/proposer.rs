@@ -13,9 +13,6 @@ use crate::timing::{MAX_UNCERTIFIED, MAX_UNPROVEN, SHORTEST_STAY};
 use crate::view::View;
 use crate::{Action, Proposal, Unsigned};
 
-/// Closing a round stalls the pipeline, so it is done at most once in this many block intervals,
-/// or in the shortest tenure: whoever has just started must not wait long.
-const MIN_ROUND_BLOCKS: u32 = 20;
 /// The most that slow commits can stretch the time between blocks to, less two round trips.
 const LONGEST_NEAR_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -55,7 +52,8 @@ impl Proposer {
         if !may_propose(view) || self.proposed_at.is_some_and(|last| !out.is_due(last + spacing)) {
             return None;
         }
-        let shortest_round = (interval * MIN_ROUND_BLOCKS).min(SHORTEST_STAY);
+        // Closing a round empties the pipeline, but whoever has just started must not wait long.
+        let shortest_round = (interval * MAX_UNCERTIFIED as u32).min(SHORTEST_STAY);
         let may_close_from = (self.round_began_at + shortest_round).max(view.may_close_from());
         let must_close = self.is_closing_asked && out.is_due(may_close_from);
         let is_idle_due =

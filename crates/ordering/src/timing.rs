@@ -19,6 +19,9 @@ use crate::ticket::takes_turns;
 pub(crate) const MAX_UNCERTIFIED: u64 = 16;
 /// How far it may run ahead of its commits.
 pub(crate) const MAX_UNPROVEN: u64 = 2 * MAX_UNCERTIFIED;
+/// How often a timeout, or a ping of the handshake, is sent again. It never backs off, so that a
+/// healed network moves on at once, however long it was cut.
+pub(crate) const RESEND: Duration = Duration::from_millis(400);
 /// A leader stays this long at least, so that noisy measurements cannot keep the lead moving.
 pub(crate) const SHORTEST_STAY: Duration = Duration::from_secs(2);
 /// Of the elections that fail in a row, every one of this many is *patient*. Liars can spoil a few,
@@ -38,7 +41,7 @@ const IDLE_INTERVAL_PER_VALIDATOR: Duration = Duration::from_millis(20);
 /// leader before its validators count themselves as behind (C5).
 const MAX_IDLE_STRETCH: u32 = 2;
 /// The most blocks in the time that one takes to be certified. More would gain very little.
-const BLOCKS_PER_STEP: u32 = 6;
+pub(crate) const BLOCKS_PER_STEP: u32 = 6;
 /// The long timeout is this many times the configured one, and a patient window the usual one.
 const LONG_TIMEOUT_FACTOR: u32 = 3;
 

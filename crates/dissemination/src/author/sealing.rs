@@ -47,7 +47,7 @@ impl Author {
     /// bundles alone can carry them (D9).
     fn interval(&self, limits: &Limits) -> Duration {
         let beyond = self.batches.unordered_count().saturating_sub(Bundle::MAX_BATCHES as u32);
-        limits.batch_interval * (1 + beyond)
+        (limits.batch_interval * (1 + beyond)).max(limits.spacing_for_quota())
     }
 
     /// Hands off what is more than our share, and seals a batch if one is due.

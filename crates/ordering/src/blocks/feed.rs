@@ -1,25 +1,19 @@
 //! Blocks that a voter passes on unasked, to a peer from which the leader hides them (L7).
 //!
 //! Fetching takes a round trip for each block, after which a validator is behind (C5). So one that
-//! must fetch also asks a voter for a *feed*: each block that it votes for in the next seconds.
+//! must fetch also asks a voter for a *feed*: each block that it votes for in the next two ping
+//! intervals. A new feeder has one interval to begin, and one that is of use is asked again after each.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use tidewater_protocol::{Block, Recipients, Uptime, ValidatorIndex};
 
 use super::chain::{BlockKey, key_of};
 use crate::outbox::Outbox;
+use crate::timing::MAX_UNCERTIFIED;
 use crate::view::View;
 use crate::{Fetch, Message};
-
-/// How long a feed lasts after it was last asked for.
-const FEED_TIME: Duration = Duration::from_secs(2);
-/// A new feeder has this long to begin, and one that is of use is asked again this often.
-const TRIAL_TIME: Duration = Duration::from_secs(1);
-/// A block waits here only until f+1 votes for it have come.
-const MAX_KEPT: usize = 16;
 
 #[derive(Debug)]
 struct Feeder {
@@ -42,14 +36,15 @@ impl Feeds {
         &mut self,
         block: BlockKey,
         peer: ValidatorIndex,
-        now: Uptime,
+        view: &View,
         out: &mut Outbox,
     ) {
-        let has_failed = |it: &Feeder| it.peer != peer && now.since(it.chosen_at) >= TRIAL_TIME;
+        let (now, trial) = (view.now, view.peers.interval());
+        let has_failed = |it: &Feeder| it.peer != peer && now.since(it.chosen_at) >= trial;
         if self
             .feeder
             .as_ref()
-            .is_none_or(|it| has_failed(it) || now.since(it.asked_at) >= FEED_TIME)
+            .is_none_or(|it| has_failed(it) || now.since(it.asked_at) >= 2 * trial)
         {
             self.feeder = Some(Feeder { peer, chosen_at: now, asked_at: now });
             ask_for_feed(peer, block, out);
@@ -62,7 +57,7 @@ impl Feeds {
             && self.feeder.as_ref().is_some_and(|it| it.peer == from)
             && block.fits(&view.committee)
         {
-            if self.kept.len() == MAX_KEPT {
+            if self.kept.len() as u64 == MAX_UNCERTIFIED {
                 self.kept.pop_front();
             }
             self.kept.push_back(block.clone());
@@ -72,19 +67,19 @@ impl Feeds {
     }
 
     /// A wanted block, if the feeder has sent it. The feed then goes on.
-    pub fn take(&mut self, block: BlockKey, now: Uptime, out: &mut Outbox) -> Option<Arc<Block>> {
+    pub fn take(&mut self, block: BlockKey, view: &View, out: &mut Outbox) -> Option<Arc<Block>> {
+        let (now, trial) = (view.now, view.peers.interval());
         let index = self.kept.iter().position(|it| key_of(it) == block)?;
-        if let Some(feeder) = self.feeder.as_mut().filter(|it| now.since(it.asked_at) >= TRIAL_TIME)
-        {
+        if let Some(feeder) = self.feeder.as_mut().filter(|it| now.since(it.asked_at) >= trial) {
             feeder.asked_at = now;
             ask_for_feed(feeder.peer, block, out);
         }
         self.kept.remove(index)
     }
 
-    pub fn on_fetch(&mut self, from: ValidatorIndex, fetch: Fetch, now: Uptime) {
+    pub fn on_fetch(&mut self, from: ValidatorIndex, fetch: Fetch, view: &View) {
         if fetch.above == fetch.height {
-            self.fed_until.insert(from, now + FEED_TIME);
+            self.fed_until.insert(from, view.now + 2 * view.peers.interval());
         }
     }
 

@@ -12,10 +12,10 @@ use super::chain::{BlockKey, Chain, key_of, parent_of};
 use super::feed::Feeds;
 use crate::dating::INSTANT;
 use crate::outbox::Outbox;
+use crate::timing::MAX_UNPROVEN;
 use crate::view::View;
 use crate::{Fetch, Message};
 
-const MAX_WANTED: usize = 32;
 const MIN_RETRY: Duration = Duration::from_millis(100);
 /// An answer stops growing at this size, as it travels among urgent messages.
 const ANSWER_BYTES: usize = 128 << 10;
@@ -50,7 +50,7 @@ impl BlockFetcher {
     pub fn want(&mut self, block: BlockKey, voters: &SignerSet, view: &View) {
         let ask_at = view.now + view.timing.block_interval().clamp(MIN_RETRY / 4, MIN_RETRY);
         self.wanted.entry(block).or_insert_with(|| Want { ask_at, voters: voters.clone() });
-        if self.wanted.len() > MAX_WANTED {
+        if self.wanted.len() as u64 > MAX_UNPROVEN {
             self.wanted.pop_last();
         }
     }
@@ -69,7 +69,7 @@ impl BlockFetcher {
         let committed = chain.committed().height;
         self.wanted.retain(|&block, _| block.0 > committed && chain.get(block).is_none());
         self.wanted.retain(|&block, _| {
-            let Some(fed) = self.feeds.take(block, view.now, out) else { return true };
+            let Some(fed) = self.feeds.take(block, view, out) else { return true };
             chain.insert(&fed);
             out.wake_after(INSTANT);
             false
@@ -93,7 +93,7 @@ impl BlockFetcher {
         let feeder = peers.iter().copied().find(|&peer| Some(peer) != view.leader);
         out.send(Recipients::Some(peers), Message::Fetch(fetch));
         if let Some(peer) = feeder {
-            self.feeds.on_overdue((height, digest), peer, view.now, out);
+            self.feeds.on_overdue((height, digest), peer, view, out);
         }
         self.asked = Some(((height, digest), out.wake_after(view.timing.step().max(MIN_RETRY))));
     }

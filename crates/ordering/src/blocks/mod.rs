@@ -137,7 +137,7 @@ impl BlockStore {
     }
 
     pub fn on_fetch(&mut self, from: ValidatorIndex, fetch: Fetch, view: &View, out: &mut Outbox) {
-        self.fetcher.feeds.on_fetch(from, fetch, view.now);
+        self.fetcher.feeds.on_fetch(from, fetch, view);
         if let Some(answer) = self.fetcher.serve(from, fetch, &self.chain, view.now) {
             out.send(Recipients::One(from), answer);
         }

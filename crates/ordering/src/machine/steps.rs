@@ -6,11 +6,10 @@ use tidewater_protocol::{Block, Recipients, ValidatorIndex};
 
 use super::{Ordering, contenders};
 use crate::election::Election;
-use crate::handshake::HANDSHAKE_RETRY;
 use crate::job::Task;
 use crate::leader_watch::Findings;
 use crate::proposer::Proposer;
-use crate::timing::MAX_UNPROVEN;
+use crate::timing::{MAX_UNPROVEN, RESEND};
 use crate::{Action, Message, Proposal, SyncInfo, VotingRecord};
 
 impl Ordering {
@@ -36,7 +35,7 @@ impl Ordering {
     fn ping(&mut self) {
         let view = &mut self.view;
         let is_waiting = self.handshake.is_some() || view.safety.has_forgotten();
-        let interval = if is_waiting { HANDSHAKE_RETRY } else { view.peers.interval() };
+        let interval = if is_waiting { RESEND } else { view.peers.interval() };
         let has_pinged = view.peers.ping(view.clocks, interval, &mut self.out);
         let has_woken = self.handshake.take_if(|handshake| handshake.is_complete(view)).is_some();
         if has_pinged || has_woken || !view.timing.is_quorum_in_reach() {

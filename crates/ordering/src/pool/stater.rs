@@ -117,10 +117,10 @@ impl Stater {
     }
 
     /// A statement that leaves a round trip before a block comes has just made it into that block.
-    /// Keeping to that beat saves half a tick on average.
+    /// Keeping to that beat, with a fifth of a tick to spare, saves up to half a tick on average.
     fn next_beat(&self, view: &View) -> Uptime {
         let tick = view.timing.block_interval();
-        let lead = view.leader_round_trip().unwrap_or_default() + time_to_spare(view);
+        let lead = view.leader_round_trip().unwrap_or_default() + tick / 5;
         let earliest = view.now + tick / 2;
         let tick_us = tick.as_micros().max(1);
         let past_beat_us = (earliest + lead).since(self.block_at).as_micros() % tick_us;
@@ -128,7 +128,7 @@ impl Stater {
     }
 
     /// When a batch of ours had to be sealed for a quorum's statements to just make it into the last
-    /// block. Keeping to that beat saves another half, if its checkers are in that quorum.
+    /// block. Keeping to that beat saves as much again, if its checkers are in that quorum.
     pub fn sealing_beat(&self, view: &View) -> Option<(Uptime, SignerSet)> {
         let (timing, round_trip) = (&view.timing, view.leader_round_trip()?);
         let own = (round_trip / 2, view.me);
@@ -138,13 +138,9 @@ impl Stater {
         let quickest =
             ways.iter().filter(|(it, _)| *it <= way).map(|&(_, signer)| signer).collect();
         let storing = timing.step() - timing.quorum_round_trip();
-        let is_steady = timing.block_interval() == view.committee.parameters().block_interval();
-        let beat = self.block_at - round_trip / 2 - way - storing - 2 * time_to_spare(view);
-        is_steady.then_some((beat, quickest))
+        // Pushing a tick's worth to everyone takes about half a tick.
+        let tick = timing.block_interval();
+        let beat = self.block_at - round_trip / 2 - way - storing - tick * 2 / 3;
+        (tick == view.committee.parameters().block_interval()).then_some((beat, quickest))
     }
-}
-
-/// What each hop may be late by, and still keep to the beat.
-fn time_to_spare(view: &View) -> Duration {
-    view.timing.block_interval() / 8
 }

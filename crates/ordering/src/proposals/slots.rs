@@ -13,13 +13,11 @@ use crate::job::Task;
 use crate::message::may_be_proposed;
 use crate::outbox::Outbox;
 use crate::pool::Pool;
-use crate::timing::{MAX_UNCERTIFIED, MAX_UNPROVEN};
+use crate::timing::{BLOCKS_PER_STEP, MAX_UNCERTIFIED, MAX_UNPROVEN};
 use crate::view::View;
 use crate::votes::VoteCollector;
 use crate::{Action, Proposal, Proposed};
 
-/// No block is begun while this many are being checked, so a slow validator skips blocks.
-const MAX_RUNNING: usize = 6;
 /// We vote no further ahead of our commits than this. A lying leader could otherwise have us cast
 /// more votes than our peers keep, and our vote in the election would be dropped.
 const MAX_VOTED_AHEAD: u64 = MAX_UNPROVEN * 3 / 2;
@@ -130,11 +128,12 @@ impl Slots {
         })
     }
 
-    /// Begins the checks of the lowest blocks that are not certified yet.
+    /// Begins the checks of the lowest blocks that are not certified yet. No more run than a step
+    /// brings, so a slow validator skips blocks.
     pub fn check(&mut self, pool: &Pool, view: &View, out: &mut Outbox) {
         let above = view.sync_info().certified_rank().height.next();
         let unchecked = self.slots.range_mut(above..).filter(|(_, it)| !it.is_begun);
-        for (_, slot) in unchecked.take(MAX_RUNNING - self.running) {
+        for (_, slot) in unchecked.take(BLOCKS_PER_STEP as usize - self.running) {
             let unknown = pool.bundles.unknown_among(&slot.block.body().bundles);
             let (block, proposed) = (slot.block.clone(), slot.proposed);
             out.run(Task::Block { slot: slot.number, block, proposed, unknown });

@@ -8,11 +8,10 @@ use tidewater_protocol::{
     ValidatorIndex, Vote,
 };
 
+use crate::timing::MAX_UNPROVEN;
+
 /// The most votes held for one voter. A liar that votes far ahead fills only its own share.
 const MAX_PER_VOTER: u16 = 256;
-
-/// More blocks than a winner can have proposed before its QC has reached everyone.
-const MAX_IN_AN_ELECTION: usize = 32;
 
 /// A vote of either kind.
 pub(crate) trait Ballot: Statement + Copy + Eq {
@@ -127,7 +126,7 @@ impl<S: Ballot> Ballots<S> {
         let mut counts = self.counts_in(round);
         let Some(voters) = counts.next().map(|lowest| lowest.tally.signers()) else { return true };
         let agrees = |count: &Count<S>| count.tally.signers().iter().all(|it| voters.contains(it));
-        counts.by_ref().take(MAX_IN_AN_ELECTION).all(agrees) && counts.next().is_none()
+        counts.by_ref().take(MAX_UNPROVEN as usize).all(agrees) && counts.next().is_none()
     }
 
     /// The counts of a round, lowest first.
