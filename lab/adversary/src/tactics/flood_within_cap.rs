@@ -23,9 +23,9 @@ const INTERVAL_PER_VALIDATOR: Duration = Duration::from_millis(1);
 const MOST_SAVED: Duration = Duration::from_millis(100);
 /// What one batch may hold of the cap for the time since the last, and an interval more (D6).
 const TIMES_THE_CAP: f64 = 2.0;
-/// Statements name 16 batches of an author at a time, so across the world no more get ordered than
-/// one in this time. More would only fill its quota, and end the flood.
-const ORDERED_EVERY: Duration = Duration::from_millis(40);
+/// A batch holds at least this much of the cap if batches may be far more frequent than that, as in
+/// a small committee. Two bundles a second can then carry them all, and none is wasted.
+const LEAST_SAVED: Duration = Duration::from_millis(60);
 /// What one thread can sign beside its other work. At 100 validators that is the whole flood.
 const FRESH_PER_S: f64 = 5_000.0;
 
@@ -77,7 +77,9 @@ impl Tactic for FloodWithinCap {
         let largest_bytes = liar.committee().parameters().max_batch_bytes as usize;
         let saved_bytes = (saved_s.min(most_s) * rate_bytes_per_s(liar)) as usize;
         let size_bytes = saved_bytes.clamp(TRANSFER_BYTES, largest_bytes);
-        if self.bytes_paid_at.max(self.batches_paid_at) <= liar.now {
+        let is_worth_a_batch = 2 * batch_interval(liar) >= LEAST_SAVED
+            || saved_s.min(most_s) >= LEAST_SAVED.as_secs_f64();
+        if is_worth_a_batch && self.bytes_paid_at.max(self.batches_paid_at) <= liar.now {
             let fresh_count = FRESH_PER_S * size_bytes as f64 / rate_bytes_per_s(liar);
             let transfers = self.ballast.take(liar, size_bytes, fresh_count.ceil() as usize);
             let batch = liar.seal_at(date, transfers);
@@ -85,7 +87,7 @@ impl Tactic for FloodWithinCap {
             liar.publish(batch);
             liar.count(KIND, "batches pushed");
         }
-        Some(batch_interval(liar).max(ORDERED_EVERY))
+        Some(batch_interval(liar))
     }
 }
 
