@@ -20,12 +20,12 @@ const TRANSFER_BYTES: usize = 400;
 /// A batch is never too sudden for its size in this time for each validator (D6).
 const INTERVAL_PER_VALIDATOR: Duration = Duration::from_millis(1);
 /// Together with the honest machine's own burst, this stays within what peers allow.
-const MOST_SAVED: Duration = Duration::from_millis(100);
+const MOST_SAVED: Duration = Duration::from_millis(200);
 /// What one batch may hold of the cap for the time since the last, and an interval more (D6).
 const TIMES_THE_CAP: f64 = 2.0;
 /// A batch holds at least this much of the cap if batches may be far more frequent than that, as in
 /// a small committee. Two bundles a second can then carry them all, and none is wasted.
-const LEAST_SAVED: Duration = Duration::from_millis(60);
+const LEAST_SAVED: Duration = Duration::from_millis(75);
 /// What one thread can sign beside its other work. At 100 validators that is the whole flood.
 const FRESH_PER_S: f64 = 5_000.0;
 
