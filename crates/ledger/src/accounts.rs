@@ -11,9 +11,6 @@ use crate::rows::{AccountKey, Index, Rows};
 pub(crate) use crate::rows::{AccountNumber, Standing};
 use crate::wallet_hash::WalletHash;
 
-/// Opening balances are hashed this many at a time, which fit in the cache.
-const HASHED_AT_ONCE: usize = 1024;
-
 /// A currency, and how much of its room is taken.
 #[derive(Clone)]
 struct Carried {
@@ -41,19 +38,13 @@ impl Accounts {
         for (rules, currency) in currencies.iter().zip(0..=u8::MAX) {
             rows.push(AccountKey { wallet: WalletHash::of(&rules.issuer), currency }, 0);
         }
-        let mut holders = opening.iter().filter_map(|balance| {
+        let holders = opening.iter().filter_map(|balance| {
             let currency = currencies.iter().position(|it| it.currency == balance.currency)?;
             (balance.wallet != currencies[currency].issuer).then_some((balance, currency))
         });
-        while let group = Vec::from_iter(holders.by_ref().take(HASHED_AT_ONCE))
-            && !group.is_empty()
-        {
-            let hashes =
-                WalletHash::of_each(group.iter().map(|(balance, _)| balance.wallet).collect());
-            for (wallet, &(balance, currency)) in hashes.zip(&group) {
-                unissued[currency] -= balance.amount;
-                rows.push(AccountKey { wallet, currency: currency as u8 }, balance.amount);
-            }
+        for (wallet, (balance, currency)) in WalletHash::beside(holders, |(it, _)| it.wallet) {
+            unissued[currency] -= balance.amount;
+            rows.push(AccountKey { wallet, currency: currency as u8 }, balance.amount);
         }
         (0..).zip(unissued).for_each(|(issuer, balance)| rows.set_balance(issuer, balance));
         let opening_count = rows.len();

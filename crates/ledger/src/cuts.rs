@@ -7,7 +7,7 @@ use tidewater_protocol::{
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Cuts {
-    meter: CutMeter,
+    pub meter: CutMeter,
     /// Whether the latest block is the last of its cut.
     pub is_at_end: bool,
     /// Over the results of the open cut's blocks.

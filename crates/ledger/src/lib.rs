@@ -15,6 +15,7 @@
 //! them all. Readers see final blocks only.
 
 mod accounts;
+mod ageing;
 mod checkpoint;
 mod controls;
 mod cuts;

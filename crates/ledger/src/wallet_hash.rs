@@ -29,6 +29,17 @@ impl WalletHash {
         Digest::sha256_of_each(&ids).into_iter().map(Self::from)
     }
 
+    /// Each item with the hash of its wallet. They are hashed in groups that fit in the cache.
+    pub fn beside<T>(
+        mut items: impl Iterator<Item = T>,
+        wallet: impl Fn(&T) -> WalletId,
+    ) -> impl Iterator<Item = (Self, T)> {
+        let groups = std::iter::repeat_with(move || Vec::from_iter(items.by_ref().take(1024)));
+        groups
+            .take_while(|group| !group.is_empty())
+            .flat_map(move |group| Self::of_each(group.iter().map(&wallet).collect()).zip(group))
+    }
+
     /// Enough of it for an index.
     #[inline]
     pub fn number(&self) -> u128 {

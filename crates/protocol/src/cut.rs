@@ -24,6 +24,9 @@ pub struct CutMeter {
 }
 
 impl CutMeter {
+    /// One whose cut ends with the next block.
+    pub const FULL: Self = Self { size_bytes: 0, weight: u64::MAX / 2, first_timestamp: None };
+
     /// Counts the next block, and says whether it is the last of its cut. `parameters` are those of
     /// the block's own epoch.
     #[must_use]
