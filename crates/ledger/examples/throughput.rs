@@ -1,7 +1,9 @@
 //! Times the ledger alone at the target's size: 4,000,000 wallets, and 40 s of 150,000 transfers
 //! a second with 60 s deadlines. Wallets are drawn evenly, which is the worst case for caches.
 //!
-//! `cargo run --release -p tidewater-ledger --example throughput`
+//! `cargo run --release -p tidewater-ledger --example throughput -- AGED`
+//!
+//! With `AGED`, there are so many more accounts, and every payee is one of those.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use tidewater_ledger::{
     ExecutedBatch, ExecutedBlock, Instruction, Ledger, Malformed, Progress, Writing,
 };
-use tidewater_protocol::{Batch, Block, Parameters, Timestamp, TransferOrder};
+use tidewater_protocol::{Batch, Block, Parameters, Timestamp, TransferOrder, WalletId};
 use tidewater_testkit::{START, TestNetwork};
 
 #[global_allocator]
@@ -38,11 +40,24 @@ fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
     result
 }
 
-fn random_batch(network: &TestNetwork, now: Timestamp, random: &mut impl Rng) -> Batch {
+fn aged_wallet(number: u64) -> WalletId {
+    WalletId(
+        *[number.to_le_bytes(), [7; 8], [7; 8], [7; 8]]
+            .as_flattened()
+            .as_array()
+            .expect("32 bytes"),
+    )
+}
+
+fn random_batch(network: &TestNetwork, aged: u64, now: Timestamp, random: &mut impl Rng) -> Batch {
     let transfer = |_| {
         let order = network.order(random.random_range(0..WALLETS), random.random_range(1..1_000));
+        let payee = if aged > 0 { aged_wallet(random.random_range(0..aged)) } else { order.payee };
         let (deadline, memo) = (now + Duration::from_secs(60), vec![7; 317]);
-        network.sign(random.random_range(0..WALLETS), &TransferOrder { deadline, memo, ..order })
+        network.sign(
+            random.random_range(0..WALLETS),
+            &TransferOrder { payee, deadline, memo, ..order },
+        )
     };
     network.batch(0, now, &(0..TRANSFERS_PER_BATCH).map(transfer).collect::<Vec<_>>())
 }
@@ -69,14 +84,20 @@ fn execute(ledger: &mut Ledger, block: &Block, batches: &[Batch], spent: &mut Sp
 fn main() -> Result<(), Malformed> {
     let network = TestNetwork::with(4, WALLETS, Parameters::for_committee_of(4));
     let started = Instant::now();
-    let mut ledger = Ledger::new(&network.committee, &network.opening_balances);
-    println!("opened {WALLETS} wallets in {:.2?}", started.elapsed());
+    let accounts: u64 =
+        std::env::args().nth(1).map_or(0, |it| it.parse().expect("AGED is a number"));
+    let aged = accounts / network.committee.currencies().len() as u64;
+    let ledger = Ledger::new(&network.committee, &network.opening_balances);
+    let mut ledger =
+        if aged > 0 { ledger.aged((0..aged).map(aged_wallet), 100, 4) } else { ledger };
+    println!("opened {WALLETS} and {accounts} accounts in {:.2?}", started.elapsed());
 
     let (mut random, mut spent) = (ChaCha8Rng::seed_from_u64(1), Spent::default());
     let (mut tip, mut slowest) = (network.committee.root(), Duration::ZERO);
     for now in (0..BLOCKS).map(|number| START + BLOCK_INTERVAL * number) {
-        let batches: Vec<_> =
-            (0..BATCHES_PER_BLOCK).map(|_| random_batch(&network, now, &mut random)).collect();
+        let batches: Vec<_> = (0..BATCHES_PER_BLOCK)
+            .map(|_| random_batch(&network, aged, now, &mut random))
+            .collect();
         let block = network.block(tip, now, &batches);
         let started = Instant::now();
         execute(&mut ledger, &block, &batches, &mut spent);

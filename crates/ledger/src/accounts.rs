@@ -147,7 +147,7 @@ impl Accounts {
     pub fn guess(&self, keys: impl Iterator<Item = Option<AccountKey>>, guesses: &mut Guesses) {
         let Guesses { hashes, accounts } = guesses;
         hashes.clear();
-        hashes.extend(keys.map(|key| key.map_or(0, |key| self.index.hash(&key))));
+        keys.for_each(|key| hashes.push(key.map_or(0, |key| self.index.hash(&key))));
         hashes.iter().for_each(|&hash| self.index.warm(hash));
         accounts.clear();
         accounts.extend(hashes.iter().map(|&hash| self.index.find(hash, |_| true)));

@@ -14,7 +14,12 @@ impl Ledger {
     ///
     /// # Panics
     /// If it has executed a block, or if an issuer cannot mint so much.
-    pub fn aged(mut self, wallets: impl Iterator<Item = WalletId>, amount: u64, threads: usize) -> Self {
+    pub fn aged(
+        mut self,
+        wallets: impl Iterator<Item = WalletId>,
+        amount: u64,
+        threads: usize,
+    ) -> Self {
         assert_eq!(self.tip.height, Height(0), "only a new ledger can be aged");
         let currencies = &self.governance.configuration().currencies;
         let Accounts { mut rows, opening_count, .. } = self.accounts;
@@ -26,9 +31,13 @@ impl Ledger {
             count += 1;
         }
         for issuer in (0..).take(currencies.len()) {
-            rows.set_balance(issuer, rows.packed(issuer).balance().strict_sub(amount.strict_mul(count)));
+            rows.set_balance(
+                issuer,
+                rows.packed(issuer).balance().strict_sub(amount.strict_mul(count)),
+            );
         }
-        self.accounts = Accounts::from_rows(rows, opening_count, currencies, threads).expect("each has a listed currency");
+        self.accounts = Accounts::from_rows(rows, opening_count, currencies, threads)
+            .expect("each has a listed currency");
         self.cuts.meter = CutMeter::FULL;
         self
     }

@@ -3,7 +3,9 @@
 use std::borrow::Cow;
 
 use smallvec::SmallVec;
-use tidewater_protocol::{Action, Batch, Leg, Reference, Signatory, Transfer, TransferId};
+use tidewater_protocol::{
+    Action, Batch, Leg, Reference, Signatory, Timestamp, Transfer, TransferId,
+};
 
 use crate::wallet_hash::WalletHash;
 
@@ -57,6 +59,12 @@ impl Instruction {
         size_of::<Self>() + parts.iter().sum::<usize>() * 5 / 4
     }
 
+    /// Whether it takes a position in a block of this time, unless it is a repeat (E2).
+    #[inline]
+    pub(crate) fn is_live_at(&self, now: Timestamp) -> bool {
+        now <= self.id.deadline() && !matches!(*self.body.decoded(), Body::Unreadable)
+    }
+
     fn hash_parties(all: &mut [Self]) {
         let wallets = all.iter().flat_map(Self::legs).flat_map(|leg| [leg.from, leg.to]);
         let mut hashes = WalletHash::of_each(wallets.collect());
@@ -77,6 +85,7 @@ impl Instruction {
 
 impl Body {
     /// The same, with a governance entry decoded.
+    #[inline]
     pub fn decoded(&self) -> Cow<'_, Self> {
         let Self::Govern { signers, action } = self else { return Cow::Borrowed(self) };
         let order = |action| Self::Order { signers: signers.clone(), action, claim: None };

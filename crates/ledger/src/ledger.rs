@@ -121,34 +121,41 @@ impl Ledger {
     /// Executes the begun block's next batch, and says what became of each instruction.
     pub fn apply(&mut self, instructions: &[Instruction]) -> Vec<Line> {
         let mut lines = Vec::with_capacity(instructions.len());
-        let mut guesses = Guesses::default();
+        let (mut guesses, mut ids, mut are_new) = (Guesses::default(), Vec::new(), Vec::new());
         for group in instructions.chunks(LOOK_AHEAD) {
+            let RecentBlock { timestamp, ref undo_log, .. } =
+                *self.recent.newest().expect("a block has begun");
+            // An id is used up before the rules are looked at, so a rejection is final (E4).
+            ids.clear();
+            ids.extend(group.iter().filter(|it| it.is_live_at(timestamp)).map(|it| &it.id));
+            self.seen.claim_all(&ids, undo_log.next_position(), &mut are_new);
+
             let legs = group.iter().flat_map(|it| it.legs().iter().zip(it.parties.as_chunks().0));
             let keys = legs.flat_map(|(leg, &[from, to])| {
                 [from, to].map(|wallet| self.accounts.key_of(wallet, leg.currency))
             });
             self.accounts.guess(keys, &mut guesses);
             self.controls.warm(group.iter().flat_map(|instruction| &instruction.parties));
-            self.seen.warm(group.iter().map(|instruction| &instruction.id));
-            let mut rest = &guesses.accounts[..];
+
+            let (mut rest, mut claimed) =
+                (&guesses.accounts[..], ids.iter().zip(&are_new).peekable());
             for instruction in group {
                 let own = rest.split_off(..instruction.parties.len()).expect("each has a guess");
-                lines.push(self.apply_one(instruction, own));
+                lines.push(match claimed.next_if(|(id, _)| std::ptr::eq(**id, &instruction.id)) {
+                    Some((_, true)) => self.apply_one(instruction, own),
+                    _ => Line::Skipped,
+                });
             }
         }
         lines
     }
 
+    /// Gives the next position to an instruction whose id has just been claimed for it.
+    #[inline]
     fn apply_one(&mut self, instruction: &Instruction, guesses: &[Guess]) -> Line {
         let RecentBlock { timestamp, undo_log, .. } =
             self.recent.newest().expect("a block has begun");
-        let position = undo_log.next_position();
         let body = instruction.body.decoded();
-        let is_void = instruction.id.deadline() < *timestamp || matches!(*body, Body::Unreadable);
-        // The id is used up before the rules are looked at, so a rejection is final (E4).
-        if is_void || !self.seen.claim(&instruction.id, position) {
-            return Line::Skipped;
-        }
         undo_log.begin_entry();
         let mut entry = Entry {
             accounts: &mut self.accounts,

@@ -115,22 +115,32 @@ impl SeenIds {
         ids.find(&fingerprint(id), |_| true).map(|row| ids[row].1)
     }
 
-    /// Brings the places where these ids would be into the cache.
-    pub fn warm<'a>(&self, ids: impl Iterator<Item = &'a TransferId>) {
-        let slot = |id: &TransferId| {
-            self.buckets.get(&Bucket::at(id.deadline()))?.first_slot(&fingerprint(id))
-        };
-        Slot::warm(ids.filter_map(slot).collect::<Vec<_>>());
-    }
-
-    /// Uses `id` up, unless it is used already.
-    pub fn claim(&mut self, id: &TransferId, position: Position) -> bool {
-        let (ids, fingerprint) = (self.bucket_mut(Bucket::at(id.deadline())), fingerprint(id));
-        let is_new = ids.find(&fingerprint, |_| true).is_none();
-        if is_new {
-            ids.push((fingerprint, position));
+    /// Uses up each id that is not used yet, with the positions from `position` on, and says which
+    /// those were. Neighbours mostly share a bucket, which is then looked up once.
+    pub fn claim_all(
+        &mut self,
+        ids: &[&TransferId],
+        mut position: Position,
+        are_new: &mut Vec<bool>,
+    ) {
+        let bucket_of = |id: &TransferId| Bucket::at(id.deadline());
+        let runs = || ids.chunk_by(|one, next| bucket_of(one) == bucket_of(next));
+        let slots = runs().filter_map(|run| {
+            let table = self.buckets.get(&bucket_of(run[0]))?;
+            Some(run.iter().filter_map(|id| table.first_slot(&fingerprint(id))))
+        });
+        let mut first_slots = Vec::with_capacity(ids.len());
+        slots.for_each(|slots| first_slots.extend(slots));
+        Slot::warm(first_slots);
+        are_new.clear();
+        for run in runs() {
+            let table = self.bucket_mut(bucket_of(run[0]));
+            for id in run {
+                let is_new = table.push_if_new((fingerprint(id), position));
+                position = position + u64::from(is_new);
+                are_new.push(is_new);
+            }
         }
-        is_new
     }
 
     pub fn bucket_mut(&mut self, bucket: Bucket) -> &mut BucketIds {

@@ -16,6 +16,8 @@ pub(crate) use crate::shard::RowNumber;
 use crate::shard::{Shard, Slot};
 
 const PAGE_ROWS: usize = 1 << 14;
+/// A table of fewer rows stays in the cache by itself.
+const CACHED_ROWS: RowNumber = 1 << 10;
 
 /// A key is hashed as a few wide numbers, which takes a fraction of the time of a slice of bytes.
 pub(crate) trait Key: Eq {
@@ -99,6 +101,9 @@ impl<R: Row, const SHARDS: usize> Table<R, SHARDS> {
     where
         R::Key: 'a,
     {
+        if self.len < CACHED_ROWS {
+            return;
+        }
         let hashes: Vec<_> = keys.map(|key| self.hash(key)).collect();
         Slot::warm(hashes.iter().filter_map(|&(shard, hash)| self.shards[shard].first_slot(hash)));
         let first = |(shard, hash): (usize, u32)| self.shards[shard].find(hash, |_| true);
@@ -117,6 +122,18 @@ impl<R: Row, const SHARDS: usize> Table<R, SHARDS> {
         let number = self.append(row);
         self.shards[shard].insert(hash, number);
         number
+    }
+
+    /// Adds the row unless one has its key, and says whether it did.
+    #[inline]
+    pub fn push_if_new(&mut self, row: R) -> bool {
+        let (shard, hash) = self.hash(row.key());
+        let is_new = self.shards[shard].find(hash, |it| self[it].key() == row.key()).is_none();
+        if is_new {
+            let number = self.append(row);
+            self.shards[shard].insert(hash, number);
+        }
+        is_new
     }
 
     /// Removes the newest rows for as long as `is_unwanted` says so.
