@@ -140,18 +140,18 @@ impl Accounts {
         guess.filter(|&account| self.rows.key(account) == key).or_else(|| self.find_key(key))
     }
 
-    /// Replaces `guesses` with one for each key, and brings their rows into the cache.
-    ///
-    /// A look-up is a chain of two cache misses. Taken one link at a time for many look-ups, the
-    /// misses do not depend on each other, and the processor waits for them all at once.
-    pub fn guess(&self, keys: impl Iterator<Item = Option<AccountKey>>, guesses: &mut Guesses) {
-        let Guesses { hashes, accounts } = guesses;
-        hashes.clear();
-        keys.for_each(|key| hashes.push(key.map_or(0, |key| self.index.hash(&key))));
-        hashes.iter().for_each(|&hash| self.index.warm(hash));
-        accounts.clear();
-        accounts.extend(hashes.iter().map(|&hash| self.index.find(hash, |_| true)));
-        accounts.iter().flatten().for_each(|&account| self.rows.warm(account));
+    /// The first step of a look-up: it asks for the key's place in the index.
+    #[inline]
+    pub fn begin_guess(&self, key: &AccountKey) -> u64 {
+        let hash = self.index.hash(key);
+        self.index.warm(hash);
+        hash
+    }
+
+    /// The second, which asks for the row.
+    #[inline]
+    pub fn guess(&self, hash: u64) -> Guess {
+        self.index.find(hash, |_| true).inspect(|&account| self.rows.warm(account))
     }
 
     /// Whether one of the first `count` accounts is the wallet's.
@@ -200,10 +200,3 @@ impl Carried {
 
 /// An account that probably has a certain key.
 pub(crate) type Guess = Option<AccountNumber>;
-
-/// What [`Accounts::guess`] works in, so that it allocates once.
-#[derive(Default)]
-pub(crate) struct Guesses {
-    hashes: Vec<u64>,
-    pub accounts: Vec<Guess>,
-}

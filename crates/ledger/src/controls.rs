@@ -4,7 +4,6 @@
 //! signing key. Rows are never removed, or a stolen first key would regain the wallet (E17).
 
 use std::collections::BTreeMap;
-use std::hint::black_box;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{Currency, CurrencyRules, Position, PublicKey, Setting, WalletId};
@@ -206,12 +205,5 @@ impl Controls {
     /// A copy to change, so that a rejected order leaves the table as it was.
     pub fn copy_of(&self, wallet: WalletId) -> Control {
         self.get(WalletHash::of(&wallet)).cloned().unwrap_or_else(|| Control::new(wallet))
-    }
-
-    /// Brings the rows of these wallets into the cache.
-    pub fn warm<'a>(&self, wallets: impl Iterator<Item = &'a WalletHash>) {
-        self.table.warm(wallets, |it| {
-            _ = black_box((it.wallet, it.signing_key, it.consent, it.freezes.len()))
-        });
     }
 }

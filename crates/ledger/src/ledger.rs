@@ -9,11 +9,12 @@ use tidewater_protocol::{
     Signatory, Timestamp,
 };
 
-use crate::accounts::{Accounts, Guess, Guesses};
+use crate::accounts::{Accounts, Guess};
 use crate::checkpoint::Changed;
 use crate::controls::Controls;
 use crate::cuts::Cuts;
 use crate::instruction::Body;
+use crate::look_ahead::LookAhead;
 use crate::recent::{RecentBlock, RecentBlocks};
 use crate::references::{References, Term};
 use crate::rules::Entry;
@@ -24,9 +25,6 @@ use crate::{Bucket, Instruction, Line, SealedIds};
 /// For how long, in block time, balances can be asked for at an earlier height. A client needs
 /// that long to put one question to f+1 validators.
 const RECENT_FOR: Duration = Duration::from_secs(5);
-
-/// Accounts are fetched from memory for this many instructions at once, which fit in the cache.
-const LOOK_AHEAD: usize = 64;
 
 /// Balances, keys and seen ids, as the committed log leaves them.
 #[derive(Clone)]
@@ -120,34 +118,22 @@ impl Ledger {
 
     /// Executes the begun block's next batch, and says what became of each instruction.
     pub fn apply(&mut self, instructions: &[Instruction]) -> Vec<Line> {
-        let mut lines = Vec::with_capacity(instructions.len());
-        let (mut guesses, mut ids, mut are_new) = (Guesses::default(), Vec::new(), Vec::new());
-        for group in instructions.chunks(LOOK_AHEAD) {
-            let RecentBlock { timestamp, ref undo_log, .. } =
-                *self.recent.newest().expect("a block has begun");
-            // An id is used up before the rules are looked at, so a rejection is final (E4).
-            ids.clear();
-            ids.extend(group.iter().filter(|it| it.is_live_at(timestamp)).map(|it| &it.id));
-            self.seen.claim_all(&ids, undo_log.next_position(), &mut are_new);
-
-            let legs = group.iter().flat_map(|it| it.legs().iter().zip(it.parties.as_chunks().0));
-            let keys = legs.flat_map(|(leg, &[from, to])| {
-                [from, to].map(|wallet| self.accounts.key_of(wallet, leg.currency))
-            });
-            self.accounts.guess(keys, &mut guesses);
-            self.controls.warm(group.iter().flat_map(|instruction| &instruction.parties));
-
-            let (mut rest, mut claimed) =
-                (&guesses.accounts[..], ids.iter().zip(&are_new).peekable());
-            for instruction in group {
-                let own = rest.split_off(..instruction.parties.len()).expect("each has a guess");
-                lines.push(match claimed.next_if(|(id, _)| std::ptr::eq(**id, &instruction.id)) {
-                    Some((_, true)) => self.apply_one(instruction, own),
-                    _ => Line::Skipped,
-                });
+        let RecentBlock { timestamp, ref undo_log, .. } =
+            *self.recent.newest().expect("a block has begun");
+        // An id is used up before the rules are looked at, so a rejection is final (E4).
+        let mut ids = Vec::with_capacity(instructions.len());
+        ids.extend(instructions.iter().filter(|it| it.is_live_at(timestamp)).map(|it| &it.id));
+        let are_new = self.seen.claim_all(&ids, undo_log.next_position());
+        let (mut claims, mut ahead) =
+            (ids.into_iter().zip(are_new).peekable(), LookAhead::new(instructions));
+        let apply = |(index, instruction): (usize, &Instruction)| {
+            let guesses = ahead.guesses(index, &self.accounts, &self.controls);
+            match claims.next_if(|&(id, _)| std::ptr::eq(id, &instruction.id)) {
+                Some((_, true)) => self.apply_one(instruction, guesses),
+                _ => Line::Skipped,
             }
-        }
-        lines
+        };
+        instructions.iter().enumerate().map(apply).collect()
     }
 
     /// Gives the next position to an instruction whose id has just been claimed for it.

@@ -23,6 +23,8 @@ mod epochs;
 mod instruction;
 mod ledger;
 mod line;
+mod look_ahead;
+mod prefetch;
 mod reads;
 mod recent;
 mod references;

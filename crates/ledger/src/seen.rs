@@ -13,10 +13,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use tidewater_protocol::{Position, Timestamp, TransferId};
 
-use crate::shard::Slot;
 use crate::table::{Key, Row, Table};
 
 const BUCKET_MICROSECONDS: u64 = 1_000_000;
+/// The places of this many ids are fetched from memory at once.
+const IDS_AT_ONCE: usize = 32;
 
 /// The first 128 bits of an id's hash, which covers the deadline too.
 ///
@@ -117,30 +118,26 @@ impl SeenIds {
 
     /// Uses up each id that is not used yet, with the positions from `position` on, and says which
     /// those were. Neighbours mostly share a bucket, which is then looked up once.
-    pub fn claim_all(
-        &mut self,
-        ids: &[&TransferId],
-        mut position: Position,
-        are_new: &mut Vec<bool>,
-    ) {
+    pub fn claim_all(&mut self, ids: &[&TransferId], mut position: Position) -> Vec<bool> {
         let bucket_of = |id: &TransferId| Bucket::at(id.deadline());
-        let runs = || ids.chunk_by(|one, next| bucket_of(one) == bucket_of(next));
-        let slots = runs().filter_map(|run| {
-            let table = self.buckets.get(&bucket_of(run[0]))?;
-            Some(run.iter().filter_map(|id| table.first_slot(&fingerprint(id))))
-        });
-        let mut first_slots = Vec::with_capacity(ids.len());
-        slots.for_each(|slots| first_slots.extend(slots));
-        Slot::warm(first_slots);
-        are_new.clear();
-        for run in runs() {
-            let table = self.bucket_mut(bucket_of(run[0]));
-            for id in run {
-                let is_new = table.push_if_new((fingerprint(id), position));
-                position = position + u64::from(is_new);
-                are_new.push(is_new);
+        let mut are_new = Vec::with_capacity(ids.len());
+        for group in ids.chunks(IDS_AT_ONCE) {
+            let runs = || group.chunk_by(|one, next| bucket_of(one) == bucket_of(next));
+            for (run, table) in
+                runs().filter_map(|run| Some((run, self.buckets.get(&bucket_of(run[0]))?)))
+            {
+                run.iter().for_each(|id| table.warm_slots(&[fingerprint(id)]));
+            }
+            for run in runs() {
+                let table = self.bucket_mut(bucket_of(run[0]));
+                for id in run {
+                    let is_new = table.push_if_new((fingerprint(id), position));
+                    position = position + u64::from(is_new);
+                    are_new.push(is_new);
+                }
             }
         }
+        are_new
     }
 
     pub fn bucket_mut(&mut self, bucket: Bucket) -> &mut BucketIds {

@@ -4,20 +4,15 @@
 //! where a large table can afford one. Here a slot holds both a row's number and 32 bits of its
 //! key's hash, so growing reads no row either.
 
+use crate::prefetch::prefetch;
+
 /// A row's number in its table.
 pub(crate) type RowNumber = u32;
 
 #[derive(Clone, Copy)]
-pub(crate) struct Slot {
+struct Slot {
     hash: u32,
     row: RowNumber,
-}
-
-impl Slot {
-    /// Brings slots into the cache. With nothing else between the reads, they all wait at once.
-    pub fn warm<'a>(slots: impl IntoIterator<Item = &'a Self>) {
-        slots.into_iter().for_each(|slot| _ = std::hint::black_box(slot.row));
-    }
 }
 
 const VACANT: Slot = Slot { hash: 0, row: RowNumber::MAX };
@@ -55,9 +50,10 @@ impl Shard {
         None
     }
 
-    /// Where a search for this hash begins. Nothing is read yet.
-    pub fn first_slot(&self, hash: u32) -> Option<&Slot> {
-        self.places(hash).next().map(|place| &self.slots[place])
+    /// Asks for the place where a search for this hash begins.
+    #[inline]
+    pub fn warm(&self, hash: u32) {
+        self.places(hash).take(1).for_each(|place| prefetch(&self.slots[place]));
     }
 
     pub fn insert(&mut self, hash: u32, row: RowNumber) {

@@ -13,11 +13,11 @@ use std::ops::{Index, IndexMut};
 use foldhash::quality::RandomState;
 
 pub(crate) use crate::shard::RowNumber;
-use crate::shard::{Shard, Slot};
+use crate::shard::Shard;
 
 const PAGE_ROWS: usize = 1 << 14;
 /// A table of fewer rows stays in the cache by itself.
-const CACHED_ROWS: RowNumber = 1 << 10;
+const CACHED_ROWS: RowNumber = 1 << 8;
 
 /// A key is hashed as a few wide numbers, which takes a fraction of the time of a slice of bytes.
 pub(crate) trait Key: Eq {
@@ -93,28 +93,23 @@ impl<R: Row, const SHARDS: usize> Table<R, SHARDS> {
         self.shards[shard].find(hash, |number| number < count && is_wanted(&self[number]))
     }
 
-    /// Brings the rows with these keys into the cache, by way of `touch`, and changes nothing.
-    ///
-    /// A look-up is a chain of cache misses. Taken one link at a time for many look-ups, the
-    /// misses do not depend on each other, and the processor waits for them all at once.
-    pub fn warm<'a>(&self, keys: impl Iterator<Item = &'a R::Key>, touch: impl Fn(&R))
-    where
-        R::Key: 'a,
-    {
-        if self.len < CACHED_ROWS {
-            return;
+    /// Asks for the places of these keys in the index, unless the table stays in the cache by itself.
+    #[inline]
+    pub fn warm_slots(&self, keys: &[R::Key]) {
+        if self.len >= CACHED_ROWS {
+            for (shard, hash) in keys.iter().map(|key| self.hash(key)) {
+                self.shards[shard].warm(hash);
+            }
         }
-        let hashes: Vec<_> = keys.map(|key| self.hash(key)).collect();
-        Slot::warm(hashes.iter().filter_map(|&(shard, hash)| self.shards[shard].first_slot(hash)));
-        let first = |(shard, hash): (usize, u32)| self.shards[shard].find(hash, |_| true);
-        let numbers: Vec<_> = hashes.into_iter().filter_map(first).collect();
-        numbers.into_iter().for_each(|number| touch(&self[number]));
     }
 
-    /// The first link alone, for a key that is not expected to be here.
-    pub fn first_slot(&self, key: &R::Key) -> Option<&Slot> {
-        let (shard, hash) = self.hash(key);
-        self.shards[shard].first_slot(hash)
+    /// The next step: it gives `ask_for` the rows that probably have these keys.
+    #[inline]
+    pub fn warm_rows(&self, keys: &[R::Key], ask_for: impl Fn(&R)) {
+        if self.len >= CACHED_ROWS {
+            let first = |(shard, hash): (usize, u32)| self.shards[shard].find(hash, |_| true);
+            keys.iter().filter_map(|key| first(self.hash(key))).for_each(|row| ask_for(&self[row]));
+        }
     }
 
     pub fn push(&mut self, row: R) -> RowNumber {

@@ -8,13 +8,13 @@
 //! The hash is seeded at random, because strangers choose the keys. No answer depends on it.
 
 use std::hash::BuildHasher;
-use std::hint::black_box;
 
 use bytemuck::{Pod, Zeroable};
 use foldhash::quality::RandomState;
 
 use super::pages::Pages;
 use super::{AccountKey, AccountNumber, Rows};
+use crate::prefetch::prefetch;
 
 const SLOTS: usize = 12;
 /// It grows by a quarter when this many of each 100 slots are taken, which leaves 68 taken.
@@ -169,7 +169,8 @@ impl Index {
     #[inline]
     pub fn warm(&self, hash: u64) {
         let side = self.side(hash);
-        black_box(side.pages[home_among(side.homes, hash)].has_spilled);
+        let home = home_among(side.homes, hash);
+        prefetch(&side.pages[home].has_spilled);
     }
 
     /// Lists the last of the rows.
@@ -242,7 +243,7 @@ fn fill(
             len += usize::from(place_of(hash) < count);
         }
         for place in group[..len].iter().map(|&(hash, _)| place_of(hash)) {
-            black_box(runs[place / RUN_BUCKETS][place % RUN_BUCKETS].has_spilled);
+            prefetch(&runs[place / RUN_BUCKETS][place % RUN_BUCKETS].has_spilled);
         }
         for &(hash, row) in &group[..len] {
             let take =

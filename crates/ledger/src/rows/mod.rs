@@ -8,7 +8,6 @@ mod pages;
 mod standing;
 
 use std::hash::Hash;
-use std::hint::black_box;
 
 use bytemuck::{Pod, Zeroable};
 use foldhash::HashMap;
@@ -16,6 +15,7 @@ use foldhash::HashMap;
 pub(crate) use self::index::Index;
 use self::pages::Pages;
 pub(crate) use self::standing::{Busy, Packed, Standing};
+use crate::prefetch::prefetch;
 use crate::wallet_hash::WalletHash;
 
 pub(crate) type AccountNumber = u32;
@@ -125,7 +125,8 @@ impl Rows {
     #[inline]
     pub fn warm(&self, account: AccountNumber) {
         let bytes = bytemuck::bytes_of(&self.rows[account as usize]);
-        black_box(bytes[0] ^ bytes[size_of::<Row>() - 1]);
+        prefetch(&bytes[0]);
+        prefetch(&bytes[size_of::<Row>() - 1]);
     }
 }
 
