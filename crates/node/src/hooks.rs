@@ -5,6 +5,7 @@ use std::time::SystemTime;
 
 use tidewater_api::Backend;
 use tidewater_protocol::{Committee, NEWEST_VERSION, ValidatorIndex};
+use tidewater_replica::Ledger;
 use tidewater_storage::Disk;
 use tidewater_validator::Machine;
 
@@ -19,6 +20,9 @@ pub type Wrap<Part> = Box<dyn FnOnce(Part, &Arc<Committee>, ValidatorIndex) -> P
 pub type WrapMachine =
     Box<dyn FnMut(Box<dyn Machine>, &Arc<Committee>, ValidatorIndex) -> Box<dyn Machine> + Send>;
 
+/// Gets the ledger of genesis, and returns the one to start from.
+pub type WrapLedger = Arc<dyn Fn(Ledger) -> Ledger + Send + Sync>;
+
 /// The default changes nothing. The lab uses these to run liars and failing disks in real
 /// processes, so that the shipped binary needs no switch for them.
 pub struct Hooks {
@@ -28,6 +32,8 @@ pub struct Hooks {
     pub disk: Wrap<Arc<dyn Disk>>,
     /// Wraps what the client API talks to.
     pub backend: Wrap<Arc<dyn Backend>>,
+    /// Replaces the ledger of a validator that has no checkpoint.
+    pub first_ledger: WrapLedger,
     /// Tells the calendar time.
     pub wall_clock: WallClock,
     /// Tells how much time has truly passed.
@@ -42,6 +48,7 @@ impl Default for Hooks {
             machine: Box::new(|machine, _, _| machine),
             disk: Box::new(|disk, _, _| disk),
             backend: Box::new(|backend, _, _| backend),
+            first_ledger: Arc::new(|ledger| ledger),
             wall_clock: Arc::new(SystemTime::now),
             steady_clock: Arc::new(time_since_boot),
             newest_version: NEWEST_VERSION,

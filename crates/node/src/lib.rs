@@ -41,7 +41,7 @@ mod turn_file;
 
 pub use clock::{SteadyClock, WallClock};
 pub use error::NodeError;
-pub use hooks::{Hooks, Wrap, WrapMachine};
+pub use hooks::{Hooks, Wrap, WrapLedger, WrapMachine};
 pub use loss::{accept_loss, begin_mark};
 pub use memory::MemoryPlan;
 pub use node::Node;

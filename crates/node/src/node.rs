@@ -54,7 +54,8 @@ impl Node {
         hooks: Hooks,
         before_joining: impl FnOnce() -> std::io::Result<T>,
     ) -> Result<(Self, T), NodeError> {
-        let (identity, opening) = Identity::read(config)?;
+        let (identity, mut opening) = Identity::read(config)?;
+        opening.wrap = Some(hooks.first_ledger);
         let founding = identity.seat_in(Epochs::new(identity.founders.clone()));
         // The folder's lock comes before the ports, because it tells a second process more.
         let folder = Arc::new(Folder::open(&config.data)?);
@@ -70,8 +71,8 @@ impl Node {
         let Replica { mut restored, votes, writer, executor, reader, cutter, keeper } =
             Replica::open(store.clone(), archiving.history.clone(), founding.committee, &opening)?;
         let seat = Arc::new(identity.seat_in(reader.epochs()));
-        let (committee, me) = (seat.committee.clone(), seat.me());
         let guests = guests_of(&seat, &reader).len();
+        let (committee, me, metrics) = (seat.committee.clone(), seat.me(), Arc::default());
         let evidence = EvidenceLocker::open(disk, &committee).map_err(NodeError::System)?;
         let clocks = (hooks.steady_clock, hooks.wall_clock);
         let clock = Arc::new(Clock::new(clocks, &restored, &seat, config.confirmed_date));
@@ -84,7 +85,6 @@ impl Node {
         let machine = machines.make(&seat, &memory, restored, clock.now());
 
         let made = runtime.block_on(async { before_joining() }).map_err(NodeError::System)?;
-        let metrics = Arc::<Metrics>::default();
         let signer = Signer::connect(custody, &seat, &mailboxes, &metrics)?;
         let (publisher, progress) = watch::channel(Progress::new(Status::default(), false));
         let queries = Queries::new(reader, progress, &clock, runtime.handle().clone());

@@ -55,7 +55,7 @@ impl Replica {
         let known_cuts = history.table().count();
         let load = || -> Result<_, Error> {
             let (checkpoints, state) = newest_state(&store, &history, epochs.newest())?;
-            let genesis = || Ok(State::at_genesis(Ledger::new(&founders, &opening.balances()?)));
+            let genesis = || Ok(State::at_genesis(opening.ledger(&founders)?));
             let State { ledger, tail, recent, anchor, own_past, files } =
                 state.map_or_else(genesis, Ok::<_, Error>)?;
             unless_fatal(history.table().adopt(&tail))?;

@@ -20,6 +20,8 @@ pub struct Bench {
     pub parameters: Parameters,
     /// The delays between them. Without it, and without faults of the network, nothing is relayed.
     pub wan: Option<Wan>,
+    /// See [`Layout::aged_accounts`].
+    pub aged_accounts: u32,
     /// See [`Layout::has_least_memory`].
     pub has_least_memory: bool,
     /// The traffic and the faults.
@@ -53,6 +55,7 @@ pub async fn bench(bench: &Bench) -> Result<Report> {
         folder: folder.path().canonicalize()?,
         seed: workload.seed,
         wallets: workload.wallets,
+        aged_accounts: bench.aged_accounts,
         has_least_memory: bench.has_least_memory,
         sites: Site::on_loopback(bench.validators + newcomers)?,
         newcomers,

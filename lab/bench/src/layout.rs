@@ -24,6 +24,9 @@ pub struct Layout {
     pub seed: u64,
     /// How many wallets genesis funds.
     pub wallets: u32,
+    /// How many more accounts the ledger starts with, as if credits had opened them.
+    #[serde(default)]
+    pub aged_accounts: u32,
     /// Whether validators get the lowest memory setting that they accept, and not the default.
     #[serde(default)]
     pub has_least_memory: bool,

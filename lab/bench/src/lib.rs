@@ -11,6 +11,7 @@
 //! [`bench()`] is all five on one machine, with a single shard. Linux only: processes are measured
 //! through `/proc`.
 
+mod aged;
 mod bench;
 mod check;
 pub mod clock;

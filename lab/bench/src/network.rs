@@ -16,6 +16,7 @@ use tidewater_protocol::{
 };
 use tidewater_scenario::{KEY_CHANGE_INTERVAL_MS, OPENING_BALANCE, PROVIDERS};
 
+use crate::aged::Aged;
 use crate::consequences::is_malicious;
 use crate::keys::Keyring;
 use crate::layout::Service;
@@ -35,6 +36,7 @@ pub fn prepare(layout: &Layout, mut parameters: Parameters, shard: Shard) -> Res
     if layout.has_changes {
         parameters.key_change_interval_ms = KEY_CHANGE_INTERVAL_MS;
     }
+    parameters.max_new_accounts += Aged::of(layout).wallets;
     let [issuer, recovery_key] =
         ["issuer", "recovery"].map(|it| WalletKey::from_seed(&layout.secret(it)).id());
     let rules =
@@ -125,23 +127,34 @@ pub fn start(layout: &Layout, shard: Shard, launcher: &Launcher) -> Result<()> {
     local.try_for_each(|validator| launcher.validator(layout, validator.into()))
 }
 
-/// Waits until a shard's validators have caught up.
+/// Waits until a shard's validators have caught up, and have written an aged ledger to their disks.
 pub async fn await_ready(layout: &Layout, shard: Shard) -> Result<()> {
     let (client, began_at) = (inspector(layout)?, Instant::now());
     let mut waiting = shard.validators(layout.validators());
     let count = waiting.len();
+    // A second for each million accounts allows for a disk of 42 MB/s.
+    let timeout = START_TIMEOUT + Duration::from_micros(layout.aged_accounts.into());
     let mut progress = Meter::new("starting", count as u64);
     while !waiting.is_empty() {
         waiting.iter().try_for_each(|&validator| ensure_running(layout, validator))?;
-        ensure!(began_at.elapsed() < START_TIMEOUT, "validators {waiting:?} did not get ready");
+        ensure!(began_at.elapsed() < timeout, "validators {waiting:?} did not get ready");
         let mut statuses =
             join_all(waiting.iter().map(|&one| status(layout, &client, one))).await.into_iter();
-        waiting.retain(|_| !statuses.next().flatten().is_some_and(|status| status.caught_up));
+        waiting.retain(|&one| {
+            let has_caught_up = statuses.next().flatten().is_some_and(|status| status.caught_up);
+            !has_caught_up || layout.aged_accounts > 0 && !has_checkpoint(layout, one)
+        });
         let ready = count - waiting.len();
         progress.show(ready as u64, format!("{ready} of {count} validators are ready"));
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
     Ok(())
+}
+
+fn has_checkpoint(layout: &Layout, validator: u16) -> bool {
+    let mut files =
+        fs::read_dir(layout.data_folder(validator.into())).into_iter().flatten().flatten();
+    files.any(|file| file.file_name().to_string_lossy().starts_with("checkpoint-"))
 }
 
 /// Fails with the end of its log if a validator of this host is gone.

@@ -12,7 +12,7 @@ use tidewater_protocol::{
 };
 
 use crate::Promise::{AckedIsSaved, AtMostOnce, HonestMoney, NoSilentLoss, NoSkipping, OneLog};
-use crate::replay::Replay;
+use crate::replay::{EarlierAccounts, Replay};
 use crate::violation::Findings;
 use crate::{Ending, Entry, Record, Violation, second_opinion};
 
@@ -92,6 +92,12 @@ impl<'a> Judge<'a> {
     /// epoch ends. Each must be what the governance entries before it lead to, and none be missing.
     pub fn with_handovers(self, handovers: &[Handover]) -> Self {
         Self { handovers: handovers.iter().rev().cloned().collect(), ..self }
+    }
+
+    /// For a ledger that was aged before its first block.
+    pub fn with_earlier_accounts(mut self, earlier: EarlierAccounts) -> Self {
+        self.replay.add_earlier(earlier);
+        self
     }
 
     /// Verifies only one part of the signatures that the record does not vouch for. This is for

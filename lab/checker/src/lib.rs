@@ -23,6 +23,7 @@ pub use fingerprint::{Fingerprint, ReadBack, compare_logs};
 pub use judge::Judge;
 pub use progress::{Outage, Progress, RECOVERY_LIMIT, check_recovery};
 pub use record::{Ending, Entry, Lookup, Record, Submission};
+pub use replay::EarlierAccounts;
 use tidewater_protocol::{Committee, Handover, Height, OpeningBalances};
 pub use violation::{Promise, Violation};
 

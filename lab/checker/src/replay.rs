@@ -31,11 +31,23 @@ struct Wallet {
     recovery_sequence: u64,
 }
 
+/// Wallets for which credits had opened an account in each of genesis's currencies, before the log.
+pub struct EarlierAccounts {
+    /// How many there are.
+    pub wallets: u32,
+    /// What each account holds at first.
+    pub balance: u64,
+    /// Whether a wallet is one of them.
+    pub has: Box<dyn Fn(WalletId) -> bool + Send + Sync>,
+}
+
 /// Who holds what, and who may spend it.
 pub(crate) struct Replay {
     /// The validators' own code, unlike the rest. Its tests are in the ledger.
     governance: Governance,
     accounts: HashMap<AccountId, Account>,
+    /// With the currencies of genesis. Those that the log has touched are in `accounts` too.
+    earlier: Option<(EarlierAccounts, Vec<CurrencyRules>)>,
     /// Those that have had a setting.
     wallets: HashMap<WalletId, Wallet>,
     /// All that has been issued. Wider than a balance, so that an overflow can be seen.
@@ -76,6 +88,7 @@ impl Replay {
         let mut replay = Self {
             governance,
             accounts,
+            earlier: None,
             wallets,
             totals,
             opened,
@@ -93,6 +106,16 @@ impl Replay {
         }
         committee.currencies().iter().for_each(|rules| replay.add_issuer(rules, true));
         replay
+    }
+
+    pub fn add_earlier(&mut self, earlier: EarlierAccounts) {
+        let currencies = self.governance.configuration().currencies.clone();
+        for CurrencyRules { currency, .. } in &currencies {
+            let total = u128::from(earlier.wallets) * u128::from(earlier.balance);
+            *self.totals.entry(*currency).or_default() += total;
+            *self.opened.entry(*currency).or_default() += earlier.wallets as usize;
+        }
+        self.earlier = Some((earlier, currencies));
     }
 
     fn add_issuer(&mut self, rules: &CurrencyRules, is_new: bool) {
@@ -414,7 +437,7 @@ impl Replay {
         sequence: u64,
         is_frozen: bool,
     ) -> Result<(), Failure> {
-        let (account, exists) = (self.account(id), self.accounts.contains_key(&id));
+        let (account, exists) = (self.account(id), self.existing(id).is_some());
         unless_any(
             0,
             [
@@ -446,11 +469,19 @@ impl Replay {
     }
 
     fn account(&self, id: AccountId) -> Account {
-        self.accounts.get(&id).copied().unwrap_or_default()
+        self.existing(id).unwrap_or_default()
+    }
+
+    fn existing(&self, id @ (wallet, currency): AccountId) -> Option<Account> {
+        self.accounts.get(&id).copied().or_else(|| {
+            let (earlier, currencies) = self.earlier.as_ref().filter(|it| (it.0.has)(wallet))?;
+            let locked = currencies.iter().find(|it| it.currency == currency)?.reserve;
+            Some(Account { balance: earlier.balance, locked, ..Account::default() })
+        })
     }
 
     fn drafted(&self, draft: &Draft, id: AccountId) -> Option<Account> {
         let changed = draft.accounts.iter().find(|(it, _)| *it == id).map(|(_, account)| account);
-        changed.or_else(|| self.accounts.get(&id)).copied()
+        changed.copied().or_else(|| self.existing(id))
     }
 }

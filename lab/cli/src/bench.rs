@@ -39,6 +39,7 @@ impl Bench {
             validators: self.network.validators.into(),
             parameters: self.network.parameters(cores),
             wan: self.network.wan()?,
+            aged_accounts: self.network.aged,
             has_least_memory: self.network.least_memory,
             load: self.load.load(
                 self.network.validators.into(),

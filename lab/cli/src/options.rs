@@ -21,6 +21,10 @@ pub struct NetworkOptions {
     #[arg(long, value_name = "W", default_value_t = 4_000_000)]
     #[arg(value_parser = value_parser!(u32).range(1..))]
     pub wallets: u32,
+    /// Start with so many more accounts, opened by credits. Half of all payments go to those
+    #[arg(long, value_name = "ACCOUNTS", default_value_t = 0)]
+    #[arg(value_parser = value_parser!(u32).range(..=1_900_000_000))]
+    pub aged: u32,
     /// Decides keys, traffic and "random" victims
     #[arg(long, value_name = "K", default_value_t = 1)]
     pub seed: u64,

@@ -45,6 +45,7 @@ impl Prepare {
             folder: self.part.dir.canonicalize()?,
             seed,
             wallets,
+            aged_accounts: self.network.aged,
             has_least_memory: self.network.least_memory,
             sites: Site::spread(&self.hosts, validators, self.first_port)?,
             newcomers: 0,

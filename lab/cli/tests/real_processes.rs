@@ -430,3 +430,10 @@ fn a_wiped_validator_joins_from_a_snapshot_and_ends_with_the_whole_log() {
     assert_eq!((report.log_length, report.logs_compared), (report.acked, 4), "{report}");
     assert_eq!(report.acked + report.clients["proven_expiries"], report.offered, "{report}");
 }
+
+#[test]
+fn every_outcome_is_checked_on_an_aged_ledger() {
+    let report =
+        Lab::new().bench("--validators 1 --rate 400 --seconds 2 --aged 600000 --multi-leg 0.2");
+    assert_eq!((report.acked, report.rejected, report.logs_compared), (report.offered, 0, 1));
+}

@@ -4,17 +4,19 @@ use std::path::PathBuf;
 use std::{fs, io};
 
 use parking_lot::Mutex;
-use tidewater_protocol::{Genesis, OpeningBalances};
-use tidewater_replica::{Error, Opening};
+use tidewater_protocol::{Committee, Genesis, OpeningBalances};
+use tidewater_replica::{Error, Ledger, Opening};
 
 use super::NodeConfig;
 use super::files::{FileError, InFile};
+use crate::WrapLedger;
 
 pub(crate) struct OpeningFile {
     path: PathBuf,
     genesis: Genesis,
     /// How many balances it holds.
     pub(crate) count: usize,
+    pub(crate) wrap: Option<WrapLedger>,
     /// What a first start has read, so as to refuse a wrong file before it changes anything.
     checked: Mutex<Option<OpeningBalances>>,
 }
@@ -28,7 +30,7 @@ impl OpeningFile {
         let (path, genesis) = (config.opening_balances.clone(), genesis.clone());
         let count =
             fs::metadata(&path).in_file(&path)?.len() as usize / OpeningBalances::RECORD_BYTES;
-        let file = Self { path, genesis, count, checked: Mutex::default() };
+        let file = Self { path, genesis, count, wrap: None, checked: Mutex::default() };
         *file.checked.lock() =
             is_first_start.then(|| file.read()).transpose().in_file(&file.path)?;
         Ok(file)
@@ -40,12 +42,17 @@ impl OpeningFile {
 }
 
 impl Opening for OpeningFile {
-    fn balances(&self) -> Result<OpeningBalances, Error> {
+    fn ledger(&self, founders: &Committee) -> Result<Ledger, Error> {
         let read = self.checked.lock().take().map_or_else(|| self.read(), Ok);
-        read.map_err(|source| Error::Io {
+        let balances = read.map_err(|source| Error::Io {
             operation: "use",
             file: self.path.display().to_string(),
             source,
+        })?;
+        let ledger = Ledger::new(founders, &balances);
+        Ok(match &self.wrap {
+            Some(wrap) => wrap(ledger),
+            None => ledger,
         })
     }
 }

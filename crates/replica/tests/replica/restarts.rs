@@ -1,8 +1,8 @@
 //! Starting again after a power loss.
 
 use tidewater_lab_disk::MemoryDisk;
-use tidewater_protocol::{Height, OpeningBalances};
-use tidewater_replica::{Error, Opening, Replica};
+use tidewater_protocol::{Committee, Height};
+use tidewater_replica::{Error, Ledger, Opening, Replica};
 use tidewater_validator::{HistoryRequest, Loaded, Read, VotingRecord, Write};
 
 use crate::history::{BLOCKS, History};
@@ -76,7 +76,7 @@ fn a_checkpoint_waits_for_its_block_to_be_written() {
 fn w5_a_start_from_a_checkpoint_never_reads_the_opening_balances() {
     struct Unreadable;
     impl Opening for Unreadable {
-        fn balances(&self) -> Result<OpeningBalances, Error> {
+        fn ledger(&self, _: &Committee) -> Result<Ledger, Error> {
             Err(Error::Stopped)
         }
     }

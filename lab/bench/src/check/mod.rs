@@ -26,6 +26,7 @@ use tokio::sync::mpsc;
 use tokio::task::block_in_place;
 
 use self::witness::Witness;
+use crate::aged::Aged;
 use crate::consequences::{is_excused, is_malicious, outages};
 use crate::meter::Meter;
 use crate::strike::Effects;
@@ -210,6 +211,7 @@ fn judge<'a>(
     let bytes = fs::read(layout.folder.join(NodeConfig::default().opening_balances))?;
     let opening = OpeningBalances::load(bytes.into(), genesis)?;
     let judge = Judge::new(committee, &opening, record).with_real_signatures();
+    let judge = judge.with_earlier_accounts(Aged::of(layout).for_checker());
     Ok(judge.sharing_signatures(shard.index as u64, shard.count as u64))
 }
 

@@ -28,6 +28,7 @@ use tidewater_scenario::{FaultPlan, Trace, Workload};
 use self::client::Clients;
 use self::sign::{Signers, Terms};
 use self::source::Fed;
+use crate::aged::Aged;
 use crate::inject::Injector;
 use crate::keys::Keyring;
 use crate::leaders::LeaderAgreement;
@@ -108,7 +109,13 @@ pub async fn load(layout: &Layout, shard: Shard, load: &Load, launcher: &Launche
     let watch = Watch::start(layout, &local, start_us);
     let tally = Arc::new(Tally::default());
     let start = Timestamp(start_us);
-    let terms = Terms { keyring, network: genesis.network(), start, lifetime: load.lifetime };
+    let terms = Terms {
+        keyring,
+        aged: Aged::of(layout),
+        network: genesis.network(),
+        start,
+        lifetime: load.lifetime,
+    };
     let (queues, endings) = clients.run(start, &tally);
     let source = tokio::task::spawn_blocking(move || {
         source::feed(payments, Signers::new(terms), start, queues)

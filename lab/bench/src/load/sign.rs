@@ -11,6 +11,7 @@ use tidewater_protocol::{
 };
 use tidewater_scenario::Payment;
 
+use crate::aged::Aged;
 use crate::keys::{Keyring, Nonces};
 
 /// A thread signs this many in about 10 ms. It may get little of a busy machine.
@@ -20,6 +21,7 @@ const MOST_THREADS: usize = 16;
 /// What all transfers of a run have in common.
 pub(super) struct Terms {
     pub keyring: Keyring,
+    pub aged: Aged,
     pub network: NetworkId,
     pub start: Timestamp,
     /// From a transfer's intended send time to its deadline.
@@ -89,7 +91,7 @@ impl Signer {
         self.random.fill_bytes(&mut memo);
         let order = TransferOrder {
             network: terms.network,
-            payee,
+            payee: terms.aged.payee(&mut self.random).unwrap_or(payee),
             currency: Currency::USD,
             amount: payment.amount,
             reference: Reference(self.random.random()),

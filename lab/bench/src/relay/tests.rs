@@ -26,6 +26,7 @@ impl Call {
             folder: folder.path().into(),
             seed: 0,
             wallets: 0,
+            aged_accounts: 0,
             has_least_memory: false,
             sites: Site::on_loopback(2).unwrap(),
             placement: Wan::local().place(2),

@@ -27,6 +27,7 @@ pub use self::embargo::Embargo;
 use self::embargo::Obedient;
 use self::lying::LyingBackend;
 use self::schedule::Schedule;
+use crate::aged::Aged;
 use crate::strike::{Effects, POLL_INTERVAL};
 use crate::{Instance, Layout, Strike, clock, files};
 
@@ -35,7 +36,7 @@ const HELD_WRITES_INTERVAL: Duration = Duration::from_secs(1);
 /// Runs the validator until it is told to stop.
 pub fn run(layout: Layout, instance: Instance) -> Result<()> {
     let config_file = layout.config_file(instance);
-    if !layout.hooked.contains(&instance.validator) {
+    if !layout.hooked.contains(&instance.validator) && layout.aged_accounts == 0 {
         let program = std::env::current_exe()?.with_file_name("tidewater");
         let error = Command::new(&program).arg("node").arg("--config").arg(config_file).exec();
         return Err(error).context(format!("cannot run {}; is it built?", program.display()));
@@ -109,6 +110,7 @@ impl Switches {
                 clock.skewed_readings.fetch_add(u64::from(skew_us != 0), Relaxed);
                 UNIX_EPOCH + Duration::from_micros(clock::now_us().saturating_add_signed(skew_us))
             }),
+            first_ledger: Aged::of(layout).hook(),
             ..Hooks::default()
         }
     }
