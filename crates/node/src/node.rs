@@ -20,7 +20,6 @@ use crate::backend::NodeBackend;
 use crate::clock::Clock;
 use crate::evidence::EvidenceLocker;
 use crate::mailboxes::Mailboxes;
-use crate::metrics::Metrics;
 use crate::parts::{Parts, guests_of};
 use crate::ports::Ports;
 use crate::queries::{Progress, Queries};

@@ -25,6 +25,10 @@ const BLOCK_INTERVAL: Duration = Duration::from_millis(80);
 const BLOCK_TRANSFERS: usize = 20_000;
 const REST: Duration = Duration::from_millis(1);
 
+fn named(name: &str) -> thread::Builder {
+    thread::Builder::new().name(name.into())
+}
+
 fn store_backlog(network: &TestNetwork, writer: &mut LogWriter) -> Result<Vec<Arc<Block>>, Error> {
     let (mut tip, mut random) = (network.committee.root(), ChaCha8Rng::seed_from_u64(1));
     let store_block = |number| {
@@ -58,7 +62,11 @@ fn execute(
     let (prepared, ready) = std::sync::mpsc::sync_channel(1);
     thread::scope(|scope| {
         let prepare = |block: &Arc<Block>| reader.prepare(Assignment::Final(block.clone()));
-        scope.spawn(move || blocks.iter().map(prepare).try_for_each(|block| prepared.send(block)));
+        named("prepare")
+            .spawn_scoped(scope, move || {
+                blocks.iter().map(prepare).try_for_each(|it| prepared.send(it))
+            })
+            .expect("a thread starts");
         let [mut for_blocks, mut for_cutter] = [Duration::ZERO; 2];
         for block in blocks {
             let asked = Instant::now();
@@ -88,13 +96,13 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     let (started, is_done) = (Instant::now(), AtomicBool::new(false));
     thread::scope(|scope| {
-        scope.spawn(|| {
+        named("cutter").spawn_scoped(scope, || {
             while !is_done.load(Relaxed) {
                 if !cutter.step().expect("the folder has room") {
                     thread::sleep(REST);
                 }
             }
-        });
+        })?;
         let (waits, elapsed) = (execute(&mut executor, &reader, &blocks), started.elapsed());
         is_done.store(true, Relaxed);
         let (count, [for_blocks, for_cutter]) = (reader.head().next_position().0 as u32, waits?);
