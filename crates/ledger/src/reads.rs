@@ -145,9 +145,23 @@ impl Ledger {
     }
 
     pub(crate) fn standing(&self, account: AccountNumber, height: Height) -> Standing {
-        let now = self.accounts.rows.standing(account);
-        let undo_logs = self.recent.undo_logs_above(height, now.statement_end);
-        undo_logs.fold(now, |standing, undo_log| undo_log.standing_before(account, standing))
+        self.standings(&[account], height)[0].1
+    }
+
+    /// How these accounts stood after the block at `height`, which must be recent. Ask for about a
+    /// hundred at once.
+    pub(crate) fn standings(
+        &self,
+        accounts: &[AccountNumber],
+        height: Height,
+    ) -> Vec<(AccountNumber, Standing)> {
+        let rows = &self.accounts.rows;
+        accounts.iter().for_each(|&account| rows.warm(account));
+        let mut standings = Vec::from_iter(accounts.iter().map(|&it| (it, rows.standing(it))));
+        if let Some(child) = self.recent.at(height.next()) {
+            self.recent.wind_back(&mut standings, child.undo_log.first_position);
+        }
+        standings
     }
 
     pub(crate) fn control(&self, row: RowNumber, height: Height) -> &Control {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use tidewater_protocol::{BlockResults, Governance, Height, Position, Timestamp};
 
+use crate::accounts::{AccountNumber, Standing};
 use crate::cuts::Cuts;
 use crate::undo_log::UndoLog;
 
@@ -48,6 +49,31 @@ impl RecentBlocks {
         is_stale: impl FnOnce(&RecentBlock) -> bool,
     ) -> Option<RecentBlock> {
         self.0.pop_front_if(|block| is_stale(block))
+    }
+
+    /// Winds accounts back to how they stood when the log had the length `end`, which was after a
+    /// block that is still here. Each step is two misses in the cache, so all take it side by side.
+    pub fn wind_back(&self, accounts: &mut [(AccountNumber, Standing)], end: Position) {
+        let log_with = |position| {
+            &self.0[self.0.partition_point(|it| it.undo_log.first_position <= position) - 1]
+                .undo_log
+        };
+        let step = |(index, standing): (usize, &Standing)| {
+            let latest = (standing.statement_end > end).then(|| standing.statement_end - 1)?;
+            Some((index, latest, log_with(latest)))
+        };
+        let standings = accounts.iter().map(|(_, standing)| standing);
+        let mut steps = Vec::from_iter(standings.enumerate().filter_map(step));
+        while !steps.is_empty() {
+            steps.iter().for_each(|&(_, latest, log)| log.warm_start(latest));
+            steps.iter().for_each(|&(_, latest, log)| log.warm_movements(latest));
+            steps.retain_mut(|taken| {
+                let (index, _, log) = *taken;
+                let (account, standing) = &mut accounts[index];
+                *standing = log.standing_before(*account, *standing);
+                step((index, standing)).map(|next| *taken = next).is_some()
+            });
+        }
     }
 
     /// The undo logs that wind a row back to `height`, newest first, if its latest change was just

@@ -14,6 +14,7 @@ use tidewater_protocol::{Position, WalletId};
 
 use crate::accounts::{AccountNumber, Accounts, Standing};
 use crate::controls::{Control, Controls};
+use crate::prefetch::prefetch;
 use crate::rows::{Busy, Packed};
 use crate::table::RowNumber;
 use crate::{Debit, Line, Link, Opening};
@@ -177,6 +178,18 @@ impl UndoLog {
 
     pub fn changed_controls(&self) -> impl Iterator<Item = RowNumber> {
         self.controls.keys().copied()
+    }
+
+    /// Asks for what [`Self::standing_before`] reads first, given the position of a movement in this block.
+    pub fn warm_start(&self, position: Position) {
+        prefetch(&self.starts[(position.0 - self.first_position.0) as usize]);
+    }
+
+    /// And for what it reads next, which is all unless the account moved more than once.
+    pub fn warm_movements(&self, position: Position) {
+        let start = self.starts[(position.0 - self.first_position.0) as usize];
+        self.movements[start as usize..].iter().take(2).for_each(|it| prefetch(&it.is_debit));
+        prefetch(&self.movements[start as usize].account);
     }
 
     /// How a control stood before this block, if the block changed it.

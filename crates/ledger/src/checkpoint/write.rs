@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use tidewater_protocol::{Position, Timestamp, codec};
+use tidewater_protocol::{Height, Position, Timestamp, codec};
 
 use super::{Capture, Content, IdRun, Layout, PackedId, Roll, TableName};
 use crate::references::ClaimCursor;
@@ -83,24 +83,19 @@ impl<F: Clone> Writing<F> {
         let (head, bytes) = (self.layout.summary.head, &mut self.bytes);
         assert!(ledger.pinned.contains(&head.height), "the ledger is pinned for this capture");
         let Some((content, unread)) = self.files.front_mut() else { return Progress::Done };
-        let write_row = |table, row, bytes: &mut Vec<u8>| match table {
-            TableName::Accounts => ledger.standing(row, head.height).write(bytes),
-            TableName::Controls => codec::encode_into(ledger.control(row, head.height), bytes),
-        };
         let is_complete = match (content, unread) {
             (Content::Keys(_), Unread::Range(rows)) => {
                 write_keys(ledger, rows.take(PIECE_ITEMS as usize), bytes);
                 rows.start == rows.end
             }
             (&mut Content::Slice { table, .. }, Unread::Range(rows)) => {
-                rows.take(table.piece_rows()).for_each(|row| write_row(table, row, bytes));
+                let piece = rows.take(table.piece_rows()).collect();
+                write_rows(ledger, head.height, (table, piece), false, bytes);
                 rows.start == rows.end
             }
             (&mut Content::Changes { table, .. }, Unread::Rows(rows)) => {
-                for row in rows.take(table.piece_rows()) {
-                    bytes.extend(row.to_le_bytes());
-                    write_row(table, row, bytes);
-                }
+                let piece = rows.take(table.piece_rows()).collect();
+                write_rows(ledger, head.height, (table, piece), true, bytes);
                 rows.len() == 0
             }
             (Content::Ids { until }, Unread::Ids(bucket, row)) => {
@@ -153,6 +148,34 @@ impl<F: PartialEq> Layout<F> {
         let mut bytes = Vec::new();
         write_keys(ledger, rows.clone(), &mut bytes);
         Some(bytes)
+    }
+}
+
+fn write_rows(
+    ledger: &Ledger,
+    height: Height,
+    (table, rows): (TableName, Vec<RowNumber>),
+    with_numbers: bool,
+    bytes: &mut Vec<u8>,
+) {
+    let number = |row: RowNumber, bytes: &mut Vec<u8>| {
+        if with_numbers {
+            bytes.extend(row.to_le_bytes());
+        }
+    };
+    match table {
+        TableName::Accounts => {
+            for (row, standing) in rows.chunks(128).flat_map(|it| ledger.standings(it, height)) {
+                number(row, bytes);
+                standing.write(bytes);
+            }
+        }
+        TableName::Controls => {
+            for row in rows {
+                number(row, bytes);
+                codec::encode_into(ledger.control(row, height), bytes);
+            }
+        }
     }
 }
 
