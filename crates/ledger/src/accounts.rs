@@ -11,9 +11,6 @@ use crate::rows::{AccountKey, Index, Rows};
 pub(crate) use crate::rows::{AccountNumber, Standing};
 use crate::wallet_hash::WalletHash;
 
-/// Opening balances are hashed this many at a time, which fit in the cache.
-const HASHED_AT_ONCE: usize = 1024;
-
 /// A currency, and how much of its room is taken.
 #[derive(Clone)]
 struct Carried {
@@ -41,19 +38,13 @@ impl Accounts {
         for (rules, currency) in currencies.iter().zip(0..=u8::MAX) {
             rows.push(AccountKey { wallet: WalletHash::of(&rules.issuer), currency }, 0);
         }
-        let mut holders = opening.iter().filter_map(|balance| {
+        let holders = opening.iter().filter_map(|balance| {
             let currency = currencies.iter().position(|it| it.currency == balance.currency)?;
             (balance.wallet != currencies[currency].issuer).then_some((balance, currency))
         });
-        while let group = Vec::from_iter(holders.by_ref().take(HASHED_AT_ONCE))
-            && !group.is_empty()
-        {
-            let hashes =
-                WalletHash::of_each(group.iter().map(|(balance, _)| balance.wallet).collect());
-            for (wallet, &(balance, currency)) in hashes.zip(&group) {
-                unissued[currency] -= balance.amount;
-                rows.push(AccountKey { wallet, currency: currency as u8 }, balance.amount);
-            }
+        for (wallet, (balance, currency)) in WalletHash::beside(holders, |(it, _)| it.wallet) {
+            unissued[currency] -= balance.amount;
+            rows.push(AccountKey { wallet, currency: currency as u8 }, balance.amount);
         }
         (0..).zip(unissued).for_each(|(issuer, balance)| rows.set_balance(issuer, balance));
         let opening_count = rows.len();
@@ -149,18 +140,18 @@ impl Accounts {
         guess.filter(|&account| self.rows.key(account) == key).or_else(|| self.find_key(key))
     }
 
-    /// Replaces `guesses` with one for each key, and brings their rows into the cache.
-    ///
-    /// A look-up is a chain of two cache misses. Taken one link at a time for many look-ups, the
-    /// misses do not depend on each other, and the processor waits for them all at once.
-    pub fn guess(&self, keys: impl Iterator<Item = Option<AccountKey>>, guesses: &mut Guesses) {
-        let Guesses { hashes, accounts } = guesses;
-        hashes.clear();
-        hashes.extend(keys.map(|key| key.map_or(0, |key| self.index.hash(&key))));
-        hashes.iter().for_each(|&hash| self.index.warm(hash));
-        accounts.clear();
-        accounts.extend(hashes.iter().map(|&hash| self.index.find(hash, |_| true)));
-        accounts.iter().flatten().for_each(|&account| self.rows.warm(account));
+    /// The first step of a look-up: it asks for the key's place in the index.
+    #[inline]
+    pub fn begin_guess(&self, key: &AccountKey) -> u64 {
+        let hash = self.index.hash(key);
+        self.index.warm(hash);
+        hash
+    }
+
+    /// The second, which asks for the row.
+    #[inline]
+    pub fn guess(&self, hash: u64) -> Guess {
+        self.index.find(hash, |_| true).inspect(|&account| self.rows.warm(account))
     }
 
     /// Whether one of the first `count` accounts is the wallet's.
@@ -209,10 +200,3 @@ impl Carried {
 
 /// An account that probably has a certain key.
 pub(crate) type Guess = Option<AccountNumber>;
-
-/// What [`Accounts::guess`] works in, so that it allocates once.
-#[derive(Default)]
-pub(crate) struct Guesses {
-    hashes: Vec<u64>,
-    pub accounts: Vec<Guess>,
-}

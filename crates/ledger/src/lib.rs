@@ -15,6 +15,7 @@
 //! them all. Readers see final blocks only.
 
 mod accounts;
+mod ageing;
 mod checkpoint;
 mod controls;
 mod cuts;
@@ -22,6 +23,8 @@ mod epochs;
 mod instruction;
 mod ledger;
 mod line;
+mod look_ahead;
+mod prefetch;
 mod reads;
 mod recent;
 mod references;
