@@ -3,9 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidewater_protocol::{
-    BatchDigest, BatchHeader, RateLimiter, Timestamp, Uptime, ValidatorIndex,
-};
+use tidewater_protocol::{BatchDigest, BatchHeader, Timestamp, Uptime, ValidatorIndex};
 
 use crate::action::Step;
 use crate::holdings::Usage;
@@ -19,10 +17,6 @@ pub(crate) const BAN_TIME: Duration = Duration::from_secs(60);
 /// An author's window has room for about this much of its traffic.
 const WINDOW_TIME: Duration = Duration::from_secs(3);
 const MAX_WINDOWS: u64 = 40;
-
-/// An author may offer its whole quota of batches in this time. An honest one has half of it in
-/// flight, and offers that every 750 ms at most.
-const OFFERING_TIME: Duration = Duration::from_secs(1);
 
 pub(crate) struct Intake {
     authors: Vec<Account>,
@@ -52,8 +46,6 @@ struct Account {
     banned_until: Uptime,
     /// When its last push came, if that was late.
     late_at: Option<Uptime>,
-    /// How many headers it may offer.
-    offers: RateLimiter,
 }
 
 impl Intake {
@@ -67,7 +59,6 @@ impl Intake {
             connected_at: never,
             banned_until: Uptime(0),
             late_at: None,
-            offers: RateLimiter::new(most_offered(limits), OFFERING_TIME),
         };
         let own_rooms_bytes = limits.config.intake_bytes / 4;
         Self {
@@ -151,17 +142,6 @@ impl Intake {
         }
     }
 
-    /// How many of the headers in an offer are looked at (D10). Each costs a hash and a share.
-    pub fn take_offered(&mut self, step: &Step, author: ValidatorIndex, count: usize) -> usize {
-        let offers = &mut self.authors[author.as_usize()].offers;
-        if step.now < offers.opens_at() {
-            return 0;
-        }
-        let count = (count as u64).min(most_offered(&step.limits));
-        offers.spend(step.now, count);
-        count as usize
-    }
-
     /// Whether an author that has `used` so much of its window may send this batch now.
     pub fn has_room(&self, step: &Step, header: &BatchHeader, mut used: Usage) -> bool {
         used.add(header);
@@ -218,9 +198,4 @@ impl Intake {
         self.checking_bytes -= u64::from(header.size_bytes);
         self.started_at.pop_front();
     }
-}
-
-/// The quota, within limits: the shares that answer an offer must fit one message.
-fn most_offered(limits: &Limits) -> u64 {
-    limits.window_batches.clamp(64, 1_024)
 }

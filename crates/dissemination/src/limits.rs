@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use tidewater_protocol::{
-    BatchHeader, CAP_BYTES_PER_TRANSFER, Committee, Epoch, Parameters, Transfer, ValidatorIndex,
+    BatchHeader, CAP_BYTES_PER_TRANSFER, Committee, Epoch, Parameters, Timestamp, Transfer,
+    ValidatorIndex,
 };
 
 use crate::Config;
@@ -15,9 +16,13 @@ const HORIZON_BEYOND_INTERVALS: Duration = Duration::from_millis(1_250);
 /// Grants are renewed, and transfers wait for a batch, in steps of this part of the horizon.
 const STEPS: u32 = 4;
 
+/// No batch is late sooner than this, so an author seals at most two bundles a second (D9).
+pub(crate) const LEAST_LATE_AFTER: Duration = Duration::from_millis(500);
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Limits {
     pub config: Config,
+    block_interval: Duration,
     /// The time between one author's batches (D3).
     pub batch_interval: Duration,
     /// The least time between them, even if they are full, so that blocks can carry them (D3).
@@ -30,6 +35,8 @@ pub(crate) struct Limits {
     /// See [`Parameters::time_for_a_batch`].
     pub time_for_a_batch: Duration,
     pub quorum_round_trip: Duration,
+    /// A batch that is sealed whole block intervals after this waits least for a block.
+    pub beat: Option<Timestamp>,
     pub epoch: Epoch,
     /// Beyond the committee, if this validator only follows it.
     pub me: ValidatorIndex,
@@ -48,6 +55,7 @@ impl Limits {
         let batch_interval = parameters.batch_interval().max(spacing_for_blocks);
         Self {
             config,
+            block_interval: parameters.block_interval(),
             batch_interval,
             spacing_for_blocks,
             horizon: HORIZON_BEYOND_INTERVALS + batch_interval + 2 * parameters.block_interval(),
@@ -55,6 +63,7 @@ impl Limits {
             max_clock_skew: parameters.max_clock_skew(),
             time_for_a_batch: parameters.time_for_a_batch(),
             quorum_round_trip: Duration::ZERO,
+            beat: None,
             epoch: committee.epoch(),
             me,
             size: committee.size(),
@@ -157,6 +166,26 @@ impl Limits {
     pub fn spacing_for(&self, size_bytes: u64) -> Duration {
         let earning = Duration::from_micros(size_bytes * 1_000_000 / 2 / self.rate_bytes_per_s);
         earning.saturating_sub(Parameters::shortest_batch_interval(self.size))
+    }
+
+    /// How long a batch may wait for a proposal, and then for its commit (D9). On the fast way it
+    /// needs three one-way trips, and waits up to a block interval for statements and one for a block.
+    pub fn late_after(&self) -> Duration {
+        (3 * (self.quorum_round_trip / 2 + self.block_interval)).max(LEAST_LATE_AFTER)
+    }
+
+    /// The time between batches at which half of the quota lasts until the first is executed (D3).
+    pub fn spacing_for_quota(&self) -> Duration {
+        2 * self.late_after() / self.window_batches.div_ceil(2).max(1) as u32
+    }
+
+    /// The beat that is nearest to `time`, unless batches come faster than blocks (D3).
+    pub fn on_beat(&self, time: Timestamp) -> Timestamp {
+        let tick = self.block_interval;
+        let Some(beat) = self.beat.filter(|_| self.batch_interval >= tick) else { return time };
+        let (latest, tick_us) = (time + tick / 2, tick.as_micros().max(1) as u64);
+        let past_beat_us = (latest.0 % tick_us + tick_us - beat.0 % tick_us) % tick_us;
+        latest - Duration::from_micros(past_beat_us)
     }
 
     /// Whether we follow the committee without being in it.

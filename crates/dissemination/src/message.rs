@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{
-    Batch, BatchDigest, BatchHeader, Height, Lane, Signature, Transfer, codec,
+    Batch, BatchDigest, BatchHeader, Bundle, BundleDigest, Height, Lane, Signature, Transfer, codec,
 };
 
 use crate::Room;
@@ -10,15 +10,15 @@ use crate::Room;
 /// One message. Its sender is known from the link that it came by.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
-    /// "Store and sign this batch of mine."
+    /// "Store this batch of mine."
     Push(Batch),
-    /// "I have synced these batches."
-    Shares(#[borsh(deserialize_with = "codec::read_list")] Vec<BatchShare>),
-    /// "I still lack your share for these batches of mine."
-    Offer(#[borsh(deserialize_with = "codec::read_list")] Vec<BatchHeader>),
-    /// "I lack these offered batches, and have room for them."
-    Credit(#[borsh(deserialize_with = "codec::read_list")] Vec<BatchDigest>),
-    /// "Send me these certified batches." Headers, so that the cost is known before any read.
+    /// "I can vouch for this bundle of yours."
+    Share(BundleShare),
+    /// "These batches of mine are late: sign for them."
+    Bundle(Bundle),
+    /// "I lack these batches of your bundle, and have room for them."
+    Resend(#[borsh(deserialize_with = "codec::read_list")] Vec<BatchDigest>),
+    /// "Send me these ordered batches." Headers, so that the cost is known before any read.
     Fetch(#[borsh(deserialize_with = "codec::read_list")] Vec<BatchHeader>),
     /// The answer to a [`Self::Fetch`].
     Served {
@@ -46,11 +46,11 @@ pub struct Grant {
     pub window_bytes: u64,
 }
 
-/// The sender's signature on one batch's header.
+/// The sender's signature on a bundle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct BatchShare {
-    /// Which batch.
-    pub digest: BatchDigest,
+pub struct BundleShare {
+    /// Which bundle.
+    pub digest: BundleDigest,
     /// The signature.
     pub signature: Signature,
 }
@@ -69,10 +69,13 @@ impl Message {
     /// The connection that it travels by.
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Shares(_) | Self::Credit(_) | Self::Fetch(_) => Lane::Control,
-            Self::Decline(_) | Self::Grant(_) => Lane::Control,
-            // An offer must not overtake its batch, or it would ask for a second copy.
-            Self::Push(_) | Self::Offer(_) | Self::HandOff(_) => Lane::Batches,
+            Self::Share(_)
+            | Self::Resend(_)
+            | Self::Fetch(_)
+            | Self::Decline(_)
+            | Self::Grant(_) => Lane::Control,
+            // A bundle must not overtake its batches, or they would be sent again.
+            Self::Push(_) | Self::Bundle(_) | Self::HandOff(_) => Lane::Batches,
             Self::Served { .. } => Lane::Repair,
         }
     }
@@ -81,9 +84,9 @@ impl Message {
     pub fn kind(&self) -> &'static str {
         match self {
             Self::Push(_) => "push",
-            Self::Shares(_) => "shares",
-            Self::Offer(_) => "offer",
-            Self::Credit(_) => "credit",
+            Self::Share(_) => "share",
+            Self::Bundle(_) => "bundle",
+            Self::Resend(_) => "resend",
             Self::Fetch(_) => "fetch",
             Self::Served { .. } => "served",
             Self::HandOff(_) => "hand-off",

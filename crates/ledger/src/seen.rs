@@ -13,10 +13,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use tidewater_protocol::{Position, Timestamp, TransferId};
 
-use crate::shard::Slot;
 use crate::table::{Key, Row, Table};
 
 const BUCKET_MICROSECONDS: u64 = 1_000_000;
+/// The places of this many ids are fetched from memory at once.
+const IDS_AT_ONCE: usize = 32;
 
 /// The first 128 bits of an id's hash, which covers the deadline too.
 ///
@@ -115,22 +116,28 @@ impl SeenIds {
         ids.find(&fingerprint(id), |_| true).map(|row| ids[row].1)
     }
 
-    /// Brings the places where these ids would be into the cache.
-    pub fn warm<'a>(&self, ids: impl Iterator<Item = &'a TransferId>) {
-        let slot = |id: &TransferId| {
-            self.buckets.get(&Bucket::at(id.deadline()))?.first_slot(&fingerprint(id))
-        };
-        Slot::warm(ids.filter_map(slot).collect::<Vec<_>>());
-    }
-
-    /// Uses `id` up, unless it is used already.
-    pub fn claim(&mut self, id: &TransferId, position: Position) -> bool {
-        let (ids, fingerprint) = (self.bucket_mut(Bucket::at(id.deadline())), fingerprint(id));
-        let is_new = ids.find(&fingerprint, |_| true).is_none();
-        if is_new {
-            ids.push((fingerprint, position));
+    /// Uses up each id that is not used yet, with the positions from `position` on, and says which
+    /// those were. Neighbours mostly share a bucket, which is then looked up once.
+    pub fn claim_all(&mut self, ids: &[&TransferId], mut position: Position) -> Vec<bool> {
+        let bucket_of = |id: &TransferId| Bucket::at(id.deadline());
+        let mut are_new = Vec::with_capacity(ids.len());
+        for group in ids.chunks(IDS_AT_ONCE) {
+            let runs = || group.chunk_by(|one, next| bucket_of(one) == bucket_of(next));
+            for (run, table) in
+                runs().filter_map(|run| Some((run, self.buckets.get(&bucket_of(run[0]))?)))
+            {
+                run.iter().for_each(|id| table.warm_slots(&[fingerprint(id)]));
+            }
+            for run in runs() {
+                let table = self.bucket_mut(bucket_of(run[0]));
+                for id in run {
+                    let is_new = table.push_if_new((fingerprint(id), position));
+                    position = position + u64::from(is_new);
+                    are_new.push(is_new);
+                }
+            }
         }
-        is_new
+        are_new
     }
 
     pub fn bucket_mut(&mut self, bucket: Bucket) -> &mut BucketIds {

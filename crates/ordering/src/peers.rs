@@ -8,12 +8,9 @@ use std::time::Duration;
 
 use tidewater_protocol::{Committee, Now, Recipients, Timestamp, Uptime, ValidatorIndex};
 
-use crate::context::Outbox;
 use crate::lag::Lag;
+use crate::outbox::Outbox;
 use crate::{Message, Pong};
-
-/// Machines that need this many times the usual intervals have CPU for only half as many pings.
-const SLOWDOWN_FOR_FEWER_PINGS: f64 = 4.0;
 
 /// On a busy machine, a leader keeps each certificate about this many times as long as it takes
 /// to verify one QC there.
@@ -46,6 +43,7 @@ struct Peer {
     pinged_at: Uptime,
     /// The quorum round trip that it claims, if it is fit to lead.
     claim: Option<Duration>,
+    to_leader: Option<Duration>,
 }
 
 impl Peer {
@@ -89,13 +87,11 @@ pub(crate) struct Peers {
 
 impl Peers {
     pub fn new(committee: &Committee, now: Uptime) -> Self {
-        let usual = Duration::from_millis(10 * committee.size().max(100) as u64);
-        let slowdown = committee.parameters().timeout_factor();
         Self {
             peers: vec![None; committee.size()],
             clock_lags: vec![Duration::ZERO; committee.size()],
             quorum: committee.quorum(),
-            interval: if slowdown < SLOWDOWN_FOR_FEWER_PINGS { usual } else { usual * 2 },
+            interval: Duration::from_millis(10 * committee.size().max(100) as u64),
             pings: VecDeque::new(),
             greetings: BTreeMap::new(),
             ping_at: now,
@@ -159,8 +155,9 @@ impl Peers {
         if newest <= self.memory() {
             let known = &mut self.peers[peer.as_usize()];
             let [last, older, _] = known.map_or([newest; 3], |known| known.round_trips);
-            let claim = pong.quorum_round_trip_us.map(|it| Duration::from_micros(it.into()));
-            *known = Some(Peer { round_trips: [newest, last, older], pinged_at, claim });
+            let [claim, to_leader] = [pong.quorum_round_trip_us, pong.leader_round_trip_us]
+                .map(|it| it.map(|it| Duration::from_micros(it.into())));
+            *known = Some(Peer { round_trips: [newest, last, older], pinged_at, claim, to_leader });
         }
         true
     }
@@ -216,6 +213,14 @@ impl Peers {
         let distance = self.quorum_round_trip?.best;
         let slowness = (self.check_time.value * CHECKS_IN_LEADERS_DELAY).min(distance / 2);
         Some(distance + slowness + self.execution_lag.value)
+    }
+
+    /// How long news of ours takes to reach the leader by way of each peer, by their word.
+    pub fn ways_to_leader(&self, now: Uptime) -> impl Iterator<Item = (Duration, ValidatorIndex)> {
+        (0..).map(ValidatorIndex).take(self.peers.len()).filter_map(move |peer| {
+            let known = self.live(peer, now)?;
+            Some(((known.sorted()[1] + known.to_leader?) / 2, peer))
+        })
     }
 
     /// The last measurement.

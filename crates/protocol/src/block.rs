@@ -1,6 +1,8 @@
 //! The order of batches, and the proofs that it is agreed and final.
 
-use std::sync::Arc;
+use std::hash::{Hash, Hasher};
+use std::io::Read as _;
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -8,12 +10,13 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{self, byte_string};
 use crate::time::dated;
 use crate::{
-    BatchHeader, Certificate, Certified, Committee, Digest, Height, Kind, Round, SignatureError,
-    SignerSet, Statement, Threshold, Timestamp, ValidatorIndex, Verified,
+    BatchHeader, Bundle, BundleCertificate, Certificate, Certified, Committee, Digest, Height,
+    Kind, Lane, Round, SignatureError, SignerSet, Statement, Statements, Threshold, Timestamp,
+    ValidatorIndex, Verified,
 };
 
 byte_string! {
-    /// A block's name: the hash of its header and its certificates.
+    /// A block's name: the hash of its encoding.
     BlockDigest, 32
 }
 
@@ -72,22 +75,79 @@ pub struct BlockHeader {
 
 dated!(BlockHeader, [round, height, parent], [proposer, successor, draw]);
 
-/// Certificates in the order in which their batches execute.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+/// What a block orders, with the proofs that it is stored. They need no other block to be checked.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct BlockBody {
+    /// At most one of each author.
+    #[borsh(deserialize_with = "codec::read_list")]
+    pub bundles: Vec<Bundled>,
+    /// The batches that need no bundle.
+    pub statements: Statements,
+}
+
+/// A bundle in a block.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Bundled {
+    /// Its certificate.
+    pub certificate: BundleCertificate,
+    /// A bit for each of its batches: whether the block orders that one.
+    pub ordered: u8,
+}
+
+impl Bundled {
+    /// The batches that the block orders.
+    pub fn batches(&self) -> impl Iterator<Item = &BatchHeader> {
+        let batches = (0..u8::BITS).zip(&self.certificate.statement.batches);
+        batches.filter(|(place, _)| self.ordered >> place & 1 == 1).map(|(_, header)| header)
+    }
+}
+
+/// Begins a body, where a block without one has its number of certificates.
+const BODY_MARKER: [u8; 4] = [u8::MAX; 4];
+
+/// Batches in the order in which they execute. Its digest covers their proofs too, so a validator
+/// that catches up can store them without checking them again.
+#[derive(Clone, Debug)]
 pub struct Block {
     header: BlockHeader,
-    certificates: Vec<Certificate>,
-    batches: Vec<BatchHeader>,
+    batches: Box<[BatchHeader]>,
+    proofs: Option<Box<Proofs>>,
     digest: BlockDigest,
 }
 
+#[derive(Clone, Debug)]
+enum Proofs {
+    /// Only before version 3.
+    Certificates(Box<[Certificate]>),
+    /// It is decoded when it is needed, since a liar can make that take six times the memory.
+    Body(Box<[u8]>, OnceLock<Box<BlockBody>>),
+}
+
+static EMPTY_BODY: LazyLock<BlockBody> = LazyLock::new(BlockBody::default);
+
 impl Block {
-    /// Makes a block. Its digest covers the certificates' signatures too, so a
-    /// validator that catches up can store them without checking them again.
+    /// A block as versions 1 and 2 made them, with a certificate for each batch. An empty block is
+    /// the same in every version.
     pub fn new(header: BlockHeader, certificates: Vec<Certificate>) -> Self {
         let digest = BlockDigest(Digest::of("block", &(&header, &certificates)).0);
-        let batches = certificates.iter().map(|certificate| certificate.statement).collect();
-        Self { header, certificates, batches, digest }
+        let batches: Box<[_]> = certificates.iter().map(|it| it.statement).collect();
+        let proofs =
+            (!batches.is_empty()).then(|| Proofs::Certificates(certificates.into()).into());
+        Self { header, batches, proofs, digest }
+    }
+
+    /// A block whose batches execute in the order of their dates, whichever proof they have.
+    pub fn with_body(header: BlockHeader, body: BlockBody) -> Self {
+        if body == *EMPTY_BODY {
+            return Self::new(header, Vec::new());
+        }
+        let stated = body.statements.sheets.iter().flat_map(|sheet| &sheet.ordered);
+        let bundled = body.bundles.iter().flat_map(Bundled::batches);
+        let mut batches: Box<[_]> = bundled.chain(stated).copied().collect();
+        batches.sort_by_key(|header| header.not_before);
+        let proofs = Some(Proofs::Body(codec::encode(&body).into(), OnceLock::new()).into());
+        let block = Self { header, batches, proofs, digest: BlockDigest([0; 32]) };
+        Self { digest: BlockDigest(Digest::of("block", &block).0), ..block }
     }
 
     /// Its place in the chain.
@@ -102,12 +162,56 @@ impl Block {
 
     /// Who has vouched for the batch at this place in [`Self::batches`].
     pub fn holders(&self, index: usize) -> SignerSet {
-        self.certificates[index].signers.clone()
+        if let Some(certificate) = self.certificates().get(index) {
+            return certificate.signers.clone();
+        }
+        let (body, batch) = (self.body(), &self.batches[index]);
+        let stated = body.statements.sheets.iter().find_map(|sheet| {
+            Some(sheet.holders(sheet.ordered.iter().position(|it| it == batch)?))
+        });
+        let bundled = || body.bundles.iter().find(|it| it.batches().any(|it| it == batch));
+        stated.or_else(|| Some(bundled()?.certificate.signers.clone())).unwrap_or_default()
     }
 
-    /// The proofs that its batches are stored.
+    /// The proofs of a block from before version 3.
     pub fn certificates(&self) -> &[Certificate] {
-        &self.certificates
+        match self.proofs.as_deref() {
+            Some(Proofs::Certificates(certificates)) => certificates,
+            _ => &[],
+        }
+    }
+
+    /// The proofs of any later block.
+    pub fn body(&self) -> &BlockBody {
+        let Some(Proofs::Body(bytes, body)) = self.proofs.as_deref() else { return &EMPTY_BODY };
+        body.get_or_init(|| codec::decode(bytes).expect("it was encoded here"))
+    }
+
+    fn encoded_body(&self) -> Option<&[u8]> {
+        if let Proofs::Body(bytes, _) = self.proofs.as_deref()? { Some(bytes) } else { None }
+    }
+
+    /// About the memory that it takes, in units of 256 bytes.
+    pub fn weight(&self) -> usize {
+        1 + self.batches.len() + self.encoded_body().map_or(0, <[u8]>::len) / 128
+    }
+
+    /// Whether it keeps to the limits on a block's size.
+    pub fn fits(&self, committee: &Committee) -> bool {
+        let BlockBody { bundles, statements } = self.body();
+        let is_short = |it: &Bundled| it.certificate.statement.batches.len() <= Bundle::MAX_BATCHES;
+        self.certificates().len() <= committee.parameters().block_capacity(committee.size())
+            && bundles.len() <= committee.size()
+            && bundles.iter().all(is_short)
+            && statements.fit(committee)
+    }
+
+    /// Checks that a quorum has vouched for each of its batches (P2).
+    pub fn check_proofs(&self, committee: &Committee) -> Result<(), SignatureError> {
+        let BlockBody { bundles, statements } = self.body();
+        Certificate::check_all(self.certificates(), committee)?;
+        BundleCertificate::check_all(bundles.iter().map(|it| &it.certificate), committee)?;
+        statements.check(committee)
     }
 
     /// Its name.
@@ -153,16 +257,41 @@ impl Block {
     }
 }
 
+impl PartialEq for Block {
+    fn eq(&self, other: &Self) -> bool {
+        self.digest == other.digest
+    }
+}
+
+impl Eq for Block {}
+
+impl Hash for Block {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.digest.hash(state);
+    }
+}
+
 impl BorshSerialize for Block {
     fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
-        BorshSerialize::serialize(&(&self.header, &self.certificates), writer)
+        BorshSerialize::serialize(&self.header, writer)?;
+        match self.encoded_body() {
+            Some(body) => writer.write_all(&BODY_MARKER).and_then(|()| writer.write_all(body)),
+            None => BorshSerialize::serialize(self.certificates(), writer),
+        }
     }
 }
 
 impl BorshDeserialize for Block {
     fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
         let header = BlockHeader::deserialize_reader(reader)?;
-        Ok(Self::new(header, codec::read_list(reader)?))
+        let start = <[u8; 4]>::deserialize_reader(reader)?;
+        if start != BODY_MARKER {
+            return Ok(Self::new(header, codec::read_list(&mut start.chain(reader))?));
+        }
+        // Every block was once a proposal.
+        let reader = &mut reader.take(Lane::Control.max_message_bytes() as u64);
+        let block = Self::with_body(header, BlockBody::deserialize_reader(reader)?);
+        if block.proofs.is_some() { Ok(block) } else { Err(codec::second_encoding()) }
     }
 }
 

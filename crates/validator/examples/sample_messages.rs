@@ -3,14 +3,14 @@
 
 use std::sync::Arc;
 
-use tidewater_dissemination::{self as dissemination, BatchShare, Parcel};
+use tidewater_dissemination::{self as dissemination, BundleShare, Parcel};
 use tidewater_history::{Excerpt, FileId, FileKind, Part};
 use tidewater_ordering::{
     self as ordering, DoubleProposal, Fetch, Pong, Proposal, SyncInfo, Timeout, TimeoutCertificate,
 };
 use tidewater_protocol::{
     Basis, Batch, Block, BlockResults, CommitVote, CutNumber, Digest, Governance, Height, Position,
-    Ready, Round, Seal, Signed, Statement, ValidatorIndex, Vote, codec,
+    Ready, Round, Row, Seal, Signed, Statement, StorageStatement, ValidatorIndex, Vote, codec,
 };
 use tidewater_testkit::{START, START_UPTIME, TestNetwork};
 use tidewater_validator::{
@@ -60,11 +60,13 @@ impl Story {
     fn dissemination(&self) -> Vec<Message> {
         use dissemination::Message::*;
         let (batch, header, digest) = (&self.batch, *self.batch.header(), self.batch.digest());
+        let bundle = self.network.bundle(&[header]);
+        let signature = self.signed(bundle.clone()).share.signature;
         let messages = [
             Push(batch.clone()),
-            Shares(vec![BatchShare { digest, signature: self.signed(header).share.signature }]),
-            Offer(vec![header]),
-            Credit(vec![digest]),
+            Share(BundleShare { digest: bundle.digest(), signature }),
+            Bundle(bundle),
+            Resend(vec![digest]),
             Fetch(vec![header]),
             Served { batches: vec![batch.clone()], lacking: vec![digest] },
             HandOff(Parcel { number: 7, transfers: batch.transfers().take(1).collect() }),
@@ -97,21 +99,26 @@ impl Story {
         let propose = |block| Proposal::new(block, sync_info.clone(), &*signer, &network.committee);
         let proposal = propose(self.block.clone());
         let rival = propose(network.block(network.committee.root(), START, &[])).signed();
-        let certificate = &self.block.certificates()[0];
+        let own = self.block.batches().to_vec();
+        let certificate = network.certify(network.bundle(&own)).into_inner();
+        let rows = vec![Row::new(own[0].author, own.iter().map(|it| it.digest().hash()))];
+        let link_key = network.link_signer(own[0].author);
+        let statement = StorageStatement::new(rows, &*link_key, &network.committee);
         let messages = [
             Ordering::Proposal(Proposal { ticket: Some(proposal.signature), ..proposal.clone() }),
             Ordering::Vote(self.signed(vote)),
             Ordering::CommitVote(self.signed(CommitVote(block))),
-            Ordering::Complaint { round, overdue: Some(certificate.clone()) },
+            Ordering::Complaint(round),
             Ordering::Timeout { timeout: self.signed(timeout), sync_info: sync_info.clone() },
             Ordering::SyncInfo(sync_info.clone()),
-            Ordering::Certificates(vec![certificate.clone()]),
-            Ordering::Waiting(certificate.clone()),
+            Ordering::Bundles(vec![certificate]),
+            Ordering::Statement { statement, own },
             Ordering::Ping(START),
             Ordering::Pong(Pong {
                 pinged_at: START,
                 sync_info,
                 quorum_round_trip_us: Some(160_000),
+                leader_round_trip_us: Some(90_000),
                 asks_for_closing: true,
             }),
             Ordering::Fetch(Fetch { height: block.height, digest: block.digest, above: Height(0) }),

@@ -4,10 +4,11 @@ use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 use std::sync::Arc;
 
-use tidewater_dissemination::{self as dissemination, BatchShare, Parcel};
+use tidewater_dissemination::{self as dissemination, Parcel};
 use tidewater_ordering::{self as ordering, SyncInfo, Timeout, TimeoutCertificate};
 use tidewater_protocol::{
-    Basis, Block, BlockResults, Certified, Commit, Digest, Height, Position, ValidatorIndex, codec,
+    Basis, Block, BlockBody, BlockResults, Certified, Commit, Digest, Height, Position, Sheet,
+    Statements, ValidatorIndex, codec,
 };
 use tidewater_testkit::{START, TestNetwork};
 use tidewater_validator::{
@@ -51,7 +52,7 @@ unsafe impl GlobalAlloc for Counting {
 /// Each list that a peer can send, filled with `count` of its smallest items. Lists within them
 /// have `inner` items, and every signer set has one byte.
 fn lists(count: usize, inner: usize) -> Vec<Message> {
-    use dissemination::Message::{Credit, Fetch, HandOff, Served, Shares};
+    use dissemination::Message::{Fetch, HandOff, Resend, Served};
     let network = TestNetwork::new(1);
     let transfer = network.transfer(0, 1, 1);
     let batch = network.batch(0, START, &vec![transfer.clone(); inner]);
@@ -59,7 +60,7 @@ fn lists(count: usize, inner: usize) -> Vec<Message> {
     let certificate = network.certify(header).into_inner();
     let first = network.block(network.committee.root(), START, &[]);
     let proof = network.commit(std::slice::from_ref(&first)).into_inner().proof;
-    let block = Arc::new(Block::new(*first.header(), vec![certificate.clone(); inner]));
+    let block = Arc::new(Block::new(*first.header(), vec![certificate; inner]));
     let commit = Commit { blocks: vec![first.clone(); inner], proof };
     let results = BlockResults {
         height: Height(1),
@@ -72,21 +73,29 @@ fn lists(count: usize, inner: usize) -> Vec<Message> {
     };
     let vote = results.vote(Basis::Committed, network.committee.epoch());
     let share = network.signer(ValidatorIndex(0)).sign(&network.committee, vote);
-    let (round, signature) = (first.header().round, share.share.signature);
+    let round = first.header().round;
     let group: Certified<_> =
         network.certify(Timeout { round, highest: Default::default() }).into_inner();
     let timed_out = Some(TimeoutCertificate { round, groups: vec![group; count] });
     let offer = Offer { height: Height(1), timestamp: START, manifest: Digest::default() };
+    let bundle =
+        tidewater_protocol::Bundle { batches: vec![header; inner], ..network.bundle(&[header]) };
     let batches = [
-        Shares(vec![BatchShare { digest, signature }; count]),
-        dissemination::Message::Offer(vec![header; count]),
-        Credit(vec![digest; count]),
+        dissemination::Message::Bundle(bundle.clone()),
+        Resend(vec![digest; count]),
         Fetch(vec![header; count]),
         Served { batches: vec![batch; count], lacking: vec![digest; inner] },
         HandOff(Parcel { number: 0, transfers: vec![transfer; count] }),
     ];
+    let sheets = vec![Sheet::default(); inner + 2];
+    let body = BlockBody {
+        statements: Statements { sheets, ..Statements::default() },
+        bundles: Vec::new(),
+    };
+    let hollow = Arc::new(Block::with_body(*first.header(), body));
     let blocks = [
-        ordering::Message::Certificates(vec![certificate; count]),
+        ordering::Message::Blocks(vec![hollow; count]),
+        ordering::Message::Bundles(vec![network.certify(bundle).into_inner(); count]),
         ordering::Message::Blocks(vec![block.clone(); count]),
         ordering::Message::SyncInfo(Arc::new(SyncInfo { timed_out, ..SyncInfo::default() })),
     ];

@@ -9,7 +9,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use tidewater_lab_disk::MemoryDisk;
-use tidewater_protocol::{Position, Recipients, Timestamp, ValidatorIndex, Verified};
+use tidewater_protocol::{Position, Recipients, Timestamp, Uptime, ValidatorIndex, Verified};
 use tidewater_replica::{Error, History, Repairer, Replica, Tally};
 use tidewater_storage::{Identity, Options, Store};
 use tidewater_testkit::{START, TestNetwork};
@@ -52,7 +52,8 @@ pub fn open_replica(
 
 pub fn start_validator(replica: &Replica, index: ValidatorIndex, now: Timestamp) -> Validator {
     let config = tidewater_validator::Config { join_lead: JOIN_LEAD, ..Default::default() };
-    Validator::new(NETWORK.committee.clone(), index, config, replica.restored.clone(), now.into())
+    let (committee, link_key) = (NETWORK.committee.clone(), NETWORK.link_signer(index));
+    Validator::new(committee, index, link_key, config, replica.restored.clone(), now.into())
 }
 
 pub struct Member {
@@ -161,7 +162,7 @@ impl Cluster {
                 Input::Submit {
                     ticket: 0,
                     client: ClientId(0),
-                    arrived_at: tidewater_protocol::Uptime::NEVER,
+                    arrived_at: Uptime::NEVER,
                     transfers,
                 },
             ));

@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use tidewater_dissemination::Message::{HandOff, Push, Served};
 use tidewater_protocol::{
-    Batch, BatchDigest, Claim, Committee, Genesis, GenesisError, Member, Recipients, Signature,
-    Signer, Timestamp, Transfer, ValidatorIndex, Verifier,
+    Batch, BatchDigest, Claim, Committee, Genesis, GenesisError, KeyProof, Member, Recipients,
+    Signature, Signer, Timestamp, Transfer, ValidatorIndex, Verifier,
 };
 use tidewater_scenario::FaultKind;
 use tidewater_testkit::stand_in::StandInVerifier;
@@ -41,6 +41,7 @@ struct SignatureWork {
     claims: AtomicU64,
     transfer_checks: AtomicU64,
     transfers: AtomicU64,
+    statements: AtomicU64,
 }
 
 /// A reading of [`SignatureWork`].
@@ -52,6 +53,7 @@ pub struct SignatureCounts {
     pub claims: u64,
     pub transfer_checks: u64,
     pub transfers: u64,
+    pub statements: u64,
 }
 
 pub struct Meter {
@@ -137,13 +139,31 @@ impl Meter {
     /// Does `work`, and counts the signatures that it makes and checks.
     pub fn count_signatures<T>(&self, work: impl FnOnce() -> T) -> (T, SignatureCounts) {
         let it = &self.work;
-        let all =
-            [&it.signed, &it.summed, &it.checks, &it.claims, &it.transfer_checks, &it.transfers];
+        let all = [
+            &it.signed,
+            &it.summed,
+            &it.checks,
+            &it.claims,
+            &it.transfer_checks,
+            &it.transfers,
+            &it.statements,
+        ];
         let before = all.map(|counter| counter.load(Relaxed));
         let result = work();
-        let [signed, summed, checks, claims, transfer_checks, transfers] =
+        let [signed, summed, checks, claims, transfer_checks, transfers, statements] =
             std::array::from_fn(|index| all[index].load(Relaxed) - before[index]);
-        (result, SignatureCounts { signed, summed, checks, claims, transfer_checks, transfers })
+        (
+            result,
+            SignatureCounts {
+                signed,
+                summed,
+                checks,
+                claims,
+                transfer_checks,
+                transfers,
+                statements,
+            },
+        )
     }
 
     /// The whole committee's.
@@ -211,6 +231,11 @@ impl Verifier for Counted<StandInVerifier> {
         self.1.checks.fetch_add(u64::from(!claims.is_empty()), Relaxed);
         self.1.claims.fetch_add(claims.len() as u64, Relaxed);
         self.0.verify(claims)
+    }
+
+    fn verify_key_proofs(&self, proofs: &[KeyProof]) -> bool {
+        self.1.statements.fetch_add(proofs.len() as u64, Relaxed);
+        self.0.verify_key_proofs(proofs)
     }
 
     fn verify_transfers(&self, transfers: &[Transfer]) -> bool {

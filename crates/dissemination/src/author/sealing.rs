@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{Batch, Committee, Now, Timestamp, Uptime, ValidatorIndex, Verified};
+use tidewater_protocol::{
+    Batch, Bundle, Committee, Now, Timestamp, Uptime, ValidatorIndex, Verified,
+};
 
 use super::{Author, Source};
 use crate::action::Step;
@@ -29,8 +31,11 @@ impl Author {
         let usual_bytes = size_bytes.min(limits.batch_bytes(self.interval(limits)));
         let earliest = earliest.max(self.spaced_from() + limits.spacing_for(usual_bytes));
         let is_full = usual_bytes == limits.max_batch_bytes;
-        let interval = if is_full { limits.spacing_for_blocks } else { self.interval(limits) };
-        earliest.max(self.sealed_at + interval)
+        earliest.max(if is_full {
+            self.sealed_at + limits.spacing_for_blocks
+        } else {
+            limits.on_beat(self.sealed_at + self.interval(limits))
+        })
     }
 
     /// We may have sealed a batch just before a restart, and know nothing of it.
@@ -38,8 +43,11 @@ impl Author {
         self.sealed_at.max(self.started_at)
     }
 
+    /// Each unordered batch beyond what a bundle holds adds an interval, so that batches grow until
+    /// bundles alone can carry them (D9).
     fn interval(&self, limits: &Limits) -> Duration {
-        limits.batch_interval
+        let beyond = self.batches.unordered_count().saturating_sub(Bundle::MAX_BATCHES as u32);
+        (limits.batch_interval * (1 + beyond)).max(limits.spacing_for_quota())
     }
 
     /// Hands off what is more than our share, and seals a batch if one is due.

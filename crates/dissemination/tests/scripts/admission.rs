@@ -125,7 +125,10 @@ fn d15_a_full_disk_stops_admitting_and_signing_until_there_is_room_again() {
     assert_eq!(cluster.submit(3, 0, &transfers), [Admission::DiskFull]);
     let second = cluster.submit_one(1);
     cluster.run(ms(3_000));
-    assert_eq!(cluster.sent_of("shares").filter(|sent| sent.from == 3).count(), 0);
+    assert_eq!(
+        cluster.vouches_by(3) + cluster.sent_of("share").filter(|sent| sent.from == 3).count(),
+        0
+    );
     assert_eq!((cluster.nodes[0].log.len(), cluster.nodes[3].log.len()), (2, 0));
 
     cluster.set_disk(3, Disk::Prompt);
@@ -147,11 +150,11 @@ fn small_machines() -> Cluster {
 #[test]
 fn d1_a_checker_that_keeps_its_share_back_has_nobody_refused() {
     let mut cluster = small_machines();
-    cluster.lose(|sent| sent.message.kind() == "shares");
+    cluster.lose(|sent| sent.message.kind() == "share");
     cluster.submit_one(0);
     let excused = cluster.batches_by(0).last().unwrap().header().excused;
     let liar = (1..4).find(|&peer| !excused.contains(ValidatorIndex(peer))).unwrap();
-    cluster.lose(move |sent| sent.from == liar && sent.message.kind() == "shares");
+    cluster.lose(move |sent| sent.from == liar && sent.message.kind() == "share");
     cluster.connect_all();
     cluster.run(ms(3_000));
     let clump = cluster.transfers_due_in(ms(8_000), 2_000, 500);

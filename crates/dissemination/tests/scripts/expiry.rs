@@ -11,6 +11,7 @@ fn d11_an_expired_batch_is_released_and_what_is_still_in_time_is_batched_again()
     let order =
         TransferOrder { deadline: cluster.now + ms(10_000), ..cluster.network.order(1, 999) };
     let transfers = [cluster.network.sign(0, &order), cluster.transfers(1, 500).remove(0)];
+    cluster.lose(|sent| sent.message.kind() == "bundle");
     cluster.submit(0, 0, &transfers);
     let first = cluster.batches_by(0)[0].digest();
     cluster.certified.clear();
@@ -88,7 +89,7 @@ fn d6_a_batch_that_is_committed_gives_its_room_in_the_quota_back_once() {
     let mut cluster = Cluster::new(4);
     cluster.submit_one(0);
     let block = cluster.propose();
-    cluster.input(1, |machine, now, out| machine.on_seen(now, block.certificates(), out));
+    cluster.input(1, |machine, now, out| machine.on_proposed(now, &block, out));
     assert_eq!(cluster.status(1).windows[0].batches, 1);
     cluster.is_executing = false;
     cluster.finalize(block);
@@ -102,7 +103,7 @@ fn d11_a_late_proposal_of_a_committed_batch_does_not_have_it_released() {
     let block = cluster.propose();
     cluster.finalize(block.clone());
     cluster.run(ms(31_000));
-    cluster.input(1, |machine, now, out| machine.on_seen(now, block.certificates(), out));
+    cluster.input(1, |machine, now, out| machine.on_proposed(now, &block, out));
     assert_eq!(cluster.status(1).windows[0], Usage::default());
     cluster.run(ms(1_000));
     assert_eq!(cluster.nodes[1].stored.len(), 1);

@@ -33,7 +33,7 @@ fn d12_a_proposed_batch_is_fetched_after_a_grace() {
     let mut cluster = Cluster::new(4);
     let batch = certify_among(&mut cluster, 0..3, 1).remove(0);
     let block = cluster.propose();
-    cluster.input(3, |machine, now, out| machine.on_seen(now, block.certificates(), out));
+    cluster.input(3, |machine, now, out| machine.on_proposed(now, &block, out));
     cluster.wait(ms(99));
     assert_eq!(cluster.sent_of("fetch").count(), 0);
     cluster.wait(ms(1));
@@ -281,7 +281,7 @@ fn d12_a_proposed_batch_goes_to_the_disk_at_once_and_its_queued_check_is_dropped
     cluster.deliver(0, 3, Message::Push(batch.clone()));
     cluster.deliver(1, 3, Message::Push(forgery.clone()));
     let block = cluster.network.block(cluster.network.committee.root(), cluster.now, &[batch]);
-    cluster.input(3, |machine, now, out| machine.on_seen(now, block.certificates(), out));
+    cluster.input(3, |machine, now, out| machine.on_proposed(now, &block, out));
     assert_eq!(cluster.nodes[3].stored.len(), 1);
 
     let mut findings = cluster
@@ -326,7 +326,7 @@ impl Serving {
         Self { cluster, old, fresh }
     }
 
-    /// Has a batch of validator 0's certified after `delay`.
+    /// Has a batch of validator 0's proposed after `delay`.
     fn author(&mut self, delay: Duration) {
         self.cluster.waiting_jobs = Some(VecDeque::new());
         self.cluster.submit_one(0);
@@ -334,6 +334,9 @@ impl Serving {
         while self.cluster.certified.is_empty() {
             self.cluster.run_one_job();
         }
+        let block = self.cluster.propose();
+        self.cluster.input(0, |machine, now, out| machine.on_proposed(now, &block, out));
+        self.cluster.finalize(block);
     }
 
     /// How many of each it serves in 400 ms, if it is asked for so many.
@@ -349,7 +352,7 @@ impl Serving {
 
 #[test]
 fn d14_a_backlog_gets_only_its_floor_while_our_own_batches_are_late() {
-    for (delay, expected) in [(ms(100), 30..35), (ms(200), 4..6)] {
+    for (delay, expected) in [(ms(100), 30..35), (ms(500), 4..6)] {
         let mut serving = Serving::new();
         serving.author(delay);
         let [old, _] = serving.serve(100, 0);
@@ -362,7 +365,7 @@ fn d14_a_backlog_gets_only_its_floor_while_our_own_batches_are_late() {
 #[test]
 fn d14_each_guest_gets_a_floor_of_its_own() {
     let mut serving = Serving::new();
-    serving.author(ms(200));
+    serving.author(ms(500));
     let Serving { cluster, old, .. } = &mut serving;
     cluster.lose(|sent| sent.to >= 100);
     for guest in [100, 101].repeat(100).into_iter().map(ValidatorIndex) {
@@ -377,7 +380,7 @@ fn d14_each_guest_gets_a_floor_of_its_own() {
 #[test]
 fn d14_fresh_batches_never_yield_and_cannot_take_the_backlogs_floor() {
     let mut serving = Serving::new();
-    serving.author(ms(200));
+    serving.author(ms(500));
     let [old, fresh] = serving.serve(100, 100);
     assert!((4..6).contains(&old) && (26..31).contains(&fresh), "{old}, {fresh}");
 }
@@ -395,7 +398,7 @@ fn d14_an_old_batch_that_has_only_just_been_committed_is_no_backlog() {
     let genesis = cluster.network.committee.root();
     let block = cluster.network.block(genesis, cluster.now, std::slice::from_ref(old));
     cluster.input(0, |machine, now, out| machine.on_committed(now, &block, out));
-    serving.author(ms(200));
+    serving.author(ms(500));
     assert!(serving.serve(100, 0)[0] >= 30);
 }
 

@@ -8,10 +8,11 @@ use std::sync::Arc;
 
 use tidewater_protocol::ValidatorIndex;
 
-use super::VoteCollector;
+use super::collector::VoteCollector;
 use crate::SyncInfo;
-use crate::context::{Outbox, View};
 use crate::job::Task;
+use crate::outbox::Outbox;
+use crate::view::View;
 
 /// The latest sync info of each peer, until it is verified or no longer news.
 #[derive(Debug, Default)]

@@ -63,9 +63,10 @@ fn l4_the_next_f_leaders_drag() {
 fn censor(network: &mut Network, censors: Vec<u16>, victim: u16) {
     network.meddle(move |letter| match &mut letter.message {
         _ if !censors.contains(&letter.to) => {}
-        Message::Certificates(all) => all.retain(|it| it.statement.author.0 != victim),
-        Message::Complaint { overdue, .. } => *overdue = None,
-        Message::Waiting(waiting) => letter.is_lost = waiting.statement.author.0 == victim,
+        Message::Bundles(all) => all.retain(|it| it.statement.author.0 != victim),
+        Message::Statement { statement, .. } => {
+            letter.is_lost = statement.rows.iter().any(|row| row.author.0 == victim);
+        }
         _ => {}
     });
 }
@@ -87,7 +88,7 @@ fn ignore(network: &mut Network, victims: Vec<u16>, liars: Vec<u16>, drag: Durat
     network.meddle(move |letter| {
         let is_offer = matches!(
             letter.message,
-            Message::Certificates(_) | Message::Complaint { .. } | Message::Waiting(_)
+            Message::Bundles(_) | Message::Complaint(_) | Message::Statement { .. }
         );
         if is_offer && letter.to == leader {
             letter.is_lost = victims.contains(&letter.from);
@@ -121,7 +122,10 @@ fn l4_nor_hold_back_f_authors_that_make_batches_as_fast_as_they_may() {
         let (end, mut batches) = (network.now + ms(8_000), Vec::new());
         while network.now < end {
             batches.extend(victims.iter().map(|&victim| network.offer(victim)));
-            network.run(network.keys.committee.parameters().batch_interval());
+            // D3: an author whose batches wait makes fewer and larger ones.
+            let unordered = batches.iter().filter(|it| !network.is_ordered(it)).count() / f;
+            let stretch = unordered.saturating_sub(7).max(1) as u32;
+            network.run(network.keys.committee.parameters().batch_interval() * stretch);
         }
         network.run(ms(5_000));
         assert!(batches.iter().all(|batch| network.is_ordered(batch)), "among {size}");
@@ -167,10 +171,10 @@ fn l4_but_they_excuse_a_leader_that_takes_the_oldest_first() {
     let (liar, failed_rounds) = (followers[0], network.failed_rounds());
     let old = network.certificate(liar).into_inner();
     fill_small_blocks(&mut network, &followers[1..]);
-    let header = network.certificate(liar).statement;
-    let new = BatchHeader { expiry: old.statement.expiry - ms(1), ..header };
-    network.offer_to(leader, network.keys.certify(new));
-    network.inject_everywhere(liar, Message::Waiting(old));
+    let header = network.header(liar);
+    let new = BatchHeader { expiry: old.statement.expiry() - ms(1), ..header };
+    network.offer_to(leader, network.bundle(new));
+    network.inject_everywhere(liar, Message::Bundles(vec![old]));
     fill_small_blocks(&mut network, &followers[1..]);
     assert_eq!(network.failed_rounds(), failed_rounds);
 }
@@ -182,7 +186,7 @@ fn l4_f_complaints_depose_nobody() {
     let complain = |network: &mut Network, complainers: &[u16]| {
         let round = network.machine(0).status().round;
         for &from in complainers {
-            network.inject_everywhere(from, Message::Complaint { round, overdue: None });
+            network.inject_everywhere(from, Message::Complaint(round));
         }
         network.load(&network.everyone(), ms(200));
     };

@@ -2,8 +2,8 @@
 
 use crate::codec::byte_string;
 use crate::{
-    Batch, Committee, GenesisError, Member, Share, Signed, SignerSet, Statement, Transfer,
-    ValidatorIndex,
+    Batch, Committee, GenesisError, KeyProof, Member, Share, Signed, SignerSet, Statement,
+    Transfer, ValidatorIndex,
 };
 
 byte_string! {
@@ -64,7 +64,12 @@ pub trait Verifier: Send + Sync {
     /// [key proofs](Transfer::key_proofs) are good.
     fn verify_transfers(&self, transfers: &[Transfer]) -> bool;
 
-    /// The same for all the transfers of these batches.
+    /// Whether all of these signatures are good.
+    fn verify_key_proofs(&self, proofs: &[KeyProof]) -> bool {
+        crate::verify_key_proofs(proofs)
+    }
+
+    /// Whether all the transfers of these batches are well signed.
     fn verify_batches(&self, batches: &[&Batch]) -> bool {
         self.verify_transfers(&Vec::from_iter(batches.iter().flat_map(|batch| batch.transfers())))
     }

@@ -11,8 +11,9 @@ use tidewater_dissemination::{
     Action, ClientId, Config, Dissemination, Job, Message, Restored, Room, Status,
 };
 use tidewater_protocol::{
-    Batch, BatchDigest, Block, BlockHeader, Certificate, Now, Parameters, Timestamp, Transfer,
-    TransferId, TransferOrder, ValidatorIndex, Verified, codec,
+    Batch, BatchDigest, BatchHeader, Block, BlockHeader, BundleCertificate, Certificate, Now,
+    Parameters, SignerSet, Timestamp, Transfer, TransferId, TransferOrder, ValidatorIndex,
+    Verified, codec,
 };
 use tidewater_testkit::{START, TestNetwork};
 
@@ -60,8 +61,13 @@ pub struct Cluster {
     pub now: Timestamp,
     pub nodes: Vec<Node>,
     pub sent: Vec<Sent>,
-    /// Certificates that have not been committed, and who made each.
+    /// The batches that a block could order, by either way, with their authors and holders.
     pub certified: Vec<(u16, Certificate)>,
+    /// Whether the leader takes statements. Each is lost if a share for the author would be.
+    pub has_statements: bool,
+    pub vouches: Vec<(u16, BatchHeader)>,
+    pub bundles: Vec<BundleCertificate>,
+    stated: BTreeMap<BatchDigest, SignerSet>,
     /// While this is set, jobs wait in it.
     pub waiting_jobs: Option<VecDeque<(u16, Job)>>,
     pub is_executing: bool,
@@ -99,6 +105,10 @@ impl Cluster {
             now: START,
             sent: Vec::new(),
             certified: Vec::new(),
+            has_statements: true,
+            vouches: Vec::new(),
+            bundles: Vec::new(),
+            stated: BTreeMap::new(),
             waiting_jobs: None,
             is_executing: true,
             blocks: Vec::new(),
@@ -223,8 +233,7 @@ impl Cluster {
     pub fn restart(&mut self, at: u16) {
         let node = &mut self.nodes[usize::from(at)];
         let (done, undone) = self.blocks.split_at(node.executed);
-        let executed: Vec<_> =
-            done.iter().flat_map(|block| block.certificates()).map(|it| it.statement).collect();
+        let executed: Vec<_> = done.iter().flat_map(|block| block.batches()).copied().collect();
         let stored = node.stored.values().map(|batch| *batch.header());
         let restored = Restored {
             unexecuted: stored.filter(|header| !executed.contains(header)).collect(),
@@ -247,12 +256,8 @@ impl Cluster {
         let handover = self.network.hand_over(committee, 1, &members, |_| ());
         self.network.committee = Arc::new(committee.after(&handover.statement).unwrap());
         self.certified.clear();
-        let executed: Vec<_> = self
-            .blocks
-            .iter()
-            .flat_map(|block| block.certificates())
-            .map(|it| it.statement)
-            .collect();
+        let executed: Vec<_> =
+            self.blocks.iter().flat_map(|block| block.batches()).copied().collect();
         let mut carried = Vec::new();
         for (at, node) in (0..).zip(&mut self.nodes) {
             let stored = node.stored.values().map(|batch| *batch.header());
@@ -289,8 +294,7 @@ impl Cluster {
         let mut certificates = BTreeMap::new();
         for (_, certificate) in self.certified.drain(..) {
             let header = certificate.statement;
-            let is_ordered =
-                |block: &Arc<Block>| block.certificates().iter().any(|it| it.statement == header);
+            let is_ordered = |block: &Arc<Block>| block.batches().contains(&header);
             if header.is_in_force_at(self.now)
                 && !self.blocks.iter().rev().take(100).any(is_ordered)
             {
@@ -321,6 +325,11 @@ impl Cluster {
 
     pub fn sent_of(&self, kind: &'static str) -> impl Iterator<Item = &Sent> {
         self.sent.iter().filter(move |sent| sent.message.kind() == kind)
+    }
+
+    /// How many batches a validator has vouched for.
+    pub fn vouches_by(&self, at: u16) -> usize {
+        self.vouches.iter().filter(|(signer, _)| *signer == at).count()
     }
 
     /// The batches that an author has pushed, each once, in order.

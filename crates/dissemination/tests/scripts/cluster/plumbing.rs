@@ -1,7 +1,9 @@
 //! Carries out the machines' actions.
 
-use tidewater_dissemination::{Action, Dissemination};
-use tidewater_protocol::{Batch, Now, Timestamp, ValidatorIndex, codec};
+use tidewater_dissemination::{Action, BundleShare, Dissemination, Message};
+use tidewater_protocol::{
+    Batch, BatchHeader, Now, SignerSet, Statement, Timestamp, ValidatorIndex, codec,
+};
 
 use super::{Cluster, Disk, Sent};
 
@@ -37,8 +39,7 @@ impl Cluster {
         for at in 0..self.nodes.len() {
             while let Some(block) = self.blocks.get(self.nodes[at].executed).cloned() {
                 let node = &mut self.nodes[at];
-                let digests: Vec<_> =
-                    block.certificates().iter().map(|it| it.statement.digest()).collect();
+                let digests: Vec<_> = block.batches().iter().map(BatchHeader::digest).collect();
                 if !digests.iter().all(|digest| node.machine.holds(digest)) {
                     break;
                 }
@@ -67,16 +68,16 @@ impl Cluster {
                     self.call(at, |machine, now, out| machine.on_outcome(now, outcome, out));
                 }
             },
-            Action::Sign(header) => {
+            Action::Sign(bundle) => {
                 let key = self.network.signer(ValidatorIndex(at));
-                let signature = Some(key.share(&self.network.committee, &header).signature);
-                self.call(at, |it, now, out| it.on_signed(now, header.digest(), signature, out));
+                let signature = Some(key.share(&self.network.committee, &bundle).signature);
+                self.call(at, |it, now, out| it.on_signed(now, &bundle, signature, out));
             }
             Action::Mute { peer, .. } => node.muted.push(peer.0),
             Action::Store(batch) => self.store(at, batch),
             Action::Load(digest) => {
-                let batch = node.stored[&digest].clone();
-                self.call(at, |machine, now, out| machine.on_loaded(now, batch, out));
+                let batch = node.stored.get(&digest).cloned();
+                self.call(at, |machine, now, out| machine.on_loaded(now, digest, batch, out));
             }
             Action::Release(digests) => node.stored.retain(|digest, _| !digests.contains(digest)),
             Action::Serve { peer, digests } => {
@@ -86,19 +87,40 @@ impl Cluster {
                     machine.on_served(now, peer, digests, found, out)
                 });
             }
-            Action::Summed(sum) if sum.check(&self.network.committee).is_ok() => {
-                self.certified.push((at, sum));
-            }
-            Action::Summed(sum) => {
-                let digest = sum.statement.digest();
-                self.call(at, |machine, now, out| machine.on_false_sum(now, digest, out));
-            }
+            Action::Vouch(header) => self.state(at, header),
             Action::Certified(certificate) => {
-                certificate
-                    .check(&self.network.committee)
-                    .expect("only good certificates are announced");
-                self.certified.push((at, certificate.into_inner()));
+                certificate.check(&self.network.committee).expect("only good ones are announced");
+                for &header in &certificate.statement.batches {
+                    self.certify(header, &certificate.signers);
+                }
+                self.bundles.push(certificate.into_inner());
             }
+        }
+    }
+
+    fn state(&mut self, at: u16, header: BatchHeader) {
+        self.vouches.push((at, header));
+        let bundle = self.network.bundle(&[header]);
+        let signature = self.network.signer(ValidatorIndex(at)).sign_message(&[]);
+        let message = Message::Share(BundleShare { digest: bundle.digest(), signature });
+        let is_lost = at != header.author.0
+            && (self.is_lost)(&Sent { from: at, to: header.author.0, message });
+        if self.has_statements && !is_lost {
+            let signers = self.stated.entry(header.digest()).or_default();
+            let committee = &self.network.committee;
+            let is_enough = |it: &SignerSet| {
+                it.len() >= committee.quorum() && header.is_vouched_for_by(it, committee)
+            };
+            if !is_enough(signers) && signers.insert(ValidatorIndex(at)) && is_enough(signers) {
+                let signers = signers.clone();
+                self.certify(header, &signers);
+            }
+        }
+    }
+
+    fn certify(&mut self, header: BatchHeader, signers: &SignerSet) {
+        if self.certified.iter().all(|(_, it)| it.statement != header) {
+            self.certified.push((header.author.0, self.network.signed_by(header, signers.iter())));
         }
     }
 
