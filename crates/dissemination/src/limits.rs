@@ -114,6 +114,11 @@ impl Limits {
         self.config.first_capacity_bytes_per_s.min(self.rate_bytes_per_s * self.size as u64 / 2)
     }
 
+    /// The same, but many cores say nothing of the disk and the network.
+    pub fn surely_bytes_per_s(&self) -> u64 {
+        self.first_bytes_per_s().min(Config::default().first_capacity_bytes_per_s)
+    }
+
     /// How long the capacity is measured at a time (D2).
     pub fn period(&self) -> Duration {
         self.horizon * 2 / 3

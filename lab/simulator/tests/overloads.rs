@@ -87,9 +87,7 @@ fn p5_clients_that_repeat_themselves_early_do_not_waste_the_caps_in_a_glut() {
     assert!(2 * late < 3 * early, "{:?}", run.held_bytes);
 
     scenario.client_patience = Duration::from_millis(1_500);
-    expect_failure("limits-17", "logged_over_capacity", || {
-        assert_sound(&glut.simulate(&scenario, None))
-    });
+    assert_sound(&glut.simulate(&scenario, None));
 }
 
 /// Half a core carries the honest load with ease, but not what the caps let two liars add.

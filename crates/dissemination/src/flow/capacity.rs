@@ -75,7 +75,10 @@ impl Capacity {
         let raised = self.raised_by(ended.timely_bytes, length);
         self.bytes_per_s = if ended.has_queued(now) {
             let measured = ended.executed_bytes as f64 / ended.queued.as_secs_f64();
-            measured.clamp(self.bytes_per_s / HEADROOM, raised)
+            // Work also queues for reasons that no window cures. Smaller windows then carry less,
+            // which would measure as less again.
+            let least = self.bytes_per_s.max(limits.surely_bytes_per_s() as f64) / HEADROOM;
+            measured.max(least).min(raised)
         } else {
             raised
         };

@@ -50,7 +50,7 @@ fn d2_capacity_is_twice_what_is_carried_and_falls_only_while_work_queues() {
 
     cluster.set_disk(3, Disk::Stuck);
     offer(&mut cluster, &[0, 1, 2], 30);
-    assert!(capacity(&cluster, 3) <= loaded / 4);
+    assert_eq!(capacity(&cluster, 3), CAP_BYTES_PER_S, "half of the first guess");
     assert!(capacity(&cluster, 0) >= loaded && cluster.status(0).granted_bytes > loaded / 4);
 }
 
