@@ -40,6 +40,8 @@ fn d4_the_longest_interval_does_not_cut_the_lowest_rate_cap_to_a_trickle() {
 fn d18_junk_parcels_cannot_keep_out_a_transfer_that_is_over_half_of_a_batch() {
     let mut cluster = Cluster::with(4, |it| {
         (it.batch_interval_ms, it.author_rate_bytes_per_s) = (1, 100_000);
+        // A smaller quota would lengthen the interval, and so the batches.
+        it.author_window_batches = 4_096;
     });
     // Every validator has a backlog, and so declines to help.
     for to in 0..4 {
