@@ -39,6 +39,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 ## Dissemination
 
 - [Batch shares to the author only, or to the leader too](shares-to-the-leader.md)
+- [Bundles carry their headers](bundles.md)
 - [Fetching what liars withhold](withheld-batches.md)
 - [A catch-up that yields to live traffic](yielding-catch-up.md)
 - [Overload: how much to admit, from whom, and when to pass it on](overload.md)
