@@ -45,11 +45,18 @@ pub enum Extra {
     StatementFlood,
     /// 256 callers read pages of the log with proofs without a pause
     LogFlood,
+    /// 1,500 callers look up transfers, each time on a new connection, and give up after 3 s
+    ReconnectFlood,
 }
 
 impl Extra {
-    pub(crate) const FLOODS: [Self; 4] =
-        [Self::StatusFlood, Self::LookUpFlood, Self::StatementFlood, Self::LogFlood];
+    pub(crate) const FLOODS: [Self; 5] = [
+        Self::StatusFlood,
+        Self::LookUpFlood,
+        Self::StatementFlood,
+        Self::LogFlood,
+        Self::ReconnectFlood,
+    ];
 }
 
 /// Changes the validators' settings for the run's extras.
@@ -113,7 +120,11 @@ pub(crate) async fn read_along(
             Extra::Follower => Some(follow(validator()).boxed()),
             Extra::Statements => Some(read_statements(validator()).boxed()),
             Extra::Tls | Extra::Archive => None,
-            Extra::StatusFlood | Extra::LookUpFlood | Extra::StatementFlood | Extra::LogFlood => {
+            Extra::StatusFlood
+            | Extra::LookUpFlood
+            | Extra::StatementFlood
+            | Extra::LogFlood
+            | Extra::ReconnectFlood => {
                 let address = layout.address(index.into(), Service::Clients);
                 Some(read_flood::flood(*extra, validator(), address).boxed())
             }

@@ -19,6 +19,9 @@ use crate::Extra;
 
 const CONNECTIONS: usize = 64;
 const CALLS_PER_CONNECTION: usize = 4;
+/// Nearly all the connections that a validator keeps.
+const RECONNECTING_CALLERS: usize = 1_500;
+const PATIENCE: Duration = Duration::from_secs(3);
 /// How often it learns of more transfers to ask about.
 const LEARNING_INTERVAL: Duration = Duration::from_secs(1);
 const RECORDS_LEARNED: usize = 64;
@@ -46,12 +49,16 @@ pub(crate) async fn flood(
     let runtime = Background(Some(
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?,
     ));
-    for _ in 0..CONNECTIONS {
+    let (connections, calls) = match kind {
+        Extra::ReconnectFlood => (RECONNECTING_CALLERS, 1),
+        _ => (CONNECTIONS, CALLS_PER_CONNECTION),
+    };
+    for _ in 0..connections {
         let runtime = runtime.0.as_ref().expect("it is taken only when it is dropped");
         let _inside = runtime.enter();
         let stub = TidewaterClient::new(endpoint.connect_lazy());
-        for _ in 0..CALLS_PER_CONNECTION {
-            runtime.spawn(flood.clone().keep_asking(stub.clone()));
+        for _ in 0..calls {
+            runtime.spawn(flood.clone().keep_asking(endpoint.clone(), stub.clone()));
         }
     }
     loop {
@@ -64,16 +71,20 @@ pub(crate) async fn flood(
 }
 
 impl Flood {
-    async fn keep_asking(self: Arc<Self>, mut stub: TidewaterClient<Channel>) {
+    async fn keep_asking(self: Arc<Self>, endpoint: Endpoint, mut stub: TidewaterClient<Channel>) {
         loop {
             let Some(record) = self.known.lock().choose(&mut rand::rng()).cloned() else {
                 tokio::time::sleep(LEARNING_INTERVAL).await;
                 continue;
             };
+            let look_up =
+                || proto::GetTransferRequest { id: record.transfer.id().0.to_vec().into() };
             let is_answered = match self.kind {
-                Extra::LookUpFlood => {
-                    let id = record.transfer.id().0.to_vec().into();
-                    stub.get_transfer(proto::GetTransferRequest { id }).await.is_ok()
+                Extra::LookUpFlood => stub.get_transfer(look_up()).await.is_ok(),
+                Extra::ReconnectFlood => {
+                    stub = TidewaterClient::new(endpoint.connect_lazy());
+                    let answer = tokio::time::timeout(PATIENCE, stub.get_transfer(look_up())).await;
+                    matches!(answer, Ok(Ok(_)))
                 }
                 Extra::StatementFlood => {
                     let wallet = record.transfer.sender();

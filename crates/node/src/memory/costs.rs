@@ -9,6 +9,7 @@ use tidewater_links::MAX_OUTSIZE_REPAIRS;
 use tidewater_protocol::{
     AddedParameter, CAP_BYTES_PER_TRANSFER, Configuration, Epochs, Handover, Lane, Timestamp,
 };
+use tidewater_storage::disk::Buffer;
 use tidewater_validator::Message;
 
 use super::{MIB, Needs, Sizes};
@@ -37,6 +38,8 @@ const FRESH_BYTES: u64 = 128 * MIB;
 /// An id and its outcome, until their cut is finished. Up to five cuts wait for one checkpoint (E13).
 const UNCUT_BYTES: u64 = 45 + 20;
 const UNFINISHED_CUTS: u64 = 5;
+/// The file of state that is being written, and the parts that a join fetches at once.
+const CHECKPOINT_BYTES: u64 = 80 * MIB;
 
 /// TLS, and the write in progress.
 const LINK_BYTES: u64 = MIB / 4;
@@ -55,13 +58,13 @@ pub(super) fn by_part(sizes: &Sizes, needs: &Needs, guests: u64) -> [(&'static s
     let Needs { config, configuration, opening_accounts, lingering_bytes } = needs;
     let recent_bytes = recent_transfers_bytes(configuration, Duration::ZERO).max(*lingering_bytes);
     [
-        ("program", PROGRAM_BYTES),
+        ("program", PROGRAM_BYTES + Buffer::SPARE_BYTES as u64),
         ("accounts", accounts_bytes(configuration, *opening_accounts as u64)),
         ("recent_transfers", recent_bytes),
         ("batches", batches_bytes(sizes, configuration)),
         ("peers", peers_bytes(sizes, configuration, guests)),
         ("clients", clients_bytes(sizes, config)),
-        ("archive", archive_bytes()),
+        ("archive", archive_bytes() + CHECKPOINT_BYTES),
     ]
 }
 
@@ -123,7 +126,7 @@ fn batches_bytes(sizes: &Sizes, configuration: &Configuration) -> u64 {
     // On top of the cache, a quarter is prepared ahead.
     sizes.cache_bytes as u64 * 5 / 4
         + PER_TRANSFER_FACTOR * config.most_authored_bytes(parameters)
-        + config.most_received_bytes(parameters)
+        + Message::most_decoded_bytes(Lane::Batches, config.most_received_bytes(parameters))
 }
 
 /// A frame that is larger than a lane's intake is read all the same, and f peers may send such.

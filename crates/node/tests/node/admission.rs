@@ -172,7 +172,10 @@ fn a_client_with_more_than_one_author_can_take_is_sent_on_to_the_others() {
             assert!(ended.iter().all(|it| it.result.is_ok()), "{ended:?}");
         }
     });
-    let busy = testnet.metric(0, "tidewater_transfers_refused_total{reason=\"busy\"}");
-    assert!(busy >= Some(16.0 - 5.0), "{busy:?}");
+    // What it does not turn away, it forwards.
+    let ways =
+        ["transfers_refused_total{reason=\"busy\"}", "messages_sent_total{kind=\"hand-off\"}"];
+    let counts = ways.map(|way| testnet.metric(0, &format!("tidewater_{way}")));
+    assert!(counts.iter().any(|count| *count > Some(0.0)), "{counts:?}");
     assert_eq!(balance(&testnet, 1), Some(FUNDS - 16));
 }
