@@ -160,7 +160,7 @@ fn a_client_with_more_than_one_author_can_take_is_sent_on_to_the_others() {
     testnet.start_the_rest();
     let route = Route::Via(vec![ValidatorIndex(0)]);
     let submission = |tag| Submission { transfer: testnet.transfer(), route: route.clone(), tag };
-    let submissions: Vec<_> = (0..16).map(submission).collect();
+    let submissions: Vec<_> = (0..64).map(submission).collect();
 
     testnet.runtime.block_on(async {
         let network = Network::of(testnet.genesis.committee().unwrap());
@@ -172,10 +172,7 @@ fn a_client_with_more_than_one_author_can_take_is_sent_on_to_the_others() {
             assert!(ended.iter().all(|it| it.result.is_ok()), "{ended:?}");
         }
     });
-    // What it does not turn away, it forwards.
-    let ways =
-        ["transfers_refused_total{reason=\"busy\"}", "messages_sent_total{kind=\"hand-off\"}"];
-    let counts = ways.map(|way| testnet.metric(0, &format!("tidewater_{way}")));
-    assert!(counts.iter().any(|count| *count > Some(0.0)), "{counts:?}");
-    assert_eq!(balance(&testnet, 1), Some(FUNDS - 16));
+    let busy = testnet.metric(0, "tidewater_transfers_refused_total{reason=\"busy\"}");
+    assert!(busy >= Some(12.0), "{busy:?}");
+    assert_eq!(balance(&testnet, 1), Some(FUNDS - 64));
 }
