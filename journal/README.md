@@ -74,6 +74,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [How often to seal a batch and propose a block](pace.md), replaced by the next entry
 - [Intervals in genesis, and letting the quorum set the clock](intervals-in-genesis.md)
 - [One machine again, without the pace and pooling](one-machine-again.md)
+- [One scheduler: payments before reads](one-scheduler.md)
 - [Small machines: the window, junk, and no CPU to spare](small-machines.md)
 - [A hundred validators on one machine, and what a batch and a block cost](fixed-costs.md)
 - [A hundred processes under faults](pooling-under-faults.md), about pooling, which we removed

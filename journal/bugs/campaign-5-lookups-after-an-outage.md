@@ -1,6 +1,6 @@
 # campaign-5: after a long outage, a flood of lookups kept receipts from resuming
 
-Mended in part. Reads no longer take the CPU that checks need, but the checker's run still fails.
+Mended by [one scheduler](../one-scheduler.md): every read and every refused call now waits for a turn, however long that takes. The rest of this note is from before that.
 
 **How it showed.** In [the outside review's checker](../../results/promise-runs.md), all four disks were full for over a minute, and all validators restarted. The next receipt took 22 s, and in other runs 35 and 21 s. P6 allows 10 s.
 Over 20,000 overdue transfers were each looked up twice a second, and the validators got 0.7 of a core between them. At a tenth of the rate, the same fault costs 1.7 s.
