@@ -24,12 +24,12 @@ Four validators share one vCPU of a Xeon with IFMA, and take 5,000 transfers a s
 | p99 in ms | before | the scheduler | and the ceiling | reads a second: before, last |
 |---|--:|--:|--:|--:|
 | calm | 744, 842, 561 | 667, **1,233**, 533 | 445 | |
-| status | 3,699 | 565 | @ST@ | 9,199, @STR@ |
+| status | 3,699 | 565 | 1,148 | 9,199, 1,550 |
 | look-ups | 5,652 | 690 | | 1,104, 201 |
 | statements | 39% never paid | 813 | 971 | 133, 26 |
-| pages of the log | 43% never paid | **2,255** | 797, @LOG@ | 148, 49 |
-| all four | 7,549, 6,353, 4% never paid | 802, 1,558, 920 | 711, @ALL@ | 3,468, 351 |
-| all four, while one catches up | 5,509 | 816 | @CU@ | 2,645, 441 |
+| pages of the log | 43% never paid | **2,255** | 797, 812 | 148, 49 |
+| all four | 7,549, 6,353, 4% never paid | 802, 1,558, 920 | 711, 971 | 3,468, 351 |
+| all four, while one catches up | 5,509 | 816 | 617 | 2,645, 597 |
 | 1,500 callers that reconnect | | | 1,096 | 7 |
 
 The price is in the last column: on a full machine, readers get between a third and a tenth of what they took. Callers that give up after 3 s get almost nothing, since each look-up needs two turns and most are cancelled between them.
@@ -57,3 +57,5 @@ Claims and old ids would have to leave memory. We did not weaken the bound inste
 
 Real use is far lower. One validator with 4 million accounts peaked at 1,236 MB over 9 million transfers. Its two vCPUs carried only 96,000 a second of the 150,000 that were offered.
 Four validators on one vCPU peaked at 291, 284 and 239 MB under 2, 5 and 10 times the load that they carry, in runs of 14 s. That is too short to show that memory is flat.
+
+With credit, one pair of runs acked 21,500 a second when 30,000 were offered, and only 12,800 at 150,000. The API took a tenth of the CPU in both, and the workers' cost for each receipt rose from 5 to 8 µs. We have not found why.
