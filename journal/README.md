@@ -39,6 +39,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 ## Dissemination
 
 - [Batch shares to the author only, or to the leader too](shares-to-the-leader.md)
+- [Bundles carry their headers](bundles.md)
 - [Fetching what liars withhold](withheld-batches.md)
 - [A catch-up that yields to live traffic](yielding-catch-up.md)
 - [Overload: how much to admit, from whom, and when to pass it on](overload.md)
@@ -73,6 +74,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [How often to seal a batch and propose a block](pace.md), replaced by the next entry
 - [Intervals in genesis, and letting the quorum set the clock](intervals-in-genesis.md)
 - [One machine again, without the pace and pooling](one-machine-again.md)
+- [One scheduler: payments before reads](one-scheduler.md)
 - [Small machines: the window, junk, and no CPU to spare](small-machines.md)
 - [A hundred validators on one machine, and what a batch and a block cost](fixed-costs.md)
 - [A hundred processes under faults](pooling-under-faults.md), about pooling, which we removed

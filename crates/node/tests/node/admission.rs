@@ -160,7 +160,7 @@ fn a_client_with_more_than_one_author_can_take_is_sent_on_to_the_others() {
     testnet.start_the_rest();
     let route = Route::Via(vec![ValidatorIndex(0)]);
     let submission = |tag| Submission { transfer: testnet.transfer(), route: route.clone(), tag };
-    let submissions: Vec<_> = (0..16).map(submission).collect();
+    let submissions: Vec<_> = (0..64).map(submission).collect();
 
     testnet.runtime.block_on(async {
         let network = Network::of(testnet.genesis.committee().unwrap());
@@ -173,6 +173,6 @@ fn a_client_with_more_than_one_author_can_take_is_sent_on_to_the_others() {
         }
     });
     let busy = testnet.metric(0, "tidewater_transfers_refused_total{reason=\"busy\"}");
-    assert!(busy >= Some(16.0 - 5.0), "{busy:?}");
-    assert_eq!(balance(&testnet, 1), Some(FUNDS - 16));
+    assert!(busy >= Some(12.0), "{busy:?}");
+    assert_eq!(balance(&testnet, 1), Some(FUNDS - 64));
 }
