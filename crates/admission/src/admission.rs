@@ -26,6 +26,8 @@ const MAX_LOOKED_UP_AGAIN: usize = 1_024;
 
 const RETRY_WHEN_BEHIND: Duration = Duration::from_secs(1);
 const RETRY_WHEN_DISK_FULL: Duration = Duration::from_secs(5);
+/// The least time between two small checks. A transfer that comes alone does not wait.
+const GATHERING: Duration = Duration::from_micros(2_500);
 /// A busy validator has a queue that lasts far longer than this, so the wait delays nobody.
 const GATHERING_WHEN_BUSY: Duration = Duration::from_millis(25);
 /// Signatures are much cheaper to check together, but a bad one slows the check of all that are
@@ -67,6 +69,7 @@ pub struct Admission<C> {
     confirmed_ticket: u64,
     /// By ticket, what the validator has yet to give its verdict on. Never iterated.
     submitted: HashMap<u64, (Origin<C>, Vec<TransferId>)>,
+    checked_at: Uptime,
     kept_apart_until: Uptime,
     /// Output: take these after each call.
     pub actions: Vec<Action<C>>,
@@ -92,6 +95,7 @@ impl<C: Clone> Admission<C> {
             question: None,
             confirmed_ticket: 0,
             submitted: HashMap::new(),
+            checked_at: Uptime(0),
             kept_apart_until: Uptime(0),
             actions: Vec::new(),
         }
@@ -179,6 +183,7 @@ impl<C: Clone> Admission<C> {
     /// [`Self::on_checked`].
     pub fn next_check(&mut self, now: Now) -> Check<C> {
         let submissions = self.queue.take_group();
+        self.checked_at = now.uptime;
         self.call_worker(now.uptime);
         Check { submissions, may_mix_clients: self.kept_apart_until <= now.uptime }
     }
@@ -370,8 +375,8 @@ impl<C: Clone> Admission<C> {
     /// Signatures cost several times more one by one than in bulk, so under load they may gather.
     fn call_worker(&mut self, now: Uptime) {
         if self.queue.needs_worker() {
-            let may_gather = now < self.busy_until && self.queue.is_short();
-            let delay = if may_gather { GATHERING_WHEN_BUSY } else { Duration::ZERO };
+            let gap = if now < self.busy_until { GATHERING_WHEN_BUSY } else { GATHERING };
+            let delay = (self.checked_at + gap).since(now) * u32::from(self.queue.is_short());
             self.actions.push(Action::CallWorker(delay));
         }
     }

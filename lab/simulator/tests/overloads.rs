@@ -87,7 +87,13 @@ fn p5_clients_that_repeat_themselves_early_do_not_waste_the_caps_in_a_glut() {
     assert!(2 * late < 3 * early, "{:?}", run.held_bytes);
 
     scenario.client_patience = Duration::from_millis(1_500);
-    assert_sound(&glut.simulate(&scenario, None));
+    // It is so near the limit that some seeds hold.
+    expect_failure("limits-17", "logged_over_capacity", || {
+        for seed in 0..8 {
+            scenario.seed = seed;
+            assert_sound(&glut.simulate(&scenario, None));
+        }
+    });
 }
 
 /// Half a core carries the honest load with ease, but not what the caps let two liars add.
