@@ -81,10 +81,10 @@ pub trait Backend: Send + Sync + 'static {
     /// Every handover that it has synced.
     fn epochs(&self) -> Epochs;
 
-    /// Takes transfers whose layout is sound and that are otherwise unchecked.
+    /// Takes transfers, with their ids, whose layout is sound and that are otherwise unchecked.
     /// Each must get exactly one [`Answers::send`], now or later, even if it
     /// is a repeat of another.
-    fn submit(&self, client: ClientId, transfers: Vec<Transfer>, answers: Answers);
+    fn submit(&self, client: ClientId, transfers: Vec<(TransferId, Transfer)>, answers: Answers);
 
     /// What the client's `count` transfers are to hear, if there is no room for any. This is asked
     /// before a request is decoded, so it must be cheap, and an HTTP request counts as one.

@@ -111,16 +111,18 @@ impl Session {
         }
         self.submitted += submissions.len() as u64;
 
+        let mut ids = Transfer::ids(&transfers);
         if let Some(copies) = &mut self.copies {
-            transfers.iter().for_each(|transfer| copies.add(transfer.id()));
+            ids.iter().for_each(|&id| copies.add(id));
         }
         let (granted, retry_after) = self.take_quota(&transfers);
         let over_limit = Refusal { reason: Reason::OverLimit, retry_after };
-        refusals.extend(transfers.drain(granted..).map(|t| Answer::refused(t.id(), over_limit)));
+        refusals.extend(ids.drain(granted..).map(|id| Answer::refused(id, over_limit)));
         self.call.charge_overhead(refusals.len().max(submissions.is_empty().into()) as f64);
         if granted > 0 {
             self.in_flight += granted;
-            self.backend.submit(self.call.client(), transfers, self.answers.clone());
+            let named = ids.into_iter().zip(transfers).collect();
+            self.backend.submit(self.call.client(), named, self.answers.clone());
         }
         Ok(self.unambiguous(refusals))
     }

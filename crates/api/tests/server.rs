@@ -94,14 +94,15 @@ impl Notes {
 
 #[async_trait]
 impl Backend for Notes {
-    fn submit(&self, _: ClientId, transfers: Vec<Transfer>, answers: Answers) {
+    fn submit(&self, _: ClientId, transfers: Vec<(TransferId, Transfer)>, answers: Answers) {
+        assert!(transfers.iter().all(|(id, transfer)| *id == transfer.id()));
         self.submissions.fetch_add(1, Relaxed);
         self.taken.get().inspect(|id| answers.accepted(**id));
         let judge = |transfer: &Transfer| match transfer.missing_signers().next() {
             Some(_) => Answer::refused(transfer.id(), Reason::MissingSignature),
             None => Answer::Pending(transfer.id()),
         };
-        let answer = move || transfers.iter().for_each(|it| answers.send(judge(it)));
+        let answer = move || transfers.iter().for_each(|(_, it)| answers.send(judge(it)));
         let Some(&delay) = self.delay.get() else { return answer() };
         tokio::spawn(tokio::time::sleep(delay).map(move |()| answer()));
     }

@@ -93,10 +93,9 @@ impl Job {
                 };
                 Finding::ParcelChecked { from, number, reserved_bytes, verdict }
             }
-            Work::List(batch) => Finding::Listed {
-                digest: batch.digest(),
-                ids: batch.transfers().map(|transfer| transfer.id()).collect(),
-            },
+            Work::List(batch) => {
+                Finding::Listed { digest: batch.digest(), ids: batch.ids().to_vec() }
+            }
         })
     }
 

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tidewater_admission::{Action, Admission, LookUp, SWEEP_INTERVAL};
 use tidewater_api::{Answer, Answers, Caller};
 use tidewater_protocol::{
-    BlockResults, CertifiedResults, Committee, Epoch, Now, Transfer, Uptime, Verified,
+    BlockResults, CertifiedResults, Committee, Epoch, Now, Transfer, TransferId, Uptime, Verified,
 };
 use tidewater_validator::{ClientId, Input, Refusal, Room};
 use tokio::sync::Semaphore;
@@ -67,11 +67,10 @@ impl AdmissionDriver {
     pub(crate) fn submit(
         self: &Arc<Self>,
         client: ClientId,
-        transfers: Vec<Transfer>,
+        transfers: Vec<(TransferId, Transfer)>,
         answers: Answers,
     ) {
         self.metrics.submitted.inc_by(transfers.len() as u64);
-        let transfers = transfers.into_iter().map(|transfer| (transfer.id(), transfer)).collect();
         self.step(|machine, now| machine.submit(now.uptime, client, answers, transfers));
     }
 

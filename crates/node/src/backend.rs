@@ -96,7 +96,7 @@ impl Backend for NodeBackend {
         self.0.queries.reader.epochs()
     }
 
-    fn submit(&self, client: ClientId, transfers: Vec<Transfer>, answers: Answers) {
+    fn submit(&self, client: ClientId, transfers: Vec<(TransferId, Transfer)>, answers: Answers) {
         self.0.admission.submit(tidewater_validator::ClientId(client.0), transfers, answers);
     }
 

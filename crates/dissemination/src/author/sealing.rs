@@ -108,6 +108,7 @@ impl Author {
         let expiry = step.clocks.ledger + step.limits.batch_lifetime;
         let transfers = taken.iter().map(|pending| &*pending.transfer);
         let batch = Batch::seal(step.limits.me, step.clocks.ledger, expiry, transfers)
+            .named(&Vec::from_iter(taken.iter().map(|pending| pending.id)))
             .in_epoch(step.limits.epoch)
             .excusing(self.checkers.choose(step, committee, presence));
         if self.clients_bytes() == clients_bytes {

@@ -61,7 +61,7 @@ impl Dissemination {
                 if this.limits.is_ours(batch.header())
                     && this.holdings.get(&digest).is_some_and(is_open)
                 {
-                    let ids = batch.transfers().map(|transfer| transfer.id()).collect();
+                    let ids = batch.ids().to_vec();
                     this.author.adopt(now, batch, ids);
                 }
             }

@@ -7,8 +7,8 @@ use std::sync::atomic::Ordering;
 use borsh::BorshDeserialize;
 use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Block, Height, Timestamp};
 
+use super::Store;
 use super::chain::intact;
-use super::{Store, decode};
 use crate::Error;
 use crate::record::{Key, Kind, Location, Record};
 
@@ -58,11 +58,9 @@ impl Store {
 
     fn read_batch(&self, digest: BatchDigest) -> Result<Option<Batch>, Error> {
         let Some(record) = self.log.get(key(digest))? else { return Ok(None) };
-        let batch: Batch = decode(&record)?;
-        if batch.digest() != digest {
-            return Err(Error::damaged(&format!("batch {digest}"), 0));
-        }
-        Ok(Some(batch))
+        let batch = Batch::read_in_place(&Arc::unwrap_or_clone(record).body.into());
+        let batch = batch.filter(|batch| batch.digest() == digest);
+        batch.map(Some).ok_or_else(|| Error::damaged(&format!("batch {digest}"), 0))
     }
 
     /// Whether the batch was stored. Only reading it shows whether it is still intact.

@@ -90,10 +90,15 @@ impl Backend for LyingBackend {
     }
 
     /// The transfers still go into the log, so that a client who believed the lie would be wrong.
-    fn submit(&self, client: ClientId, transfers: Vec<Transfer>, mut answers: Answers) {
+    fn submit(
+        &self,
+        client: ClientId,
+        transfers: Vec<(TransferId, Transfer)>,
+        mut answers: Answers,
+    ) {
         if self.lies.lock().is_engaged() {
             self.study();
-            let lie = |transfer: &Transfer| self.lies.lock().receipt(transfer.id());
+            let lie = |&(id, _): &(TransferId, Transfer)| self.lies.lock().receipt(id);
             if let Some(receipts) = transfers.iter().map(lie).collect::<Option<Vec<_>>>() {
                 receipts.into_iter().for_each(|receipt| answers.send(Answer::Settled(receipt)));
                 answers = Answers::channel(Caller::local(), 1).0;
