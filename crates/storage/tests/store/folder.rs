@@ -64,7 +64,7 @@ fn a_folder_that_is_in_use_or_not_ours_is_refused_untouched() {
         std::fs::write(&identity_file, &label).unwrap();
         open_as(path, IDENTITY)
     };
-    assert!(matches!(open_in_format(6), Err(Error::WrongFormat { found: 6, expected: 5 })));
+    assert!(matches!(open_in_format(7), Err(Error::WrongFormat { found: 7, expected: 6 })));
     assert!(matches!(open_in_format(4), Err(Error::NeedsUpgrade { found: 4 })));
     assert_eq!(listing(), before);
 
