@@ -15,29 +15,16 @@ const RETRY: Duration = Duration::from_secs(1);
 /// shorter still, four packets a round trip are no stall.
 const NOISE: Duration = Duration::from_millis(5);
 
-/// So many late pings in a row show a full path, and it takes as many prompt ones to clear it. A full
-/// path's queue is empty now and then, just after it has overflowed.
-const CONVINCING_PINGS: u32 = 4;
-
 /// When to renew one connection's BBR. It has no timer, so an idle connection costs nothing.
 pub(crate) struct Renewal {
     ping_at: Instant,
     is_due: bool,
     least_round_trip: Duration,
-    is_full: bool,
-    /// How many pings in a row have said otherwise.
-    doubts: u32,
 }
 
 impl Renewal {
     pub(crate) fn new(now: Instant) -> Self {
-        Self {
-            ping_at: now,
-            is_due: false,
-            least_round_trip: Duration::MAX,
-            is_full: false,
-            doubts: 0,
-        }
+        Self { ping_at: now, is_due: false, least_round_trip: Duration::MAX }
     }
 
     /// Whether a ping should go ahead of the message that is about to be sent.
@@ -52,12 +39,7 @@ impl Renewal {
     /// Whether to renew now.
     pub(crate) fn on_pong(&mut self, now: Instant, round_trip: Duration) -> bool {
         self.least_round_trip = self.least_round_trip.min(round_trip);
-        let is_late = round_trip > self.least_round_trip * 5 / 4 + NOISE;
-        self.doubts = if is_late == self.is_full { 0 } else { self.doubts + 1 };
-        if self.doubts == CONVINCING_PINGS {
-            (self.is_full, self.doubts) = (is_late, 0);
-        }
-        let renews = self.is_due && !is_late && !self.is_full;
+        let renews = self.is_due && round_trip <= self.least_round_trip * 5 / 4 + NOISE;
         if renews {
             (self.ping_at, self.is_due) = (now + INTERVAL, false);
         }
@@ -92,9 +74,8 @@ mod tests {
     fn a_path_with_a_queue_is_left_to_bbr_until_that_has_gone() {
         assert_eq!(
             renewals(|tenth| if (30..200).contains(&tenth) { 200 } else { 150 }),
-            [0, 230, 290]
+            [0, 200, 260]
         );
-        assert_eq!(renewals(|tenth| if tenth % 70 == 0 && tenth != 70 { 150 } else { 200 }), [0]);
     }
 
     #[test]
