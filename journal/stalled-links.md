@@ -55,7 +55,7 @@ Otherwise BBR goes on as it always did. That costs a busy connection one ping in
 | | blocks, p99 | 5,772, 5,863, 6,666 | 6,292, 7,046, 18,841 |
 | | packets sent again, thousands | 37, 26, 37 | 42, 55, 43 |
 
-The last rows looked like harm, so we made a path that had seemed full wait for four prompt pings in a row (built, and removed again).
+The last rows looked like harm, so we made a path that had seemed full wait for four prompt pings in a row (7321369e, removed in the next commit).
 That sent 50, 52 and 42 thousand packets again. Then three more runs without any renewal sent 41, 43 and 53, with a p99 for blocks of up to 14.7 s.
 So a full path is chaotic either way. These runs cannot rule out a fifth more repeats there.
 
