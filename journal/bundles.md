@@ -53,5 +53,6 @@ The files that collect, certify and fetch went from 45 named numbers to 30.
 
 - A block's body can take six times its bytes once decoded, if a liar fills it with empty sheets. The memory plan allows 2.33. A block now keeps its body encoded until somebody asks for it.
 - Blocks were counted by their batches in the bound on the backlog. One with no batch can now have 200 kB, so they are weighed by size too.
+- With blocks every 2 s, a batch was late only after 6 s. If it lived for 10 s it was then about to expire, so it was never bundled, and P6 broke after a partition (seeds 31 and 33 of that test). The wait is now 2 s at most.
 - The flooder that keeps within its cap reached only 13% of it among seven validators. We first blamed the length of a statement's row, and were wrong.
   It was the leader, and its honest half knew nothing of the extra batches, so only bundles ordered them: sixteen a second. It now sends fewer and larger ones there.

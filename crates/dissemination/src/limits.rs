@@ -18,6 +18,9 @@ const STEPS: u32 = 4;
 
 /// No batch is late sooner than this, so an author seals at most two bundles a second (D9).
 pub(crate) const LEAST_LATE_AFTER: Duration = Duration::from_millis(500);
+/// An author may need two such waits to replace its checkers (D8), and then two of the longest block
+/// intervals. That fits both P6 and the shortest life of a batch.
+const LONGEST_LATE_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Limits {
@@ -171,7 +174,8 @@ impl Limits {
     /// How long a batch may wait for a proposal, and then for its commit (D9). On the fast way it
     /// needs three one-way trips, and waits up to a block interval for statements and one for a block.
     pub fn late_after(&self) -> Duration {
-        (3 * (self.quorum_round_trip / 2 + self.block_interval)).max(LEAST_LATE_AFTER)
+        (3 * (self.quorum_round_trip / 2 + self.block_interval))
+            .clamp(LEAST_LATE_AFTER, LONGEST_LATE_AFTER)
     }
 
     /// The time between batches at which half of the quota lasts until the first is executed (D3).
