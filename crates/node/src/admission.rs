@@ -11,7 +11,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tidewater_admission::{Action, Admission, LookUp, SWEEP_INTERVAL};
 use tidewater_api::{Answer, Answers, Caller};
 use tidewater_protocol::{
-    BlockResults, CertifiedResults, Committee, Epoch, Now, Transfer, Uptime, Verified,
+    BlockResults, CertifiedResults, Committee, Epoch, Now, Transfer, TransferId, Uptime, Verified,
 };
 use tidewater_validator::{ClientId, Input, Refusal, Room};
 use tokio::sync::Semaphore;
@@ -80,11 +80,10 @@ impl AdmissionDriver {
     pub(crate) fn submit(
         self: &Arc<Self>,
         client: ClientId,
-        transfers: Vec<Transfer>,
+        transfers: Vec<(TransferId, Transfer)>,
         answers: Answers,
     ) {
         self.metrics.submitted.inc_by(transfers.len() as u64);
-        let transfers = transfers.into_iter().map(|transfer| (transfer.id(), transfer)).collect();
         self.step(|machine, now| machine.submit(now, client, answers, transfers));
     }
 
