@@ -75,7 +75,8 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [Intervals in genesis, and letting the quorum set the clock](intervals-in-genesis.md)
 - [One machine again, without the pace and pooling](one-machine-again.md)
 - [One scheduler: payments before reads](one-scheduler.md)
-- [Small machines: the window, junk, and no CPU to spare](small-machines.md)
+- [Credit, from the executor back to the client](credit.md)
+- [Small machines: the window, junk, and no CPU to spare](small-machines.md) (replaced by credit)
 - [A hundred validators on one machine, and what a batch and a block cost](fixed-costs.md)
 - [A hundred processes under faults](pooling-under-faults.md), about pooling, which we removed
 - [Liars within the caps, on validators with a third of a core](rations.md), a design that we removed

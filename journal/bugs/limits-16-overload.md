@@ -1,6 +1,6 @@
 # limits-16, limits-17, limits-18, limits-32: what overload and junk still cost
 
-limits-16 is mended in part, and the others are open. Each has a test that is expected to fail.
+limits-16 was closed by [credit](../credit.md), which also has the newest figures for limits-17 and limits-18. The others are open. Each has a test that is expected to fail.
 
 **limits-16.** The stall with `--cores 2` was put down to the simulator's lack of flow control. That was a part of it: retries alone cost each host more than its two cores.
 A simulated host now stops reading simple clients while its API is behind, and the longest gap in that seed fell from 39 to 13 s. The rest is ours, and needs no fault.
