@@ -46,8 +46,8 @@ pub struct Row {
 }
 
 impl Row {
-    /// The most batches in a row: over a second's worth across the world.
-    pub const MAX_BATCHES: usize = 16;
+    /// The most batches in a row: the backlog of a long outage, so that few round trips clear it.
+    pub const MAX_BATCHES: usize = 32;
 
     /// The row of these batches, in any order.
     pub fn new(author: ValidatorIndex, batches: impl IntoIterator<Item = Digest>) -> Self {

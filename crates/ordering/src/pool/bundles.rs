@@ -172,12 +172,15 @@ impl Bundles {
         self.reopen(|_| {});
     }
 
-    /// Any liar can have a round closed, and that stalls even a leader that stays. What is on the
+    /// Any liar can have a round closed, and that stalls even a leader that stays. But the closing
+    /// block, which came at `closed_at`, had to hold what was passed well before. And what is on the
     /// branch needs no more time: only a liar would drop its own block.
-    pub fn on_closed(&mut self, chain: &Chain) {
+    pub fn on_closed(&mut self, closed_at: Uptime, chain: &Chain, view: &View) {
+        let in_time_by = closed_at - view.timing.leader_timeout() * 2 / 3;
         self.reopen(|entry| {
-            if entry.since.is_some()
+            if let Some(since) = entry.since
                 && !std::mem::replace(&mut entry.is_extended, true)
+                && since > in_time_by
                 && !chain.covers(entry.bundle())
             {
                 entry.since = None;

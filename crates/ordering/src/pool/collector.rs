@@ -116,9 +116,13 @@ impl Collector {
         view: &View,
     ) -> Statements {
         self.look_at = view.now + view.timing.block_interval();
+        // Headers may take a third of the room. The same statements order the rest in later blocks.
+        let room = Statements::max_bytes(&view.committee) / 3 / size_of::<BatchHeader>();
+        let busy_count = self.authors.values().filter(|it| !it.headers.is_empty()).count();
         let wanted = |Known { headers, settled }: &Known| Wanted {
             batches: (headers.iter())
                 .filter(|(batch, header)| header.is_in_force_at(timestamp) && is_new(batch))
+                .take(room.div_ceil(busy_count.max(1)))
                 .map(|(batch, header)| (batch.hash(), *header))
                 .collect(),
             known: headers.keys().map(BatchKey::hash).chain(settled.iter().copied()).collect(),

@@ -47,7 +47,7 @@ impl Pool {
         let turn = (view.next_proposer(), view.tip().next_round());
         if std::mem::replace(&mut self.turn, turn) != turn {
             self.stater.repeat();
-            self.bundles.on_closed(chain);
+            self.bundles.on_closed(self.stater.block_at(), chain, view);
         }
         self.stater.state(&mut self.collector, chain, view, out);
         self.collector.check(view, out);

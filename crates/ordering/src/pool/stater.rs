@@ -59,6 +59,10 @@ impl Stater {
         self.unanswered_since = None;
     }
 
+    pub fn block_at(&self) -> Uptime {
+        self.block_at
+    }
+
     pub fn unanswered_since(&self) -> Option<Uptime> {
         self.unanswered_since
     }

@@ -119,6 +119,20 @@ fn l4_a_leader_gets_no_time_for_a_block_that_it_drops() {
 }
 
 #[test]
+fn l4_closing_a_round_earns_no_time_for_a_bundle_that_the_closing_block_could_have_held() {
+    for (held_ms, deposed_ms) in [(400, 400 + 750), (600, 750)] {
+        let (mut network, _) = Network::with_leader_taken_over();
+        let (failed_rounds, everyone) = (network.failed_rounds(), network.running());
+        network.offer(everyone[0]);
+        network.run(ms(held_ms));
+        let closing = child(highest_qc(&network), network.now, true, Vec::new());
+        propose(&mut network, &closing, &everyone);
+        let took = network.within(ms(2_000), |network| network.failed_rounds() > failed_rounds);
+        assert!((ms(held_ms) + took).abs_diff(ms(deposed_ms)) < ms(50), "{took:?}");
+    }
+}
+
+#[test]
 fn l4_closing_rounds_does_not_excuse_blocks_that_are_not_final() {
     let (mut network, _) = Network::with_leader_taken_over();
     network.meddle(|letter| letter.is_lost = matches!(letter.message, Message::CommitVote(_)));

@@ -196,9 +196,7 @@ fn recovery_if_winners_carry_junk(mut network: Network, count: usize) -> Duratio
 /// Splitting the vote wastes up to 1.35 s.
 #[test]
 fn l4_a_winner_that_carries_only_junk_wastes_no_more_time_than_one_that_splits_the_vote() {
-    // The lots follow from the network's id. With this one, no liar wins twice.
-    let keys = TestNetwork::with(40, 1, Parameters::for_committee_of(40)).founded_with_version(1);
-    let network = || Network::unstarted(keys.clone()).started();
+    let network = || where_nobody_wins_twice(40, &Parameters::for_committee_of(40));
     let [first, last] = [1, 6].map(|liars| recovery_if_winners_carry_junk(network(), liars));
     let each = (last - first) / 5;
     assert!(each < ms(1_400), "each win wasted {each:?}");
@@ -232,14 +230,17 @@ fn with_the_longest_accepted_intervals(size: usize) -> Network {
     let longest_first = || (1..=40).rev().map(|it| it * 50);
     let batch_ms = longest_first().find(|&it| is_accepted(keys(it, 50))).unwrap();
     let block_ms = longest_first().find(|&it| is_accepted(keys(batch_ms, it))).unwrap();
-    // The lots follow from the network's id, and a liar that won twice would count only once.
-    let parameters = keys(batch_ms, block_ms).genesis.parameters;
+    where_nobody_wins_twice(size, &keys(batch_ms, block_ms).genesis.parameters)
+}
+
+/// The lots follow from the network's id, and a liar that won twice would count only once.
+fn where_nobody_wins_twice(size: usize, parameters: &Parameters) -> Network {
     let network =
         |wallets| Network::unstarted(TestNetwork::with(size, wallets, parameters.clone()));
     let wins_twice = |mut network: Network| {
         network.meddle(|letter| letter.delay = ms(175));
         network.run(ms(10_000));
-        BTreeSet::from_iter(leader_and_winners(&network).take(6)).len() < 6
+        BTreeSet::from_iter(leader_and_winners(&network).take(7)).len() < 7
     };
     network((1..).find(|&wallets| !wins_twice(network(wallets).started())).unwrap()).started()
 }

@@ -88,6 +88,14 @@ fn l10_a_backlog_that_is_longer_than_a_row_moves_up() {
     assert_all_ordered(&mut network, &batches);
 }
 
+#[test]
+fn l10_so_do_the_backlogs_of_a_hundred_authors_that_no_block_could_hold() {
+    let mut network = Network::local(100);
+    let authors = network.everyone().repeat(Row::MAX_BATCHES);
+    let batches: Vec<_> = authors.into_iter().map(|author| network.state(author)).collect();
+    assert_all_ordered(&mut network, &batches);
+}
+
 /// No bundle is needed to notice that.
 #[test]
 fn l4_a_leader_whose_blocks_stop_while_statements_wait_is_deposed_after_one_timeout() {
