@@ -7,8 +7,10 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::{Committee, Lane, ValidatorIndex};
 use tokio::runtime::{Builder, Runtime};
+use tokio::sync::Semaphore;
 
 use crate::greeting::Greeter;
+use crate::intake::MAX_OUTSIZE_REPAIRS;
 use crate::listener::Listener;
 use crate::table::{SharedTable, TableMaker};
 use crate::{Config, Frame, PeerStatistics, Receiver, Roster};
@@ -57,6 +59,7 @@ impl Links {
         let maker = TableMaker {
             network,
             receiver: receiver.clone(),
+            outsize_places: Arc::new(Semaphore::new(MAX_OUTSIZE_REPAIRS)),
             congestion_control: congestion_control.clone(),
             process: rand::random(),
             lanes: runtimes.iter().map(|runtime| runtime.handle().clone()).collect(),
@@ -97,22 +100,22 @@ impl Links {
 
     /// Queues `frame` for every member, and returns for how many it was not dropped.
     pub fn broadcast(&self, lane: Lane, frame: &Frame) -> usize {
-        self.multicast(lane, frame, |_| true)
+        self.multicast(lane, |_| Some(frame))
     }
 
-    /// The same, for only some members.
-    pub fn multicast(
+    /// The same, with a frame or none for each member.
+    pub fn multicast<'a>(
         &self,
         lane: Lane,
-        frame: &Frame,
-        is_recipient: impl Fn(ValidatorIndex) -> bool,
+        frame_for: impl Fn(ValidatorIndex) -> Option<&'a Frame>,
     ) -> usize {
         let table = self.table.read();
-        let mut peers: Vec<_> = table.members().filter(|&(index, _)| is_recipient(index)).collect();
+        let with_frame = |(index, peer)| Some((frame_for(index)?, peer));
+        let mut peers: Vec<_> = table.members().filter_map(with_frame).collect();
         if lane == Lane::Batches {
             most_urgent_first(&mut peers, table.member_count, |(_, peer)| peer.live_round_trip());
         }
-        peers.into_iter().filter(|(_, peer)| peer.lane(lane).send(frame)).count()
+        peers.into_iter().filter(|(frame, peer)| peer.lane(lane).send(frame)).count()
     }
 
     /// Stops reading one lane of `peer` for a time, after the frame that is under way. If the time

@@ -2,7 +2,7 @@
 //!
 //! The simulator explores what timing can do. This is far smaller, so that a fuzzer
 //! can afford a whole run for each input. In the story every validator takes some transfers, and
-//! one is cut off at first and then joins from a snapshot, so that most kinds of message are sent.
+//! one is cut off at first and then joins from a checkpoint, so that most kinds of message are sent.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, LazyLock};
@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::{Position, Recipients, Timestamp, Uptime, ValidatorIndex, Verified};
-use tidewater_replica::{Error, History, Replica};
+use tidewater_replica::{Error, History, Repairer, Replica, Tally};
 use tidewater_storage::{Identity, Options, Store};
 use tidewater_testkit::{START, TestNetwork};
 use tidewater_validator::{Action, ClientId, Input, Machine, Mark, Message, Validator};
@@ -21,7 +21,7 @@ const LAGGARD: ValidatorIndex = ValidatorIndex(0);
 const CUT_OFF_FOR_MS: u64 = 3_500;
 /// A transfer is due this often, up to a little after the cut has healed.
 const TRANSFER_INTERVAL_MS: u64 = 500;
-/// Short enough that the laggard joins from a snapshot.
+/// Short enough that the laggard joins from a checkpoint.
 const JOIN_LEAD: Duration = Duration::from_secs(1);
 const LONGEST_STORY: Duration = Duration::from_secs(25);
 /// Something is tried again this often if it is refused.
@@ -60,6 +60,8 @@ pub struct Member {
     pub disk: MemoryDisk,
     pub store: Store,
     pub replica: Replica,
+    repairer: Repairer,
+    tally: Tally,
     validator: Validator,
     index: ValidatorIndex,
     mark: Mark,
@@ -69,7 +71,8 @@ impl Member {
     fn start(index: ValidatorIndex, disk: MemoryDisk, now: Timestamp) -> Self {
         let (store, replica) = open_replica(&disk, index).expect("the disk is sound");
         let validator = start_validator(&replica, index, now);
-        Self { validator, index, mark: Mark::default(), disk, store, replica }
+        let (repairer, tally) = (replica.keeper.repairer(), replica.keeper.tally());
+        Self { validator, index, mark: Mark::default(), disk, store, replica, repairer, tally }
     }
 
     fn log_length(&self) -> Position {
@@ -169,6 +172,9 @@ impl Cluster {
             while member.replica.keeper.step().expect("the disk is sound") {}
             let missing = member.replica.keeper.take_missing().into_iter();
             self.inputs.extend(missing.map(|missing| (index, Input::Missing(missing))));
+            while member.repairer.step(self.now.since(START)).expect("the disk is sound") {}
+            let news = member.tally.take_news(Duration::ZERO).into_iter();
+            self.inputs.extend(news.map(|input| (index, input)));
         }
     }
 
