@@ -49,6 +49,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 
 ## Ordering
 
+- [One signature a tick: statements, and a leader that owes one bundle](statements.md)
 - [A leader for each block, or a long tenure](leader-tenure.md)
 - [Executing a block before its commit](execute-before-commit.md)
 - [Deposing bad leaders, and only those](deposing-leaders.md), mostly replaced by the one timeout rule below
@@ -69,7 +70,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [What signatures cost, and how they are spelled](signatures.md)
 - [Who checks the client signatures](who-checks-signatures.md)
 - [A verifier of our own for batches of client signatures](batch-verifier.md)
-- [Not every voter need verify every certificate](sharing-certificate-checks.md)
+- [Not every voter need verify every certificate](sharing-certificate-checks.md), replaced by [statements](statements.md)
 - [How often to seal a batch and propose a block](pace.md), replaced by the next entry
 - [Intervals in genesis, and letting the quorum set the clock](intervals-in-genesis.md)
 - [One machine again, without the pace and pooling](one-machine-again.md)

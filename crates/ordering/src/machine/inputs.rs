@@ -149,7 +149,7 @@ impl Ordering {
 
             Message::Proposal(proposal) => {
                 if view.next_proposer() == Some(from) {
-                    self.pool.stater.on_proposal(proposal.block.reference().rank(), view.now);
+                    self.pool.stater.on_proposal(&proposal.block, view);
                 }
                 self.on_sync_info(from, proposal.sync_info.clone());
                 self.proposals.push(proposal);

@@ -196,7 +196,7 @@ impl Ordering {
         {
             self.proposer.propose(block.clone(), &self.view, &mut self.out);
             self.pool.collector.on_proposed();
-            self.pool.stater.on_proposal(block.reference().rank(), self.view.now);
+            self.pool.stater.on_proposal(&block, &self.view);
             self.on_voted_unslotted(&block, record);
             let followed = self.blocks.follow(block.reference(), &self.view);
             followed.expect("the block is a child of the tip");

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    BatchHeader, LinkSigner, Rank, Recipients, Row, SignerSet, StorageStatement, Uptime,
+    BatchHeader, Block, LinkSigner, Rank, Recipients, Row, SignerSet, StorageStatement, Uptime,
     ValidatorIndex,
 };
 
@@ -28,15 +28,27 @@ pub(crate) struct Stater {
     /// When the leader's last proposal came, or was made here, and which block it had.
     block_at: Uptime,
     block: Rank,
+    /// When it would have come, had it been as small as a ping.
+    beat: Uptime,
     /// When the first statement was sent that no block has followed.
     unanswered_since: Option<Uptime>,
 }
 
 impl Stater {
     pub fn new(key: Arc<dyn LinkSigner>) -> Self {
-        let (vouched, has_news, was_cut_short, next_at, block_at, block) = Default::default();
+        let (vouched, has_news, was_cut_short, next_at, block_at, block, beat) = Default::default();
         let unanswered_since = None;
-        Self { key, vouched, has_news, was_cut_short, next_at, block_at, block, unanswered_since }
+        Self {
+            key,
+            vouched,
+            has_news,
+            was_cut_short,
+            next_at,
+            block_at,
+            block,
+            beat,
+            unanswered_since,
+        }
     }
 
     pub fn on_vouched(&mut self, batch: BatchKey, header: BatchHeader) {
@@ -45,8 +57,11 @@ impl Stater {
     }
 
     /// The leader's block has come. It answers our statements, and sets the beat for the next.
-    pub fn on_proposal(&mut self, block: Rank, now: Uptime) {
-        (self.block, self.block_at, self.unanswered_since) = (block, now, None);
+    pub fn on_proposal(&mut self, block: &Block, view: &View) {
+        let way = view.peers.clock_lag(block.header().proposer);
+        self.beat = view.now.min(view.clocks.uptime_at(block.timestamp() + way));
+        (self.block, self.block_at, self.unanswered_since) =
+            (block.reference().rank(), view.now, None);
     }
 
     /// A block has had our vote or a QC. That is an answer too, if its proposal has not come.
@@ -127,7 +142,7 @@ impl Stater {
         let lead = view.leader_round_trip().unwrap_or_default() + tick / 5;
         let earliest = view.now + tick / 2;
         let tick_us = tick.as_micros().max(1);
-        let past_beat_us = (earliest + lead).since(self.block_at).as_micros() % tick_us;
+        let past_beat_us = (earliest + lead).since(self.beat).as_micros() % tick_us;
         earliest + Duration::from_micros((tick_us - past_beat_us) as u64)
     }
 
@@ -144,7 +159,7 @@ impl Stater {
         let storing = timing.step() - timing.quorum_round_trip();
         // Pushing a tick's worth to everyone takes about half a tick.
         let tick = timing.block_interval();
-        let beat = self.block_at - round_trip / 2 - way - storing - tick * 2 / 3;
+        let beat = self.beat - round_trip / 2 - way - storing - tick * 2 / 3;
         (tick == view.committee.parameters().block_interval()).then_some((beat, quickest))
     }
 }
