@@ -38,7 +38,18 @@ L4 went from 800 words to under 300, and `ordering` from 68 tuning numbers to 45
 
 The simulator with hosts of 4 cores, 150,000 transfers a second and the reference network; one run each, so differences under 20 ms at p99 are noise. Real hosts have not run it.
 
-@TABLE@
+| p50 / p99, ms | 100 validators | 31 validators, with the same tick |
+|---|--:|--:|
+| before | 659 / 817 | |
+| statements, timed with an eighth of a tick to spare | 613 / 754 | 610 / 742 |
+| the same, with a fifth to a quarter | | 578 / 731; 566 / 713 |
+| sealing on the beat, with a quarter of a tick to spare | 636 / 806 | 605 / 763 |
+| with about two thirds, and checkers from the quickest quorum | 589 / 746 | 545 / 667; 541 / 651 |
+| and the beat taken from the block's date, not its arrival | 593 / 736 | |
+
+The target of 550 / 680 is met among 31 and **missed among 100**. There a batch takes 315 ms from its sealing to the proposal, against 280. We suspect batches that miss their block,
+since those hosts are over half busy and a link's thread waits as long as it runs. The simulator's prices were not fitted again after transfers became cheaper.
+Each validator made 41 BLS signatures a second in place of 628, and checked 50 claims in place of 451. That is 1.13 cores in place of 1.30, although there are twice as many pushes.
 
 **Wrong guesses.**
 
@@ -60,4 +71,20 @@ The simulator with hosts of 4 cores, 150,000 transfers a second and the referenc
 A leader owes nothing until a batch is bundled, which takes three trips, and certified, which takes two more. So the **first** lying leader lasts up to 1.1 s longer. We took 0.4 s back: a closing block now restarts a bundle's time only if the bundle could not have been in it.
 Elections cost what they did, so by the arithmetic of [the odds](../docs/ordering.md#how-long-a-recovery-takes) liars still need five or six wins. A leader that orders only bundles keeps the lead.
 
-@ODDS@
+The longest gap between receipts in a run, in seconds, with 16 validators and 60 seeds from 7,000,000, before that change to closing. No run passed 10 s. The networks have other ids, and so other lots, and 60 seeds say little of the tail.
+
+| `leaders-` | median, before | now | longest, before | now |
+|---|--:|--:|--:|--:|
+| `stall` | 1.1 | 1.7 | 3.4 | 3.6 |
+| `stall-closely` | 1.4 | 2.0 | 4.4 | 4.5 |
+| `mislead-one` | 2.0 | 1.5 | 5.1 | 2.5 |
+| `spoil-elections` | 1.5 | 2.1 | 2.0 | 3.0 |
+| `strand-one` | 0.8 | 1.6 | 1.6 | 5.4 |
+| `decoy` | 0.6 | 1.6 | 1.2 | 2.0 |
+| `hurry-one` | 2.4 | 1.7 | 5.0 | 4.0 |
+| `post-date` | 1.4 | 1.4 | 2.3 | 2.3 |
+| `crash` | 1.6 | 1.6 | 3.1 | 2.8 |
+| `censor` | 2.2 | 2.1 | 4.8 | 5.6 |
+| `stretch-patience` | 0.8 | 1.4 | 1.8 | 2.9 |
+
+**ordering-12 got worse:** 11 of those 60 seeds miss its p99 of 3 s, where 3 did. The attackers' times to hold a certificate are still those that suited the old rules.

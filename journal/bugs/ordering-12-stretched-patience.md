@@ -20,3 +20,5 @@ Giving a winner [less time for all that waits](ordering-6-odds.md#a-third-attemp
 
 **A second mark.** Once a poll waited 0.5 ms for the signer, the one seed of `leaders_that_stretch_the_patience_drag_only_for_a_while` took another course. Transfers of its tenth second wait up to 1.9 s, where it allows 1.5 s from the ninth on.
 We take that for this bug, but did not trace it. The test keeps its seed and limits. That one assertion is marked, and a new one caps it at 3 s.
+
+**With [statements](../statements.md)** a dragging leader also gains the time until a batch is bundled. With 16 validators, 11 of 60 seeds miss the limit, where 3 did.
