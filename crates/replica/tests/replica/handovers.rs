@@ -17,7 +17,7 @@ use tidewater_testkit::{TestNetwork, expect_failure};
 use tidewater_validator::{Carryover, Missing, VotingRecord, Write};
 
 use crate::history::{BLOCKS, History};
-use crate::joining::{checkpoint_of, join};
+use crate::joining::{checkpoint_at, checkpoint_of, join};
 use crate::rig::{Rig, open_replica};
 use crate::taking_up::{rebuilt, stop};
 
@@ -274,6 +274,25 @@ fn h8_an_old_statement_with_proofs_needs_no_new_certificate_for_each_block() {
         receipt.verify(transfer.id(), rig.reader().epochs().newest()).unwrap();
     }
     assert_eq!(rig.replica.keeper.take_missing(), []);
+}
+
+#[test]
+fn e14_a_join_goes_on_across_a_handover_and_keeps_what_it_has_fetched() {
+    let history = history();
+    let (early, mut rig) = (Rig::at(&history, 28), Rig::at(&history, 0));
+    let (_, first) = checkpoint_of(&early);
+    early.disk.remove(&first.manifest.files.last().unwrap().name()).unwrap();
+    rig.write([Write::Join(Some(first))]);
+    (0..3).for_each(|_| _ = rig.supply(&early));
+
+    let ((mut peer, handover), held) = (at_the_end(&history), rig.files("state-"));
+    peer.keep();
+    enter(&mut rig, &handover);
+    rig.asked.clear();
+    rig.fetch(checkpoint_at(&peer, LAST), &peer);
+    let is_held = |it: &Missing| matches!(it, Missing::Part(it) if held.contains(&it.file.name()));
+    assert!(held.len() > 5 && !rig.asked.iter().any(is_held));
+    assert_eq!(rig.after_power_loss(0).reader().head(), peer.reader().head());
 }
 
 /// The vouchers speak for the checkpoint's own block. The rest of the anchor is one peer's word.

@@ -7,7 +7,7 @@ use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::{CertifiedHandover, Digest, Height, ValidatorIndex, codec};
 use tidewater_replica::take_up;
 use tidewater_storage::disk::Objects;
-use tidewater_storage::{Identity, Options, Store};
+use tidewater_storage::{Disk, Identity, Options, Store};
 use tidewater_validator::{Description, Loaded, Read};
 
 use crate::history::{BLOCKS, History};
@@ -101,4 +101,36 @@ fn a3_blocks_that_are_only_in_chunks_are_served_under_the_first_proof_in_the_log
     let Loaded::Chain { mut commits, .. } = rig.reader().read(read) else { panic!() };
     let commit = commits.pop().unwrap().verify(&history.network.committee).unwrap();
     assert_eq!(commit.blocks[0], history.block(Height(1)));
+}
+
+/// Its chunks are so large that its archive keeps checkpoints. No replay could begin at genesis.
+fn with_archived_checkpoints(history: &History) -> Rig<'_> {
+    let mut rig = Rig::archiving(history, Arc::default());
+    rig.run_sealed_to(history.blocks.len() as u64);
+    rig.objects().objects.lock().retain(|name, _| !name.contains(&rig.chunk_name(0)));
+    rig
+}
+
+#[test]
+fn a3_a_rebuild_takes_the_newest_archived_checkpoint_that_is_not_spoiled() {
+    let history = History::sparse(18);
+    let rig = with_archived_checkpoints(&history);
+    let taken = || rebuilt(&rig, None).0.checkpoints().unwrap();
+    let [newest] = taken()[..] else { panic!("it takes one") };
+    let cut = rig.reader().history().table().by_height(newest).unwrap().unwrap();
+    rig.objects().tamper(&format!("state-{:012}", cut.number.0), |bytes| bytes[9] ^= 1);
+    assert!(matches!(taken()[..], [older] if older < newest));
+}
+
+#[test]
+fn w10_a_start_without_any_state_goes_on_from_its_archives_checkpoint() {
+    let history = History::sparse(18);
+    let rig = with_archived_checkpoints(&history);
+    let (cuts, files) = (rig.cuts(), [rig.files("state-"), rig.files("checkpoint-")].concat());
+    files.iter().for_each(|name| rig.disk.remove(name).unwrap());
+    rig.disk.sync_names().unwrap();
+    let mut rig = rig.after_power_loss(0);
+    assert!(rig.reader().head().height > cuts[0].last_height);
+    rig.run_to(18);
+    assert_eq!(rig.cuts(), cuts);
 }
