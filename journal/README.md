@@ -87,7 +87,8 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [The ledger: one thread, no database](ledger.md)
 - [Payments of several legs, wallet control and reserves](payments.md)
 - [One log, and an index of our own](segment-log-and-index.md), whose index chunks have replaced
-- [Snapshots, restarts and joining](snapshots-and-joining.md), revised by chunks and the one repair loop
+- [Snapshots, restarts and joining](snapshots-and-joining.md), replaced by rolling checkpoints
+- [Rolling checkpoints](rolling-checkpoints.md)
 - [Telling an operator when it is safe to touch the next validator](whole-history.md), revised by the one repair loop
 - [Moving old segments to an object store](archive.md), replaced by the archive that stands alone
 - [An index that does not grow old, and an archive that survives a wipe](ageing.md), replaced by chunks and that archive

@@ -1,0 +1,47 @@
+# Rolling checkpoints
+
+**The problem.** A snapshot rewrote every account that had ever moved, and every live id. With 100 million accounts it was 2.8 GB and took 32 s,
+and execution had to wait for it. A start hashed the opening balances, built the table of genesis and then applied the snapshot, all on one thread: 27 s. With 32 million
+accounts, a restart of all left 10.3 s without a receipt, so P6 was broken. A joiner needed its peers to keep one whole snapshot open for it, which was a *loan*.
+
+**The design** is in [the ledger](../docs/ledger.md#checkpoints-and-joining). The last commit with snapshots is 2876dd2b.
+
+## Choices
+
+Only the chosen options were built. The figures of the others are computed.
+
+| question | chosen | instead of | why |
+|---|---|---|---|
+| What does a cut write? | changed rows, and the next slices | changed pages under a Merkle root | A cut's million changes touch every 4 kB page of 10 million accounts, and most of 100 million. |
+| | | an LSM engine | Its files would differ between validators, so no peer could mend one. |
+| How large is a slice? | any range of rows: twice the changed ones, and at least 1/1,024 of the table | fixed slices of 262,144 rows | Every test and simulation has fewer accounts than that, so none would ever have rolled. |
+| Where do keys go? | files of 262,144, of which the last is replaced as it grows | a file for each cut | Those would never leave, so their number would grow with time. Rewriting the last costs 5 bytes a transfer. |
+| | | in the slices | A turn would take twice as long for the same bytes, and twice the changes would wait on disk. |
+| In which order are files loaded? | any: each row says when it last changed, and the later wins | oldest first, in waves | A barrier after each wave would leave the disk idle. |
+| Who finds the changed rows? | the executor, from the undo log of each final block | a dirty bit in each row | Finding the bits means reading all rows. The undo log already says whether a movement is the row's first since the cut. |
+| When is genesis written? | by the cutter, from the first start on | with the first cut | That cut would write the whole state while execution waits. A wiped validator also gets the keys of genesis this way, and need not fetch them. |
+| Who fetches for a join? | the repair loop; the validator only names the target | the old download in the validator | It had its own window, timeouts and retries, and lost everything when a snapshot left. |
+
+**Two checkpoints are no longer two copies.** They share nearly all files, so one bad sector can spoil both, and the old fallback was a replay from genesis. Three things make up for that.
+Reviews read the state in turn, and repair mends it. Keys, which never roll away, are made again from memory. A start that finds damage lets peers mend the file, and only then turns to the archive's checkpoint.
+
+**Peers keep 10 s of checkpoints, and not just two.** At 300,000 a second a cut comes every 1.7 s, and a joiner polls once a second. The last step of a join must fetch one cut's own files before they leave.
+
+## Measured
+
+`crates/replica/examples/restart.rs`, on four cores of a machine that was busy with builds, with a disk that others used too. Credits opened half of the accounts, and every account was written.
+Each start read past the page cache. It ends when the blocks since the checkpoint have been executed.
+
+@@TABLE
+
+## Wrong guesses
+
+- A rolled checkpoint and a full one first disagreed about claims. The ledger keeps ended claims for up to 15 s, and the rolled one had already dropped their file. No answer differed, but now neither writes them.
+  The ledger's tests found it, because each of their checkpoints is made both ways and compared.
+- The trimmer was to rely on the cutter's own reading back. A test that damages the newest files after a start showed what that gives up, so the trimmer reads each cut's new files again.
+
+## Left open
+
+- A lone validator cannot mend a damaged slice without its archive. It does not trim its write log until the slices have gone round.
+- A replay of chunks now writes every cut's files, since the next checkpoint names them. So it needs room on the disk, which it did not before.
+- Rows are written at their full 21 bytes. Most would pack into about 12, which would shorten a load by a quarter.
