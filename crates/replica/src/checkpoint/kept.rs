@@ -148,7 +148,7 @@ impl Shared {
         let _changing = checkpoints.changing.lock();
         let mut needed = Vec::from_iter(checkpoints.state.lock().named.iter().copied());
         needed.extend(own.into_iter().flat_map(Files::all));
-        needed.extend(history.files_being_archived().into_iter().filter(|_| !is_short));
+        needed.extend(history.files_being_archived().into_iter().filter(|_| !is_full));
         let needed = BTreeSet::from_iter(needed.iter().map(|it| (it.number, it.hash)));
         // Files of later cuts are left from a join, which may yet go on.
         let is_join_over = is_short || checkpoints.target().is_some();

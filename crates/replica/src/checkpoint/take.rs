@@ -154,6 +154,7 @@ impl NewFile {
         draft.publish(self.id)?;
         self.draft = None;
         if !reads_back(history, self.id) {
+            tracing::warn!(file = self.id.name(), "a new file of state does not read back");
             return Err(Error::damaged(&self.id.name(), 0));
         }
         doubts.dispel(self.id);

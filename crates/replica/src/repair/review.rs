@@ -161,7 +161,9 @@ fn list_state(shared: &Shared, last_read: Option<FileId>) -> Result<Vec<FileId>,
     own.iter().try_for_each(|it| checkpoints.read_back(store, it.height()).map(drop))?;
     let files = BTreeSet::from_iter(own.iter().flat_map(|it| it.files()).copied());
     let listed = BTreeSet::from_iter(history.shelf().names(FileKind::State)?);
-    for &file in files.iter().filter(|&&it| !listed.contains(&FileId { size_bytes: 0, ..it })) {
+    let is_lost =
+        |it: FileId| !listed.contains(&FileId { size_bytes: 0, ..it }) && checkpoints.name(it);
+    for &file in files.iter().filter(|&&it| is_lost(it)) {
         doubts.raise(history, file, Cause::FailedCheck);
     }
     let (earlier, later): (Vec<_>, Vec<_>) = files.iter().partition(|&&it| Some(it) <= last_read);
