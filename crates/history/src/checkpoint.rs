@@ -70,8 +70,6 @@ pub struct Checkpoint {
     /// The last block that this validator executed before it joined, until history has shown that
     /// the block is the network's (H10).
     pub own_past: Option<BlockResults>,
-    /// Whether a start has found it damaged, and has left it to peers to mend.
-    pub was_left_to_peers: bool,
 }
 
 impl Checkpoint {

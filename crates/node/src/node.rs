@@ -30,6 +30,9 @@ use crate::threads::{self, Core, Decoder, Machines, ThreadGroup};
 use crate::turn_file::TurnFile;
 use crate::{Hooks, MemoryPlan, NodeConfig, NodeError, admin};
 
+/// About four million transfers. A join from peers is quicker than a longer replay.
+const LONGEST_REPLAY_BYTES: u64 = 2 << 30;
+
 /// A running validator. Dropping it stops it, and frees its ports and its data folder.
 ///
 /// Starting and dropping block, so neither belongs inside an asynchronous task.
@@ -68,7 +71,13 @@ impl Node {
         let store = open_store(disk.clone(), &identity, config, memory.sizes.cache_bytes)?;
         let archiving = Archiving::open(&config.archive, &identity, &store)?.taken_up()?;
         let Replica { mut restored, votes, writer, executor, reader, cutter, keeper } =
-            Replica::open(store.clone(), archiving.history.clone(), founding.committee, &opening)?;
+            Replica::open_among_peers(
+                store.clone(),
+                archiving.history.clone(),
+                founding.committee,
+                &opening,
+                Some(LONGEST_REPLAY_BYTES),
+            )?;
         let seat = Arc::new(identity.seat_in(reader.epochs()));
         let guests = guests_of(&seat, &reader).len();
         let (committee, me, metrics) = (seat.committee.clone(), seat.me(), Arc::default());

@@ -54,6 +54,7 @@ struct State {
     /// The size of all chunks at the last review.
     history_bytes: u64,
     rounds: Rounds,
+    must_replay: bool,
     saved: Notes,
 }
 
@@ -70,6 +71,8 @@ pub(crate) struct Demands {
 struct Notes {
     bookmark: Bookmark,
     spoiled: Vec<FileId>,
+    /// Whether the next start must replay, because peers have not spared it that.
+    must_replay: bool,
 }
 
 pub(crate) fn block_count(cut: &Cut) -> u64 {
@@ -100,12 +103,22 @@ impl Doubts {
             is_filled: history.table().count() == 0,
             history_bytes: 0,
             rounds: Rounds::resume(saved.bookmark),
+            must_replay: false,
             saved: saved.clone(),
         };
         // The table may have lost its end. Those cuts are then made anew.
         let named = saved.spoiled.into_iter().filter(|id| id.number.0 < history.table().count());
         named.for_each(|id| state.raise(history, id, Cause::FailedCheck));
         Self(state.into())
+    }
+
+    /// Whether the last run had [given up](Self::give_up_on_peers).
+    pub fn must_replay(store: &Store) -> bool {
+        store.repair_notes().ok().flatten().is_some_and(|notes: Notes| notes.must_replay)
+    }
+
+    pub fn give_up_on_peers(&self) {
+        self.0.lock().must_replay = true;
     }
 
     pub fn raise(&self, history: &History, id: FileId, cause: Cause) {
@@ -235,6 +248,7 @@ impl Doubts {
         let notes = Notes {
             bookmark: state.rounds.bookmark(),
             spoiled: spoiled.map(|(&id, _)| id).collect(),
+            must_replay: state.must_replay,
         };
         if notes != state.saved {
             drop(state);

@@ -48,13 +48,29 @@ impl Replica {
         founders: Arc<Committee>,
         opening: &dyn Opening,
     ) -> Result<Self, Error> {
+        Self::open_among_peers(store, history, founders, opening, None)
+    }
+
+    /// The same for a validator that is about to run. If it would have to replay more than
+    /// `longest_replay_bytes` of chunks, it first tries for a checkpoint from its peers.
+    pub fn open_among_peers(
+        store: Store,
+        history: Arc<History>,
+        founders: Arc<Committee>,
+        opening: &dyn Opening,
+        longest_replay_bytes: Option<u64>,
+    ) -> Result<Self, Error> {
         let (voting_log, voting_history) = store.open_voting_log()?;
         let mut votes = voting_history.entries;
         let voting_records = take_votes(&mut votes, store.epoch());
         let epochs = Epochs::assume(founders.clone(), store.handovers());
         let known_cuts = history.table().count();
+        let longest = longest_replay_bytes
+            .filter(|_| epochs.newest().size() > 1 && !Doubts::must_replay(&store));
+        let prefers_peers = |from| longest.is_some_and(|it| replay::is_long(&history, from, it));
         let load = || -> Result<_, Error> {
-            let (checkpoints, state) = newest_state(&store, &history, epochs.newest())?;
+            let (checkpoints, state) =
+                newest_state(&store, &history, epochs.newest(), &prefers_peers)?;
             let genesis = || Ok(State::at_genesis(opening.ledger(&founders)?));
             let State { ledger, tail, recent, anchor, own_past, files } =
                 state.map_or_else(genesis, Ok::<_, Error>)?;
@@ -71,8 +87,12 @@ impl Replica {
             unless_fatal(store_if_lacking(&store, anchor))?;
         }
         let mut unreplayed = None;
-        let is_left_to_peers = shared.checkpoints.target().is_some();
-        if let Some((goal, its_anchor)) = replay::goal(&shared).filter(|_| !is_left_to_peers) {
+        let (goal, target) = (replay::goal(&shared), shared.checkpoints.target());
+        if target.is_some() || (goal.is_some() && prefers_peers(shared.executed_height())) {
+            let heights = [goal.map(|(goal, _)| goal), target.map(|it| it.height())];
+            *shared.left_to_peers.lock() = heights.into_iter().flatten().max().unwrap_or_default();
+            tracing::info!("asking peers for a checkpoint, in place of a long replay");
+        } else if let Some((goal, its_anchor)) = goal {
             if replay::run(&shared, &mut executor, &mut cutter, goal)? {
                 anchor = its_anchor;
             } else {
@@ -137,6 +157,7 @@ fn share(
         mended_damage: Default::default(),
         own_past: Default::default(),
         checkpoints,
+        left_to_peers: Default::default(),
         restart_below: Default::default(),
         trouble: Default::default(),
     })
@@ -157,6 +178,7 @@ fn newest_state(
     store: &Store,
     history: &History,
     committee: &Committee,
+    prefers_peers: &dyn Fn(Height) -> bool,
 ) -> Result<(Checkpoints, Option<State>), Error> {
     let load = |checkpoint: &Checkpoint| {
         let loaded = checkpoint::load(history, store.options(), checkpoint, committee);
@@ -174,12 +196,9 @@ fn newest_state(
     if store.holds_block(Height(1)) || history.table().count() == 0 {
         return Ok((checkpoints, None));
     }
-    if let Some(damaged) = damaged.filter(|it| !it.was_left_to_peers && committee.size() > 1) {
-        let target = Arc::new(Checkpoint { was_left_to_peers: true, ..(*damaged).clone() });
-        if unless_fatal(checkpoints.save(store, target.clone()))?.is_some() {
-            checkpoints.set_target(Some(target));
-            return Ok((checkpoints, None));
-        }
+    if damaged.is_some() && prefers_peers(Height(0)) {
+        checkpoints.set_target(damaged);
+        return Ok((checkpoints, None));
     }
     let Some(archive) = history.archive() else { return Ok((checkpoints, None)) };
     let pages =

@@ -55,6 +55,8 @@ pub(crate) struct Shared {
     pub own_past: Mutex<Option<BlockResults>>,
     /// The cutter adds and removes them, and repair fetches them.
     pub checkpoints: Checkpoints,
+    /// The start has not replayed up to this height, since peers should be quicker.
+    pub left_to_peers: Mutex<Height>,
     /// Another start would get up to this height.
     pub restart_below: Mutex<Height>,
     /// Any worker adds to it.

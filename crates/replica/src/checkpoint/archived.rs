@@ -25,7 +25,7 @@ pub(crate) fn take_from_archive(
         if named != Some((offer.manifest, offer.height)) || !description.is_anchored(newest) {
             continue;
         }
-        let checkpoint = Checkpoint { description, own_past: None, was_left_to_peers: false };
+        let checkpoint = Checkpoint { description, own_past: None };
         let is_lacking = |file: &&FileId| shelf.pages(**file, Caching::Bypassed).check().is_err();
         let mut lacking = checkpoint.files().iter().filter(is_lacking);
         match lacking.try_for_each(|&file| shelf.copy_from(&pages(file))) {

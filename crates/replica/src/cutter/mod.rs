@@ -181,7 +181,7 @@ impl Cutter {
         // A block that is replayed from its chunk has no proof, so ordering could not start from it.
         if let Ok(anchor) = anchor {
             let (description, own_past) = (Description { manifest, anchor }, *own_past.lock());
-            let checkpoint = Checkpoint { description, own_past, was_left_to_peers: false };
+            let checkpoint = Checkpoint { description, own_past };
             checkpoints.save(store, checkpoint.into())?;
         }
         (self.recent, self.has_new_cut) = (self.recent_at(due), true);

@@ -2,6 +2,9 @@
 //!
 //! Its files are put in doubt, so the loop fetches them as it does any others, newest first. The oldest
 //! are the first to leave, so many of those are never needed.
+//!
+//! A start may have left a long replay undone, in the hope of such a checkpoint. If none comes, the
+//! validator starts again and replays.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -17,49 +20,55 @@ use crate::shared::{Shared, unless_fatal};
 
 #[derive(Default)]
 pub(super) struct Target {
-    /// The files that have been put in doubt, and how many are still there since when.
+    /// The files that have been put in doubt.
     raised: BTreeSet<FileId>,
-    lacking: Option<(usize, Duration)>,
+    /// The executed height and the count of lacking files, and since when both have stood still.
+    progress: Option<((Height, usize), Duration)>,
 }
 
 impl Target {
     pub fn step(&mut self, shared: &Shared, now: Duration) -> Result<(), Error> {
+        let progress = (shared.executed_height(), self.fetch(shared)?);
+        self.progress.take_if(|(before, _)| *before != progress);
+        let (_, since) = *self.progress.get_or_insert((progress, now));
+        let awaited = *shared.left_to_peers.lock();
+        if progress.0 < awaited && since + GIVE_WAY_AFTER <= now {
+            shared.doubts.give_up_on_peers();
+            if unless_fatal(shared.doubts.save(&shared.store))?.is_some() {
+                *shared.restart_below.lock() = awaited;
+            }
+        }
+        Ok(())
+    }
+
+    /// Says how many of the target's files are lacking.
+    fn fetch(&mut self, shared: &Shared) -> Result<usize, Error> {
         let Shared { store, history, doubts, checkpoints, .. } = shared;
         if let Some(order) = checkpoints.take_order() {
-            let joined =
-                |description| Checkpoint { description, own_past: None, was_left_to_peers: false };
-            checkpoints.set_target(order.map(|it| Arc::new(joined(*it))));
+            let joined = |description| Arc::new(Checkpoint { description, own_past: None });
+            checkpoints.set_target(order.map(|it| joined(*it)));
         }
         let head = shared.head();
-        let Some(target) = checkpoints.target().filter(|it| it.height() > head.height) else {
-            if !std::mem::take(self).raised.is_empty() || checkpoints.target().is_some() {
-                checkpoints.set_target(None);
-            }
-            return Ok(());
-        };
-        let files = BTreeSet::from_iter(target.files().iter().copied());
-        for &file in files.difference(&self.raised) {
+        if checkpoints.target().is_some_and(|it| it.height() <= head.height) {
+            checkpoints.set_target(None);
+        }
+        let raised = std::mem::take(&mut self.raised);
+        let Some(target) = checkpoints.target() else { return Ok(0) };
+        self.raised.extend(target.files());
+        for &file in self.raised.difference(&raised) {
             let cause = if history.shelf().has(file) { Cause::Unread } else { Cause::Unlisted };
             doubts.raise(history, file, cause);
         }
-        let lacking = doubts.files().iter().filter(|it| files.contains(it)).count();
-        self.raised = files;
-        self.lacking.take_if(|(before, _)| *before != lacking);
-        let (_, since) = *self.lacking.get_or_insert((lacking, now));
-
-        let is_over = if lacking == 0 {
+        let lacking = doubts.files().iter().filter(|it| self.raised.contains(it)).count();
+        if lacking == 0 {
             let executed = Some(head).filter(|head| head.height > Height(0));
             let own_past = target.own_past.or(*shared.own_past.lock()).or(executed);
-            let whole = Checkpoint { own_past, was_left_to_peers: false, ..(*target).clone() };
-            unless_fatal(checkpoints.save(store, whole.into()))?.is_some()
-        } else {
-            // The next start turns to the archive.
-            target.was_left_to_peers && since + GIVE_WAY_AFTER <= now
-        };
-        if is_over {
-            checkpoints.set_target(None);
-            *shared.restart_below.lock() = target.height();
+            let whole = Checkpoint { own_past, ..(*target).clone() };
+            if unless_fatal(checkpoints.save(store, whole.into()))?.is_some() {
+                checkpoints.set_target(None);
+                *shared.restart_below.lock() = target.height();
+            }
         }
-        Ok(())
+        Ok(lacking)
     }
 }

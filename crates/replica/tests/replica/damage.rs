@@ -83,7 +83,7 @@ fn w10_a_start_has_a_damaged_checkpoint_mended_by_peers_or_else_by_its_archive()
     for peers in [&[&peer][..], &[]] {
         let rig = Rig::aged(&history);
         let name = spoil_state(&rig, false);
-        let mut rig = rig.after_power_loss(0);
+        let mut rig = rig.after_power_loss_among_peers();
         assert_eq!(rig.reader().head().height, Height(0));
         assert!((0..30).any(|_| {
             rig.tend();
@@ -94,7 +94,7 @@ fn w10_a_start_has_a_damaged_checkpoint_mended_by_peers_or_else_by_its_archive()
             rig.asked.iter().all(|it| matches!(it, Missing::Part(it) if it.file.name() == name))
         );
         rig.objects().faults.lock().is_unreachable = !peers.is_empty();
-        let mut rig = rig.after_power_loss(0);
+        let mut rig = rig.after_power_loss_among_peers();
         assert_eq!(rig.reader().head().height, Height(119));
         rig.objects().faults.lock().is_unreachable = false;
         rig.run_to(BLOCKS);

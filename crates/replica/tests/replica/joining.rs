@@ -180,3 +180,29 @@ fn e14_a_join_resumes_after_a_power_loss_or_a_full_disk_at_any_write() {
         assert!(finished_at >= Some(10));
     }
 }
+
+#[test]
+fn e14_a_long_replay_gives_way_to_a_join_and_is_made_only_if_none_comes() {
+    let history = History::new();
+    let peer = Rig::aged(&history);
+    for has_peers in [true, false] {
+        let rig = Rig::aged(&history);
+        rig.store
+            .checkpoints()
+            .unwrap()
+            .iter()
+            .for_each(|&it| rig.store.remove_checkpoint(it).unwrap());
+        let mut rig = rig.after_power_loss_among_peers();
+        assert_eq!(rig.reader().head().height, Height(0));
+        (0..15).for_each(|_| _ = rig.supply(&peer));
+        assert!(!rig.is_restartable);
+        if has_peers {
+            rig.fetch(checkpoint_at(&peer, Height(119)), &peer);
+            rig.objects().faults.lock().is_unreachable = true;
+        } else {
+            (0..10).for_each(|_| _ = rig.supply(&peer));
+        }
+        assert!(rig.is_restartable);
+        assert_eq!(rig.after_power_loss_among_peers().reader().head().height, Height(119));
+    }
+}

@@ -56,6 +56,28 @@ impl<'a> Rig<'a> {
         options: Options,
         objects: Option<Arc<MemoryObjects>>,
     ) -> Self {
+        Self::open_among_peers(history, disk, options, objects, None)
+    }
+
+    /// After a power loss, as a validator for which any replay is too long.
+    pub fn after_power_loss_among_peers(self) -> Self {
+        self.disk.power_loss(0);
+        Self::open_among_peers(
+            self.history,
+            self.disk,
+            self.store.options().clone(),
+            self.objects,
+            Some(0),
+        )
+    }
+
+    fn open_among_peers(
+        history: &'a History,
+        disk: MemoryDisk,
+        options: Options,
+        objects: Option<Arc<MemoryObjects>>,
+        longest_replay_bytes: Option<u64>,
+    ) -> Self {
         let (committee, opening) = (&history.network.committee, &history.network.opening_balances);
         let identity = Identity { network: committee.network(), owner: 0 };
         let store = Store::open(Arc::new(disk.clone()), identity, options).unwrap();
@@ -63,7 +85,14 @@ impl<'a> Rig<'a> {
         let remote = archive.clone().map(|it| it as Arc<dyn Remote>);
         let chunks = tidewater_history::History::beside(&store, remote);
         let archiver = archive.map(|it| Archiver::new(it, chunks.clone(), store.clone(), 0));
-        let replica = Replica::open(store.clone(), chunks, committee.clone(), opening).unwrap();
+        let replica = Replica::open_among_peers(
+            store.clone(),
+            chunks,
+            committee.clone(),
+            opening,
+            longest_replay_bytes,
+        )
+        .unwrap();
         let (repairer, tally) = (replica.keeper.repairer(), replica.keeper.tally());
         let (asked, now, reviewed) = Default::default();
         Self {
