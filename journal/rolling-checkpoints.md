@@ -23,7 +23,7 @@ Only the chosen options were built. The figures of the others are computed.
 | Who fetches for a join? | the repair loop; the validator only names the target | the old download in the validator | It had its own window, timeouts and retries, and lost everything when a snapshot left. |
 
 **Two checkpoints are no longer two copies.** They share nearly all files, so one bad sector can spoil both, and the old fallback was a replay from genesis. Three things make up for that.
-Reviews read the state in turn, and repair mends it. Keys, which never roll away, are made again from memory. A start that finds damage lets peers mend the file, and only then turns to the archive's checkpoint.
+Reviews read the state in turn, and repair mends it. Keys, which never roll away, are made again from memory. A start that finds damage lets peers mend the file if the replay would be long, and only then turns to the archive's checkpoint.
 
 **Peers keep 10 s of checkpoints, and not just two.** At 300,000 a second a cut comes every 1.7 s, and a joiner polls once a second. The last step of a join must fetch one cut's own files before they leave.
 
@@ -32,13 +32,30 @@ Reviews read the state in turn, and repair mends it. Keys, which never roll away
 `crates/replica/examples/restart.rs`, on four cores of a machine that was busy with builds, with a disk that others used too. Credits opened half of the accounts, and every account was written.
 Each start read past the page cache. It ends when the blocks since the checkpoint have been executed.
 
-@@TABLE
+| | 4 million | 100 million | snapshots, at 100 million |
+|---|--:|--:|--:|
+| bytes written for a transfer; if it opens an account | 117 | 149; 184 | grew with the state |
+| a cut of 510,000 transfers, with its chunk and reading back, on one thread | 0.4 to 0.6 s | 0.4 to 1.2 s | 32 s |
+| on disk | 0.33 GB in 62 files | 5.4 GB in 719 files | 2.8 GB, twice |
+| reading 7 segments of the write log | 0.59, 0.59, 0.66 s | 0.51, 0.45, 0.37 s | about 1 s, computed |
+| the whole start | 2.4, 2.1, 2.2 s | 9.0, 7.7, 6.9 s | 27 s, with its files in memory |
+
+The old figures are from an earlier run on other cores, and were not timed in turn with these. Nothing above 100 million was run.
+
+Four real validators with 32 million accounts and their load of 15,000 a second shared four cores, with their folders in memory. Only the accounts that the load moved had been written. Every promise held in both runs.
+
+| | now | before, at 30,000 to 40,000 a second on six cores |
+|---|--:|--:|
+| all are killed: the longest time without a receipt | 5.3, 5.3 s | 10.3 s |
+| one is wiped with its archive: until it is ready | 24 s, of which 10 s are genesis, 9 s the fetch and 4 s the restart | 49 s |
 
 ## Wrong guesses
 
 - A rolled checkpoint and a full one first disagreed about claims. The ledger keeps ended claims for up to 15 s, and the rolled one had already dropped their file. No answer differed, but now neither writes them.
   The ledger's tests found it, because each of their checkpoints is made both ways and compared.
 - The trimmer was to rely on the cutter's own reading back. A test that damages the newest files after a start showed what that gives up, so the trimmer reads each cut's new files again.
+- The first wipe in those runs never joined. The lab's wipe spares the archive, so the validator replayed from that before it opened its links. That is up to 50 times the state: 270 GB at 100 million
+  accounts. So a replay of over 2 GiB now waits for a join first. A damaged checkpoint had got a rule of its own for the same purpose, which this one replaced.
 
 ## Left open
 
