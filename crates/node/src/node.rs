@@ -24,14 +24,12 @@ use crate::parts::{Parts, guests_of};
 use crate::ports::Ports;
 use crate::queries::{Progress, Queries};
 use crate::roster::Rosters;
+use crate::setup::OpeningFile;
 use crate::setup::{Custody, Identity, store_trusted_handovers};
 use crate::signer::Signer;
 use crate::threads::{self, Core, Decoder, Machines, ThreadGroup};
 use crate::turn_file::TurnFile;
 use crate::{Hooks, MemoryPlan, NodeConfig, NodeError, admin};
-
-/// About four million transfers. A join from peers is quicker than a longer replay.
-const LONGEST_REPLAY_BYTES: u64 = 2 << 30;
 
 /// A running validator. Dropping it stops it, and frees its ports and its data folder.
 ///
@@ -71,13 +69,7 @@ impl Node {
         let store = open_store(disk.clone(), &identity, config, memory.sizes.cache_bytes)?;
         let archiving = Archiving::open(&config.archive, &identity, &store)?.taken_up()?;
         let Replica { mut restored, votes, writer, executor, reader, cutter, keeper } =
-            Replica::open_among_peers(
-                store.clone(),
-                archiving.history.clone(),
-                founding.committee,
-                &opening,
-                Some(LONGEST_REPLAY_BYTES),
-            )?;
+            recover(&store, &archiving, &identity, &opening)?;
         let seat = Arc::new(identity.seat_in(reader.epochs()));
         let guests = guests_of(&seat, &reader).len();
         let (committee, me, metrics) = (seat.committee.clone(), seat.me(), Arc::default());
@@ -161,6 +153,24 @@ impl Node {
             _ => Ok(()),
         }
     }
+}
+
+fn recover(
+    store: &Store,
+    archiving: &Archiving,
+    identity: &Identity,
+    opening: &OpeningFile,
+) -> Result<Replica, NodeError> {
+    /// About four million transfers. A join from peers is quicker than a longer replay.
+    const LONGEST_REPLAY_BYTES: u64 = 2 << 30;
+    let (history, founders) = (archiving.history.clone(), identity.founders.clone());
+    Ok(Replica::open_among_peers(
+        store.clone(),
+        history,
+        founders,
+        opening,
+        Some(LONGEST_REPLAY_BYTES),
+    )?)
 }
 
 fn log_start(config: &NodeConfig, parts: &Parts) {
