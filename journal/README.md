@@ -86,6 +86,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 ## Ledger, disk and memory
 
 - [The ledger: one thread, no database](ledger.md)
+- [Compact rows, and an executor that did not get faster](compact-rows.md)
 - [Payments of several legs, wallet control and reserves](payments.md)
 - [One log, and an index of our own](segment-log-and-index.md), whose index chunks have replaced
 - [Snapshots, restarts and joining](snapshots-and-joining.md), replaced by rolling checkpoints
@@ -100,7 +101,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [A review of trimming, repair and "whole"](review-of-repair.md)
 - [A review of the archive and of the read path](review-of-the-archive.md)
 - [One bound on memory](memory.md)
-- [Huge pages only for the ledger that is loaded at the start](huge-pages.md)
+- [Huge pages only for the ledger that is loaded at the start](huge-pages.md), revised by compact rows
 
 ## Epochs
 
