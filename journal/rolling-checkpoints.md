@@ -41,6 +41,7 @@ Each start read past the page cache. It ends when the blocks since the checkpoin
 | the whole start | 2.4, 2.1, 2.2 s | 9.0, 7.7, 6.9 s | 27 s, with its files in memory |
 
 The old figures are from an earlier run on other cores, and were not timed in turn with these. Nothing above 100 million was run.
+A second series at 100 million, with faster hashing of pages but an even busier machine, took 9.4, 8.8 and 7.3 s.
 
 Four real validators with 32 million accounts and their load of 15,000 a second shared four cores, with their folders in memory. Only the accounts that the load moved had been written. Every promise held in both runs.
 
@@ -59,6 +60,8 @@ Four real validators with 32 million accounts and their load of 15,000 a second 
 
 ## Left open
 
+- A load runs at about half of the disk's 1.5 GB/s, and the aim was 80%. So 250 million accounts would take about 17 s, not 15. The index is built only after every file is read, while the disk idles.
+  That is the likely cause, but the phases were not timed apart. The keys come first, so the index could be built while the rest is read.
 - A lone validator cannot mend a damaged slice without its archive. It does not trim its write log until the slices have gone round.
 - A replay of chunks now writes every cut's files, since the next checkpoint names them. So it needs room on the disk, which it did not before.
 - Rows are written at their full 21 bytes. Most would pack into about 12, which would shorten a load by a quarter.
