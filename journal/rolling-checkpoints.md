@@ -65,3 +65,5 @@ Four real validators with 32 million accounts and their load of 15,000 a second 
 - A lone validator cannot mend a damaged slice without its archive. It does not trim its write log until the slices have gone round.
 - A replay of chunks now writes every cut's files, since the next checkpoint names them. So it needs room on the disk, which it did not before.
 - Rows are written at their full 21 bytes. Most would pack into about 12, which would shorten a load by a quarter.
+- On overloaded cores a newcomer's join stood still for two minutes. The repair thread had the lowest priority, and now has that of bulk work; that run was not repeated with the change.
+  A joiner's requests for parts also share each peer's allowance with its own catching up, which is of no use to it then.

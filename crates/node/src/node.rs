@@ -227,7 +227,8 @@ fn spawn_disk_threads(
     group.spawn("executor", |parts| threads::execute(parts, ready))?;
     group.spawn_at(Priority::Bulk, "cutter", |parts| threads::cut(parts, cutter))?;
     let (repairer, readers) = (keeper.repairer(), config.scrub.readers.get().into());
-    group.spawn_at(Priority::Upkeep, "repair", |parts| threads::repair(parts, repairer))?;
+    // A join must fetch state faster than its peers replace it.
+    group.spawn_at(Priority::Bulk, "repair", |parts| threads::repair(parts, repairer))?;
     for scrubber in (0..readers).map(|_| keeper.scrubber(readers)) {
         group.spawn_at(Priority::Upkeep, "scrub", |parts| threads::scrub(parts, scrubber))?;
     }

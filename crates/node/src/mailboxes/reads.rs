@@ -35,7 +35,7 @@ pub(crate) enum Line {
     Own,
     /// Batches, for which a peer's execution may be waiting.
     Batches(ValidatorIndex),
-    /// Blocks, results, records and snapshots.
+    /// Blocks, results, checkpoints and parts of files.
     History(ValidatorIndex),
 }
 
