@@ -8,7 +8,7 @@
 Counting the first leg's sender, and every sender if all are credited, mended the other shapes.
 
 **Fix.** No rule on the shape can work, so from version 3 a claim names its payers. They are its first *n* signers, and *n* is added to the microseconds that mark a claim.
-An outbox names the debited wallets whose key or pass it was given, or all of them if it was given none. On a statement, a payment that names nobody counts for every wallet that it debits,
+An outbox names the debited wallets that the caller calls its own, or else all of them. On a statement, a payment that names nobody counts for every wallet that it debits,
 so what was paid before the upgrade blocks its repeat. The file of read debits has a new name, since the old one left such debits out.
 
 | option | verdict |
@@ -17,5 +17,6 @@ so what was paid before the upgrade blocks its repeat. The file of read debits h
 | The first signer alone, under the old mark | An SDK would need each old payment's version, and a joint payment has two payers. |
 | The named payers and the guessed ones | Two customers of one provider would collide in every exchange. |
 | The guess, when the client has no pass | Keeps the bug on networks that anyone may read. A collision is safe, and `read_as` ends it. |
+| A wallet's pass makes it a payer | Our first fix. A customer that had shown only its provider's pass, as `draft` asks it to, named the provider alone, and paid again through another. So `pay_as` names a wallet whose key is elsewhere. |
 
-**Tests.** `e22_a_customer_pays_once_in_any_shape_and_through_any_provider`, `e22_the_customers_of_one_provider_may_use_the_same_reference`, and `a_reference_is_its_customers_own_in_an_exchange` in Java and Python.
+**Tests.** `e22_a_customer_pays_once_in_any_shape_and_through_any_provider`, `e22_the_customers_of_one_provider_may_use_the_same_reference`, and `a_reference_is_its_customers_own_in_an_exchange` in Java and Python. `a_providers_pass_does_not_make_the_reference_the_providers` in all three.

@@ -25,8 +25,8 @@ use crate::{Client, ReadError, Resolution, SubmitError, sync_name};
 /// A folder of the orders that have been made, by reference. Keep one for all your payments: clones
 /// share what has been read of the statements.
 ///
-/// A reference belongs to a payment's *payers*: the debited wallets that the client reads as
-/// ([`Client::read_as`], or that wallet's pass). If there is none, every debited wallet is a payer.
+/// A reference belongs to a payment's *payers*: the debited wallets that were given to
+/// [`Client::read_as`] or [`Client::pay_as`]. If there is none, every debited wallet is a payer.
 #[derive(Clone)]
 pub struct Outbox {
     client: Client,

@@ -151,6 +151,28 @@ def test_a_reference_is_its_customers_own_in_an_exchange(localnet: Localnet, pai
         exchange(localnet.alice, localnet.wallet("carol"), "new")
 
 
+@pytest.mark.parametrize("names_its_payer", [False, True])
+def test_a_providers_pass_does_not_make_the_reference_the_providers(
+    localnet: Localnet, names_its_payer: bool
+) -> None:
+    def exchange(customer: Wallet, name: str) -> Receipt:
+        client, provider = localnet.client(), localnet.wallet(name)
+        client.show_pass(localnet.run("pass", "--wallet", f"localnet/wallets/{name}.key"))
+        if names_its_payer:
+            client.pay_as(customer.address)
+        debit = Leg(customer.address, provider.address, "USD", 300)
+        onward = Leg(provider.address, localnet.wallet("maria").address, "USD", 200)
+        order = replace(client.draft([debit, onward]), reference=reference("R"))
+        outbox = Outbox(client, localnet.folder / f"{customer.address}-{name}")
+        return outbox.submit(order, lambda it: it.signed_by(customer, provider))
+
+    assert exchange(localnet.alice, "provider").applied
+    with pytest.raises(ReferenceInUse):
+        exchange(localnet.alice, "carol")
+    if names_its_payer:
+        assert exchange(localnet.bob, "provider").applied
+
+
 @pytest.mark.parametrize("is_of_version_2", [False, True])
 def test_a_payment_that_knows_no_payer_counts_for_every_debited_wallet(
     localnet: Localnet, is_of_version_2: bool

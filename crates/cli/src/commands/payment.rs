@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use tidewater_api::json;
 use tidewater_client::{Client, FullId, Resolution, sent_ids};
-use tidewater_protocol::{Leg, Signatory, Transfer, TransferId};
+use tidewater_protocol::{Leg, Signatory, Transfer, TransferId, WalletId};
 
 use super::terms::{self, Terms};
 use super::verdict::Verdict;
@@ -79,6 +79,9 @@ pub struct Draft {
     /// One leg. FROM and TO are addresses or key files. Repeat it for each leg, in order.
     #[arg(long, required = true, num_args = 4, value_names = ["FROM", "TO", "AMOUNT", "CURRENCY"])]
     leg: Vec<String>,
+    /// Your debited wallet, to which the reference belongs, if no leg gives its key file.
+    #[arg(long, value_name = "ADDRESS", requires = "reference")]
+    payer: Vec<WalletId>,
     /// Write it to this file, instead of printing its digits.
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -92,7 +95,12 @@ impl Draft {
     async fn run(self, output: Output) -> anyhow::Result<Ending> {
         let client = self.connection.client().await?;
         let legs = self.leg.as_chunks().0.iter().map(|words| parse_leg(words, &client));
-        let mut order = client.draft(legs.collect::<Result<_, _>>()?).await?;
+        let legs: Vec<_> = legs.collect::<Result<_, _>>()?;
+        for &payer in &self.payer {
+            ensure!(legs.iter().any(|leg| leg.from == payer), "no leg debits the payer {payer}");
+            client.pay_as(payer);
+        }
+        let mut order = client.draft(legs).await?;
         let longest = client.network().committee().parameters().max_deadline_ahead();
         order.deadline = client.now().await + longest.mul_f64(SHARE_OF_LONGEST_LIFETIME);
         let order = self.terms.apply(order, &client).await?;

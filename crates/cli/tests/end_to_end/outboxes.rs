@@ -161,6 +161,30 @@ fn two_banks_use_one_reference_through_a_provider_that_neither_may_read() {
     }
 }
 
+#[test]
+fn a_providers_pass_does_not_make_the_reference_the_providers() {
+    let folder = Folder::new();
+    let _network = folder.localnet(1);
+    let maria = folder.wallet("localnet/wallets/maria.key").id();
+    let draft = |bank: &str, provider: &str, options: &str| {
+        let pass = folder.run(&format!("--json pass --wallet {provider}")).json(0);
+        let pass = pass["pass"].as_str().unwrap();
+        let [from, via] = [bank, provider].map(|name| folder.wallet(name).id());
+        let legs = format!("--leg {from} {via} 3 USD --leg {via} {maria} 2 USD --pass {pass}");
+        let files = format!("--outbox {from}{via} --out {from}.draft");
+        folder.run(&format!("payment draft {legs} --reference R {files} {options}"))
+    };
+    let [alice, bob] = [ALICE, BOB].map(|name| folder.wallet(name).id());
+    draft(ALICE, PROVIDER, "--json").json(0);
+    for key in [ALICE, PROVIDER] {
+        folder.run(&format!("--json payment sign {alice}.draft --key {key}")).json(0);
+    }
+    folder.run(&format!("--json submit {alice}.draft")).json(0);
+    draft(ALICE, "localnet/wallets/carol.key", "").assert_fails_with("other contents");
+    draft(BOB, PROVIDER, &format!("--payer {alice}")).assert_fails_with("no leg debits");
+    draft(BOB, PROVIDER, &format!("--json --payer {bob}")).json(0);
+}
+
 #[tokio::test]
 async fn an_order_of_one_second_keeps_most_of_its_life() {
     let folder = Folder::new();

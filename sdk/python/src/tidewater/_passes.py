@@ -20,8 +20,6 @@ _LEDGER = "ledger"
 class Passes:
     def __init__(self, epochs: Epochs) -> None:
         self._epochs = epochs
-        self.own_wallets: set[str] = set()
-        """Those whose key or pass the caller has given. They are an outbox's payers."""
         self._signers: dict[str, Signer] = {}
         # By wallet: the expiry in seconds, and the pass.
         self._held: dict[str, tuple[float, str]] = {}
@@ -32,7 +30,6 @@ class Passes:
                 "that is not a pass; give all the digits that `tidewater pass` printed"
             )
         scope = address(bytes.fromhex(parts["wallet"])) if parts["wallet"] else _LEDGER
-        self.own_wallets.add(scope)
         self._signers.pop(scope, None)
         self._held[scope] = int.from_bytes(bytes.fromhex(parts["expiry"]), "little") / 1e6, parts[0]
 

@@ -79,6 +79,7 @@ class Client:
         self._resolve_timeout_s = resolve_timeout_s
         self._sent_ids = SentIds(self.epochs._file)
         self._signers: dict[Party, Signer] = {}
+        self._own_wallets: set[str] = set()
 
     def read_as(self, signer: Signer, wallet: str | None = None) -> None:
         """From now on, reads a wallet's data with its own signing key or recovery key.
@@ -87,7 +88,14 @@ class Client:
         """
         wallet = canonical(wallet or _party_of(signer).wallet)
         self._roster.passes.add_signer(wallet, signer)
-        self._roster.passes.own_wallets.add(wallet)
+        self.pay_as(wallet)
+
+    def pay_as(self, wallet: str) -> None:
+        """Says that this wallet is yours, so that an outbox's references belong to it.
+
+        `read_as` says so too. A pass does not, since it may be a provider's.
+        """
+        self._own_wallets.add(canonical(wallet))
 
     def show_pass(self, text: str) -> None:
         """From now on, shows what `tidewater pass` printed with every read that it covers."""

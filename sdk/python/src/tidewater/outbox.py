@@ -41,7 +41,7 @@ class Outbox:
 
     Without its folder, it knows the references that were paid in the last 35 days, and no rejected
     ones. A reference belongs to a payment's payers: the debited wallets that were given to
-    `Client.read_as`, or whose pass was shown. If there is none, every debited wallet is a payer.
+    `Client.read_as` or `Client.pay_as`. If there is none, every debited wallet is a payer.
     """
 
     def __init__(self, client: Client, folder: str | os.PathLike[str]) -> None:
@@ -100,7 +100,7 @@ class Outbox:
 
     def _payers(self, order: Order) -> set[str]:
         debited = {leg.sender for leg in order.legs}
-        return debited & self._client._roster.passes.own_wallets or debited
+        return debited & self._client._own_wallets or debited
 
     def _file(self, fresh: Transfer) -> _Held:
         """The order that holds the reference in this folder.

@@ -62,7 +62,15 @@ public final class Client implements AutoCloseable {
   /** From now on, reads this wallet's data with its own signing key or recovery key. */
   public void readAs(Wallet wallet) {
     roster.passes.add(wallet);
-    roster.passes.own.add(wallet.address().toString());
+    payAs(wallet.address());
+  }
+
+  /**
+   * Says that this wallet is yours, so that an outbox's references belong to it. {@link #readAs}
+   * says so too. A pass does not, since it may be a provider's.
+   */
+  public void payAs(Address wallet) {
+    roster.passes.own.add(wallet);
   }
 
   /** From now on, shows what {@code tidewater pass} printed with every read that it covers. */
@@ -263,7 +271,7 @@ public final class Client implements AutoCloseable {
   }
 
   boolean actsFor(Address wallet) {
-    return roster.passes.own.contains(wallet.toString());
+    return roster.passes.own.contains(wallet);
   }
 
   boolean hasNamedPayers() {

@@ -31,7 +31,7 @@ import java.util.function.UnaryOperator;
  * that were paid in the last 35 days, and no rejected ones.
  *
  * <p>A reference belongs to a payment's payers: the debited wallets that were given to {@link
- * Client#readAs}, or whose pass was shown. If there is none, every debited wallet is a payer.
+ * Client#readAs} or {@link Client#payAs}. If there is none, every debited wallet is a payer.
  *
  * <p>Keep one for all your payments, which then share its readings. Threads and processes may share
  * a folder, also with the other SDKs and the command line (docs/formats.md).

@@ -31,8 +31,8 @@ final class Passes {
   private final Epochs epochs;
   private final Map<String, Held> byScope = new ConcurrentHashMap<>();
 
-  /** The scopes whose key or pass the caller has given. Their wallets are an outbox's payers. */
-  final Set<String> own = ConcurrentHashMap.newKeySet();
+  /** The wallets that the caller has called its own. They are an outbox's payers. */
+  final Set<Address> own = ConcurrentHashMap.newKeySet();
 
   Passes(Epochs epochs) {
     this.epochs = epochs;
@@ -48,7 +48,6 @@ final class Passes {
     String scope =
         wallet == null ? LEDGER : new Address(new Bytes(HexFormat.of().parseHex(wallet))).toString();
     long expiry = Long.reverseBytes(HexFormat.fromHexDigitsToLong(parts.group(2)));
-    own.add(scope);
     byScope.put(scope, new Held(parts.group(), Micros.instant(expiry), null));
   }
 

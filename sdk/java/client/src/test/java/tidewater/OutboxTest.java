@@ -66,12 +66,32 @@ class OutboxTest extends NetworkTest {
     assertThrows(NoReceiptException.ReferenceInUse.class, () -> exchange(alice, another));
   }
 
-  /** It lists the credit first, and uses a new folder. */
+  @Test
+  void aProvidersPassDoesNotMakeTheReferenceTheProviders() throws Exception {
+    assertTrue(exchangeWithPass(alice, "provider", false).isApplied());
+    assertThrows(NoReceiptException.ReferenceInUse.class, () -> exchangeWithPass(alice, "carol", false));
+    assertTrue(exchangeWithPass(bob, "provider", true).isApplied());
+  }
+
+  private Receipt exchangeWithPass(Wallet customer, String provider, boolean namesPayer) throws Exception {
+    Client own = network.client();
+    own.showPass(network.run("pass", "--wallet", "localnet/wallets/" + provider + ".key"));
+    if (namesPayer) {
+      own.payAs(customer.address());
+    }
+    return exchange(own, customer, network.wallet(provider));
+  }
+
   private Receipt exchange(Wallet customer, Wallet provider) throws Exception {
-    var credit = new Leg(provider.address(), customer.address(), cents(2));
-    var debit = new Leg(customer.address(), network.wallet("maria").address(), cents(300));
     Client own = network.client();
     own.readAs(customer);
+    return exchange(own, customer, provider);
+  }
+
+  /** It lists the credit first, and uses a new folder. */
+  private Receipt exchange(Client own, Wallet customer, Wallet provider) throws Exception {
+    var credit = new Leg(provider.address(), customer.address(), cents(2));
+    var debit = new Leg(customer.address(), network.wallet("maria").address(), cents(300));
     Order order = own.draft(List.of(credit, debit)).withReference(Reference.of("R"));
     var outbox = new Outbox(own, folder.resolve(customer.address() + "-" + provider.address()));
     return outbox.submit(order, it -> it.signedBy(customer.signer()).signedBy(provider.signer()));
