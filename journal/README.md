@@ -50,6 +50,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 
 ## Ordering
 
+- [One signature a tick: statements, and a leader that owes one bundle](statements.md)
 - [A leader for each block, or a long tenure](leader-tenure.md)
 - [Executing a block before its commit](execute-before-commit.md)
 - [Deposing bad leaders, and only those](deposing-leaders.md), mostly replaced by the one timeout rule below
@@ -70,7 +71,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [What signatures cost, and how they are spelled](signatures.md)
 - [Who checks the client signatures](who-checks-signatures.md)
 - [A verifier of our own for batches of client signatures](batch-verifier.md)
-- [Not every voter need verify every certificate](sharing-certificate-checks.md)
+- [Not every voter need verify every certificate](sharing-certificate-checks.md), replaced by [statements](statements.md)
 - [How often to seal a batch and propose a block](pace.md), replaced by the next entry
 - [Intervals in genesis, and letting the quorum set the clock](intervals-in-genesis.md)
 - [One machine again, without the pace and pooling](one-machine-again.md)
@@ -86,9 +87,11 @@ These twelve decisions mattered most. Each is listed again under its subject.
 ## Ledger, disk and memory
 
 - [The ledger: one thread, no database](ledger.md)
+- [Compact rows, and an executor that did not get faster](compact-rows.md)
 - [Payments of several legs, wallet control and reserves](payments.md)
 - [One log, and an index of our own](segment-log-and-index.md), whose index chunks have replaced
-- [Snapshots, restarts and joining](snapshots-and-joining.md), revised by chunks and the one repair loop
+- [Snapshots, restarts and joining](snapshots-and-joining.md), replaced by rolling checkpoints
+- [Rolling checkpoints](rolling-checkpoints.md)
 - [Telling an operator when it is safe to touch the next validator](whole-history.md), revised by the one repair loop
 - [Moving old segments to an object store](archive.md), replaced by the archive that stands alone
 - [An index that does not grow old, and an archive that survives a wipe](ageing.md), replaced by chunks and that archive
@@ -99,7 +102,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [A review of trimming, repair and "whole"](review-of-repair.md)
 - [A review of the archive and of the read path](review-of-the-archive.md)
 - [One bound on memory](memory.md)
-- [Huge pages only for the ledger that is loaded at the start](huge-pages.md)
+- [Huge pages only for the ledger that is loaded at the start](huge-pages.md), revised by compact rows
 
 ## Epochs
 

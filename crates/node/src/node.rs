@@ -24,6 +24,7 @@ use crate::parts::{Parts, guests_of};
 use crate::ports::Ports;
 use crate::queries::{Progress, Queries};
 use crate::roster::Rosters;
+use crate::setup::OpeningFile;
 use crate::setup::{Custody, Identity, store_trusted_handovers};
 use crate::signer::Signer;
 use crate::threads::{self, Core, Decoder, Machines, ThreadGroup};
@@ -68,7 +69,7 @@ impl Node {
         let store = open_store(disk.clone(), &identity, config, memory.sizes.cache_bytes)?;
         let archiving = Archiving::open(&config.archive, &identity, &store)?.taken_up()?;
         let Replica { mut restored, votes, writer, executor, reader, cutter, keeper } =
-            Replica::open(store.clone(), archiving.history.clone(), founding.committee, &opening)?;
+            recover(&store, &archiving, &identity, &opening)?;
         let seat = Arc::new(identity.seat_in(reader.epochs()));
         let guests = guests_of(&seat, &reader).len();
         let (committee, me, metrics) = (seat.committee.clone(), seat.me(), Arc::default());
@@ -154,6 +155,24 @@ impl Node {
     }
 }
 
+fn recover(
+    store: &Store,
+    archiving: &Archiving,
+    identity: &Identity,
+    opening: &OpeningFile,
+) -> Result<Replica, NodeError> {
+    /// About four million transfers. A join from peers is quicker than a longer replay.
+    const LONGEST_REPLAY_BYTES: u64 = 2 << 30;
+    let (history, founders) = (archiving.history.clone(), identity.founders.clone());
+    Ok(Replica::open_among_peers(
+        store.clone(),
+        history,
+        founders,
+        opening,
+        Some(LONGEST_REPLAY_BYTES),
+    )?)
+}
+
 fn log_start(config: &NodeConfig, parts: &Parts) {
     let seat = parts.seat();
     tracing::info!(
@@ -208,7 +227,8 @@ fn spawn_disk_threads(
     group.spawn("executor", |parts| threads::execute(parts, ready))?;
     group.spawn_at(Priority::Bulk, "cutter", |parts| threads::cut(parts, cutter))?;
     let (repairer, readers) = (keeper.repairer(), config.scrub.readers.get().into());
-    group.spawn_at(Priority::Upkeep, "repair", |parts| threads::repair(parts, repairer))?;
+    // A join must fetch state faster than its peers replace it.
+    group.spawn_at(Priority::Bulk, "repair", |parts| threads::repair(parts, repairer))?;
     for scrubber in (0..readers).map(|_| keeper.scrubber(readers)) {
         group.spawn_at(Priority::Upkeep, "scrub", |parts| threads::scrub(parts, scrubber))?;
     }
