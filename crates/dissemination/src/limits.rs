@@ -14,6 +14,7 @@ use crate::queue::counted_batch_bytes;
 /// batch needs from sealing to execution on a wide-area network, so a window can keep that busy.
 const HORIZON_BEYOND_INTERVALS: Duration = Duration::from_millis(1_250);
 /// Grants are renewed, and transfers wait for a batch, in steps of this part of the horizon.
+/// A step is at least one interval of each kind, so on small machines all grow in proportion.
 const STEPS: u32 = 4;
 
 /// No batch is late sooner than this, so an author seals at most two bundles a second (D9).
@@ -61,7 +62,8 @@ impl Limits {
             block_interval: parameters.block_interval(),
             batch_interval,
             spacing_for_blocks,
-            horizon: HORIZON_BEYOND_INTERVALS + batch_interval + 2 * parameters.block_interval(),
+            horizon: (HORIZON_BEYOND_INTERVALS + batch_interval + 2 * parameters.block_interval())
+                .max(STEPS * (batch_interval + parameters.block_interval())),
             timeout_factor: parameters.timeout_factor(),
             max_clock_skew: parameters.max_clock_skew(),
             time_for_a_batch: parameters.time_for_a_batch(),
