@@ -18,10 +18,10 @@ Liars can give each signer other batches. A statement that simply listed hashes 
 |---|--:|--:|---|
 | blocks first *list* headers, and a statement is bits over what is listed (the plan) | 20 to 28 kB, computed | 50 kB | rules for what is open; 24 ancestors to verify a block; a second, "early" statement to win back the round trip, which liars can spoil |
 | a flat list of hashes, and the leader tells signers whom to leave out | 34 kB, computed | one round trip lost for each liar, for each leader | a rule for blame |
-| **a row for each author, which a block may fold to its hash** | about 45 kB | up to 215 kB | nothing else |
+| **a row for each author, which a block may fold to its hash** | about 54 kB | up to 215 kB | nothing else |
 
 We built only the last. A block proves its batches alone, so audits, catch-up and elections need no new rule. A statement holds on any branch, so nothing is reset at an election.
-Every statement is an early one, and liars cannot take that away. The price is the leader's uplink: 55 MB/s in place of 12, and up to 270 MB/s while 33 liars scatter batches and sign junk. Stored blocks grow as much, which is 2% of the transfers at 50,000 a second.
+Every statement is an early one, and liars cannot take that away. The price is the leader's uplink: 66 MB/s in place of 12, and up to 270 MB/s while 33 liars scatter batches and sign junk. Stored blocks grow as much, which is 3% of the transfers at 50,000 a second.
 If that price hurts, signers could leave out an author whose batches stay unordered. We did not try it, since it must not fire in the backlog after an outage.
 
 ### Which key
@@ -32,7 +32,7 @@ so the signer process would add a round trip and no safety. ZIP-215 gives a sign
 ### What went
 
 Dealing, pace, a full block's credit, announcements, the rule against decoys, the leader's own sums, and V4's excusing a third of the voters. A decoy now gains nothing, because a bundle's time runs on when its block leaves the branch.
-L4 went from 800 words to under 300, and `ordering` from 68 tuning numbers to 45 and from a circle of fifteen files to none. Eight of the 23 were not deleted, but follow from another number now.
+L4 went from 977 words to under 300, and `ordering` from 68 tuning numbers to 45 and from a circle of fifteen files to none. Eight of the 23 were not deleted, but follow from another number now.
 
 ## What each change gains
 
@@ -47,8 +47,8 @@ The simulator with hosts of 4 cores, 150,000 transfers a second and the referenc
 | with about two thirds, and checkers from the quickest quorum | 589 / 746 | 545 / 667; 541 / 651 |
 | and the beat taken from the block's date, not its arrival | 593 / 736 | |
 
-The target of 550 / 680 is met among 31 and **missed among 100**. There a batch takes 315 ms from its sealing to the proposal, against 280. We suspect batches that miss their block,
-since those hosts are over half busy and a link's thread waits as long as it runs. The simulator's prices were not fitted again after transfers became cheaper.
+The target of 550 / 680 is met among 31 and **missed among 100**. There a batch takes 315 ms from its sealing to the proposal, against 280. Those hosts are over half busy, and a link's thread waits as long as it runs.
+Another 25 ms to spare made it 334 ms, so misses are not most of it. The simulator's prices were not fitted again after transfers became cheaper.
 Each validator made 41 BLS signatures a second in place of 628, and checked 50 claims in place of 451. That is 1.13 cores in place of 1.30, although there are twice as many pushes.
 
 **Wrong guesses.**
@@ -86,5 +86,8 @@ The longest gap between receipts in a run, in seconds, with 16 validators and 60
 | `crash` | 1.6 | 1.6 | 3.1 | 2.8 |
 | `censor` | 2.2 | 2.1 | 4.8 | 5.6 |
 | `stretch-patience` | 0.8 | 1.4 | 1.8 | 2.9 |
+
+With every message taking 173 ms, and after that change, the longest gaps of 60 seeds went from 4.0 to 4.1 s for `censor`, 2.3 to 2.9 for `stall-closely`, and 1.6 to 3.7 for `strand-one`.
+The full `--odds` campaign has not been run again.
 
 **ordering-12 got worse:** 11 of those 60 seeds miss its p99 of 3 s, where 3 did. The attackers' times to hold a certificate are still those that suited the old rules.
