@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
+use tidewater_history::FileKind;
 use tidewater_protocol::{Epoch, RateLimiter, ValidatorIndex};
 use tidewater_scheduler::READ_PARTS;
 use tidewater_validator::Read;
@@ -35,8 +36,10 @@ pub(crate) enum Line {
     Own,
     /// Batches, for which a peer's execution may be waiting.
     Batches(ValidatorIndex),
-    /// Blocks, results, checkpoints and parts of files.
+    /// Blocks, results and chunks.
     History(ValidatorIndex),
+    /// Checkpoints. Their files roll away, so a joiner must not wait behind its own reads of the archive.
+    State(ValidatorIndex),
 }
 
 impl Line {
@@ -44,11 +47,12 @@ impl Line {
         match *read {
             Read::StoredBatch(_) | Read::OwnLog(_) | Read::Delivered { .. } => Self::Own,
             Read::Batches { peer, .. } => Self::Batches(peer),
+            Read::History { peer, .. } => Self::State(peer),
+            Read::Part { peer, part } if part.file.kind == FileKind::State => Self::State(peer),
             Read::Chain { peer, .. }
             | Read::Ancestors { peer, .. }
             | Read::Results { peer, .. }
-            | Read::Part { peer, .. }
-            | Read::History { peer, .. } => Self::History(peer),
+            | Read::Part { peer, .. } => Self::History(peer),
         }
     }
 }
@@ -60,9 +64,10 @@ pub(crate) struct Reads {
     active: BTreeMap<Line, VecDeque<(Epoch, Read, Instant)>>,
     /// The lines that wait for a thread.
     ready: VecDeque<Line>,
-    /// Each line's share of a thread's time, and of the CPU. Waiting for a disk or for a core uses
-    /// only the first.
-    shares: BTreeMap<Line, [RateLimiter<Instant>; 2]>,
+    /// Each line's share of a thread's time, which waiting for a disk or for a core uses too.
+    time_shares: BTreeMap<Line, RateLimiter<Instant>>,
+    /// Each line's share of the CPU. A peer's state uses that of its history.
+    cpu_shares: BTreeMap<Line, RateLimiter<Instant>>,
     /// The CPU of all lines of batches together, and of all lines of history.
     common_cpu: [Option<RateLimiter<Instant>>; 2],
 }
@@ -99,17 +104,20 @@ impl Reads {
         cpu: Duration,
         allowance: Allowance,
     ) -> Duration {
-        let common = match line {
+        let (common, cpu_line) = match line {
             Line::Own => return Duration::ZERO,
-            Line::Batches(_) => &mut self.common_cpu[0],
-            Line::History(_) => &mut self.common_cpu[1],
+            Line::Batches(_) => (&mut self.common_cpu[0], line),
+            Line::History(peer) | Line::State(peer) => {
+                (&mut self.common_cpu[1], Line::History(peer))
+            }
         };
         let (new, cpu_cost) = (|| RateLimiter::of_time(BURST), allowance.time_to_earn(cpu));
         let common = common.get_or_insert_with(new);
         common.spend_time(started, cpu_cost);
         common.forgive(now, LONGEST_COMMON_DEBT);
 
-        let [own_time, own_cpu] = self.shares.entry(line).or_insert_with(|| [new(), new()]);
+        let own_time = self.time_shares.entry(line).or_insert_with(new);
+        let own_cpu = self.cpu_shares.entry(cpu_line).or_insert_with(new);
         own_time.spend_time(started, (now - started) * allowance.shares);
         own_cpu.spend_time(started, cpu_cost * allowance.shares);
         // A line may use what the others leave, so it never owes more than all do together.
@@ -120,6 +128,8 @@ impl Reads {
 
 #[cfg(test)]
 mod tests {
+    use tidewater_validator::HistoryRequest;
+
     use super::*;
 
     /// As with 100 validators on 32 cores.
@@ -143,6 +153,16 @@ mod tests {
         }
     }
 
+    #[test]
+    fn c8_a_joiner_does_not_wait_for_its_own_reads_of_a_slow_archive() {
+        let (mut reads, start, peer) = (Reads::default(), Instant::now(), ValidatorIndex(1));
+        let (allowance, cpu) = (Allowance { shares: 2, cores: 4.0 }, Duration::from_millis(1));
+        let end = start + Duration::from_secs(3);
+        assert!(reads.charge(Line::History(peer), (start, end), cpu, allowance) > BURST);
+        let line = Line::of(&Read::History { peer, request: HistoryRequest::Offers });
+        assert_eq!(reads.charge(line, (end, end + cpu), cpu, allowance), Duration::ZERO);
+    }
+
     /// The part of a small machine that each line gets, if it never stops asking for reads of
     /// this much CPU time, which take `slowness` times as long.
     fn parts_of_the_cpu(lines: &[(Line, Duration)], slowness: u32) -> Vec<f64> {
@@ -161,8 +181,9 @@ mod tests {
     }
 
     fn liars(cpu: Duration) -> Vec<(Line, Duration)> {
-        let lines =
-            (1..=33).map(ValidatorIndex).flat_map(|it| [Line::History(it), Line::Batches(it)]);
+        let lines = (1..=33)
+            .map(ValidatorIndex)
+            .flat_map(|it| [Line::History(it), Line::State(it), Line::Batches(it)]);
         lines.map(|line| (line, cpu)).collect()
     }
 
