@@ -35,8 +35,8 @@ impl Dissemination {
         let oldest = self.author.batches.for_bundle(step);
         match self.collector.review(step, &self.committee, &oldest) {
             Need::Nothing => return,
-            Need::Shares => {}
-            Need::Bundle => self.seal_bundle(step, &oldest),
+            Need::Shares if !self.bundle_relies_on_few(step) => {}
+            Need::Shares | Need::Bundle => self.seal_bundle(step, &oldest),
             Need::Checkers => {
                 self.author.checkers.failed(step);
                 self.seal_bundle(step, &oldest);
@@ -44,6 +44,15 @@ impl Dissemination {
         }
         self.server.yield_to_live_traffic(step);
         self.ask_for_shares(step, self.committee.members().collect());
+    }
+
+    /// Whether our bundle still rests on a few checkers, although we have ceased to trust them.
+    /// False shares, one after another, could make it seem to have enough at every review.
+    fn bundle_relies_on_few(&self, step: &Step) -> bool {
+        self.collector.uncertified().is_some_and(|(bundle, _)| {
+            bundle.excused == Excused::ALL
+                && self.author.checkers.are_too_few(step.now, &self.committee, &bundle.batches)
+        })
     }
 
     fn seal_bundle(&mut self, step: &Step, oldest: &[Unordered]) {

@@ -108,6 +108,38 @@ fn d9_a_bad_share_is_found_and_its_sender_is_ignored_from_then_on() {
     assert!(cluster.bundles.iter().all(|it| !it.signers.contains(ValidatorIndex(2))));
 }
 
+/// Seven of forty checkers lie, which leaves one too few. Whenever the author looks, a false share is being
+/// verified, so the bundle seems to have enough.
+#[test]
+fn d8_false_shares_one_after_another_do_not_put_off_naming_more_checkers() {
+    let mut cluster = Cluster::new(100);
+    cluster.submit_one(0);
+    cluster.run(ms(200));
+    let mut cluster = without_statements(cluster);
+    cluster.submit_one(0);
+    let (sealed_at, excused) = (cluster.now, cluster.batches_by(0)[1].header().excused);
+    let liars =
+        Vec::from_iter((1..100).filter(|&it| !excused.contains(ValidatorIndex(it))).take(7));
+    let silent = liars.clone();
+    cluster.lose(move |sent| silent.contains(&sent.from));
+    cluster.wait(ms(505));
+    for liar in liars {
+        cluster.wait(ms(490));
+        if cluster.bundles.is_empty() {
+            cluster.waiting_jobs = Some(Default::default());
+            forge_share(&mut cluster, liar);
+            cluster.wait(ms(10));
+            while cluster.waiting_jobs.as_ref().is_some_and(|jobs| !jobs.is_empty()) {
+                cluster.run_one_job();
+            }
+            cluster.waiting_jobs = None;
+        }
+    }
+    cluster.wait(ms(500));
+    let waited = cluster.bundles[0].statement.sealed_at.since(sealed_at);
+    assert!(waited <= ms(1_500), "more checkers were named after {waited:?}");
+}
+
 #[test]
 fn d9_the_sender_of_a_bad_share_gets_batches_only_on_request_and_at_one_rate_cap() {
     let mut cluster = Cluster::with(4, |limits| limits.author_rate_bytes_per_s = 100_000);

@@ -157,6 +157,20 @@ fn d8_the_checking_goes_round_those_who_answer() {
 }
 
 #[test]
+fn d8_a_slow_member_of_a_bare_quorum_holds_no_batch_up_for_longer_than_it_is_slow() {
+    let mut cluster = Cluster::new(10);
+    cluster.lose(|sent| sent.from >= 7);
+    for _ in 0..20 {
+        cluster.set_disk(4, Disk::Stuck);
+        cluster.submit_one(0);
+        cluster.wait(ms(40));
+        cluster.set_disk(4, Disk::Prompt);
+        cluster.run(ms(100));
+    }
+    assert_eq!((cluster.nodes[0].log.len(), cluster.bundles.len()), (20, 0));
+}
+
+#[test]
 fn d8_a_cautious_author_wastes_no_excuse_on_the_dead() {
     let mut cluster = Cluster::new(10);
     cluster.submit_one(0);
