@@ -93,7 +93,6 @@ impl Ordering {
         self.proposer = Proposer::new(view.now);
         self.watch.on_new_round(view);
         self.pool.bundles.on_new_round(view);
-        self.pool.stater.on_new_round();
         self.slots.on_new_round(&mut self.blocks, view);
         self.blocks.on_new_round();
         self.timeouts.on_new_round(view.round);

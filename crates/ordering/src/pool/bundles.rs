@@ -75,13 +75,13 @@ impl Bundles {
         self.intake.forget(peer);
     }
 
+    /// A bundle with nothing left to order is news too: it may stand for an older one.
     pub fn check(&mut self, chain: &Chain, view: &View, out: &mut Outbox) {
         let is_news = |bundle: &Bundle| {
             let as_new = bundle.sealed_at..=view.horizon().max(bundle.sealed_at);
             let held = self.held.get(&bundle.author);
             held.is_none_or(|held| held.range(as_new).next().is_none())
                 && is_alive(bundle, chain, view)
-                && bundle.batches.iter().any(|header| !chain.is_settled(&BatchKey::of(header)))
         };
         self.intake.check(is_news, view, out);
     }

@@ -46,7 +46,7 @@ impl Pool {
         }
         let turn = (view.next_proposer(), view.tip().next_round());
         if std::mem::replace(&mut self.turn, turn) != turn {
-            self.stater.repeat();
+            self.stater.on_new_turn();
             self.bundles.on_closed(self.stater.block_at(), chain, view);
         }
         self.stater.state(&mut self.collector, chain, view, out);

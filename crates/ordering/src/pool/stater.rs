@@ -70,8 +70,9 @@ impl Stater {
         self.has_news |= self.was_cut_short;
     }
 
-    pub fn on_new_round(&mut self) {
-        self.unanswered_since = None;
+    /// The next proposer has had no statement, and nothing that the last one claimed counts for it.
+    pub fn on_new_turn(&mut self) {
+        (self.has_news, self.block, self.unanswered_since) = (true, Rank::default(), None);
     }
 
     pub fn block_at(&self) -> Uptime {

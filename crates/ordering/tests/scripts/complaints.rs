@@ -282,6 +282,35 @@ fn l5_nor_does_it_hold_a_certificate_against_the_winner_meanwhile() {
     assert!(!has_complained.get());
 }
 
+/// The deposed leader's last proposal claims a far round, so that no later block seems to be new.
+/// The window is as long as a patient one, and the winner's next block is slower than the commit.
+#[test]
+fn l5_nor_its_statement_whatever_the_last_leader_has_claimed() {
+    let mut network = Network::unstarted(TestNetwork::new(7));
+    network.config.election_window = ms(1_000);
+    let mut network = network.started();
+    let (followers, round) = (network.followers(), network.machine(0).status().round);
+    let (deposed, liar, victim) = (network.leader(), followers[0], followers[2]);
+    let mut forged = network.sync_info(victim).certified.clone().unwrap();
+    forged.statement.block.round = round + 1_000;
+    let block = child(forged.statement, network.now, false, Vec::new());
+    let sync_info = Arc::new(SyncInfo { certified: Some(forged), ..SyncInfo::default() });
+    network.inject(deposed, victim, Message::Proposal(network.proposal(block, sync_info)));
+    network.meddle(move |letter| match &letter.message {
+        Message::Proposal(it) if it.ticket.is_none() => letter.delay = ms(175),
+        Message::Proposal(_) => letter.is_lost = letter.from == liar && letter.to != victim,
+        Message::Complaint(of) => assert!(*of == round, "{} complains", letter.from),
+        _ => {}
+    });
+    for &from in &followers {
+        network.inject_everywhere(from, Message::Complaint(round));
+    }
+    network.run(ms(50));
+    let batch = network.state(victim);
+    network.within(ms(1_500), |network| network.is_ordered(&batch));
+    assert_ne!(network.leader(), victim);
+}
+
 /// It does not stand, so no candidate of its own would show them the TC.
 #[test]
 fn l5_a_deposed_leader_does_not_begin_the_election_alone() {

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use tidewater_ordering::{Message, SyncInfo};
 use tidewater_protocol::{
-    BatchHeader, Block, BlockHeader, BundleCertificate, Parameters, Signed, ValidatorIndex,
-    Verified,
+    BatchHeader, Block, BlockHeader, Bundle, BundleCertificate, Parameters, Signed, Timestamp,
+    ValidatorIndex, Verified,
 };
 use tidewater_testkit::TestNetwork;
 
@@ -145,6 +145,30 @@ fn l4_nor_for_a_certificate_that_has_expired_by_the_date_of_its_next_block() {
         frame.network.inject(frame.liar, frame.far, Message::Bundles(vec![dying.into_inner()]));
     });
     assert_eq!(complaints, 0);
+}
+
+/// Two bundles fall due within one wake-up, so only the newer is passed. Its one batch expires on the way.
+#[test]
+fn l4_nor_for_a_bundle_whose_newer_stand_in_has_nothing_left_to_order() {
+    let mut network = Network::local(4);
+    let [leader, liar, far, _] = network.leaders()[..] else { unreachable!("there are four") };
+    network.meddle(move |letter| {
+        assert!(!matches!(letter.message, Message::Complaint(_)), "{} complains", letter.from);
+        if [letter.from, letter.to] == [far, leader] {
+            letter.delay = ms(175);
+        }
+    });
+    let (lasting, due_at) = (network.header(liar), network.now + ms(300));
+    let dying = BatchHeader { expiry: due_at, ..network.header(liar) };
+    for (header, sealed_at) in [(lasting, due_at), (dying, Timestamp(due_at.0 + 1))] {
+        let bundle = Bundle { sealed_at, ..network.bundle(header).into_inner().statement };
+        let certificate = network.keys.certify(bundle).into_inner();
+        network.inject(liar, far, Message::Bundles(vec![certificate]));
+        network.run(ms(50));
+    }
+    network.run(ms(199));
+    network.freeze(ms(2));
+    network.load(&[leader], ms(2_000));
 }
 
 #[test]
