@@ -107,9 +107,9 @@ impl Rosters {
     }
 }
 
-/// Several times what a leader sends to one peer, yet f flooders cannot overload the core.
+/// More than a leader sends to one peer (L2), yet f flooders cannot overload the core.
 fn control_rate(committee_size: usize) -> Rate {
-    let bytes_per_second = (64 * MIB / committee_size).max(2 * MIB) as u64;
+    let bytes_per_second = (64 * MIB / committee_size).max(Lane::LEAST_CONTROL_BYTES_PER_S) as u64;
     Rate { bytes_per_second, burst_bytes: 2 * bytes_per_second }
 }
 

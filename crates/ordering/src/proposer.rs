@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_protocol::{Block, BlockBody, BlockHeader, Uptime, ValidatorIndex};
+use tidewater_protocol::{Block, BlockBody, BlockHeader, Lane, Uptime, ValidatorIndex, codec};
 
 use crate::blocks::Chain;
 use crate::outbox::Outbox;
@@ -48,7 +48,7 @@ impl Proposer {
         out: &mut Outbox,
     ) -> Option<Arc<Block>> {
         let interval = view.timing.block_interval();
-        let spacing = interval.max(self.interval_for_quorum(view));
+        let spacing = interval.max(self.interval_for_quorum(view)).max(self.interval_for_links());
         if !may_propose(view) || self.proposed_at.is_some_and(|last| !out.is_due(last + spacing)) {
             return None;
         }
@@ -98,6 +98,13 @@ impl Proposer {
         } else {
             Duration::ZERO
         }
+    }
+
+    /// Liars can swell our blocks. They get three quarters of what a peer reads from us, or they
+    /// would queue there, and our votes and pongs behind them (L2).
+    fn interval_for_links(&self) -> Duration {
+        let bytes = self.recent.front().map_or(0, |last| codec::encoded_size(&last.block));
+        Duration::from_secs(4) * bytes as u32 / (3 * Lane::LEAST_CONTROL_BYTES_PER_S) as u32
     }
 
     pub fn propose(&mut self, block: Arc<Block>, view: &View, out: &mut Outbox) {

@@ -15,6 +15,9 @@ pub enum Lane {
 }
 
 impl Lane {
+    /// A control lane is read at least this fast, in any committee. A leader's blocks must keep below it.
+    pub const LEAST_CONTROL_BYTES_PER_S: usize = 2 << 20;
+
     /// Every lane, most urgent first.
     pub const ALL: [Self; 3] = [Self::Control, Self::Batches, Self::Repair];
 

@@ -1,7 +1,9 @@
 //! Writing many statements into a block in few bytes, whatever liars have put into them.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use tidewater_protocol::codec::encoded_size;
 use tidewater_protocol::{
     BatchHeader, Committee, Digest, Sheet, SheetRow, SignerSet, Statement, Statements,
     ValidatorIndex,
@@ -22,17 +24,24 @@ struct Shared<'a> {
     signers: SignerSet,
 }
 
+impl Shared<'_> {
+    fn names(&self, hash: &Digest) -> bool {
+        self.batches.binary_search(hash).is_ok()
+    }
+}
+
 /// One author's different rows, by digest.
 type Rows<'a> = BTreeMap<Digest, Shared<'a>>;
 
-/// Orders all that the statements certify. If they are too large for a block, those that share
-/// the fewest rows with others are left out.
+/// Orders all that the statements certify, or else the batches of as many authors as fit. Room is
+/// made by folding sheets, and by leaving out the signers that share the fewest rows with others.
 pub(super) fn pack(
     statements: &BTreeMap<ValidatorIndex, Digested>,
     wanted: &BTreeMap<ValidatorIndex, Wanted>,
     committee: &Committee,
 ) -> Statements {
     let mut chosen: Vec<_> = statements.keys().copied().collect();
+    let mut best = Statements::default();
     while chosen.len() >= committee.quorum() && !wanted.is_empty() {
         let mut authors = BTreeMap::<_, Rows>::new();
         for &signer in &chosen {
@@ -42,12 +51,18 @@ pub(super) fn pack(
                 rows.entry(digest).or_insert_with(new).signers.insert(signer);
             }
         }
-        let sheets =
-            authors.iter().map(|(author, rows)| sheet(rows, wanted.get(author), committee));
-        let packed = without_idle_signers(sheets.collect(), statements);
-        if packed.fit(committee) {
+        let open =
+            |(author, rows)| Some((author, Opening::of(rows, wanted.get(author)?, committee)?));
+        let openings: BTreeMap<_, _> = authors.iter().filter_map(open).collect();
+        // Liars can look as ordinary as the honest, so fewer signers may order less.
+        if openings.len() <= served_count(&best) {
+            break;
+        }
+        let packed = write(&authors, &openings, statements, committee);
+        if served_count(&packed) == openings.len() {
             return packed;
         }
+        best = std::cmp::max_by_key(packed, best, served_count);
         chosen.sort_by_cached_key(|signer| {
             let sharers = |(digest, row): (Digest, &tidewater_protocol::Row)| {
                 authors[&row.author][&digest].signers.len()
@@ -57,72 +72,127 @@ pub(super) fn pack(
         // Half of those that can be spared go at once, so that liars cost few attempts.
         chosen.truncate(chosen.len() - 1 - (chosen.len() - committee.quorum()) / 2);
     }
-    Statements::default()
+    best
 }
 
-/// Opens the rows that certify batches, and folds the rest. A row that names unknown batches may be
-/// a liar's, so it is opened last, and only if it is needed.
-fn sheet(rows: &Rows, wanted: Option<&Wanted>, committee: &Committee) -> Sheet {
-    let certified = |rows: &[&Shared]| -> Vec<(Digest, BatchHeader)> {
-        let is_certified = |(hash, header): &&(Digest, BatchHeader)| {
-            let mut holders = SignerSet::default();
-            let naming = rows.iter().filter(|row| row.batches.contains(hash));
-            naming.for_each(|row| holders.insert_all(&row.signers));
-            header.check_signers(&holders, committee).is_ok()
-        };
-        wanted.iter().flat_map(|it| &it.batches).filter(is_certified).copied().collect()
-    };
-    let is_known = |hash: &&Digest| wanted.is_some_and(|it| it.known.contains(hash));
-    let unknown_count = |row: &Shared| row.batches.iter().filter(|it| !is_known(it)).count();
+/// How many authors have batches ordered.
+fn served_count(statements: &Statements) -> usize {
+    statements.sheets.iter().filter(|sheet| !sheet.ordered.is_empty()).count()
+}
 
-    let mut useful: Vec<_> = rows.values().collect();
-    let within_reach = certified(&useful);
-    useful.retain(|row| within_reach.iter().any(|(hash, _)| row.batches.contains(hash)));
-    useful.sort_by_cached_key(|row| unknown_count(row));
-    let (mut open, mut named) = (Vec::new(), BTreeSet::new());
-    for row in useful {
-        if unknown_count(row) > 0 && certified(&open).len() == within_reach.len() {
+/// The part of a sheet that orders batches.
+#[derive(Default)]
+struct Opening {
+    ordered: Vec<BatchHeader>,
+    others: Vec<Digest>,
+    /// The bits of each open row, by its digest.
+    bits: BTreeMap<Digest, u64>,
+    signers: SignerSet,
+}
+
+impl Opening {
+    /// Opens the rows that certify batches, if any do. A row that names unknown batches may be a
+    /// liar's, so it is opened last, and only if it is needed.
+    fn of(rows: &Rows, wanted: &Wanted, committee: &Committee) -> Option<Self> {
+        let mut reachable = Holders::new(&wanted.batches);
+        rows.values().for_each(|row| reachable.add(row));
+        let within_reach = Vec::from_iter(reachable.certified(committee));
+        let unknown_count =
+            |row: &Shared| row.batches.iter().filter(|it| !wanted.known.contains(it)).count();
+        let mut useful: Vec<_> = (rows.iter())
+            .filter(|(_, row)| within_reach.iter().any(|(hash, _)| row.names(hash)))
+            .map(|(digest, row)| (unknown_count(row), digest, row))
+            .collect();
+        useful.sort_by_key(|&(unknown_count, ..)| unknown_count);
+
+        let (mut open, mut named) = (Vec::new(), BTreeSet::<&Digest>::new());
+        let mut holders = Holders::new(&within_reach);
+        for (unknown_count, digest, row) in useful {
+            if unknown_count > 0 && holders.certified(committee).count() == within_reach.len() {
+                break;
+            }
+            let new: Vec<_> = row.batches.iter().filter(|hash| !named.contains(hash)).collect();
+            if named.len() + new.len() <= Sheet::MAX_BATCHES {
+                named.extend(new);
+                holders.add(row);
+                open.push((*digest, row));
+            }
+        }
+        let (hashes, ordered): (Vec<_>, Vec<_>) = holders.certified(committee).unzip();
+        let others: Vec<_> = named.into_iter().filter(|it| !hashes.contains(it)).copied().collect();
+        let places: BTreeMap<_, _> = hashes.iter().chain(&others).zip(0..u64::BITS).collect();
+        let mut opening = Self::default();
+        for (digest, row) in open {
+            opening.bits.insert(digest, row.batches.iter().map(|it| 1 << places[it]).sum());
+            opening.signers.insert_all(&row.signers);
+        }
+        (!ordered.is_empty()).then_some(Self { ordered, others, ..opening })
+    }
+
+    /// The sheet for the statements of `signers`. Rows that are not opened are folded.
+    fn sheet(&self, rows: &Rows, signers: &SignerSet) -> Sheet {
+        let write = |(&digest, row): (&Digest, &Shared)| {
+            let sharers: SignerSet =
+                row.signers.iter().filter(|&it| signers.contains(it)).collect();
+            let row =
+                self.bits.get(&digest).map_or(SheetRow::Folded(digest), |&it| SheetRow::Open(it));
+            (!sharers.is_empty()).then_some((sharers, row))
+        };
+        let rows = rows.iter().filter_map(write).collect();
+        Sheet { ordered: self.ordered.clone(), others: self.others.clone(), rows }
+    }
+}
+
+/// Who has vouched for each of some batches, in the rows so far.
+struct Holders<'a>(Vec<(&'a (Digest, BatchHeader), SignerSet)>);
+
+impl<'a> Holders<'a> {
+    fn new(batches: &'a [(Digest, BatchHeader)]) -> Self {
+        Self(batches.iter().map(|batch| (batch, SignerSet::default())).collect())
+    }
+
+    fn add(&mut self, row: &Shared) {
+        let named = self.0.iter_mut().filter(|((hash, _), _)| row.names(hash));
+        named.for_each(|(_, holders)| holders.insert_all(&row.signers));
+    }
+
+    fn certified(&self, committee: &Committee) -> impl Iterator<Item = (Digest, BatchHeader)> {
+        let sound = self.0.iter().filter(|((_, it), set)| it.check_signers(set, committee).is_ok());
+        sound.map(|(batch, _)| **batch)
+    }
+}
+
+/// Writes the statements that have an open row. While they are too large, it folds the sheet that
+/// saves the most.
+fn write(
+    authors: &BTreeMap<ValidatorIndex, Rows>,
+    openings: &BTreeMap<&ValidatorIndex, Opening>,
+    statements: &BTreeMap<ValidatorIndex, Digested>,
+    committee: &Committee,
+) -> Statements {
+    let (mut signers, shut) = (SignerSet::default(), Opening::default());
+    openings.values().for_each(|opening| signers.insert_all(&opening.signers));
+    let sheet =
+        |(author, rows)| (openings.get(author).unwrap_or(&shut).sheet(rows, &signers), rows);
+    let (sheets, rows): (Vec<_>, Vec<_>) =
+        authors.iter().map(sheet).filter(|(sheet, _)| !sheet.rows.is_empty()).unzip();
+    let signatures = signers.iter().map(|signer| statements[&signer].signature()).collect();
+    let mut packed = Statements { signers, signatures, sheets };
+    let mut excess = encoded_size(&packed).saturating_sub(Statements::max_bytes(committee));
+    if excess == 0 {
+        return packed;
+    }
+    let mut folds = Vec::new();
+    for (sheet, rows) in packed.sheets.iter_mut().zip(rows) {
+        let folded = shut.sheet(rows, &packed.signers);
+        folds.push((encoded_size(sheet).saturating_sub(encoded_size(&folded)), sheet, folded));
+    }
+    folds.sort_by_key(|&(saving, ..)| Reverse(saving));
+    for (saving, sheet, folded) in folds {
+        (*sheet, excess) = (folded, excess.saturating_sub(saving));
+        if excess == 0 {
             break;
         }
-        let new_count = row.batches.iter().filter(|hash| !named.contains(*hash)).count();
-        if named.len() + new_count <= Sheet::MAX_BATCHES {
-            named.extend(row.batches);
-            open.push(row);
-        }
     }
-    let (mut table, ordered): (Vec<_>, Vec<_>) = certified(&open).into_iter().unzip();
-    if ordered.is_empty() {
-        (open, named) = Default::default();
-    }
-    let others: Vec<Digest> = named.into_iter().filter(|hash| !table.contains(hash)).collect();
-    table.extend(&others);
-    let write = |(&digest, row): (&Digest, &Shared)| {
-        let places = (0..).zip(&table).filter(|(_, hash)| row.batches.contains(hash));
-        let bits = places.fold(0, |bits, (place, _)| bits | 1 << place);
-        let is_open = open.iter().any(|it| it.signers == row.signers);
-        (row.signers.clone(), if is_open { SheetRow::Open(bits) } else { SheetRow::Folded(digest) })
-    };
-    Sheet { ordered, others, rows: rows.iter().map(write).collect() }
-}
-
-/// Keeps only the statements that have an open row.
-fn without_idle_signers(
-    mut sheets: Vec<Sheet>,
-    statements: &BTreeMap<ValidatorIndex, Digested>,
-) -> Statements {
-    let mut signers = SignerSet::default();
-    let rows = sheets.iter().flat_map(|sheet| &sheet.rows);
-    rows.filter(|(_, row)| matches!(row, SheetRow::Open(_)))
-        .for_each(|it| signers.insert_all(&it.0));
-    if signers.len() < statements.len() {
-        for Sheet { rows, .. } in &mut sheets {
-            for (sharers, _) in rows.iter_mut() {
-                *sharers = sharers.iter().filter(|&it| signers.contains(it)).collect();
-            }
-            rows.retain(|(sharers, _)| !sharers.is_empty());
-        }
-        sheets.retain(|sheet| !sheet.rows.is_empty());
-    }
-    let signatures = signers.iter().map(|signer| statements[&signer].signature()).collect();
-    Statements { signers, signatures, sheets }
+    if packed.fit(committee) { packed } else { Statements::default() }
 }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use tidewater_ordering::Message;
 use tidewater_protocol::{
-    BatchDigest, Digest, Excused, Row, Statements, StorageStatement, ValidatorIndex, codec,
+    BatchDigest, Digest, Excused, Lane, Row, Statements, StorageStatement, ValidatorIndex, codec,
 };
 use tidewater_testkit::TestNetwork;
 
@@ -158,6 +158,54 @@ fn l10_liars_that_give_each_signer_other_batches_and_sign_junk_hold_up_no_honest
     assert!(network.nodes.iter().all(|node| node.liars.is_empty()));
     let largest = network.log.iter().map(|it| codec::encoded_size(&it.body().statements)).max();
     assert!(largest <= Some(Statements::max_bytes(&network.keys.committee)));
+}
+
+/// Each liar gives every signer another choice of many batches, and all of them one more in each
+/// tick, so its sheet is as large as can be. As signers, liars vouch for no honest batch, and have
+/// no more rows of their own than the honest have. The honest authors begin with a backlog.
+#[test]
+fn l10_liars_that_fill_their_sheets_neither_crowd_out_honest_batches_nor_choke_the_leaders_links() {
+    let mut network = Network::local(100);
+    let (failed_rounds, leaders) = (network.failed_rounds(), network.leaders());
+    let (honest, liars) = leaders.split_at(67);
+    let (keys, signers) = (network.keys.clone(), liars.to_vec());
+    network.meddle(move |letter| {
+        if let Message::Statement { statement, .. } = &mut letter.message
+            && signers.contains(&letter.from)
+        {
+            let (is_liars, junk) =
+                (|it: u16| signers.contains(&it), Digest::of("junk", &letter.from));
+            let (mut rows, others): (Vec<_>, Vec<_>) =
+                statement.rows.drain(..).partition(|row| is_liars(row.author.0));
+            rows.extend(others.iter().take(30).map(|row| Row::new(row.author, [junk])));
+            rows.sort_by_key(|row| row.author);
+            let key = keys.link_signer(ValidatorIndex(letter.from));
+            *statement = StorageStatement::new(rows, &*key, &keys.committee);
+        }
+    });
+    for &liar in liars {
+        (0..7).for_each(|_| {
+            let header = network.header(liar);
+            network.push(header, &[liar]);
+        });
+        for choice in 0..56_u64 {
+            let is_given = |signer: &u16| Digest::of("given", &(signer, choice)).0[0] < 96;
+            let given: Vec<_> = honest[1..].iter().copied().filter(is_given).collect();
+            let header = network.header(liar);
+            network.push(header, &given);
+        }
+    }
+    network.run(ms(100));
+    let backlog = honest.repeat(Row::MAX_BATCHES);
+    let batches: Vec<_> = backlog.into_iter().map(|author| network.state(author)).collect();
+    let (height, began) = (network.log.len(), network.now);
+    state_for(&mut network, &leaders, 40, |_| {});
+    let bytes = codec::encoded_size(&network.log[height..].to_vec()) as f64;
+    let bytes_per_s = bytes / network.now.since(began).as_secs_f64();
+    assert!(bytes_per_s < Lane::LEAST_CONTROL_BYTES_PER_S as f64, "{bytes_per_s} for each peer");
+    let left_count = batches.iter().filter(|batch| !network.is_ordered(batch)).count();
+    assert_eq!(left_count, 0, "of {}", batches.len());
+    assert_eq!(network.failed_rounds(), failed_rounds);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use super::{CatchUpMessage, MAX_REPLY_COMMITS};
 use crate::request_limiter::RequestLimiter;
 use crate::{Action, Read};
 
-/// The size of a reply: about four seconds of blocks at 150,000 transfers a second.
+/// The size of a reply: about two seconds of the blocks of 100 busy validators.
 const REPLY_BYTES: usize = 1 << 20;
 
 #[derive(Debug)]
