@@ -20,6 +20,20 @@ These differ from the first design:
 - **Forwarding uses the links, and not the SDK.** The SDK would need peers' API addresses and credentials, and could not run in the simulator. A helper treats all peers as one client.
 - **Admission still refuses what would expire,** in one line. We had deleted that with `triage`, and put it back when a run at ten times the capacity fell from 20,000 receipts a second to under 5,000.
 
+## On real processes
+
+Four validators shared one vCPU of a busy machine, and the clients had three. They carry about 24,000 a second. Each row is one run, with an overload of 12 s and deadlines of 8 s.
+
+| offered a second | acked a second | of 24,000 | mean wait inside a validator | peak memory |
+|--:|--:|--:|--:|--:|
+| 48,000 | 18,500 | **77%** | 0.6 s | 307 MB |
+| 120,000 | 22,300 | 93% | 0.5 s | 372 MB |
+| 240,000 | 14,300 | **60%** | 0.6 s | 280 MB |
+| 120,000, with a697ce8b | 14,400 | | 1.5 s | 290 MB |
+
+The aim was 90% in each. The first row is probably noise from other work, since the second is better. In the third the generator was itself out of CPU, and 276,000 transfers went to a second validator.
+We did not measure the rule on deadlines, or the shorter queue for late checks, by itself.
+
 ## What we tried
 
 All in the simulator, on hosts with cores. They are single seeds unless a range is given, and seeds differ by as much as some of the changes.
@@ -53,6 +67,11 @@ Ten validators on a third of a core, offered 4,000 a second:
 Our wrong guess was that the fall was the cause. It is not: these hosts cannot carry 2,000 a second with any rules, since votes and results take nearly all of their CPU.
 The old rules carried more because blocks came less often while checks were not starved. We kept the floor since it bounds the fall, and not for a gain. **On such machines throughput is now lower, and the excess is refused.**
 
+**The horizon must grow with long intervals.** With 100 validators on a third of a core and 33 liars, a batch took 7 s against a horizon of 4.5 s. Then 36% of the transfers expired, and receipts paused for 12 s.
+With the floor and a horizon of four intervals of each kind, 0.2% expired and the longest pause was 3.4 s. The p99 is still 52 s, so limits-21 stays open at that size.
+
+**The simulator counts the SDK's backpressure as "busy",** since a real caller's `submit` waits then. That closed two cases of batches-4, and the small case of limits-21. Their transfers wait as long as before, but with their callers.
+
 **A reserve of one largest transfer** made queues of eight transfers where the window was three, and the glut of limits-17 logged 69% of the caps. With two usual transfers it logs 88 to 91%, and the limit is 90%.
 To count the rate cap's debt against the room removed nearly all repeats, but left the cap idle, at 88%. We did not keep it.
 
@@ -60,8 +79,9 @@ To count the rate cap's debt against the room removed nearly all repeats, but le
 
 1.66 MB/s for each of 100 authors is 265,000 transfers a second with a fifth down, and helpers give only two thirds of theirs. It is now 2.56 MB/s.
 The cost: liars can store 85 MB/s in place of 55 (limits-32), and the memory bound rises by 2 GiB for recent ids. The simulator's situations that are a part of the cap keep the old one.
+We have not shown that 300,000 a second are carried. `hosts-peak-banks` acked 235,000, on simulated hosts whose four cores were full at the costs of an older build.
 
 ## One validator's limit
 
 The core loop spent 27% of its time waiting for admission's lock, which the receipts' thread held for a whole block at a time. The core now leaves its news for whoever has the lock, and receipts go out in parts.
-It also hashed each id again, and kept them in a table with SipHash. Admission now passes the ids on.
+It also hashed each id again, and kept them in a table with SipHash. Admission now passes the ids on. We have not measured the new limit, which needs more than four cores.
