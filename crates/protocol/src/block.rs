@@ -119,8 +119,8 @@ pub struct Block {
 enum Proofs {
     /// Only before version 3.
     Certificates(Box<[Certificate]>),
-    /// It is decoded when it is needed, since a liar can make that take six times the memory.
-    Body(Box<[u8]>, OnceLock<Box<BlockBody>>),
+    /// It is decoded when it is needed, since a liar can make that take far more memory.
+    Body { bytes: Box<[u8]>, surcharge_bytes: u32, decoded: OnceLock<Box<BlockBody>> },
 }
 
 static EMPTY_BODY: LazyLock<BlockBody> = LazyLock::new(BlockBody::default);
@@ -145,7 +145,12 @@ impl Block {
         let bundled = body.bundles.iter().flat_map(Bundled::batches);
         let mut batches: Box<[_]> = bundled.chain(stated).copied().collect();
         batches.sort_by_key(|header| header.not_before);
-        let proofs = Some(Proofs::Body(codec::encode(&body).into(), OnceLock::new()).into());
+        let mut bytes = Vec::new();
+        codec::encode_into(&body, &mut bytes);
+        let surcharge_bytes = body.statements.surcharge_bytes() as u32;
+        let proofs =
+            Proofs::Body { bytes: bytes.into(), surcharge_bytes, decoded: OnceLock::new() };
+        let proofs = Some(proofs.into());
         let block = Self { header, batches, proofs, digest: BlockDigest([0; 32]) };
         Self { digest: BlockDigest(Digest::of("block", &block).0), ..block }
     }
@@ -183,17 +188,25 @@ impl Block {
 
     /// The proofs of any later block.
     pub fn body(&self) -> &BlockBody {
-        let Some(Proofs::Body(bytes, body)) = self.proofs.as_deref() else { return &EMPTY_BODY };
-        body.get_or_init(|| codec::decode(bytes).expect("it was encoded here"))
+        let Some(Proofs::Body { bytes, decoded, .. }) = self.proofs.as_deref() else {
+            return &EMPTY_BODY;
+        };
+        decoded.get_or_init(|| codec::decode(bytes).expect("it was encoded here"))
     }
 
     fn encoded_body(&self) -> Option<&[u8]> {
-        if let Proofs::Body(bytes, _) = self.proofs.as_deref()? { Some(bytes) } else { None }
+        if let Proofs::Body { bytes, .. } = self.proofs.as_deref()? { Some(bytes) } else { None }
     }
 
     /// About the memory that it takes, in units of 256 bytes.
     pub fn weight(&self) -> usize {
-        1 + self.batches.len() + self.encoded_body().map_or(0, <[u8]>::len) / 128
+        let body_bytes = match self.proofs.as_deref() {
+            Some(Proofs::Body { bytes, surcharge_bytes, .. }) => {
+                bytes.len() + *surcharge_bytes as usize
+            }
+            _ => 0,
+        };
+        1 + self.batches.len() + body_bytes / 128
     }
 
     /// Whether it keeps to the limits on a block's size.
@@ -290,8 +303,12 @@ impl BorshDeserialize for Block {
         }
         // Every block was once a proposal.
         let reader = &mut reader.take(Lane::Control.max_message_bytes() as u64);
-        let block = Self::with_body(header, BlockBody::deserialize_reader(reader)?);
-        if block.proofs.is_some() { Ok(block) } else { Err(codec::second_encoding()) }
+        let body = BlockBody::deserialize_reader(reader)?;
+        // A block that proves nothing is written as an empty one.
+        if body.bundles.is_empty() && body.statements.signatures.is_empty() {
+            return Err(codec::second_encoding());
+        }
+        Ok(Self::with_body(header, body))
     }
 }
 

@@ -56,9 +56,17 @@ pub fn read_bytes(reader: &mut impl Read) -> io::Result<Vec<u8>> {
 /// Reads a list that takes no more room than its items. Whatever list a peer can send is read this
 /// way: Borsh itself may leave half of it empty.
 pub fn read_list<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<Vec<T>> {
-    let (count, mut list) = (u32::deserialize_reader(reader)? as usize, Vec::new());
+    read_items(u32::deserialize_reader(reader)? as usize, || T::deserialize_reader(reader))
+}
+
+/// Like [`read_list`], for items whose number has been read.
+pub(crate) fn read_items<T>(
+    count: usize,
+    mut read: impl FnMut() -> io::Result<T>,
+) -> io::Result<Vec<T>> {
+    let mut list = Vec::new();
     while list.len() < count {
-        let item = T::deserialize_reader(reader)?;
+        let item = read()?;
         if list.len() == list.capacity() {
             list.reserve_exact(list.len().max(FIRST_ITEMS).min(count - list.len()));
         }

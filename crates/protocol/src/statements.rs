@@ -4,6 +4,8 @@
 //! A statement has a *row* for each author. What is signed is the hash of the rows' hashes, so a
 //! block can *fold* any row to its hash. A lying author thus spoils no row but its own.
 
+mod encoding;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::codec;
@@ -107,34 +109,29 @@ fn message(rows: &[Digest], committee: &Committee) -> Vec<u8> {
 }
 
 /// Many validators' statements, as a block holds them, and the batches that they certify.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Statements {
     /// Whose they are.
     pub signers: SignerSet,
     /// One for each of those, in ascending order of signer.
-    #[borsh(deserialize_with = "codec::read_list")]
     pub signatures: Vec<Ed25519Signature>,
     /// One for each author that any of them has a row for, in the order of those rows.
-    #[borsh(deserialize_with = "codec::read_list")]
     pub sheets: Vec<Sheet>,
 }
 
 /// All signers' rows for one author. Most are alike, so each batch and each row is written once.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Sheet {
     /// The batches that the block orders.
-    #[borsh(deserialize_with = "codec::read_list")]
     pub ordered: Vec<BatchHeader>,
     /// The hashes of the other batches in the open rows.
-    #[borsh(deserialize_with = "codec::read_list")]
     pub others: Vec<Digest>,
-    /// Each different row, and who has signed it.
-    #[borsh(deserialize_with = "codec::read_list")]
+    /// Each different row, and who has signed it. No signer has two.
     pub rows: Vec<(SignerSet, SheetRow)>,
 }
 
 /// A [`Row`] in a [`Sheet`].
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum SheetRow {
     /// A bit for each of the sheet's batches, the ordered ones first.
     Open(u64),
@@ -175,11 +172,25 @@ fn has_bit(bits: u64, place: usize) -> bool {
 }
 
 impl Statements {
-    /// The most bytes that they may take in a block. That leaves room for a quorum's statements
+    /// The most [size](Self::size) in any committee.
+    const MAX_BYTES: usize = 256 << 10;
+    /// What a sheet or a row adds to the size, for the memory and the work that it takes.
+    const BYTES_PER_PART: usize = 16;
+
+    /// Their bytes in a block, and a little more for each sheet and row.
+    pub fn size(&self) -> usize {
+        codec::encoded_size(self) + self.surcharge_bytes()
+    }
+
+    pub(crate) fn surcharge_bytes(&self) -> usize {
+        self.sheets.iter().map(|sheet| 1 + sheet.rows.len()).sum::<usize>() * Self::BYTES_PER_PART
+    }
+
+    /// The most [size](Self::size) that they may have. That leaves room for a quorum's statements
     /// even if f authors have given every signer other batches.
     pub fn max_bytes(committee: &Committee) -> usize {
         let size = committee.size();
-        ((32 << 10) + size * (1_024 + 8 * size)).min(256 << 10)
+        ((32 << 10) + size * (1_024 + 8 * size)).min(Self::MAX_BYTES)
     }
 
     /// Whether they keep to their limits, and so are quick to check.
@@ -190,7 +201,7 @@ impl Statements {
                     <= committee.size()
         };
         self.sheets.len() <= committee.size()
-            && codec::encoded_size(self) <= Self::max_bytes(committee)
+            && self.size() <= Self::max_bytes(committee)
             && self.sheets.iter().all(fits)
     }
 

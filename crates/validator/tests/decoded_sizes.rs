@@ -7,8 +7,8 @@ use std::sync::Arc;
 use tidewater_dissemination::{self as dissemination, Parcel};
 use tidewater_ordering::{self as ordering, SyncInfo, Timeout, TimeoutCertificate};
 use tidewater_protocol::{
-    Basis, Block, BlockBody, BlockResults, Certified, Commit, Digest, Height, Position, Sheet,
-    Statements, ValidatorIndex, codec,
+    Basis, Block, BlockBody, BlockResults, Certified, Commit, Digest, Ed25519Signature, Height,
+    Position, Sheet, Statements, ValidatorIndex, codec,
 };
 use tidewater_testkit::{START, TestNetwork};
 use tidewater_validator::{
@@ -87,14 +87,15 @@ fn lists(count: usize, inner: usize) -> Vec<Message> {
         Served { batches: vec![batch; count], lacking: vec![digest; inner] },
         HandOff(Parcel { number: 0, transfers: vec![transfer; count] }),
     ];
-    let sheets = vec![Sheet::default(); inner + 2];
-    let body = BlockBody {
-        statements: Statements { sheets, ..Statements::default() },
-        bundles: Vec::new(),
+    let hollow = |signature_count| {
+        let sheets = vec![Sheet::default(); inner + 2];
+        let signatures = vec![Ed25519Signature([0; 64]); signature_count];
+        let statements = Statements { signatures, sheets, ..Statements::default() };
+        Arc::new(Block::with_body(*first.header(), BlockBody { statements, bundles: Vec::new() }))
     };
-    let hollow = Arc::new(Block::with_body(*first.header(), body));
     let blocks = [
-        ordering::Message::Blocks(vec![hollow; count]),
+        ordering::Message::Blocks(vec![hollow(0); count]),
+        ordering::Message::Blocks(vec![hollow(1); count]),
         ordering::Message::Bundles(vec![network.certify(bundle).into_inner(); count]),
         ordering::Message::Blocks(vec![block.clone(); count]),
         ordering::Message::SyncInfo(Arc::new(SyncInfo { timed_out, ..SyncInfo::default() })),

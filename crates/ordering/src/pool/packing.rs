@@ -3,7 +3,6 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_protocol::codec::encoded_size;
 use tidewater_protocol::{
     BatchHeader, Committee, Digest, Sheet, SheetRow, SignerSet, Statement, Statements,
     ValidatorIndex,
@@ -84,9 +83,10 @@ fn served_count(statements: &Statements) -> usize {
 #[derive(Default)]
 struct Opening {
     ordered: Vec<BatchHeader>,
-    others: Vec<Digest>,
-    /// The bits of each open row, by its digest.
-    bits: BTreeMap<Digest, u64>,
+    /// Their hashes, and then those of the other batches in the open rows.
+    names: Vec<Digest>,
+    /// The digests of those rows, and who has signed any of them.
+    open: BTreeSet<Digest>,
     signers: SignerSet,
 }
 
@@ -105,7 +105,8 @@ impl Opening {
             .collect();
         useful.sort_by_key(|&(unknown_count, ..)| unknown_count);
 
-        let (mut open, mut named) = (Vec::new(), BTreeSet::<&Digest>::new());
+        let (mut open, mut named) = (BTreeSet::new(), BTreeSet::<&Digest>::new());
+        let mut signers = SignerSet::default();
         let mut holders = Holders::new(&within_reach);
         for (unknown_count, digest, row) in useful {
             if unknown_count > 0 && holders.certified(committee).count() == within_reach.len() {
@@ -115,32 +116,54 @@ impl Opening {
             if named.len() + new.len() <= Sheet::MAX_BATCHES {
                 named.extend(new);
                 holders.add(row);
-                open.push((*digest, row));
+                open.insert(*digest);
+                signers.insert_all(&row.signers);
             }
         }
-        let (hashes, ordered): (Vec<_>, Vec<_>) = holders.certified(committee).unzip();
-        let others: Vec<_> = named.into_iter().filter(|it| !hashes.contains(it)).copied().collect();
-        let places: BTreeMap<_, _> = hashes.iter().chain(&others).zip(0..u64::BITS).collect();
-        let mut opening = Self::default();
-        for (digest, row) in open {
-            opening.bits.insert(digest, row.batches.iter().map(|it| 1 << places[it]).sum());
-            opening.signers.insert_all(&row.signers);
-        }
-        (!ordered.is_empty()).then_some(Self { ordered, others, ..opening })
+        let (mut names, ordered): (Vec<_>, Vec<_>) = holders.certified(committee).unzip();
+        named.retain(|hash| !names.contains(hash));
+        names.extend(named);
+        (!ordered.is_empty()).then_some(Self { ordered, names, open, signers })
     }
 
-    /// The sheet for the statements of `signers`. Rows that are not opened are folded.
+    /// The sheet for the statements of `signers`, with the commonest rows first. Other rows are
+    /// folded, unless they are shorter open.
     fn sheet(&self, rows: &Rows, signers: &SignerSet) -> Sheet {
-        let write = |(&digest, row): (&Digest, &Shared)| {
+        let signed = |(&digest, row): (&Digest, &Shared)| {
             let sharers: SignerSet =
                 row.signers.iter().filter(|&it| signers.contains(it)).collect();
-            let row =
-                self.bits.get(&digest).map_or(SheetRow::Folded(digest), |&it| SheetRow::Open(it));
-            (!sharers.is_empty()).then_some((sharers, row))
+            (!sharers.is_empty()).then_some((sharers, digest))
         };
-        let rows = rows.iter().filter_map(write).collect();
-        Sheet { ordered: self.ordered.clone(), others: self.others.clone(), rows }
+        let mut signed: Vec<_> = rows.iter().filter_map(signed).collect();
+        signed.sort_by_cached_key(|(sharers, _)| Reverse(sharers.len()));
+        let mut names = self.names.clone();
+        let unopened = signed.iter().filter(|(_, digest)| !self.open.contains(digest));
+        name_what_pays(&mut names, unopened.map(|(_, digest)| rows[digest].batches));
+        let places: BTreeMap<_, _> = names.iter().zip(0..u64::BITS).collect();
+        let write = |(sharers, digest): (SignerSet, Digest)| {
+            let bits = rows[&digest].batches.iter().map(|it| Some(1 << places.get(it)?));
+            (sharers, bits.sum::<Option<_>>().map_or(SheetRow::Folded(digest), SheetRow::Open))
+        };
+        let (ordered, rows) = (self.ordered.clone(), signed.into_iter().map(write).collect());
+        Sheet { others: names[ordered.len()..].to_vec(), ordered, rows }
     }
+}
+
+/// A folded row takes as many bytes as a batch's hash, and honest signers make many rows of a few
+/// batches. So this adds the batches of the first of `rows`, as far as that saves the most.
+fn name_what_pays<'a>(names: &mut Vec<Digest>, rows: impl Iterator<Item = &'a [Digest]>) {
+    let (mut best_count, mut best_opened) = (names.len(), 0);
+    for (row, opened) in rows.zip(1..) {
+        let new: Vec<_> = row.iter().filter(|hash| !names.contains(hash)).collect();
+        if names.len() + new.len() > Sheet::MAX_BATCHES {
+            break;
+        }
+        names.extend(new);
+        if names.len() - best_count < opened - best_opened {
+            (best_count, best_opened) = (names.len(), opened);
+        }
+    }
+    names.truncate(best_count);
 }
 
 /// Who has vouched for each of some batches, in the rows so far.
@@ -178,14 +201,16 @@ fn write(
         authors.iter().map(sheet).filter(|(sheet, _)| !sheet.rows.is_empty()).unzip();
     let signatures = signers.iter().map(|signer| statements[&signer].signature()).collect();
     let mut packed = Statements { signers, signatures, sheets };
-    let mut excess = encoded_size(&packed).saturating_sub(Statements::max_bytes(committee));
+    let mut excess = packed.size().saturating_sub(Statements::max_bytes(committee));
     if excess == 0 {
         return packed;
     }
     let mut folds = Vec::new();
     for (sheet, rows) in packed.sheets.iter_mut().zip(rows) {
         let folded = shut.sheet(rows, &packed.signers);
-        folds.push((encoded_size(sheet).saturating_sub(encoded_size(&folded)), sheet, folded));
+        let saving =
+            sheet.encoded_size(&packed.signers).checked_sub(folded.encoded_size(&packed.signers));
+        folds.extend(saving.map(|saving| (saving, sheet, folded)));
     }
     folds.sort_by_key(|&(saving, ..)| Reverse(saving));
     for (saving, sheet, folded) in folds {

@@ -280,9 +280,6 @@ fn v3_blocks_are_capped() {
     assert!(!statements_get_a_vote(|it, _, _| it.sheets[0].others = vec![Default::default(); 64]));
     assert!(statements_get_a_vote(|it, _, _| it.sheets.resize(4, Default::default())));
     assert!(!statements_get_a_vote(|it, _, _| it.sheets.resize(5, Default::default())));
-    assert!(!statements_get_a_vote(|it, _, _| {
-        it.sheets[0].rows.resize(4_000, (Default::default(), SheetRow::Open(0)));
-    }));
 }
 
 #[test]

@@ -96,6 +96,17 @@ fn l10_so_do_the_backlogs_of_a_hundred_authors_that_no_block_could_hold() {
     assert_all_ordered(&mut network, &batches);
 }
 
+#[test]
+fn l10_a_block_of_a_hundred_busy_authors_across_the_world_is_short() {
+    let mut network = Network::worldwide(100);
+    network.run(ms(6_000));
+    let everyone = network.everyone();
+    let batches = state_for(&mut network, &everyone, 20, |_| {});
+    assert_all_ordered(&mut network, &batches);
+    let largest = network.log.iter().map(codec::encoded_size).max().unwrap();
+    assert!(largest < 42_000, "{largest}");
+}
+
 /// No bundle is needed to notice that.
 #[test]
 fn l4_a_leader_whose_blocks_stop_while_statements_wait_is_deposed_after_one_timeout() {
