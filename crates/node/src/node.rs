@@ -216,7 +216,7 @@ fn spawn_disk_threads(
     group: &mut ThreadGroup,
     votes: VoteWriter,
     writer: LogWriter,
-    cutter: Cutter,
+    mut cutter: Cutter,
     keeper: Keeper,
     config: &NodeConfig,
 ) -> Result<(), NodeError> {
@@ -225,6 +225,8 @@ fn spawn_disk_threads(
     let (prepared, ready) = std::sync::mpsc::sync_channel(1);
     group.spawn("prepare", |parts| threads::prepare(parts, prepared))?;
     group.spawn("executor", |parts| threads::execute(parts, ready))?;
+    let chunker = cutter.take_chunker();
+    group.spawn_at(Priority::Bulk, "chunker", |parts| threads::chunk(parts, chunker))?;
     group.spawn_at(Priority::Bulk, "cutter", |parts| threads::cut(parts, cutter))?;
     let (repairer, readers) = (keeper.repairer(), config.scrub.readers.get().into());
     // A join must fetch state faster than its peers replace it.

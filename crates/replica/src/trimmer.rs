@@ -64,7 +64,9 @@ impl Trimmer {
             !doubts.contains(id)
                 || !(has_room || history.shelf().has(id) || is_in_log(shared, &cut))
         } else {
-            repair::reads_back(history, id)
+            let is_just_read = shared.uncut.read().read_back == Some(id);
+            (is_just_read && !doubts.contains(id) && history.shelf().has(id))
+                || repair::reads_back(history, id)
         };
         if is_held {
             self.read_back = cut.last_height;

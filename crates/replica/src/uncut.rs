@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use tidewater_history::BlockRecord;
+use tidewater_history::{BlockRecord, FileId};
 use tidewater_ledger::{Bucket, Capture, Fingerprint, SealedIds};
 use tidewater_protocol::{BlockResults, CutNumber, Epoch, Height, MerkleTree, Position};
 
@@ -22,6 +22,8 @@ pub(crate) struct Uncut {
     pub due: VecDeque<DueCut>,
     /// The last block whose chunk is written. Its cut may still wait for a checkpoint.
     pub chunked: Height,
+    /// The newest chunk that this run has written and read back. Trimming need not read it again (W12).
+    pub read_back: Option<FileId>,
     /// Whether execution waits for the cutter.
     pub is_awaited: bool,
 }
@@ -41,8 +43,8 @@ pub(crate) struct DueCut {
 
 impl Uncut {
     pub fn after(next_cut: CutNumber, before: BlockResults) -> Self {
-        let (blocks, ids, due) = Default::default();
-        Self { next_cut, before, blocks, ids, due, chunked: before.height, is_awaited: false }
+        let (blocks, ids, due, read_back, is_awaited) = Default::default();
+        Self { next_cut, before, blocks, ids, due, chunked: before.height, read_back, is_awaited }
     }
 
     /// Whether another cut may come due: a chunk waits for the chunk before it, and checkpoints may be

@@ -9,8 +9,8 @@ use crate::NodeConfig;
 const MIB: usize = 1 << 20;
 /// No queue shrinks below this part of its full size.
 const MIN_PART: f64 = 0.25;
-/// A few seconds of traffic.
-const CACHE_BYTES: usize = 256 * MIB;
+/// Six seconds at the target rate. Only a backlog fills it (`journal/history-off-the-hot-path.md`).
+const CACHE_BYTES: usize = 1024 * MIB;
 /// What the caches of one host's validators may take together. The more validators share a host,
 /// the less traffic it carries, and the less each needs.
 const HOST_CACHE_BYTES: usize = 2048 * MIB;
@@ -38,7 +38,7 @@ impl Sizes {
         let part = MIN_PART + (1.0 - MIN_PART) * generosity;
         let cut = |full: usize| (full as f64 * part).ceil() as usize;
         let sharers = config.resources.validators_on_machine.max(1);
-        let cache_bytes = (HOST_CACHE_BYTES / sharers).clamp(CACHE_BYTES / 8, CACHE_BYTES);
+        let cache_bytes = (HOST_CACHE_BYTES / sharers).clamp(CACHE_BYTES / 32, CACHE_BYTES);
         let Limits { queue_bytes, waiting_transfers, group_transfers } = Limits::default();
         let mut dissemination =
             DisseminationConfig::default().for_cores(config.resources.planned_cores());

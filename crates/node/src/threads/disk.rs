@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use tidewater_protocol::Epoch;
 use tidewater_replica::{
-    Cutter, Keeper, LogWriter, Prepared, Repairer, Scrubber, Tally, VoteWriter,
+    Chunker, Cutter, Keeper, LogWriter, Prepared, Repairer, Scrubber, Tally, VoteWriter,
 };
 use tidewater_validator::{Execution, Input};
 
@@ -76,6 +76,13 @@ pub(crate) fn execute(parts: &Parts, ready: Receiver<Ready>) -> Result<(), Stop>
             }
             mailboxes.answer_core(epoch, Input::Execution(execution), None);
         }
+    }
+}
+
+pub(crate) fn chunk(parts: &Parts, mut chunker: Chunker) -> Result<(), Stop> {
+    loop {
+        let rest = if chunker.step()? { Duration::ZERO } else { chunker.rest() };
+        parts.mailboxes.rest(rest)?;
     }
 }
 

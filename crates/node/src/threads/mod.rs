@@ -25,7 +25,7 @@ mod workers;
 pub(crate) use self::archive::archive;
 pub(crate) use self::core::{Core, Machines};
 pub(crate) use self::disk::{
-    cut, execute, keep, persist_votes, prepare, repair, scrub, tally, write_log,
+    chunk, cut, execute, keep, persist_votes, prepare, repair, scrub, tally, write_log,
 };
 pub(crate) use self::group::{Stop, ThreadGroup};
 pub(crate) use self::membership::tend_membership;

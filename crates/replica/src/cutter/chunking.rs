@@ -103,6 +103,7 @@ impl Chunking {
             *self = Self::new(self.number, self.before);
             return Ok(Step::Waiting);
         }
+        shared.uncut.write().read_back = Some(FileId::chunk(cut));
         Ok(Step::Complete(**cut))
     }
 
@@ -128,6 +129,7 @@ impl Chunking {
             drop(uncut);
             if let Some(header) = record.block.batches().get(index) {
                 writer.add_batch(&shared.committed_batch(header)?, &record.batches[index]);
+                shared.store.on_chunked(header.digest());
                 self.next = (height, index + 1);
             } else {
                 writer.add_block(&record);

@@ -4,18 +4,20 @@
 //! restart execution brings the same cut due again. A cut that the table has already is only
 //! compared.
 
+mod chunker;
 mod chunking;
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidewater_history::{Checkpoint, Description, FileKind, Manifest, Tail};
 use tidewater_ledger::Capture;
 use tidewater_protocol::{Block, Cut, CutNumber, Height, Seal};
 use tidewater_storage::Error;
 
-use self::chunking::Chunking;
+use self::chunker::Between;
+pub use self::chunker::Chunker;
 use crate::checkpoint::{self, Files, Step, Taking};
 use crate::shared::{Shared, unless_fatal};
 use crate::uncut::DueCut;
@@ -27,13 +29,11 @@ pub struct Cutter {
     tail: Tail,
     /// The blocks of the last batch lifetime before that cut, and one more.
     recent: Vec<Arc<Block>>,
-    chunking: Chunking,
-    /// The due cuts whose chunks are written, still without their checkpoints' hashes.
-    chunked: VecDeque<Cut>,
+    /// Until it is [given a thread](Self::take_chunker).
+    chunker: Option<Chunker>,
+    between: Arc<Mutex<Between>>,
     base: Base,
     taking: Option<Taking>,
-    /// About how much a checkpoint writes.
-    checkpoint_bytes: u64,
     /// The checkpoint that was being fetched when files were last pruned.
     pruned_for: Option<Height>,
     /// Whether the last finished cut has yet to be [taken](Self::take_seal).
@@ -60,21 +60,21 @@ impl Cutter {
         recent: Vec<Arc<Block>>,
         files: Option<Files>,
     ) -> Self {
-        let chunking = Chunking::new(CutNumber(tail.count()), shared.head());
         let genesis = || Base::Genesis(shared.ledger.write().pin().into());
         let base = files.map_or_else(genesis, |files| Base::Files(files.into()));
         let own = shared.checkpoints.at(shared.executed_height());
         let checkpoint_bytes = own.map_or(0, |it| added_bytes(&it.description.manifest));
         let (chunked, taking, pruned_for) = Default::default();
+        let between = Arc::new(Mutex::new(Between { chunked, checkpoint_bytes }));
+        let chunker = Chunker::new(shared.clone(), CutNumber(tail.count()), between.clone());
         Self {
             shared,
             tail,
             recent,
-            chunking,
-            chunked,
+            chunker: Some(chunker),
+            between,
             base,
             taking,
-            checkpoint_bytes,
             pruned_for,
             has_new_cut: false,
         }
@@ -84,11 +84,17 @@ impl Cutter {
         &self.recent
     }
 
+    /// Leaves the chunks to another thread, so that neither they nor checkpoints wait for the other.
+    ///
+    /// # Panics
+    /// The second time.
+    pub fn take_chunker(&mut self) -> Chunker {
+        self.chunker.take().expect("there is one chunker")
+    }
+
     /// Does one step. Call it about ten times a second, and again at once while it returns `true`.
     pub fn step(&mut self) -> Result<bool, Error> {
-        let is_chunking = unless_fatal(self.step_chunk())? == Some(true);
-        let owed_bytes = self.chunking.owed_bytes(&self.shared);
-        self.shared.store.reserve_for_cut(owed_bytes + self.checkpoint_bytes);
+        let is_chunking = self.chunker.as_mut().map_or(Ok(false), Chunker::step)?;
         let stepped = self.step_checkpoint();
         let is_full = matches!(stepped, Err(Error::Full));
         let is_finishing = unless_fatal(stepped)? == Some(true);
@@ -104,8 +110,7 @@ impl Cutter {
     /// How long to rest after a step that had nothing to do. Ask before [`Self::take_seal`]. Around
     /// a cut it is short: a validator that is catching up reaches the next one at once.
     pub fn rest(&self) -> Duration {
-        let is_busy = self.has_new_cut || self.is_cut_due() || self.taking.is_some();
-        Duration::from_millis(if is_busy && !self.shared.store.is_full() { 5 } else { 100 })
+        rest(&self.shared, self.has_new_cut || self.is_cut_due() || self.taking.is_some())
     }
 
     /// Whether any cut is due and not finished.
@@ -118,20 +123,6 @@ impl Cutter {
         self.shared.uncut.write().is_awaited = true;
         while self.step()? {}
         Ok(!self.is_cut_due())
-    }
-
-    fn step_chunk(&mut self) -> Result<bool, Error> {
-        match self.chunking.step(&self.shared)? {
-            Step::Complete(cut) => {
-                let mut uncut = self.shared.uncut.write();
-                let last = uncut.at_height(cut.last_height).expect("its cut is due").results;
-                self.chunking = Chunking::new(cut.number.next(), last);
-                self.chunked.push_back(cut);
-                uncut.chunked = cut.last_height;
-                Ok(true)
-            }
-            step => Ok(matches!(step, Step::Advanced)),
-        }
     }
 
     /// Works on the checkpoint of the oldest due cut, and then finishes that cut.
@@ -165,7 +156,7 @@ impl Cutter {
         // Execution does not wait for a commit's sync, but a start needs the commit beside the cut.
         let (height, is_known) = (due.last.height, self.tail.count() < history.table().count());
         let is_durable = is_known || height <= self.shared.durable_height();
-        let Some(&cut) = self.chunked.front().filter(|_| is_durable) else {
+        let Some(cut) = self.between.lock().chunked.front().copied().filter(|_| is_durable) else {
             return Ok(Step::Waiting);
         };
         let anchor = self.shared.anchor(height);
@@ -175,7 +166,7 @@ impl Cutter {
         }
         let Some(manifest) = taking.end(&self.tail, cut) else { return Ok(Step::Advanced) };
         let cut = Cut { checkpoint: manifest.offer().manifest, ..cut };
-        self.checkpoint_bytes = added_bytes(&manifest);
+        self.between.lock().checkpoint_bytes = added_bytes(&manifest);
         // The row comes first, so that no checkpoint names a sheet that was never written.
         history.table().append([cut])?;
         // A block that is replayed from its chunk has no proof, so ordering could not start from it.
@@ -186,7 +177,7 @@ impl Cutter {
         }
         (self.recent, self.has_new_cut) = (self.recent_at(due), true);
         self.tail.push(cut);
-        self.chunked.pop_front();
+        self.between.lock().chunked.pop_front();
         let _forgotten = self.shared.uncut.write().finish_oldest();
         tracing::debug!(number = cut.number.0, height = height.0, "made a cut");
         Ok(Step::Complete(()))
@@ -214,6 +205,10 @@ impl Cutter {
         let old = blocks.partition_point(|it| it.timestamp() + *lifetime < last.timestamp);
         blocks.split_off(old.saturating_sub(1))
     }
+}
+
+fn rest(shared: &Shared, is_busy: bool) -> Duration {
+    Duration::from_millis(if is_busy && !shared.store.is_full() { 5 } else { 100 })
 }
 
 fn added_bytes(manifest: &Manifest) -> u64 {

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_history::Place;
+use tidewater_history::{Caching, FileId, Pages, Place};
 use tidewater_protocol::CutNumber;
 use tidewater_storage::Error;
 
-use super::check::{Depth, Verdict, check};
+use super::check::{Depth, Verdict, check, home_of};
 use super::{RETRY, review};
 use crate::shared::{Shared, unless_fatal};
 
@@ -15,6 +15,10 @@ use crate::shared::{Shared, unless_fatal};
 const BYTES_PER_S: f64 = 8.0 * 1_048_576.0;
 /// A small chunk counts as this large, since it takes as many requests.
 const LEAST_CHUNK_BYTES: u64 = 1 << 20;
+/// A larger chunk is read so much at a time, with a pause after each, to leave the disk to others.
+const SLICE_BYTES: u64 = 4 << 20;
+/// A step may come this late without slowing the round.
+const SLACK: Duration = Duration::from_secs(1);
 /// After a start, and after a round.
 const REST: Duration = Duration::from_secs(60);
 /// A round is paced to take this share of the greatest age, which leaves time for stops and outages.
@@ -44,46 +48,96 @@ pub struct Scrubber {
     readers: u32,
     /// A cut that could not be read for now.
     claimed: Option<u64>,
+    /// How far that cut's chunk has been read, if it is read in slices.
+    slices: Option<Slices>,
     /// `None` before the first step.
     next_at: Option<Duration>,
 }
 
-impl Scrubber {
-    pub(crate) fn new(shared: Arc<Shared>, readers: u32) -> Self {
-        Self { shared, readers, claimed: None, next_at: None }
+/// Every copy of one chunk.
+struct Slices {
+    id: FileId,
+    copies: Vec<Pages>,
+    read_bytes: u64,
+}
+
+impl Slices {
+    fn of(shared: &Shared, number: u64) -> Option<Self> {
+        let history = &shared.history;
+        let id = FileId::chunk(&shared.found(history.table().get(CutNumber(number)))?);
+        let mut places = vec![home_of(history, id), Place::Archive];
+        places.dedup();
+        let copies = places.into_iter().filter_map(|it| history.pages(id, it, Caching::Bypassed));
+        (id.size_bytes > SLICE_BYTES).then(|| Self { id, copies: copies.collect(), read_bytes: 0 })
     }
 
-    /// Reads a chunk if one is due, and says whether one was. `now` is by any clock that never goes
+    /// Says whether the next slice of each copy is sound.
+    fn read_next(&mut self) -> bool {
+        let range = self.read_bytes..self.id.size_bytes.min(self.read_bytes + SLICE_BYTES);
+        self.read_bytes = range.end;
+        self.copies.iter().all(|it| it.read(range.clone()).is_ok())
+    }
+}
+
+impl Scrubber {
+    pub(crate) fn new(shared: Arc<Shared>, readers: u32) -> Self {
+        Self { shared, readers, claimed: None, slices: None, next_at: None }
+    }
+
+    /// Reads a chunk, or a slice of it, if one is due, and says whether one was. `now` is by any clock that never goes
     /// back.
     pub fn step(&mut self, now: Duration) -> Result<bool, Error> {
         let Shared { store, history, doubts, .. } = &*self.shared;
         let round = store.options().max_scrub_age / ROUNDS_PER_MAX_AGE;
         let rest = REST.min(round / 4);
         let next_at = self.next_at.get_or_insert(now + rest);
-        let is_in_a_hurry = self.claimed.is_none() && staleness(&self.shared) > USUAL_STALENESS;
+        let is_in_a_hurry = (self.claimed.is_none() || self.slices.is_some())
+            && staleness(&self.shared) > USUAL_STALENESS;
         if (now < *next_at && !is_in_a_hurry) || !doubts.has_room() {
             return Ok(false);
         }
         let (time, count) = (self.shared.head().timestamp, history.table().count());
-        self.claimed = self.claimed.or_else(|| doubts.rounds().claim(time, count));
+        if self.claimed.is_none() {
+            self.claimed = doubts.rounds().claim(time, count);
+            self.slices = self.claimed.and_then(|number| Slices::of(&self.shared, number));
+        }
         let Some(number) = self.claimed else {
             *next_at = now + rest;
             return Ok(false);
         };
-        let Some(id) = unless_fatal(review::read(&self.shared, number, Depth::Full))? else {
+        let pause_for = |id: FileId| {
+            let at_leisure = id.size_bytes.max(LEAST_CHUNK_BYTES) as f64 / BYTES_PER_S;
+            Duration::from_secs_f64(at_leisure).min(round.div_f64(count as f64)) * self.readers
+        };
+        // After any failure, a read of the whole chunk judges it.
+        let mut depth = Depth::Full;
+        if let Some(mut slices) = self.slices.take()
+            && slices.read_next()
+        {
+            let pause =
+                pause_for(slices.id).div_f64(slices.id.size_bytes.div_ceil(SLICE_BYTES) as f64);
+            *next_at = (*next_at).clamp(now.saturating_sub(SLACK), now) + pause;
+            if slices.read_bytes < slices.id.size_bytes {
+                self.slices = Some(slices);
+                return Ok(true);
+            }
+            depth = Depth::Probe(0);
+        }
+        let Some(id) = unless_fatal(review::read(&self.shared, number, depth))? else {
             *next_at = now + RETRY;
             return Ok(false);
         };
         // The archive must stand alone, so its copy counts even while there is a local one.
         if let Some(archive) = history.archive().filter(|_| history.shelf().has(id))
-            && check(history, id, Place::Archive, Depth::Full) == Verdict::Lacking
+            && check(history, id, Place::Archive, depth) == Verdict::Lacking
         {
             archive.doubt(id);
         }
         doubts.rounds().on_read(number);
-        let at_leisure = id.size_bytes.max(LEAST_CHUNK_BYTES) as f64 / BYTES_PER_S;
-        let pause = Duration::from_secs_f64(at_leisure).min(round.div_f64(count as f64));
-        (*next_at, self.claimed) = (now + pause * self.readers, None);
+        if let Depth::Full = depth {
+            *next_at = now + pause_for(id);
+        }
+        self.claimed = None;
         Ok(true)
     }
 }

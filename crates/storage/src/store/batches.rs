@@ -56,6 +56,11 @@ impl Store {
         Ok(self.read_batch(digest)?.inspect(|batch| self.cache.add_read(batch)))
     }
 
+    /// Says that a chunk has the batch, so that the cache need not keep it for long.
+    pub fn on_chunked(&self, digest: BatchDigest) {
+        self.cache.spend(&digest);
+    }
+
     fn read_batch(&self, digest: BatchDigest) -> Result<Option<Batch>, Error> {
         let Some(record) = self.log.get(key(digest))? else { return Ok(None) };
         let batch = Batch::read_in_place(&Arc::unwrap_or_clone(record).body.into());
