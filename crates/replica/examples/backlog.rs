@@ -92,10 +92,18 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let Replica { mut writer, mut executor, mut cutter, reader, .. } =
         Replica::open(store, history, committee, &network.opening_balances)?;
     cutter.finish_due_cuts()?;
+    let mut chunker = cutter.take_chunker();
     let blocks = store_backlog(&network, &mut writer)?;
 
     let (started, is_done) = (Instant::now(), AtomicBool::new(false));
     thread::scope(|scope| {
+        named("chunker").spawn_scoped(scope, || {
+            while !is_done.load(Relaxed) {
+                if !chunker.step().expect("the folder has room") {
+                    thread::sleep(REST);
+                }
+            }
+        })?;
         named("cutter").spawn_scoped(scope, || {
             while !is_done.load(Relaxed) {
                 if !cutter.step().expect("the folder has room") {

@@ -71,3 +71,26 @@ fn e10_the_answers_are_true_before_and_after_a_large_bucket_is_filed() {
     assert!(rig.replica.cutter.finish_due_cuts().unwrap() && rig.cuts().len() == 2);
     assert_true_answers(&rig);
 }
+
+#[test]
+fn w15_the_scrub_spreads_a_large_chunk_over_time_and_finds_damage_in_its_middle() {
+    let history = history();
+    let mut rig = Rig::open_with(&history, MemoryDisk::new(0), Options::default());
+    rig.run_to(1);
+    assert!(rig.replica.cutter.finish_due_cuts().unwrap());
+    (0..9).for_each(|_| rig.tend());
+    let mut scrubber = rig.replica.keeper.scrubber(1);
+    let mut busy_seconds = |seconds: std::ops::Range<u64>| {
+        let steps = |&second: &u64| {
+            let step = || scrubber.step(Duration::from_secs(second)).unwrap().then_some(());
+            std::iter::from_fn(step).count() > 0
+        };
+        seconds.filter(steps).count() as u64
+    };
+    assert!(busy_seconds(0..100) >= rig.cuts()[0].chunk_size_bytes / (16 << 20));
+    assert!(rig.is_whole());
+
+    rig.disk.tamper(&rig.chunk_name(0), |it| it[21 << 20] ^= 1).unwrap();
+    busy_seconds(100..200);
+    assert!(!rig.is_whole());
+}
