@@ -9,6 +9,11 @@ use tidewater_protocol::{
 
 use crate::limits::Limits;
 
+/// How far parcels may fill our cap and our window. The rest is for our own clients alone.
+pub(super) fn share_of(bytes: u64) -> u64 {
+    bytes - bytes / 3
+}
+
 pub(super) struct Helping {
     /// All that we author, against the helping limit.
     authored: RateLimiter,
@@ -18,7 +23,7 @@ pub(super) struct Helping {
 
 impl Helping {
     pub fn new(limits: &Limits) -> Self {
-        let authored = RateLimiter::new((limits.rate_bytes_per_s * 2).div_ceil(3), limits.step());
+        let authored = RateLimiter::new(share_of(limits.rate_bytes_per_s), limits.step());
         Self { authored, checking_bytes: vec![0; limits.size] }
     }
 

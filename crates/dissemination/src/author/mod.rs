@@ -25,7 +25,7 @@ use crate::flow::Grants;
 use crate::limits::Limits;
 use crate::queue::{FairQueue, Pending, counted_batch_bytes};
 use crate::rate_cap::RateCap;
-use crate::{ClientId, Room, Usage};
+use crate::{ClientId, Parcel, Room, Usage};
 
 /// Those who take equal turns in a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -141,10 +141,12 @@ impl Author {
         &mut self,
         step: &Step,
         from: ValidatorIndex,
-        size_bytes: u64,
+        parcel: &Parcel,
+        reserved_bytes: u64,
     ) -> bool {
         let spare_bytes = self.spare_bytes(step);
-        spare_bytes > 0 && self.helping.reserve(from, size_bytes, spare_bytes)
+        fits(parcel.transfers.len(), parcel.size_bytes(), spare_bytes)
+            && self.helping.reserve(from, reserved_bytes, spare_bytes)
     }
 
     /// Ends a reservation, and queues the transfers that came of it. Says whether the room was still there.
@@ -155,7 +157,8 @@ impl Author {
         transfers: Vec<Pending>,
     ) -> bool {
         self.helping.release(from, reserved_bytes);
-        if self.spare_bytes(step) == 0 {
+        let size_bytes = transfers.iter().map(Pending::counted_bytes).sum();
+        if !fits(transfers.len(), size_bytes, self.spare_bytes(step)) {
             return false;
         }
         for pending in transfers.into_iter().filter(|pending| self.in_flight.insert(pending.id)) {
@@ -168,7 +171,10 @@ impl Author {
     /// What we could seal soon beside all that is queued. Peers get only this: they have other
     /// authors to turn to, and our own clients may not.
     fn spare_bytes(&self, step: &Step) -> u64 {
-        let most_bytes = self.sealable_bytes(&step.limits).min(step.limits.soon_bytes());
+        let window_bytes = self.grants.window_bytes();
+        let kept_bytes = window_bytes - helping::share_of(window_bytes);
+        let sealable_bytes = self.sealable_bytes(&step.limits).saturating_sub(kept_bytes);
+        let most_bytes = sealable_bytes.min(step.limits.soon_bytes());
         most_bytes.saturating_sub(self.queue.bytes()) * u64::from(self.helping.is_open(step.now))
     }
 
@@ -248,4 +254,9 @@ impl Author {
             self.queue.push(accepted_at.unwrap_or(now), source, pending, size_bytes);
         }
     }
+}
+
+/// Any room at all is room for one transfer.
+fn fits(count: usize, size_bytes: u64, room_bytes: u64) -> bool {
+    room_bytes > 0 && (count == 1 || size_bytes <= room_bytes)
 }

@@ -141,6 +141,64 @@ fn d18_a_helper_whose_window_is_full_declines() {
     assert_eq!(cluster.sent_of("decline").count(), 1);
 }
 
+/// How many of its client's transfers an author carries in 10 s, if a batch takes 400 ms and its
+/// window is 200 transfers. A liar hands it parcels of `junk_count` transfers without a pause.
+fn carried_beside_parcels_of(junk_count: usize) -> usize {
+    let mut cluster = four();
+    cluster.lose(|sent| matches!(sent.message.kind(), "grant" | "hand-off"));
+    (1..4).for_each(|from| grant(&mut cluster, from, 100_000));
+    let (mut on_the_way, mut carried) = (VecDeque::from(vec![Vec::new(); 20]), 0);
+    let (mut junk, mut waiting) = (cluster.transfers(0, 500), cluster.transfers(0, 500));
+    for number in 0..500 {
+        junk.extend(cluster.transfers(junk_count - junk.len(), 500));
+        let declined = cluster.sent_of("decline").count();
+        cluster.deliver(3, 0, Message::HandOff(Parcel { number, transfers: junk.clone() }));
+        if cluster.sent_of("decline").count() == declined {
+            junk.clear();
+        }
+        // A client that is refused stays away for a while.
+        if number % 8 == 0 {
+            waiting.extend(cluster.transfers(200 - waiting.len(), 500));
+            let count = accepted(&cluster.submit(0, 1, &waiting));
+            carried += waiting.drain(..count).count();
+        }
+        cluster.wait(ms(20));
+        on_the_way.push_back(std::mem::take(&mut cluster.certified));
+        cluster.certified = on_the_way.pop_front().unwrap();
+        cluster.commit();
+    }
+    carried
+}
+
+#[test]
+fn d18_a_liars_parcels_leave_a_helpers_window_to_its_own_clients() {
+    let alone = carried_beside_parcels_of(0);
+    let carried = [10, 50, 2_000].map(carried_beside_parcels_of);
+    assert!(carried.iter().all(|it| 10 * it >= 9 * alone), "{carried:?} of {alone}");
+}
+
+/// Repeats leave the room free, so liars could have them checked without end.
+#[test]
+fn d18_no_parcel_is_checked_while_work_queues() {
+    let mut cluster = four();
+    cluster.waiting_jobs = Some(VecDeque::new());
+    flood(&mut cluster, 1, 1, 1);
+    cluster.wait(ms(500));
+    let transfers = cluster.transfers(1, 500);
+    cluster.deliver(3, 0, Message::HandOff(Parcel { number: 0, transfers }));
+    assert_eq!(cluster.sent_of("decline").count(), 1);
+}
+
+/// Or it would have to fetch them, which costs more and makes it later still.
+#[test]
+fn d20_a_validator_that_lags_goes_on_reading_authors_whose_batches_are_committed() {
+    let mut cluster = four();
+    cluster.set_disk(3, Disk::Stuck);
+    let count = offer(&mut cluster, &[0, 1, 2], 50);
+    assert_eq!((cluster.nodes[0].log.len(), cluster.nodes[3].log.len()), (count, 0));
+    assert!(cluster.nodes[3].muted.is_empty());
+}
+
 #[test]
 fn d20_an_author_beyond_its_grant_is_held_back_only_while_work_queues() {
     for (disk, is_held_back) in [(Disk::Prompt, false), (Disk::Stuck, true)] {

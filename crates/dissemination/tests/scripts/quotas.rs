@@ -241,8 +241,10 @@ fn d6_a_restarted_author_keeps_to_what_its_last_batch_owes_even_if_its_clock_wen
         let mut cluster = Cluster::with(100, |limits| limits.batch_interval_ms = 400);
         let author = |cluster: &mut Cluster, count| {
             let transfers = cluster.transfers(count, 200);
-            cluster.deliver(2, 1, Message::HandOff(Parcel { number: 0, transfers }));
+            cluster.submit(1, 0, &transfers);
         };
+        // It hears from nobody, and so hands nothing off.
+        cluster.lose(|sent| sent.message.kind() == "grant");
         cluster.run(ms(2_000));
         author(&mut cluster, before);
         while cluster.nodes[1].log.is_empty() {
@@ -253,7 +255,9 @@ fn d6_a_restarted_author_keeps_to_what_its_last_batch_owes_even_if_its_clock_wen
         cluster.restart(1);
         author(&mut cluster, after);
         cluster.wait(ms(1_500));
-        assert!(cluster.batches_by(1).len() >= 2);
+        let counts =
+            cluster.batches_by(1).into_iter().map(|it| it.header().transfer_count as usize);
+        assert_eq!(Vec::from_iter(counts), [before, after]);
         assert!(cluster.nodes.iter().all(|node| node.muted.is_empty()));
     }
 }
