@@ -287,8 +287,7 @@ impl Clients {
         if is_with_sdk {
             self.by_id.insert(id, flight);
             let transfer = self.flights[flight].transfer.clone();
-            // That is how the SDK tells its caller of an overload.
-            self.flights[flight].was_told_busy = self.sdk(home, world).is_backed_up();
+            self.flights[flight].was_told_busy = self.sdk(home, world).passes_on_busy(world.now());
             self.sdk(home, world).submit(flight, &transfer, &via, world);
             return self.flush(home, hosts, world);
         }

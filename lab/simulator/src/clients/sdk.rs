@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use tidewater_client::dispatch::{CheckResult, Dispatcher, Order, Outgoing, Slot, Start, TICK};
-use tidewater_client::{Failure, Refusal};
+use tidewater_client::{Failure, Reason, Refusal};
 use tidewater_protocol::{Epoch, Timestamp, Transfer, TransferId, ValidatorIndex};
 use tidewater_testkit::START;
 use tidewater_validator::ClientId;
@@ -19,6 +19,8 @@ const READ_TIMEOUT: Duration = Duration::from_secs(10);
 const PING_TIMEOUT: Duration = Duration::from_secs(20);
 /// An SDK that gets no receipt of a new epoch learns of it from statuses or seeds within this time.
 const LEARNING_TIME: Duration = Duration::from_secs(1);
+/// For so long after a "busy", a wait in the SDK counts as an open refusal.
+const BUSY_TIME: Duration = Duration::from_secs(5);
 
 /// The submission stream to one validator.
 #[derive(Clone, Copy)]
@@ -47,6 +49,7 @@ pub struct Sdk {
     streams: Vec<Option<Stream>>,
     stream_count: u32,
     is_tick_scheduled: bool,
+    busy_until: Timestamp,
 }
 
 impl Sdk {
@@ -72,6 +75,7 @@ impl Sdk {
             streams: vec![None; size],
             stream_count: 0,
             is_tick_scheduled: false,
+            busy_until: Timestamp(0),
         }
     }
 
@@ -93,12 +97,13 @@ impl Sdk {
         self.dispatcher.counters.failovers
     }
 
-    /// The first attempt goes to all of `via`, or if that is empty, where the SDK likes.
-    /// Whether a caller's `submit` would wait now (F2).
-    pub fn is_backed_up(&self) -> bool {
-        self.dispatcher.is_backed_up()
+    /// Whether a caller's `submit` would wait now because validators are busy (F2). Their silence
+    /// makes it wait too, but tells it nothing.
+    pub fn passes_on_busy(&self, now: Timestamp) -> bool {
+        self.dispatcher.is_backed_up() && now < self.busy_until
     }
 
+    /// The first attempt goes to all of `via`, or if that is empty, where the SDK likes.
     pub fn submit(
         &mut self,
         flight: usize,
@@ -135,6 +140,9 @@ impl Sdk {
         it: Refusal,
         now: Timestamp,
     ) {
+        if it.reason == Reason::Busy {
+            self.busy_until = now + BUSY_TIME;
+        }
         self.dispatcher.refused(self.slot(from), id, it, self.instant(now));
     }
 
