@@ -173,6 +173,6 @@ fn a_client_with_more_than_one_author_can_take_is_sent_on_to_the_others() {
         }
     });
     let busy = testnet.metric(0, "tidewater_transfers_refused_total{reason=\"busy\"}");
-    assert!(busy >= Some(12.0), "{busy:?}");
+    assert!(busy >= Some(48.0), "{busy:?}");
     assert_eq!(balance(&testnet, 1), Some(FUNDS - 64));
 }
