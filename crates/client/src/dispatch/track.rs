@@ -89,9 +89,9 @@ impl Timing {
     }
 }
 
-/// An honest validator may make a transfer wait for both of the intervals in genesis.
+/// An honest validator may make a transfer wait for a batch, for statements and for a block.
 fn timeout_for_intervals(parameters: &Parameters) -> Duration {
-    2 * (parameters.batch_interval() + parameters.block_interval())
+    2 * (parameters.batch_interval() + 2 * parameters.block_interval())
 }
 
 /// What to do about an endpoint's oldest transfers.
