@@ -14,8 +14,6 @@ use crate::{Excerpt, FileId};
 
 /// What a reader has fetched around each place that it needs.
 const BORROWED_BYTES: u64 = 64 << 10;
-/// Twice what repair asks for at once.
-const MAX_HELD_BYTES: usize = 32 << 20;
 /// The most parts that wait to be asked for. Whoever needs another says so again.
 const MAX_WANTED: usize = 256;
 
@@ -72,6 +70,9 @@ impl Default for Peers {
 }
 
 impl Peers {
+    /// If more has come and is not taken, the oldest is dropped.
+    pub const MAX_HELD_BYTES: usize = 56 << 20;
+
     /// How long a read waits for a part. At first it does not, and has to be made again.
     pub fn set_patience(&self, patience: Duration) {
         self.state.lock().patience = patience;
@@ -103,7 +104,7 @@ impl Peers {
         state.wanted.remove(&part);
         state.held_bytes += bytes.len();
         state.held_bytes -= state.held.put(part, bytes).map_or(0, |twice| twice.len());
-        while state.held_bytes > MAX_HELD_BYTES
+        while state.held_bytes > Self::MAX_HELD_BYTES
             && let Some((_, oldest)) = state.held.pop_lru()
         {
             state.held_bytes -= oldest.len();

@@ -1,4 +1,4 @@
-//! Which checkpoints the data folder holds, which one is being fetched, and which files may go.
+//! Which checkpoints the data folder holds, which are being fetched, and which files may go.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_history::{Checkpoint, Description, FileId, FileKind, Offer};
-use tidewater_protocol::{CutNumber, Height};
+use tidewater_protocol::{CutNumber, Height, Timestamp};
 use tidewater_storage::{Error, Store};
 
 use super::Files;
@@ -28,8 +28,8 @@ pub(crate) struct Checkpoints {
 #[derive(Default)]
 struct State {
     saved: BTreeMap<Height, (Offer, Arc<Checkpoint>)>,
-    /// The one whose files repair is fetching.
-    target: Option<Arc<Checkpoint>>,
+    /// Those whose files repair is fetching, oldest first.
+    targets: Vec<Arc<Checkpoint>>,
     /// What the validator has asked for since repair last looked.
     order: Option<Option<Box<Description>>>,
     /// The files of all of those.
@@ -38,7 +38,7 @@ struct State {
 
 impl State {
     fn name_files(&mut self) {
-        let all = self.saved.values().map(|(_, it)| it).chain(&self.target);
+        let all = self.saved.values().map(|(_, it)| it).chain(&self.targets);
         self.named = all.flat_map(|it| it.files()).copied().collect();
     }
 
@@ -78,7 +78,7 @@ impl Checkpoints {
         self.state.lock().saved.values().rev().map(|&(offer, _)| offer).collect()
     }
 
-    /// Whether a saved checkpoint or the target has this file.
+    /// Whether a saved checkpoint or a target has this file.
     pub fn name(&self, file: FileId) -> bool {
         self.state.lock().named.contains(&file)
     }
@@ -110,15 +110,30 @@ impl Checkpoints {
         self.state.lock().order.take()
     }
 
+    /// The newest of the [`Self::targets`].
     pub fn target(&self) -> Option<Arc<Checkpoint>> {
-        self.state.lock().target.clone()
+        self.state.lock().targets.last().cloned()
     }
 
+    pub fn targets(&self) -> Vec<Arc<Checkpoint>> {
+        self.state.lock().targets.clone()
+    }
+
+    /// Earlier targets stay beside a new one for as long as peers surely have them. Otherwise a join
+    /// would never end if its last step took longer than a cut.
     pub fn set_target(&self, target: Option<Arc<Checkpoint>>) {
         let (_changing, mut state) = (self.changing.lock(), self.state.lock());
-        state.target = target;
+        let stays = |old: &Checkpoint, new: &Checkpoint| {
+            old.height() < new.height() && time_of(new) < time_of(old) + KEPT_FOR / 2
+        };
+        state.targets.retain(|old| target.as_ref().is_some_and(|new| stays(old, new)));
+        state.targets.extend(target);
         state.name_files();
     }
+}
+
+fn time_of(checkpoint: &Checkpoint) -> Timestamp {
+    checkpoint.description.manifest.head.timestamp
 }
 
 impl Shared {
@@ -170,7 +185,6 @@ impl Shared {
     ) -> Result<Option<Height>, Error> {
         let own = self.checkpoints.up_to(self.executed_height());
         let [newest, before, ..] = &own[..] else { return Ok(None) };
-        let time_of = |it: &Checkpoint| it.description.manifest.head.timestamp;
         let is_recent = |it: &&Arc<_>| !is_short && time_of(newest) < time_of(it) + KEPT_FOR;
         let mut first = own[2..].iter().take_while(is_recent).last().unwrap_or(before).height();
         if is_full && self.checkpoint_reads_back(newest)? {

@@ -1,7 +1,8 @@
 //! Bringing one file to the shelf, a part at a time.
 //!
 //! Each part comes from the first source that has it intact: the shelf's own damaged copy, the
-//! archive, or any peer. So a file is mended even if no single copy of it is whole.
+//! archive, or any peer. So a file is mended even if no single copy of it is whole. An archive has
+//! hardly any of the present state, so for that the peers come first.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -34,6 +35,8 @@ struct Slot {
     part: Part,
     bytes: Option<Bytes>,
     seek_at: Duration,
+    /// When it was first sought.
+    since: Option<Duration>,
 }
 
 pub(super) enum Progress {
@@ -45,7 +48,7 @@ pub(super) enum Progress {
 
 impl Slot {
     fn new(part: Part) -> Self {
-        Self { part, bytes: None, seek_at: Duration::ZERO }
+        Self { part, bytes: None, seek_at: Duration::ZERO, since: None }
     }
 }
 
@@ -111,14 +114,17 @@ impl Download {
         let [shelf, archive] = [Place::Shelf, Place::Archive]
             .map(|it| history.pages(self.file, it, Caching::Bypassed));
         let archive = archive.filter(|_| self.file.kind != FileKind::Sheet);
+        let head_start = if self.file.kind == FileKind::State { RETRY } else { Duration::ZERO };
         let mut has_any = false;
-        for Slot { part, bytes, seek_at } in self.window.iter_mut().filter(|it| it.bytes.is_none())
-        {
+        for slot in self.window.iter_mut().filter(|it| it.bytes.is_none()) {
+            let Slot { part, bytes, seek_at, since } = slot;
             *bytes = history.peers().take(*part);
             if bytes.is_none() && *seek_at <= now {
                 *seek_at = now + REMINDER_INTERVAL;
+                let archives_turn = *since.get_or_insert(now) + head_start;
                 *bytes = shelf.as_ref().and_then(|it| it.read(part.range()).ok()).or_else(|| {
-                    let archive = archive.as_ref().filter(|_| self.archive_rests_until <= now)?;
+                    let is_due = self.archive_rests_until.max(archives_turn) <= now;
+                    let archive = archive.as_ref().filter(|_| is_due)?;
                     let read = archive.read(part.range());
                     if let Err(Error::Unavailable(_)) = read {
                         self.archive_rests_until = now + super::GIVE_WAY_AFTER;

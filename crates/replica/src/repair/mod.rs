@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_history::{FileId, FileKind};
+use tidewater_history::{FileId, FileKind, Part, Peers};
 use tidewater_storage::Error;
 
 pub(crate) use self::check::reads_back;
@@ -36,7 +36,8 @@ const RETRY: Duration = Duration::from_secs(2);
 /// The most parts that are asked for or held, of all history together.
 const WINDOW_PARTS: usize = 16;
 /// The same for state. A joiner must fetch it faster than it changes, from peers that are far away.
-const STATE_WINDOW_PARTS: usize = 40;
+/// Both windows may arrive during one step, and must then be held until the next.
+const STATE_WINDOW_PARTS: usize = Peers::MAX_HELD_BYTES / Part::MAX_BYTES as usize - WINDOW_PARTS;
 /// A file of which nothing has come for this long gives its place to another.
 const GIVE_WAY_AFTER: Duration = Duration::from_secs(20);
 

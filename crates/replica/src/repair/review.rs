@@ -68,7 +68,9 @@ impl Reviewer {
         if self.current.is_none() {
             self.current = self.begin_if_due(shared, now);
         }
-        let may_go_on = self.retry_at <= now && shared.doubts.has_room();
+        // A join must not wait for the archive, and nothing is whole until it has ended.
+        let is_joining = shared.checkpoints.target().is_some();
+        let may_go_on = self.retry_at <= now && shared.doubts.has_room() && !is_joining;
         let Some(review) = self.current.as_mut().filter(|_| may_go_on) else { return Ok(false) };
         if unless_fatal(review.advance(shared, &mut self.last_state, now))?.is_none() {
             // The wait is no work, so it earns no rest.
@@ -166,14 +168,20 @@ fn list_state(shared: &Shared, last_read: Option<FileId>) -> Result<Vec<FileId>,
     for &file in files.iter().filter(|&&it| is_lost(it)) {
         doubts.raise(history, file, Cause::FailedCheck);
     }
-    let (earlier, later): (Vec<_>, Vec<_>) = files.iter().partition(|&&it| Some(it) <= last_read);
+    Ok(next_turn(&files, last_read))
+}
+
+/// A round goes from new to old. The other way it would never end, since cuts add files faster than
+/// reviews read them.
+fn next_turn(files: &BTreeSet<FileId>, last_read: Option<FileId>) -> Vec<FileId> {
+    let (left, done): (Vec<_>, Vec<_>) = files.iter().rev().partition(|&&it| Some(it) < last_read);
     let within = |size_bytes: &mut u64, file: FileId| {
         (std::mem::replace(size_bytes, *size_bytes + file.size_bytes) < FULL_READ_BYTES)
             .then_some(file)
     };
-    let mut due: Vec<_> = later.into_iter().chain(earlier).scan(0, within).collect();
+    let mut due: Vec<_> = left.into_iter().chain(done).scan(0, within).collect();
     due.reverse();
-    Ok(due)
+    due
 }
 
 /// Puts a group's unlisted chunks in doubt, and returns the size of all its chunks. The archive is
@@ -224,4 +232,29 @@ pub(super) fn read(shared: &Shared, number: u64, depth: Depth) -> Result<FileId,
 
 fn cut(shared: &Shared, number: u64) -> Result<Cut, Error> {
     Ok(shared.history.table().get(CutNumber(number))?.expect("the table only grows"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Keys stay for ever, while all other files are replaced between two reviews.
+    #[test]
+    fn w15_old_files_of_state_keep_their_turn_however_fast_new_ones_come() {
+        let file = |number| FileId {
+            kind: FileKind::State,
+            number: CutNumber(number),
+            hash: Default::default(),
+            size_bytes: FULL_READ_BYTES / 10,
+        };
+        let (mut last_read, mut reads) = (None, [0; 30]);
+        for review in 1..=20 {
+            let files = (0..30).chain(review * 100..review * 100 + 50).map(file).collect();
+            for due in next_turn(&files, last_read).into_iter().rev() {
+                reads.get_mut(due.number.0 as usize).into_iter().for_each(|count| *count += 1);
+                last_read = Some(due);
+            }
+        }
+        assert!(reads.iter().all(|&count| count >= 2), "{reads:?}");
+    }
 }

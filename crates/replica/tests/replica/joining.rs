@@ -1,5 +1,6 @@
 //! E14: starting from a peer's checkpoint, and filling in what lies behind it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{Height, Position};
@@ -9,6 +10,7 @@ use tidewater_validator::{Description, HistoryReply, HistoryRequest, Missing, Wr
 
 use crate::history::{BLOCKS, History};
 use crate::rig::Rig;
+use crate::taking_up::archive_files;
 
 /// The peer's checkpoint before its newest.
 pub fn checkpoint_of(peer: &Rig) -> (Height, Box<Description>) {
@@ -121,14 +123,18 @@ fn a_checkpoint_with_a_file_missing_or_that_we_have_overtaken_is_not_taken() {
     assert_eq!(rig.after_power_loss(0).replica.restored.executed_height, height);
 }
 
-/// The peer keeps nothing for the joiner, and sends a few parts for each cut that it makes.
+/// The peer keeps nothing for the joiner, and withholds one file of each checkpoint but the last.
 #[test]
 fn e14_a_join_outlasts_turns_of_the_slices_and_fetches_no_file_twice() {
     let history = History::new();
     let (mut peer, mut rig) = (Rig::at(&history, 42), Rig::at(&history, 0));
     let first = checkpoint_of(&peer).1.manifest.files;
+    let mut withheld = Vec::new();
     for height in (49..=BLOCKS).step_by(7) {
-        rig.write([Write::Join(Some(checkpoint_of(&peer).1))]);
+        let (_, description) = checkpoint_of(&peer);
+        let root = withheld.push_mut(*description.manifest.files.last().unwrap());
+        peer.disk.remove(&root.name()).unwrap();
+        rig.write([Write::Join(Some(description))]);
         rig.tend();
         peer.run_to(height);
         rig.supply_parts(&[&peer]);
@@ -139,12 +145,62 @@ fn e14_a_join_outlasts_turns_of_the_slices_and_fetches_no_file_twice() {
     rig.fetch(description, &peer);
     rig.keep();
     assert!(rig.files("state-").len() <= peer.files("state-").len() + 4, "old files have gone");
+    rig.asked.retain(|it| !matches!(it, Missing::Part(it) if withheld.contains(&it.file)));
     assert!(rig.asked.iter().all(|part| rig.asked.iter().filter(|it| *it == part).count() == 1));
 
     let mut rig = rig.after_power_loss(0);
     assert_eq!(rig.replica.restored.executed_height, height);
     rig.run_to(BLOCKS);
     assert_eq!(rig.cuts(), peer.cuts());
+}
+
+/// Each checkpoint is named before the last part of the one before it has been written.
+#[test]
+fn e14_a_join_ends_although_each_checkpoint_takes_longer_to_fetch_than_to_make() {
+    let history = History::new();
+    let (mut peer, mut rig) = (Rig::at(&history, 42), Rig::at(&history, 0));
+    let joined_at = (42..=BLOCKS).step_by(7).find(|&height| {
+        peer.run_to(height);
+        rig.write([Write::Join(Some(checkpoint_at(&peer, Height(height))))]);
+        rig.tend();
+        rig.supply_parts(&[&peer]);
+        rig.is_restartable
+    });
+    assert_eq!(joined_at, Some(49));
+    let mut rig = rig.after_power_loss(0);
+    assert_eq!(rig.replica.restored.executed_height, Height(42));
+    rig.run_to(49);
+    assert_eq!(rig.cuts(), peer.cuts());
+}
+
+/// Each call could hold the join up for half a minute.
+#[test]
+fn e14_a_join_that_peers_supply_never_waits_for_the_archive() {
+    let history = History::new();
+    let (peer, mut rig) = (Rig::at(&history, BLOCKS), Rig::archiving(&history, Arc::default()));
+    rig.run_sealed_to(50);
+    (rig.archiver, *rig.objects().requests.lock()) = Default::default();
+    rig.reader().want_review(1);
+    let (height, description) = checkpoint_of(&peer);
+    rig.write([Write::Join(Some(description))]);
+    assert!((0..1_000).any(|_| {
+        assert_eq!(*rig.objects().requests.lock(), Default::default());
+        rig.repairer.step(rig.now).unwrap();
+        rig.supply_parts(&[&peer]);
+        rig.is_restartable
+    }));
+    assert_eq!(rig.after_power_loss(0).reader().head().height, height);
+}
+
+#[test]
+fn w10_a_file_of_state_that_no_peer_supplies_comes_from_the_archive() {
+    let history = History::new();
+    let (peer, mut rig) = (Rig::aged(&history), Rig::archiving(&history, Arc::default()));
+    let (height, description) = checkpoint_of(&peer);
+    archive_files(&peer, &description);
+    *rig.objects().objects.lock() = peer.objects().objects.lock().clone();
+    rig.fetch(description, &Rig::at(&history, 0));
+    assert_eq!(rig.store.checkpoints().unwrap(), [height]);
 }
 
 #[test]

@@ -51,7 +51,7 @@ fn forge(rig: &Rig, name: &str, items: impl Iterator<Item = Item>) {
     rig.objects().put(&name, &mut &forged[..]).unwrap();
 }
 
-fn archive_files(rig: &Rig, description: &Description) {
+pub fn archive_files(rig: &Rig, description: &Description) {
     for &file in &description.manifest.files {
         let name = format!("{}/state/000000000/{}", Archive::prefix_of(identity(rig)), file.name());
         let pages = rig.reader().history().shelf().pages(file, Caching::Allowed);
