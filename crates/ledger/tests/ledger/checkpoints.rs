@@ -1,7 +1,13 @@
 //! E13: a checkpoint is the state at one height, whatever executes while it is read.
 
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tidewater_ledger::{Ledger, Malformed};
-use tidewater_protocol::Transfer;
+use tidewater_protocol::{Order, Outcome, Reference, Rejection, Transfer};
+use tidewater_testkit::START;
 
 use crate::books::{Books, Checkpoint, restore};
 
@@ -123,4 +129,85 @@ fn e13_a_trickle_of_payments_leaves_a_bounded_number_of_files_and_idle_time_adds
     books.execute(9_000_000, &[]);
     assert_eq!(roll(&mut books), 0);
     books.snapshot(|_| {});
+}
+
+/// A few orders of any kind among many wallets, some credits to a busy one, and some repeats.
+fn trickle(books: &Books, at_ms: u64, old: &[Transfer], random: &mut ChaCha8Rng) -> Vec<Transfer> {
+    let (network, height) = (&books.network, books.ledger.head().height);
+    let settings = |wallet, currency| books.ledger.settings(wallet, currency, height).unwrap();
+    let mut transfers = Vec::new();
+    for _ in 0..random.random_range(0..6) {
+        let wallets = [0, 1, 2].map(|it| 20 + 30 * it + random.random_range(0..30));
+        let (signers, action) = network.random_order(&wallets, &settings, random);
+        let deadline = START + Duration::from_millis(at_ms + random.random_range(0..20_000));
+        let order = Order {
+            reference: Reference([random.random_range(0..2); 16]),
+            deadline: deadline.claiming(random.random_range(0..2)),
+            ..network.draft(&signers, action)
+        };
+        transfers.push(network.cosign(&signers, &order));
+        transfers.push(books.transfer((0, 1, 1), random.random(), at_ms + 5_000));
+        transfers.extend(old.iter().nth_back(random.random_range(0..60)).cloned());
+    }
+    transfers
+}
+
+/// Unlike in most tests, each cut writes only a small part of each table. The second ledger runs
+/// rival blocks, writes its checkpoints late, and loses those that it has not finished.
+#[test]
+fn e13_a_ledger_that_is_late_rolls_back_and_restarts_writes_the_same_files() {
+    const BLOCKS: usize = 300;
+    let (at_ms, ends_cut) = (|index: usize| index as u64 * 700, |index: usize| index % 3 == 2);
+    let mut duplicates = 0;
+    for seed in 0..8 {
+        let (mut calm, mut random) = (Books::new(), ChaCha8Rng::seed_from_u64(seed));
+        let funding = (20..400).map(|wallet| calm.transfer((2, wallet, 1_000), 0, 1_000));
+        let (mut sent, mut log) = (Vec::new(), Vec::new());
+        let mut transfers = Vec::from_iter(funding);
+        for index in 0..BLOCKS {
+            let batches = Vec::from_iter(transfers.chunks(100));
+            let lines = calm.execute(at_ms(index), &batches).1;
+            let duplicate = Some(Outcome::rejected(Rejection::DuplicateReference));
+            duplicates += lines.iter().filter(|it| it.outcome() == duplicate).count();
+            if ends_cut(index) {
+                roll(&mut calm);
+            }
+            sent.extend_from_slice(&transfers);
+            let next = trickle(&calm, at_ms(index + 1), &sent, &mut random);
+            log.push((
+                std::mem::replace(&mut transfers, next),
+                lines,
+                calm.tip,
+                calm.rolled.clone(),
+            ));
+        }
+
+        let (mut shaken, mut index) = (Books::new(), 0);
+        let (mut due, mut written) = (VecDeque::new(), BTreeSet::new());
+        while index < BLOCKS {
+            let (transfers, lines, tip, _) = &log[index];
+            let batches = Vec::from_iter(transfers.chunks(100));
+            assert_eq!(&shaken.execute(at_ms(index), &batches).1, lines, "seed {seed}");
+            due.extend(ends_cut(index).then(|| (index, shaken.ledger.pin())));
+            index += 1;
+            let rival = trickle(&shaken, at_ms(index), &sent, &mut random);
+            shaken.execute_tentatively(at_ms(index + 30), &Vec::from_iter(rival.chunks(100)));
+            if let Some((cut, capture)) = due.pop_front_if(|_| random.random_bool(0.4)) {
+                let rolled = shaken.write(&capture, shaken.rolled.clone().as_ref(), |_| {});
+                shaken.rolled = Some(rolled);
+                shaken.ledger.unpin();
+                assert!(shaken.rolled == log[cut].3, "seed {seed}, block {cut}");
+                written.insert(cut);
+            }
+            shaken.ledger.roll_back();
+            shaken.tip = *tip;
+            if let Some(&cut) = written.last().filter(|_| random.random_bool(0.05)) {
+                shaken.ledger = restore(shaken.rolled.as_ref().unwrap());
+                (shaken.tip, index, due) = (log[cut].2, cut + 1, VecDeque::new());
+            }
+        }
+        assert!(written.len() > BLOCKS / 4);
+        calm.snapshot(|_| {});
+    }
+    assert!(duplicates > 0, "no claim was met");
 }
