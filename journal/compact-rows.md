@@ -8,6 +8,7 @@ The row also had to mend [clients-89](bugs/clients-89-credits-stall-an-outbox.md
 ## The row
 
 It has 42 bytes: 20 of the wallet's hash, 1 of currency, 8 of balance, 6 for the latest movement, 3 for each of two counts, and 1 of marks. Two bits of that are free, for holds and policies.
+[The review](review-of-state.md) then moved a byte from the counts to the currency, so an account is now busy from its 2^20th movement.
 
 ### Debits
 

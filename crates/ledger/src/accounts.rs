@@ -35,8 +35,8 @@ pub(crate) struct Accounts {
 impl Accounts {
     pub fn new(currencies: &[CurrencyRules], opening: &OpeningBalances) -> Self {
         let (mut rows, mut unissued) = (Rows::zeroed(0), vec![u64::MAX; currencies.len()]);
-        for (rules, currency) in currencies.iter().zip(0..=u8::MAX) {
-            rows.push(AccountKey { wallet: WalletHash::of(&rules.issuer), currency }, 0);
+        for (currency, rules) in currencies.iter().enumerate() {
+            rows.push(AccountKey::new(WalletHash::of(&rules.issuer), currency), 0);
         }
         let holders = opening.iter().filter_map(|balance| {
             let currency = currencies.iter().position(|it| it.currency == balance.currency)?;
@@ -44,7 +44,7 @@ impl Accounts {
         });
         for (wallet, (balance, currency)) in WalletHash::beside(holders, |(it, _)| it.wallet) {
             unissued[currency] -= balance.amount;
-            rows.push(AccountKey { wallet, currency: currency as u8 }, balance.amount);
+            rows.push(AccountKey::new(wallet, currency), balance.amount);
         }
         (0..).zip(unissued).for_each(|(issuer, balance)| rows.set_balance(issuer, balance));
         let opening_count = rows.len();
@@ -62,7 +62,7 @@ impl Accounts {
             let mut carried = Vec::from_iter(currencies.iter().map(Carried::new));
             for account in 0..rows.len() {
                 let key = rows.key(account);
-                let entry = carried.get_mut(usize::from(key.currency))?;
+                let entry = carried.get_mut(key.currency())?;
                 entry.new_count +=
                     u32::from(account >= opening_count && key.wallet != entry.issuer);
             }
@@ -98,11 +98,11 @@ impl Accounts {
     #[inline]
     pub fn key_of(&self, wallet: WalletHash, currency: Currency) -> Option<AccountKey> {
         let place = self.carried.iter().position(|it| it.currency == currency)?;
-        Some(AccountKey { wallet, currency: place as u8 })
+        Some(AccountKey::new(wallet, place))
     }
 
     pub fn open(&mut self, key: AccountKey) -> AccountNumber {
-        let entry = &mut self.carried[usize::from(key.currency)];
+        let entry = &mut self.carried[key.currency()];
         let is_issuer = key.wallet == entry.issuer;
         entry.new_count += u32::from(!is_issuer);
         let account = self.rows.push(key, if is_issuer { u64::MAX } else { 0 });
@@ -114,7 +114,7 @@ impl Accounts {
     pub fn truncate(&mut self, count: AccountNumber) {
         for account in count..self.len() {
             let key = self.rows.key(account);
-            let entry = &mut self.carried[usize::from(key.currency)];
+            let entry = &mut self.carried[key.currency()];
             entry.new_count -= u32::from(key.wallet != entry.issuer);
             self.index.remove(key, account);
         }
@@ -156,13 +156,13 @@ impl Accounts {
 
     /// Whether one of the first `count` accounts is the wallet's.
     pub fn has_wallet(&self, wallet: WalletHash, count: AccountNumber) -> bool {
-        let mut keys = (0..self.carried.len()).map(|it| AccountKey { wallet, currency: it as u8 });
+        let mut keys = (0..self.carried.len()).map(|it| AccountKey::new(wallet, it));
         keys.any(|key| self.find_key(&key).is_some_and(|account| account < count))
     }
 
     #[inline]
     fn currency_of(&self, account: AccountNumber) -> &Carried {
-        &self.carried[usize::from(self.rows.key(account).currency)]
+        &self.carried[self.rows.key(account).currency()]
     }
 
     #[inline]

@@ -25,8 +25,8 @@ impl Ledger {
         let Accounts { mut rows, opening_count, .. } = self.accounts;
         let mut count = 0;
         for (wallet, _) in WalletHash::beside(wallets, |&wallet| wallet) {
-            for currency in (0..=u8::MAX).take(currencies.len()) {
-                rows.push(AccountKey { wallet, currency }, amount);
+            for currency in 0..currencies.len() {
+                rows.push(AccountKey::new(wallet, currency), amount);
             }
             count += 1;
         }

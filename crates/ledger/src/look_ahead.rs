@@ -39,11 +39,9 @@ impl<'a> LookAhead<'a> {
             for (leg, &[from, to]) in
                 instruction.legs().iter().zip(instruction.parties.as_chunks().0)
             {
-                let key = accounts
-                    .key_of(from, leg.currency)
-                    .unwrap_or(AccountKey { wallet: from, currency: 0 });
+                let key = accounts.key_of(from, leg.currency).unwrap_or(AccountKey::new(from, 0));
                 self.hashes.push(accounts.begin_guess(&key));
-                self.hashes.push(accounts.begin_guess(&AccountKey { wallet: to, ..key }));
+                self.hashes.push(accounts.begin_guess(&AccountKey::new(to, key.currency())));
             }
             controls.table.warm_slots(&instruction.parties);
         }

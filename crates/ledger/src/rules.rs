@@ -86,7 +86,7 @@ impl Entry<'_> {
         check_parties(signers, leg, payer, payee)?;
         let key = self.accounts.key_of(from, leg.currency).ok_or(Rejection::InsufficientFunds)?;
         let from = self.check_funds(self.accounts.find_by(&key, guesses[0]), leg.amount, payer)?;
-        let key = AccountKey { wallet: to, ..key };
+        let key = AccountKey::new(to, key.currency());
         let to = self.accounts.find_by(&key, guesses[1]).map_or_else(|| self.open(leg, key), Ok)?;
         self.undo_log.move_money(self.accounts, [from, to], leg.amount);
         Ok(())

@@ -15,9 +15,6 @@ pub const NEWEST_VERSION: u32 = 3;
 /// The most new accounts in all currencies together. The ledger numbers its accounts in 32 bits.
 const MAX_NEW_ACCOUNTS: u64 = 2_000_000_000;
 
-/// Every handover repeats the currencies, and an account's row names its own in one byte.
-const MAX_CURRENCIES: usize = 256;
-
 /// One epoch's members and rules. Genesis holds the first, and each handover the next.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -99,8 +96,6 @@ impl Configuration {
             format!("anyone could sign with the governance key of {}", member.name)
         } else if !distinct(currencies.clone().map(|rules| rules.currency)) {
             "a currency is listed twice".into()
-        } else if currencies.len() > MAX_CURRENCIES {
-            format!("there can be {MAX_CURRENCIES} currencies at most")
         } else if crate::early::is_unstated(&self.parameters.max_new_accounts)
             && self.currencies.is_empty()
         {

@@ -28,14 +28,25 @@ pub(crate) const SLICE_ROWS: usize = 1 << 18;
 #[repr(C)]
 pub(crate) struct AccountKey {
     pub wallet: WalletHash,
-    /// Its place in the configuration's list, which only ever grows.
-    pub currency: u8,
+    currency: [u8; 2],
 }
 
 impl AccountKey {
+    /// `currency` is a place in the configuration's list, which only ever grows.
+    #[inline]
+    pub fn new(wallet: WalletHash, currency: usize) -> Self {
+        let currency = u16::try_from(currency).expect("a currency is three letters");
+        Self { wallet, currency: currency.to_le_bytes() }
+    }
+
+    #[inline]
+    pub fn currency(&self) -> usize {
+        u16::from_le_bytes(self.currency).into()
+    }
+
     #[inline]
     fn numbers(&self) -> impl Hash + use<> {
-        (self.wallet.number(), self.currency)
+        (self.wallet.number(), self.currency())
     }
 }
 
@@ -169,7 +180,7 @@ mod tests {
     fn key(number: AccountNumber) -> AccountKey {
         let mut wallet = [0; 20];
         wallet[..4].copy_from_slice(&(number / 3).to_le_bytes());
-        AccountKey { wallet: WalletHash(wallet), currency: (number % 3) as u8 }
+        AccountKey::new(WalletHash(wallet), number as usize % 3)
     }
 
     fn find(rows: &Rows, index: &Index, number: AccountNumber) -> Option<AccountNumber> {

@@ -1,7 +1,7 @@
-//! The part of an account that changes, and its 21 bytes in a row.
+//! The part of an account that changes, and its 20 bytes in a row.
 //!
 //! A row has only the low bits of the counts, and does not say where the latest debit is. The few
-//! accounts that need more are *busy*, and have 12 more bytes outside their row.
+//! accounts that need more are *busy*, and have 13 more bytes outside their row.
 
 use bytemuck::{Pod, Zeroable};
 use tidewater_protocol::Position;
@@ -10,7 +10,9 @@ use tidewater_protocol::Position;
 /// before passes at most this many credits, whatever strangers send (E23).
 pub(crate) const BUSY_CREDITS: u8 = 63;
 /// It also does when its count needs more than these bits.
-const LOW_BITS: u32 = 24;
+const LOW_BITS: u32 = 20;
+/// The other bits of a count, which is never above the log's length.
+const HIGH_BITS: u32 = 48 - LOW_BITS;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Standing {
@@ -47,8 +49,8 @@ pub(crate) struct Packed {
     balance: [u8; 8],
     /// Enough for 178 years at 50,000 transfers a second.
     statement_end: [u8; 6],
-    count: [u8; 3],
-    debits: [u8; 3],
+    /// The low bits of the count, and above them those of the debits.
+    low_counts: [u8; 5],
     /// The credits in a row, or [`BUSY_CREDITS`]. The top two bits are free, to mark an account
     /// that has holds or a policy in another table.
     marks: u8,
@@ -58,8 +60,7 @@ pub(crate) struct Packed {
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct Busy {
-    high_count: [u8; 3],
-    high_debits: [u8; 3],
+    high_counts: [u8; 7],
     debits_end: [u8; 6],
 }
 
@@ -73,6 +74,17 @@ fn widen<const N: usize>(bytes: [u8; N]) -> u64 {
 #[inline]
 fn low_bytes<const N: usize>(number: u64) -> [u8; N] {
     *number.to_le_bytes().first_chunk().expect("they are at most eight")
+}
+
+/// The lowest `bits` of two numbers, side by side.
+#[inline]
+fn pair<const N: usize>([first, second]: [u64; 2], bits: u32) -> [u8; N] {
+    low_bytes((first % (1 << bits)) | (second << bits))
+}
+
+#[inline]
+fn unpair<const N: usize>(bytes: [u8; N], bits: u32) -> [u64; 2] {
+    [widen(bytes) % (1 << bits), widen(bytes) >> bits]
 }
 
 impl Packed {
@@ -99,17 +111,19 @@ impl Packed {
     /// It asks for the `rest` only if the account is busy.
     #[inline]
     pub fn unpack(&self, rest: impl FnOnce() -> Busy) -> Standing {
+        let [count, debits] = unpair(self.low_counts, LOW_BITS);
         let mut standing = Standing {
             balance: self.balance(),
             statement_end: self.statement_end(),
-            count: widen(self.count),
-            debits: widen(self.debits),
+            count,
+            debits,
             trail: Trail::Credits(self.marks),
         };
         if self.is_busy() {
             let rest = rest();
-            standing.count |= widen(rest.high_count) << LOW_BITS;
-            standing.debits |= widen(rest.high_debits) << LOW_BITS;
+            let [count, debits] = unpair(rest.high_counts, HIGH_BITS);
+            standing.count |= count << LOW_BITS;
+            standing.debits |= debits << LOW_BITS;
             standing.trail = Trail::Busy(Position(widen(rest.debits_end)));
         }
         standing
@@ -148,22 +162,21 @@ impl Standing {
         let (marks, rest) = match self.trail {
             Trail::Credits(credits) => (credits, None),
             Trail::Busy(end) => {
-                let [high_count, high_debits] =
-                    [self.count, self.debits].map(|it| low_bytes(it >> LOW_BITS));
-                (BUSY_CREDITS, Some(Busy { high_count, high_debits, debits_end: low_bytes(end.0) }))
+                let high_counts =
+                    pair([self.count, self.debits].map(|it| it >> LOW_BITS), HIGH_BITS);
+                (BUSY_CREDITS, Some(Busy { high_counts, debits_end: low_bytes(end.0) }))
             }
         };
         let packed = Packed {
             balance: low_bytes(self.balance),
             statement_end: low_bytes(self.statement_end.0),
-            count: low_bytes(self.count),
-            debits: low_bytes(self.debits),
+            low_counts: pair([self.count, self.debits], LOW_BITS),
             marks,
         };
         (packed, rest)
     }
 
-    /// Appends its 21 bytes, and 12 more if it is busy.
+    /// Appends its 20 bytes, and 13 more if it is busy.
     pub fn write(&self, bytes: &mut Vec<u8>) {
         let (packed, rest) = self.pack();
         bytes.extend_from_slice(bytemuck::bytes_of(&packed));
@@ -194,13 +207,14 @@ mod tests {
     }
 
     #[test]
-    fn e19_counts_pass_2_to_the_24_and_2_to_the_40() {
-        for (bits, trail) in [(24, Trail::Credits(0)), (40, Trail::Busy(Position(9)))] {
+    fn e19_counts_pass_their_low_bits_and_2_to_the_40() {
+        let busy = Trail::Busy(Position(9));
+        for (bits, trail) in [(LOW_BITS, Trail::Credits(0)), (24, busy), (40, busy), (47, busy)] {
             let (count, end) = ((1 << bits) - 2, Position(1 << 47));
-            let mut standing = Standing { count, debits: count, trail, ..Standing::default() };
+            let mut standing = Standing { count, debits: count - 1, trail, ..Standing::default() };
             for step in 1..5 {
                 standing = stored(standing.moved(end + step, u64::MAX, true));
-                assert_eq!((standing.count, standing.debits), (count + step, count + step));
+                assert_eq!((standing.count, standing.debits), (count + step, count + step - 1));
                 assert_eq!((standing.balance, standing.debits_end()), (u64::MAX, end + step));
             }
         }

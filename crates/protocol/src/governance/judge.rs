@@ -11,6 +11,8 @@ use crate::{Digest, GenesisError, LinkKey, Member, PublicKey, Timestamp, Transfe
 
 /// A quorum's signatures may take half of an entry, which leaves the other half for its changes.
 const MAX_APPROVALS: usize = Transfer::MAX_GOVERNANCE_BYTES / 2 / size_of::<Approval>();
+/// Every handover repeats the currencies, and the ledger searches them one by one.
+const MAX_CURRENCIES: usize = 256;
 const LONGEST_TEXT_BYTES: usize = 200;
 
 /// What a [`Ready`] says, which depends on its subject and on its key. Members are named by their
@@ -119,6 +121,8 @@ impl Governance {
             Err(unworkable(format!("only {staying} members would stay, and {quorum} must")))
         } else if next.quorum() > MAX_APPROVALS.max(quorum) {
             Err(unworkable("the signatures of so many members would not fit in an amendment"))
+        } else if next.currencies.len() > MAX_CURRENCIES.max(self.configuration.currencies.len()) {
+            Err(unworkable(format!("there can be {MAX_CURRENCIES} currencies at most")))
         } else {
             Ok(())
         }

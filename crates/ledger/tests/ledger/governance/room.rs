@@ -158,3 +158,23 @@ fn e20_settings_and_freezes_each_have_a_room_which_undoing_gives_back_and_an_ame
     it.all_ready();
     assert_eq!([2, 3].map(|owner| change(&mut it, owner, 0)), [Ok(()), Err(TooManyAccounts)]);
 }
+
+/// Only amendments are held to 256.
+#[test]
+fn e8_a_genesis_with_more_currencies_than_a_byte_can_number_keeps_them_apart() {
+    let mut network = TestNetwork::with(4, 16, room_for(2));
+    let letter = |number: u16| b'A' + (number % 26) as u8;
+    let codes = (0..300).map(|it| Currency::new([b'Q', letter(it / 26), letter(it)]).unwrap());
+    let rules = *network.genesis.currencies.iter().find(|it| it.currency == USD).unwrap();
+    network.genesis.currencies.extend(codes.map(|currency| CurrencyRules { currency, ..rules }));
+    network.genesis.configuration().check().unwrap();
+    let network = network.founded_with_version(2);
+    let mut it = Council { books: Books::on(network.clone()), network, now_ms: 0 };
+    let [early, late] = [5, 256 + 5].map(|place| it.network.genesis.currencies[place].currency);
+    assert_eq!(it.fill(ISSUER, late, 100), 2);
+    it.books.ledger = crate::books::restore(&it.books.snapshot(|_| {}));
+    assert_eq!([late, early].map(|currency| it.fill(ISSUER, currency, 200)), [0, 2]);
+    let (wallet, height) = (it.network.wallet(100), it.books.tip.height);
+    let amount = |currency| it.books.ledger.balance(wallet, currency, height).unwrap().0.amount;
+    assert_eq!([late, early].map(amount), [RESERVE, 0]);
+}
