@@ -16,6 +16,7 @@ use tidewater_validator::{
 };
 
 use crate::history::{BLOCKS, History};
+use crate::joining::checkpoint_at;
 
 pub struct Rig<'a> {
     pub history: &'a History,
@@ -279,13 +280,15 @@ impl<'a> Rig<'a> {
     /// The same rows give the same seals.
     pub fn assert_has_cuts_of(&self, peer: &Rig) {
         assert_eq!(self.cuts(), peer.cuts());
-        assert_eq!(
-            self.store.checkpoints().unwrap().pop(),
-            peer.store.checkpoints().unwrap().pop()
-        );
-        for cut in self.cuts() {
-            let shelf = self.reader().history().shelf();
-            shelf.pages(FileId::chunk(&cut), Caching::Bypassed).check().unwrap();
+        // Older ones stay only while there is room.
+        let [own, theirs] = [self, peer].map(|it| {
+            let heights = it.store.checkpoints().unwrap().into_iter().rev().take(2);
+            Vec::from_iter(heights.map(|height| checkpoint_at(it, height).manifest))
+        });
+        assert_eq!(own, theirs);
+        let state = own.into_iter().flat_map(|manifest| manifest.files);
+        for file in self.cuts().iter().map(FileId::chunk).chain(state) {
+            self.reader().history().shelf().pages(file, Caching::Bypassed).check().unwrap();
         }
     }
 

@@ -73,8 +73,9 @@ impl PartFetcher {
         actions: &mut Vec<Action>,
     ) {
         let was_owed = self.owed.get(&peer).is_some_and(|owed| owed.0 == part);
-        if was_owed {
-            self.owed.remove(&peer);
+        // One that answers just in time goes last too, or a third of the peers could set the pace.
+        if was_owed && self.owed.remove(&peer).is_some_and(|(_, due)| due < now + TIMEOUT / 2) {
+            self.picker.failed(now, peer);
         }
         let want = self.wanted.get_mut(&part).filter(|_| !self.checking.contains(peer));
         match (want.and_then(|want| want.asked.remove(peer).then_some(want)), excerpt) {
@@ -233,6 +234,29 @@ mod tests {
     #[test]
     fn w10_and_although_only_one_peer_has_it() {
         assert!(trips(7, |peer| Some((peer.0 == 5).then_some(true))) < 600);
+    }
+
+    #[test]
+    fn w10_and_although_every_third_request_is_lost() {
+        let requests = std::cell::Cell::new(0);
+        let answer = |_| (requests.replace(requests.get() + 1) % 3 != 0).then_some(Some(true));
+        assert!(trips(41, answer) < 2_000);
+    }
+
+    /// One slow part holds up its file, so a third of the peers could set the pace of a join.
+    #[test]
+    fn e14_peers_that_answer_just_in_time_are_not_asked_again_while_others_are_free() {
+        let mut fetcher = PartFetcher::new(&TestNetwork::new(10).committee, ValidatorIndex(0));
+        let (mut now, mut slow_answers) = (START_UPTIME, 0);
+        for part in (0..100).map(part) {
+            fetcher.on_missing(now, part, &mut Vec::new());
+            let peer = *fetcher.owed.keys().next().unwrap();
+            slow_answers += u32::from(peer.0 <= 3);
+            now = now + Duration::from_millis(if peer.0 <= 3 { 1_400 } else { 100 });
+            fetcher.on_answer(now, peer, (part, Some(Excerpt::default())), &mut Vec::new());
+            fetcher.on_checked(now, peer, (part, true), &mut Vec::new());
+        }
+        assert_eq!(slow_answers, 3);
     }
 
     #[test]
