@@ -39,7 +39,7 @@ const FRESH_BYTES: u64 = 128 * MIB;
 const UNCUT_BYTES: u64 = 45 + 20;
 const UNFINISHED_CUTS: u64 = 5;
 /// The file of state that is being written, and the parts that a join fetches at once.
-const CHECKPOINT_BYTES: u64 = 80 * MIB;
+const CHECKPOINT_BYTES: u64 = 104 * MIB;
 
 /// TLS, and the write in progress.
 const LINK_BYTES: u64 = MIB / 4;
