@@ -44,10 +44,13 @@ impl Author {
     }
 
     /// Each unordered batch beyond what a bundle holds adds an interval, so that batches grow until
-    /// bundles alone can carry them (D9).
+    /// bundles alone can carry them (D9). A very short interval would need a long backlog for that,
+    /// so what is added grows too, up to one batch's part of the time between bundles.
     fn interval(&self, limits: &Limits) -> Duration {
-        let beyond = self.batches.unordered_count().saturating_sub(Bundle::MAX_BATCHES as u32);
-        (limits.batch_interval * (1 + beyond)).max(limits.spacing_for_quota())
+        let (usual, per_bundle) = (limits.batch_interval, Bundle::MAX_BATCHES as u32);
+        let beyond = self.batches.unordered_count().saturating_sub(per_bundle);
+        let each = (usual * beyond).min(limits.late_after() / per_bundle).max(usual);
+        (usual + each * beyond).max(limits.spacing_for_quota())
     }
 
     /// Hands off what is more than our share, and seals a batch if one is due.

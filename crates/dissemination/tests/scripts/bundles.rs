@@ -59,6 +59,26 @@ fn d9_bundles_alone_carry_a_steady_load_at_two_a_second() {
     }
 }
 
+/// It holds each bundle for a timeout. With four trips of 175 ms, that is one in 1.45 s.
+#[test]
+fn d9_a_leader_that_drags_builds_up_no_backlog_even_in_a_small_committee() {
+    for size in [4, 7, 16, 100] {
+        let mut cluster = without_statements(Cluster::new(size));
+        let (mut submitted, mut longest) = (Vec::new(), ms(0));
+        for turn in 1..=290 * 12 {
+            cluster.submit_one(0);
+            submitted.push(cluster.now);
+            cluster.wait(ms(5));
+            if turn % 290 == 0 {
+                let oldest = submitted[cluster.nodes[1].log.len()];
+                longest = longest.max(cluster.now.since(oldest));
+                cluster.commit();
+            }
+        }
+        assert!(longest <= ms(3 * 1_450), "a wait of {longest:?} among {size}");
+    }
+}
+
 #[test]
 fn d9_a_certified_bundle_is_not_made_again_at_once_while_no_block_comes() {
     let mut cluster = without_statements(Cluster::new(4));
