@@ -52,6 +52,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 
 - [One signature a tick: statements, and a leader that owes one bundle](statements.md)
 - [Shorter rows in a block](compact-blocks.md)
+- [A review of statements, bundles and the leader's duty](review-of-the-hot-path.md)
 - [A leader for each block, or a long tenure](leader-tenure.md)
 - [Executing a block before its commit](execute-before-commit.md)
 - [Deposing bad leaders, and only those](deposing-leaders.md), mostly replaced by the one timeout rule below
