@@ -18,6 +18,9 @@ pub(crate) const BAN_TIME: Duration = Duration::from_secs(60);
 const WINDOW_TIME: Duration = Duration::from_secs(3);
 const MAX_WINDOWS: u64 = 40;
 
+/// More than two clocks drift apart.
+const DRIFT_PER_PERIOD: Duration = Duration::from_millis(1);
+
 pub(crate) struct Intake {
     authors: Vec<Account>,
     waiting: FairQueue<ValidatorIndex, BatchDigest>,
@@ -46,6 +49,8 @@ struct Account {
     banned_until: Uptime,
     /// When its last push came, if that was late.
     late_at: Option<Uptime>,
+    /// The least age at which a push has come. It holds the difference between our clocks.
+    least_age: Duration,
 }
 
 impl Intake {
@@ -59,6 +64,7 @@ impl Intake {
             connected_at: never,
             banned_until: Uptime(0),
             late_at: None,
+            least_age: Duration::MAX,
         };
         let own_rooms_bytes = limits.config.intake_bytes / 4;
         Self {
@@ -122,8 +128,9 @@ impl Intake {
     /// Notes whether a push has waited on its way, which takes half of `round_trip` (D2).
     pub fn note_arrival(&mut self, step: &Step, header: &BatchHeader, round_trip: Duration) {
         let age = step.clocks.ledger.since(header.not_before);
-        let is_late = age > round_trip + step.limits.patience();
-        let late_at = &mut self.authors[header.author.as_usize()].late_at;
+        let Account { late_at, least_age, .. } = &mut self.authors[header.author.as_usize()];
+        *least_age = age.min(*least_age);
+        let is_late = age > round_trip.max(*least_age) + step.limits.patience();
         self.late_authors =
             self.late_authors + usize::from(is_late) - usize::from(late_at.is_some());
         *late_at = is_late.then_some(step.now);
@@ -134,9 +141,10 @@ impl Intake {
         self.late_authors
     }
 
-    /// Forgets the authors that have pushed nothing for a period.
+    /// Forgets the authors that have pushed nothing for a period. Call it once in each.
     pub fn forget_lateness(&mut self, step: &Step) {
         for account in &mut self.authors {
+            account.least_age = account.least_age.saturating_add(DRIFT_PER_PERIOD);
             let old = account.late_at.take_if(|at| *at + step.limits.period() < step.now);
             self.late_authors -= usize::from(old.is_some());
         }

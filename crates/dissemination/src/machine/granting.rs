@@ -82,7 +82,7 @@ impl Dissemination {
     }
 
     /// From when work queues that peers' batches add to, unless some of it finishes first.
-    fn queues_from(&self) -> Uptime {
+    pub(super) fn queues_from(&self) -> Uptime {
         let oldest = self.intake.oldest_check().into_iter().chain(self.writes.oldest()).min();
         let from = oldest.map_or(Uptime::NEVER, |since| since + self.limits.patience());
         if self.waits.is_execution_late { Uptime(0) } else { from }

@@ -9,12 +9,12 @@ use crate::{Message, Parcel};
 
 impl Dissemination {
     /// Nothing in a parcel is decoded until it has its room and its sender's turn at a worker.
-    /// No grant covers its check, so it is declined while work queues.
+    /// No grant covers its check, so it is declined while our own work queues.
     pub(super) fn on_parcel(&mut self, step: &mut Step, from: ValidatorIndex, parcel: Parcel) {
         let reserved_bytes = parcel.most_counted_bytes().min(self.limits.max_batch_bytes);
         let is_welcome = (1..=self.limits.max_batch_bytes).contains(&parcel.size_bytes())
             && self.writes.has_room()
-            && !self.capacity.is_queueing(step.now)
+            && step.now < self.queues_from()
             && !self.intake.is_banned(step.now, from)
             && self.author.reserve_for_parcel(step, from, &parcel, reserved_bytes);
         if is_welcome {

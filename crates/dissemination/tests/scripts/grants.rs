@@ -67,6 +67,24 @@ fn d2_a_wait_for_batches_that_are_withheld_and_the_catch_up_after_it_say_nothing
     assert_eq!((cluster.nodes[3].log.len(), capacity(&cluster, 3)), (15_000, first));
 }
 
+/// Or f liars and one honest clock that is slow would have all work queue everywhere, for good.
+#[test]
+fn d2_a_push_is_late_only_if_its_author_has_been_quicker() {
+    for (first_age_ms, has_fallen) in [(0, true), (800, false)] {
+        let mut cluster = four();
+        let first = capacity(&cluster, 0);
+        cluster.lose(|_| true);
+        for (tenth, author) in (0..30).flat_map(|tenth| [(tenth, 1), (tenth, 2)]) {
+            let date = cluster.now - ms(if tenth == 0 { first_age_ms } else { 800 });
+            let transfers = cluster.transfers(1, 500);
+            let batch = cluster.network.batch(author, date, &transfers);
+            cluster.deliver(author, 0, Message::Push(batch));
+            cluster.wait(ms(50));
+        }
+        assert_eq!(capacity(&cluster, 0) < first, has_fallen, "first after {first_age_ms} ms");
+    }
+}
+
 #[test]
 fn d4_little_waits_for_checks_that_stand_still_however_much_was_executed_before() {
     let mut cluster = four();
