@@ -8,3 +8,5 @@ One machine of 32 cores cannot carry 100 validators at the target rate, and the 
 2. Do the default parameters carry 300,000 a second on four vCPUs? If not, which thread or device stops them?
 
 Both depend on the number of validators, so they need all 100.
+
+After the first run, a third: which of history's reads, the horizon and patience, the batch interval and the hints make it so much slower than 0ee91255?
