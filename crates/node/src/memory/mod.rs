@@ -432,7 +432,9 @@ mod tests {
             assert!(
                 least.queue_bytes < middle.queue_bytes && middle.queue_bytes < full.queue_bytes
             );
-            assert_eq!([full, ample], [Default::default(); 2]);
+            let cores = NodeConfig::default().resources.planned_cores();
+            let unlimited = tidewater_validator::DisseminationConfig::default().for_cores(cores);
+            assert_eq!([full, ample], [unlimited; 2]);
             assert!(fit(least_mib - 1, &genesis).is_err());
         }
     }
