@@ -150,11 +150,9 @@ impl Parameters {
     /// The same limits, with intervals for validators that have `cores` each, which may be less
     /// than one. Cores beyond the first count for less, since the transfers will want them.
     pub fn for_machines(size: usize, cores: f64) -> Self {
-        let slowed = Self::for_committee_of(size)
+        Self::for_committee_of(size)
             .with(AddedParameter::MaxSettings, USUAL_MAX_SETTINGS)
-            .slowed_by(Self::interval_factor(cores));
-        // A batch costs no signature, so there is one for every block.
-        Self { batch_interval_ms: slowed.batch_interval_ms.min(slowed.block_interval_ms), ..slowed }
+            .slowed_by(Self::interval_factor(cores))
     }
 
     fn interval_factor(cores: f64) -> f64 {
