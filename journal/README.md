@@ -11,7 +11,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 | the question | what we chose, and what it taught us |
 |---|---|
 | [A new leader for each block?](leader-tenure.md) | No. A leader that stays and pipelines its blocks saves 200 ms across continents. |
-| [Who gets a batch's signatures?](shares-to-the-leader.md) | The leader as well as the author. That saves a trip, about 100 ms. |
+| [Must every validator sign every batch?](statements.md) | No. One signature a tick vouches for all of them, and goes straight to the leader. |
 | [Must everyone verify every client signature?](who-checks-signatures.md) | No. The promises need only f+1 checkers among a certificate's signers. |
 | [Do those three hold on real machines?](three-trade-offs-on-hosts.md) | Yes, but the simulator had one of the CPU costs backwards. |
 | [When is a leader replaced?](one-timeout-rule.md) | By one timeout rule. We had added a rule for each attack, and they still did not suffice. |
@@ -32,6 +32,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [The first target, as measured at 25dc094](the-first-target.md)
 - [Slow hosts: snapshots, priorities and the leader](slow-hosts.md)
 - [What the fixes for the outside review cost together](cost-of-the-fixes.md)
+- [Version 3 on 100 hosts: four times slower, and then level](version-3-on-hosts.md)
 - [What chunks, early archiving and the signer cost together](cost-of-losing-nothing.md)
 - [Trying what an operator is given](running-it-for-real.md)
 - [Where a newcomer stumbled in the documents](a-newcomer-reads-the-docs.md)
