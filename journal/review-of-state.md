@@ -39,3 +39,7 @@ For 3, a row of 43 bytes would pass 50 with its index, and a hash of 19 bytes wo
 - The simulator never defers a replay in favour of a join. Only the replica's tests do.
 - Peers that answer just within half of the timeout still hold a join to about 55 MB/s. In a small committee every peer is asked, so one slow peer can hold it to 30.
 - Files of state in the archive are read only when a checkpoint is archived. If one is spoiled, a rebuild starts further back.
+
+## A later reading
+
+Once one of several targets was complete, the doubts about the others' files were dropped, but the repair loop remembered having raised them. A further target that shared those files could then be saved without them, and the next start would have passed over it. The loop now forgets both together. This was found by reading, and has no test.

@@ -76,6 +76,8 @@ impl Target {
             let whole = Checkpoint { own_past, ..(**target).clone() };
             if unless_fatal(checkpoints.save(store, whole.into()))?.is_some() {
                 checkpoints.set_target(None);
+                // The doubts about the other targets' files go with them.
+                (self.heights, self.raised) = Default::default();
                 *shared.restart_below.lock() = target.height();
             }
         }
