@@ -15,7 +15,7 @@ The README's [known issues](../../README.md#known-issues) are the full list of w
 | [Byzantine validators overload tight uplinks](#open-liars-can-overload-uplinks-that-have-little-room-to-spare) | With under 40% of an uplink to spare, p99 reaches 11 to 16 s. | the simulator |
 | [A node did not exit cleanly](#open-a-node-once-did-not-exit-cleanly-on-sigterm) | A wrong exit status, once. Never reproduced. | a test |
 
-An outside review of eaedd3b found more than a hundred bugs, among them a fork, double payments and lost history. Each has [an entry in the journal](../README.md#bugs-from-the-outside-review-and-from-reviewing-their-fixes), as new bugs should.
+An outside review of eaedd3b found more than a hundred bugs, among them a fork, double payments and lost history. Each has [an entry in the journal](../README.md), as new bugs should.
 This page has the earlier ones. The closed ones follow the open ones, roughly in the order in which they were found. These were the most serious:
 
 | closed bug | what it put at risk |
