@@ -18,7 +18,7 @@ const LEAST_KEPT_BYTES: usize = 512 << 10;
 /// The longest unused comes first.
 static SPARE: Mutex<VecDeque<Vec<u8>>> = Mutex::new(VecDeque::new());
 
-/// Bytes that begin on a multiple of [`BLOCK_BYTES`].
+/// Bytes that begin on a multiple of the disk's block size.
 #[derive(Default)]
 pub struct Buffer {
     memory: Vec<u8>,
