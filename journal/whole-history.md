@@ -44,3 +44,8 @@ fourth was wiped. So we made the history larger. Whether the old guide lost data
 - Damage that nobody has read yet, such as a deleted object in the archive.
 - The simulator refuses `wipe-in-turn`. It has no admin port, and its faults have fixed times.
 - The test on real processes is too short for a snapshot, so there the validators replay the log. The join is tested in `crates/node`.
+
+## Three operators who ask at once
+
+The test of rivals for a turn at maintenance once gave up after a minute. A rival began its review only when its own attempt had ended, so the last one left had to wait for that review and ask again within a fraction of a second. Most rounds had no winner.
+Of twelve runs side by side, four ended within 25 s. Asking every 40 ms, in place of 200, made that eight. A rival now also begins its review when it is first asked, and all twelve ended within 17 s.

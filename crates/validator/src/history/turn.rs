@@ -18,7 +18,8 @@ const OFFER_TIME: Duration = Duration::from_secs(30);
 /// An attempt lasts from half of this to all of it, by chance, so that of two that block each other
 /// one ends first.
 pub const LONGEST_ATTEMPT: Duration = Duration::from_secs(2);
-const ASKING_INTERVAL: Duration = Duration::from_millis(200);
+/// Among rivals, the last one left must ask again before its own attempt ends too.
+const ASKING_INTERVAL: Duration = Duration::from_millis(40);
 
 #[derive(Clone, Debug)]
 struct Attempt {

@@ -96,8 +96,9 @@ impl Wholeness {
         actions: &mut Vec<Action>,
     ) {
         self.turn.on_wanted_by_peer();
+        // A rival reviews too, or the last one left would have no time to wait for that.
+        let is_fresh = self.is_whole && self.reviews.is_fresh(now, peer, first, actions);
         if self.is_whole && self.turn.is_staying() {
-            let is_fresh = self.reviews.is_fresh(now, peer, first, actions);
             let answer = if is_fresh { HistoryMessage::Staying } else { HistoryMessage::Reviewing };
             actions.push(Action::send_to(peer, answer(attempt)));
         }
