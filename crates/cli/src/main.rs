@@ -18,7 +18,7 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 
 use crate::commands::{
-    account, audit, connect, credential, evidence, node, pass, pay, payment, read, receipt,
+    account, audit, connect, credential, evidence, node, pass, pay, payment, pkcs11, read, receipt,
     replace_archive, signer, upgrade, wallet,
 };
 use crate::output::{Ending, Output};
@@ -99,6 +99,8 @@ enum Command {
     Governance(governance::Command),
     /// Make a pass, with which a client can read at every validator. It moves no money.
     Pass(pass::Pass),
+    /// Sign standard input with a key in an HSM. Give this command to `wallet new --signer`.
+    Pkcs11(pkcs11::Pkcs11),
     /// Make a bearer token for a client of this validator's API.
     Credential(credential::Credential),
 }
@@ -133,6 +135,7 @@ fn run(command: Command, output: Output) -> anyhow::Result<Ending> {
         Command::Genesis(command) => command.run(output),
         Command::Governance(command) => block_on(command.run(output)),
         Command::Pass(command) => command.run(output),
+        Command::Pkcs11(command) => command.run(output),
         Command::Credential(command) => command.run(output),
     }
 }

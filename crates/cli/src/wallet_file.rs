@@ -3,24 +3,51 @@
 use std::path::Path;
 
 use anyhow::{Context, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
-use tidewater_client::Client;
-use tidewater_protocol::{AddressError, Signatory, WalletId, WalletKey};
+use tidewater_client::{Client, SignError, Signer};
+use tidewater_protocol::{AddressError, PublicKey, Signatory, WalletId, WalletKey};
 
 use crate::files;
+
+/// What a new signer is tried on. Its tag is that of no transfer and no document.
+const TRIAL: &[u8] = b"\x11? is this signer the key's?";
+/// What comes before an Ed25519 key in the DER of a SubjectPublicKeyInfo (RFC 8410).
+const DER_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 
 #[derive(Serialize, Deserialize)]
 struct WalletFile {
     wallet: WalletId,
+    #[serde(flatten)]
+    secret: Secret,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum Secret {
+    /// A public key, and the command that signs with it.
+    Outside { key: PublicKey, signer: String },
     /// An RFC 8032 secret key.
-    #[serde(with = "hex")]
-    seed: [u8; 32],
+    Inside {
+        #[serde(with = "hex")]
+        seed: [u8; 32],
+    },
+}
+
+impl From<WalletFile> for KeyFile {
+    fn from(WalletFile { wallet, secret }: WalletFile) -> Self {
+        let key = match secret {
+            Secret::Inside { seed } => WalletKey::from_seed(&seed).into(),
+            Secret::Outside { key, signer } => Signer::command(key, signer),
+        };
+        Self { wallet, key }
+    }
 }
 
 /// A key, and the wallet for which it acts. Only a wallet's first key has the wallet's address.
 pub struct KeyFile {
     pub wallet: WalletId,
-    pub key: WalletKey,
+    pub key: Signer,
 }
 
 impl KeyFile {
@@ -32,10 +59,26 @@ impl KeyFile {
 /// Makes a fresh key in a new file that only its owner can read: for `wallet`, or for a new one.
 pub fn create(path: &Path, wallet: Option<WalletId>) -> anyhow::Result<KeyFile> {
     let seed = rand::random();
-    let key = WalletKey::from_seed(&seed);
-    let wallet = wallet.unwrap_or(key.id());
-    files::create_json(path, &WalletFile { wallet, seed }, files::PRIVATE)?;
-    Ok(KeyFile { wallet, key })
+    let wallet = wallet.unwrap_or(WalletKey::from_seed(&seed).id());
+    write(path, WalletFile { wallet, secret: Secret::Inside { seed } })
+}
+
+/// The same for a key that stays with an outside signer, once that has shown that it holds it.
+pub fn create_for_signer(
+    path: &Path,
+    wallet: Option<WalletId>,
+    key: PublicKey,
+    signer: String,
+) -> anyhow::Result<KeyFile> {
+    Signer::command(key, &signer).signature(TRIAL)?;
+    write(
+        path,
+        WalletFile { wallet: wallet.unwrap_or(key), secret: Secret::Outside { key, signer } },
+    )
+}
+
+fn write(path: &Path, file: WalletFile) -> anyhow::Result<KeyFile> {
+    files::create_json(path, &file, files::PRIVATE).map(|()| file.into())
 }
 
 /// Lets a command that was cut short be run again with the key that it made.
@@ -49,26 +92,46 @@ pub fn read_or_create(path: &Path, wallet: Option<WalletId>) -> anyhow::Result<K
 }
 
 pub fn read(path: &Path) -> anyhow::Result<KeyFile> {
+    parse(path).map(Into::into)
+}
+
+/// The secret key itself, unless an outside signer keeps it.
+pub fn read_secret(path: &Path) -> anyhow::Result<Option<WalletKey>> {
+    let Secret::Inside { seed } = parse(path)?.secret else { return Ok(None) };
+    Ok(Some(WalletKey::from_seed(&seed)))
+}
+
+fn parse(path: &Path) -> anyhow::Result<WalletFile> {
     let (text, name) = (files::read(path)?, path.display());
     tidewater_signer::check_private(path).with_context(|| name.to_string())?;
     // The parser's own message might quote the secret.
-    let file = serde_json::from_str::<WalletFile>(&text).ok();
-    let WalletFile { wallet, seed } =
-        file.with_context(|| format!("{name} holds no wallet key or governance key"))?;
-    Ok(KeyFile { wallet, key: WalletKey::from_seed(&seed) })
+    let file = serde_json::from_str(&text).ok();
+    file.with_context(|| format!("{name} holds no wallet key or governance key"))
+}
+
+/// Reads an argument that is a public key: an address, a key file, or a file in PEM or DER.
+pub fn parse_key(argument: &str) -> Result<PublicKey, String> {
+    let bytes = std::fs::read(argument).unwrap_or_default();
+    let text = String::from_utf8_lossy(&bytes);
+    let body: String = text.lines().filter(|line| !line.starts_with('-')).collect();
+    let der = BASE64_STANDARD.decode(body).unwrap_or(bytes);
+    match der.strip_prefix(DER_PREFIX).and_then(|key| key.try_into().ok()) {
+        Some(key) => Ok(WalletId(key)),
+        None => parse_named(argument).map(|it| it.key.map_or(it.id, |key| key.id())),
+    }
 }
 
 /// A wallet that an argument names, and its key if the argument is a key file.
 #[derive(Clone)]
 pub struct Named {
     pub id: WalletId,
-    key: Option<Box<WalletKey>>,
+    key: Option<Signer>,
 }
 
 impl Named {
     /// Lets `client` read this wallet's data, if its key is at hand.
-    pub fn open_to(&self, client: &Client) {
-        self.key.iter().for_each(|key| client.read_as(self.id, key));
+    pub fn open_to(&self, client: &Client) -> Result<(), SignError> {
+        self.key.iter().try_for_each(|key| client.read_with(self.id, key))
     }
 }
 
@@ -78,7 +141,7 @@ pub fn parse_named(argument: &str) -> Result<Named, String> {
     match argument.parse() {
         Ok(id) => Ok(Named { id, key: None }),
         Err(_) if path.exists() => read(path)
-            .map(|file| Named { id: file.wallet, key: Some(file.key.into()) })
+            .map(|file| Named { id: file.wallet, key: Some(file.key) })
             .map_err(|it| format!("{it:#}")),
         Err(error @ AddressError::Shape) => Err(format!("there is no such file, and {error}")),
         Err(error @ AddressError::Checksum) => Err(error.to_string()),
@@ -88,4 +151,20 @@ pub fn parse_named(argument: &str) -> Result<Named, String> {
 /// The same, for the address alone.
 pub fn parse_wallet(argument: &str) -> Result<WalletId, String> {
     parse_named(argument).map(|wallet| wallet.id)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_public_key_is_read_as_key_services_export_it() {
+        let (key, file) = (WalletId([7; 32]), tempfile::NamedTempFile::new().unwrap());
+        let body = "MCowBQYDK2VwAyEABwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwc=";
+        let pem = format!("-----BEGIN PUBLIC KEY-----\r\n{body}\r\n-----END PUBLIC KEY-----\r\n");
+        for contents in [pem.into_bytes(), BASE64_STANDARD.decode(body).unwrap()] {
+            std::fs::write(&file, contents).unwrap();
+            assert_eq!(parse_key(file.path().to_str().unwrap()), Ok(key));
+        }
+    }
 }

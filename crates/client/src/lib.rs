@@ -47,6 +47,7 @@ mod refresh;
 mod roster;
 mod saved_handovers;
 pub mod sent_ids;
+mod signer;
 mod statement;
 mod validator;
 mod waits;
@@ -62,6 +63,7 @@ pub use outbox::{Outbox, OutboxError, Stored};
 pub use pipeline::{Completion, Completions, Counters, Route, Submission, Submitter};
 pub use reads::{Checkpoint, Follower, Resolution, WalletFollower};
 pub use saved_handovers::{Forgery, SavedHandovers};
+pub use signer::{SignError, Signer};
 pub use statement::{AccountStatement, StatementLine};
 pub use tidewater_rpc::{
     Answer, BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus,

@@ -6,22 +6,35 @@ use std::time::{Duration, SystemTime};
 use parking_lot::RwLock;
 use tidewater_protocol::{NetworkId, Pass, Scope, Timestamp, WalletId, WalletKey};
 
-use crate::Client;
+use crate::{Client, SignError, Signer};
 
-/// The life of a pass that the client signs for one call. It need only outlast a clock's error.
-const LIFETIME: Duration = Duration::from_hours(24);
+/// The life of a pass that the client signs. It need only outlast a clock's error.
+const LIFETIME: Duration = Duration::from_hours(48);
+/// How often it is signed anew, or that is tried. An HSM locks its key after a few wrong PINs.
+const RENEWAL: Duration = Duration::from_hours(12);
 
 impl Client {
     /// Shows this pass with every read that it covers, in place of any earlier one of its scope.
     pub fn show_pass(&self, pass: Pass) {
-        self.directory().passes.sources.write().insert(pass.scope(), Source::Given(pass));
+        self.directory()
+            .passes
+            .sources
+            .write()
+            .insert(pass.scope(), Source { pass, renewal: None });
     }
 
     /// Reads this wallet's data with its own signing key or recovery key, from now on.
     pub fn read_as(&self, wallet: WalletId, key: &WalletKey) {
-        let source = Source::Key(Box::new(key.clone()));
-        self.directory().passes.sources.write().insert(Scope::Wallet(wallet), source);
+        self.read_with(wallet, &key.clone().into()).expect("a key in memory always signs");
+    }
+
+    /// The same with a key that may be kept elsewhere. It signs a pass now, and twice a day.
+    pub fn read_with(&self, wallet: WalletId, signer: &Signer) -> Result<(), SignError> {
+        let pass = sign(self.network().committee().network(), Scope::Wallet(wallet), signer)?;
+        let source = Source { pass, renewal: Some((signer.clone(), SystemTime::now())) };
+        self.directory().passes.sources.write().insert(pass.scope(), source);
         self.pay_as(wallet);
+        Ok(())
     }
 
     /// Says that this wallet is yours, so that an outbox's references belong to it.
@@ -45,22 +58,39 @@ pub(crate) struct Passes {
     own_wallets: RwLock<HashSet<WalletId>>,
 }
 
-enum Source {
-    Given(Pass),
-    Key(Box<WalletKey>),
+struct Source {
+    pass: Pass,
+    /// Who signs it anew, and when that was last tried.
+    renewal: Option<(Signer, SystemTime)>,
 }
 
 impl Passes {
     /// A member's pass, or else that of the first of `wallets` that has one. An expired one comes
     /// last, and is shown only so that the refusal names the cause.
     pub fn covering(&self, wallets: &[WalletId], network: NetworkId) -> Option<Pass> {
-        let (sources, now) = (self.sources.read(), Timestamp::from(SystemTime::now()));
+        let now = Timestamp::from(SystemTime::now());
         let scopes = [Scope::Ledger].into_iter().chain(wallets.iter().copied().map(Scope::Wallet));
-        let held = scopes.filter_map(|scope| sources.get_key_value(&scope));
-        let has_expired = |it: &Source| matches!(it, Source::Given(pass) if pass.expiry() < now);
-        held.min_by_key(|(_, source)| has_expired(source)).map(|(&scope, source)| match source {
-            Source::Given(pass) => *pass,
-            Source::Key(key) => Pass::sign(network, scope, now + LIFETIME, key),
-        })
+        let held = scopes.filter_map(|scope| self.newest(scope, network));
+        held.min_by_key(|pass| pass.expiry() < now)
     }
+
+    fn newest(&self, scope: Scope, network: NetworkId) -> Option<Pass> {
+        let mut sources = self.sources.write();
+        let Source { pass, renewal } = sources.get_mut(&scope)?;
+        if let Some((signer, tried)) = renewal
+            && !tried.elapsed().is_ok_and(|age| age < RENEWAL)
+        {
+            *tried = SystemTime::now();
+            match sign(network, scope, signer) {
+                Ok(new) => *pass = new,
+                Err(error) => tracing::warn!(%error, "cannot renew a pass; showing the old one"),
+            }
+        }
+        Some(*pass)
+    }
+}
+
+fn sign(network: NetworkId, scope: Scope, signer: &Signer) -> Result<Pass, SignError> {
+    let expiry = Timestamp::from(SystemTime::now()) + LIFETIME;
+    Pass::sign_with(network, scope, expiry, signer.id(), |message| signer.signature(message))
 }

@@ -9,8 +9,8 @@ use std::str::FromStr;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Approval, Document, KeyProof, NetworkId, PublicKey, Timestamp, WalletId, WalletKey, codec,
-    verify_key_proofs,
+    Approval, Document, Ed25519Signature, KeyProof, NetworkId, PublicKey, Timestamp, WalletId,
+    WalletKey, codec, verify_key_proofs,
 };
 
 /// What a pass opens.
@@ -52,6 +52,19 @@ impl Pass {
     pub fn sign(network: NetworkId, scope: Scope, expiry: Timestamp, key: &WalletKey) -> Self {
         let terms = Terms { scope, expiry };
         Self { terms, approval: terms.approve(network, key) }
+    }
+
+    /// The same with a key that is kept elsewhere. `sign` is given the bytes to sign.
+    pub fn sign_with<E>(
+        network: NetworkId,
+        scope: Scope,
+        expiry: Timestamp,
+        key: PublicKey,
+        sign: impl FnOnce(&[u8]) -> Result<[u8; 64], E>,
+    ) -> Result<Self, E> {
+        let terms = Terms { scope, expiry };
+        let signature = Ed25519Signature(sign(&terms.message(network))?);
+        Ok(Self { terms, approval: Approval { key, signature } })
     }
 
     /// What it opens.

@@ -40,6 +40,14 @@ class Localnet:
         """What the command prints."""
         return subprocess.check_output([BINARY, *arguments], cwd=self.folder).decode()
 
+    def hsm_key(self, name: str, *options: str) -> Path:
+        """A key file whose key is in SoftHSM."""
+        script = [ROOT / "scripts/soft-hsm", self.folder / name, BINARY]
+        line = subprocess.check_output(script, text=True).strip()
+        key = subprocess.check_output(f"{line} --public-key", shell=True, text=True).strip()
+        self.run("wallet", "new", f"{name}.key", "--signer", line, "--public-key", key, *options)
+        return self.folder / f"{name}.key"
+
     def amend(self, *changes: str) -> None:
         """Has three validators sign this amendment, and waits until it is in force."""
         name = f"amendment-{time.time_ns()}"

@@ -3,7 +3,7 @@
 import pytest
 from conftest import signed
 
-from tidewater import Consent, Forbidden
+from tidewater import CommandSigner, Consent, Forbidden, Outbox, Wallet
 
 pytestmark = pytest.mark.parametrize("localnet", ["--private"], indirect=True)
 
@@ -45,3 +45,19 @@ def test_a_members_pass_opens_everything_until_it_expires(localnet):
     client.show_pass(localnet.run(*command))
     assert client.balance(localnet.bob.address, "USD").amount > 0
     assert next(client.follow()).receipt.position == 0
+
+
+def test_a_key_in_an_hsm_pays_and_reads(localnet):
+    client, bob = localnet.client(), localnet.bob
+    bank = Wallet.load(path := localnet.hsm_key("hsm"))
+    assert client.submit(signed(client, localnet.alice, bank, 500)).applied
+    order = client.order(bank, bob.address, "USD", 7)
+    assert Outbox(client, localnet.folder / "outbox").submit(order, lambda it: it.signed_by(bank))
+    assert client.balance(bank.address, "USD").amount == 493
+
+    for line, fault in [("exit 3", "status 3"), ("head -c 64", "64 bytes"), ("echo", "64 bytes")]:
+        with pytest.raises(OSError, match=fault):
+            order.signed_by(CommandSigner(bank.key, line))
+    path.chmod(0o666)
+    with pytest.raises(PermissionError, match="chmod 600"):
+        Wallet.load(path)

@@ -28,7 +28,7 @@ impl Account {
     pub async fn client(&self) -> anyhow::Result<Client> {
         let client = self.connection.client().await?;
         terms::rules(&client, self.currency)?;
-        self.wallet.open_to(&client);
+        self.wallet.open_to(&client)?;
         Ok(client)
     }
 

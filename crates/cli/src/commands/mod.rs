@@ -9,6 +9,7 @@ pub mod node;
 pub mod pass;
 pub mod pay;
 pub mod payment;
+pub mod pkcs11;
 pub mod read;
 pub mod receipt;
 pub mod replace_archive;

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::ensure;
 use clap::Args;
 use serde_json::json;
-use tidewater_protocol::{Scope, Timestamp, WalletKey};
+use tidewater_protocol::{Scope, Timestamp};
 
 use crate::connection::GenesisFile;
 use crate::output::{self, Ending, Output};
@@ -38,7 +38,7 @@ struct Signer {
 }
 
 impl Signer {
-    fn read(self) -> anyhow::Result<(Scope, WalletKey)> {
+    fn read(self) -> anyhow::Result<(Scope, tidewater_client::Signer)> {
         match (self.wallet, self.member) {
             (Some(path), _) => {
                 wallet_file::read(&path).map(|it| (Scope::Wallet(it.wallet), it.key))
@@ -54,7 +54,9 @@ impl Pass {
         ensure!(self.valid_for <= LONGEST_LIFETIME, "a pass can be valid for a year at most");
         let (network, (scope, key)) = (self.genesis.read()?.network(), self.signer.read()?);
         let expiry = Timestamp::from(SystemTime::now() + self.valid_for);
-        let pass = tidewater_protocol::Pass::sign(network, scope, expiry, &key).to_string();
+        let sign = |message: &_| key.signature(message);
+        let pass = tidewater_protocol::Pass::sign_with(network, scope, expiry, key.id(), sign)?
+            .to_string();
         output.show(&json!({ "pass": pass, "expiry": output::date(expiry).to_string() }), &pass)?;
         Ok(Ending::Success)
     }

@@ -45,7 +45,7 @@ pub struct Send {
 impl Send {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
         let (client, sender) = (self.connection.client().await?, wallet_file::read(&self.from)?);
-        client.read_as(sender.wallet, &sender.key);
+        client.read_with(sender.wallet, &sender.key)?;
         let amount = terms::parse_amount(&client, self.currency, &self.amount)?;
         let legs = vec![Leg { from: sender.wallet, to: self.to, currency: self.currency, amount }];
         let order = client.order_for(vec![sender.signatory()], Action::Pay { legs }).await;

@@ -138,8 +138,10 @@ struct Settled<'a> {
 
 fn parse_leg([from, to, amount, code]: &[String; 4], client: &Client) -> anyhow::Result<Leg> {
     let wallet = |text: &str| {
-        let named = wallet_file::parse_named(text).inspect(|wallet| wallet.open_to(client));
-        named.map(|wallet| wallet.id).map_err(|why| anyhow::anyhow!("{text}: {why}"))
+        let named =
+            wallet_file::parse_named(text).map_err(|why| anyhow::anyhow!("{text}: {why}"))?;
+        named.open_to(client)?;
+        anyhow::Ok(named.id)
     };
     let currency = code.parse()?;
     let amount = terms::parse_amount(client, currency, amount)?;

@@ -5,10 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use tidewater_client::{Client, FullId, Outbox, Stored, sent_ids, unsigned};
-use tidewater_protocol::{
-    Currency, CurrencyRules, Order, Reference, Transfer, TransferError, WalletKey,
-};
+use tidewater_client::{Client, FullId, Outbox, Signer, Stored, sent_ids, unsigned};
+use tidewater_protocol::{Currency, CurrencyRules, Order, Reference, Transfer, TransferError};
 
 use super::verdict::Verdict;
 use crate::connection::Connection;
@@ -89,7 +87,7 @@ pub fn parse_amount(client: &Client, currency: Currency, text: &str) -> anyhow::
     amount.with_context(|| format!("{text} is not an amount of {currency}"))
 }
 
-pub fn sign(transfer: &Transfer, keys: &[&WalletKey]) -> anyhow::Result<Transfer> {
+pub fn sign(transfer: &Transfer, keys: &[&Signer]) -> anyhow::Result<Transfer> {
     Ok(keys.iter().try_fold(transfer.clone(), |transfer, key| key.cosign(&transfer))?)
 }
 

@@ -28,6 +28,13 @@ pub enum Wallet {
         /// The key is to act for this existing wallet, as after a reset of an issuer's keys.
         #[arg(long = "for", value_name = "WALLET", value_parser = wallet_file::parse_wallet)]
         wallet: Option<WalletId>,
+        /// Make no key, but sign by this shell command, such as `tidewater pkcs11 ...`. It reads a
+        /// message, and writes the 64 bytes of its Ed25519 signature.
+        #[arg(long, value_name = "COMMAND", requires = "public_key")]
+        signer: Option<String>,
+        /// That signer's key: an address, or a file in PEM or DER.
+        #[arg(long, value_name = "KEY", requires = "signer", value_parser = wallet_file::parse_key)]
+        public_key: Option<PublicKey>,
     },
     /// Print the address of the wallet that a key file acts for.
     Show {
@@ -62,8 +69,11 @@ impl Wallet {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
         match self {
             Self::Open(open) => open.run(output).await,
-            Self::New { file, wallet } => {
-                let file = wallet_file::create(&file, wallet)?;
+            Self::New { file, wallet, signer, public_key } => {
+                let file = match public_key.zip(signer) {
+                    Some((key, line)) => wallet_file::create_for_signer(&file, wallet, key, line)?,
+                    None => wallet_file::create(&file, wallet)?,
+                };
                 output.show(&file.signatory(), file.key.id())?;
                 Ok(Ending::Success)
             }
@@ -139,7 +149,7 @@ async fn change(
     setting: Setting,
     new: Option<&KeyFile>,
 ) -> anyhow::Result<Verdict> {
-    client.read_as(owner.wallet, &owner.key);
+    client.read_with(owner.wallet, &owner.key)?;
     let order = client.change(owner.signatory(), currency, setting).await?;
     let keys: Vec<_> = [owner].into_iter().chain(new).map(|file| &file.key).collect();
     terms::settle(client, genesis, None, &order, |transfer| terms::sign(transfer, &keys)).await
@@ -177,7 +187,7 @@ impl Subject {
         let (client, issuer) = (connection.client().await?, wallet_file::read(&key)?);
         let is_issuer = terms::rules(&client, currency)?.issuer == issuer.wallet;
         ensure!(is_issuer, "{} is not a key of the issuer of {currency}", key.display());
-        client.read_as(issuer.wallet, &issuer.key);
+        client.read_with(issuer.wallet, &issuer.key)?;
         let order = client.freeze(issuer.signatory(), self.wallet, currency, frozen).await?;
         let sign = |transfer: &_| terms::sign(transfer, &[&issuer.key]);
         let verdict = terms::settle(&client, connection.genesis(), None, &order, sign).await?;
@@ -231,7 +241,7 @@ impl Open {
         if verdict.ending() != Ending::Success {
             return failed(verdict);
         }
-        client.read_as(owner.wallet, &owner.key);
+        client.read_with(owner.wallet, &owner.key)?;
         // If one is named, its file may be in a safe by now. A new file would recover nothing.
         let named = client.confirmed_settings(owner.wallet, currency).await?.statement.recovery_key;
         let recovery_key = if let Some(named) = named {
@@ -261,7 +271,7 @@ impl Open {
         let mut order =
             client.order_for(vec![funder.signatory()], Action::Pay { legs: vec![leg] }).await;
         order.reference = Reference::from_text(&format!("open {}", leg.to)).expect("it has text");
-        client.read_as(funder.wallet, &funder.key);
+        client.read_with(funder.wallet, &funder.key)?;
         let outbox = self.folder.open(client, &self.connection);
         let sign = |transfer: &_| terms::sign(transfer, &[&funder.key]);
         terms::settle(client, self.connection.genesis(), Some(outbox), &order, sign).await

@@ -84,7 +84,8 @@ impl NewCurrency {
             CurrencyRules { currency, exponent, issuer: key.id(), recovery_key, reserve: 0 };
         let reserve = rules.parse_amount(&self.reserve).context("--reserve is not an amount")?;
         let rules = CurrencyRules { reserve, ..rules };
-        let consent = rules.approve(self.genesis.read()?.network(), &key).signature;
+        let consent =
+            Ed25519Signature(key.signature(&rules.message(self.genesis.read()?.network()))?);
         let listing = Listing { rules, consent };
         files::create_json(&self.out, &listing, files::PUBLIC)?;
         output.show(&listing, format!("Send {} to the members.", self.out.display()))?;

@@ -118,7 +118,7 @@ impl Sign {
             "--hash does not match: its hash is {hash}"
         );
         let key = wallet_file::read(&self.key)?.key;
-        let signature = Ed25519Signature(key.signature(&proposal.message()));
+        let signature = Ed25519Signature(key.signature(&proposal.message())?);
         let file = SignatureFile { proposal: hash, key: key.id(), signature };
         files::create_json(&self.out, &file, files::PUBLIC)?;
         let (text, out) = (proposal.text(None), self.out.display());

@@ -108,7 +108,7 @@ impl Localnet {
 
         let read = |name| wallet_file::read(&wallet_path(&self.dir, name));
         let (alice, to) = (read("alice")?, read("bob")?.wallet);
-        client.read_as(alice.wallet, &alice.key);
+        client.read_with(alice.wallet, &alice.key)?;
         let leg = Leg { from: alice.wallet, to, currency: Currency::USD, amount: FIRST_AMOUNT };
         let mut order =
             client.order_for(vec![alice.signatory()], Action::Pay { legs: vec![leg] }).await;

@@ -33,7 +33,9 @@ pub fn run(folder: &Path, output: Output) -> anyhow::Result<()> {
 
     output.say(format!("Upgrading the network. Its old files are kept in data/{aside}.\n"))?;
     let keys = paths.iter().map(|path| path.with_file_name(Network::GOVERNANCE_KEY_FILE));
-    let keys = keys.filter(|path| path.exists()).map(|path| Ok(wallet_file::read(&path)?.key));
+    let keys = keys
+        .filter(|path| path.exists())
+        .filter_map(|path| wallet_file::read_secret(&path).transpose());
     let (keys, mut progress) = (keys.collect::<anyhow::Result<Vec<_>>>()?, progress(output));
     end_old_protocol(&configs, &keys, &mut progress)
         .context("cannot upgrade the network, whose old files are unchanged")?;

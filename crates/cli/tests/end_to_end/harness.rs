@@ -52,6 +52,13 @@ pub struct Finished {
 }
 
 impl Finished {
+    pub fn of(command: &mut Command) -> Self {
+        let finished = command.output().unwrap();
+        let [output, errors] = [finished.stdout, finished.stderr].map(String::from_utf8);
+        let code = finished.status.code().expect("it exits by itself");
+        Self { code, output: output.unwrap(), errors: errors.unwrap() }
+    }
+
     #[track_caller]
     pub fn json(&self, code: i32) -> Value {
         assert_eq!(self.code, code, "{}{}", self.output, self.errors);
@@ -99,10 +106,7 @@ impl Folder {
 
     /// Runs `tidewater` to its end.
     pub fn run(&self, arguments: &str) -> Finished {
-        let finished = self.command(arguments).output().unwrap();
-        let [output, errors] = [finished.stdout, finished.stderr].map(String::from_utf8);
-        let code = finished.status.code().expect("it exits by itself");
-        Finished { code, output: output.unwrap(), errors: errors.unwrap() }
+        Finished::of(&mut self.command(arguments))
     }
 
     /// Starts the local network of this folder, and waits for its welcome.

@@ -29,12 +29,13 @@ from .outbox import Outbox
 from .proofs import Balance, Outcome, Receipt, Record, Settings
 from .statement import Line, Statement
 from .transfer import Order, Party, Signer, Transfer, TransferId, reference
-from .wallet import Wallet
+from .wallet import CommandSigner, Wallet
 
 __all__ = [
     "Balance",
     "Change",
     "Client",
+    "CommandSigner",
     "Consent",
     "Currency",
     "Endpoint",

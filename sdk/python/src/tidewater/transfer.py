@@ -145,24 +145,25 @@ class Transfer:
 
     def missing(self) -> list[Party]:
         """The signers whose signature is absent or false."""
-        return [party for party, it in self._places() if not self._is_signed(party.key, it)]
+        return [by for by, it in self._places() if not is_signature(it, by.key, self._signed)]
 
     def _places(self) -> list[tuple[Party, bytes]]:
         signatures = Reader(self.data[len(self._signed) :])
         return [(party, signatures.take(_SIGNATURE_BYTES)) for party in self.order.signers]
-
-    def _is_signed(self, key: str, signature: bytes) -> bool:
-        try:
-            Ed25519PublicKey.from_public_bytes(address_bytes(key)).verify(signature, self._signed)
-        except InvalidSignature:
-            return False
-        return True
 
     def __str__(self) -> str:
         return self.data.hex()
 
     def __repr__(self) -> str:
         return f"Transfer({self.id.hex()})"
+
+
+def is_signature(signature: bytes, key: str, message: bytes) -> bool:
+    try:
+        Ed25519PublicKey.from_public_bytes(address_bytes(key)).verify(signature, message)
+    except InvalidSignature:
+        return False
+    return True
 
 
 def claiming(order: Order, payers: set[str]) -> Transfer:

@@ -1,6 +1,8 @@
-"""A key that is held in this process's memory."""
+"""A wallet's key: in this process's memory, or behind an outside signer."""
 
 import json
+import subprocess
+from dataclasses import dataclass, field
 from os import PathLike
 from pathlib import Path
 from typing import Self
@@ -9,23 +11,55 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from ._address import address as address_of
 from ._address import canonical
-from .transfer import Party
+from .transfer import Party, Signer, is_signature
+
+
+@dataclass(frozen=True)
+class CommandSigner:
+    """Runs `line` with `sh` for each signature, and raises `OSError` unless it gives a true one.
+
+    The command reads the message from its standard input, and writes the signature's 64 bytes.
+    """
+
+    key: str
+    line: str = field(repr=False)
+
+    def sign(self, message: bytes) -> bytes:
+        ended = subprocess.run(["sh", "-c", self.line], input=message, stdout=subprocess.PIPE)
+        failed = f"the signer of the key {self.key} failed"
+        if ended.returncode:
+            raise OSError(f"{failed}: its command ended with status {ended.returncode}")
+        if not is_signature(ended.stdout, self.key, message):
+            raise OSError(f"{failed}: it did not give the 64 bytes of that key's signature")
+        return ended.stdout
 
 
 class Wallet:
     """A wallet, and a key that acts for it. The two differ once its first key has been replaced."""
 
-    def __init__(self, seed: bytes, address: str | None = None) -> None:
-        self._secret = Ed25519PrivateKey.from_private_bytes(seed)
-        self.key = address_of(self._secret.public_key().public_bytes_raw())
+    def __init__(self, seed: bytes | Signer, address: str | None = None) -> None:
+        """`seed` is the secret key, or a `Signer` that keeps it."""
+        if isinstance(seed, bytes | bytearray | memoryview):
+            secret = Ed25519PrivateKey.from_private_bytes(seed)
+            self._secret: Ed25519PrivateKey | Signer = secret
+            self.key = address_of(secret.public_key().public_bytes_raw())
+        else:
+            self._secret, self.key = seed, canonical(seed.key)
         self.address = canonical(address or self.key)
         self.party = Party(self.address, self.key)
 
     @classmethod
     def load(cls, path: str | PathLike[str]) -> Self:
-        """Reads a key file that the `tidewater` command made."""
+        """Reads a key file that the `tidewater` command made.
+
+        It may name a signer command, which signing runs. So trust it as you would a script.
+        """
         file = json.loads(Path(path).read_bytes())
-        return cls(bytes.fromhex(file["seed"]), file["wallet"])
+        if "signer" not in file:
+            return cls(bytes.fromhex(file["seed"]), file["wallet"])
+        if Path(path).stat().st_mode & 0o022:
+            raise PermissionError(f"other users can change the command in {path}; `chmod 600` it")
+        return cls(CommandSigner(file["key"], file["signer"]), file["wallet"])
 
     def sign(self, message: bytes) -> bytes:
         return self._secret.sign(message)

@@ -7,6 +7,14 @@ package tidewater;
  * algorithm is {@code Ed25519}.
  */
 public interface Signer {
+  /**
+   * Runs {@code line} with {@code sh} for each signature. It reads the message from its standard
+   * input, and writes the signature's 64 bytes. Anything else is an UncheckedIOException.
+   */
+  static Signer command(Address publicKey, String line) {
+    return new CommandSigner(publicKey, line);
+  }
+
   Address publicKey();
 
   /** The 64 bytes of a plain RFC 8032 signature: no prehash, and no context. */

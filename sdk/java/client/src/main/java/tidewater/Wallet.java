@@ -1,5 +1,8 @@
 package tidewater;
 
+import static java.nio.file.attribute.PosixFilePermission.GROUP_WRITE;
+import static java.nio.file.attribute.PosixFilePermission.OTHERS_WRITE;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,15 +24,28 @@ public record Wallet(Address address, Signer signer) {
     return new Wallet(new InMemory(secret, new Address(new Bytes(key))));
   }
 
-  /** Reads a key file that the {@code tidewater} command made. */
+  /**
+   * Reads a key file that the {@code tidewater} command made. It may name a {@link Signer#command},
+   * which signing runs. So trust it as you would a script.
+   */
   public static Wallet load(Path path) throws IOException {
     try {
       JsonNode file = Json.parse(Files.readAllBytes(path));
-      Signer signer = fromSeed(Json.bytes(file.path("seed"), Ed25519.SECRET_KEY_SIZE)).signer;
-      return new Wallet(Json.address(file.path("wallet")), signer);
+      return new Wallet(Json.address(file.path("wallet")), signerIn(file, path));
     } catch (InvalidProofException mayQuoteTheSecret) {
       throw new IOException(path + " is not a key file");
     }
+  }
+
+  private static Signer signerIn(JsonNode file, Path path) throws IOException {
+    if (!file.has("signer")) {
+      return fromSeed(Json.bytes(file.path("seed"), Ed25519.SECRET_KEY_SIZE)).signer;
+    }
+    var permissions = Files.getPosixFilePermissions(path);
+    if (permissions.contains(GROUP_WRITE) || permissions.contains(OTHERS_WRITE)) {
+      throw new IOException("other users can change the command in " + path + "; `chmod 600` it");
+    }
+    return Signer.command(Json.address(file.path("key")), Json.text(file.path("signer")));
   }
 
   public Order.Party party() {

@@ -55,6 +55,17 @@ public final class Localnet implements AutoCloseable {
     return Wallet.load(folder.resolve("localnet/wallets/" + name + ".key"));
   }
 
+  /** A key in SoftHSM. The options are for {@code tidewater wallet new}. */
+  Wallet hsmKey(String name, String... options) throws IOException, InterruptedException {
+    String script = ROOT.resolve("scripts/soft-hsm").toString();
+    String line = run(new ProcessBuilder(script, folder.resolve(name).toString(), BINARY)).strip();
+    String key = run(new ProcessBuilder("sh", "-c", line + " --public-key")).strip();
+    var command = tidewater("wallet", "new", name + ".key", "--signer", line, "--public-key", key);
+    command.command().addAll(List.of(options));
+    run(command);
+    return Wallet.load(folder.resolve(name + ".key"));
+  }
+
   /** A client that prefers validator 0. */
   public Client client() {
     return client(genesis.endpoints().get(0).url());
@@ -89,7 +100,11 @@ public final class Localnet implements AutoCloseable {
 
   /** What the command prints. */
   String run(String... arguments) throws IOException, InterruptedException {
-    Process command = tidewater(arguments).start();
+    return run(tidewater(arguments));
+  }
+
+  private static String run(ProcessBuilder builder) throws IOException, InterruptedException {
+    Process command = builder.start();
     String output = new String(command.getInputStream().readAllBytes());
     assertEquals(0, command.waitFor(), output);
     return output;

@@ -1,0 +1,91 @@
+//! `tidewater pkcs11`: an outside signer for a key in an HSM.
+
+use std::io::{self, Read, Write};
+use std::path::PathBuf;
+
+use anyhow::{Context, bail};
+use clap::Args;
+use cryptoki::context::{self, CInitializeArgs, CInitializeFlags};
+use cryptoki::mechanism::Mechanism;
+use cryptoki::mechanism::eddsa::{EddsaParams, EddsaSignatureScheme};
+use cryptoki::object::{Attribute, AttributeType, KeyType, ObjectClass, ObjectHandle};
+use cryptoki::session::{Session, UserType};
+use serde_json::json;
+use tidewater_protocol::WalletId;
+
+use crate::files;
+use crate::output::{Ending, Output};
+
+const PIN_VARIABLE: &str = "TIDEWATER_PKCS11_PIN";
+
+#[derive(Args)]
+pub struct Pkcs11 {
+    /// The HSM's PKCS #11 library, such as /usr/lib/softhsm/libsofthsm2.so.
+    #[arg(long, value_name = "FILE")]
+    module: PathBuf,
+    /// The token's label.
+    #[arg(long, value_name = "LABEL")]
+    token: String,
+    /// The label of an Ed25519 key pair on it.
+    #[arg(long)]
+    label: String,
+    /// A file that holds the user's PIN [default: the variable TIDEWATER_PKCS11_PIN holds it].
+    #[arg(long, value_name = "FILE")]
+    pin_file: Option<PathBuf>,
+    /// Print the public key, and sign nothing.
+    #[arg(long)]
+    public_key: bool,
+}
+
+impl Pkcs11 {
+    pub fn run(self, output: Output) -> anyhow::Result<Ending> {
+        let session = self.log_in()?;
+        if self.public_key {
+            let key = self.find(&session, ObjectClass::PUBLIC_KEY)?;
+            // Some tokens wrap the point in a DER string.
+            let key = match &session.get_attributes(key, &[AttributeType::EcPoint])?[..] {
+                [Attribute::EcPoint(point)] if point.len() <= 34 => point.last_chunk().copied(),
+                _ => None,
+            };
+            let key = WalletId(key.context("it is no Ed25519 key")?);
+            output.show(&json!({ "key": key }), key)?;
+        } else {
+            let (key, mut message) = (self.find(&session, ObjectClass::PRIVATE_KEY)?, Vec::new());
+            io::stdin().read_to_end(&mut message)?;
+            let plain = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
+            io::stdout().write_all(&session.sign(&plain, key, &message)?)?;
+        }
+        Ok(Ending::Success)
+    }
+
+    fn log_in(&self) -> anyhow::Result<Session> {
+        let pin = match &self.pin_file {
+            Some(path) => files::read(path)?,
+            None => std::env::var(PIN_VARIABLE)
+                .ok()
+                .with_context(|| format!("give the PIN in {PIN_VARIABLE}, or with --pin-file"))?,
+        };
+        let library = context::Pkcs11::new(&self.module)
+            .with_context(|| format!("cannot load {}", self.module.display()))?;
+        library.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK))?;
+        let mut slots = library.get_slots_with_token()?.into_iter();
+        let slot = slots
+            .find(|&slot| library.get_token_info(slot).is_ok_and(|it| it.label() == self.token))
+            .with_context(|| format!("there is no token with the label {}", self.token))?;
+        let session = library.open_ro_session(slot)?;
+        let pin = pin.trim_end_matches(['\r', '\n']).into();
+        session.login(UserType::User, Some(&pin)).context("cannot log in to the token")?;
+        Ok(session)
+    }
+
+    fn find(&self, session: &Session, class: ObjectClass) -> anyhow::Result<ObjectHandle> {
+        let label = Attribute::Label(self.label.clone().into_bytes());
+        let wanted = [Attribute::Class(class), Attribute::KeyType(KeyType::EC_EDWARDS), label];
+        match &session.find_objects(&wanted)?[..] {
+            [key] => Ok(*key),
+            keys => {
+                bail!("the token has {} Ed25519 keys with the label {}", keys.len(), self.label)
+            }
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! Keys that never enter the command: in SoftHSM, through PKCS #11.
+
+use std::process::Command;
+
+use crate::harness::{ALICE, BOB, Finished, Folder};
+
+/// Makes a key in a token of its own, and gives its signer command and its public key.
+fn hsm_key(folder: &Folder, name: &str) -> (String, String) {
+    let printed = |command: &mut Command| {
+        let ended = command.output().unwrap();
+        assert!(ended.status.success(), "{}", String::from_utf8_lossy(&ended.stderr));
+        String::from_utf8(ended.stdout).unwrap().trim().to_owned()
+    };
+    let mut script = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/soft-hsm"));
+    let line = printed(script.arg(folder.path(name)).arg(env!("CARGO_BIN_EXE_tidewater")));
+    let key = printed(Command::new("sh").args(["-c", &format!("{line} --public-key")]));
+    (line, key)
+}
+
+fn new_file(folder: &Folder, options: &str, line: &str, key: &str) -> Finished {
+    let mut command = folder.command(&format!("--json wallet new {options} --public-key {key}"));
+    Finished::of(command.args(["--signer", line]))
+}
+
+#[test]
+fn a_key_in_an_hsm_does_all_that_a_key_in_a_file_does() {
+    let folder = Folder::new();
+    let _network = folder.localnet_with("--validators 1 --private");
+    let (line, key) = hsm_key(&folder, "hsm");
+    let bob = folder.wallet(BOB).id().to_string();
+    new_file(&folder, "hsm.key", &line, &bob).assert_fails_with("signature by the key");
+    new_file(&folder, "hsm.key", "echo signed", &key).assert_fails_with("64 bytes");
+    new_file(&folder, "hsm.key", "exit 3", &key).assert_fails_with("exit status: 3");
+    new_file(&folder, "hsm.key", &line, &key).json(0);
+    let (vault, recovery) = hsm_key(&folder, "vault");
+    new_file(&folder, "hsm.recovery --for hsm.key", &vault, &recovery).json(0);
+    let opened = folder.run(&format!("--json wallet open hsm.key --from {ALICE} --amount 50"));
+    assert_eq!(opened.json(0)["recovery_key"], recovery);
+
+    let send = format!("--json send --from hsm.key --to {BOB} --amount 7 --reference");
+    let long = format!("{send} INV-1 --memo {}", "m".repeat(4096));
+    assert_eq!(folder.run(&long).json(0)["id"], folder.run(&long).json(0)["id"]);
+    folder.run(&format!("--json payment draft --leg hsm.key {BOB} 1 USD --out draft")).json(0);
+    folder.run("--json payment sign draft --key hsm.key").json(0);
+    folder.run("--json submit draft").json(0);
+    let pass = folder.run("pass --wallet hsm.key").output;
+    folder.assert_balance(&format!("{key} --pass {pass}"), 4200);
+
+    folder.write("hsm/pin", "0000");
+    folder.run(&format!("{send} INV-2")).assert_fails_with("cannot log in");
+    folder.run("--json wallet replace-key --key hsm.recovery --new fresh.key").json(0);
+    folder.assert_balance("fresh.key", 4200);
+}

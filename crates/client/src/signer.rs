@@ -1,0 +1,92 @@
+//! A wallet's key, wherever it is kept. No signature from outside is used before it is verified.
+
+use std::io::{self, Write};
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+
+use tidewater_protocol::{
+    Ed25519Signature, KeyProof, PublicKey, Transfer, WalletKey, verify_key_proofs,
+};
+
+type Sign = dyn Fn(&[u8]) -> Result<[u8; 64], SignError> + Send + Sync;
+
+/// An Ed25519 key in memory, in an HSM or in a cloud's key service. Signing blocks for as long as
+/// that takes.
+#[derive(Clone)]
+pub struct Signer {
+    key: PublicKey,
+    sign: Arc<Sign>,
+}
+
+/// Why there is no signature.
+#[derive(Debug, thiserror::Error)]
+pub enum SignError {
+    /// The outside signer failed, or declined.
+    #[error("the signer of the key {0} failed")]
+    Failed(PublicKey, #[source] io::Error),
+    /// It signed with another key, or in another way.
+    #[error("the signer did not give the 64 bytes of a plain Ed25519 signature by the key {0}")]
+    False(PublicKey),
+    /// The transfer has no place for this key's signature.
+    #[error("the key {0} is not among the order's signers")]
+    NotListed(PublicKey),
+}
+
+impl Signer {
+    /// `sign` gives a plain RFC 8032 signature by `key`: no prehash, and no context.
+    pub fn new(
+        key: PublicKey,
+        sign: impl Fn(&[u8]) -> io::Result<Vec<u8>> + Send + Sync + 'static,
+    ) -> Self {
+        let checked = move |message: &[u8]| {
+            let answer = sign(message).map_err(|error| SignError::Failed(key, error))?;
+            let proof = |it| KeyProof::Ed25519(key, message.to_vec().into(), Ed25519Signature(it));
+            let signature = answer.try_into().ok().filter(|&it| verify_key_proofs(&[proof(it)]));
+            signature.ok_or(SignError::False(key))
+        };
+        Self { key, sign: Arc::new(checked) }
+    }
+
+    /// Runs `line` with `sh` for each signature. It reads the message from its standard input, and
+    /// writes the signature's 64 bytes to its standard output.
+    pub fn command(key: PublicKey, line: impl Into<String>) -> Self {
+        let line = line.into();
+        Self::new(key, move |message| run(&line, message))
+    }
+
+    /// The public key.
+    pub fn id(&self) -> PublicKey {
+        self.key
+    }
+
+    /// Signs bytes that begin with a tag and a network id, as those of transfers and documents do.
+    pub fn signature(&self, signed_bytes: &[u8]) -> Result<[u8; 64], SignError> {
+        (self.sign)(signed_bytes)
+    }
+
+    /// Adds this key's signature to an [`unsigned`](crate::unsigned) or partly signed transfer.
+    pub fn cosign(&self, transfer: &Transfer) -> Result<Transfer, SignError> {
+        if transfer.signers().all(|signer| signer.key != self.key) {
+            return Err(SignError::NotListed(self.key));
+        }
+        let signature = self.signature(transfer.signed_bytes())?;
+        Ok(transfer.with_signature(self.key, &signature).expect("the key is listed"))
+    }
+}
+
+impl From<WalletKey> for Signer {
+    fn from(key: WalletKey) -> Self {
+        Self { key: key.id(), sign: Arc::new(move |message| Ok(key.signature(message))) }
+    }
+}
+
+fn run(line: &str, message: &[u8]) -> io::Result<Vec<u8>> {
+    let mut shell = Command::new("sh");
+    let mut child =
+        shell.args(["-c", line]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+    // A command that ends without reading is judged by its status and its output.
+    let _ = child.stdin.take().expect("it is piped").write_all(message);
+    let ended = child.wait_with_output()?;
+    let failure = || io::Error::other(format!("its command ended with {}", ended.status));
+    ended.status.success().then_some(ended.stdout).ok_or_else(failure)
+}
