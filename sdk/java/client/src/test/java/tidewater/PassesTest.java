@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,6 +13,22 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Reads on a network whose validators want passes. */
 class PassesTest {
+  @Test
+  void aKeyInAnHsmPaysAndReads(@TempDir Path folder) throws Exception {
+    try (var localnet = new Localnet(folder, "--private", "--validators=1")) {
+      Client client = localnet.client();
+      Wallet bank = localnet.hsmKey("hsm");
+      localnet.run("send", "--from=localnet/wallets/alice.key", "--to=hsm.key", "--amount=5");
+      Order order = client.order(bank, localnet.wallet("bob").address(), new Amount("USD", 7));
+      new Outbox(client, folder.resolve("outbox")).submit(order, it -> it.signedBy(bank.signer()));
+      assertEquals(493, client.balance(bank.address(), "USD").minorUnits().intValue());
+      for (String line : List.of("exit 3", "head -c 64", "echo")) {
+        Signer broken = Signer.command(bank.address(), line);
+        assertThrows(UncheckedIOException.class, () -> order.signedBy(broken));
+      }
+    }
+  }
+
   @Test
   void twoBanksUseOneReferenceThroughAProviderThatNeitherMayRead(@TempDir Path folder) throws Exception {
     try (var localnet = new Localnet(folder, "--private")) {
