@@ -1,6 +1,6 @@
 //! A bucket of anything that speaks S3.
 
-use std::io::{self, Read};
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,12 +11,13 @@ use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::multipart::MultipartStore;
 use object_store::path::Path;
 use object_store::{
-    ClientConfigKey, MultipartId, ObjectStoreExt, RetryConfig, StaticCredentialProvider,
+    ClientConfigKey, MultipartId, ObjectStoreExt, PutPayload, RetryConfig, StaticCredentialProvider,
 };
-use tidewater_storage::disk::{Caching, Listed, Objects};
+use tidewater_storage::disk::{Caching, Listed, Objects, Pieces};
 
+use crate::PART_BYTES;
 use crate::caller::{Caller, LISTING_TIMEOUT, patience_for};
-use crate::{PART_BYTES, read_part};
+use crate::parts::Parts;
 
 pub struct Bucket {
     client: AmazonS3,
@@ -67,15 +68,15 @@ impl Bucket {
         &self,
         name: &str,
         upload: &MultipartId,
-        mut part: Bytes,
-        source: &mut dyn Read,
+        mut part: PutPayload,
+        mut source: Parts,
     ) -> io::Result<()> {
         let (mut sent, timeout) = (Vec::new(), patience_for(PART_BYTES as u64));
-        while !part.is_empty() {
+        while part.content_length() > 0 {
             let ((client, path), upload, index) = (self.locate(name), upload.clone(), sent.len());
-            let put = async move { Ok(client.put_part(&path, &upload, index, part.into()).await?) };
+            let put = async move { Ok(client.put_part(&path, &upload, index, part).await?) };
             sent.push(self.caller.call(timeout, put)?);
-            part = read_part(source)?;
+            part = source.take()?;
         }
         let ((client, path), upload) = (self.locate(name), upload.clone());
         let complete = async move { Ok(client.complete_multipart(&path, &upload, sent).await?) };
@@ -84,11 +85,12 @@ impl Bucket {
 }
 
 impl Objects for Bucket {
-    fn put(&self, name: &str, source: &mut dyn Read) -> io::Result<()> {
-        let (first, (client, path)) = (read_part(source)?, self.locate(name));
-        if first.len() < PART_BYTES {
-            let timeout = patience_for(first.len() as u64);
-            let put = async move { Ok(client.put(&path, first.into()).await?) };
+    fn put(&self, name: &str, source: Pieces) -> io::Result<()> {
+        let mut source = Parts::of(source);
+        let (first, (client, path)) = (source.take()?, self.locate(name));
+        if first.content_length() < PART_BYTES {
+            let timeout = patience_for(first.content_length() as u64);
+            let put = async move { Ok(client.put(&path, first).await?) };
             return self.caller.call(timeout, put).map(drop);
         }
         let create = async move { Ok(client.create_multipart(&path).await?) };

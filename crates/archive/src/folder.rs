@@ -9,21 +9,23 @@
 
 use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
-use std::io::{self, Read};
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use object_store::PutPayload;
 use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags};
 use rustix::io::Errno;
 use tidewater_storage::disk::{
-    Buffer, Caching, Listed, Objects, create_folder, is_aligned, read_uncached,
+    Buffer, Caching, Listed, Objects, Pieces, create_folder, is_aligned, read_uncached,
 };
 
+use crate::PART_BYTES;
 use crate::caller::{Caller, LISTING_TIMEOUT, patience_for};
-use crate::{PART_BYTES, read_part};
+use crate::parts::Parts;
 
 /// The empty file with which an operator says that a folder is the intended archive.
 pub const MARKER: &str = "tidewater-archive";
@@ -65,13 +67,14 @@ impl Folder {
 }
 
 impl Objects for Folder {
-    fn put(&self, name: &str, source: &mut dyn Read) -> io::Result<()> {
+    fn put(&self, name: &str, source: Pieces) -> io::Result<()> {
+        let mut source = Parts::of(source);
         let (writer, timeout) = (self.writer.clone(), patience_for(PART_BYTES as u64));
         let begin = self.enter(name, move |root, name| Draft::begin(&root, name, &writer));
         let mut draft = self.caller.call(timeout, begin)?;
         loop {
-            let part = read_part(source)?;
-            if part.is_empty() {
+            let part = source.take()?;
+            if part.content_length() == 0 {
                 return self.caller.call(timeout, blocking(move || draft.publish()));
             }
             draft = self.caller.call(timeout, blocking(move || draft.append(&part)))?;
@@ -157,27 +160,40 @@ impl Draft {
         Ok(Self { file, size_bytes: 0, from: (drafts, draft), to })
     }
 
-    /// Each part is synced, so that no sync takes longer than its deadline, or holds up the votes of
-    /// a validator that shares the disk.
-    fn append(mut self, part: &[u8]) -> io::Result<Self> {
-        let write = || self.file.write_all_at(part, self.size_bytes);
-        let is_direct = is_aligned(part) && set_direct(&self.file, true).is_ok();
-        let mut written = write();
-        if is_direct {
-            set_direct(&self.file, false)?;
-            // Some file systems take the flag, and refuse the write.
-            if written.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidInput) {
-                written = write();
+    /// What goes through the page cache is synced part by part, so that no sync takes longer than its
+    /// deadline, or holds up the votes of a validator that shares the disk.
+    fn append(mut self, part: &PutPayload) -> io::Result<Self> {
+        let mut is_cached = false;
+        for piece in part {
+            if !self.write_directly(piece)? {
+                self.file.write_all_at(piece, self.size_bytes)?;
+                is_cached = true;
             }
+            self.size_bytes += piece.len() as u64;
         }
-        written?;
-        self.file.sync_data()?;
-        self.size_bytes += part.len() as u64;
+        if is_cached && part.content_length() == PART_BYTES {
+            self.file.sync_data()?;
+        }
         Ok(self)
     }
 
+    /// Says whether it could.
+    fn write_directly(&self, piece: &[u8]) -> io::Result<bool> {
+        if !is_aligned(piece) || set_direct(&self.file, true).is_err() {
+            return Ok(false);
+        }
+        let written = self.file.write_all_at(piece, self.size_bytes);
+        set_direct(&self.file, false)?;
+        match written {
+            // Some file systems take the flag, and refuse the write. Most refuse an odd offset.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(false),
+            written => written.map(|()| true),
+        }
+    }
+
     fn publish(self) -> io::Result<()> {
-        let Self { from, to, .. } = &self;
+        let Self { file, from, to, .. } = &self;
+        file.sync_data()?;
         rustix::fs::renameat(&from.0, &from.1, &to.0, &to.1)?;
         to.0.sync_all()
     }

@@ -21,7 +21,7 @@ fn time_that_the_validator_spent_frozen_is_not_held_against_the_store() {
         ..ArchiveConfig::default()
     };
     let archive = config.objects().unwrap();
-    archive.put("object", &mut &b"abc"[..]).unwrap();
+    archive.put("object", &mut [Ok("abc".into())].into_iter()).unwrap();
 
     // The server is held as well, so that the read is still under way when we freeze and thaw.
     let (server, us) = (server.id(), process::id());

@@ -1,7 +1,7 @@
 //! A real folder, whose mount comes and goes, and whose writer is killed.
 
 use std::fs;
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -35,7 +35,7 @@ impl Mount {
     }
 
     fn put(&self, name: &str) -> io::Result<()> {
-        self.store.put(name, &mut &b"abc"[..])
+        self.store.put(name, &mut [Ok("abc".into())].into_iter())
     }
 
     /// Unmounts it, or mounts it again.
@@ -98,7 +98,10 @@ fn a_check_reaches_the_device_although_the_object_is_in_the_page_cache() {
         count.unwrap().parse::<u64>().unwrap()
     };
     let mount = Mount::new();
-    mount.store.put("own/large", &mut io::repeat(7).take(SIZE_BYTES)).unwrap();
+    mount
+        .store
+        .put("own/large", &mut [Ok(vec![7; SIZE_BYTES as usize].into())].into_iter())
+        .unwrap();
     for _ in 0..3 {
         mount.store.get("own/large", 0..SIZE_BYTES, Caching::Allowed).unwrap();
         let before = from_the_device();

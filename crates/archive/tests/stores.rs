@@ -1,7 +1,7 @@
 //! What every store must do, with a real folder and a real S3 server, and what only S3 can get wrong.
 
 use std::fs;
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind};
 use std::net::TcpListener;
 use std::sync::Arc;
 
@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tempfile::TempDir;
 use tidewater_archive::{ArchiveConfig, ConfigError, PART_BYTES};
 use tidewater_storage::disk::Caching::{Allowed, Bypassed};
-use tidewater_storage::disk::Objects;
+use tidewater_storage::disk::{Buffer, Objects};
 use tidewater_testkit::{S3Server, claim_ports};
 use tokio::runtime::Runtime;
 
@@ -40,8 +40,14 @@ fn mock<T: 'static>(answer: impl Handler<T, ()>) -> (Arc<dyn Objects>, Runtime) 
     (bucket(endpoint), runtime)
 }
 
+/// Its pieces straddle the parts. Some can be written directly, and some only seem so.
 fn put(store: &dyn Objects, name: &str, mut bytes: &[u8]) -> io::Result<()> {
-    store.put(name, &mut bytes)
+    let mut pieces = [3 << 20, 0, 777].into_iter().cycle().map_while(|size: usize| {
+        let (is_left, mut piece) = (!bytes.is_empty(), Buffer::default());
+        piece.extend_from_slice(bytes.split_off(..size.min(bytes.len()))?);
+        is_left.then(|| Ok(piece.into()))
+    });
+    store.put(name, &mut pieces)
 }
 
 fn list_all(store: &dyn Objects, folder: &str) -> Vec<(String, u64)> {
@@ -52,14 +58,6 @@ fn list_all(store: &dyn Objects, folder: &str) -> Vec<(String, u64)> {
             return all;
         }
         all.extend(page.into_iter().map(|it| (it.name, it.size_bytes)));
-    }
-}
-
-struct Spoiled;
-
-impl Read for Spoiled {
-    fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
-        Err(io::Error::other("spoiled"))
     }
 }
 
@@ -97,7 +95,8 @@ fn an_object_of_any_size_is_replaced_whole_or_not_at_all(store: &dyn Objects) {
     for size in [5_000, PART_BYTES, 2 * PART_BYTES + 1] {
         let bytes: Vec<u8> = (0..size).map(|at| ((at + size) % 251) as u8).collect();
         put(store, "own/large", &bytes).unwrap();
-        store.put("own/large", &mut io::repeat(0).take(size as u64).chain(Spoiled)).unwrap_err();
+        let spoiled = [Ok(vec![0; size].into()), Err(io::Error::other("spoiled"))];
+        store.put("own/large", &mut spoiled.into_iter()).unwrap_err();
         assert!(
             store.get("own/large", 4_095..size as u64 + 9, Bypassed).unwrap() == bytes[4_095..]
         );

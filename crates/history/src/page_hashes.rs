@@ -11,7 +11,7 @@ use tidewater_protocol::Digest;
 use crate::PAGE_BYTES;
 
 const PAGE: usize = PAGE_BYTES as usize;
-const LANES: usize = 16;
+pub(crate) const LANES: usize = 16;
 /// The standard's key for plain hashing, and its flags.
 const KEY: [u32; 8] = [
     0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19,

@@ -24,6 +24,9 @@ const PAGE: usize = PAGE_BYTES as usize;
 const HASH_BYTES: usize = size_of::<Digest>();
 const HASHES_PER_PAGE: u64 = (PAGE / HASH_BYTES) as u64;
 
+/// New pages are hashed while the processor's cache has them, and in numbers that fill its lanes.
+const HASHED_TOGETHER_BYTES: usize = page_hashes::LANES * PAGE;
+
 /// What an open file remembers: 512 kB.
 const CACHED_PAGES: NonZeroUsize = NonZeroUsize::new(128).unwrap();
 /// A longer read is of payload, and would only push hashes and indexes out.
@@ -55,26 +58,44 @@ impl Source for Vec<u8> {
 pub struct PageWriter {
     /// The end of the contents, which has not been taken yet.
     buffer: Buffer,
-    /// Of the pages that have.
+    taken_bytes: usize,
+    /// Of the pages that have been taken, and of most in the buffer.
     hashes: Vec<Digest>,
 }
 
 impl PageWriter {
+    /// The name and the bytes of a file whose contents are all at hand.
+    pub fn whole(kind: FileKind, number: CutNumber, contents: Vec<u8>) -> (FileId, Vec<u8>) {
+        finish(kind, number, Vec::new(), contents)
+    }
+
     /// The length of the contents so far.
     pub fn offset(&self) -> u64 {
-        (self.hashes.len() * PAGE + self.buffer.len()) as u64
+        (self.taken_bytes + self.buffer.len()) as u64
     }
 
     /// Adds to the contents.
     pub fn write(&mut self, bytes: &[u8]) {
         self.buffer.extend_from_slice(bytes);
+        self.hash_if_over(HASHED_TOGETHER_BYTES);
     }
 
     /// Adds a value's encoding, and says where it lies.
     pub(crate) fn encode(&mut self, value: &impl BorshSerialize) -> Range<u64> {
         let start = self.offset();
         value.serialize(&mut self.buffer).expect("writing to memory cannot fail");
+        self.hash_if_over(HASHED_TOGETHER_BYTES);
         start..self.offset()
+    }
+
+    /// Hashes as many multiples of `step_bytes` as are waiting.
+    #[inline]
+    fn hash_if_over(&mut self, step_bytes: usize) {
+        let waiting = &self.buffer[self.hashes.len() * PAGE - self.taken_bytes..];
+        if waiting.len() >= step_bytes {
+            self.hashes
+                .extend(page_hashes::of(&waiting[..waiting.len() / step_bytes * step_bytes]));
+        }
     }
 
     pub(crate) fn buffered_bytes(&self) -> usize {
@@ -83,32 +104,42 @@ impl PageWriter {
 
     /// The file's next pages, as far as they are full.
     pub fn take(&mut self) -> Bytes {
+        self.hash_if_over(PAGE);
         let (full, rest) = self.buffer.as_chunks::<PAGE>();
         let full_bytes = size_of_val(full);
-        self.hashes.extend(page_hashes::of(&self.buffer));
         let mut next = Buffer::with_capacity(full_bytes);
         next.extend_from_slice(rest);
         self.buffer.truncate(full_bytes);
+        self.taken_bytes += full_bytes;
         std::mem::replace(&mut self.buffer, next).into()
     }
 
     /// Fills the last page with zeros. Returns the file's name, and all of it that was not taken.
     pub fn finish(mut self, kind: FileKind, number: CutNumber) -> (FileId, Vec<u8>) {
-        let padding = self.offset().max(1).next_multiple_of(PAGE_BYTES) - self.offset();
-        self.write(&vec![0; padding as usize]);
-        self.hashes.extend(page_hashes::of(&self.buffer));
-        let (mut rest, mut listed) = (std::mem::take(&mut self.buffer).to_vec(), 0);
-        while listed + 1 < self.hashes.len() {
-            let (start, end) =
-                (rest.len(), self.hashes.len().min(listed + HASHES_PER_PAGE as usize));
-            rest.extend(self.hashes[listed..end].iter().flat_map(|hash| hash.0));
-            rest.resize(start + PAGE, 0);
-            self.hashes.push(Digest::blake3(&rest[start..]));
-            listed = end;
-        }
-        let size_bytes = self.offset();
-        (FileId { kind, number, hash: root(size_bytes, self.hashes[listed]), size_bytes }, rest)
+        self.hashes.truncate(self.taken_bytes / PAGE);
+        finish(kind, number, self.hashes, self.buffer.to_vec())
     }
+}
+
+/// Ends a file whose contents are the pages with these `hashes`, and then `rest`.
+fn finish(
+    kind: FileKind,
+    number: CutNumber,
+    mut hashes: Vec<Digest>,
+    mut rest: Vec<u8>,
+) -> (FileId, Vec<u8>) {
+    rest.resize(rest.len().max(hashes.is_empty().into()).next_multiple_of(PAGE), 0);
+    hashes.extend(page_hashes::of(&rest));
+    let mut listed = 0;
+    while listed + 1 < hashes.len() {
+        let (start, end) = (rest.len(), hashes.len().min(listed + HASHES_PER_PAGE as usize));
+        rest.extend(hashes[listed..end].iter().flat_map(|hash| hash.0));
+        rest.resize(start + PAGE, 0);
+        hashes.push(Digest::blake3(&rest[start..]));
+        listed = end;
+    }
+    let size_bytes = (hashes.len() * PAGE) as u64;
+    (FileId { kind, number, hash: root(size_bytes, hashes[listed]), size_bytes }, rest)
 }
 
 /// The size fixes the tree's shape, so no page can pass for one of another level.
@@ -252,46 +283,12 @@ impl Pages {
         self.parts().try_for_each(|part| part.map(drop))
     }
 
-    /// The whole file as a stream, which fails rather than give a wrong byte.
-    pub fn reader(&self) -> impl io::Read {
-        Stream::new(self.parts())
-    }
-
     /// A part of the file for a peer, who needs nothing else to check it.
     pub fn excerpt(&self, range: Range<u64>) -> Result<Excerpt, Error> {
         let spans =
             std::iter::successors(Some(Span::covering(&self.id, &range)?), |it| it.parents());
         let parts = spans.map(|span| self.read_span(span)).collect::<Result<Vec<_>, _>>()?;
         Ok(Excerpt(parts.concat()))
-    }
-}
-
-pub(crate) struct Stream<I> {
-    parts: I,
-    /// An error stays, so that a reader who tries again cannot skip a part.
-    part: Result<Bytes, Error>,
-}
-
-impl<I> Stream<I> {
-    pub(crate) fn new(parts: I) -> Self {
-        Self { parts, part: Ok(Bytes::new()) }
-    }
-
-    /// The error that it has met, if any.
-    pub(crate) fn finish(self) -> Result<(), Error> {
-        self.part.map(drop)
-    }
-}
-
-impl<I: Iterator<Item = Result<Bytes, Error>>> io::Read for Stream<I> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if self.part.as_ref().is_ok_and(Bytes::is_empty) {
-            self.part = self.parts.next().unwrap_or(Ok(Bytes::new()));
-        }
-        let part = self.part.as_mut().map_err(|error| io::Error::other(error.to_string()))?;
-        let count = buffer.len().min(part.len());
-        buffer[..count].copy_from_slice(&part.split_to(count));
-        Ok(count)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crate::Error;
-use crate::disk::File;
+use crate::disk::{Buffer, File};
 use crate::fuse::Fuse;
 use crate::record::{Extent, HEADER_BYTES, Header, Record, Seal};
 use crate::scan::Scan;
@@ -52,25 +52,26 @@ impl RecordFile {
     }
 
     /// The same, from the device itself.
-    pub fn read_uncached(&self, offset: u64, size_bytes: u64) -> Result<Vec<u8>, Error> {
-        let mut bytes = vec![0; size_bytes as usize];
+    pub fn read_uncached(&self, offset: u64, size_bytes: u64) -> Result<Buffer, Error> {
+        let mut bytes = Buffer::unfilled(size_bytes as usize);
         let outcome = self.file.read_at_uncached(offset, &mut bytes);
         outcome.map(|()| bytes).map_err(|error| Error::reading(&self.name, offset, &error))
     }
 
     /// The whole file, with zeros in place of the sectors that fail a second read too.
-    pub fn read_all_but_bad_sectors(&self) -> Result<Vec<u8>, Error> {
+    pub fn read_all_but_bad_sectors(&self) -> Result<Buffer, Error> {
         self.read_around_bad_sectors().map(|(bytes, _)| bytes)
     }
 
     /// Also says where the last bad sector ends, or 0.
-    fn read_around_bad_sectors(&self) -> Result<(Vec<u8>, u64), Error> {
+    fn read_around_bad_sectors(&self) -> Result<(Buffer, u64), Error> {
         let size_bytes = self.size_bytes()?;
         match self.read_uncached(0, size_bytes) {
             Err(Error::Damaged { .. }) => {}
             outcome => return Ok((outcome?, 0)),
         }
-        let (mut bytes, mut bad_until) = (vec![0; size_bytes as usize], 0);
+        let (mut bytes, mut bad_until) = (Buffer::unfilled(size_bytes as usize), 0);
+        bytes.fill(0);
         for (offset, sector) in (0..).step_by(SECTOR_BYTES).zip(bytes.chunks_mut(SECTOR_BYTES)) {
             match self.read_uncached(offset, sector.len() as u64) {
                 Ok(read) => sector.copy_from_slice(&read),
@@ -85,11 +86,10 @@ impl RecordFile {
     ///
     /// A sector that cannot be read looks like a tear, but may hold what was synced, and may be
     /// readable again. So it is left in place, as damage.
-    pub fn read_up_to_a_tear(&self) -> Result<Vec<u8>, Error> {
+    pub fn read_up_to_a_tear(&self) -> Result<Buffer, Error> {
         let (mut bytes, bad_until) = self.read_around_bad_sectors()?;
         let tear = Scan::of(self.seal, &bytes).tear;
-        bytes
-            .truncate(tear.filter(|&tear| tear >= bad_until).map_or(bytes.len(), |it| it as usize));
+        bytes.truncate(tear.filter(|&tear| tear >= bad_until).map_or(usize::MAX, |it| it as usize));
         Ok(bytes)
     }
 
@@ -116,12 +116,11 @@ pub struct RecordWriter {
     file: RecordFile,
     size_bytes: u64,
     synced_bytes: u64,
-    buffer: Vec<u8>,
 }
 
 impl RecordWriter {
     pub fn new(file: RecordFile) -> Self {
-        Self { file, size_bytes: 0, synced_bytes: 0, buffer: Vec::new() }
+        Self { file, size_bytes: 0, synced_bytes: 0 }
     }
 
     pub fn file(&self) -> &RecordFile {
@@ -146,10 +145,9 @@ impl RecordWriter {
         records: &[&Record],
         alignment_bytes: usize,
     ) -> Result<Vec<Extent>, Error> {
-        let (start, extents) = self.encode(records, alignment_bytes);
-        let bytes = &self.buffer[start..];
+        let (bytes, extents) = self.encode(records, alignment_bytes);
         let RecordFile { name, file, fuse, .. } = &self.file;
-        match fuse.write("append to", name, || file.append(bytes)) {
+        match fuse.write("append to", name, || file.append(&bytes)) {
             Ok(()) => {
                 self.size_bytes += bytes.len() as u64;
                 Ok(extents)
@@ -165,32 +163,27 @@ impl RecordWriter {
         Ok(())
     }
 
-    /// Lays `records` out as they will lie at the end of the file, and says where in the buffer
-    /// they start. That is on the disk's alignment, so that it can take them without a copy.
-    fn encode(&mut self, records: &[&Record], alignment_bytes: usize) -> (usize, Vec<Extent>) {
+    /// Lays `records` out as they will lie at the end of the file.
+    fn encode(&self, records: &[&Record], alignment_bytes: usize) -> (Buffer, Vec<Extent>) {
         let unpadded: usize = records.iter().map(|record| record.size_bytes()).sum();
         let padded = unpadded.next_multiple_of(alignment_bytes);
-        self.buffer.clear();
-        self.buffer.reserve(alignment_bytes + padded);
-        let address = self.buffer.as_ptr().addr();
-        let start = address.next_multiple_of(alignment_bytes) - address;
-        self.buffer.resize(start, 0);
+        let mut bytes = Buffer::for_one_write(padded);
         let mut extents = Vec::with_capacity(records.len());
         for (index, record) in records.iter().enumerate() {
-            let offset = self.size_bytes + (self.buffer.len() - start) as u64;
             let padding_bytes = if index + 1 == records.len() { padded - unpadded } else { 0 };
-            extents.push(self.encode_one(record, offset, padding_bytes));
+            extents.push(self.encode_one(record, padding_bytes, &mut bytes));
         }
-        self.buffer.resize(start + padded, 0);
-        (start, extents)
+        bytes.extend_from_slice(&vec![0; padded - unpadded]);
+        (bytes, extents)
     }
 
-    fn encode_one(&mut self, record: &Record, offset: u64, padding_bytes: usize) -> Extent {
-        let (seal, start) = (self.file.seal, self.buffer.len());
+    fn encode_one(&self, record: &Record, padding_bytes: usize, bytes: &mut Buffer) -> Extent {
+        let (seal, start) = (self.file.seal, bytes.len());
+        let offset = self.size_bytes + start as u64;
         for part in [&[0; HEADER_BYTES], &record.body[..], &record.bulk[..]] {
-            self.buffer.extend_from_slice(part);
+            bytes.extend_from_slice(part);
         }
-        let (header_place, body) = self.buffer[start..].split_at_mut(HEADER_BYTES);
+        let (header_place, body) = bytes[start..].split_at_mut(HEADER_BYTES);
         let header = Header {
             follows_sync: offset == self.synced_bytes,
             padding_bytes: padding_bytes.try_into().expect("alignment is at most 64 KiB"),

@@ -1,13 +1,13 @@
 //! An object store in memory, which a test can look into, count the requests of, and break.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::io::{self, Read};
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use tidewater_storage::disk::{Caching, Listed, Objects};
+use tidewater_storage::disk::{Caching, Listed, Objects, Pieces};
 
 /// Short, so that every test meets a listing of several pages.
 const PAGE_OBJECTS: usize = 3;
@@ -82,10 +82,12 @@ impl MemoryObjects {
         Ok(if is_mounted { self.objects.lock() } else { self.hidden.lock() })
     }
 
-    fn store(&self, is_mounted: bool, name: &str, source: &mut dyn Read) -> io::Result<()> {
+    fn store(&self, is_mounted: bool, name: &str, source: Pieces) -> io::Result<()> {
         self.requests.lock().puts += 1;
         let (faults, mut bytes) = (self.faults.lock().clone(), Vec::new());
-        source.read_to_end(&mut bytes)?;
+        for piece in source {
+            bytes.extend_from_slice(&piece?);
+        }
         let middle = bytes.len() / 2;
         if let Some(byte) = bytes.get_mut(middle) {
             *byte ^= u8::from(faults.is_careless);
@@ -137,7 +139,7 @@ impl MemoryObjects {
 }
 
 impl Objects for MemoryObjects {
-    fn put(&self, name: &str, source: &mut dyn Read) -> io::Result<()> {
+    fn put(&self, name: &str, source: Pieces) -> io::Result<()> {
         self.store(self.is_mounted(), name, source)
     }
 
@@ -165,7 +167,7 @@ impl Objects for MemoryObjects {
 struct Pinned(Arc<MemoryObjects>);
 
 impl Objects for Pinned {
-    fn put(&self, name: &str, source: &mut dyn Read) -> io::Result<()> {
+    fn put(&self, name: &str, source: Pieces) -> io::Result<()> {
         self.0.store(true, name, source)
     }
 

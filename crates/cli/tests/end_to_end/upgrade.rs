@@ -226,7 +226,12 @@ fn an_old_archive_is_read_from_a_bucket_too() {
     let objects = settings.archive.objects().unwrap();
     for prefix in fs::read_dir(&old).unwrap().flatten().filter(|it| it.path().is_dir()) {
         for (name, bytes) in files(&prefix.path()) {
-            objects.put(&format!("{}/{name}", prefix.file_name().display()), &mut &*bytes).unwrap();
+            objects
+                .put(
+                    &format!("{}/{name}", prefix.file_name().display()),
+                    &mut [Ok(bytes.into())].into_iter(),
+                )
+                .unwrap();
         }
     }
     assert_eq!(upgrade(&folder, 1, 0), upgrade(&folder, 0, 0));

@@ -85,9 +85,16 @@ impl Archive {
         name: &str,
         parts: impl Iterator<Item = Result<Bytes, Error>>,
     ) -> Result<(), Error> {
-        let mut stream = crate::pages::Stream::new(parts);
-        let outcome = self.objects.put(&self.locate(name), &mut stream);
-        stream.finish().and(outcome.map_err(|error| failed("store", name, &error)))
+        let mut read = Ok(());
+        let mut pieces = parts.fuse().map(|part| {
+            part.map_err(|error| {
+                read = Err(error);
+                io::Error::other("its source has failed")
+            })
+        });
+        let outcome = self.objects.put(&self.locate(name), &mut pieces);
+        drop(pieces);
+        read.and(outcome.map_err(|error| failed("store", name, &error)))
     }
 
     /// Reads all of an object.

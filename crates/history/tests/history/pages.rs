@@ -1,6 +1,5 @@
 //! Each page is checked by itself, wherever it comes from.
 
-use std::io::Read;
 use std::sync::Arc;
 
 use tidewater_history::{Caching, Error, FileId, FileKind, PAGE_BYTES, PageWriter, Pages, Shelf};
@@ -25,7 +24,7 @@ fn a_file_of_any_size_reads_back_whole_and_in_excerpts() {
     for page_count in [0, 1, 2, 127, 128, 129, 255, 256, 257, 16_257, 16_385] {
         let (id, bytes) = file(page_count);
         let (pages, mut streamed) = (Pages::new(id, bytes.clone()), Vec::new());
-        pages.reader().read_to_end(&mut streamed).unwrap();
+        pages.parts().for_each(|part| streamed.extend_from_slice(&part.unwrap()));
         assert!(streamed == bytes, "{page_count} pages");
         for start in (0..id.size_bytes).step_by(300_001) {
             let range = start..id.size_bytes.min(start + 300_001);
@@ -45,8 +44,7 @@ fn a_spoiled_page_is_noticed_and_spoils_only_what_lies_below_it() {
         bytes[(spoiled * PAGE_BYTES + 4_095 - spoiled) as usize] ^= 1;
         let pages = Pages::new(id, bytes);
         assert!(matches!(pages.check(), Err(Error::Damaged { .. })), "page {spoiled}");
-        let mut reader = pages.reader();
-        assert!(reader.read(&mut [0]).is_err() && reader.read(&mut [0]).is_err());
+        assert!(pages.parts().next().unwrap().is_err());
         assert_eq!(pages.read(0..1).is_err(), [0, 300, 302].contains(&spoiled), "page {spoiled}");
     }
 }

@@ -156,7 +156,7 @@ fn peers_bytes(sizes: &Sizes, configuration: &Configuration, guests: u64) -> u64
 
 /// Each file on its way to the archive has a part in memory, and its copies while it is read and sent.
 fn archive_bytes() -> u64 {
-    (4 * tidewater_archive::PARALLEL_FILES * tidewater_archive::PART_BYTES) as u64
+    (3 * tidewater_archive::PARALLEL_FILES * tidewater_archive::PART_BYTES) as u64
 }
 
 fn clients_bytes(sizes: &Sizes, config: &NodeConfig) -> u64 {

@@ -17,7 +17,7 @@ use tidewater_protocol::{Cut, Height};
 pub(crate) use self::archived::take_from_archive;
 pub(crate) use self::kept::Checkpoints;
 pub(crate) use self::load::{LoadError, State, load};
-pub(crate) use self::take::{Step, Taking, remake_keys};
+pub(crate) use self::take::{STEP_BYTES, Step, Taking, remake_keys};
 
 /// The files that a checkpoint may hand on to the next.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

@@ -12,8 +12,8 @@ use super::{Files, Root};
 use crate::repair::reads_back;
 use crate::shared::Shared;
 
-/// What one step writes. A larger write would hold up the log's syncs.
-const STEP_BYTES: usize = 1 << 20;
+/// What one step writes: with one more batch, two huge pages. A larger write would hold up the log's syncs.
+pub(crate) const STEP_BYTES: usize = 3 << 20;
 
 /// How far a step of a long write has come.
 pub(crate) enum Step<T> {
@@ -71,12 +71,12 @@ impl Taking {
         match (progress, self.new_blocks.last().map(|block| block.height())) {
             (Progress::Advanced, _) => {}
             (Progress::File(contents), _) => {
-                let file = self.add(&contents);
+                let file = self.add(contents);
                 self.ledger.name_file(file);
             }
             (Progress::Done, Some(last)) => {
                 let contents = codec::encode(&std::mem::take(&mut self.new_blocks));
-                let file = self.add(&contents);
+                let file = self.add(contents);
                 self.blocks.push((last, file));
             }
             (Progress::Done, None) => return Ok(Step::Complete(())),
@@ -95,13 +95,13 @@ impl Taking {
         let (files, first_recent) = (self.files(), self.first_recent);
         let Some(root) = self.root else {
             let root = Root { files, first_recent, tail: tail.clone(), cut };
-            self.root = Some(self.add(&codec::encode(&root)));
+            self.root = Some(self.add(codec::encode(&root)));
             return None;
         };
         Some(Manifest { head: *files.ledger.head(), files: files.all().chain([root]).collect() })
     }
 
-    fn add(&mut self, contents: &[u8]) -> FileId {
+    fn add(&mut self, contents: Vec<u8>) -> FileId {
         self.file.insert(NewFile::of(self.number, contents)).id
     }
 }
@@ -109,7 +109,7 @@ impl Taking {
 /// Makes a lost file of keys again from memory, if `id` is one.
 pub(crate) fn remake_keys(shared: &Shared, files: &Files, id: FileId) -> Result<(), Error> {
     let Some(contents) = files.ledger.remake(&id, &shared.ledger.read()) else { return Ok(()) };
-    let mut file = NewFile::of(id.number, &contents);
+    let mut file = NewFile::of(id.number, contents);
     for _ in 0..=file.pages.len() / STEP_BYTES {
         if file.step(shared)? {
             break;
@@ -126,10 +126,8 @@ struct NewFile {
 }
 
 impl NewFile {
-    fn of(number: CutNumber, contents: &[u8]) -> Self {
-        let mut writer = PageWriter::default();
-        writer.write(contents);
-        let (id, pages) = writer.finish(FileKind::State, number);
+    fn of(number: CutNumber, contents: Vec<u8>) -> Self {
+        let (id, pages) = PageWriter::whole(FileKind::State, number, contents);
         Self { id, pages: pages.into(), draft: None }
     }
 

@@ -7,13 +7,11 @@ use tidewater_ledger::{Bucket, Fingerprint};
 use tidewater_protocol::{BlockResults, Cut, CutNumber, Digest, Height, Position};
 use tidewater_storage::Error;
 
-use crate::checkpoint::Step;
+use crate::checkpoint::{STEP_BYTES, Step};
 use crate::shared::Shared;
 use crate::uncut::Uncut;
 
-/// What one step writes. A larger write would hold up the log's syncs.
-const STEP_BYTES: usize = 1 << 20;
-/// About as much again.
+/// About a megabyte.
 const IDS_AT_A_TIME: usize = 1 << 15;
 /// A little more than a chunk takes for one transfer beside its own bytes, or for one block.
 const OVERHEAD_BYTES: u64 = 100;

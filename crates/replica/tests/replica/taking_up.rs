@@ -48,14 +48,14 @@ fn forge(rig: &Rig, name: &str, items: impl Iterator<Item = Item>) {
         forged.extend([codec::encode(&(body.len() as u32, hash, hash)), body].concat());
     }
     let name = format!("{}/{name}", Archive::prefix_of(identity(rig)));
-    rig.objects().put(&name, &mut &forged[..]).unwrap();
+    rig.objects().put(&name, &mut [Ok(forged.into())].into_iter()).unwrap();
 }
 
 pub fn archive_files(rig: &Rig, description: &Description) {
     for &file in &description.manifest.files {
         let name = format!("{}/state/000000000/{}", Archive::prefix_of(identity(rig)), file.name());
         let pages = rig.reader().history().shelf().pages(file, Caching::Allowed);
-        rig.objects().put(&name, &mut pages.reader()).unwrap();
+        rig.objects().put(&name, &mut pages.parts().map(|it| Ok(it.unwrap()))).unwrap();
     }
 }
 

@@ -1,47 +1,56 @@
-//! Memory for bulk reads and writes: aligned as the kernel wants it, and used again.
+//! Memory for bulk reads and writes: aligned as the kernel wants it, in huge pages, and used again.
 //!
 //! The allocator gives a large block back to the kernel, which clears it anew a page at a time. That
-//! cost more than hashing it (`journal/a-leaner-transfer.md`).
+//! cost more than hashing it (`journal/a-leaner-transfer.md`). And in small pages, each 4 kB is pinned
+//! and described to the device by itself (`journal/passes-over-a-byte.md`).
 
 use std::collections::VecDeque;
 use std::io;
 use std::ops::{Deref, DerefMut};
 
 use bytes::Bytes;
+use memmap2::MmapMut;
 use parking_lot::Mutex;
 
 /// Direct reads and writes must be aligned to the device's block, and no common one is larger.
 pub const BLOCK_BYTES: usize = 4096;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// The allocator keeps smaller blocks by itself.
 const LEAST_KEPT_BYTES: usize = 512 << 10;
 
 /// The longest unused comes first.
-static SPARE: Mutex<VecDeque<Vec<u8>>> = Mutex::new(VecDeque::new());
+static SPARE: Mutex<VecDeque<MmapMut>> = Mutex::new(VecDeque::new());
 
 /// Bytes that begin on a multiple of the disk's block size.
 #[derive(Default)]
 pub struct Buffer {
-    memory: Vec<u8>,
+    /// The memory of a large one.
+    mapped: Option<MmapMut>,
+    /// That of a small one, from `start` on.
+    allocated: Vec<u8>,
     start: usize,
     size_bytes: usize,
 }
 
 impl Buffer {
     /// The most that a process keeps for later use: enough to write, check and archive one chunk each.
-    pub const SPARE_BYTES: usize = 24 << 20;
+    pub const SPARE_BYTES: usize = 48 << 20;
 
     /// Its bytes are left from an earlier use, so the caller must overwrite them all.
     pub fn unfilled(size_bytes: usize) -> Self {
-        let is_kept = size_bytes >= LEAST_KEPT_BYTES;
-        let total_bytes =
-            BLOCK_BYTES + if is_kept { size_bytes.next_power_of_two() } else { size_bytes };
-        let spare = is_kept.then(|| {
-            let mut spare = SPARE.lock();
-            let newest = spare.iter().rposition(|memory| memory.len() == total_bytes)?;
-            spare.remove(newest)
-        });
-        let memory = spare.flatten().unwrap_or_else(|| vec![0; total_bytes]);
-        Self { start: memory.as_ptr().align_offset(BLOCK_BYTES), memory, size_bytes }
+        if size_bytes >= LEAST_KEPT_BYTES {
+            let mapped = Some(map(size_bytes.next_power_of_two()));
+            return Self { mapped, allocated: Vec::new(), start: 0, size_bytes };
+        }
+        let allocated = vec![0; BLOCK_BYTES + size_bytes];
+        let start = allocated.as_ptr().align_offset(BLOCK_BYTES);
+        Self { mapped: None, allocated, start, size_bytes }
+    }
+
+    /// An empty one for a single write. It is soon dropped, so a few blocks may take a whole huge page.
+    pub(crate) fn for_one_write(size_bytes: usize) -> Self {
+        let is_bulk = size_bytes > 8 * BLOCK_BYTES;
+        Self::with_capacity(if is_bulk { size_bytes.max(HUGE_PAGE_BYTES) } else { size_bytes })
     }
 
     /// An empty one, with room for so much.
@@ -60,7 +69,7 @@ impl Buffer {
     #[inline]
     pub fn extend_from_slice(&mut self, bytes: &[u8]) {
         let (before, after) = (self.size_bytes, self.size_bytes + bytes.len());
-        if self.start + after > self.memory.len() {
+        if after > self.memory().len() {
             self.grow(after);
         }
         self.size_bytes = after;
@@ -73,17 +82,38 @@ impl Buffer {
         larger.extend_from_slice(self);
         *self = larger;
     }
+
+    #[inline]
+    fn memory(&self) -> &[u8] {
+        self.mapped.as_deref().unwrap_or(&self.allocated[self.start..])
+    }
+}
+
+fn map(size_bytes: usize) -> MmapMut {
+    let mut spare = SPARE.lock();
+    if let Some(newest) = spare.iter().rposition(|memory| memory.len() == size_bytes) {
+        return spare.remove(newest).expect("it was just found");
+    }
+    drop(spare);
+    let memory = MmapMut::map_anon(size_bytes).expect("there is memory for a buffer");
+    // Small pages serve if the kernel has no huge ones.
+    #[cfg(target_os = "linux")]
+    let _ = memory.advise(memmap2::Advice::HugePage);
+    memory
 }
 
 impl Drop for Buffer {
     fn drop(&mut self) {
-        if (LEAST_KEPT_BYTES + BLOCK_BYTES..Self::SPARE_BYTES).contains(&self.memory.len()) {
-            let mut spare = SPARE.lock();
-            spare.push_back(std::mem::take(&mut self.memory));
-            while spare.iter().map(Vec::len).sum::<usize>() > Self::SPARE_BYTES {
-                spare.pop_front();
-            }
+        let Some(memory) = self.mapped.take().filter(|it| it.len() < Self::SPARE_BYTES) else {
+            return;
+        };
+        // The log needs this lock, so nothing is unmapped under it.
+        let (mut surplus, mut spare) = (Vec::new(), SPARE.lock());
+        spare.push_back(memory);
+        while spare.iter().map(|it| it.len()).sum::<usize>() > Self::SPARE_BYTES {
+            surplus.extend(spare.pop_front());
         }
+        drop(spare);
     }
 }
 
@@ -92,14 +122,15 @@ impl Deref for Buffer {
 
     #[inline]
     fn deref(&self) -> &[u8] {
-        &self.memory[self.start..self.start + self.size_bytes]
+        &self.memory()[..self.size_bytes]
     }
 }
 
 impl DerefMut for Buffer {
     #[inline]
     fn deref_mut(&mut self) -> &mut [u8] {
-        &mut self.memory[self.start..self.start + self.size_bytes]
+        let memory = self.mapped.as_deref_mut().unwrap_or(&mut self.allocated[self.start..]);
+        &mut memory[..self.size_bytes]
     }
 }
 
@@ -152,6 +183,6 @@ mod tests {
     #[test]
     fn what_is_kept_for_later_is_bounded() {
         drop([1, 4, 4, 8, 8, 8, 16, 32].map(|mib| Buffer::unfilled(mib << 20)));
-        assert!(SPARE.lock().iter().map(Vec::len).sum::<usize>() <= Buffer::SPARE_BYTES);
+        assert!(SPARE.lock().iter().map(|it| it.len()).sum::<usize>() <= Buffer::SPARE_BYTES);
     }
 }

@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 pub use buffer::{Buffer, is_aligned};
 pub use folder::{Folder, create_folder};
-pub use objects::{Caching, Listed, Objects};
+pub use objects::{Caching, Listed, Objects, Pieces};
 pub use overlay::Overlay;
 pub use uncached::read_uncached;
 

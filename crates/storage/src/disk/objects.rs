@@ -1,6 +1,6 @@
 //! The little that an archive asks of an object store.
 
-use std::io::{self, Read};
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -24,6 +24,9 @@ pub struct Listed {
     pub size_bytes: u64,
 }
 
+/// The bytes of an object in order, in pieces of any length. A store passes them on without a copy.
+pub type Pieces<'a> = &'a mut dyn Iterator<Item = io::Result<Bytes>>;
+
 /// An object store, which is not trusted. Calls may block, but give up when it is out of reach.
 ///
 /// A name is a path with `/` between its parts. Nothing is ever deleted.
@@ -32,7 +35,7 @@ pub trait Objects: Send + Sync {
     ///
     /// The object appears whole or not at all. So a source that checks its bytes, and fails if they
     /// are wrong, never replaces a sound object with a spoiled one.
-    fn put(&self, name: &str, source: &mut dyn Read) -> io::Result<()>;
+    fn put(&self, name: &str, source: Pieces) -> io::Result<()>;
 
     /// Reads a part of an object. A range that runs past its end is cut short. An object that does
     /// not exist is [`io::ErrorKind::NotFound`], and no other failure is.
