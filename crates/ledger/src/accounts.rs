@@ -4,12 +4,17 @@
 //! and redeeming are then ordinary movements, each currency's accounts always add up to exactly
 //! `u64::MAX`, and so no sum can overflow (E6).
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
 use tidewater_protocol::{Currency, CurrencyRules, OpeningBalances};
 
 use crate::controls::Control;
 use crate::rows::{AccountKey, Index, Rows};
 pub(crate) use crate::rows::{AccountNumber, Standing};
 use crate::wallet_hash::WalletHash;
+
+/// Indexes and counts the accounts from a number on, given their keys, unless a currency is unknown.
+pub(crate) type List<'a> = &'a (dyn Fn(AccountNumber, &[AccountKey]) -> Option<()> + Sync);
 
 /// A currency, and how much of its room is taken.
 #[derive(Clone)]
@@ -48,34 +53,45 @@ impl Accounts {
         }
         (0..).zip(unissued).for_each(|(issuer, balance)| rows.set_balance(issuer, balance));
         let opening_count = rows.len();
-        Self::from_rows(rows, opening_count, currencies, 1).expect("each has a listed currency")
+        Self::from_rows(rows, opening_count, currencies, 1)
     }
 
-    /// Indexes the rows on so many threads, unless one has a currency that is not listed.
+    /// Indexes the rows on so many threads.
     pub fn from_rows(
         rows: Rows,
         opening_count: AccountNumber,
         currencies: &[CurrencyRules],
         threads: usize,
-    ) -> Option<Self> {
-        let count = || {
-            let mut carried = Vec::from_iter(currencies.iter().map(Carried::new));
-            for account in 0..rows.len() {
-                let key = rows.key(account);
-                let entry = carried.get_mut(key.currency())?;
-                entry.new_count +=
-                    u32::from(account >= opening_count && key.wallet != entry.issuer);
-            }
-            Some(carried)
+    ) -> Self {
+        let list_all = |rows: &mut Rows, list: List| {
+            rows.visit_keys(threads, |first, keys| list(first, keys).expect("each has a currency"));
         };
-        let (carried, index) = match threads {
-            0 | 1 => (count(), Index::of(&rows, 1)),
-            _ => std::thread::scope(|scope| {
-                let (carried, index) = (scope.spawn(count), Index::of(&rows, threads));
-                (carried.join().expect("counting cannot fail"), index)
-            }),
-        };
-        Some(Self { carried: carried?, rows, index, opening_count })
+        Self::build(rows, opening_count, currencies, list_all).0
+    }
+
+    /// Lets `work` fill the rows. It must list each once, so that none needs a second pass.
+    pub fn build<T>(
+        mut rows: Rows,
+        opening_count: AccountNumber,
+        currencies: &[CurrencyRules],
+        work: impl FnOnce(&mut Rows, List) -> T,
+    ) -> (Self, T) {
+        let mut carried = Vec::from_iter(currencies.iter().map(Carried::new));
+        let totals = Vec::from_iter(carried.iter().map(|_| AtomicU32::new(0)));
+        let (index, outcome) = Index::build(rows.len(), |index| {
+            work(&mut rows, &|first, keys| {
+                let mut counts = vec![0; carried.len()];
+                for (key, account) in keys.iter().zip(first..) {
+                    let is_issuer = key.wallet == carried.get(key.currency())?.issuer;
+                    counts[key.currency()] += u32::from(account >= opening_count && !is_issuer);
+                }
+                totals.iter().zip(counts).for_each(|(it, count)| _ = it.fetch_add(count, Relaxed));
+                index.list(first, keys);
+                Some(())
+            })
+        });
+        carried.iter_mut().zip(totals).for_each(|(it, total)| it.new_count = total.into_inner());
+        (Self { carried, rows, index, opening_count }, outcome)
     }
 
     /// Follows the configuration, whose list gains or loses currencies only at its end.

@@ -36,8 +36,7 @@ impl Ledger {
                 rows.packed(issuer).balance().strict_sub(amount.strict_mul(count)),
             );
         }
-        self.accounts = Accounts::from_rows(rows, opening_count, currencies, threads)
-            .expect("each has a listed currency");
+        self.accounts = Accounts::from_rows(rows, opening_count, currencies, threads);
         self.cuts.meter = CutMeter::FULL;
         self
     }

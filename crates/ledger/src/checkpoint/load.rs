@@ -1,6 +1,7 @@
 //! Reading a checkpoint on many threads.
 //!
 //! Every row says when it last changed, so the files can be read in any order: the later row wins.
+//! Keys are indexed as they come, so that the disk never waits for that.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Mutex;
@@ -10,17 +11,14 @@ use rayon::prelude::*;
 use tidewater_protocol::{Position, Timestamp};
 
 use super::{Changed, Content, IdRun, Layout, PackedId, Summary, TableName};
-use crate::accounts::Accounts;
+use crate::accounts::{Accounts, List};
 use crate::controls::{Control, Controls};
 use crate::recent::RecentBlocks;
 use crate::references::{Claims, References};
-use crate::rows::{Rows, SLICE_ROWS, SliceMut, Standing};
+use crate::rows::{AccountKey, Rows, SLICE_ROWS, SliceMut, Standing};
 use crate::seen::{SeenId, SeenIds};
 use crate::table::RowNumber;
 use crate::{Bucket, Ledger};
-
-/// Each thread that indexes accounts reads every key, so more of them gain nothing.
-const MOST_INDEXERS: usize = 8;
 
 /// A file does not hold what the layout says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -30,6 +28,7 @@ pub struct Malformed;
 /// The tables that are being filled, in parts that are locked one at a time.
 struct Tables<'a> {
     accounts: Vec<Mutex<SliceMut<'a>>>,
+    list: List<'a>,
     controls: Vec<Mutex<&'a mut [Option<Control>]>>,
     now: Timestamp,
 }
@@ -48,38 +47,34 @@ impl Ledger {
         read: impl Fn(&F) -> Result<B, E> + Sync,
     ) -> Result<Self, E> {
         let Summary { head, governance, cuts, opening_count } = layout.summary.clone();
-        let mut rows = Rows::zeroed(layout.accounts.len);
+        let rows = Rows::zeroed(layout.accounts.len);
         let mut controls = vec![None; layout.controls.len as usize];
-        let tables = Tables {
-            accounts: rows.slices_mut().map(Mutex::new).collect(),
-            controls: controls.chunks_mut(SLICE_ROWS).map(Mutex::new).collect(),
-            now: head.timestamp,
-        };
-        let files = layout.files.par_iter().with_max_len(1).map(|(content, name)| {
-            Ok(tables.absorb(content, &mut read(name)?.as_ref()).ok_or(Malformed)?)
+        let currencies = &governance.configuration().currencies;
+        let (accounts, ordered) = Accounts::build(rows, opening_count, currencies, |rows, list| {
+            let tables = Tables {
+                accounts: rows.slices_mut().map(Mutex::new).collect(),
+                list,
+                controls: controls.chunks_mut(SLICE_ROWS).map(Mutex::new).collect(),
+                now: head.timestamp,
+            };
+            let files = layout.files.par_iter().with_max_len(1).map(|(content, name)| {
+                Ok(tables.absorb(content, &mut read(name)?.as_ref()).ok_or(Malformed)?)
+            });
+            files.collect::<Result<Vec<Ordered>, E>>()
         });
-        let ordered: Vec<Ordered> = files.collect::<Result<_, E>>()?;
-        drop(tables);
 
         let (mut buckets, mut claims) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        for file in ordered {
+        for file in ordered? {
             file.ids.into_iter().for_each(|(it, run)| buckets.entry(it).or_default().push(run));
             claims.extend(file.claims);
         }
         let controls = controls.into_iter().collect::<Option<_>>().ok_or(Malformed)?;
-        let (currencies, threads) = (
-            &governance.configuration().currencies,
-            rayon::current_num_threads().min(MOST_INDEXERS),
-        );
-        let ((accounts, controls), (seen, references)) = rayon::join(
-            || {
-                let accounts = || Accounts::from_rows(rows, opening_count, currencies, threads);
-                rayon::join(accounts, || Controls::from_rows(controls))
-            },
+        let (controls, (seen, references)) = rayon::join(
+            || Controls::from_rows(controls),
             || (SeenIds::of(buckets), References::of(claims)),
         );
         Ok(Self {
-            accounts: accounts.ok_or(Malformed)?,
+            accounts,
             controls,
             governance,
             cuts,
@@ -100,7 +95,9 @@ impl Tables<'_> {
         let mut ordered = Ordered::default();
         match *content {
             Content::Keys(ref rows) => {
-                let mut keys = rows.clone().zip(bytes.as_chunks().0.iter().copied());
+                let keys = bytemuck::cast_slice(bytes.get(..rows.len() * size_of::<AccountKey>())?);
+                (self.list)(rows.start, keys)?;
+                let mut keys = rows.clone().zip(keys.iter().copied());
                 fill(
                     &self.accounts,
                     rows.len(),

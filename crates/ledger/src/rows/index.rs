@@ -8,6 +8,7 @@
 //! The hash is seeded at random, because strangers choose the keys. No answer depends on it.
 
 use std::hash::BuildHasher;
+use std::sync::Mutex;
 
 use bytemuck::{Pod, Zeroable};
 use foldhash::quality::RandomState;
@@ -23,6 +24,10 @@ const FULL_PERCENT: usize = 85;
 const STEP_BUCKETS: usize = 4;
 /// Threads that build an index share it in runs of this many buckets: one huge page.
 const RUN_BUCKETS: usize = 1 << 15;
+/// They lock one *shard* of runs at a time. With so many, sixteen threads seldom meet.
+const MOST_SHARDS: usize = 128;
+/// A thread sorts so many keys by shard, which its cache still holds.
+const SORTED_KEYS: usize = 1 << 15;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
@@ -117,25 +122,23 @@ pub(crate) struct Index {
 }
 
 impl Index {
-    /// Lists all the rows. Each thread reads every key, and fills its own share of the buckets.
-    pub fn of(rows: &Rows, threads: usize) -> Self {
-        let homes = (rows.len() as usize * 4 / 3 / SLOTS).max(64);
-        let hasher = RandomState::default();
-        let mut present = Buckets::new(homes);
-        let mut runs: Vec<_> = present.pages.runs_mut(RUN_BUCKETS).collect();
-        let share = runs.len().div_ceil(threads.max(1));
-        let left_over = std::thread::scope(|scope| {
-            let mut fills = runs.chunks_mut(share).enumerate().map(|(number, runs)| {
-                let (first, hasher) = (number * share * RUN_BUCKETS, &hasher);
-                move || fill(runs, first, homes, rows, hasher)
-            });
-            let mut own = fills.next().expect("there are buckets");
-            let others: Vec<_> = fills.map(|fill| scope.spawn(fill)).collect();
-            let own = own().into_iter();
-            Vec::from_iter(own.chain(others.into_iter().flat_map(|it| it.join().expect("it ends"))))
-        });
+    /// The index of `len` rows, all of which `work` must list.
+    pub fn build<T>(len: AccountNumber, work: impl FnOnce(&Filling) -> T) -> (Self, T) {
+        let homes = (len as usize * 4 / 3 / SLOTS).max(64);
+        let (hasher, mut present) = (RandomState::default(), Buckets::new(homes));
+        let mut runs = Vec::from_iter(present.pages.runs_mut(RUN_BUCKETS));
+        let shard_runs = runs.len().div_ceil(MOST_SHARDS).next_power_of_two();
+        let filling = Filling {
+            hasher: &hasher,
+            homes,
+            shard_bits: (shard_runs * RUN_BUCKETS).ilog2(),
+            shards: runs.chunks_mut(shard_runs).map(Mutex::new).collect(),
+            left_over: Mutex::default(),
+        };
+        let outcome = work(&filling);
+        let left_over = filling.left_over.into_inner().expect("no thread has failed");
         left_over.into_iter().for_each(|(hash, row)| present.insert(hash, row));
-        Self { hasher, present, next: None }
+        (Self { hasher, present, next: None }, outcome)
     }
 
     #[inline]
@@ -222,36 +225,49 @@ impl Index {
     }
 }
 
-/// Lists the rows whose homes are in `runs`, which begin at the bucket `first`. It returns those
-/// that spill beyond them.
-fn fill(
-    runs: &mut [&mut [Bucket]],
-    first: usize,
+/// An index that many threads are filling. Each key is read and hashed once.
+pub(crate) struct Filling<'a, 'b> {
+    hasher: &'a RandomState,
     homes: usize,
-    rows: &Rows,
-    hasher: &RandomState,
-) -> Vec<(u64, AccountNumber)> {
-    const GROUP: usize = 256;
-    let count: usize = runs.iter().map(|run| run.len()).sum();
-    let place_of = |hash| home_among(homes, hash).wrapping_sub(first);
-    let (mut left_over, mut group) = (Vec::new(), [(0, 0); GROUP]);
-    for start in (0..rows.len()).step_by(GROUP) {
-        let mut len = 0;
-        for row in (start..rows.len()).take(GROUP) {
-            let hash = hasher.hash_one(rows.key(row).numbers());
-            group[len] = (hash, row);
-            len += usize::from(place_of(hash) < count);
-        }
-        for place in group[..len].iter().map(|&(hash, _)| place_of(hash)) {
-            prefetch(&runs[place / RUN_BUCKETS][place % RUN_BUCKETS].has_spilled);
-        }
-        for &(hash, row) in &group[..len] {
-            let take =
-                |place: usize| runs[place / RUN_BUCKETS][place % RUN_BUCKETS].take(hash, row);
-            if !(place_of(hash)..count).any(take) {
-                left_over.push((hash, row));
+    /// A shard has two to this power of buckets.
+    shard_bits: u32,
+    shards: Vec<Mutex<&'a mut [&'b mut [Bucket]]>>,
+    /// The rows that have spilled beyond their shard.
+    left_over: Mutex<Vec<(u64, AccountNumber)>>,
+}
+
+impl Filling<'_, '_> {
+    /// Lists the rows from `first` on, which have these keys.
+    pub fn list(&self, first: AccountNumber, keys: &[AccountKey]) {
+        let (mut by_shard, mut rows) = (vec![Vec::new(); self.shards.len()], first..);
+        for keys in keys.chunks(SORTED_KEYS) {
+            for (key, row) in keys.iter().zip(&mut rows) {
+                let hash = self.hasher.hash_one(key.numbers());
+                by_shard[home_among(self.homes, hash) >> self.shard_bits].push((hash, row));
+            }
+            // From a random shard on, so that threads do not queue behind each other.
+            let start = self.hasher.hash_one(rows.start) as usize % by_shard.len();
+            for shard in (start..by_shard.len()).chain(0..start) {
+                self.fill(shard, &by_shard[shard]);
+                by_shard[shard].clear();
             }
         }
     }
-    left_over
+
+    fn fill(&self, shard: usize, rows: &[(u64, AccountNumber)]) {
+        const AHEAD_ROWS: usize = 16;
+        let mut runs = self.shards[shard].lock().expect("no thread has failed");
+        let count: usize = runs.iter().map(|run| run.len()).sum();
+        let place_of = |hash| home_among(self.homes, hash) - (shard << self.shard_bits);
+        for (at, &(hash, row)) in rows.iter().enumerate() {
+            if let Some(place) = rows.get(at + AHEAD_ROWS).map(|&(hash, _)| place_of(hash)) {
+                prefetch(&runs[place / RUN_BUCKETS][place % RUN_BUCKETS].has_spilled);
+            }
+            let take =
+                |place: usize| runs[place / RUN_BUCKETS][place % RUN_BUCKETS].take(hash, row);
+            if !(place_of(hash)..count).any(take) {
+                self.left_over.lock().expect("no thread has failed").push((hash, row));
+            }
+        }
+    }
 }

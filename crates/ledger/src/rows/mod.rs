@@ -105,6 +105,20 @@ impl Rows {
         &self.rows[account as usize].key
     }
 
+    /// Gives `visit` the first number and the keys of each slice, on so many threads.
+    pub fn visit_keys(&self, threads: usize, visit: impl Fn(AccountNumber, &[AccountKey]) + Sync) {
+        let share = |thread| {
+            for first in (0..self.len()).step_by(SLICE_ROWS).skip(thread).step_by(threads.max(1)) {
+                let keys = (first..self.len()).take(SLICE_ROWS).map(|row| *self.key(row));
+                visit(first, &Vec::from_iter(keys));
+            }
+        };
+        std::thread::scope(|scope| {
+            (1..threads).for_each(|thread| _ = scope.spawn(move || share(thread)));
+            share(0);
+        });
+    }
+
     #[inline]
     pub fn packed(&self, account: AccountNumber) -> &Packed {
         &self.rows[account as usize].standing
@@ -158,8 +172,8 @@ impl SliceMut<'_> {
     }
 
     #[inline]
-    pub fn set_key(&mut self, offset: usize, key: [u8; size_of::<AccountKey>()]) {
-        self.rows[offset].key = bytemuck::cast(key);
+    pub fn set_key(&mut self, offset: usize, key: AccountKey) {
+        self.rows[offset].key = key;
     }
 
     #[inline]
@@ -183,6 +197,11 @@ mod tests {
         AccountKey::new(WalletHash(wallet), number as usize % 3)
     }
 
+    fn index_of(rows: &Rows, threads: usize) -> Index {
+        Index::build(rows.len(), |it| rows.visit_keys(threads, |first, keys| it.list(first, keys)))
+            .0
+    }
+
     fn find(rows: &Rows, index: &Index, number: AccountNumber) -> Option<AccountNumber> {
         index.find(index.hash(&key(number)), |row| *rows.key(row) == key(number))
     }
@@ -190,7 +209,7 @@ mod tests {
     #[test]
     fn an_account_takes_at_most_50_bytes_and_is_found_all_through_growth_and_undoing() {
         let mut rows = Rows::zeroed(0);
-        let mut index = Index::of(&rows, 1);
+        let mut index = index_of(&rows, 1);
         for number in 0..1_200_000 {
             assert_eq!(rows.push(key(number), 0), number);
             index.push(&rows);
@@ -217,13 +236,13 @@ mod tests {
         let mut rows = Rows::zeroed(1_100_000);
         for (mut slice, first) in rows.slices_mut().zip((0..).step_by(SLICE_ROWS)) {
             for offset in 0..slice.len() {
-                slice.set_key(offset, bytemuck::cast(key(first + offset as u32)));
+                slice.set_key(offset, key(first + offset as u32));
                 assert_eq!(slice.statement_end(offset).0, 0);
                 slice.set_standing(offset, Standing { balance: 7, ..Standing::default() });
             }
         }
         for threads in [1, 3, 64] {
-            let index = Index::of(&rows, threads);
+            let index = index_of(&rows, threads);
             assert!((0..rows.len()).all(|row| find(&rows, &index, row) == Some(row)));
             assert_eq!(find(&rows, &index, rows.len()), None);
         }
