@@ -203,7 +203,7 @@ impl Archiver {
         let Copier { history, store, .. } = &self.copier;
         let room_bytes = if store.is_short_of_space() { 0 } else { self.local_bytes };
         let (mut local, mut size_bytes) = (BTreeSet::new(), 0);
-        for file in history.shelf().list()?.iter().rev().filter(|it| it.kind == FileKind::Chunk) {
+        for file in history.shelf().names(FileKind::Chunk)?.iter().rev() {
             // A chunk is on the shelf a moment before it is in the table.
             let Ok(Some(cut)) = history.table().get(file.number) else { continue };
             let id = FileId::chunk(&cut);

@@ -173,6 +173,29 @@ fn e14_a_join_ends_although_each_checkpoint_takes_longer_to_fetch_than_to_make()
     assert_eq!(rig.cuts(), peer.cuts());
 }
 
+/// The older of two targets is completed, and the newer is named again before the restart.
+#[test]
+fn e14_a_target_that_follows_a_finished_one_is_not_saved_without_its_files() {
+    let history = History::new();
+    let (peer, mut rig) = (Rig::at(&history, 49), Rig::at(&history, 0));
+    let [older, newer] = [42, 49].map(|height| checkpoint_at(&peer, Height(height)));
+    let withheld = *newer.manifest.files.last().unwrap();
+    peer.disk.remove(&withheld.name()).unwrap();
+    for description in [&older, &newer] {
+        rig.write([Write::Join(Some(description.clone()))]);
+        rig.repairer.step(rig.now).unwrap();
+    }
+    assert!((0..1_000).any(|_| {
+        rig.supply_parts(&[&peer]);
+        rig.repairer.step(rig.now).unwrap();
+        !rig.store.checkpoints().unwrap().is_empty()
+    }));
+
+    rig.write([Write::Join(Some(newer))]);
+    rig.repairer.step(rig.now).unwrap();
+    assert_eq!(rig.store.checkpoints().unwrap(), [Height(42)]);
+}
+
 /// Each call could hold the join up for half a minute.
 #[test]
 fn e14_a_join_that_peers_supply_never_waits_for_the_archive() {
