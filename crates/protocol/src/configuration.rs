@@ -9,8 +9,10 @@ use crate::{Committee, CurrencyRules, GenesisError, Member, Parameters, PublicKe
 
 /// The oldest protocol version. This build verifies its proofs and replays its history.
 pub const FIRST_VERSION: u32 = 1;
-/// The protocol version in which this build votes, and with which it founds networks.
-pub const NEWEST_VERSION: u32 = 3;
+/// The oldest protocol version in which this build votes.
+pub const FIRST_LIVE_VERSION: u32 = 3;
+/// The newest protocol version in which this build votes, and with which it founds networks.
+pub const NEWEST_VERSION: u32 = 4;
 
 /// The most new accounts in all currencies together. The ledger numbers its accounts in 32 bits.
 const MAX_NEW_ACCOUNTS: u64 = 2_000_000_000;
@@ -33,7 +35,7 @@ pub struct Configuration {
 impl Configuration {
     /// Whether only an earlier release votes in its epoch.
     pub fn is_former(&self) -> bool {
-        self.version < NEWEST_VERSION
+        self.version < FIRST_LIVE_VERSION
     }
 
     /// Whether its committee signs seals, and a results root in its handover.

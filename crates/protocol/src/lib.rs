@@ -67,7 +67,7 @@ pub use block::{
 };
 pub use bundle::{Bundle, BundleCertificate, BundleDigest};
 pub use committee::Committee;
-pub use configuration::{Configuration, FIRST_VERSION, NEWEST_VERSION};
+pub use configuration::{Configuration, FIRST_LIVE_VERSION, FIRST_VERSION, NEWEST_VERSION};
 pub use cut::{CertifiedSeal, Cut, CutMeter, CutRanges, Seal, SealVote};
 pub use digest::Digest;
 pub use genesis::{CurrencyRules, Genesis, GenesisError, LinkKey, Member, NetworkId};

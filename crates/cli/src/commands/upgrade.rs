@@ -10,8 +10,8 @@ use serde_json::json;
 use tidewater_client::Client;
 use tidewater_node::{NodeConfig, Stopped};
 use tidewater_protocol::{
-    Governance, GovernanceEntry, NEWEST_VERSION, Outcome, Ready, ReceiptError, TransferId,
-    WalletKey,
+    FIRST_LIVE_VERSION, Governance, GovernanceEntry, NEWEST_VERSION, Outcome, Ready, ReceiptError,
+    TransferId, WalletKey,
 };
 use tidewater_upgrade::{Conversion, Progress, Stage, Unfinished, format_2};
 
@@ -90,9 +90,10 @@ impl Upgrade {
         } else {
             client.governance().await?.into()
         };
-        let raises = governance.pending_amendment().filter(|it| it.next.version == NEWEST_VERSION);
+        let live = FIRST_LIVE_VERSION..=NEWEST_VERSION;
+        let raises = governance.pending_amendment().filter(|it| live.contains(&it.next.version));
         let pending = raises.context(
-            "this validator has not seen an amendment to version 3; pass one, and let it catch up",
+            "this validator has not seen an amendment to version 4; pass one, and let it catch up",
         )?;
         let named = |key: &&WalletKey| {
             pending.next.validators.iter().any(|member| member.link_key == key.id().into())
@@ -118,7 +119,7 @@ impl Upgrade {
         let transfer = key.cosign(&order.unsigned()?)?;
         // The last declaration halts the validators, perhaps before they have signed its receipt.
         let handover = async {
-            while client.network().committee().configuration().version < NEWEST_VERSION {
+            while client.network().committee().configuration().is_former() {
                 tokio::time::sleep(POLL_INTERVAL).await;
                 let _ = client.refresh().await;
             }

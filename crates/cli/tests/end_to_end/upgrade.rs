@@ -189,6 +189,35 @@ fn localnet_upgrades_a_network_that_was_upgraded_before() {
     assert!(files(&home(&folder, 0, "data/before-upgrade")) == first_files);
 }
 
+/// Validator 3 has only its archive. The audits replay every cut of both versions.
+#[test]
+fn a_network_of_version_3_runs_unchanged_and_an_amendment_raises_its_version() {
+    let (_turn, folder) = (take_turn(6920), unpack("48063309-localnet"));
+    fs::remove_dir_all(home(&folder, 3, "data")).unwrap();
+    let start_all = || {
+        let nodes = [0, 1, 2, 3].map(|member| start(&folder, member));
+        for page in ["ready", "whole"] {
+            (0..4).for_each(|member| wait_for_at(6920, page, member));
+        }
+        nodes
+    };
+    let nodes = start_all();
+    folder.run("--json governance draft --raise-version 4 --out version.json").json(0);
+    for member in 0..3 {
+        let key = format!("--key localnet/validator-{member}/governance.key");
+        folder
+            .run(&format!("--json governance sign version.json {key} --out {member}.sig"))
+            .json(0);
+    }
+    folder.run("--json governance submit version.json 0.sig 1.sig 2.sig").json(0);
+    folder.run("--json governance wait version.json").json(0);
+    drop(nodes);
+
+    let _nodes = start_all();
+    renew_receipts(&folder);
+    assert_carries_on(&folder);
+}
+
 #[test]
 fn the_archives_catalog_stands_in_for_lost_small_files() {
     let folder = unpack(HALTED);
