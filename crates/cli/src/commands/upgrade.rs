@@ -155,7 +155,7 @@ pub fn before_start(config: &mut NodeConfig) -> anyhow::Result<Option<Unfinished
         if !conversion.has_handover() {
             output::note(
                 "warning: the data folder is of a former protocol, in which this program never \
-                 votes. It waits for its peers to send the handover to version 3. If there has been \
+                 votes. It waits for its peers to send the handover to version 4. If there has been \
                  none, start the old program again, and see `tidewater upgrade --help`.\n",
             );
         }
