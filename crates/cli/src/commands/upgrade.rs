@@ -61,7 +61,7 @@ impl Upgrade {
         } else if declares {
             "This member is ready. Once all are, the old validators halt: start this program then."
         } else {
-            "Once the amendment to version 3 is pending, run this again with --declare-ready."
+            "Once the amendment to version 4 is pending, run this again with --declare-ready."
         };
         let warning = gap.map(|gap| format!("But {gap}. {AFTER_A_GAP}.\n")).unwrap_or_default();
         let value = json!({
