@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use borsh::BorshDeserialize;
 use tidewater_ledger::{ExecutedBatch, ExecutedBlock, Line};
 use tidewater_protocol::{Batch, BatchHeader, Block, BlockResults, Digest, Position, codec};
 
@@ -23,7 +22,8 @@ pub struct BlockRecord {
 #[derive(Clone, Debug)]
 pub struct BatchRecord {
     pub(crate) tally: Tally,
-    group_roots: Vec<Digest>,
+    /// Each group's root, the number of its last transfer in the batch, and where its lines end.
+    groups: Vec<(Digest, u32, u32)>,
     /// Encoded and back to back, which takes a fifth of the memory.
     pub(crate) lines: Vec<u8>,
 }
@@ -31,32 +31,32 @@ pub struct BatchRecord {
 impl BatchRecord {
     /// Records a batch, given a line for each of its transfers.
     pub fn new(executed: &ExecutedBatch, lines: &[Line]) -> Self {
-        let entry_count = executed.entries().len().try_into().expect("batches are small");
-        let mut encoded = Vec::new();
-        lines.iter().for_each(|line| codec::encode_into(line, &mut encoded));
-        encoded.shrink_to_fit();
-        Self {
-            tally: Tally { entry_count, root: executed.root() },
-            group_roots: executed.tree().level(GROUP_ENTRIES.ilog2()).to_vec(),
-            lines: encoded,
-        }
-    }
-
-    /// Finds where each group ends, in `batch` and in the lines.
-    pub(crate) fn groups(&self, batch: &Batch) -> Vec<Group> {
-        let (mut groups, mut rest) = (Vec::new(), &self.lines[..]);
-        let mut count = 0;
-        for &payload_end in batch.ends() {
-            if Line::deserialize(&mut rest).expect("each transfer has a line") == Line::Skipped {
+        let (entry_count, roots) =
+            (executed.entries().len(), executed.tree().level(GROUP_ENTRIES.ilog2()));
+        let (mut encoded, mut groups, mut count) = (Vec::new(), Vec::with_capacity(roots.len()), 0);
+        for (number, line) in (0..).zip(lines) {
+            codec::encode_into(line, &mut encoded);
+            if *line == Line::Skipped {
                 continue;
             }
             count += 1;
-            if count % GROUP_ENTRIES == 0 || count == self.tally.entry_count as usize {
-                let lines_end = (self.lines.len() - rest.len()) as u32;
-                groups.push(Group { root: self.group_roots[groups.len()], payload_end, lines_end });
+            if count % GROUP_ENTRIES == 0 || count == entry_count {
+                groups.push((roots[groups.len()], number, encoded.len() as u32));
             }
         }
-        groups
+        encoded.shrink_to_fit();
+        let entry_count = entry_count.try_into().expect("batches are small");
+        Self { tally: Tally { entry_count, root: executed.root() }, groups, lines: encoded }
+    }
+
+    /// Where each group ends, in `batch` and in the lines.
+    pub(crate) fn groups(&self, batch: &Batch) -> Vec<Group> {
+        let group = |&(root, last, lines_end): &(_, u32, _)| Group {
+            root,
+            payload_end: batch.ends()[last as usize],
+            lines_end,
+        };
+        self.groups.iter().map(group).collect()
     }
 }
 
