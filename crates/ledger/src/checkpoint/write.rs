@@ -131,6 +131,12 @@ impl<F: Clone> Writing<F> {
         self.layout.files.push((content, name));
     }
 
+    /// Takes back the memory of a file that has been written. New memory costs more than filling it.
+    pub fn reuse(&mut self, mut bytes: Vec<u8>) {
+        bytes.clone_from(&self.bytes);
+        self.bytes = bytes;
+    }
+
     /// The layout, once it is [done](Progress::Done).
     pub fn layout(&self) -> &Layout<F> {
         assert!(self.files.is_empty(), "every file has a name");

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use tidewater_history::{Draft, FileId, FileKind, Manifest, PageWriter, Tail};
 use tidewater_ledger::{Capture, Progress, Writing};
 use tidewater_protocol::{Block, Cut, CutNumber, Height, codec};
@@ -58,6 +57,7 @@ impl Taking {
         let must_hurry = self.first_recent == Height(0) || shared.uncut.read().is_cutter_late();
         if let Some(file) = &mut self.file {
             if file.step(shared)? {
+                self.ledger.reuse(std::mem::take(&mut file.pages));
                 self.file = None;
             } else if !must_hurry {
                 return Ok(Step::Waiting);
@@ -121,14 +121,14 @@ pub(crate) fn remake_keys(shared: &Shared, files: &Files, id: FileId) -> Result<
 /// A file on its way to the shelf.
 struct NewFile {
     id: FileId,
-    pages: Bytes,
+    pages: Vec<u8>,
     draft: Option<Draft>,
 }
 
 impl NewFile {
     fn of(number: CutNumber, contents: Vec<u8>) -> Self {
         let (id, pages) = PageWriter::whole(FileKind::State, number, contents);
-        Self { id, pages: pages.into(), draft: None }
+        Self { id, pages, draft: None }
     }
 
     /// Says whether it is there now, and has been read back.
