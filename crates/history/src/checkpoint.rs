@@ -1,7 +1,9 @@
 //! A checkpoint is a list of files. Most of them it shares with the checkpoint before it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{BlockResults, Commit, Committee, Digest, Height, Timestamp, codec};
+use tidewater_protocol::{
+    BlockResults, Commit, Committee, CutNumber, Digest, Height, Timestamp, codec,
+};
 
 use crate::FileId;
 
@@ -27,10 +29,15 @@ pub struct Manifest {
 }
 
 impl Manifest {
-    /// The files that its own cut has written.
+    /// The files that its own cut has written, newest first.
+    ///
+    /// Those of genesis were written and read back earlier, but have the first cut's number too. They
+    /// may be gigabytes, so of that cut only the newest count.
     pub fn added_files(&self) -> impl Iterator<Item = FileId> {
+        const MOST_FIRST_FILES: usize = 32;
         let newest = self.files.last().map(|file| file.number);
-        self.files.iter().copied().filter(move |file| Some(file.number) == newest)
+        let count = if newest == Some(CutNumber(0)) { MOST_FIRST_FILES } else { usize::MAX };
+        self.files.iter().rev().copied().filter(move |file| Some(file.number) == newest).take(count)
     }
 
     /// The offer that vouches for exactly this.

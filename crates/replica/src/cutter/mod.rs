@@ -211,10 +211,6 @@ fn rest(shared: &Shared, is_busy: bool) -> Duration {
     Duration::from_millis(if is_busy && !shared.store.is_full() { 5 } else { 100 })
 }
 
-/// A guess at what the next checkpoint adds. The first has all of genesis too, which is not written again.
 fn added_bytes(manifest: &Manifest) -> u64 {
-    const LARGE_CUT_BYTES: u64 = 128 << 20;
-    let size_bytes = manifest.added_files().map(|file| file.size_bytes).sum();
-    let is_first = manifest.added_files().any(|file| file.number == CutNumber(0));
-    if is_first { LARGE_CUT_BYTES.min(size_bytes) } else { size_bytes }
+    manifest.added_files().map(|file| file.size_bytes).sum()
 }
