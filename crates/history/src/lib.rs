@@ -24,6 +24,7 @@ mod peers;
 mod record;
 mod run;
 mod shelf;
+mod sums;
 mod table;
 
 pub use archive::{Archive, Archiver, GROUP_CUTS, Item, Items, Work};

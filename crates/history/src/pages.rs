@@ -208,7 +208,7 @@ fn content_pages(file: &FileId) -> u64 {
 /// An open file. Whatever it returns has been checked.
 pub struct Pages {
     id: FileId,
-    source: Box<dyn Source>,
+    pub(crate) source: Box<dyn Source>,
     checked: Mutex<LruCache<u64, Box<[u8]>>>,
 }
 

@@ -1,27 +1,47 @@
 //! History's files in the data folder. Each appears whole or not at all.
 
+use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tidewater_storage::Error;
 use tidewater_storage::disk::{Buffer, Caching, Disk, File, WriteMode};
 
+use crate::sums::Sums;
 use crate::{FileId, FileKind, PAGE_BYTES, Pages};
 
 const FOLDER: &str = "the data folder";
+/// An archiver that is further behind hashes every page again.
+const SUMMED_CHUNKS: usize = 64;
 
 /// The local chunks, sheets and files of state. Clones are the same shelf.
 #[derive(Clone)]
 pub struct Shelf {
     disk: Arc<dyn Disk>,
     reserve_bytes: u64,
+    /// Of the last chunks that were read back, newest first.
+    sums: Arc<Mutex<VecDeque<(FileId, Sums)>>>,
 }
 
 impl Shelf {
     /// The shelf on `disk`. Its writes leave `reserve_bytes` free.
     pub fn new(disk: Arc<dyn Disk>, reserve_bytes: u64) -> Self {
-        Self { disk, reserve_bytes }
+        Self { disk, reserve_bytes, sums: Arc::default() }
+    }
+
+    /// Checks a new chunk on the device, and keeps what makes its copying to the archive cheaper.
+    pub fn read_back(&self, id: FileId) -> Result<(), Error> {
+        let sums = Sums::of(&self.pages(id, Caching::Bypassed))?;
+        let mut kept = self.sums.lock();
+        kept.push_front((id, sums));
+        kept.truncate(SUMMED_CHUNKS);
+        Ok(())
+    }
+
+    pub(crate) fn sums(&self, id: FileId) -> Option<Sums> {
+        self.sums.lock().iter().find(|it| it.0 == id).map(|it| it.1.clone())
     }
 
     /// A file's bytes. It is opened anew for each read, so a reader neither keeps a removed file's
@@ -108,7 +128,7 @@ impl Draft {
 
     /// Adds whole pages. After [`Error::Full`] none was added, and they can be offered again.
     pub fn append(&mut self, pages: &[u8]) -> Result<(), Error> {
-        let (Shelf { disk, reserve_bytes }, added_bytes) = (&self.shelf, pages.len() as u64);
+        let (Shelf { disk, reserve_bytes, .. }, added_bytes) = (&self.shelf, pages.len() as u64);
         assert!(added_bytes.is_multiple_of(PAGE_BYTES), "a file is written in whole pages");
         let failed = |error| Error::writing("write", &self.name, error);
         if disk.available_bytes().map_err(failed)? < reserve_bytes.saturating_add(added_bytes) {

@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tidewater_protocol::{Cut, CutNumber, codec};
 use tidewater_storage::disk::Caching;
 use tidewater_storage::{Error, Store};
 
 use super::ending::{Ending, cuts_up_to};
 use super::{Archive, CHECKPOINTS, ENDINGS, GROUP_CUTS, Item, file_name, numbered, table_name};
-use crate::{Checkpoint, Chunk, FileId, FileKind, History, Place};
+use crate::sums::Sums;
+use crate::{Checkpoint, Chunk, FileId, FileKind, History, Pages, Place};
 
 /// A checkpoint is kept whenever history has grown by this many times its size. That costs 2%.
 const HISTORY_PER_CHECKPOINT: u64 = 50;
@@ -42,18 +44,20 @@ pub(super) struct Copier {
 impl Copier {
     /// Makes sure that the archive has a sound copy of a local file. Says whether it had none.
     pub fn file(&self, id: FileId) -> Result<bool, Failure> {
-        if check(&self.archive, id).is_ok() {
+        if check(&self.archive, id, None).is_ok() {
             return Ok(false);
         }
         let local = self.history.shelf().pages(id, Caching::Bypassed);
-        let parts = local.parts().map(|it| it.inspect_err(|_| self.history.note(id, Place::Shelf)));
+        let sums = self.history.shelf().sums(id);
+        let parts = parts(&local, sums.as_ref());
+        let parts = parts.map(|it| it.inspect_err(|_| self.history.note(id, Place::Shelf)));
         self.archive.put(&file_name(id), parts)?;
-        check(&self.archive, id).map(|()| true).map_err(Failure::Unreadable)
+        check(&self.archive, id, sums.as_ref()).map(|()| true).map_err(Failure::Unreadable)
     }
 
     /// Deletes a local chunk, just after all of it has been read from the marked archive (A2).
     pub fn evict(&self, id: FileId) -> Result<(), Failure> {
-        check(&self.archive.pinned()?, id).map_err(Failure::Unreadable)?;
+        check(&self.archive.pinned()?, id, None).map_err(Failure::Unreadable)?;
         Ok(self.history.shelf().remove(id)?)
     }
 
@@ -130,7 +134,18 @@ impl Copier {
 }
 
 /// Reads every page, and makes each call that a reader makes.
-fn check(archive: &Archive, id: FileId) -> Result<(), Error> {
+fn check(archive: &Archive, id: FileId, sums: Option<&Sums>) -> Result<(), Error> {
     let pages = archive.pages(id, Caching::Bypassed);
-    if id.kind == FileKind::Chunk { Chunk::open(pages)?.check() } else { pages.check() }
+    parts(&pages, sums).try_for_each(|part| part.map(drop))?;
+    if id.kind == FileKind::Chunk { Chunk::open(pages)?.probe(0) } else { Ok(()) }
+}
+
+fn parts<'a>(
+    pages: &'a Pages,
+    sums: Option<&'a Sums>,
+) -> Box<dyn Iterator<Item = Result<Bytes, Error>> + 'a> {
+    match sums {
+        Some(sums) => Box::new(sums.parts(pages)),
+        None => Box::new(pages.parts()),
+    }
 }

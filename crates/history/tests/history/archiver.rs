@@ -171,6 +171,24 @@ fn a_spoiled_local_copy_goes_to_repair_and_not_to_the_archive() {
 }
 
 #[test]
+fn a_chunk_that_has_just_read_back_is_checked_on_its_way_to_the_archive_and_there() {
+    let (validator, [id]) = Validator::with_cuts();
+    let archiver = validator.archiver(u64::MAX);
+    let flip = || validator.disk.tamper(&id.name(), |bytes| bytes[9] ^= 1).unwrap();
+    validator.history.shelf().read_back(id).unwrap();
+    flip();
+    assert!(validator.run(&archiver, 3) > 0 && validator.objects.objects.lock().is_empty());
+
+    flip();
+    validator.objects.faults.lock().is_careless = true;
+    assert!(validator.run(&archiver, 3) > 0 && validator.newest_seal().is_none());
+
+    validator.objects.faults.lock().is_careless = false;
+    validator.run(&archiver, 10);
+    assert!(validator.is_archived(id) && validator.newest_seal() == Some(0));
+}
+
+#[test]
 fn what_the_archive_has_lost_is_stored_again_within_an_hour() {
     let (validator, _) = Validator::with_cuts::<2>();
     let archiver = validator.archiver(u64::MAX);

@@ -2,7 +2,7 @@
 //! store's cache, and the disk sees a steady trickle in place of a burst at the cut.
 
 use bytes::Bytes;
-use tidewater_history::{Caching, ChunkWriter, Draft, FileId};
+use tidewater_history::{ChunkWriter, Draft, FileId};
 use tidewater_ledger::{Bucket, Fingerprint};
 use tidewater_protocol::{BlockResults, Cut, CutNumber, Digest, Height, Position};
 use tidewater_storage::Error;
@@ -96,7 +96,7 @@ impl Chunking {
         let Stage::Publishing(cut) = &self.stage else { return Ok(Step::Advanced) };
         draft.publish(FileId::chunk(cut))?;
         // A seal says that its signers hold the chunk, and only now can it be made again.
-        if shared.history.shelf().pages(FileId::chunk(cut), Caching::Bypassed).check().is_err() {
+        if shared.history.shelf().read_back(FileId::chunk(cut)).is_err() {
             tracing::warn!(number = self.number.0, "a new chunk does not read back");
             *self = Self::new(self.number, self.before);
             return Ok(Step::Waiting);

@@ -1,0 +1,32 @@
+//! Quick checksums of a file whose pages have just been checked, to compare further reads with.
+//!
+//! They cost a third of the pages' hashes, and find accidents as surely. They are no proof against
+//! forgery, so nothing is deleted on their word.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewater_storage::Error;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Pages;
+
+/// Each part's length and checksum.
+#[derive(Clone)]
+pub(crate) struct Sums(Arc<[(u64, u64)]>);
+
+impl Sums {
+    pub fn of(pages: &Pages) -> Result<Self, Error> {
+        let sums = pages.parts().map(|part| part.map(|it| (it.len() as u64, xxh3_64(&it))));
+        sums.collect::<Result<_, _>>().map(Self)
+    }
+
+    /// As [`Pages::parts`], which has the last word on a part that differs.
+    pub fn parts(&self, pages: &Pages) -> impl Iterator<Item = Result<Bytes, Error>> {
+        self.0.iter().scan(0, move |end, &(size_bytes, sum)| {
+            let range = std::mem::replace(end, *end + size_bytes)..*end;
+            let same = pages.source.read(range.clone()).ok().filter(|it| xxh3_64(it) == sum);
+            Some(same.map_or_else(|| pages.read(range), Ok))
+        })
+    }
+}
