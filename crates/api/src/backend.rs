@@ -8,8 +8,8 @@ use tidewater_protocol::{
     LatestGovernance, Position, Signatory, Transfer, TransferId, Uptime,
 };
 use tidewater_rpc::{
-    BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus, Refusal,
-    SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
+    BalanceAnswer, BalanceQuery, BlockPage, HoldAnswer, HoldQuery, LogQuery, LogRecord, Lookup,
+    NodeStatus, Refusal, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
 };
 
 use crate::{Answers, Caller};
@@ -106,6 +106,9 @@ pub trait Backend: Send + Sync + 'static {
         caller: &Caller,
         query: SettingsQuery,
     ) -> Result<SettingsAnswer, Unavailable>;
+
+    /// Whether a hold is open.
+    async fn hold(&self, caller: &Caller, query: HoldQuery) -> Result<HoldAnswer, Unavailable>;
 
     /// Consecutive records from `query.from`. There may be fewer than asked
     /// for, but none only at the end of the log.

@@ -95,6 +95,15 @@ impl Tidewater for Grpc {
         Ok(Response::new(answer.into()))
     }
 
+    async fn get_hold(
+        &self,
+        request: Request<proto::GetHoldRequest>,
+    ) -> Reply<proto::GetHoldResponse> {
+        let (service, message) = open(request);
+        let answer = service.hold(message.try_into().map_err(CallError::from)?).await?;
+        Ok(Response::new(answer.into()))
+    }
+
     async fn get_log(&self, request: Request<proto::GetLogRequest>) -> Reply<proto::LogPage> {
         let (service, message) = open(request);
         Ok(Response::new(service.log(message.into()).await?.into()))

@@ -30,7 +30,8 @@ pub use http::json;
 pub use server::{BindError, Server};
 pub use session::Answers;
 pub use tidewater_rpc::{
-    Answer, BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus,
-    Reason, Refusal, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
+    Answer, BalanceAnswer, BalanceQuery, BlockPage, HoldAnswer, HoldQuery, LogQuery, LogRecord,
+    Lookup, NodeStatus, Reason, Refusal, SettingsAnswer, SettingsQuery, StatementPage,
+    StatementQuery,
 };
 pub use tls::{Certificate, TlsError};

@@ -10,8 +10,9 @@ use tidewater_protocol::{
     Governance, Height, LatestGovernance, Position, Timestamp, TransferId, Uptime, codec,
 };
 use tidewater_rpc::{
-    BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, MAX_PAGE_RECORDS,
-    NodeStatus, Reason, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
+    BalanceAnswer, BalanceQuery, BlockPage, HoldAnswer, HoldQuery, LogQuery, LogRecord, Lookup,
+    MAX_PAGE_RECORDS, NodeStatus, Reason, SettingsAnswer, SettingsQuery, StatementPage,
+    StatementQuery,
 };
 
 use crate::access::{Call, Holding};
@@ -170,7 +171,20 @@ impl Service {
         if query.challenge.is_some() && (query.height.is_some() || !query.signed) {
             return Err(CallError::Malformed("`challenge` needs `signed`, and no height".into()));
         }
+        let rules = self.backend.governance();
+        let mut issuers =
+            rules.configuration().currencies.iter().map(|it| (it.issuer, it.currency));
+        let is_issuers = issuers.any(|it| it == (query.wallet, query.currency));
+        if query.supply && (!is_issuers || query.next.is_some() || query.debits) {
+            let rule = "`supply` needs the currency's issuer, and neither `next` nor `debits`";
+            return Err(CallError::Malformed(rule.into()));
+        }
         Ok(self.backend.balance(&self.caller, query).await?)
+    }
+
+    pub async fn hold(&self, query: HoldQuery) -> Result<HoldAnswer, CallError> {
+        self.call.pay_for_reads(1)?;
+        Ok(self.backend.hold(&self.caller, query).await?)
     }
 
     pub async fn settings(&self, query: SettingsQuery) -> Result<SettingsAnswer, CallError> {

@@ -162,6 +162,13 @@ impl Backend for Notes {
     async fn settings(&self, _: &Caller, _: SettingsQuery) -> Result<SettingsAnswer, Unavailable> {
         unreachable!()
     }
+    async fn hold(
+        &self,
+        _: &Caller,
+        _: tidewater_rpc::HoldQuery,
+    ) -> Result<tidewater_rpc::HoldAnswer, Unavailable> {
+        unreachable!()
+    }
     async fn log(&self, caller: &Caller, _: LogQuery) -> Result<Vec<LogRecord>, Unavailable> {
         self.hang_if_told().await;
         let page = self.page.get().ok_or(Unavailable::Behind)?.clone();

@@ -22,7 +22,40 @@ pub fn action(committee: &Committee, transfer: &Transfer) -> Vec<String> {
             Setting::RecoveryKey(key) => format!("{wallet} gets the recovery key {key}"),
             Setting::Consent(true) => format!("{wallet} must sign the payments that credit it"),
             Setting::Consent(false) => format!("{wallet} takes credits without signing"),
+            Setting::Policy(None) => format!(
+                "{wallet} ends its policy, and its signing key and recovery key count again"
+            ),
+            Setting::Policy(Some(policy)) => {
+                let keys = policy.keys.iter().map(|key| format!("key {key}"));
+                let limits = policy.daily_limits.iter().map(|it| {
+                    format!(
+                        "fewer keys may spend {} a day",
+                        amount(committee, it.currency, it.amount)
+                    )
+                });
+                let first = format!(
+                    "{wallet} needs {} of these keys, and no other key counts",
+                    policy.threshold
+                );
+                return [first].into_iter().chain(keys).chain(limits).collect();
+            }
         },
+        Ok(Action::Hold { terms }) => {
+            let expiry = humantime::format_rfc3339_seconds(
+                std::time::UNIX_EPOCH
+                    + std::time::Duration::from_micros(terms.expiry.0.min(1 << 57)),
+            );
+            let mut lines =
+                Vec::from_iter(terms.legs.iter().map(|&it| format!("hold {}", leg(it))));
+            lines.push(format!("{} may settle it until {expiry}", terms.resolver));
+            lines.extend(terms.lock.map(|lock| format!("only with the secret of the lock {lock}")));
+            return lines;
+        }
+        Ok(Action::Settle { terms, hold, amounts, .. }) => {
+            let paid = terms.legs.iter().zip(amounts).map(|(&it, amount)| Leg { amount, ..it });
+            return paid.map(|it| format!("settle hold {hold} with {}", leg(it))).collect();
+        }
+        Ok(Action::Release { hold, .. }) => format!("release hold {hold}"),
         Ok(Action::Freeze { wallet, currency, frozen, .. }) => {
             format!("{} the {currency} account of {wallet}", if frozen { "freeze" } else { "thaw" })
         }

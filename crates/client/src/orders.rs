@@ -58,7 +58,7 @@ impl Client {
         setting: Setting,
     ) -> Result<Order, ReadError> {
         let wallet = owner.wallet;
-        let now = self.confirmed_settings(wallet, currency).await?.statement;
+        let now = self.confirmed_settings(wallet, currency).await?.statement.clone();
         let is_recovery = now.recovery_key == Some(owner.key);
         let sequence = if is_recovery { now.recovery_sequence } else { now.sequence };
         let new_key = setting.new_key().map(|key| Signatory { wallet, key });

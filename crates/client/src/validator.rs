@@ -153,7 +153,7 @@ impl Validator {
         let height = answer.settings.height;
         expect(query.height.is_none_or(|asked| asked == height), "it is for another height")?;
         expect(answer.share.is_some() == query.signed, "its signature is missing")?;
-        self.check_share(answer.settings, answer.share).await?;
+        self.check_share(answer.settings.clone(), answer.share).await?;
         Ok(answer)
     }
 

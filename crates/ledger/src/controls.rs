@@ -4,19 +4,25 @@
 //! signing key. Rows are never removed, or a stolen first key would regain the wallet (E17).
 
 use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{Currency, CurrencyRules, Position, PublicKey, Setting, WalletId};
+use tidewater_protocol::{
+    Currency, CurrencyRules, Position, PublicKey, Rejection, Setting, Signatory, WalletId,
+};
 
+use crate::policy::PolicyState;
 use crate::table::{Row, RowNumber, Table};
 use crate::wallet_hash::WalletHash;
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Control {
     pub wallet: WalletHash,
     pub signing_key: PublicKey,
     pub recovery_key: Option<PublicKey>,
     pub consent: bool,
+    /// While there is one, the two keys above have no power (E28).
+    pub policy: Option<Box<PolicyState>>,
     /// How many changes there have been, by either role. It is never below `recovery_sequence`.
     pub sequence: u64,
     pub recovery_sequence: u64,
@@ -26,6 +32,43 @@ pub(crate) struct Control {
     pub freezes: Vec<(Currency, Freeze)>,
     /// One past the position of the latest order that changed this row, or zero.
     pub changes_end: Position,
+}
+
+/// The largest policy makes a row so many times as large.
+const POLICY_PLACES: u64 = 4;
+/// A bit beside that of `consent`, so that a row without a policy has the bytes of version 3.
+const HAS_POLICY: u8 = 2;
+
+impl BorshSerialize for Control {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flags = u8::from(self.consent) | self.policy.as_ref().map_or(0, |_| HAS_POLICY);
+        (self.wallet, self.signing_key, self.recovery_key, flags).serialize(writer)?;
+        (self.sequence, self.recovery_sequence, self.reserve_currency).serialize(writer)?;
+        (&self.freezes, self.changes_end).serialize(writer)?;
+        self.policy.iter().try_for_each(|policy| policy.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Control {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (wallet, signing_key, recovery_key, flags) =
+            <(_, _, _, u8)>::deserialize_reader(reader)?;
+        let (sequence, recovery_sequence, reserve_currency, freezes, changes_end) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let policy = (flags & HAS_POLICY != 0).then(|| PolicyState::deserialize_reader(reader));
+        Ok(Self {
+            wallet,
+            signing_key,
+            recovery_key,
+            consent: flags & 1 == 1,
+            policy: policy.transpose()?.map(Box::new),
+            sequence,
+            recovery_sequence,
+            reserve_currency,
+            freezes,
+            changes_end,
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -39,6 +82,8 @@ pub(crate) struct Freeze {
 pub(crate) enum Role {
     Signing,
     Recovery,
+    /// Enough of a policy's keys.
+    Threshold,
 }
 
 impl Control {
@@ -49,6 +94,7 @@ impl Control {
             signing_key: wallet,
             recovery_key: None,
             consent: false,
+            policy: None,
             sequence: 0,
             recovery_sequence: 0,
             reserve_currency: None,
@@ -57,31 +103,57 @@ impl Control {
         }
     }
 
-    /// The role in which `key` may make this change, if it may (E17).
-    pub fn role_of(&self, key: PublicKey, setting: Setting) -> Option<Role> {
-        if self.recovery_key == Some(key) {
-            return Some(Role::Recovery);
+    /// Whether `key` signs the wallet's payments, alone or with others.
+    #[inline]
+    pub fn is_signing_key(&self, key: PublicKey) -> bool {
+        self.policy.as_ref().map_or(key == self.signing_key, |it| it.rules.keys.contains(&key))
+    }
+
+    /// The role in which a change's `signers` may make it, if they may (E17, E28).
+    pub fn role_of(&self, signers: &[Signatory], setting: &Setting) -> Result<Role, Rejection> {
+        let (Signatory { wallet, key }, approvers) = (signers[0], setting.approvers(signers));
+        let is_new = |key| matches!(setting, Setting::Policy(Some(it)) if it.keys.contains(key));
+        if let Some(policy) = &self.policy {
+            let approvals = policy.approvals(wallet, approvers);
+            if approvals == 0
+                || !approvers.iter().all(|it| self.is_signing_key(it.key) || is_new(&it.key))
+            {
+                return Err(Rejection::WrongKey);
+            }
+            return policy.check_threshold(approvals).map(|()| Role::Threshold);
         }
-        let replaces_recovery_key =
-            matches!(setting, Setting::RecoveryKey(_)) && self.recovery_key.is_some();
-        (self.signing_key == key && !replaces_recovery_key).then_some(Role::Signing)
+        let displaces_recovery_key = self.recovery_key.is_some()
+            && matches!(setting, Setting::RecoveryKey(_) | Setting::Policy(_));
+        if !approvers.iter().skip(1).all(|it| is_new(&it.key)) {
+            Err(Rejection::WrongKey)
+        } else if self.recovery_key == Some(key) {
+            Ok(Role::Recovery)
+        } else if self.signing_key == key && !displaces_recovery_key {
+            Ok(Role::Signing)
+        } else {
+            Err(Rejection::WrongKey)
+        }
     }
 
     /// The number that the role's next change must carry.
     pub fn next_sequence(&self, role: Role) -> u64 {
         match role {
-            Role::Signing => self.sequence,
+            Role::Signing | Role::Threshold => self.sequence,
             Role::Recovery => self.recovery_sequence,
         }
     }
 
     /// Makes a change, and so voids the orders that it must not be undone by (E17). An order does not
     /// say in which role it was signed, so no key may meet one of its numbers again in the other.
-    pub fn change(&mut self, role: Role, setting: Setting) {
+    pub fn change(&mut self, role: Role, setting: &Setting) {
         let is_first = self.sequence == 0;
         self.sequence += 1;
         self.recovery_sequence += u64::from(role == Role::Recovery);
-        match setting {
+        if role == Role::Threshold || matches!(setting, Setting::Policy(_)) {
+            self.recovery_sequence = self.sequence;
+        }
+        match *setting {
+            Setting::Policy(ref policy) => self.policy = policy.clone().map(PolicyState::new),
             Setting::SigningKey(key) => self.signing_key = key,
             Setting::Consent(consent) => self.consent = consent,
             Setting::RecoveryKey(key) => {
@@ -94,9 +166,10 @@ impl Control {
         }
     }
 
-    /// Replaces both keys by an amendment, and voids the orders of both roles (E17).
+    /// Replaces both keys and any policy by an amendment, and voids the orders of both roles (E17).
     pub fn reset(&mut self, signing_key: PublicKey, recovery_key: PublicKey) {
         (self.signing_key, self.recovery_key) = (signing_key, Some(recovery_key));
+        self.policy = None;
         self.sequence += 1;
         self.recovery_sequence = self.sequence;
     }
@@ -110,6 +183,11 @@ impl Control {
     /// Whether its owner, or genesis, has ever given it a setting. A freeze is not one.
     pub fn has_settings(&self) -> bool {
         self.sequence > 0 || self.recovery_key.is_some()
+    }
+
+    /// How many places its settings take in the room of its reserve's currency (E20).
+    pub fn places(&self) -> u64 {
+        self.reserve_currency.map_or(0, |_| self.policy.as_ref().map_or(1, |_| POLICY_PLACES))
     }
 
     pub fn freeze(&self, currency: Currency) -> Freeze {
@@ -141,19 +219,18 @@ pub(crate) struct Controls {
 /// What takes up a currency's room for settings (E20).
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Counts {
-    /// Wallets whose first change locked its reserve.
+    /// The places of the wallets whose first change locked its reserve.
     pub settings: u64,
     /// Its accounts that have ever been frozen or thawed.
     pub freezes: u64,
 }
 
 fn count(counts: &mut BTreeMap<Currency, Counts>, control: &Control, step: i64) {
-    let add = |count: &mut u64| *count = count.strict_add_signed(step);
-    control
-        .reserve_currency
-        .iter()
-        .for_each(|&it| add(&mut counts.entry(it).or_default().settings));
-    control.freezes.iter().for_each(|&(it, _)| add(&mut counts.entry(it).or_default().freezes));
+    let add = |count: &mut u64, places| *count = count.strict_add_signed(step * places as i64);
+    if let Some(currency) = control.reserve_currency {
+        add(&mut counts.entry(currency).or_default().settings, control.places());
+    }
+    control.freezes.iter().for_each(|&(it, _)| add(&mut counts.entry(it).or_default().freezes, 1));
 }
 
 impl Controls {

@@ -22,12 +22,13 @@ pub struct Instruction {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Body {
     /// Nearly all are of this kind, so it needs no allocation.
-    Plain(Leg),
+    Plain(Leg, Reference),
     Order {
         signers: Box<[Signatory]>,
         action: Box<Action>,
-        /// Its reference, if it claims that (E22).
-        claim: Option<Reference>,
+        reference: Reference,
+        /// Whether it claims that (E22).
+        claims: bool,
     },
     /// A governance entry stays encoded until it is executed. Decoded, it can be 50 times as large.
     Govern { signers: Box<[Signatory]>, action: Box<[u8]> },
@@ -47,10 +48,11 @@ impl Instruction {
     /// The memory that it takes.
     pub fn size_bytes(&self) -> usize {
         let parts = match &self.body {
-            Body::Plain(_) | Body::Unreadable => return size_of::<Self>(),
-            Body::Order { signers, .. } => [
+            Body::Plain(..) | Body::Unreadable => return size_of::<Self>(),
+            Body::Order { signers, action, .. } => [
                 size_of_val(&**signers),
-                size_of::<Action>(),
+                size_of::<Action>()
+                    + action.terms().map_or(0, |it| size_of_val(it) + 8 * it.legs.len()),
                 size_of_val(self.legs()) + size_of_val(&*self.parties),
             ],
             Body::Govern { signers, action } => [size_of_val(&**signers), action.len(), 0],
@@ -76,8 +78,9 @@ impl Instruction {
 
     pub(crate) fn legs(&self) -> &[Leg] {
         match &self.body {
-            Body::Plain(leg) => std::slice::from_ref(leg),
+            Body::Plain(leg, _) => std::slice::from_ref(leg),
             Body::Order { action, .. } if let Action::Pay { legs } = &**action => legs,
+            Body::Order { action, .. } if let Some(terms) = action.terms() => &terms.legs,
             _ => &[],
         }
     }
@@ -88,7 +91,8 @@ impl Body {
     #[inline]
     pub fn decoded(&self) -> Cow<'_, Self> {
         let Self::Govern { signers, action } = self else { return Cow::Borrowed(self) };
-        let order = |action| Self::Order { signers: signers.clone(), action, claim: None };
+        let (reference, claims) = (Reference([0; 16]), false);
+        let order = |action| Self::Order { signers: signers.clone(), action, reference, claims };
         Cow::Owned(Action::decode(action).map(Box::new).map_or(Self::Unreadable, order))
     }
 }
@@ -106,10 +110,11 @@ impl Instruction {
         let order = |action: Action| Body::Order {
             signers: transfer.signers().collect(),
             action: action.into(),
-            claim: transfer.claims_reference().then(|| transfer.reference()),
+            reference: transfer.reference(),
+            claims: transfer.claims_reference(),
         };
         let body = match transfer.plain_leg() {
-            Some(leg) => Body::Plain(leg),
+            Some(leg) => Body::Plain(leg, transfer.reference()),
             None if transfer.governs() => Body::Govern {
                 signers: transfer.signers().collect(),
                 action: transfer.action_bytes().into(),

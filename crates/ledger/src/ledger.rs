@@ -6,18 +6,19 @@ use std::time::Duration;
 
 use tidewater_protocol::{
     Block, BlockResults, Committee, Digest, Governance, Height, OpeningBalances, Outcome, Position,
-    Signatory, Timestamp,
+    Timestamp,
 };
 
 use crate::accounts::{Accounts, Guess};
 use crate::checkpoint::Changed;
 use crate::controls::Controls;
 use crate::cuts::Cuts;
+use crate::holds::Holds;
 use crate::instruction::Body;
 use crate::look_ahead::LookAhead;
 use crate::recent::{RecentBlock, RecentBlocks};
-use crate::references::{References, Term};
-use crate::rules::Entry;
+use crate::references::References;
+use crate::rules::{Entry, Request};
 use crate::seen::SeenIds;
 use crate::undo_log::{Lengths, UndoLog};
 use crate::{Bucket, Instruction, Line, SealedIds};
@@ -31,6 +32,7 @@ const RECENT_FOR: Duration = Duration::from_secs(5);
 pub struct Ledger {
     pub(crate) accounts: Accounts,
     pub(crate) controls: Controls,
+    pub(crate) holds: Holds,
     /// As the tip, or the block that is being executed, leaves it.
     pub(crate) governance: Arc<Governance>,
     /// Likewise.
@@ -64,6 +66,7 @@ impl Ledger {
         Self {
             accounts: Accounts::new(committee.currencies(), opening),
             controls: Controls::new(committee.currencies()),
+            holds: Holds::default(),
             governance: Arc::new(Governance::new(committee)),
             cuts: Cuts::default(),
             seen: SeenIds::default(),
@@ -146,6 +149,8 @@ impl Ledger {
         let mut entry = Entry {
             accounts: &mut self.accounts,
             controls: &mut self.controls,
+            holds: &mut self.holds,
+            references: &mut self.references,
             governance: &mut self.governance,
             undo_log,
             timestamp: *timestamp,
@@ -153,21 +158,10 @@ impl Ledger {
             guesses: guesses.as_chunks().0,
         };
         let outcome = match &*body {
-            Body::Plain(leg) => {
-                entry.pay(&[Signatory::first_key_of(leg.from)], std::slice::from_ref(leg))
+            Body::Plain(leg, reference) => entry.pay_plainly(&instruction.id, leg, reference),
+            &Body::Order { ref signers, ref action, reference, claims } => {
+                entry.perform(&Request { id: instruction.id, signers, reference, claims }, action)
             }
-            // Without a wallet's key, nobody may learn which references it has paid.
-            &Body::Order { ref signers, claim: Some(reference), .. }
-                if let Some(end) = entry.governance.claim_end(*timestamp)
-                    && let Some(count) = instruction.id.deadline().payer_count()
-                    && (count == 0 || entry.governance.configuration().has_named_payers())
-                    && entry.may_debit(signers, instruction.legs()) =>
-            {
-                let (legs, term) = (instruction.legs(), Term { start: *timestamp, end });
-                let pay = || entry.pay(signers, legs);
-                self.references.pay_once(reference, &signers[..count], legs, term, pay)
-            }
-            Body::Order { signers, action, .. } => entry.perform(signers, action),
             Body::Govern { .. } | Body::Unreadable => unreachable!("it was decoded, or skipped"),
         };
         match outcome {
@@ -212,7 +206,7 @@ impl Ledger {
     /// Undoes every tentative block, and one that is half done (E15).
     pub fn roll_back(&mut self) {
         while let Some(block) = self.recent.pop_above(self.head.height) {
-            block.undo_log.undo(&mut self.accounts, &mut self.controls);
+            block.undo_log.undo(&mut self.accounts, &mut self.controls, &mut self.holds);
             self.set_governance(block.governance_before);
             self.cuts = block.cuts_before;
         }
@@ -242,7 +236,11 @@ impl Ledger {
     }
 
     fn lengths(&self) -> Lengths {
-        Lengths { accounts: self.accounts.len(), controls: self.controls.table.len() }
+        Lengths {
+            accounts: self.accounts.len(),
+            controls: self.controls.table.len(),
+            holds: self.holds.table.len(),
+        }
     }
 
     /// How many rows the final blocks have left.

@@ -85,7 +85,7 @@ impl Line {
         let mut accounts = Vec::new();
         for account in transfer.legs().flat_map(|it| [(it.from, it.currency), (it.to, it.currency)])
         {
-            if !accounts.contains(&account) {
+            if account.0 != WalletId::HELD && !accounts.contains(&account) {
                 accounts.push(account);
             }
         }

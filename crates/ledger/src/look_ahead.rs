@@ -52,6 +52,7 @@ impl<'a> LookAhead<'a> {
                 prefetch(&it.wallet);
                 prefetch(&it.signing_key);
                 prefetch(&it.consent);
+                prefetch(&it.policy);
             });
         }
         (self.hashed, self.guessed) = (end(2), end(1));

@@ -1,12 +1,13 @@
 //! Questions about the ledger. They see final blocks only (E11).
 
 use tidewater_protocol::{
-    Action, Balance, BlockResults, Currency, Height, Position, Settings, Signatory, Transfer,
-    TransferId, WalletId,
+    Action, Balance, BlockResults, Currency, Height, HoldStatus, Position, Rejection, Settings,
+    Signatory, Transfer, TransferId, WalletId,
 };
 
 use crate::accounts::{AccountNumber, Standing};
 use crate::controls::Control;
+use crate::holds::{Hold, HoldsBefore};
 use crate::rules::is_signing_key;
 use crate::table::RowNumber;
 use crate::wallet_hash::WalletHash;
@@ -44,15 +45,30 @@ impl Ledger {
         self.accounts.has_wallet(WalletHash::of(wallet), self.final_lengths().accounts)
     }
 
-    /// Whether the transfer's signers may do what it asks, as keys stand now (E17).
+    /// Whether a signer has an account, or is the resolver of the open hold that the transfer ends.
+    pub fn knows_sender(&self, transfer: &Transfer) -> bool {
+        let is_resolver = || match transfer.action() {
+            Ok(Action::Settle { terms, hold, .. } | Action::Release { terms, hold }) => {
+                // A tentative block may have ended it with this very transfer.
+                terms.resolver == transfer.sender()
+                    && self.is_open(&hold, self.head.height)
+                    && self.holds.get(&hold).is_none_or(|hold| hold.has_terms(&terms))
+            }
+            _ => false,
+        };
+        transfer.signers().any(|it| self.has_wallet(&it.wallet)) || is_resolver()
+    }
+
+    /// Whether the transfer's keys are its wallets', as keys stand now (E17). They may be too few.
     pub fn is_authorized(&self, transfer: &Transfer) -> bool {
         let control = |wallet| self.control_of(&wallet, self.head.height);
         let may_pay = |signer: Signatory| is_signing_key(signer, control(signer.wallet));
         if transfer.plain_leg().is_none()
             && let Ok(Action::Change { wallet, setting, .. }) = transfer.action()
-            && let Some(Signatory { key, .. }) = transfer.signers().next()
         {
-            return control(wallet).map_or(key == wallet, |it| it.role_of(key, setting).is_some());
+            let (unchanged, signers) = (Control::new(wallet), Vec::from_iter(transfer.signers()));
+            let role = control(wallet).unwrap_or(&unchanged).role_of(&signers, &setting);
+            return role != Err(Rejection::WrongKey);
         }
         transfer.signers().all(may_pay)
     }
@@ -100,9 +116,10 @@ impl Ledger {
         self.balance(*wallet, currency, self.head.height)?.1
     }
 
-    /// Whether this is the wallet's signing key or its recovery key, after the last final block.
+    /// Whether this key has any power over the wallet, after the last final block.
     pub fn is_present_key(&self, signer: tidewater_protocol::Signatory) -> bool {
         match self.control_of(&signer.wallet, self.head().height) {
+            Some(it) if it.policy.is_some() => it.is_signing_key(signer.key),
             Some(it) => it.signing_key == signer.key || it.recovery_key == Some(signer.key),
             None => signer.wallet == signer.key,
         }
@@ -136,7 +153,55 @@ impl Ledger {
             freeze_sequence: freeze.sequence,
             height,
             timestamp,
+            held: account.map_or(0, |account| self.held(account, height)),
+            policy: control.policy.as_ref().map(|it| (*it.rules).clone()),
+            spent_today: control
+                .policy
+                .as_ref()
+                .map_or(0, |it| it.spent_today(currency, timestamp)),
         })
+    }
+
+    /// The balance of the currency's `issuer`, with all that is in circulation as its amount.
+    pub fn supply(
+        &self,
+        issuer: WalletId,
+        currency: Currency,
+        height: Height,
+    ) -> Option<(Balance, Option<Position>)> {
+        let (balance, latest) = self.balance(issuer, currency, height)?;
+        let account = self.accounts.find(WalletHash::of(&issuer), currency);
+        let unissued = |it| self.standing(it, height).balance + self.held(it, height);
+        let account = account.filter(|&account| self.accounts.is_issuer(account))?;
+        Some((Balance { amount: u64::MAX - unissued(account), ..balance }, latest))
+    }
+
+    /// Whether the hold was open after the block at `height`, if that is final and recent.
+    pub fn hold_status(&self, id: TransferId, height: Height) -> Option<HoldStatus> {
+        let timestamp = self.results_at(height)?.timestamp;
+        Some(HoldStatus { id, open: self.is_open(&id, height), height, timestamp })
+    }
+
+    fn is_open(&self, id: &TransferId, height: Height) -> bool {
+        let then = self.holds_since(height).find_map(|before| before.was_open.get(id).copied());
+        then.unwrap_or_else(|| self.holds.get(id).is_some())
+    }
+
+    fn held(&self, account: AccountNumber, height: Height) -> u64 {
+        let then = self.holds_since(height).find_map(|before| before.held.get(&account).copied());
+        then.unwrap_or_else(|| self.holds.held(account))
+    }
+
+    pub(crate) fn hold(&self, row: RowNumber, height: Height) -> &Hold {
+        let now = &self.holds.table[row];
+        let undo_logs = self.recent.undo_logs_above(height, now.changes_end);
+        undo_logs.fold(now, |hold, undo_log| undo_log.holds.rows.get(&row).unwrap_or(hold))
+    }
+
+    /// How each block above `height` found the holds, oldest first.
+    fn holds_since(&self, height: Height) -> impl Iterator<Item = &HoldsBefore> {
+        let blocks = (height.0 + 1..).map_while(|height| self.recent.at(Height(height)));
+        blocks.map(|block| &block.undo_log.holds)
     }
 
     fn results_at(&self, height: Height) -> Option<&BlockResults> {

@@ -7,8 +7,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
-use smallvec::SmallVec;
-use tidewater_protocol::{Digest, Leg, Outcome, Reference, Rejection, Signatory, Timestamp};
+use tidewater_protocol::{Digest, Timestamp};
 
 use crate::Fingerprint;
 use crate::table::{Row, RowNumber, Table};
@@ -77,38 +76,7 @@ impl References {
         Self { generations: sorted.into_par_iter().flat_map_iter(index).collect() }
     }
 
-    /// Calls `pay`, unless a payer's claim on `reference` holds at the term's start. If the payment is
-    /// applied, each payer has a claim for that term.
-    pub fn pay_once(
-        &mut self,
-        reference: Reference,
-        named_payers: &[Signatory],
-        legs: &[Leg],
-        term: Term,
-        pay: impl FnOnce() -> Outcome,
-    ) -> Outcome {
-        let is_payers = |leg: &Leg| match named_payers {
-            [] => leg.is_guessed_payers_in(legs),
-            named => named.iter().any(|payer| payer.wallet == leg.from),
-        };
-        let mut fingerprints = SmallVec::<[_; 2]>::new();
-        for (leg, debit) in (0..).zip(legs).filter(|(_, it)| is_payers(it)) {
-            let claim = fingerprint(debit, reference);
-            if self.is_claimed(&claim, term.start) {
-                return Outcome::Rejected { reason: Rejection::DuplicateReference, leg };
-            }
-            fingerprints.push(claim);
-        }
-        let outcome = pay();
-        if outcome == Outcome::Applied {
-            fingerprints.sort_unstable();
-            fingerprints.dedup();
-            self.add(term, &fingerprints);
-        }
-        outcome
-    }
-
-    fn is_claimed(&self, fingerprint: &Fingerprint, now: Timestamp) -> bool {
+    pub fn is_claimed(&self, fingerprint: &Fingerprint, now: Timestamp) -> bool {
         // A claim outlasts a generation's span, so no generation holds a fingerprint twice.
         self.generations.range(generation_of(now)..).any(|(_, generation)| {
             let row = generation.claims.find(fingerprint, |_| true);
@@ -176,8 +144,8 @@ fn generation_of(end: Timestamp) -> u64 {
     end.0 / GENERATION_MICROSECONDS
 }
 
-fn fingerprint(debit: &Leg, reference: Reference) -> Fingerprint {
-    let digest = Digest::of("reference", &(debit.from, reference));
+pub(crate) fn fingerprint(kind: &'static str, claimed: &impl BorshSerialize) -> Fingerprint {
+    let digest = Digest::of(kind, claimed);
     *digest.0.first_chunk().expect("a digest is longer than a fingerprint")
 }
 

@@ -9,7 +9,7 @@ use crate::Ledger;
 pub struct Room {
     /// Whose.
     pub currency: Currency,
-    /// For what: `accounts`, `settings` or `freezes`.
+    /// For what: `accounts`, `settings`, `freezes` or `holds`.
     pub kind: &'static str,
     /// How many there are that count.
     pub used: u64,
@@ -23,12 +23,14 @@ impl Ledger {
         let configuration = self.governance.configuration();
         let max_accounts = configuration.parameters.account_limit().into();
         let max_settings = configuration.parameters.get(AddedParameter::MaxSettings);
+        let max_holds = configuration.parameters.get(AddedParameter::MaxHolds);
         let rooms = |&CurrencyRules { currency, .. }| {
             let counts = self.controls.counts(currency);
             [
                 ("accounts", self.accounts.new_count(currency).into(), max_accounts),
                 ("settings", counts.settings, max_settings),
                 ("freezes", counts.freezes, max_settings),
+                ("holds", self.holds.leg_count(currency), max_holds),
             ]
             .map(|(kind, used, limit)| Room { currency, kind, used, limit })
         };

@@ -131,6 +131,15 @@ impl<R: Row, const SHARDS: usize> Table<R, SHARDS> {
         is_new
     }
 
+    /// Puts a row with any key in the place of another, which it gives.
+    pub fn replace(&mut self, number: RowNumber, row: R) -> R {
+        let (shard, hash) = self.hash(self[number].key());
+        self.shards[shard].remove(hash, number);
+        let (shard, hash) = self.hash(row.key());
+        self.shards[shard].insert(hash, number);
+        std::mem::replace(&mut self[number], row)
+    }
+
     /// Removes the newest rows for as long as `is_unwanted` says so.
     pub fn pop_while(&mut self, is_unwanted: impl Fn(RowNumber, &R) -> bool) {
         while let Some(last) = self.len.checked_sub(1).filter(|&it| is_unwanted(it, &self[it])) {

@@ -14,6 +14,7 @@ use tidewater_protocol::{Position, WalletId};
 
 use crate::accounts::{AccountNumber, Accounts, Standing};
 use crate::controls::{Control, Controls};
+use crate::holds::{Holds, HoldsBefore};
 use crate::prefetch::prefetch;
 use crate::rows::{Busy, Packed};
 use crate::table::RowNumber;
@@ -34,6 +35,7 @@ pub(crate) struct Movement {
 pub(crate) struct Lengths {
     pub accounts: AccountNumber,
     pub controls: RowNumber,
+    pub holds: RowNumber,
 }
 
 #[derive(Clone)]
@@ -47,6 +49,7 @@ pub(crate) struct UndoLog {
     busy: Vec<(u32, Busy)>,
     /// Each that the block has changed, as it was before the block.
     controls: BTreeMap<RowNumber, Box<Control>>,
+    pub holds: HoldsBefore,
 }
 
 impl UndoLog {
@@ -61,6 +64,7 @@ impl UndoLog {
             movements,
             busy: Vec::new(),
             controls: BTreeMap::new(),
+            holds: HoldsBefore::default(),
         }
     }
 
@@ -83,15 +87,15 @@ impl UndoLog {
     }
 
     /// Moves money for the latest position. However often that does, it is one movement of each
-    /// account. Only the balances change until [`Self::settle`].
+    /// account. Only the balances change until [`Self::settle`]. Each side says whether it is a debit.
     #[inline]
-    pub fn move_money(
+    pub fn move_money<const SIDES: usize>(
         &mut self,
         accounts: &mut Accounts,
-        [from, to]: [AccountNumber; 2],
+        sides: [(AccountNumber, bool); SIDES],
         amount: u64,
     ) {
-        for (account, is_debit) in [(from, true), (to, false)] {
+        for (account, is_debit) in sides {
             let (before, start) = (*accounts.rows.packed(account), self.latest_start());
             match self.movements[start..].iter_mut().find(|it| it.account == account) {
                 Some(movement) => movement.is_debit |= is_debit,
@@ -147,7 +151,7 @@ impl UndoLog {
     }
 
     /// Takes back the whole block.
-    pub fn undo(self, accounts: &mut Accounts, controls: &mut Controls) {
+    pub fn undo(self, accounts: &mut Accounts, controls: &mut Controls, holds: &mut Holds) {
         for (index, movement) in (0..).zip(&self.movements).filter(|(index, it)| it.first == *index)
         {
             accounts.rows.set_standing(movement.account, self.before(index));
@@ -155,6 +159,7 @@ impl UndoLog {
         accounts.truncate(self.lengths_before.accounts);
         self.controls.into_iter().for_each(|(row, before)| _ = controls.replace(row, *before));
         controls.table.pop_while(|row, _| row >= self.lengths_before.controls);
+        holds.undo(self.holds, self.lengths_before.holds);
     }
 
     /// How its account stood before the movement with this index.
@@ -209,7 +214,7 @@ mod tests {
     fn e11_an_account_is_wound_back_through_a_block_in_one_step() {
         let network = TestNetwork::new(1);
         let mut accounts = Accounts::new(network.committee.currencies(), &network.opening_balances);
-        let (busy, lengths) = (3, Lengths { accounts: accounts.len(), controls: 0 });
+        let (busy, lengths) = (3, Lengths { accounts: accounts.len(), controls: 0, holds: 0 });
         let credit = |standing: Standing, end| standing.moved(Position(end), 7, false);
         let before = (1..=100).fold(Standing::default(), credit);
         let before = Standing { count: u64::from(u32::MAX) - 5, ..before };
@@ -217,7 +222,7 @@ mod tests {
         let mut log = UndoLog::new(Position(100), lengths, 0);
         for _ in 0..1_000 {
             log.begin_entry();
-            log.move_money(&mut accounts, [busy, busy], 1);
+            log.move_money(&mut accounts, [(busy, true), (busy, false)], 1);
             log.settle(&mut accounts);
         }
         log.movements[1..999].iter_mut().for_each(|movement| movement.account = 0);

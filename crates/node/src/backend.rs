@@ -7,13 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_api::{
-    Answers, Backend, BalanceAnswer, BalanceQuery, BlockPage, Caller, ClientId, LogQuery,
-    LogRecord, Lookup, NodeStatus, Refusal, SettingsAnswer, SettingsQuery, StatementPage,
-    StatementQuery, Unavailable, async_trait,
+    Answers, Backend, BalanceAnswer, BalanceQuery, BlockPage, Caller, ClientId, HoldAnswer,
+    HoldQuery, LogQuery, LogRecord, Lookup, NodeStatus, Refusal, SettingsAnswer, SettingsQuery,
+    StatementPage, StatementQuery, Unavailable, async_trait,
 };
 use tidewater_protocol::{
     Batch, BatchDigest, Committee, DebitCount, EpochShare, Epochs, Genesis, Governance, Height,
-    LatestGovernance, LatestHeight, Position, Signatory, Statement, Transfer, TransferId, Uptime,
+    LatestGovernance, LatestHeight, Position, Signatory, Statement, Supply, Transfer, TransferId,
+    Uptime,
 };
 use tidewater_replica::{self as replica, Entry, ReadError, Reader, UnprovenEntry};
 use tidewater_validator::Input;
@@ -128,14 +129,16 @@ impl Backend for NodeBackend {
             self.confirm_current(self.now()).await?;
         }
         self.read(caller, move |reader, seat| {
-            let BalanceQuery { wallet, currency, height, next, debits, .. } = query;
+            let BalanceQuery { wallet, currency, height, next, debits, supply, .. } = query;
             let (balance, cursor) = match height.zip(next) {
+                _ if supply => reader.recently(height, |it, at| it.supply(wallet, currency, at))?,
                 _ if debits => (reader.debit_count((wallet, currency), height, next)?.0, None),
                 Some((height, next)) => reader.balance_before(wallet, currency, height, next)?,
                 None => reader.balance(wallet, currency, height)?,
             };
             let share = query.signed.then(|| match query.challenge {
                 Some(challenge) => sign(seat, &LatestHeight { challenge, height: balance.height }),
+                None if supply => sign(seat, &Supply(balance)),
                 None if debits => sign(seat, &DebitCount(balance)),
                 None => sign(seat, &balance),
             });
@@ -157,6 +160,18 @@ impl Backend for NodeBackend {
             let settings = reader.settings(query.wallet, query.currency, query.height)?;
             let share = query.signed.then(|| sign(seat, &settings)).transpose()?;
             Ok(SettingsAnswer { settings, share })
+        })
+        .await
+    }
+
+    async fn hold(&self, caller: &Caller, query: HoldQuery) -> Result<HoldAnswer, Unavailable> {
+        if query.height.is_none() {
+            self.confirm_current(self.now()).await?;
+        }
+        self.read(caller, move |reader, seat| {
+            let status = reader.recently(query.height, |it, at| it.hold_status(query.id, at))?;
+            let share = query.signed.then(|| sign(seat, &status)).transpose()?;
+            Ok(HoldAnswer { status, share })
         })
         .await
     }

@@ -7,7 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Committee, Currency, CurrencyRules, GovernanceEntry, PublicKey, TransferError, WalletId, amount,
+    Committee, Currency, CurrencyRules, GovernanceEntry, HoldTerms, Policy, PublicKey, Secret,
+    Timestamp, TransferError, TransferId, WalletId, amount,
 };
 
 /// One movement of money.
@@ -36,7 +37,7 @@ pub struct Signatory {
 }
 
 /// One of a wallet's settings, with its new value.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Setting {
@@ -46,6 +47,8 @@ pub enum Setting {
     RecoveryKey(PublicKey),
     /// Whether the wallet must sign the payments that credit it.
     Consent(bool),
+    /// The keys that act in place of those two, or `None` to give those their power back.
+    Policy(Option<Policy>),
 }
 
 /// What a transfer does. A variant's place in this list is its first byte, so new ones go last.
@@ -85,6 +88,30 @@ pub enum Action {
         /// How.
         entry: Box<GovernanceEntry>,
     },
+    /// Takes money from its senders, and keeps it until it is settled or released.
+    Hold {
+        /// What, for whom, and who decides.
+        terms: Box<HoldTerms>,
+    },
+    /// The resolver pays a hold out, in whole or in part. The rest goes back.
+    Settle {
+        /// The same as when it was placed.
+        terms: Box<HoldTerms>,
+        /// The order that placed it.
+        hold: TransferId,
+        /// What each leg pays.
+        #[serde(with = "amount::list")]
+        amounts: Vec<u64>,
+        /// If the hold has a lock.
+        secret: Option<Secret>,
+    },
+    /// Gives all of a hold back.
+    Release {
+        /// The same as when it was placed.
+        terms: Box<HoldTerms>,
+        /// The order that placed it.
+        hold: TransferId,
+    },
 }
 
 impl Leg {
@@ -113,11 +140,16 @@ impl Signatory {
 
 impl Setting {
     /// The key that it names. That key signs too, to prove that somebody holds it.
-    pub fn new_key(self) -> Option<PublicKey> {
-        match self {
+    pub fn new_key(&self) -> Option<PublicKey> {
+        match *self {
             Self::SigningKey(key) | Self::RecoveryKey(key) => Some(key),
-            Self::Consent(_) => None,
+            Self::Consent(_) | Self::Policy(_) => None,
         }
+    }
+
+    /// The signers of a change to it, but for the new key that comes last.
+    pub fn approvers<'a>(&self, signers: &'a [Signatory]) -> &'a [Signatory] {
+        &signers[..signers.len().saturating_sub(self.new_key().iter().len())]
     }
 }
 
@@ -137,73 +169,126 @@ impl Action {
     pub(crate) fn check(
         &self,
         signers: &[Signatory],
+        deadline: Timestamp,
         committee: &Committee,
     ) -> Result<(), TransferError> {
         check_strength(signers.iter().flat_map(|signer| [signer.wallet, signer.key]))?;
+        let is_policy = matches!(self, Self::Change { setting: Setting::Policy(_), .. });
+        if (is_policy || self.terms().is_some()) && !committee.configuration().has_holds() {
+            return Err(TransferError::Malformed("holds and policies need protocol version 4"));
+        }
+        if let Some(terms) = self.terms() {
+            check_legs(&terms.legs, committee)?;
+            check_strength([terms.resolver])?;
+        }
         match *self {
-            Self::Pay { ref legs } => check_payment(legs, signers, committee),
-            Self::Change { wallet, currency, setting, .. } => {
+            Self::Pay { ref legs } => {
+                check_legs(legs, committee)?;
+                check_parties(legs, signers, committee)
+            }
+            Self::Change { wallet, currency, ref setting, .. } => {
                 rules_of(currency, committee)?;
-                check_strength(setting.new_key())?;
-                let new_key = setting.new_key().map(|key| Signatory { wallet, key });
-                check_signers(signers, wallet, new_key.as_slice())
+                check_change(wallet, setting, signers, committee)
             }
             Self::Freeze { wallet, currency, .. } => {
                 check_strength([wallet])?;
-                check_signers(signers, rules_of(currency, committee)?.issuer, &[])
+                check_sole_party(rules_of(currency, committee)?.issuer, signers, committee)
             }
-            Self::Govern { ref entry }
-                if entry.is_early() && !committee.configuration().is_early() =>
-            {
+            Self::Govern { ref entry } if !entry.is_known_to(committee.configuration()) => {
                 Err(MALFORMED)
             }
             Self::Govern { ref entry } => entry.check(signers),
+            Self::Hold { ref terms } if terms.expiry > deadline + HoldTerms::MAX_LIFE => {
+                Err(TransferError::Malformed("a hold lasts 30 days at most"))
+            }
+            Self::Hold { ref terms } => check_parties(&terms.legs, signers, committee),
+            Self::Settle { ref terms, ref amounts, secret, .. } => {
+                terms.check_settlement(amounts, secret)?;
+                check_sole_party(terms.resolver, signers, committee)
+            }
+            Self::Release { .. } => check_sole_party(signers[0].wallet, signers, committee),
         }
     }
 }
 
-fn check_payment(
-    legs: &[Leg],
-    signers: &[Signatory],
-    committee: &Committee,
-) -> Result<(), TransferError> {
+fn check_legs(legs: &[Leg], committee: &Committee) -> Result<(), TransferError> {
     if legs.is_empty() {
         return Err(TransferError::Malformed("a payment has no legs"));
     }
     if legs.len() > Action::MAX_LEGS {
         return Err(TransferError::TooManyLegs);
     }
-    legs.iter().try_for_each(|leg| leg.check(committee))?;
-    let signatures_of = |wallet| signers.iter().filter(|signer| signer.wallet == wallet).count();
+    legs.iter().try_for_each(|leg| leg.check(committee))
+}
+
+/// Every debited wallet must sign, and any credited one may.
+fn check_parties(
+    legs: &[Leg],
+    signers: &[Signatory],
+    committee: &Committee,
+) -> Result<(), TransferError> {
     let is_party = |wallet| legs.iter().any(|leg| leg.from == wallet || leg.to == wallet);
-    if legs.iter().any(|leg| signatures_of(leg.from) == 0) {
+    check_signers(legs.iter().map(|leg| leg.from), is_party, signers, committee)
+}
+
+fn check_sole_party(
+    wallet: WalletId,
+    signers: &[Signatory],
+    committee: &Committee,
+) -> Result<(), TransferError> {
+    check_signers([wallet], |it| it == wallet, signers, committee)
+}
+
+/// No key signs twice for one wallet, or it would count twice towards a threshold.
+fn check_signers(
+    needed: impl IntoIterator<Item = WalletId>,
+    may_sign: impl Fn(WalletId) -> bool,
+    signers: &[Signatory],
+    committee: &Committee,
+) -> Result<(), TransferError> {
+    let has_policies = committee.configuration().has_holds();
+    let is_surplus = |(index, signer): (usize, &Signatory)| {
+        let mut earlier = signers[..index].iter().filter(|it| it.wallet == signer.wallet);
+        !may_sign(signer.wallet) || earlier.any(|it| it.key == signer.key || !has_policies)
+    };
+    if needed.into_iter().any(|wallet| signers.iter().all(|signer| signer.wallet != wallet)) {
         Err(TransferError::MissingSignature)
-    } else if signers.iter().any(|it| !is_party(it.wallet) || signatures_of(it.wallet) > 1) {
+    } else if signers.iter().enumerate().any(is_surplus) {
         Err(TransferError::SurplusSignature)
     } else {
         Ok(())
     }
 }
 
-/// The signers must be `first` with any key, then exactly `others`.
-fn check_signers(
+/// New keys sign too, to prove that the wallet can still be used.
+fn check_change(
+    wallet: WalletId,
+    setting: &Setting,
     signers: &[Signatory],
-    first: WalletId,
-    others: &[Signatory],
+    committee: &Committee,
 ) -> Result<(), TransferError> {
-    match signers {
-        [signer, rest @ ..] if signer.wallet == first && rest == others => Ok(()),
-        [signer, rest @ ..] if signer.wallet == first && rest.starts_with(others) => {
-            Err(TransferError::SurplusSignature)
-        }
-        _ => Err(TransferError::MissingSignature),
+    check_strength(setting.new_key())?;
+    let is_proven = if let Setting::Policy(Some(policy)) = setting {
+        policy.check(committee)?;
+        signers.iter().filter(|it| policy.keys.contains(&it.key)).count() >= policy.threshold.into()
+    } else {
+        setting.new_key().is_none_or(|key| signers.last() == Some(&Signatory { wallet, key }))
+    };
+    if !is_proven {
+        return Err(TransferError::MissingSignature);
     }
+    check_sole_party(wallet, setting.approvers(signers), committee)
 }
 
-fn rules_of(currency: Currency, committee: &Committee) -> Result<&CurrencyRules, TransferError> {
+pub(crate) fn rules_of(
+    currency: Currency,
+    committee: &Committee,
+) -> Result<&CurrencyRules, TransferError> {
     committee.currency(currency).ok_or(TransferError::UnknownCurrency(currency))
 }
 
-fn check_strength(keys: impl IntoIterator<Item = PublicKey>) -> Result<(), TransferError> {
+pub(crate) fn check_strength(
+    keys: impl IntoIterator<Item = PublicKey>,
+) -> Result<(), TransferError> {
     if keys.into_iter().any(|key| key.is_weak()) { Err(TransferError::WeakKey) } else { Ok(()) }
 }

@@ -23,14 +23,16 @@ pub enum AddedParameter {
     CutIntervalMs,
     /// A cut ends at this weight: that of its transfers, 16 for a batch and 64 for a block.
     CutWeight,
+    /// In each currency, so many legs may be on hold. Version 3 does not know it.
+    MaxHolds,
     /// In each currency, so many wallets may have settings, and so many accounts may have been frozen.
     MaxSettings,
 }
 
 impl AddedParameter {
     /// Every one.
-    pub const ALL: [Self; 4] =
-        [Self::CutBytes, Self::CutIntervalMs, Self::CutWeight, Self::MaxSettings];
+    pub const ALL: [Self; 5] =
+        [Self::CutBytes, Self::CutIntervalMs, Self::CutWeight, Self::MaxHolds, Self::MaxSettings];
 
     /// Its name in JSON and in bytes.
     pub fn name(self) -> &'static str {
@@ -38,13 +40,14 @@ impl AddedParameter {
             Self::CutBytes => "cut_bytes",
             Self::CutIntervalMs => "cut_interval_ms",
             Self::CutWeight => "cut_weight",
+            Self::MaxHolds => "max_holds",
             Self::MaxSettings => "max_settings",
         }
     }
 
     /// Its value unless it is set. This is part of the protocol, and can never change.
     pub fn default_value(self) -> u64 {
-        *self.workable().end()
+        if self == Self::MaxHolds { 100_000 } else { *self.workable().end() }
     }
 
     /// What the ceremony and amendments may set. A test network may have less, but nobody more:
@@ -55,6 +58,7 @@ impl AddedParameter {
             // That leaves two of the ten minutes for copying the chunk to the archive.
             Self::CutIntervalMs => 10_000..=480_000,
             Self::CutWeight => 30_000..=500_000,
+            Self::MaxHolds => 10_000..=10_000_000,
             // More than there can be accounts, so that there is no limit unless one is set.
             Self::MaxSettings => 10_000..=1 << 32,
         }

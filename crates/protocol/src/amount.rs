@@ -63,3 +63,19 @@ pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D:
     let amount = text.parse().ok().filter(|_| are_digits(&text));
     amount.ok_or_else(|| de::Error::custom("an amount is a string of minor units, below 2^64"))
 }
+
+/// The same for a list of amounts.
+pub(crate) mod list {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    #[derive(Deserialize)]
+    struct Amount(#[serde(with = "super")] u64);
+
+    pub fn serialize<S: Serializer>(amounts: &[u64], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(amounts.iter().map(u64::to_string))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u64>, D::Error> {
+        Ok(Vec::deserialize(deserializer)?.into_iter().map(|Amount(amount)| amount).collect())
+    }
+}

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::time::dated;
 use crate::{
-    Certified, Committee, Currency, Digest, Epoch, Governance, Height, Kind, PublicKey, Share,
-    Signer, Statement, Threshold, Timestamp, TransferId, WalletId, amount, codec,
+    Certified, Committee, Currency, Digest, Epoch, Governance, Height, Kind, Policy, PublicKey,
+    Share, Signer, Statement, Threshold, Timestamp, TransferId, WalletId, amount, codec,
 };
 
 /// One validator's signature for a client, who may not know yet which epoch has begun.
@@ -139,12 +139,11 @@ impl Statement for LatestGovernance {
 }
 
 /// "After the block at this height, this wallet had these settings."
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Settings {
     /// Whose.
     pub wallet: WalletId,
-    /// Which of its accounts `locked`, `frozen` and `freeze_sequence` are about.
+    /// Which of its accounts the amounts and the freeze are about.
     pub currency: Currency,
     /// The key that signs its payments.
     pub signing_key: PublicKey,
@@ -167,9 +166,59 @@ pub struct Settings {
     pub height: Height,
     /// That block's time.
     pub timestamp: Timestamp,
+    /// What the account has in open holds. That is not part of its balance.
+    #[serde(default, with = "amount")]
+    pub held: u64,
+    /// The keys that act in place of the signing key and the recovery key.
+    pub policy: Option<Policy>,
+    /// How much of the policy's daily limit has been used on that block's day.
+    #[serde(default, with = "amount")]
+    pub spent_today: u64,
+}
+
+/// A wallet without holds or a policy has the bytes of version 3, which older clients verify.
+impl BorshSerialize for Settings {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        let keys = (self.wallet, self.currency, self.signing_key, self.recovery_key, self.consent);
+        let numbers = (self.sequence, self.recovery_sequence, self.locked);
+        let (freeze, block) = ((self.frozen, self.freeze_sequence), (self.height, self.timestamp));
+        BorshSerialize::serialize(&(keys, numbers, freeze, block), writer)?;
+        match (self.held, &self.policy, self.spent_today) {
+            (0, None, 0) => Ok(()),
+            more => BorshSerialize::serialize(&more, writer),
+        }
+    }
 }
 
 impl Statement for Settings {
     const KIND: Kind = Kind::Settings;
+    const THRESHOLD: Threshold = Threshold::OneHonest;
+}
+
+/// "After the block at this height, `amount` of this currency was in circulation." The rest is the
+/// balance of its issuer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, Serialize, Deserialize)]
+pub struct Supply(pub Balance);
+
+impl Statement for Supply {
+    const KIND: Kind = Kind::Supply;
+    const THRESHOLD: Threshold = Threshold::OneHonest;
+}
+
+/// "After the block at this height, this hold was open, or was not."
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, Serialize, Deserialize)]
+pub struct HoldStatus {
+    /// The order that placed it.
+    pub id: TransferId,
+    /// False if it has been settled or released, or was never placed.
+    pub open: bool,
+    /// As of which block.
+    pub height: Height,
+    /// That block's time.
+    pub timestamp: Timestamp,
+}
+
+impl Statement for HoldStatus {
+    const KIND: Kind = Kind::HoldStatus;
     const THRESHOLD: Threshold = Threshold::OneHonest;
 }

@@ -115,7 +115,7 @@ impl Configuration {
     }
 }
 
-fn distinct<T: Ord>(mut items: impl Iterator<Item = T>) -> bool {
+pub(crate) fn distinct<T: Ord>(mut items: impl Iterator<Item = T>) -> bool {
     let mut seen = BTreeSet::new();
     items.all(|item| seen.insert(item))
 }

@@ -30,6 +30,7 @@ mod early;
 mod genesis;
 mod governance;
 mod handover;
+mod hold;
 mod inclusions;
 mod merkle;
 mod mountain_range;
@@ -41,6 +42,7 @@ mod parameters;
 mod pass;
 mod payload;
 mod peer_picker;
+mod policy;
 mod rate_limiter;
 mod receipt;
 mod reference;
@@ -57,7 +59,8 @@ pub use added_parameters::{AddedParameter, UnknownParameter};
 pub use address::{AddressError, PublicKey, WalletId};
 pub use anchor::{Anchor, ProvenResults};
 pub use attestation::{
-    Balance, Confirmed, DebitCount, EpochShare, Expired, LatestGovernance, LatestHeight, Settings,
+    Balance, Confirmed, DebitCount, EpochShare, Expired, HoldStatus, LatestGovernance,
+    LatestHeight, Settings, Supply,
 };
 pub use bans::Bans;
 pub use batch::{Batch, BatchDigest, BatchError, BatchHeader, Certificate, Excused};
@@ -77,6 +80,7 @@ pub use governance::{
     PendingKeyChange, Ready,
 };
 pub use handover::{CertifiedHandover, Epochs, Handover, HandoverError};
+pub use hold::{HoldTerms, Secret};
 pub use inclusions::check_inclusions;
 pub use merkle::{MerklePath, MerkleTree};
 pub use mountain_range::{Peaks, RangeNode};
@@ -87,6 +91,7 @@ pub use outcome::{Outcome, Rejection};
 pub use parameters::{CAP_BYTES_PER_TRANSFER, Parameters};
 pub use pass::{Pass, PassError, Scope};
 pub use peer_picker::PeerPicker;
+pub use policy::{DailyLimit, Policy};
 pub use rate_limiter::{RateLimiter, Time};
 pub use receipt::{
     Basis, BlockResults, CertifiedResults, Inclusion, LogEntry, Receipt, ReceiptError, ResultsVote,

@@ -31,6 +31,9 @@ const MAX_SIGNERS: usize = 2 * Action::MAX_LEGS;
 const LEGS_AT: usize = 5;
 const PAY: u8 = 0;
 const GOVERN: u8 = 3;
+const HOLD: u8 = 4;
+const SETTLE: u8 = 5;
+const RELEASE: u8 = 6;
 pub(crate) const MAX_BYTES_WITHOUT_MEMO: usize = SIGNERS_AT
     + MAX_SIGNERS * (SIGNER_BYTES + SIGNATURE_BYTES)
     + LEGS_AT
@@ -123,6 +126,17 @@ impl Layout {
         bytes[self.action.clone()].first() == Some(&GOVERN)
     }
 
+    /// Whether the action settles or releases a hold.
+    pub fn resolves(&self, bytes: &[u8]) -> bool {
+        matches!(bytes[self.action.clone()], [SETTLE | RELEASE, ..])
+    }
+
+    /// How many legs its terms say that they have, if the action is a step of a hold.
+    pub fn held_leg_count(&self, bytes: &[u8]) -> Option<usize> {
+        let [HOLD..=RELEASE, count, ..] = bytes[self.action.clone()] else { return None };
+        Some(Action::MAX_LEGS.min(count.into()))
+    }
+
     /// The governance entry, if the action is one and is well formed.
     pub fn governance_entry(&self, bytes: &[u8]) -> Option<GovernanceEntry> {
         match self.governs(bytes).then(|| Action::decode(&bytes[self.action.clone()]))?? {
@@ -137,7 +151,7 @@ impl Layout {
             let by_size = self.action.len().div_ceil(Transfer::MIN_BYTES);
             self.governance_entry(bytes).map_or(by_size, |it| it.weight())
         } else {
-            self.legs(bytes).len()
+            self.held_leg_count(bytes).map_or(self.legs(bytes).len(), |count| 2 * count)
         };
         self.signer_count().max(inside)
     }

@@ -62,11 +62,23 @@ pub enum Rejection {
     /// It claims its reference, and a debited wallet has lately paid another order that did.
     #[error("another transfer has paid this reference; do not pay it again")]
     DuplicateReference = 16,
+    /// No hold with this id and these terms is open.
+    #[error("no such hold is open: it has been settled or released, or was never placed")]
+    NoHold = 17,
+    /// The hold's expiry has passed.
+    #[error("the hold's expiry has passed")]
+    HoldExpired = 18,
+    /// The currency has as many legs on hold as it may.
+    #[error("the currency has no room for another hold")]
+    TooManyHolds = 19,
+    /// Too few of a policy's keys have signed, and its daily limit does not cover the order.
+    #[error("more of the wallet's keys must sign; the daily limit does not cover this")]
+    ApprovalRequired = 20,
 }
 
 impl Rejection {
     /// Every reason, in the order of their numbers.
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 20] = [
         Self::InsufficientFunds,
         Self::Overflow,
         Self::BelowReserve,
@@ -83,6 +95,10 @@ impl Rejection {
         Self::NotAMember,
         Self::TooManyAccounts,
         Self::DuplicateReference,
+        Self::NoHold,
+        Self::HoldExpired,
+        Self::TooManyHolds,
+        Self::ApprovalRequired,
     ];
 }
 

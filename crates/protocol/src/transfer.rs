@@ -246,7 +246,7 @@ impl<B: Deref<Target = [u8]>> Transfer<B> {
         if self.0.len() > committee.parameters().max_batch_bytes as usize {
             return Err(TransferError::Malformed("it is larger than a batch"));
         }
-        self.action()?.check(&self.signers().collect::<Vec<_>>(), committee)?;
+        self.action()?.check(&self.signers().collect::<Vec<_>>(), self.deadline(), committee)?;
         self.missing_signers().next().map_or(Ok(()), |_| Err(TransferError::MissingSignature))
     }
 
@@ -302,10 +302,18 @@ impl<B: Deref<Target = [u8]>> Transfer<B> {
         self.order().is_none().then(|| leg(&field(&self.0, SENDER_AT)))?
     }
 
-    /// The money that it moves, in order. Only payments and plain transfers have legs.
+    /// The money that it moves, in order. For a step of a hold, see [`Action::legs`].
     pub fn legs(&self) -> impl Iterator<Item = Leg> + Clone {
         let plain = || self.0[SENDER_AT..REFERENCE_AT].as_chunks().0;
-        self.order().map_or_else(plain, |order| order.legs(&self.0)).iter().map_while(leg)
+        let paid = self.order().map_or_else(plain, |order| order.legs(&self.0));
+        let step = self.order().and_then(|order| order.held_leg_count(&self.0));
+        let held = step.and_then(|_| Some(Action::decode(self.action_bytes())?.legs()));
+        paid.iter().map_while(leg).chain(held.unwrap_or_default())
+    }
+
+    /// Whether it settles or releases a hold. The wallets that its legs debit have not signed it then.
+    pub fn resolves(&self) -> bool {
+        self.order().is_some_and(|order| order.resolves(&self.0))
     }
 
     /// Whether it has a leg from or to this account.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
     Balance, Block, CertifiedResults, CommitCertificate, Currency, Digest, Epoch, EpochShare,
-    Height, NetworkId, Outcome, Position, Receipt, Round, SealedCut, Settings, Timestamp, Transfer,
-    TransferId, ValidatorIndex, WalletId,
+    Height, HoldStatus, NetworkId, Outcome, Position, Receipt, Round, SealedCut, Settings,
+    Timestamp, Transfer, TransferId, ValidatorIndex, WalletId,
 };
 
 use crate::Refusal;
@@ -122,6 +122,8 @@ pub struct BalanceQuery {
     pub challenge: Option<Digest>,
     /// Asks for a [`tidewater_protocol::DebitCount`] instead. `next` is then the first debit.
     pub debits: bool,
+    /// Asks for a [`tidewater_protocol::Supply`] instead. The wallet must be the currency's issuer.
+    pub supply: bool,
 }
 
 impl BalanceQuery {
@@ -135,6 +137,7 @@ impl BalanceQuery {
             signed: false,
             challenge: None,
             debits: false,
+            supply: false,
         }
     }
 }
@@ -164,11 +167,31 @@ pub struct SettingsQuery {
 }
 
 /// One validator's word on a wallet's settings.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SettingsAnswer {
     /// The settings and their height.
     pub settings: Settings,
     /// The validator's signature on them, if that was asked for.
+    pub share: Option<EpochShare>,
+}
+
+/// Asks whether a hold is open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HoldQuery {
+    /// The order that placed it.
+    pub id: TransferId,
+    /// A recent height, or `None` for the latest.
+    pub height: Option<Height>,
+    /// Whether the validator is to sign its answer.
+    pub signed: bool,
+}
+
+/// One validator's word on a hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HoldAnswer {
+    /// Whether it is open, and at which height.
+    pub status: HoldStatus,
+    /// The validator's signature on that, if it was asked for.
     pub share: Option<EpochShare>,
 }
 

@@ -9,8 +9,8 @@ mod convert;
 mod refusal;
 
 pub use answers::{
-    Answer, BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus,
-    SettingsAnswer, SettingsQuery, StatementPage, StatementQuery, Subject,
+    Answer, BalanceAnswer, BalanceQuery, BlockPage, HoldAnswer, HoldQuery, LogQuery, LogRecord,
+    Lookup, NodeStatus, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery, Subject,
 };
 pub use convert::{Malformed, Replies};
 pub use refusal::{Reason, Refusal};

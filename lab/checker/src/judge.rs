@@ -2,13 +2,12 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::fmt::Debug;
 
 use hashbrown::HashSet;
 use rayon::prelude::*;
 use tidewater_protocol::{
-    Balance, Committee, Handover, Height, OpeningBalances, Outcome, Position, Settings, Timestamp,
-    Transfer, TransferId,
+    Balance, Committee, Handover, Height, HoldStatus, OpeningBalances, Outcome, Position, Settings,
+    Supply, Timestamp, Transfer, TransferId,
 };
 
 use crate::Promise::{AckedIsSaved, AtMostOnce, HonestMoney, NoSilentLoss, NoSkipping, OneLog};
@@ -31,16 +30,34 @@ struct Claim {
     is_ours: bool,
 }
 
+/// What a validator said of the state after one block.
+#[derive(Debug, PartialEq)]
+enum Answer {
+    Balance(Balance),
+    Settings(Box<Settings>),
+    Supply(Balance),
+    Hold(HoldStatus),
+}
+
+impl Answer {
+    fn block(&self) -> (Height, Timestamp) {
+        match self {
+            Self::Balance(it) | Self::Supply(it) => (it.height, it.timestamp),
+            Self::Settings(it) => (it.height, it.timestamp),
+            Self::Hold(it) => (it.height, it.timestamp),
+        }
+    }
+}
+
 /// Reads a log from position 0, a page at a time.
 pub struct Judge<'a> {
     committee: &'a Committee,
     replay: Replay,
     /// Those that the log has not reached yet, the next one last.
     handovers: Vec<Handover>,
-    /// Claims and balances that the log has not reached yet, the next one last.
+    /// Claims and answers that the log has not reached yet, the next one last.
     claims: Vec<Claim>,
-    balances: Vec<(u16, Balance)>,
-    settings: Vec<(u16, Settings)>,
+    answers: Vec<(u16, Answer)>,
     expired: HashSet<TransferId>,
     /// By the second of their deadlines. Once that has passed, a second copy is found as a late one.
     seen: BTreeMap<u64, HashSet<TransferId>>,
@@ -67,18 +84,21 @@ impl<'a> Judge<'a> {
             }
         }
         claims.sort_unstable_by_key(|claim| Reverse(claim.position));
-        let mut balances = record.balances.clone();
-        balances.sort_by_key(|(_, balance)| Reverse(balance.height));
-        let mut settings = record.settings.clone();
-        settings.sort_by_key(|(_, settings)| Reverse(settings.height));
+        let mut answers =
+            Vec::from_iter(record.balances.iter().map(|&(by, it)| (by, Answer::Balance(it))));
+        answers.extend(
+            record.settings.iter().map(|(by, it)| (*by, Answer::Settings(it.clone().into()))),
+        );
+        answers.extend(record.supplies.iter().map(|&(by, Supply(it))| (by, Answer::Supply(it))));
+        answers.extend(record.holds.iter().map(|&(by, it)| (by, Answer::Hold(it))));
+        answers.sort_by_key(|(_, answer)| Reverse(answer.block().0));
         Self {
             committee,
-            settings,
             handovers: Vec::new(),
             replay: Replay::new(committee, opening),
             seen: BTreeMap::new(),
             claims,
-            balances,
+            answers,
             expired,
             next_position: Position(0),
             last_block: Default::default(),
@@ -240,27 +260,25 @@ impl<'a> Judge<'a> {
     }
 
     fn check_balances_below(&mut self, height: Height) {
-        while let Some((validator, said)) = self.balances.pop_if(|(_, said)| said.height < height) {
-            let replayed = self.replay.balance(&said);
-            self.compare(validator, said, replayed);
-            self.check_time(validator, said.height, said.timestamp);
-        }
-        while let Some((validator, said)) = self.settings.pop_if(|(_, said)| said.height < height) {
-            let replayed = self.replay.settings(&said);
-            self.compare(validator, said, replayed);
-            self.check_time(validator, said.height, said.timestamp);
-        }
-    }
-
-    fn compare<T: PartialEq + Debug>(&mut self, validator: u16, said: T, replayed: T) {
-        if said != replayed {
-            let detail = format_args!("validator {validator}: {said:?}, replayed {replayed:?}");
-            self.findings.add(HonestMoney, detail);
+        while let Some((validator, said)) = self.answers.pop_if(|(_, it)| it.block().0 < height) {
+            let replayed = match &said {
+                Answer::Balance(it) => Answer::Balance(self.replay.balance(it)),
+                Answer::Settings(it) => Answer::Settings(self.replay.settings(it).into()),
+                Answer::Supply(it) => Answer::Supply(self.replay.supply(it)),
+                &Answer::Hold(it) => {
+                    Answer::Hold(HoldStatus { open: self.replay.is_open(it.id), ..it })
+                }
+            };
+            if said != replayed {
+                let detail = format_args!("validator {validator}: {said:?}, replayed {replayed:?}");
+                self.findings.add(HonestMoney, detail);
+            }
+            self.check_time(validator, said.block());
         }
     }
 
     /// The log shows only blocks that have entries, so the time of another is known only roughly.
-    fn check_time(&mut self, validator: u16, height: Height, timestamp: Timestamp) {
+    fn check_time(&mut self, validator: u16, (height, timestamp): (Height, Timestamp)) {
         let (last_height, last_time) = self.last_block;
         if timestamp.cmp(&last_time) != height.cmp(&last_height) {
             let detail =

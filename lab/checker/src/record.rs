@@ -2,7 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{
-    Balance, Height, LogEntry, Outcome, Position, Settings, Timestamp, Transfer, TransferId,
+    Balance, Height, HoldStatus, LogEntry, Outcome, Position, Settings, Supply, Timestamp,
+    Transfer, TransferId,
 };
 
 /// What clients sent, got back, and asked honest validators afterwards.
@@ -16,6 +17,10 @@ pub struct Record {
     pub balances: Vec<(u16, Balance)>,
     /// Wallets' settings, in the same way.
     pub settings: Vec<(u16, Settings)>,
+    /// Currencies' supplies.
+    pub supplies: Vec<(u16, Supply)>,
+    /// Whether holds were open.
+    pub holds: Vec<(u16, HoldStatus)>,
 }
 
 /// A transfer that its sender really signed, and how that ended for the client.

@@ -13,9 +13,11 @@ mod orders;
 mod ports;
 mod s3;
 pub mod stand_in;
+mod treasurers;
 
 pub use expected_failure::{expect_failure, expect_failure_async};
 pub use false_lengths::largest_buffer_for_a_false_length;
 pub use network::{OPENING_BALANCE, START, START_UPTIME, TestNetwork};
 pub use ports::claim_ports;
 pub use s3::S3Server;
+pub use treasurers::{Outlook, Treasurers};

@@ -39,7 +39,7 @@ struct Draw<'a, R> {
 }
 
 /// The keys that a wallet may come to have.
-fn keys_of(wallet: u64) -> [u64; 4] {
+pub(crate) fn keys_of(wallet: u64) -> [u64; 4] {
     [wallet, wallet ^ 1 << 40, wallet ^ 1 << 41, TestNetwork::ISSUERS_RECOVERY_KEY]
 }
 
@@ -124,7 +124,7 @@ impl<R: Rng> Draw<'_, R> {
         self.random.random_ratio(1, 12)
     }
 
-    fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
-        *choices.choose(self.random).expect("there is a choice")
+    fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
+        choices.choose(self.random).expect("there is a choice").clone()
     }
 }

@@ -248,3 +248,16 @@ impl From<rpc::SettingsAnswer> for Settings {
         Self { settings, share }
     }
 }
+
+/// One validator's word on a hold.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Hold {
+    /// What is signed.
+    #[serde(flatten)]
+    #[schema(value_type = schema::HoldStatus)]
+    pub status: tidewater_protocol::HoldStatus,
+    /// If a signature was asked for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::Share>)]
+    pub share: Option<EpochShare>,
+}

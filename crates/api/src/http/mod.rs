@@ -39,6 +39,7 @@ fn declared() -> (Router, utoipa::openapi::OpenApi) {
             .routes(routes!(reads::transfer))
             .routes(routes!(reads::balance))
             .routes(routes!(reads::settings))
+            .routes(routes!(reads::hold))
             .routes(routes!(reads::statement))
             .routes(routes!(reads::log))
             .routes(routes!(reads::follow))

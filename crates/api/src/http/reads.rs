@@ -8,7 +8,9 @@ use axum::{Extension, Json};
 use futures_util::TryStreamExt;
 use serde::Deserialize;
 use tidewater_protocol::{Currency, Digest, Height, Position, Timestamp, TransferId, WalletId};
-use tidewater_rpc::{BalanceQuery, LogQuery, LogRecord, NodeStatus, SettingsQuery, StatementQuery};
+use tidewater_rpc::{
+    BalanceQuery, HoldQuery, LogQuery, LogRecord, NodeStatus, SettingsQuery, StatementQuery,
+};
 use tokio::time::Instant;
 use tokio_stream::StreamExt;
 use utoipa::IntoParams;
@@ -69,6 +71,9 @@ pub(super) struct BalanceOptions {
     /// Count only the transfers that have a leg from the account. `next` is then the first of those.
     /// The answer's amount is 0, it has no cursor, and its share is on a debit count.
     debits: bool,
+    /// For the currency's issuer, at a recent height: the amount is all that is in circulation, and
+    /// the share is on a supply.
+    supply: bool,
 }
 
 /// Read a wallet's balance.
@@ -85,8 +90,10 @@ pub(super) async fn balance(
     account: InPath<Account>,
     options: InQuery<BalanceOptions>,
 ) -> Reply<json::Balance> {
-    let (Account { wallet, currency }, BalanceOptions { height, next, signed, challenge, debits }) =
-        (account?.0, options?.0);
+    let (
+        Account { wallet, currency },
+        BalanceOptions { height, next, signed, challenge, debits, supply },
+    ) = (account?.0, options?.0);
     let query = BalanceQuery {
         wallet,
         currency,
@@ -95,6 +102,7 @@ pub(super) async fn balance(
         signed,
         challenge,
         debits,
+        supply,
     };
     Ok(Json(service.balance(query).await?.into()))
 }
@@ -109,7 +117,7 @@ pub(super) struct SettingsOptions {
     signed: bool,
 }
 
-/// Read a wallet's keys and consent, and its account's reserves and freeze.
+/// Read a wallet's keys, policy and consent, and its account's reserves, held total and freeze.
 #[utoipa::path(
     get, path = "/v1/wallets/{wallet}/{currency}/settings", tag = "wallets",
     params(Account, SettingsOptions),
@@ -127,6 +135,25 @@ pub(super) async fn settings(
         (account?.0, options?.0);
     let query = SettingsQuery { wallet, currency, height: height.map(Height), signed };
     Ok(Json(service.settings(query).await?.into()))
+}
+
+/// Read whether a hold is open. The transfer with the same id has its terms.
+#[utoipa::path(
+    get, path = "/v1/holds/{id}", tag = "transfers",
+    params(("id" = String, Path, description = "Of the order that placed it"), SettingsOptions),
+    responses(
+        (status = OK, description = "Whether it is open, and at which height", body = json::Hold),
+        (status = "default", description = "The call failed", body = json::Problem),
+    ),
+)]
+pub(super) async fn hold(
+    Extension(service): Extension<Service>,
+    id: InPath<TransferId>,
+    options: InQuery<SettingsOptions>,
+) -> Reply<json::Hold> {
+    let (Path(id), SettingsOptions { height, signed }) = (id?, options?.0);
+    let answer = service.hold(HoldQuery { id, height: height.map(Height), signed }).await?;
+    Ok(Json(json::Hold { status: answer.status, share: answer.share }))
 }
 
 #[derive(Default, Deserialize, IntoParams)]

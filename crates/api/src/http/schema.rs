@@ -65,6 +65,10 @@ pub enum Rejection {
     NotAMember,
     TooManyAccounts,
     DuplicateReference,
+    NoHold,
+    HoldExpired,
+    TooManyHolds,
+    ApprovalRequired,
 }
 
 /// A key that signs, and the wallet for which it does.
@@ -99,6 +103,57 @@ pub enum Action {
         #[schema(value_type = Object)]
         entry: serde_json::Value,
     },
+    Hold {
+        terms: HoldTerms,
+    },
+    Settle {
+        terms: HoldTerms,
+        hold: String,
+        /// What each leg pays, in minor units.
+        amounts: Vec<String>,
+        secret: Option<String>,
+    },
+    Release {
+        terms: HoldTerms,
+        hold: String,
+    },
+}
+
+/// What a hold keeps, for whom, and who decides until when.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct HoldTerms {
+    legs: Vec<Leg>,
+    resolver: String,
+    expiry: u64,
+    /// The SHA-256 of a secret that a settlement must show.
+    lock: Option<String>,
+}
+
+/// Whether a hold was open after the block at `height`.
+#[derive(Deserialize, ToSchema)]
+pub struct HoldStatus {
+    id: String,
+    open: bool,
+    height: u64,
+    timestamp: u64,
+}
+
+/// `threshold` of the keys can do anything, and fewer can spend up to the daily limits.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Policy {
+    keys: Vec<String>,
+    threshold: u8,
+    daily_limits: Vec<DailyLimit>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DailyLimit {
+    currency: String,
+    /// In minor units.
+    amount: String,
 }
 
 /// One movement of money.
@@ -119,6 +174,7 @@ pub enum Setting {
     SigningKey(String),
     RecoveryKey(String),
     Consent(bool),
+    Policy(Option<Policy>),
 }
 
 /// An account after the block at `height`.
@@ -157,6 +213,11 @@ pub struct SignedSettings {
     freeze_sequence: u64,
     height: u64,
     timestamp: u64,
+    /// What the account has in open holds, in minor units. That is not part of its balance.
+    held: String,
+    policy: Option<Policy>,
+    /// How much of the policy's daily limit in this currency has been used.
+    spent_today: String,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -323,7 +384,10 @@ mod tests {
             .for_each(|it| assert_describes::<Outcome>(&it));
         assert_describes::<SignedBalance>(&vectors["balance"]["certified"]["statement"]);
         assert_describes::<SignedSettings>(&vectors["settings"]["certified"]["statement"]);
-        for order in vectors["orders"].as_array().unwrap() {
+        let holds = &vectors["holds"];
+        assert_describes::<SignedSettings>(&holds["settings"][1]["certified"]["statement"]);
+        assert_describes::<HoldStatus>(&holds["status"]["certified"]["statement"]);
+        for order in [&vectors, holds].into_iter().flat_map(|it| it["orders"].as_array().unwrap()) {
             assert_describes::<Action>(&order["action"]);
             assert_describes::<Vec<Signatory>>(&order["signers"]);
         }

@@ -98,7 +98,7 @@ fn show(file: &KeyFile, output: Output) -> anyhow::Result<Ending> {
 async fn settings(account: Account, output: Output) -> anyhow::Result<Ending> {
     let client = account.client().await?;
     let proof = client.confirmed_settings(account.wallet.id, account.currency).await?;
-    let (it, committee) = (proof.statement, &client.network().committee());
+    let (it, committee) = (proof.statement.clone(), &client.network().committee());
     let no_recovery = "none, so a theft would be for good: see `tidewater wallet recovery-key`";
     let rows = [
         ("wallet", it.wallet.to_string()),

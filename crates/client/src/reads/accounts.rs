@@ -148,7 +148,7 @@ async fn confirm<'a, S, Asking>(
     ask: impl Fn(&'a Validator) -> Asking,
 ) -> Result<Verified<Confirmed<S>>, ReadError>
 where
-    S: Statement + Copy + Eq + Hash,
+    S: Statement + Clone + Eq + Hash,
     Asking: Future<Output = Result<(S, Option<EpochShare>), ReadError>>,
 {
     let committee = &roster.committee;
@@ -161,7 +161,7 @@ where
             Err(forbidden @ ReadError::Forbidden(_)) => return Err(forbidden),
             _ => return Err(ReadError::Unconfirmed),
         };
-        let tally = tallies.entry(statement).or_insert(Tally::new(statement));
+        let tally = tallies.entry(statement.clone()).or_insert(Tally::new(statement));
         tally.add(share);
         if let Some(proof) = confirmed(tally, committee) {
             return Ok(proof);

@@ -140,6 +140,7 @@ async fn history_from<T>(
                 signed: true,
                 challenge: None,
                 debits,
+                supply: false,
             };
             let opening = confirm_count(roster, query).await?;
             expect(opening.timestamp < since, "the opening balance is too new")?;

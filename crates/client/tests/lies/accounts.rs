@@ -52,6 +52,9 @@ async fn an_answer_is_for_the_height_asked_and_signed_by_the_validator_asked() {
     let (wallet, currency, height) = (keys.wallet(1), Currency::USD, Some(Height(2)));
     let balance = |height| balance_at(&keys, height, Timestamp(0));
     let settings = |height| Settings {
+        held: 0,
+        policy: None,
+        spent_today: 0,
         wallet,
         currency,
         signing_key: wallet,

@@ -16,6 +16,7 @@ pub(crate) struct Changed {
     since: Position,
     pub(super) accounts: Vec<RowNumber>,
     pub(super) controls: BTreeSet<RowNumber>,
+    pub(super) holds: BTreeSet<RowNumber>,
 }
 
 impl Changed {
@@ -27,6 +28,7 @@ impl Changed {
         let firsts = block.movements().iter().filter(|it| it.before.statement_end() <= self.since);
         self.accounts.extend(firsts.map(|movement| movement.account));
         self.controls.extend(block.changed_controls());
+        self.holds.extend(block.holds.rows.keys());
     }
 }
 

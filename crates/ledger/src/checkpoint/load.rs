@@ -13,6 +13,7 @@ use tidewater_protocol::{Position, Timestamp};
 use super::{Changed, Content, IdRun, Layout, PackedId, Summary, TableName};
 use crate::accounts::{Accounts, List};
 use crate::controls::{Control, Controls};
+use crate::holds::{Hold, Holds};
 use crate::recent::RecentBlocks;
 use crate::references::{Claims, References};
 use crate::rows::{AccountKey, Rows, SLICE_ROWS, SliceMut, Standing};
@@ -30,6 +31,7 @@ struct Tables<'a> {
     accounts: Vec<Mutex<SliceMut<'a>>>,
     list: List<'a>,
     controls: Vec<Mutex<&'a mut [Option<Control>]>>,
+    holds: Vec<Mutex<&'a mut [Option<Hold>]>>,
     now: Timestamp,
 }
 
@@ -47,14 +49,16 @@ impl Ledger {
         read: impl Fn(&F) -> Result<B, E> + Sync,
     ) -> Result<Self, E> {
         let Summary { head, governance, cuts, opening_count } = layout.summary.clone();
-        let rows = Rows::zeroed(layout.accounts.len);
-        let mut controls = vec![None; layout.controls.len as usize];
+        let rows = Rows::zeroed(layout.rolls.accounts.len);
+        let mut controls = vec![None; layout.rolls.controls.len as usize];
+        let mut holds = vec![None; layout.rolls.holds.len as usize];
         let currencies = &governance.configuration().currencies;
         let (accounts, ordered) = Accounts::build(rows, opening_count, currencies, |rows, list| {
             let tables = Tables {
                 accounts: rows.slices_mut().map(Mutex::new).collect(),
                 list,
                 controls: controls.chunks_mut(SLICE_ROWS).map(Mutex::new).collect(),
+                holds: holds.chunks_mut(SLICE_ROWS).map(Mutex::new).collect(),
                 now: head.timestamp,
             };
             let files = layout.files.par_iter().with_max_len(1).map(|(content, name)| {
@@ -69,6 +73,7 @@ impl Ledger {
             claims.extend(file.claims);
         }
         let controls = controls.into_iter().collect::<Option<_>>().ok_or(Malformed)?;
+        let holds = holds.into_iter().collect::<Option<_>>().ok_or(Malformed)?;
         let (controls, (seen, references)) = rayon::join(
             || Controls::from_rows(controls),
             || (SeenIds::of(buckets), References::of(claims)),
@@ -76,6 +81,7 @@ impl Ledger {
         Ok(Self {
             accounts,
             controls,
+            holds: Holds::from_rows(holds),
             governance,
             cuts,
             seen,
@@ -157,15 +163,25 @@ impl Tables<'_> {
             }
             TableName::Controls => {
                 let next = || Some((number(bytes)?, Control::deserialize(bytes).ok()?));
-                fill(&self.controls, count, next, |part, offset, control| {
-                    let row = part.get_mut(offset)?;
-                    if row.as_ref().is_none_or(|it| control.changes_end >= it.changes_end) {
-                        *row = Some(control);
-                    }
-                    Some(())
-                })
+                fill(&self.controls, count, next, keep_later(|it: &Control| it.changes_end))
+            }
+            TableName::Holds => {
+                let next = || Some((number(bytes)?, Hold::deserialize(bytes).ok()?));
+                fill(&self.holds, count, next, keep_later(|it: &Hold| it.changes_end))
             }
         }
+    }
+}
+
+fn keep_later<R>(
+    changes_end: impl Fn(&R) -> Position,
+) -> impl Fn(&mut &mut [Option<R>], usize, R) -> Option<()> {
+    move |part, offset, row| {
+        let place = part.get_mut(offset)?;
+        if place.as_ref().is_none_or(|it| changes_end(&row) >= changes_end(it)) {
+            *place = Some(row);
+        }
+        Some(())
     }
 }
 

@@ -22,7 +22,7 @@ use tidewater_protocol::{BlockResults, Governance, Timestamp};
 pub use self::capture::Capture;
 pub(crate) use self::capture::Changed;
 pub use self::load::Malformed;
-use self::roll::{Mark, Roll};
+use self::roll::{Mark, Roll, Rolls};
 pub use self::write::{Progress, Writing};
 use crate::cuts::Cuts;
 use crate::table::RowNumber;
@@ -32,8 +32,7 @@ use crate::{Bucket, Fingerprint, varint};
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Layout<F> {
     summary: Summary,
-    accounts: Roll,
-    controls: Roll,
+    rolls: Rolls,
     /// Oldest first.
     files: Vec<(Content, F)>,
 }
@@ -66,6 +65,7 @@ enum Content {
 enum TableName {
     Accounts,
     Controls,
+    Holds,
 }
 
 /// Ids of one bucket, ascending by position.
@@ -92,8 +92,9 @@ impl<F> Layout<F> {
 
     fn roll(&self, table: TableName) -> Roll {
         match table {
-            TableName::Accounts => self.accounts,
-            TableName::Controls => self.controls,
+            TableName::Accounts => self.rolls.accounts,
+            TableName::Controls => self.rolls.controls,
+            TableName::Holds => self.rolls.holds,
         }
     }
 }
@@ -103,7 +104,7 @@ impl TableName {
     fn file_rows(self) -> RowNumber {
         match self {
             Self::Accounts => 1 << 19,
-            Self::Controls => 1 << 16,
+            Self::Controls | Self::Holds => 1 << 16,
         }
     }
 

@@ -1,5 +1,6 @@
 //! Which rows of a table a checkpoint writes again, so that old files can go.
 
+use std::io::{self, Read, Write};
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -54,5 +55,36 @@ impl Roll {
             self.mark = if end.row == len { Mark { turn: turn + 1, row: 0 } } else { end };
         }
         slices
+    }
+}
+
+/// One for each table. Until a hold has been placed, their bytes are those of version 3.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Rolls {
+    pub accounts: Roll,
+    pub controls: Roll,
+    pub holds: Roll,
+}
+
+/// Announces the roll of the holds. No table has it, since a mark lies within its table.
+const HOLDS_FOLLOW: Roll = Roll { len: 0, mark: Mark { turn: 0, row: 1 } };
+
+impl BorshSerialize for Rolls {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        if self.holds.len > 0 {
+            (HOLDS_FOLLOW, self.holds).serialize(writer)?;
+        }
+        (self.accounts, self.controls).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Rolls {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let mut next = || Roll::deserialize_reader(reader);
+        let (holds, accounts) = match next()? {
+            HOLDS_FOLLOW => (next()?, next()?),
+            accounts => (Roll::default(), accounts),
+        };
+        Ok(Self { accounts, controls: next()?, holds })
     }
 }

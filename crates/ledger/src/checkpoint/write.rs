@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use tidewater_protocol::{Height, Position, Timestamp, codec};
 
-use super::{Capture, Content, IdRun, Layout, PackedId, Roll, TableName};
+use super::{Capture, Content, IdRun, Layout, PackedId, Roll, Rolls, TableName};
 use crate::references::ClaimCursor;
 use crate::rows::SLICE_ROWS;
 use crate::table::RowNumber;
@@ -46,9 +46,9 @@ impl<F: Clone> Writing<F> {
     /// `previous` is the layout of the ledger's previous capture. Without one, all is written.
     pub fn new(capture: &Capture, previous: Option<&Layout<F>>) -> Self {
         let Capture { summary, lengths, changed } = capture;
-        let (accounts, controls, files) =
-            previous.map(|it| (it.accounts, it.controls, it.files.clone())).unwrap_or_default();
-        let mut layout = Layout { summary: summary.clone(), accounts, controls, files };
+        let (rolls, files) = previous.map(|it| (it.rolls, it.files.clone())).unwrap_or_default();
+        let mut layout = Layout { summary: summary.clone(), rolls, files };
+        let Rolls { accounts, controls, holds } = &mut layout.rolls;
 
         let slice_rows = SLICE_ROWS as RowNumber;
         let has_grown = lengths.accounts > accounts.len;
@@ -60,8 +60,9 @@ impl<F: Clone> Writing<F> {
         });
         let mut files = VecDeque::from_iter(keys);
         let (moved, set) = (changed.accounts.iter().copied(), changed.controls.iter().copied());
-        files.extend(plan(TableName::Accounts, &mut layout.accounts, lengths.accounts, moved));
-        files.extend(plan(TableName::Controls, &mut layout.controls, lengths.controls, set));
+        files.extend(plan(TableName::Accounts, accounts, lengths.accounts, moved));
+        files.extend(plan(TableName::Controls, controls, lengths.controls, set));
+        files.extend(plan(TableName::Holds, holds, lengths.holds, changed.holds.iter().copied()));
         let now = summary.head.timestamp;
         files.push_back((Content::Ids { until: now }, Unread::Ids(Bucket::at(now), 0)));
         files.push_back((Content::Claims { until: now }, Unread::Claims(ClaimCursor::default())));
@@ -180,6 +181,12 @@ fn write_rows(
             for row in rows {
                 number(row, bytes);
                 codec::encode_into(ledger.control(row, height), bytes);
+            }
+        }
+        TableName::Holds => {
+            for row in rows {
+                number(row, bytes);
+                codec::encode_into(ledger.hold(row, height), bytes);
             }
         }
     }

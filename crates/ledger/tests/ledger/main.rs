@@ -3,8 +3,10 @@
 mod books;
 mod checkpoints;
 mod governance;
+mod holds;
 mod model;
 mod orders;
+mod policies;
 mod replay;
 mod rules;
 mod tentative;

@@ -8,25 +8,25 @@ use tidewater_testkit::{OPENING_BALANCE as OPEN, TestNetwork};
 
 use crate::books::Books;
 
-const USD: Currency = Currency::USD;
-const MXN: Currency = Currency::MXN;
-const BANK: u64 = TestNetwork::ISSUER;
-const PROVIDER: u64 = 0;
-const ALICE: u64 = 8;
-const BOB: u64 = 9;
+pub const USD: Currency = Currency::USD;
+pub const MXN: Currency = Currency::MXN;
+pub const BANK: u64 = TestNetwork::ISSUER;
+pub const PROVIDER: u64 = 0;
+pub const ALICE: u64 = 8;
+pub const BOB: u64 = 9;
 /// A wallet that genesis does not fund.
-const NEW: u64 = 99;
+pub const NEW: u64 = 99;
 /// Keys that are no wallet's first.
-const SECOND: u64 = 100;
-const RESCUE: u64 = 101;
-const THIEF: u64 = 102;
+pub const SECOND: u64 = 100;
+pub const RESCUE: u64 = 101;
+pub const THIEF: u64 = 102;
 
 /// The leg that failed, and why.
-type Verdict = Result<(), (u8, Rejection)>;
+pub type Verdict = Result<(), (u8, Rejection)>;
 
 /// Each step is a block of its own.
 impl Books {
-    fn order(&mut self, signers: &[(u64, u64)], action: Action) -> Verdict {
+    pub fn order(&mut self, signers: &[(u64, u64)], action: Action) -> Verdict {
         let serial = self.tip.height.0;
         let reference = Reference(u128::from(serial).to_le_bytes());
         let order = Order { reference, ..self.network.draft(signers, action) };
@@ -38,25 +38,25 @@ impl Books {
         verdict
     }
 
-    fn plain(&mut self, from: u64, to: u64, amount: u64) -> Verdict {
+    pub fn plain(&mut self, from: u64, to: u64, amount: u64) -> Verdict {
         let serial = self.tip.height.0;
         let transfer = self.transfer((from, to, amount), serial.into(), 30_000);
         verdict(self.execute(serial, &[&[transfer]]).1[0].outcome())
     }
 
-    fn pay(&mut self, signers: &[(u64, u64)], legs: &[(u64, u64, Currency, u64)]) -> Verdict {
+    pub fn pay(&mut self, signers: &[(u64, u64)], legs: &[(u64, u64, Currency, u64)]) -> Verdict {
         let legs = legs
             .iter()
             .map(|&(from, to, currency, amount)| self.network.leg(from, to, currency, amount));
         self.order(signers, Action::Pay { legs: legs.collect() })
     }
 
-    fn change(&mut self, signers: &[(u64, u64)], sequence: u64, setting: Setting) -> Verdict {
+    pub fn change(&mut self, signers: &[(u64, u64)], sequence: u64, setting: Setting) -> Verdict {
         let wallet = self.network.wallet(signers[0].0);
         self.order(signers, Action::Change { wallet, currency: USD, sequence, setting })
     }
 
-    fn set_signing_key(&mut self, wallet: u64, by: u64, sequence: u64, key: u64) -> Verdict {
+    pub fn set_signing_key(&mut self, wallet: u64, by: u64, sequence: u64, key: u64) -> Verdict {
         self.change(
             &[(wallet, by), (wallet, key)],
             sequence,
@@ -64,7 +64,7 @@ impl Books {
         )
     }
 
-    fn set_recovery_key(&mut self, wallet: u64, by: u64, sequence: u64, key: u64) -> Verdict {
+    pub fn set_recovery_key(&mut self, wallet: u64, by: u64, sequence: u64, key: u64) -> Verdict {
         self.change(
             &[(wallet, by), (wallet, key)],
             sequence,
@@ -72,24 +72,24 @@ impl Books {
         )
     }
 
-    fn freeze(&mut self, by: u64, wallet: u64, sequence: u64, frozen: bool) -> Verdict {
+    pub fn freeze(&mut self, by: u64, wallet: u64, sequence: u64, frozen: bool) -> Verdict {
         let wallet = self.network.wallet(wallet);
         self.order(&[(BANK, by)], Action::Freeze { wallet, currency: USD, sequence, frozen })
     }
 
     /// Its balance and its count.
-    fn account(&self, wallet: u64, currency: Currency) -> (u64, u64) {
+    pub fn account(&self, wallet: u64, currency: Currency) -> (u64, u64) {
         let (it, _) =
             self.ledger.balance(self.network.wallet(wallet), currency, self.tip.height).unwrap();
         (it.amount, it.count)
     }
 
-    fn settings(&self, wallet: u64) -> Settings {
+    pub fn settings(&self, wallet: u64) -> Settings {
         self.ledger.settings(self.network.wallet(wallet), USD, self.tip.height).unwrap()
     }
 }
 
-fn verdict(outcome: Option<Outcome>) -> Verdict {
+pub fn verdict(outcome: Option<Outcome>) -> Verdict {
     match outcome.expect("it has a position") {
         Outcome::Applied => Ok(()),
         Outcome::Rejected { reason, leg } => Err((leg, reason)),

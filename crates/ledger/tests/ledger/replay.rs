@@ -1,14 +1,15 @@
 //! Random orders against the checker, whose replay shares no rule with the ledger.
 
 use std::collections::HashSet;
+use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_checker::{Entry, Log, Record, judge};
-use tidewater_protocol::{Currency, Height, Outcome, Parameters, Rejection};
-use tidewater_testkit::TestNetwork;
+use tidewater_protocol::{Currency, Height, Outcome, Parameters, Rejection, Supply};
+use tidewater_testkit::{Outlook, START, TestNetwork, Treasurers};
 
-use crate::books::Books;
+use crate::books::{Books, ORDER_WALLETS};
 
 /// Executes random blocks, and every so often carries on from a snapshot of them.
 fn run(seed: u64, genesis: &Books) -> (Books, Vec<Entry>, Record) {
@@ -127,4 +128,97 @@ fn each_currency_changes_only_by_what_its_issuer_mints_and_redeems() {
             assert_eq!(total(&books), total(&Books::new()) + issued.sum::<i128>());
         }
     }
+}
+
+/// Holds and policies among other orders. Each block has rivals that are rolled back, and reads and
+/// checkpoints are made while those lie on top.
+fn run_with_treasurers(seed: u64, books: &mut Books) -> (Vec<Entry>, Record) {
+    let (network, mut random) = (books.network.clone(), ChaCha8Rng::seed_from_u64(seed));
+    let wallets = [0, 14, 16, TestNetwork::PESO_ISSUER].map(|it| network.wallet(it));
+    let mut treasurers = Treasurers::new(&network.committee, wallets, seed);
+    let (mut entries, mut record) = (Vec::<Entry>::new(), Record::default());
+    // Midnight comes halfway.
+    for at_ms in (0..40).map(|block| 16 * 3_600_000 - 14_000 + block * 700) {
+        let (ledger, tip, now) = (&books.ledger, books.tip, START + Duration::from_millis(at_ms));
+        let outlook = Outlook {
+            now,
+            settings: &|wallet| ledger.settings(wallet, Currency::USD, tip.height).unwrap(),
+            is_open: &|id| ledger.hold_status(id, tip.height).unwrap().open,
+        };
+        let mut draw = |_| {
+            network.sign_among(
+                &ORDER_WALLETS,
+                &treasurers.draw(&outlook, now + Duration::from_secs(3)),
+            )
+        };
+        let [mut orders, rivals] = [6, 4].map(|count| Vec::from_iter((0..count).map(&mut draw)));
+        orders.push(books.random_order(at_ms + 3_000, &mut random));
+        books.execute_tentatively(at_ms, &[&rivals]);
+        books.execute_tentatively(at_ms + 1, &[&orders]);
+        for height in [0, 3].map(|back| Height(tip.height.0.saturating_sub(back))) {
+            for (balance, settings) in books.read_all(height) {
+                let supply = books.ledger.supply(balance.wallet, balance.currency, height);
+                record.supplies.extend(supply.map(|it| (0, Supply(it.0))));
+                record.balances.push((0, balance));
+                record.settings.push((0, settings));
+            }
+            let status =
+                |it: &Entry| Some((0, books.ledger.hold_status(it.transfer.id(), height)?));
+            record.holds.extend(entries.iter().rev().take(40).filter_map(status));
+        }
+        if let Some(checkpoint) = random.random_bool(0.3).then(|| books.snapshot(|_| {}))
+            && random.random()
+        {
+            books.ledger = crate::books::restore(&checkpoint);
+        }
+        books.ledger.roll_back();
+        books.tip = tip;
+        let (block, lines) = books.execute(at_ms, &[&orders]);
+        for ((entry, line), transfer) in block.entries().zip(lines).zip(orders) {
+            let (position, outcome) = (entry.position, entry.outcome);
+            for leg in transfer.legs().filter(|_| outcome == Outcome::Applied) {
+                for wallet in [leg.from, leg.to].into_iter().filter(|it| !it.is_weak()) {
+                    let link = line.link(&transfer, wallet, leg.currency).unwrap();
+                    let moved = |it: &&Entry| {
+                        it.outcome == Outcome::Applied && it.transfer.touches(wallet, leg.currency)
+                    };
+                    assert_eq!(
+                        link.previous(position),
+                        entries.iter().rfind(moved).map(|it| it.position),
+                        "E12"
+                    );
+                    assert_eq!(link.debit.is_some(), transfer.debits(wallet, leg.currency), "E23");
+                }
+            }
+            entries.push(Entry {
+                position,
+                height: books.tip.height,
+                timestamp: now,
+                transfer,
+                outcome,
+            });
+        }
+    }
+    (entries, record)
+}
+
+#[test]
+fn holds_policies_and_supplies_are_those_of_an_independent_replay() {
+    let parameters =
+        Parameters::for_committee_of(4).with(tidewater_protocol::AddedParameter::MaxHolds, 10);
+    let (genesis, mut outcomes) = (Books::on(TestNetwork::with(4, 16, parameters)), HashSet::new());
+    let (TestNetwork { committee, opening_balances, .. }, mut resolved) = (&genesis.network, 0);
+    for seed in 0..100 {
+        let (entries, record) = run_with_treasurers(seed, &mut genesis.clone());
+        outcomes.extend(entries.iter().map(|entry| entry.outcome));
+        resolved += entries
+            .iter()
+            .filter(|it| it.outcome == Outcome::Applied && it.transfer.resolves())
+            .count();
+        let logs = [Log { validator: 0, entries, must_be_complete: true }];
+        assert_eq!(judge(committee, opening_balances, &[], &record, &logs), [], "{seed}");
+    }
+    let reasons = Rejection::ALL[Rejection::TooManyAccounts as usize..].iter();
+    assert!(reasons.copied().map(Outcome::rejected).all(|it| outcomes.contains(&it)));
+    assert!(resolved > 500, "only {resolved} holds have ended");
 }

@@ -22,6 +22,8 @@ const PROGRAM_BYTES: u64 = 160 * MIB;
 const ACCOUNT_BYTES: u64 = 50;
 /// A wallet's settings with one freeze, and their index.
 const SETTINGS_BYTES: u64 = 208;
+/// A hold of one leg, its index, and its account's total. Further legs take less.
+const HOLD_BYTES: u64 = 208;
 /// In its bucket, and in the order by which a large bucket is written.
 const ID_BYTES: u64 = 45 + 8;
 /// A claim on a reference, and its index. It stays in memory for up to `ENDED_CLAIM_S` after its end.
@@ -73,7 +75,10 @@ fn accounts_bytes(configuration: &Configuration, opening_accounts: u64) -> u64 {
     let currencies = configuration.currencies.len() as u64;
     let accounts = opening_accounts + currencies + configuration.most_new_accounts();
     let settings = 2 * currencies * configuration.parameters.get(AddedParameter::MaxSettings);
-    ACCOUNT_BYTES * accounts + SETTINGS_BYTES * settings.min(accounts)
+    let holds = currencies * configuration.parameters.get(AddedParameter::MaxHolds);
+    ACCOUNT_BYTES * accounts
+        + SETTINGS_BYTES * settings.min(accounts)
+        + HOLD_BYTES * holds * u64::from(configuration.has_holds())
 }
 
 /// The most that recent transfers take in any epoch whose ids may live at `now`. A handover frees none.

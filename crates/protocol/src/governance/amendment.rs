@@ -190,18 +190,7 @@ impl Change {
                 if states_limit(&next.parameters) && !states_limit(parameters) {
                     return Err(unworkable("max_new_accounts is missing"));
                 }
-                if parameters.account_limit() < next.parameters.account_limit() {
-                    return Err(unworkable(
-                        "max_new_accounts cannot be lowered: accounts are never closed, so \
-                         validators must keep the memory for them",
-                    ));
-                }
-                let stated = next.parameters.added.get(&AddedParameter::MaxSettings);
-                if stated.is_some_and(|&it| parameters.get(AddedParameter::MaxSettings) < it) {
-                    return Err(unworkable(
-                        "max_settings cannot be lowered: none is ever forgotten",
-                    ));
-                }
+                check_rooms(parameters, &next.parameters)?;
                 next.parameters = parameters.clone();
             }
             Self::RaiseVersion(version) => {
@@ -213,4 +202,23 @@ impl Change {
         }
         Ok(())
     }
+}
+
+/// No room may shrink (E20).
+fn check_rooms(parameters: &Parameters, former: &Parameters) -> Result<(), GovernanceError> {
+    if parameters.account_limit() < former.account_limit() {
+        return Err(unworkable(
+            "max_new_accounts cannot be lowered: accounts are never closed, so \
+                         validators must keep the memory for them",
+        ));
+    }
+    let stated = former.added.get(&AddedParameter::MaxSettings);
+    if stated.is_some_and(|&it| parameters.get(AddedParameter::MaxSettings) < it) {
+        return Err(unworkable("max_settings cannot be lowered: none is ever forgotten"));
+    }
+    let max_holds = |it: &Parameters| it.get(AddedParameter::MaxHolds);
+    if max_holds(parameters) < max_holds(former) {
+        return Err(unworkable("max_holds cannot be lowered: their table never shrinks"));
+    }
+    Ok(())
 }

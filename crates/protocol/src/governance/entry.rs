@@ -163,6 +163,16 @@ impl GovernanceEntry {
         }
     }
 
+    /// Whether every build that can run this epoch decodes it.
+    pub(crate) fn is_known_to(&self, configuration: &crate::Configuration) -> bool {
+        let limits_holds = |change: &Change| {
+            let Change::SetParameters(parameters) = change else { return false };
+            parameters.added.contains_key(&crate::AddedParameter::MaxHolds)
+        };
+        (configuration.is_early() || !self.is_early())
+            && (configuration.has_holds() || !self.changes().iter().any(limits_holds))
+    }
+
     pub(crate) fn is_early(&self) -> bool {
         match self {
             Self::Amend(it) => it.early_bytes.is_some(),

@@ -43,6 +43,10 @@ pub enum Kind {
     LatestGovernance = 18,
     /// How many transfers have debited an account.
     DebitCount = 19,
+    /// How much of a currency is in circulation.
+    Supply = 20,
+    /// Whether a hold is open.
+    HoldStatus = 21,
 }
 
 /// How many signers make a statement certain.

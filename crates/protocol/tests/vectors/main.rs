@@ -7,6 +7,7 @@ mod blocks;
 mod dates;
 mod governance;
 mod handovers;
+mod holds;
 mod payments;
 
 use serde_json::{Value, json};
@@ -226,7 +227,8 @@ fn vectors() -> Value {
         "anchors": anchors::vectors(&committee, &receipts[0]),
         "blocks": blocks::vectors(&committee, &transfers[0].1),
         "dates": dates::vectors(&committee),
-        "outcomes": payments::outcomes(),
+        "holds": holds::vectors(),
+        "outcomes": payments::outcomes()[..17],
         "addresses": payments::addresses(),
         "bad_addresses": payments::bad_addresses(),
         "references": payments::references(),

@@ -9,22 +9,22 @@ use crate::{NOON, wallet};
 
 const USD_ISSUER: u8 = 9;
 /// The seed of a wallet's first key, and that of the key which signs for it.
-type Seeds = [(u8, u8)];
+pub type Seeds = [(u8, u8)];
 
-fn leg(from: u8, to: u8, currency: Currency, amount: u64) -> Leg {
+pub fn leg(from: u8, to: u8, currency: Currency, amount: u64) -> Leg {
     Leg { from: wallet(from).id(), to: wallet(to).id(), currency, amount }
 }
 
-fn pay(legs: &[Leg]) -> Action {
+pub fn pay(legs: &[Leg]) -> Action {
     Action::Pay { legs: legs.into() }
 }
 
 /// Wallet 1 pays dollars, and wallet 2 gets pesos from the provider, wallet 3.
-fn exchange() -> Action {
+pub fn exchange() -> Action {
     pay(&[leg(1, 3, Currency::USD, 2500), leg(3, 2, Currency::MXN, 42_750)])
 }
 
-fn change(sequence: u64, setting: Setting) -> Action {
+pub fn change(sequence: u64, setting: Setting) -> Action {
     Action::Change { wallet: wallet(1).id(), currency: Currency::USD, sequence, setting }
 }
 
@@ -32,44 +32,43 @@ fn freeze() -> Action {
     Action::Freeze { wallet: wallet(1).id(), currency: Currency::USD, sequence: 2, frozen: true }
 }
 
-fn order(committee: &Committee, seeds: &Seeds, action: Action) -> Order {
+pub fn order(committee: &Committee, seeds: &Seeds, action: Action) -> Order {
     let signer = |&(owner, key)| Signatory { wallet: wallet(owner).id(), key: wallet(key).id() };
     let (network, signers) = (committee.network(), seeds.iter().map(signer).collect());
     let (reference, memo) = (Reference([0x20; 16]), "INV-42".into());
     Order { network, reference, deadline: NOON, signers, action, memo }
 }
 
-fn sign(order: &Order, seeds: &Seeds) -> Transfer {
+pub fn sign(order: &Order, seeds: &Seeds) -> Transfer {
     let cosign = |transfer, &(_, key): &(u8, u8)| wallet(key).cosign(&transfer).unwrap();
     seeds.iter().fold(order.unsigned().unwrap(), cosign)
 }
 
+pub fn describe_order(committee: &Committee, name: &str, seeds: &Seeds, action: Action) -> Value {
+    let order = order(committee, seeds, action);
+    let transfer = sign(&order, seeds);
+    assert!(committee.verify_transfers(vec![transfer.clone()])[0].is_ok(), "{name}");
+    assert_eq!((transfer.action(), transfer.memo()), (Ok(order.action.clone()), &order.memo[..]));
+    assert_eq!((transfer.reference(), transfer.deadline()), (order.reference, order.deadline));
+    assert!(transfer.signers().eq(order.signers.iter().copied()));
+    json!({
+        "name": name,
+        "seeds": seeds.iter().map(|&(_, key)| hex::encode([key; 32])).collect::<Vec<_>>(),
+        "signers": order.signers,
+        "action": order.action,
+        "reference": order.reference,
+        "deadline": order.deadline,
+        "memo": hex::encode(&order.memo),
+        "unsigned": hex::encode(order.unsigned().unwrap().bytes()),
+        "signed_by_first": hex::encode(sign(&order, &seeds[..1]).bytes()),
+        "bytes": hex::encode(transfer.bytes()),
+        "id": transfer.id(),
+        "weight": transfer.weight(),
+    })
+}
+
 pub fn orders(committee: &Committee) -> Vec<Value> {
-    let describe = |name: &str, seeds: &Seeds, action: Action| {
-        let order = order(committee, seeds, action);
-        let transfer = sign(&order, seeds);
-        assert!(committee.verify_transfers(vec![transfer.clone()])[0].is_ok(), "{name}");
-        assert_eq!(
-            (transfer.action(), transfer.memo()),
-            (Ok(order.action.clone()), &order.memo[..])
-        );
-        assert_eq!((transfer.reference(), transfer.deadline()), (order.reference, order.deadline));
-        assert!(transfer.signers().eq(order.signers.iter().copied()));
-        json!({
-            "name": name,
-            "seeds": seeds.iter().map(|&(_, key)| hex::encode([key; 32])).collect::<Vec<_>>(),
-            "signers": order.signers,
-            "action": order.action,
-            "reference": order.reference,
-            "deadline": order.deadline,
-            "memo": hex::encode(&order.memo),
-            "unsigned": hex::encode(order.unsigned().unwrap().bytes()),
-            "signed_by_first": hex::encode(sign(&order, &seeds[..1]).bytes()),
-            "bytes": hex::encode(transfer.bytes()),
-            "id": transfer.id(),
-            "weight": transfer.weight(),
-        })
-    };
+    let describe = |name, seeds: &Seeds, action| describe_order(committee, name, seeds, action);
     vec![
         describe("dollars for pesos", &[(1, 1), (3, 3)], exchange()),
         describe(
@@ -145,13 +144,17 @@ pub fn refused_orders(committee: &Committee) -> Vec<Value> {
         ("a leg in euros", one_leg(Leg { currency: euro, ..dollar }), UnknownCurrency(euro)),
         ("a payee of small order", one_leg(Leg { to: WalletId([0; 32]), ..dollar }), WeakKey),
     ];
-    let describe = |(flaw, bytes, error): (&str, Vec<u8>, TransferError)| {
-        let parsed = Transfer::parse(bytes.clone().into());
-        let verdict = parsed.and_then(|it| committee.verify_transfers(vec![it]).remove(0));
-        assert_eq!(verdict.err(), Some(error), "{flaw}");
-        json!({ "flaw": flaw, "bytes": hex::encode(bytes), "reason": reason_name(error) })
-    };
-    cases.map(describe).into()
+    cases.map(|case| describe_refusal(committee, case)).into()
+}
+
+pub fn describe_refusal(
+    committee: &Committee,
+    (flaw, bytes, error): (&str, Vec<u8>, TransferError),
+) -> Value {
+    let parsed = Transfer::parse(bytes.clone().into());
+    let verdict = parsed.and_then(|it| committee.verify_transfers(vec![it]).remove(0));
+    assert_eq!(verdict.err(), Some(error), "{flaw}");
+    json!({ "flaw": flaw, "bytes": hex::encode(bytes), "reason": reason_name(error) })
 }
 
 /// `BadSignature` is `bad_signature` in the API.
@@ -185,6 +188,9 @@ pub fn signed_reads() -> (Balance, Settings) {
         locked: 200,
         frozen: true,
         freeze_sequence: 3,
+        held: 0,
+        policy: None,
+        spent_today: 0,
         height,
         timestamp,
     };

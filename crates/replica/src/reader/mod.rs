@@ -149,8 +149,6 @@ impl Reader {
         transfers: impl IntoIterator<Item = (TransferId, &'a Transfer)>,
     ) -> Vec<Screening> {
         let ledger = self.shared.ledger.read();
-        let has_wallet =
-            |transfer: &Transfer| transfer.signers().any(|it| ledger.has_wallet(&it.wallet));
         let screen = |(id, transfer): (_, &Transfer)| match ledger.sight(&id) {
             Sighting::At(position) => Screening::Logged(position),
             Sighting::Never | Sighting::Archived(_) => Screening::Late,
@@ -158,7 +156,7 @@ impl Reader {
                 let verdict = ledger.check_governance(transfer.sender(), &entry);
                 verdict.map_or(Screening::WouldBeRejected, |()| Screening::New)
             }
-            Sighting::NotYet if !has_wallet(transfer) => Screening::NoWallet,
+            Sighting::NotYet if !ledger.knows_sender(transfer) => Screening::NoWallet,
             Sighting::NotYet if !ledger.is_authorized(transfer) => Screening::WrongKey,
             Sighting::NotYet => Screening::New,
         };
@@ -177,12 +175,21 @@ impl Reader {
         currency: Currency,
         height: Option<Height>,
     ) -> Result<Settings, ReadError> {
+        self.recently(height, |ledger, height| ledger.settings(wallet, currency, height))
+    }
+
+    /// Any other question that the ledger answers for such a height.
+    pub fn recently<T>(
+        &self,
+        height: Option<Height>,
+        ask: impl FnOnce(&tidewater_ledger::Ledger, Height) -> Option<T>,
+    ) -> Result<T, ReadError> {
         let ledger = self.shared.ledger.read();
         let height = height.unwrap_or(ledger.head().height);
         if height > ledger.head().height {
             return Err(ReadError::Behind);
         }
-        ledger.settings(wallet, currency, height).ok_or(ReadError::TooOld)
+        ask(&ledger, height).ok_or(ReadError::TooOld)
     }
 
     /// Makes a fresh block's receipts readable at once, ahead of the log writer.

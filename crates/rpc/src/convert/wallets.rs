@@ -1,11 +1,13 @@
 //! The questions about one wallet, and their answers. An answer does not repeat its question.
 
-use tidewater_protocol::{Balance, Currency, Height, Position, Settings, Timestamp};
+use tidewater_protocol::{
+    Balance, Currency, DailyLimit, Height, HoldStatus, Policy, Position, Settings, Timestamp,
+};
 
 use super::{Malformed, copy, fixed, required};
 use crate::{
-    BalanceAnswer, BalanceQuery, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
-    proto,
+    BalanceAnswer, BalanceQuery, HoldAnswer, HoldQuery, SettingsAnswer, SettingsQuery,
+    StatementPage, StatementQuery, proto,
 };
 
 fn currency(code: &str) -> Result<Currency, Malformed> {
@@ -22,6 +24,7 @@ impl From<BalanceQuery> for proto::GetBalanceRequest {
             signed: query.signed,
             challenge: query.challenge.map(|challenge| copy(&challenge.0)),
             debits: query.debits,
+            supply: query.supply,
         }
     }
 }
@@ -38,6 +41,7 @@ impl TryFrom<proto::GetBalanceRequest> for BalanceQuery {
             signed: message.signed,
             challenge: message.challenge.map(|it| fixed(&it, "challenge")).transpose()?,
             debits: message.debits,
+            supply: message.supply,
         })
     }
 }
@@ -113,6 +117,9 @@ impl From<SettingsAnswer> for proto::GetSettingsResponse {
             freeze_sequence: settings.freeze_sequence,
             height: settings.height.0,
             timestamp_us: settings.timestamp.0,
+            held: settings.held,
+            policy: settings.policy.map(Into::into),
+            spent_today: settings.spent_today,
             share: share.map(Into::into),
         }
     }
@@ -138,8 +145,71 @@ impl SettingsAnswer {
             freeze_sequence: message.freeze_sequence,
             height: Height(message.height),
             timestamp: Timestamp(message.timestamp_us),
+            held: message.held,
+            policy: message.policy.map(TryInto::try_into).transpose()?,
+            spent_today: message.spent_today,
         };
         Ok(Self { settings, share: message.share.map(TryInto::try_into).transpose()? })
+    }
+}
+
+impl From<Policy> for proto::Policy {
+    fn from(policy: Policy) -> Self {
+        let limit = |DailyLimit { currency, amount }| proto::DailyLimit {
+            currency: currency.into(),
+            amount,
+        };
+        Self {
+            keys: policy.keys.iter().map(|key| copy(&key.0)).collect(),
+            threshold: policy.threshold.into(),
+            daily_limits: policy.daily_limits.into_iter().map(limit).collect(),
+        }
+    }
+}
+
+impl TryFrom<proto::Policy> for Policy {
+    type Error = Malformed;
+
+    fn try_from(message: proto::Policy) -> Result<Self, Malformed> {
+        let limit = |it: &proto::DailyLimit| {
+            Ok(DailyLimit { currency: currency(&it.currency)?, amount: it.amount })
+        };
+        Ok(Self {
+            keys: message.keys.iter().map(|key| fixed(key, "key")).collect::<Result<_, _>>()?,
+            threshold: message.threshold.try_into().map_err(|_| Malformed("threshold"))?,
+            daily_limits: message.daily_limits.iter().map(limit).collect::<Result<_, _>>()?,
+        })
+    }
+}
+
+impl From<HoldQuery> for proto::GetHoldRequest {
+    fn from(HoldQuery { id, height, signed }: HoldQuery) -> Self {
+        Self { id: copy(&id.0), height: height.map(|height| height.0), signed }
+    }
+}
+
+impl TryFrom<proto::GetHoldRequest> for HoldQuery {
+    type Error = Malformed;
+
+    fn try_from(message: proto::GetHoldRequest) -> Result<Self, Malformed> {
+        let proto::GetHoldRequest { id, height, signed } = message;
+        Ok(Self { id: fixed(&id, "id")?, height: height.map(Height), signed })
+    }
+}
+
+impl From<HoldAnswer> for proto::GetHoldResponse {
+    fn from(HoldAnswer { status, share }: HoldAnswer) -> Self {
+        let HoldStatus { open, height, timestamp, .. } = status;
+        Self { open, height: height.0, timestamp_us: timestamp.0, share: share.map(Into::into) }
+    }
+}
+
+impl HoldAnswer {
+    /// Reads the response to `query`.
+    pub fn decode(query: &HoldQuery, message: proto::GetHoldResponse) -> Result<Self, Malformed> {
+        let (height, timestamp) = (Height(message.height), Timestamp(message.timestamp_us));
+        let status = HoldStatus { id: query.id, open: message.open, height, timestamp };
+        Ok(Self { status, share: message.share.map(TryInto::try_into).transpose()? })
     }
 }
 

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidewater_adversary::ClientLies;
 use tidewater_api::{
-    Answer, Answers, Backend, BalanceAnswer, BalanceQuery, BlockPage, Caller, ClientId, LogQuery,
-    LogRecord, Lookup, NodeStatus, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
-    Unavailable, async_trait,
+    Answer, Answers, Backend, BalanceAnswer, BalanceQuery, BlockPage, Caller, ClientId, HoldAnswer,
+    HoldQuery, LogQuery, LogRecord, Lookup, NodeStatus, SettingsAnswer, SettingsQuery,
+    StatementPage, StatementQuery, Unavailable, async_trait,
 };
 use tidewater_protocol::{
     Batch, BatchDigest, Committee, EpochShare, Epochs, Genesis, Governance, Height,
@@ -143,6 +143,10 @@ impl Backend for LyingBackend {
         query: SettingsQuery,
     ) -> Result<SettingsAnswer, Unavailable> {
         self.honest.settings(caller, query).await
+    }
+
+    async fn hold(&self, caller: &Caller, query: HoldQuery) -> Result<HoldAnswer, Unavailable> {
+        self.honest.hold(caller, query).await
     }
 
     async fn log(&self, caller: &Caller, query: LogQuery) -> Result<Vec<LogRecord>, Unavailable> {

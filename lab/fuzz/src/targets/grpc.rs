@@ -63,6 +63,8 @@ pub fn run(input: &[u8]) -> bool {
         | converts::<proto::NodeStatus, NodeStatus>(input)
         | converts::<proto::GetBalanceRequest, BalanceQuery>(input)
         | converts::<proto::GetSettingsRequest, SettingsQuery>(input)
+        | converts::<proto::GetHoldRequest, tidewater_rpc::HoldQuery>(input)
+        | converts::<proto::Policy, tidewater_protocol::Policy>(input)
         | converts::<proto::GetStatementRequest, StatementQuery>(input)
         | converts::<proto::GetBlocksResponse, BlockPage>(input)
         | converts::<proto::GetBatchesRequest, Vec<BatchDigest>>(input)

@@ -146,12 +146,12 @@ fn e20_settings_and_freezes_each_have_a_room_which_undoing_gives_back_and_an_ame
 
     let (tip, transfer) = (it.books.tip, it.network.signed(&[(ISSUER, ISSUER)], freeze(&it, 5, 0)));
     it.books.execute_tentatively(it.now_ms + 1, &[&[transfer]]);
-    assert_eq!(used(&it), [0, 2, 1]);
+    assert_eq!(used(&it), [0, 2, 1, 0]);
     it.books.ledger.roll_back();
     it.books.tip = tip;
     let frozen =
         orders.map(|(owner, number)| it.order(&[(ISSUER, ISSUER)], freeze(&it, owner, number)));
-    assert_eq!((frozen, used(&it)), (expected, vec![0, 2, 2]));
+    assert_eq!((frozen, used(&it)), (expected, vec![0, 2, 2, 0]));
 
     assert_eq!(it.amend(&[Change::SetParameters(settings_for(1))]), Err(Unworkable));
     it.amend(&[Change::SetParameters(settings_for(3))]).unwrap();

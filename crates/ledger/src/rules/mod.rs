@@ -3,17 +3,23 @@
 //! A transfer takes effect whole or not at all. Its signatures and fields were checked before it
 //! was ordered. Only what depends on state is judged here.
 
+mod holding;
+mod spending;
+
 use std::sync::Arc;
 
 use tidewater_protocol::{
     Action, AddedParameter, Currency, Governance, GovernanceEntry, GovernanceError, Leg, Outcome,
-    PublicKey, Rejection, Setting, Signatory, Timestamp, WalletId,
+    PublicKey, Reference, Rejection, Setting, Signatory, Timestamp, TransferId, WalletId,
 };
 
 use crate::accounts::{AccountNumber, Accounts, Guess};
 use crate::controls::{Control, Controls, Freeze};
 use crate::epochs::{check_new_issuers, withdraw_consent_to_issue};
+use crate::holds::Holds;
+use crate::references::References;
 use crate::rows::AccountKey;
+use crate::table::RowNumber;
 use crate::undo_log::UndoLog;
 use crate::wallet_hash::WalletHash;
 
@@ -21,6 +27,8 @@ use crate::wallet_hash::WalletHash;
 pub(crate) struct Entry<'a> {
     pub accounts: &'a mut Accounts,
     pub controls: &'a mut Controls,
+    pub holds: &'a mut Holds,
+    pub references: &'a mut References,
     pub governance: &'a mut Arc<Governance>,
     pub undo_log: &'a mut UndoLog,
     /// The block's.
@@ -31,64 +39,131 @@ pub(crate) struct Entry<'a> {
     pub guesses: &'a [[Guess; 2]],
 }
 
-/// Whether `key` signs the payments of `wallet` (E17).
+/// What an order says beside its action.
+pub(crate) struct Request<'a> {
+    pub id: TransferId,
+    pub signers: &'a [Signatory],
+    pub reference: Reference,
+    /// Whether it claims that (E22).
+    pub claims: bool,
+}
+
+/// The first leg that failed, and why.
+type Failure = (usize, Rejection);
+
+fn outcome(result: Result<(), Failure>) -> Outcome {
+    let rejected = |(leg, reason)| Outcome::Rejected { reason, leg: leg as u8 };
+    result.map_or_else(rejected, |()| Outcome::Applied)
+}
+
+/// Whether `key` signs the payments of `wallet` (E17, E28).
+#[inline]
 pub(crate) fn is_signing_key(
     Signatory { wallet, key }: Signatory,
     control: Option<&Control>,
 ) -> bool {
-    key == control.map_or(wallet, |control| control.signing_key)
+    control.map_or(key == wallet, |control| control.is_signing_key(key))
+}
+
+/// Whether anybody has signed for `wallet`. All who have must be its signing keys.
+#[inline]
+fn has_signed(
+    wallet: WalletId,
+    control: Option<&Control>,
+    signers: &[Signatory],
+) -> Result<bool, Rejection> {
+    signers.iter().filter(|signer| signer.wallet == wallet).try_fold(false, |_, &signer| {
+        is_signing_key(signer, control).then_some(true).ok_or(Rejection::WrongKey)
+    })
 }
 
 impl Entry<'_> {
-    pub fn perform(&mut self, signers: &[Signatory], action: &Action) -> Outcome {
+    pub fn perform(&mut self, request: &Request, action: &Action) -> Outcome {
+        let signers = request.signers;
         let result = match *action {
-            Action::Pay { ref legs } => return self.pay(signers, legs),
-            Action::Change { wallet, currency, sequence, setting } => {
-                self.change(signers[0].key, wallet, currency, sequence, setting)
+            Action::Pay { ref legs } => return outcome(self.spend(request, legs, None)),
+            Action::Hold { ref terms } => {
+                return outcome(self.spend(request, &terms.legs, Some(terms)));
+            }
+            Action::Settle { ref terms, hold, ref amounts, .. } => {
+                return outcome(self.resolve(signers, hold, terms, Some(amounts)));
+            }
+            Action::Release { ref terms, hold } => {
+                return outcome(self.resolve(signers, hold, terms, None));
+            }
+            Action::Change { wallet, currency, sequence, ref setting } => {
+                self.change(signers, wallet, currency, sequence, setting)
             }
             Action::Freeze { wallet, currency, sequence, frozen } => {
-                self.freeze(signers[0], wallet, currency, sequence, frozen)
+                self.freeze(signers, wallet, currency, sequence, frozen)
             }
             Action::Govern { ref entry } => self.govern(signers[0].key, entry).map_err(Into::into),
         };
         result.map_or_else(Outcome::rejected, |()| Outcome::Applied)
     }
 
-    /// E16.
-    pub fn pay(&mut self, signers: &[Signatory], legs: &[Leg]) -> Outcome {
-        let account_count = self.accounts.len();
-        for (index, leg) in (0..).zip(legs) {
-            if let Err(reason) = self.move_money(signers, leg, index.into()) {
-                self.undo_log.undo_latest_movements(self.accounts, account_count);
-                return Outcome::Rejected { reason, leg: index };
-            }
+    /// A payment of one leg that claims nothing. Without a policy, the leg is all there is to judge.
+    #[inline]
+    pub fn pay_plainly(&mut self, id: &TransferId, leg: &Leg, reference: &Reference) -> Outcome {
+        let signers = &[Signatory::first_key_of(leg.from)];
+        let payer = self.controls.find(self.parties[0][0]);
+        if payer.is_some_and(|row| self.controls.table[row].policy.is_some()) {
+            let request = Request { id: *id, signers, reference: *reference, claims: false };
+            return outcome(self.spend(&request, std::slice::from_ref(leg), None));
         }
-        Outcome::Applied
+        self.pay_leg(signers, leg, 0, payer).map_or_else(Outcome::rejected, |()| Outcome::Applied)
     }
 
-    /// Whether the present key of each debited wallet has signed.
-    pub fn may_debit(&self, signers: &[Signatory], legs: &[Leg]) -> bool {
-        legs.iter().zip(self.parties).all(|(leg, &[from, _])| {
-            let signer = signers.iter().find(|signer| signer.wallet == leg.from);
-            signer.is_some_and(|&signer| is_signing_key(signer, self.controls.get(from)))
+    /// Takes `step` for each leg in turn. The first that fails takes back all movements (E16).
+    fn for_each_leg(
+        &mut self,
+        legs: &[Leg],
+        mut step: impl FnMut(&mut Self, &Leg, usize) -> Result<(), Rejection>,
+    ) -> Result<(), Failure> {
+        let account_count = self.accounts.len();
+        for (index, leg) in legs.iter().enumerate() {
+            if let Err(reason) = step(self, leg, index) {
+                self.undo_log.undo_latest_movements(self.accounts, account_count);
+                return Err((index, reason));
+            }
+        }
+        Ok(())
+    }
+
+    fn pay(&mut self, signers: &[Signatory], legs: &[Leg]) -> Result<(), Failure> {
+        self.for_each_leg(legs, |entry, leg, index| {
+            entry.pay_leg(signers, leg, index, entry.controls.find(entry.parties[index][0]))
         })
+    }
+
+    /// `payer` is the row of its sender's control.
+    #[inline]
+    fn pay_leg(
+        &mut self,
+        signers: &[Signatory],
+        leg: &Leg,
+        index: usize,
+        payer: Option<RowNumber>,
+    ) -> Result<(), Rejection> {
+        let payee = self.controls.get(self.parties[index][1]);
+        check_parties(signers, leg, [payer.map(|row| &self.controls.table[row]), payee])?;
+        self.move_money(leg, index, payer)
     }
 
     #[inline]
     fn move_money(
         &mut self,
-        signers: &[Signatory],
         leg: &Leg,
         index: usize,
+        payer: Option<RowNumber>,
     ) -> Result<(), Rejection> {
         let ([from, to], guesses) = (self.parties[index], self.guesses[index]);
-        let (payer, payee) = (self.controls.get(from), self.controls.get(to));
-        check_parties(signers, leg, payer, payee)?;
+        let payer = payer.map(|row| &self.controls.table[row]);
         let key = self.accounts.key_of(from, leg.currency).ok_or(Rejection::InsufficientFunds)?;
         let from = self.check_funds(self.accounts.find_by(&key, guesses[0]), leg.amount, payer)?;
         let key = AccountKey::new(to, key.currency());
         let to = self.accounts.find_by(&key, guesses[1]).map_or_else(|| self.open(leg, key), Ok)?;
-        self.undo_log.move_money(self.accounts, [from, to], leg.amount);
+        self.undo_log.move_money(self.accounts, [(from, true), (to, false)], leg.amount);
         Ok(())
     }
 
@@ -128,27 +203,31 @@ impl Entry<'_> {
     /// E17.
     fn change(
         &mut self,
-        key: PublicKey,
+        signers: &[Signatory],
         wallet: WalletId,
         currency: Currency,
         sequence: u64,
-        setting: Setting,
+        setting: &Setting,
     ) -> Result<(), Rejection> {
         let mut control = self.controls.copy_of(wallet);
-        let is_first = !control.has_settings();
-        let role = control.role_of(key, setting).ok_or(Rejection::WrongKey)?;
+        let (is_first, places) = (!control.has_settings(), control.places());
+        let role = control.role_of(signers, setting)?;
         if sequence != control.next_sequence(role) {
             return Err(Rejection::WrongSequence);
         }
         if is_first {
             let reserve = self.accounts.reserve(currency).ok_or(Rejection::InsufficientFunds)?;
             self.check_funds(self.accounts.find(control.wallet, currency), reserve, None)?;
-            self.check_room(self.controls.counts(currency).settings)?;
             control.reserve_currency = Some(currency);
-            withdraw_consent_to_issue(wallet, self.governance);
         }
         let numbers = (control.sequence, control.recovery_sequence);
         control.change(role, setting);
+        if let Some(currency) = control.reserve_currency.filter(|_| control.places() > places) {
+            self.check_room(self.controls.counts(currency).settings - places + control.places())?;
+        }
+        if is_first {
+            withdraw_consent_to_issue(wallet, self.governance);
+        }
         if self.governance.configuration().is_early() {
             control.count_as_early(numbers, Some(role));
         }
@@ -159,31 +238,34 @@ impl Entry<'_> {
     /// E18.
     fn freeze(
         &mut self,
-        issuer: Signatory,
+        signers: &[Signatory],
         wallet: WalletId,
         currency: Currency,
         sequence: u64,
         is_frozen: bool,
     ) -> Result<(), Rejection> {
-        if !is_signing_key(issuer, self.controls.get(WalletHash::of(&issuer.wallet))) {
-            return Err(Rejection::WrongKey);
+        let issuer = signers[0].wallet;
+        let authority = self.controls.get(WalletHash::of(&issuer));
+        has_signed(issuer, authority, signers)?;
+        if let Some(policy) = authority.and_then(|control| control.policy.as_ref()) {
+            policy.check_threshold(policy.approvals(issuer, signers))?;
         }
         let mut control = self.controls.copy_of(wallet);
         self.accounts.find(control.wallet, currency).ok_or(Rejection::NoAccount)?;
         let mut freeze = Freeze { is_frozen, ..control.freeze(currency) };
         advance(&mut freeze.sequence, sequence)?;
         if sequence == 0 {
-            self.check_room(self.controls.counts(currency).freezes)?;
+            self.check_room(self.controls.counts(currency).freezes + 1)?;
         }
         control.set_freeze(currency, freeze);
         self.undo_log.put_control(self.controls, wallet, control);
         Ok(())
     }
 
-    /// Whether a currency that has `count` settings, or freezes, can have one more (E20).
+    /// Whether a currency has so many places for settings, or for freezes (E20).
     fn check_room(&self, count: u64) -> Result<(), Rejection> {
         let limit = self.governance.configuration().parameters.get(AddedParameter::MaxSettings);
-        if count < limit { Ok(()) } else { Err(Rejection::TooManyAccounts) }
+        if count <= limit { Ok(()) } else { Err(Rejection::TooManyAccounts) }
     }
 
     fn govern(
@@ -199,26 +281,29 @@ impl Entry<'_> {
 }
 
 /// Whether the leg's two wallets agree to it, and are free to (E17, E18).
+#[inline]
 fn check_parties(
     signers: &[Signatory],
     leg: &Leg,
-    payer: Option<&Control>,
-    payee: Option<&Control>,
+    [payer, payee]: [Option<&Control>; 2],
 ) -> Result<(), Rejection> {
-    let signer_of = |wallet| signers.iter().copied().find(|signer| signer.wallet == wallet);
-    let payee_signer = signer_of(leg.to);
-    let is_frozen = |control: &Control| control.freeze(leg.currency).is_frozen;
-    if !signer_of(leg.from).is_some_and(|signer| is_signing_key(signer, payer))
-        || !payee_signer.is_none_or(|signer| is_signing_key(signer, payee))
-    {
-        Err(Rejection::WrongKey)
-    } else if payer.is_some_and(is_frozen) || payee.is_some_and(is_frozen) {
-        Err(Rejection::Frozen)
-    } else if payee.is_some_and(|control| control.consent) && payee_signer.is_none() {
-        Err(Rejection::ConsentRequired)
-    } else {
-        Ok(())
+    if !has_signed(leg.from, payer, signers)? {
+        return Err(Rejection::WrongKey);
     }
+    let has_consented = has_signed(leg.to, payee, signers)?;
+    check_thawed(leg.currency, [payer, payee])?;
+    let lacks_consent = payee.is_some_and(|control| control.consent) && !has_consented;
+    if lacks_consent { Err(Rejection::ConsentRequired) } else { Ok(()) }
+}
+
+#[inline]
+fn check_thawed(
+    currency: Currency,
+    [payer, payee]: [Option<&Control>; 2],
+) -> Result<(), Rejection> {
+    let is_frozen = |control: &Control| control.freeze(currency).is_frozen;
+    let is_either = payer.is_some_and(is_frozen) || payee.is_some_and(is_frozen);
+    if is_either { Err(Rejection::Frozen) } else { Ok(()) }
 }
 
 /// Counts an order, if it carries the next number. Orders in flight then cannot overtake each other.

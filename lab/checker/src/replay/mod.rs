@@ -1,5 +1,8 @@
 //! The rules of money and of authority, one transfer at a time, as plainly as they can be put.
 
+mod holds;
+mod policies;
+
 use std::time::Duration;
 
 use hashbrown::HashMap;
@@ -7,8 +10,11 @@ use tidewater_protocol::Rejection::*;
 use tidewater_protocol::{
     Action, AddedParameter, Balance, Change, Committee, Currency, CurrencyRules, Governance,
     GovernanceEntry, Handover, Leg, OpeningBalances, Outcome, PublicKey, Reference, Rejection,
-    Setting, Settings, Signatory, Timestamp, Transfer, WalletId,
+    Setting, Settings, Signatory, Timestamp, Transfer, TransferId, WalletId,
 };
+
+use self::holds::OpenHold;
+use self::policies::Guarded;
 
 type AccountId = (WalletId, Currency);
 
@@ -17,6 +23,7 @@ struct Account {
     /// Always 0 for an issuer: it mints and redeems.
     balance: u64,
     locked: u64,
+    held: u64,
     count: u64,
     is_frozen: bool,
     freezes: u64,
@@ -59,6 +66,11 @@ pub(crate) struct Replay {
     with_freezes: HashMap<Currency, u64>,
     /// Until when each claim on a reference holds.
     claims: HashMap<(WalletId, Reference), Timestamp>,
+    /// The same for the payments of wallets with a policy, and their holds (`true`).
+    twins: HashMap<(Reference, Vec<Leg>, bool), Timestamp>,
+    policies: HashMap<WalletId, Guarded>,
+    holds: HashMap<TransferId, OpenHold>,
+    held_legs: HashMap<Currency, u64>,
     /// Until when a limit on deadlines that was lowered still counts.
     honoured_until: Timestamp,
 }
@@ -95,6 +107,10 @@ impl Replay {
             with_settings,
             with_freezes,
             claims,
+            twins: HashMap::new(),
+            policies: HashMap::new(),
+            holds: HashMap::new(),
+            held_legs: HashMap::new(),
             honoured_until,
         };
         for it in opening.iter() {
@@ -172,6 +188,7 @@ impl Replay {
                     wallet.sequence += 1;
                     wallet.recovery_sequence = wallet.sequence;
                     self.wallets.insert(issuer, wallet);
+                    self.policies.remove(&issuer);
                 }
                 _ => {}
             }
@@ -211,13 +228,26 @@ impl Replay {
         Balance { amount: balance, count, ..*said }
     }
 
+    /// The same for a currency's supply.
+    pub fn supply(&self, said: &Balance) -> Balance {
+        let issued = self.totals.get(&said.currency).copied().unwrap_or(0) as u64;
+        Balance {
+            amount: issued - self.account((said.wallet, said.currency)).held,
+            ..self.balance(said)
+        }
+    }
+
     /// The same for settings.
     pub fn settings(&self, said: &Settings) -> Settings {
         let Wallet { signing_key, recovery_key, consent, sequence, recovery_sequence } =
             self.wallet(said.wallet);
-        let Account { locked, is_frozen: frozen, freezes: freeze_sequence, .. } =
+        let Account { locked, held, is_frozen: frozen, freezes: freeze_sequence, .. } =
             self.account((said.wallet, said.currency));
+        let guarded = self.policies.get(&said.wallet);
         Settings {
+            held,
+            policy: guarded.map(|it| it.policy.clone()),
+            spent_today: guarded.map_or(0, |it| it.spent(said.currency, said.timestamp)),
             signing_key,
             recovery_key,
             consent,
@@ -241,36 +271,39 @@ impl Replay {
         now: Timestamp,
     ) -> Option<bool> {
         let signers = &Vec::from_iter(transfer.signers());
+        let legs = if let Action::Pay { legs } = action {
+            Some(legs)
+        } else {
+            action.terms().map(|it| &it.legs)
+        };
+        let is_sound = |leg: &Leg| leg.amount > 0 && self.rules(leg.currency).is_some();
+        legs.is_none_or(|it| (1..=8).contains(&it.len()) && it.iter().all(is_sound))
+            .then_some(())?;
+        let is_recent = action.terms().is_some()
+            || matches!(action, Action::Change { setting: Setting::Policy(_), .. });
+        (!is_recent || self.governance.configuration().version >= 4).then_some(())?;
         let result = match *action {
             Action::Pay { ref legs } => {
-                let is_sound = |leg: &Leg| leg.amount > 0 && self.rules(leg.currency).is_some();
-                ((1..=8).contains(&legs.len()) && legs.iter().all(is_sound)).then_some(())?;
-                let is_debited = |it: &Signatory| legs.iter().any(|leg| leg.from == it.wallet);
-                let version = self.governance.configuration().version;
-                let named = match transfer.deadline().0 % 1_000_000 {
-                    999_983 if version >= 2 => Some(&signers[..0]),
-                    it @ 999_984..=999_991 if version >= 3 => signers.get(..it as usize - 999_983),
-                    _ => None,
-                };
-                match named.filter(|it| transfer.bytes()[1] == b'O' && it.iter().all(is_debited)) {
-                    Some(named) => self.pay_once(signers, named, legs, transfer.reference(), now),
-                    None => self.pay(signers, legs),
-                }
+                self.spend(transfer, (legs, None), now, |it| it.pay(signers, legs))
             }
-            Action::Change { wallet, currency, sequence, setting } => {
-                let has_signed = |key| signers[1..].contains(&Signatory { wallet, key });
-                (signers[0].wallet == wallet && setting.new_key().is_none_or(has_signed))
+            Action::Hold { ref terms } => {
+                (terms.expiry <= transfer.deadline() + Duration::from_hours(720)).then_some(())?;
+                let place = |it: &mut Self| it.place(transfer.id(), signers, terms, now);
+                self.spend(transfer, (&terms.legs, Some(terms.resolver)), now, place)
+            }
+            Action::Settle { ref terms, hold, ref amounts, secret } => {
+                (holds::is_fair(terms, amounts, secret) && signers[0].wallet == terms.resolver)
                     .then_some(())?;
-                self.change(signers[0], &self.rules(currency)?, sequence, setting)
+                self.resolve(signers, (hold, terms), Some(amounts), now)
+            }
+            Action::Release { ref terms, hold } => self.resolve(signers, (hold, terms), None, now),
+            Action::Change { wallet, currency, sequence, ref setting } => {
+                let approvers = policies::approvers_of_change(wallet, signers, setting)?;
+                self.change(approvers, &self.rules(currency)?, sequence, setting)
             }
             Action::Freeze { wallet, currency, sequence, frozen } => {
                 let issuer = self.rules(currency)?.issuer;
-                self.freeze(
-                    self.is_signed_by(issuer, signers),
-                    (wallet, currency),
-                    sequence,
-                    frozen,
-                )
+                self.freeze((issuer, signers), (wallet, currency), sequence, frozen)
             }
             Action::Govern { ref entry } => self.govern(signers[0].key, entry, now),
         };
@@ -283,38 +316,81 @@ impl Replay {
         })
     }
 
-    fn pay_once(
+    /// Lets a payment have its `effect`, or a hold with this `resolver`, unless it repeats another or is
+    /// over a daily limit.
+    fn spend(
         &mut self,
-        signers: &[Signatory],
-        named: &[Signatory],
-        legs: &[Leg],
-        reference: Reference,
+        transfer: &Transfer,
+        (legs, resolver): (&[Leg], Option<WalletId>),
         now: Timestamp,
+        effect: impl FnOnce(&mut Self) -> Result<(), Failure>,
     ) -> Result<(), Failure> {
-        let is_credited = |wallet| legs.iter().any(|leg| leg.to == wallet && leg.from != wallet);
-        let mut payers = Vec::from_iter(legs.iter().map(|leg| leg.from));
-        if !named.is_empty() {
-            payers = named.iter().map(|signer| signer.wallet).collect();
-        } else if !payers.iter().all(|&wallet| is_credited(wallet)) {
-            payers.retain(|&wallet| wallet == legs[0].from || !is_credited(wallet));
+        let guarded = legs.iter().position(|leg| self.policies.contains_key(&leg.from));
+        if transfer.bytes()[1] == b'T' && guarded.is_none() {
+            return effect(self);
         }
-        let is_signed = legs.iter().all(|leg| self.is_signed_by(leg.from, signers));
+        let (signers, reference) = (&Vec::from_iter(transfer.signers()), transfer.reference());
+        if !legs.iter().all(|leg| self.is_signed_by(leg.from, signers)) {
+            return effect(self);
+        }
+        let (payers, is_running) = (self.claimants(transfer, legs), |&end: &Timestamp| now <= end);
         for (index, leg) in (0..).zip(legs).filter(|(_, leg)| payers.contains(&leg.from)) {
-            let is_claimed = self.claims.get(&(leg.from, reference)).is_some_and(|&end| now <= end);
-            unless_any(index, [(is_claimed && is_signed, DuplicateReference)])?;
+            let is_claimed = self.claims.get(&(leg.from, reference)).is_some_and(is_running);
+            unless_any(index, [(is_claimed, DuplicateReference)])?;
         }
-        self.pay(signers, legs)?;
+        let twin = (reference, legs.to_vec(), resolver.is_some());
+        if let Some(index) = guarded {
+            unless_any(
+                index as u8,
+                [(self.twins.get(&twin).is_some_and(is_running), DuplicateReference)],
+            )?;
+        }
+        let spender = |&leg: &Leg| {
+            let counts = resolver != Some(leg.from) && self.is_short_of_keys(leg.from, signers);
+            (counts.then_some(leg.from), leg)
+        };
+        self.within_limits(&Vec::from_iter(legs.iter().map(spender)), now, effect)?;
         let limit = self.governance.configuration().parameters.max_deadline_ahead();
         let end = (now + limit).max(self.honoured_until) + Duration::from_secs(30);
         self.claims.extend(payers.into_iter().map(|payer| ((payer, reference), end)));
+        self.twins.extend(guarded.map(|_| (twin, end)));
         Ok(())
+    }
+
+    /// The wallets for which the transfer claims its reference.
+    fn claimants(&self, transfer: &Transfer, legs: &[Leg]) -> Vec<WalletId> {
+        let mut payers = Vec::from_iter(legs.iter().map(|leg| leg.from));
+        let is_credited = |wallet| legs.iter().any(|leg| leg.to == wallet && leg.from != wallet);
+        let version = self.governance.configuration().version;
+        match (transfer.bytes()[1], transfer.deadline().0 as usize % 1_000_000) {
+            (b'O', 999_983) if version >= 2 => {
+                if !payers.iter().all(|&wallet| is_credited(wallet)) {
+                    payers.retain(|&wallet| wallet == legs[0].from || !is_credited(wallet));
+                }
+                payers
+            }
+            (b'O', sign @ 999_984..=999_991) if version >= 3 => {
+                let named =
+                    Vec::from_iter(transfer.signers().take(sign - 999_983).map(|it| it.wallet));
+                let is_sound =
+                    named.len() == sign - 999_983 && named.iter().all(|it| payers.contains(it));
+                if is_sound { named } else { Vec::new() }
+            }
+            _ => Vec::new(),
+        }
     }
 
     fn pay(&mut self, signers: &[Signatory], legs: &[Leg]) -> Result<(), Failure> {
         let mut draft = Draft::default();
-        (0..)
-            .zip(legs)
-            .try_for_each(|(index, leg)| self.try_leg(&mut draft, signers, index, leg))?;
+        for (index, leg) in (0..).zip(legs) {
+            self.check_parties(signers, index, leg, None)?;
+            self.try_leg(&mut draft, index, leg)?;
+        }
+        self.keep(draft);
+        Ok(())
+    }
+
+    fn keep(&mut self, draft: Draft) {
         for (id, account) in draft.accounts {
             self.accounts.insert(id, Account { count: account.count + 1, ..account });
         }
@@ -325,76 +401,99 @@ impl Replay {
             let total = self.totals.entry(currency).or_default();
             *total = total.strict_add_signed(change);
         }
-        Ok(())
     }
 
-    fn try_leg(
+    /// A hold's `resolver` need not consent.
+    fn check_parties(
         &self,
-        draft: &mut Draft,
         signers: &[Signatory],
         index: u8,
         leg: &Leg,
+        resolver: Option<WalletId>,
     ) -> Result<(), Failure> {
-        let Leg { from, to, currency, amount } = *leg;
-        let rules = self.rules(currency).expect("it was checked");
-        let (mints, redeems) = (from == rules.issuer, to == rules.issuer);
-        let [payer, payee] = [from, to].map(|wallet| self.drafted(draft, (wallet, currency)));
+        let payee_is_listed = signers.iter().any(|signer| signer.wallet == leg.to);
+        let must_consent = self.wallet(leg.to).consent && resolver != Some(leg.to);
+        let faults = [
+            (!self.is_signed_by(leg.from, signers), WrongKey),
+            (payee_is_listed && !self.is_signed_by(leg.to, signers), WrongKey),
+            (self.meets_freeze(leg), Frozen),
+            (must_consent && !payee_is_listed, ConsentRequired),
+        ];
+        unless_any(index, faults)
+    }
+
+    fn meets_freeze(&self, leg: &Leg) -> bool {
+        [leg.from, leg.to]
+            .into_iter()
+            .any(|it| self.accounts.get(&(it, leg.currency)).is_some_and(|it| it.is_frozen))
+    }
+
+    fn try_leg(&self, draft: &mut Draft, index: u8, leg: &Leg) -> Result<(), Failure> {
+        let Leg { to, currency, amount, .. } = *leg;
+        let reserve = self.rules(currency).expect("it was checked").reserve;
+        self.try_debit(draft, index, leg)?;
+        if self.drafted(draft, (to, currency)).is_none() {
+            let opened = self.opened.get(&currency).unwrap_or(&0)
+                + draft.opened.iter().filter(|&&it| it == currency).count();
+            let max_opened = self.governance.configuration().parameters.max_new_accounts as usize;
+            unless_any(
+                index,
+                [(amount < reserve, BelowReserve), (opened >= max_opened, TooManyAccounts)],
+            )?;
+            draft.opened.push(currency);
+        }
+        self.book(draft, (to, currency), amount.into());
+        Ok(())
+    }
+
+    fn try_debit(&self, draft: &mut Draft, index: u8, leg: &Leg) -> Result<(), Failure> {
+        let Leg { from, currency, amount, .. } = *leg;
+        let mints = from == self.rules(currency).expect("it was checked").issuer;
+        let payer = self.drafted(draft, (from, currency));
         let issued: i128 = draft.issued.iter().filter(|it| it.0 == currency).map(|it| it.1).sum();
         let total = self.totals.get(&currency).copied().unwrap_or(0).strict_add_signed(issued);
-        let payee_is_listed = signers.iter().any(|signer| signer.wallet == to);
-        let opened = self.opened.get(&currency).unwrap_or(&0)
-            + draft.opened.iter().filter(|&&it| it == currency).count();
-        let max_opened = self.governance.configuration().parameters.max_new_accounts as usize;
         let faults = [
-            (!self.is_signed_by(from, signers), WrongKey),
-            (payee_is_listed && !self.is_signed_by(to, signers), WrongKey),
-            ([payer, payee].iter().flatten().any(|account| account.is_frozen), Frozen),
-            (self.wallet(to).consent && !payee_is_listed, ConsentRequired),
             (mints && total + u128::from(amount) > u128::from(u64::MAX), Overflow),
             (!mints && payer.map_or(0, |it| it.balance - it.locked) < amount, InsufficientFunds),
-            (payee.is_none() && amount < rules.reserve, BelowReserve),
-            (payee.is_none() && opened >= max_opened, TooManyAccounts),
         ];
         unless_any(index, faults)?;
-        draft.opened.extend(payee.is_none().then_some(currency));
-
-        for (wallet, change, is_issuer) in
-            [(from, -i128::from(amount), mints), (to, amount.into(), redeems)]
-        {
-            let opened = Account { locked: rules.reserve, ..Account::default() };
-            let mut account = self.drafted(draft, (wallet, currency)).unwrap_or(opened);
-            if is_issuer {
-                draft.issued.push((currency, -change));
-            } else {
-                account.balance =
-                    (i128::from(account.balance) + change).try_into().expect("the total fits");
-            }
-            draft.accounts.retain(|(id, _)| *id != (wallet, currency));
-            draft.accounts.push(((wallet, currency), account));
-        }
+        self.book(draft, (from, currency), -i128::from(amount));
         Ok(())
+    }
+
+    fn book(&self, draft: &mut Draft, id @ (wallet, currency): AccountId, change: i128) {
+        let rules = self.rules(currency).expect("it was checked");
+        let opened = Account { locked: rules.reserve, ..Account::default() };
+        let mut account = self.drafted(draft, id).unwrap_or(opened);
+        if wallet == rules.issuer {
+            draft.issued.push((currency, -change));
+        } else {
+            account.balance =
+                (i128::from(account.balance) + change).try_into().expect("the total fits");
+        }
+        draft.accounts.retain(|(it, _)| *it != id);
+        draft.accounts.push((id, account));
     }
 
     fn change(
         &mut self,
-        signer: Signatory,
+        approvers: &[Signatory],
         rules: &CurrencyRules,
         sequence: u64,
-        setting: Setting,
+        setting: &Setting,
     ) -> Result<(), Failure> {
+        let (signer, is_guarded) = (approvers[0], self.policies.contains_key(&approvers[0].wallet));
         let (mut wallet, id) = (self.wallet(signer.wallet), (signer.wallet, rules.currency));
         let is_first = !self.wallets.contains_key(&signer.wallet);
-        let by_recovery_key = wallet.recovery_key == Some(signer.key);
-        let needs_recovery_key =
-            matches!(setting, Setting::RecoveryKey(_)) && wallet.recovery_key.is_some();
-        let may_sign = by_recovery_key || (wallet.signing_key == signer.key && !needs_recovery_key);
+        let by_recovery_key = !is_guarded && wallet.recovery_key == Some(signer.key);
         let count = if by_recovery_key { wallet.recovery_sequence } else { wallet.sequence };
         let account = self.account(id);
         let is_short = is_first && account.balance - account.locked < rules.reserve;
         unless_any(
             0,
             [
-                (!may_sign, WrongKey),
+                (!self.may_change(approvers, setting), WrongKey),
+                (self.is_short_of_keys(signer.wallet, approvers), ApprovalRequired),
                 (count != sequence, WrongSequence),
                 (is_short, InsufficientFunds),
                 (is_first && self.is_full(&self.with_settings, rules.currency), TooManyAccounts),
@@ -402,13 +501,19 @@ impl Replay {
         )?;
 
         wallet.sequence += 1;
-        if matches!(setting, Setting::RecoveryKey(key) if wallet.sequence > 1 || key == signer.wallet)
+        if is_guarded
+            || matches!(setting, Setting::Policy(_))
+            || matches!(*setting, Setting::RecoveryKey(key) if wallet.sequence > 1 || key == signer.wallet)
         {
             wallet.recovery_sequence = wallet.sequence;
         } else if by_recovery_key {
             wallet.recovery_sequence += 1;
         }
-        match setting {
+        match *setting {
+            Setting::Policy(None) => drop(self.policies.remove(&signer.wallet)),
+            Setting::Policy(Some(ref it)) => {
+                drop(self.policies.insert(signer.wallet, Guarded::by(it)))
+            }
             Setting::SigningKey(key) => wallet.signing_key = key,
             Setting::RecoveryKey(key) => wallet.recovery_key = Some(key),
             Setting::Consent(consent) => wallet.consent = consent,
@@ -432,7 +537,7 @@ impl Replay {
 
     fn freeze(
         &mut self,
-        is_by_issuer: bool,
+        (issuer, signers): (WalletId, &[Signatory]),
         id: AccountId,
         sequence: u64,
         is_frozen: bool,
@@ -441,7 +546,8 @@ impl Replay {
         unless_any(
             0,
             [
-                (!is_by_issuer, WrongKey),
+                (!self.is_signed_by(issuer, signers), WrongKey),
+                (self.is_short_of_keys(issuer, signers), ApprovalRequired),
                 (!exists, NoAccount),
                 (account.freezes != sequence, WrongSequence),
                 (account.freezes == 0 && self.is_full(&self.with_freezes, id.1), TooManyAccounts),
@@ -450,11 +556,6 @@ impl Replay {
         *self.with_freezes.entry(id.1).or_default() += u64::from(account.freezes == 0);
         self.accounts.insert(id, Account { is_frozen, freezes: sequence + 1, ..account });
         Ok(())
-    }
-
-    /// Whether the key that controls the wallet just now has signed for it.
-    fn is_signed_by(&self, wallet: WalletId, signers: &[Signatory]) -> bool {
-        signers.contains(&Signatory { wallet, key: self.wallet(wallet).signing_key })
     }
 
     fn wallet(&self, id: WalletId) -> Wallet {

@@ -1,0 +1,118 @@
+//! The steps of a hold (E25 to E27).
+
+use smallvec::SmallVec;
+use tidewater_protocol::{AddedParameter, HoldTerms, Leg, Rejection, Signatory, TransferId};
+
+use super::spending::{Charges, Spender};
+use super::{Entry, Failure, Request, check_parties, check_thawed, has_signed};
+use crate::accounts::AccountNumber;
+use crate::holds::Hold;
+use crate::wallet_hash::WalletHash;
+
+impl Entry<'_> {
+    /// E25.
+    pub(super) fn place(&mut self, request: &Request, terms: &HoldTerms) -> Result<(), Failure> {
+        if terms.expiry < self.timestamp {
+            return Err((0, Rejection::HoldExpired));
+        }
+        let (mut held, mut makers) = (SmallVec::<[_; 2]>::new(), (0, 0));
+        self.for_each_leg(&terms.legs, |entry, leg, index| {
+            let parties @ [payer, _] = entry.parties[index].map(|it| entry.controls.get(it));
+            match check_parties(request.signers, leg, parties) {
+                Err(Rejection::ConsentRequired) if leg.to == terms.resolver => {}
+                verdict => verdict?,
+            }
+            if let Some(control) = payer.filter(|_| leg.from == terms.resolver)
+                && let Some(policy) = &control.policy
+            {
+                makers = (policy.approvals(leg.from, request.signers), control.sequence);
+            }
+            let account = entry.check_funds(entry.debited(leg, index), leg.amount, payer)?;
+            entry.check_place(&terms.legs, index)?;
+            entry.undo_log.move_money(entry.accounts, [(account, true)], leg.amount);
+            held.push((account, leg.currency, leg.amount));
+            Ok(())
+        })?;
+        self.put(Hold::new(request.id, terms, &held, makers));
+        Ok(())
+    }
+
+    /// Each leg takes a place in its currency's room, and the hold ties up a reserve for each place.
+    fn check_place(&self, legs: &[Leg], index: usize) -> Result<(), Rejection> {
+        let currency = legs[index].currency;
+        let alike = |end| legs[..end].iter().filter(|leg| leg.currency == currency);
+        let reserve = i128::from(self.accounts.reserve(currency).expect("an account is in it"));
+        let limit = self.governance.configuration().parameters.get(AddedParameter::MaxHolds);
+        if alike(legs.len()).map(|leg| i128::from(leg.amount) - reserve).sum::<i128>() < 0 {
+            Err(Rejection::BelowReserve)
+        } else if self.holds.leg_count(currency) + alike(index).count() as u64 >= limit {
+            Err(Rejection::TooManyHolds)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Ends a hold: it gives all back, and then pays the `amounts` of a settlement (E26, E27).
+    pub(super) fn resolve(
+        &mut self,
+        signers: &[Signatory],
+        id: TransferId,
+        terms: &HoldTerms,
+        amounts: Option<&[u64]>,
+    ) -> Result<(), Failure> {
+        let charges = self.check_resolver(signers, id, terms, amounts)?;
+        for (index, leg) in terms.legs.iter().enumerate() {
+            let account = self.debited(leg, index).expect("the hold has debited it");
+            self.undo_log.move_money(self.accounts, [(account, false)], leg.amount);
+        }
+        self.for_each_leg(&terms.legs, |entry, &leg, index| {
+            let Some(amount @ 1..) = amounts.map(|amounts| amounts[index]) else { return Ok(()) };
+            let parties @ [from, _] = entry.parties[index];
+            check_thawed(leg.currency, parties.map(|it| entry.controls.get(it)))?;
+            entry.move_money(&Leg { amount, ..leg }, index, entry.controls.find(from))
+        })?;
+        self.put(Hold::vacant(id));
+        self.keep(charges);
+        Ok(())
+    }
+
+    /// Whether the hold is open, and these signers may end it so.
+    fn check_resolver(
+        &self,
+        signers: &[Signatory],
+        id: TransferId,
+        terms: &HoldTerms,
+        amounts: Option<&[u64]>,
+    ) -> Result<Charges, Failure> {
+        let (wallet, mut charges) = (signers[0].wallet, Charges::new());
+        let control = self.controls.get(WalletHash::of(&wallet));
+        has_signed(wallet, control, signers).map_err(|reason| (0, reason))?;
+        let hold = self.holds.get(&id).filter(|hold| hold.has_terms(terms));
+        let (makers, sequence) = hold.ok_or((0, Rejection::NoHold))?.makers;
+        if terms.expiry < self.timestamp {
+            return amounts.map_or(Ok(charges), |_| Err((0, Rejection::HoldExpired)));
+        }
+        if wallet != terms.resolver {
+            return Err((0, Rejection::WrongKey));
+        }
+        let makers = if control.is_some_and(|it| it.sequence == sequence) { makers } else { 0 };
+        let resolver = Spender { wallet, control, signers, makers };
+        for (index, &leg) in terms.legs.iter().enumerate() {
+            // Of another wallet's money it decides all, since the payee loses what goes back.
+            let paid = amounts.map_or(0, |amounts| amounts[index]);
+            if let amount @ 1.. = if leg.from == wallet { paid } else { leg.amount } {
+                let charged = self.charge(&resolver, &Leg { amount, ..leg }, &mut charges);
+                charged.map_err(|reason| (index, reason))?;
+            }
+        }
+        Ok(charges)
+    }
+
+    fn debited(&self, leg: &Leg, index: usize) -> Option<AccountNumber> {
+        self.accounts.find(self.parties[index][0], leg.currency)
+    }
+
+    fn put(&mut self, hold: Hold) {
+        self.holds.put(hold, self.undo_log.next_position(), &mut self.undo_log.holds);
+    }
+}

@@ -1,0 +1,112 @@
+//! What a payment and a hold must pass before their legs are judged: claims, and daily limits.
+
+use smallvec::SmallVec;
+use tidewater_protocol::{HoldTerms, Leg, Rejection, Signatory, WalletId};
+
+use super::{Entry, Failure, Request, has_signed};
+use crate::Fingerprint;
+use crate::controls::Control;
+use crate::policy::Approvals;
+use crate::references::{Term, fingerprint};
+
+/// The controls whose daily limits an order uses, as they are to be if it is applied.
+pub(super) type Charges = Vec<(WalletId, Control)>;
+
+/// A wallet whose keys have signed an order.
+pub(super) struct Spender<'a> {
+    pub wallet: WalletId,
+    pub control: Option<&'a Control>,
+    pub signers: &'a [Signatory],
+    /// Its keys that count as well (E30).
+    pub makers: Approvals,
+}
+
+impl Entry<'_> {
+    /// Pays the legs, or holds them if they are those of some `terms`.
+    pub(super) fn spend(
+        &mut self,
+        request: &Request,
+        legs: &[Leg],
+        terms: Option<&HoldTerms>,
+    ) -> Result<(), Failure> {
+        let (signers, mut charges) = (request.signers, Charges::new());
+        let payers = self.parties.iter().map(|&[from, _]| self.controls.get(from));
+        let debits = SmallVec::<[_; 2]>::from_iter(legs.iter().zip(payers));
+        let mut claims = SmallVec::<[_; 2]>::new();
+        // Without a wallet's key, nobody may learn what it has paid. One of the legs will fail.
+        if debits.iter().all(|&(leg, payer)| has_signed(leg.from, payer, signers) == Ok(true)) {
+            // E31: the same for every set of signers.
+            let first = debits.iter().position(|it| it.1.is_some_and(|it| it.policy.is_some()));
+            let content = (request.reference, legs, terms.is_some());
+            let whole = first.map(|index| (index, fingerprint("payment", &content)));
+            for (index, claim) in self.payers_claims(request, legs).chain(whole) {
+                if self.references.is_claimed(&claim, self.timestamp) {
+                    return Err((index, Rejection::DuplicateReference));
+                }
+                claims.push(claim);
+            }
+            for (index, &(leg, control)) in debits.iter().enumerate() {
+                if terms.is_none_or(|terms| terms.resolver != leg.from) {
+                    let payer = Spender { wallet: leg.from, control, signers, makers: 0 };
+                    self.charge(&payer, leg, &mut charges).map_err(|reason| (index, reason))?;
+                }
+            }
+        }
+        drop(debits);
+        match terms {
+            Some(terms) => self.place(request, terms)?,
+            None => self.pay(signers, legs)?,
+        }
+        if let Some(end) = self.governance.claim_end(self.timestamp).filter(|_| !claims.is_empty())
+        {
+            claims.sort_unstable();
+            claims.dedup();
+            self.references.add(Term { start: self.timestamp, end }, &claims);
+        }
+        self.keep(charges);
+        Ok(())
+    }
+
+    /// Each payer's claim on the reference, with the index of its leg (E22).
+    fn payers_claims(
+        &self,
+        request: &Request,
+        legs: &[Leg],
+    ) -> impl Iterator<Item = (usize, Fingerprint)> {
+        let is_known = |count| count == 0 || self.governance.configuration().has_named_payers();
+        let count =
+            request.id.deadline().payer_count().filter(|&it| request.claims && is_known(it));
+        let is_payers = move |leg: &Leg| match count {
+            None => false,
+            Some(0) => leg.is_guessed_payers_in(legs),
+            Some(count) => request.signers[..count].iter().any(|payer| payer.wallet == leg.from),
+        };
+        let debits = legs.iter().enumerate().filter(move |(_, leg)| is_payers(leg));
+        debits.map(|(index, leg)| (index, fingerprint("reference", &(leg.from, request.reference))))
+    }
+
+    /// Counts a leg against the spender's daily limit, if too few of its keys have signed (E29).
+    pub(super) fn charge(
+        &self,
+        &Spender { wallet, control, signers, makers }: &Spender,
+        leg: &Leg,
+        charges: &mut Charges,
+    ) -> Result<(), Rejection> {
+        let Some(control @ Control { policy: Some(policy), .. }) = control else { return Ok(()) };
+        policy.check_threshold(policy.approvals(wallet, signers) | makers).or_else(|reason| {
+            let place = charges.iter().position(|(_, it)| it.wallet == control.wallet);
+            let (_, charged) = match place {
+                Some(place) => &mut charges[place],
+                None => charges.push_mut((wallet, control.clone())),
+            };
+            let policy = charged.policy.as_mut();
+            policy.and_then(|it| it.spend(leg.currency, leg.amount, self.timestamp)).ok_or(reason)
+        })
+    }
+
+    pub(super) fn keep(&mut self, charges: Charges) {
+        for (wallet, control) in charges {
+            self.undo_log.put_control(self.controls, wallet, control);
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! Holds, each kept with all its terms.
+
+use tidewater_protocol::Rejection::*;
+use tidewater_protocol::{
+    AddedParameter, Digest, HoldTerms, Leg, Secret, Signatory, Timestamp, TransferId,
+};
+
+use super::{Draft, Failure, Replay, unless_any};
+
+pub(super) struct OpenHold {
+    terms: HoldTerms,
+    /// Those who signed for its payers.
+    makers: Vec<Signatory>,
+    /// The resolver's, when it was placed.
+    sequence: u64,
+}
+
+/// Whether a settlement keeps to the terms.
+pub(super) fn is_fair(terms: &HoldTerms, amounts: &[u64], secret: Option<Secret>) -> bool {
+    let first = terms.legs[0];
+    let has_one_payer = terms.legs.iter().all(|leg| leg.from == first.from);
+    let fits = |(leg, &amount): (&Leg, &u64)| {
+        let share = u128::from(leg.amount) * u128::from(amounts[0]) / u128::from(first.amount);
+        amount <= leg.amount && (has_one_payer || u128::from(amount) == share)
+    };
+    amounts.len() == terms.legs.len()
+        && terms.legs.iter().zip(amounts).all(fits)
+        && terms.lock == secret.map(|secret| Digest::sha256(&secret.0))
+}
+
+impl Replay {
+    pub fn is_open(&self, hold: TransferId) -> bool {
+        self.holds.contains_key(&hold)
+    }
+
+    pub(super) fn place(
+        &mut self,
+        id: TransferId,
+        signers: &[Signatory],
+        terms: &HoldTerms,
+        now: Timestamp,
+    ) -> Result<(), Failure> {
+        unless_any(0, [(now > terms.expiry, HoldExpired)])?;
+        let limit = self.governance.configuration().parameters.get(AddedParameter::MaxHolds);
+        let (mut draft, mut held_legs) = (Draft::default(), self.held_legs.clone());
+        for (index, leg) in (0..).zip(&terms.legs) {
+            self.check_parties(signers, index, leg, Some(terms.resolver))?;
+            self.try_debit(&mut draft, index, leg)?;
+            let alike = terms.legs.iter().filter(|it| it.currency == leg.currency);
+            let mean =
+                alike.clone().map(|it| u128::from(it.amount)).sum::<u128>() / alike.count() as u128;
+            let reserve = self.rules(leg.currency).expect("it was checked").reserve;
+            let count = held_legs.entry(leg.currency).or_default();
+            *count += 1;
+            unless_any(
+                index,
+                [(mean < reserve.into(), BelowReserve), (*count > limit, TooManyHolds)],
+            )?;
+        }
+        self.keep(draft);
+        self.held_legs = held_legs;
+        for leg in &terms.legs {
+            self.accounts.entry((leg.from, leg.currency)).or_default().held += leg.amount;
+        }
+        let mut makers = signers.to_vec();
+        makers.retain(|signer| terms.legs.iter().any(|leg| leg.from == signer.wallet));
+        let sequence = self.wallet(terms.resolver).sequence;
+        self.holds.insert(id, OpenHold { terms: terms.clone(), makers, sequence });
+        Ok(())
+    }
+
+    /// Settles a hold with these `amounts`, or releases it.
+    pub(super) fn resolve(
+        &mut self,
+        signers: &[Signatory],
+        (id, terms): (TransferId, &HoldTerms),
+        amounts: Option<&[u64]>,
+        now: Timestamp,
+    ) -> Result<(), Failure> {
+        let (wallet, has_expired) = (signers[0].wallet, now > terms.expiry);
+        let is_entitled =
+            self.is_signed_by(wallet, signers) && (has_expired || wallet == terms.resolver);
+        let is_open = self.holds.get(&id).is_some_and(|hold| hold.terms == *terms);
+        unless_any(
+            0,
+            [
+                (!is_entitled, WrongKey),
+                (!is_open, NoHold),
+                (is_open && has_expired && amounts.is_some(), HoldExpired),
+            ],
+        )?;
+        let (hold, mut approvers) = (&self.holds[&id], signers.to_vec());
+        if hold.sequence == self.wallet(wallet).sequence {
+            approvers.extend(&hold.makers);
+        }
+        let spender = (!has_expired && self.is_short_of_keys(wallet, &approvers)).then_some(wallet);
+        let paid = terms.legs.iter().zip(amounts.unwrap_or_default());
+        let paid = Vec::from_iter(paid.map(|(&leg, &amount)| Leg { amount, ..leg }));
+        let mut counted = Vec::from_iter(terms.legs.iter().map(|&leg| (spender, leg)));
+        for (index, (_, own)) in counted.iter_mut().enumerate().filter(|it| it.1.1.from == wallet) {
+            own.amount = paid.get(index).map_or(0, |it| it.amount);
+        }
+        self.within_limits(&counted, now, |it| it.pay_out(&terms.legs, &paid))?;
+        self.holds.remove(&id);
+        Ok(())
+    }
+
+    fn pay_out(&mut self, held: &[Leg], paid: &[Leg]) -> Result<(), Failure> {
+        let mut draft = Draft::default();
+        for leg in held {
+            self.book(&mut draft, (leg.from, leg.currency), leg.amount.into());
+        }
+        for (index, leg) in (0..).zip(paid).filter(|(_, leg)| leg.amount > 0) {
+            unless_any(index, [(self.meets_freeze(leg), Frozen)])?;
+            self.try_leg(&mut draft, index, leg)?;
+        }
+        self.keep(draft);
+        for leg in held {
+            self.accounts.entry((leg.from, leg.currency)).or_default().held -= leg.amount;
+            *self.held_legs.entry(leg.currency).or_default() -= 1;
+        }
+        Ok(())
+    }
+}
