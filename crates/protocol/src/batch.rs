@@ -296,6 +296,14 @@ impl Batch {
         self.payload.views()
     }
 
+    /// Brings the payload into this core's cache. One sweep takes far less time than a miss for
+    /// each transfer, which is what a walk through another thread's batch costs.
+    pub fn warm(&self) {
+        const CACHE_LINE_BYTES: usize = 64;
+        let lines = self.payload().as_chunks::<CACHE_LINE_BYTES>().0;
+        std::hint::black_box(lines.iter().fold(0, |sum, line| sum ^ line[0]));
+    }
+
     /// Where in the payload each transfer ends.
     pub fn ends(&self) -> &[u32] {
         &self.payload.ends
@@ -325,6 +333,7 @@ impl Batch {
     /// Checks everything but the senders' signatures.
     pub fn check_fields(&self, committee: &Committee) -> Result<(), BatchError> {
         self.header.check_limits(committee)?;
+        self.warm();
         if self.governs()
             && self.views().map(|it| it.weight()).sum::<usize>() != self.header.weight as usize
         {

@@ -2,10 +2,10 @@
 //! proofs of possession, and Ed25519 under the ZIP-215 rules for wallets.
 
 use std::ops::Deref;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use blst::min_sig::{self as bls, AggregatePublicKey, AggregateSignature};
-use blst::{BLST_ERROR, blst_scalar};
+use blst::{BLST_ERROR, Pairing, blst_p2_affine, blst_scalar};
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing as ed25519;
@@ -153,7 +153,7 @@ impl ProductionVerifier {
         Some(sum.to_public_key())
     }
 
-    fn verify_claims(&self, claims: &[Claim]) -> Option<BLST_ERROR> {
+    fn verify_claims(&self, claims: &[Claim]) -> Option<bool> {
         let keys: Vec<_> =
             claims.iter().map(|claim| self.joint_key(&claim.signers)).collect::<Option<_>>()?;
         let signatures: Vec<_> =
@@ -161,10 +161,10 @@ impl ProductionVerifier {
         let messages: Vec<_> = claims.iter().map(|claim| claim.message.as_slice()).collect();
         if let ([key], [signature], [message]) = (&keys[..], &signatures[..], &messages[..]) {
             // One claim cannot be offset by another, so it needs no weight.
-            return Some(signature.verify(true, message, SIGNATURE_SUITE, &[], key, false));
+            return Some(verify_alone(key, message, signature));
         }
         let weights: Vec<_> = claims.iter().map(|_| random_weight()).collect();
-        Some(bls::Signature::verify_multiple_aggregate_signatures(
+        let verdict = bls::Signature::verify_multiple_aggregate_signatures(
             &messages,
             SIGNATURE_SUITE,
             &keys.iter().collect::<Vec<_>>(),
@@ -173,7 +173,8 @@ impl ProductionVerifier {
             true,
             &weights,
             WEIGHT_BITS,
-        ))
+        );
+        Some(verdict == BLST_ERROR::BLST_SUCCESS)
     }
 }
 
@@ -193,7 +194,7 @@ impl Verifier for ProductionVerifier {
     }
 
     fn verify(&self, claims: &[Claim]) -> bool {
-        claims.is_empty() || self.verify_claims(claims) == Some(BLST_ERROR::BLST_SUCCESS)
+        claims.is_empty() || self.verify_claims(claims) == Some(true)
     }
 
     fn verify_transfers(&self, transfers: &[Transfer]) -> bool {
@@ -208,6 +209,7 @@ impl Verifier for ProductionVerifier {
         let count = views.iter().map(Vec::len).sum();
         let (mut messages, mut hints) = (Vec::with_capacity(count), Vec::with_capacity(count));
         for (batch, transfers) in batches.iter().zip(&views) {
+            batch.warm();
             transfers.iter().for_each(|transfer| messages.extend(signed_messages(transfer)));
             hints.extend(batch.hints().as_chunks().0.iter().map(Some));
             hints.resize(messages.len(), None);
@@ -215,6 +217,29 @@ impl Verifier for ProductionVerifier {
         let mut governing = batches.iter().filter(|it| it.governs()).flat_map(|it| it.views());
         verify_ed25519(&messages, &hints) && governing.all(|it| verify_key_proofs(&it.key_proofs()))
     }
+}
+
+/// Whether e(hash, key) · e(signature, −generator) = 1. The library's `verify` compares two pairings
+/// instead, which then share no squarings.
+fn verify_alone(key: &bls::PublicKey, message: &[u8], signature: &bls::Signature) -> bool {
+    static NEGATED_GENERATOR: LazyLock<blst_p2_affine> = LazyLock::new(|| {
+        const SIGN_BIT: u8 = 0x20;
+        let one: [u8; 32] = std::array::from_fn(|place| (place == 31).into());
+        let mut bytes =
+            bls::SecretKey::from_bytes(&one).expect("it is a key").sk_to_pk().compress();
+        bytes[0] ^= SIGN_BIT;
+        bls::PublicKey::uncompress(&bytes).expect("a point has a negative").into()
+    });
+    let (mut pairing, key) = (Pairing::new(true, SIGNATURE_SUITE), blst_p2_affine::from(*key));
+    // These refuse a signature outside the group, and a signature or a key at infinity.
+    if signature.validate(true).is_err()
+        || pairing.aggregate(&key, false, &(), false, message, &[]) != BLST_ERROR::BLST_SUCCESS
+    {
+        return false;
+    }
+    pairing.raw_aggregate(&NEGATED_GENERATOR, signature.into());
+    pairing.commit();
+    pairing.finalverify(None)
 }
 
 fn verify_ed25519(messages: &[SignedMessage], hints: &[Option<&Hint>]) -> bool {
