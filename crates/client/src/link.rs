@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures_util::StreamExt;
+use futures_util::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_protocol::{
     ProvenResults, Receipt, ReceiptError, Transfer, TransferId, Verified, check_inclusions,
 };
 use tidewater_rpc::{MAX_REQUEST_BYTES, Refusal, Replies, Subject, proto};
 use tokio::sync::mpsc;
-use tokio_stream::wrappers::ReceiverStream;
+use tokio::time;
 
 use crate::connection::Connection;
 use crate::dispatch::{CheckResult, Outgoing};
@@ -23,6 +23,10 @@ use crate::{Network, ReadError};
 
 /// As many of the largest transfers as fit in a request, with their framing.
 pub(crate) const TRANSFERS_PER_MESSAGE: usize = MAX_REQUEST_BYTES / (Transfer::MAX_BYTES + 8);
+
+/// A busy stream sends this many messages in a batch interval, unless they are full. A message costs
+/// a validator as much as ten transfers do, and they will wait there for a batch anyway.
+const MESSAGES_PER_BATCH: u32 = 32;
 
 /// What a link or a health check tells the driver. `Closed` is the last word of each link.
 pub(crate) enum News {
@@ -44,8 +48,7 @@ pub(crate) struct Answers {
     pub verified_at: Instant,
 }
 
-/// Opens a stream, and gives the queue that feeds it. Whatever has gathered in
-/// the queue leaves as one message, so batching adds no wait.
+/// Opens a stream, and gives the queue that feeds it.
 pub(crate) fn open(
     connection: Arc<Connection>,
     directory: Arc<Directory>,
@@ -82,11 +85,11 @@ async fn converse(
     outgoing: mpsc::Receiver<Outgoing>,
     news: &NewsSender,
 ) -> Result<(), ReadError> {
-    let longest = connection.network.committee().parameters().max_deadline_ahead();
+    let committee = connection.network.committee();
+    let longest = committee.parameters().max_deadline_ahead();
     let owed = Arc::new(Mutex::new(Owed::new(longest + LATEST_ANSWER)));
     let sent = owed.clone();
-    let requests = ReceiverStream::new(outgoing)
-        .ready_chunks(TRANSFERS_PER_MESSAGE)
+    let requests = gather(outgoing, committee.parameters().batch_interval() / MESSAGES_PER_BATCH)
         .inspect(move |gathered| sent.lock().add(gathered.iter().map(|it| it.id)))
         .map(|gathered| request(gathered.into_iter().map(|it| it.bytes)));
     let is_detour = connection.is_detour().await?;
@@ -101,6 +104,22 @@ async fn converse(
         let _ = news.send((connection.clone(), News::Answers(answers))).await;
     }
     Ok(())
+}
+
+/// Makes messages of what is queued. One that is not full is followed by a gap, so a transfer that
+/// comes alone does not wait.
+fn gather<T>(queue: mpsc::Receiver<T>, gap: Duration) -> impl Stream<Item = Vec<T>> {
+    // Timers round up to a millisecond.
+    let gap = gap.saturating_sub(Duration::from_millis(1));
+    stream::unfold((queue, time::Instant::now()), move |(mut queue, due)| async move {
+        if time::Instant::now() < due {
+            time::sleep_until(due).await;
+        }
+        let mut message = Vec::new();
+        let count = queue.recv_many(&mut message, TRANSFERS_PER_MESSAGE).await;
+        let due = time::Instant::now() + gap * u32::from(count < TRANSFERS_PER_MESSAGE);
+        (count > 0).then_some((message, (queue, due)))
+    })
 }
 
 pub(crate) fn request(transfers: impl Iterator<Item = Bytes>) -> proto::SubmitRequest {
@@ -133,4 +152,22 @@ async fn verify(
         receipts.extend(inclusions.into_iter().map(receipt).map(Verified::assume));
     }
     Ok(Answers { receipts, refused, pending, is_detour, verified_at: Instant::now() })
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_what_follows_a_message_with_room_left_waits() {
+        let (queue, queued) = mpsc::channel(2 * TRANSFERS_PER_MESSAGE);
+        let mut messages = std::pin::pin!(gather(queued, Duration::from_secs(3_600)));
+        let mut next_size = || messages.next().now_or_never().flatten().map(|it| it.len());
+        (0..=TRANSFERS_PER_MESSAGE).for_each(|_| queue.try_send(()).unwrap());
+        assert_eq!([next_size(), next_size()], [Some(TRANSFERS_PER_MESSAGE), Some(1)]);
+        queue.try_send(()).unwrap();
+        assert_eq!(next_size(), None);
+    }
 }
