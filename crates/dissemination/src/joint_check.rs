@@ -11,7 +11,16 @@ use tidewater_protocol::{Batch, Committee};
 use crate::Job;
 use crate::job::Work;
 
+/// A transfer's fields and id take this part of the time that its signature does.
+const TRANSFERS_PER_SIGNATURE: usize = 8;
+
 impl Job {
+    /// What checking a pushed batch costs, even one that we are excused from. Other jobs give zero.
+    pub fn cost_in_signatures(&self) -> usize {
+        let Work::Check { header, .. } = &self.0 else { return 0 };
+        self.unchecked_signatures().max((header.weight as usize).div_ceil(TRANSFERS_PER_SIGNATURE))
+    }
+
     /// At most how many client signatures [`Self::check_jointly`] could take off this job.
     pub fn unchecked_signatures(&self) -> usize {
         match &self.0 {

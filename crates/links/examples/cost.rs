@@ -55,7 +55,8 @@ impl Receiver for Forward {
 fn main() {
     let poll_gap_us = std::env::args().nth(1).map_or(0, |it| it.parse().expect("microseconds"));
     let mut configs = configs().into_iter();
-    let config = Config { poll_gap: Duration::from_micros(poll_gap_us), ..configs.next().unwrap() };
+    let poll_gaps = [Duration::from_micros(poll_gap_us); 3];
+    let config = Config { poll_gaps, ..configs.next().unwrap() };
     let others = threads();
     let (to_core, inbox) = mpsc::sync_channel(100_000);
     thread::Builder::new().name("core".into()).spawn(|| inbox.into_iter().count()).unwrap();
@@ -89,6 +90,7 @@ fn exchange(measured: &Links, peers: &[Links], lane: Lane, rate: u32, size_bytes
     let (mut due, gap) = (Instant::now(), Duration::from_secs(1) / rate / peers.len() as u32);
     for _ in 0..rate * SECONDS {
         measured.broadcast(lane, &frame);
+        measured.flush();
         for peer in peers {
             peer.send(ValidatorIndex(0), lane, &frame);
             due += gap;
@@ -127,7 +129,7 @@ fn configs() -> Vec<Config> {
         seeds: Vec::new(),
         listener,
         congestion_control: None,
-        poll_gap: Duration::ZERO,
+        poll_gaps: [Duration::ZERO; 3],
     };
     (0..).zip(listeners).map(config).collect()
 }

@@ -112,6 +112,6 @@ fn config(me: u8, hosts: &[String; 2]) -> Config {
         seeds: Vec::new(),
         listener: TcpListener::bind(address(me.into())).unwrap(),
         congestion_control: Some("bbr".into()),
-        poll_gap: Duration::ZERO,
+        poll_gaps: [Duration::ZERO; 3],
     }
 }

@@ -18,9 +18,9 @@ pub struct Config {
     pub listener: TcpListener,
     /// The TCP congestion control to ask for, such as `bbr`. A kernel that lacks it keeps its own.
     pub congestion_control: Option<String>,
-    /// The least time between two wake-ups of a lane's thread. A frame may wait this long at each
-    /// end, and in return one wake-up serves many frames.
-    pub poll_gap: Duration,
+    /// The least time between two looks at each lane's sockets, in the order of `Lane::ALL`. A frame
+    /// may wait this long to be read, and in return one wake-up serves many frames.
+    pub poll_gaps: [Duration; 3],
 }
 
 /// Who is connected in one epoch, and under which index.

@@ -6,6 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use bytes::{BufMut, Bytes};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use rustls::AlertDescription;
 use tidewater_protocol::{Epoch, Lane, ValidatorIndex};
@@ -77,15 +79,14 @@ pub(crate) async fn carry(peer: &PeerLinks, lane: Lane, stream: Stream) {
     let (reader, writer) = tokio::io::split(stream);
     let reset = peer.reset.notified();
     let _up = peer.mark_up(lane);
-    let reason = tokio::select! {
-        Err(reason) = connection.read_until_shut(reader) => reason,
-        Err(reason) = connection.write(writer) => reason,
-        () = connection.heartbeat.until_dead(&link.outbox), if lane == Lane::Control => {
-            peer.reset.notify_waiters();
-            Ended::Silent
-        }
-        () = reset => Ended::Reset,
-    };
+    // Unlike `select!`, this polls only the part that a frame has woken.
+    let mut parts = FuturesUnordered::from_iter([
+        connection.read_until_shut(reader).map(|Err(reason)| reason).boxed(),
+        connection.write(writer).map(|Err(reason)| reason).boxed(),
+        reset.map(|()| Ended::Reset).boxed(),
+    ]);
+    parts.extend((lane == Lane::Control).then(|| connection.until_silent().boxed()));
+    let reason = parts.next().await.expect("it has parts");
     if lane == Lane::Control {
         tracing::info!(peer = %peer.id(), %reason, "disconnected");
     } else {
@@ -122,6 +123,12 @@ impl Connection<'_> {
         self.controls.close_receive_window()?;
         tokio::time::sleep_until(until.expect("the link outlives its connections").into()).await;
         Err(Ended::Reopened)
+    }
+
+    async fn until_silent(&self) -> Ended {
+        self.heartbeat.until_dead(&self.link.outbox).await;
+        self.peer.reset.notify_waiters();
+        Ended::Silent
     }
 
     /// Pings and pongs count toward the rate, or they would be a way to flood.

@@ -37,6 +37,7 @@ mod lookups;
 mod outbox;
 mod private_line;
 mod renewal;
+mod rest;
 mod socket;
 mod statistics;
 mod table;

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::{Committee, Lane, ValidatorIndex};
@@ -12,6 +12,7 @@ use tokio::sync::Semaphore;
 use crate::greeting::Greeter;
 use crate::intake::MAX_OUTSIZE_REPAIRS;
 use crate::listener::Listener;
+use crate::rest::Rest;
 use crate::table::{SharedTable, TableMaker};
 use crate::{Config, Frame, PeerStatistics, Receiver, Roster};
 
@@ -41,17 +42,22 @@ pub struct Links {
     table: SharedTable,
     maker: TableMaker,
     greeter: Arc<Greeter>,
+    rests: [Arc<Rest>; 3],
     _runtimes: Vec<Runtime>,
 }
 
 impl Links {
     /// Starts listening and dialling. What arrives goes to `receiver`.
     pub fn start(config: Config, receiver: Arc<dyn Receiver>) -> Result<Self, StartError> {
-        let Config { network, roster, seeds, listener: port, congestion_control, poll_gap } =
+        let Config { network, roster, seeds, listener: port, congestion_control, poll_gaps } =
             config;
-        let mut runtimes = Vec::new();
+        let (mut runtimes, rests) = (Vec::new(), poll_gaps.map(|gap| Arc::new(Rest::new(gap))));
         for lane in Lane::ALL {
-            let rest = rest_between_polls(lane, poll_gap, receiver.clone());
+            let (rest, idler) = (rests[lane as usize].clone(), receiver.clone());
+            let rest = move || {
+                idler.on_idle(lane);
+                rest.take();
+            };
             let (mut builder, receiver) = (thread(LANE_THREADS[lane as usize]), receiver.clone());
             builder.on_thread_start(move || receiver.on_thread_start(lane)).on_thread_park(rest);
             runtimes.push(builder.build()?);
@@ -76,7 +82,7 @@ impl Links {
         accepting.spawn(listener.run(port));
         accepting.spawn(greeter.clone().run(seeds));
         runtimes.push(accepting);
-        Ok(Self { table, maker, greeter, _runtimes: runtimes })
+        Ok(Self { table, maker, greeter, rests, _runtimes: runtimes })
     }
 
     /// Changes the epoch, the guests or our own key. Peers that stay keep their connections.
@@ -95,6 +101,7 @@ impl Links {
 
     /// Queues `frame` for `peer` without blocking. Returns false if it was dropped instead.
     pub fn send(&self, peer: ValidatorIndex, lane: Lane, frame: &Frame) -> bool {
+        self.rests[lane as usize].on_queued();
         self.table.read().get(peer).is_some_and(|peer| peer.links.lane(lane).send(frame))
     }
 
@@ -109,6 +116,7 @@ impl Links {
         lane: Lane,
         frame_for: impl Fn(ValidatorIndex) -> Option<&'a Frame>,
     ) -> usize {
+        self.rests[lane as usize].on_queued();
         let table = self.table.read();
         let with_frame = |(index, peer)| Some((frame_for(index)?, peer));
         let mut peers: Vec<_> = table.members().filter_map(with_frame).collect();
@@ -116,6 +124,11 @@ impl Links {
             most_urgent_first(&mut peers, table.member_count, |(_, peer)| peer.live_round_trip());
         }
         peers.into_iter().filter(|(frame, peer)| peer.lane(lane).send(frame)).count()
+    }
+
+    /// Has what is queued sent now. Otherwise it may wait for its lane's [gap](Config::poll_gaps).
+    pub fn flush(&self) {
+        self.rests.iter().for_each(|rest| rest.flush());
     }
 
     /// Stops reading one lane of `peer` for a time, after the frame that is under way. If the time
@@ -161,18 +174,6 @@ fn thread(name: &'static str) -> Builder {
     builder.thread_name_fn(move || name.lock().take().unwrap_or("link-resolve").into());
     builder.worker_threads(1).max_blocking_threads(MAX_LOOKUPS).enable_all();
     builder
-}
-
-/// What a lane's thread does whenever it has run out of work. After a quiet spell it goes straight
-/// back to its sockets; while it is busy, it first lets frames gather.
-fn rest_between_polls(lane: Lane, gap: Duration, receiver: Arc<dyn Receiver>) -> impl Fn() {
-    let next_poll = Mutex::new(Instant::now());
-    move || {
-        receiver.on_idle(lane);
-        let mut next_poll = next_poll.lock();
-        std::thread::sleep(next_poll.saturating_duration_since(Instant::now()));
-        *next_poll = Instant::now() + gap;
-    }
 }
 
 #[cfg(test)]

@@ -121,7 +121,7 @@ pub fn configs<const N: usize>() -> [Config; N] {
             seeds: Vec::new(),
             listener,
             congestion_control: None,
-            poll_gap: Duration::from_micros(200),
+            poll_gaps: [Duration::from_micros(200); 3],
         }
     })
 }

@@ -53,6 +53,11 @@ impl Mailboxes {
         self.core.put(|inbox| inbox.push(Arrival::Answer(epoch, input, hold)));
     }
 
+    /// Wakes the core for what was put down quietly, if it has not looked since.
+    pub(crate) fn wake_core(&self) {
+        self.core.put_quietly(|inbox| inbox.has_unseen());
+    }
+
     /// Sleeps, unless the node stops meanwhile.
     pub(crate) fn rest(&self, duration: Duration) -> Result<(), Closed> {
         self.rest.pop_before(Instant::now() + duration).map(drop)

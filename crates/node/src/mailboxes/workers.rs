@@ -26,6 +26,13 @@ impl Task {
     pub(crate) fn unchecked_signatures(&self) -> usize {
         if let Self::Job(job, ..) = self { job.unchecked_signatures() } else { 0 }
     }
+
+    fn cost_in_signatures(&self) -> f64 {
+        match self {
+            Self::Job(Job::Dissemination(job), ..) => job.cost_in_signatures() as f64,
+            _ => 0.0,
+        }
+    }
 }
 
 /// A task, and since when it waits.
@@ -57,12 +64,17 @@ impl Workers {
     }
 
     /// A task that cannot begin yet wakes nobody: the first worker to finish will find it.
+    /// A batch waits for [`Self::wake`], since more may be about to join it.
     fn push(&self, rank: Rank, origin: Option<ValidatorIndex>, task: Task) {
         let now = Instant::now();
         self.schedule.put_quietly(|schedule| {
             schedule.push(rank, origin, (task, now));
-            schedule.has_work(now)
+            rank != Rank::Batches && schedule.has_work(now)
         });
+    }
+
+    pub(crate) fn wake(&self) {
+        self.schedule.put_quietly(|schedule| schedule.has_work(Instant::now()));
     }
 
     /// Ends a worker's last shift, and waits for its next.
@@ -73,7 +85,7 @@ impl Workers {
         let (next, has_more) = self.schedule.take(|schedule| {
             let now = Instant::now();
             last.take().into_iter().for_each(|last| schedule.end(now, last));
-            let next = schedule.begin(now, |(task, _)| task.unchecked_signatures() as f64);
+            let next = schedule.begin(now, |(task, _)| task.cost_in_signatures());
             self.readers.set_taken_cores(schedule.running());
             Some((next?, schedule.has_work(now)))
         })?;

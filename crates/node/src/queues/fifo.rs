@@ -14,6 +14,19 @@ impl<Item> Fifo<Item> {
         self.put(|queue| queue.push_back(entry));
     }
 
+    /// The item may lie there until the next [`Self::wake`].
+    pub(crate) fn push_quietly(&self, item: Item) {
+        let entry = (item, Instant::now());
+        self.put_quietly(|queue| {
+            queue.push_back(entry);
+            false
+        });
+    }
+
+    pub(crate) fn wake(&self) {
+        self.put_quietly(|queue| !queue.is_empty());
+    }
+
     /// Waits for the oldest item, and tells when it was pushed.
     pub(crate) fn pop(&self) -> Result<(Item, Instant), Closed> {
         self.take(VecDeque::pop_front)

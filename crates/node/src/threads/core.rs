@@ -125,6 +125,7 @@ impl<'a> Core<'a> {
         self.step(Input::Tick, None);
         let mut arrivals = Vec::new();
         loop {
+            self.flush();
             if let Some(ending) = self.ending.take() {
                 return Err(Stop::Failed(ending));
             }
@@ -150,6 +151,13 @@ impl<'a> Core<'a> {
                 self.watch_clock();
             }
         }
+    }
+
+    /// The frames and batches of one turn share a wake-up of each thread that they go to.
+    fn flush(&self) {
+        self.parts.links.flush();
+        self.parts.mailboxes.workers.wake();
+        self.parts.mailboxes.writes.wake();
     }
 
     /// Replaces the machine. The ledger, the store, the links and the waiting clients all stay.
@@ -229,7 +237,9 @@ impl<'a> Core<'a> {
             Action::Send { to, message } => peers::send(self.parts, &self.seat, &to, &message),
             Action::Run(job) => mailboxes.workers.push_job(job, epoch, hold),
             Action::Persist(record) => mailboxes.votes.push(record),
-            Action::Write(write @ Write::Batch(_)) => mailboxes.writes.push((write, hold.clone())),
+            Action::Write(write @ Write::Batch(_)) => {
+                mailboxes.writes.push_quietly((write, hold.clone()))
+            }
             Action::Write(write) => mailboxes.writes.push((write, None)),
             Action::Read(read) => mailboxes.reads.put_quietly(|reads| reads.push(epoch, read)),
             Action::Execute(assignment) => mailboxes.executions.push((epoch, assignment)),

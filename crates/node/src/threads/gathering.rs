@@ -8,13 +8,14 @@ use std::time::Duration;
 
 use tidewater_protocol::Committee;
 
-/// Of the block interval, which is longer on small machines.
-const POLLS_PER_BLOCK: u32 = 160;
+/// For each lane, in a block interval, which is longer on small machines. A transfer waits for the
+/// control lane four times, and for the batches' once.
+const POLLS_PER_BLOCK: [u32; 3] = [64, 20, 64];
 
-/// Between two wake-ups of a lane's thread: half a millisecond for 100 validators.
-pub(super) fn poll_gap(committee: &Committee) -> Duration {
-    let gap = committee.parameters().block_interval() / POLLS_PER_BLOCK;
-    gap * weight(committee.size()).min(1)
+/// Between two looks at each lane's sockets: for 100 validators, 1.25 ms, and 4 ms for batches.
+pub(super) fn poll_gaps(committee: &Committee) -> [Duration; 3] {
+    let interval = committee.parameters().block_interval() * weight(committee.size()).min(1);
+    POLLS_PER_BLOCK.map(|polls| interval / polls)
 }
 
 /// Between two syncs of the main log: five milliseconds for 100 validators.

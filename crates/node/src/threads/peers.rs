@@ -33,7 +33,7 @@ pub(crate) fn connect(
         seeds: settings.seeds.clone(),
         listener,
         congestion_control: Some(settings.congestion_control.clone()).filter(|it| !it.is_empty()),
-        poll_gap: gathering::poll_gap(&committee),
+        poll_gaps: gathering::poll_gaps(&committee),
     };
     Ok(Links::start(config, Arc::new(decoder))?)
 }
@@ -101,10 +101,10 @@ impl Receiver for Decoder {
                     self.metrics.recent.on_reached(from, vote);
                 }
                 let arrival = Arrival::Message { epoch, from, lane, message, credit };
-                // Waking the core costs more than a vote does, so small messages share a wake-up.
+                // Waking the core costs more than a vote does, so messages share a wake-up.
                 self.mailboxes.core.put_quietly(|inbox| {
                     inbox.push(arrival);
-                    lane != Lane::Control || inbox.has_full_turn()
+                    lane == Lane::Repair || inbox.has_full_turn()
                 });
             }
             None => self.metrics.count_malformed(from),
@@ -123,10 +123,8 @@ impl Receiver for Decoder {
         }
     }
 
-    fn on_idle(&self, lane: Lane) {
-        if lane == Lane::Control {
-            self.mailboxes.core.put_quietly(|inbox| inbox.has_unseen());
-        }
+    fn on_idle(&self, _: Lane) {
+        self.mailboxes.wake_core();
     }
 
     fn on_connected(&self, peer: ValidatorIndex) {

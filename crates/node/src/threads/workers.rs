@@ -5,7 +5,7 @@ use std::time::Instant;
 use tidewater_validator::{Input, Job};
 
 use super::Stop;
-use crate::mailboxes::Task;
+use crate::mailboxes::{Arrival, Task};
 use crate::parts::Parts;
 
 /// The main loop of a worker.
@@ -23,6 +23,7 @@ pub(crate) fn work(parts: &Parts) -> Result<(), Stop> {
             });
         }
         checks.into_iter().for_each(|(task, queued)| perform(parts, task, queued));
+        parts.mailboxes.wake_core();
         last = Some(shift);
     }
 }
@@ -34,7 +35,10 @@ fn perform(parts: &Parts, task: Task, queued: Instant) {
         Task::Job(_, epoch, _) if epoch != committee.epoch() => {}
         Task::Job(job, epoch, hold) => {
             let outcome = metrics.time_work(job.kind(), queued, || job.run(committee));
-            mailboxes.answer_core(epoch, Input::Done(outcome), hold);
+            mailboxes.core.put_quietly(|inbox| {
+                inbox.push(Arrival::Answer(epoch, Input::Done(outcome), hold));
+                false
+            });
         }
         Task::Admission => {
             metrics.time_work("check-submissions", queued, || admission.check(committee))
