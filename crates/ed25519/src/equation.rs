@@ -18,12 +18,19 @@ use hashbrown::HashMap;
 use rand::RngExt;
 
 use crate::number::Number;
-use crate::weighted_sum::WeightedSum;
+use crate::weighted_sum::{WeightedSum, words};
 use crate::{Hint, SignedMessage};
+
+/// The base point's encoding, with the other sign.
+const NEGATED_BASE: [u8; 32] = {
+    let mut encoding = ED25519_BASEPOINT_COMPRESSED.0;
+    encoding[31] ^= 0x80;
+    encoding
+};
 
 /// Points, each with the scalar `low + 2^128 × high`.
 pub(crate) struct Equation {
-    /// The base point, each key once, and then every R.
+    /// The negated base point, each key once, and then every R.
     pub points: Vec<[u8; 32]>,
     /// What each is said to have for x.
     pub hints: Vec<Option<Number>>,
@@ -48,18 +55,22 @@ impl Equation {
             batch.iter().map(|_| random.random::<i128>() & i128::MAX).collect();
 
         let mut base_sum = WeightedSum::default();
-        let mut key_sums = HashMap::with_capacity(batch.len());
+        let mut key_places = HashMap::with_capacity(batch.len());
+        let mut key_sums = Vec::with_capacity(batch.len());
         for (place, (signed, hash)) in batch.iter().zip(hashes(&batch)).enumerate() {
             let s = Some(halves(signed)[1]).filter(is_below_group_order)?;
-            base_sum.add(weights[place], &s);
-            let (_, sum) = key_sums.entry(&signed.key).or_insert((place, WeightedSum::default()));
-            sum.add(weights[place], &hash);
+            base_sum.add::<4>(weights[place], words(&s));
+            let key_place = *key_places.entry(&signed.key).or_insert_with(|| {
+                key_sums.push((place, WeightedSum::default()));
+                key_sums.len() - 1
+            });
+            key_sums[key_place].1.add(weights[place], hash);
         }
 
         let mut equation = Self::with_capacity(1 + key_sums.len() + batch.len());
-        equation.push(ED25519_BASEPOINT_COMPRESSED.0, Some(Number::BASE_X), &-base_sum.reduce());
-        for (key, (place, sum)) in &key_sums {
-            equation.push(**key, hint(*place, 0), &sum.reduce());
+        equation.push(NEGATED_BASE, Some(Number::BASE_X), &base_sum);
+        for (place, sum) in &key_sums {
+            equation.push(batch[*place].key, hint(*place, 0), sum);
         }
         equation.points.extend(batch.iter().map(|signed| halves(signed)[0]));
         equation.hints.extend((0..batch.len()).map(|place| hint(place, 1)));
@@ -76,8 +87,8 @@ impl Equation {
         }
     }
 
-    fn push(&mut self, point: [u8; 32], hint: Option<Number>, scalar: &Scalar) {
-        let (low, high) = split(scalar);
+    fn push(&mut self, point: [u8; 32], hint: Option<Number>, sum: &WeightedSum) {
+        let (low, high) = sum.reduce();
         self.points.push(point);
         self.hints.push(hint);
         self.low_halves.push(low);
@@ -96,27 +107,21 @@ pub(crate) fn halves(signed: &SignedMessage) -> [[u8; 32]; 2] {
 }
 
 /// Each signature's h.
-fn hashes(batch: &[&SignedMessage]) -> impl Iterator<Item = [u8; 64]> {
+fn hashes(batch: &[&SignedMessage]) -> Vec<[u64; 8]> {
     /// As many as are hashed side by side. Their copies stay in the nearest cache.
     const GROUP: usize = 8;
     let mut inputs: [Vec<u8>; GROUP] = Default::default();
-    let digests = batch.chunks(GROUP).flat_map(move |group| {
+    let mut hashes = Vec::with_capacity(batch.len());
+    for group in batch.chunks(GROUP) {
         for (input, signed) in inputs.iter_mut().zip(group) {
             input.clear();
-            for part in [&halves(signed)[0], &signed.key, signed.message] {
-                input.extend_from_slice(part);
-            }
+            input.extend_from_slice([halves(signed)[0], signed.key].as_flattened());
+            input.extend_from_slice(signed.message);
         }
-        Sha512::hash_many(&inputs[..group.len()], &Sequential)
-    });
-    digests.map(|digest| digest.0)
-}
-
-/// The low half is read as signed, and the high half makes up for that.
-fn split(scalar: &Scalar) -> (i128, i128) {
-    let [low, high] =
-        bytemuck::cast::<_, [[u8; 16]; 2]>(scalar.to_bytes()).map(i128::from_le_bytes);
-    (low, high + i128::from(low < 0))
+        let digests = Sha512::hash_many(&inputs[..group.len()], &Sequential);
+        hashes.extend(digests.iter().map(|digest| words(&digest.0)));
+    }
+    hashes
 }
 
 #[cfg(test)]

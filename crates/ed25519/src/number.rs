@@ -36,6 +36,10 @@ impl Number {
 
     /// Whether it counts as negative in a point's encoding.
     pub fn is_odd(self) -> bool {
+        // Nearly every number is spelled without overrun, and is plainly below p.
+        if self.0.iter().all(|&limb| limb < (1 << 51) - 1) {
+            return self.0[0] & 1 == 1;
+        }
         self.least_residue()[0] & 1 == 1
     }
 

@@ -42,12 +42,18 @@ impl<B: Backend> Point<B> {
         Self::complete(b - a, d - c, d + c, b + a)
     }
 
-    /// Nine multiplications.
+    /// Nine multiplications for each.
     #[inline(never)]
-    pub fn plus(&self, other: &Self) -> Self {
+    pub fn plus_all(&self, others: &[Self]) -> Self {
         self.backend().run(
             #[inline(always)]
-            || self.add(other),
+            || {
+                let mut sum = *self;
+                for other in others {
+                    sum = sum.add(other);
+                }
+                sum
+            },
         )
     }
 

@@ -8,7 +8,7 @@
 //! Every window walks all the points, only in another order. So the lanes stay in step, none is
 //! ever idle, and the running sums never leave the registers.
 
-use std::ops::Range;
+use std::array::from_fn;
 
 use crate::backend::{Backend, MAX_LANES};
 use crate::decode::Signs;
@@ -25,12 +25,15 @@ pub(crate) fn onto<B: Backend>(start: Point<B>, points: &[Signs], scalars: &[i12
     let (backend, mut total, mut end_bit) = (start.backend(), start, SCALAR_BITS);
     for width_bits in widths(B::LANES, scalars.len()) {
         let first_bit = end_bit - width_bits * B::LANES as u32;
-        let walks = Walks::new(scalars, first_bit..end_bit, width_bits);
+        let walks = backend.run(
+            #[inline(always)]
+            || Walks::new::<B>(scalars, first_bit, width_bits),
+        );
         let notes = backend.run(
             #[inline(always)]
             || walks.notes(backend, points),
         );
-        let windows = notes[1..].iter().fold(notes[0], |sum, note| sum.plus(note));
+        let windows = notes[0].plus_all(&notes[1..]);
         total = shift_in(total, &windows, width_bits);
         end_bit = first_bit;
     }
@@ -47,13 +50,20 @@ fn widths(lanes: usize, points: usize) -> impl Iterator<Item = u32> {
     evenly(best.expect("one bit a pass is always a choice"))
 }
 
-/// The window that begins at `first_bit`, in Booth's recoding: its top bit counts as negative,
-/// and the window above makes up for that by adding it.
-fn digit(scalar: i128, first_bit: u32, width_bits: u32) -> i16 {
-    let with_bit_below =
-        if first_bit == 0 { scalar << 1 } else { scalar >> (first_bit - 1) } as i16;
-    let unused_bits = i16::BITS - (width_bits + 1);
-    (((with_bit_below << unused_bits) >> unused_bits) + 1) >> 1
+/// The windows from `first_bit` up, in Booth's recoding: a window's top bit counts as negative, and
+/// the window above makes up for that by adding it.
+#[inline(always)]
+fn digits(scalar: i128, first_bit: u32, width_bits: u32) -> [i16; MAX_LANES] {
+    /// So many of the widest windows fit in a word.
+    const PER_WORD: u32 = 4;
+    let with_bit_below = if first_bit == 0 { scalar << 1 } else { scalar >> (first_bit - 1) };
+    let words = [with_bit_below as i64, (with_bit_below >> (PER_WORD * width_bits)) as i64];
+    let (mut digits, unused_bits) = ([0; MAX_LANES], i64::BITS - (width_bits + 1));
+    for (lane, digit) in (0..).zip(&mut digits) {
+        let window = words[(lane / PER_WORD) as usize] >> (lane % PER_WORD * width_bits);
+        *digit = (((window << unused_bits) >> unused_bits) as i16).wrapping_add(1) >> 1;
+    }
+    digits
 }
 
 /// One point's turn in a walk.
@@ -71,20 +81,30 @@ struct Walks {
 }
 
 impl Walks {
-    /// A counting sort for each window in `bits`.
-    fn new(scalars: &[i128], bits: Range<u32>, width_bits: u32) -> Self {
+    /// A counting sort for each lane's window, from `first_bit` up. They go side by side, so that
+    /// no count waits for the one before.
+    #[inline(always)]
+    fn new<B: Backend>(scalars: &[i128], first_bit: u32, width_bits: u32) -> Self {
         let largest_magnitude = 1 << (width_bits - 1);
+        let mut all_digits = vec![[0; MAX_LANES]; scalars.len()];
+        for (row, &scalar) in all_digits.iter_mut().zip(scalars) {
+            *row = digits(scalar, first_bit, width_bits);
+        }
+        let mut places = vec![[0_u32; MAX_LANES]; largest_magnitude + 1];
+        for row in &all_digits {
+            for (lane, digit) in row[..B::LANES].iter().enumerate() {
+                places[usize::from(digit.unsigned_abs())][lane] += 1;
+            }
+        }
+        let mut before = [0; MAX_LANES];
+        for counts in places.iter_mut().rev() {
+            (*counts, before) = (before, from_fn(|lane| before[lane] + counts[lane]));
+        }
         let mut steps = vec![[Turn::default(); MAX_LANES]; scalars.len()];
-        let (mut digits, mut places) = (Vec::new(), vec![0_u32; largest_magnitude + 1]);
-        for (lane, first_bit) in bits.step_by(width_bits as usize).enumerate() {
-            digits.clear();
-            digits.extend(scalars.iter().map(|&scalar| digit(scalar, first_bit, width_bits)));
-            places.fill(0);
-            digits.iter().for_each(|digit| places[usize::from(digit.unsigned_abs())] += 1);
-            places.iter_mut().rfold(0, |before, count| before + std::mem::replace(count, before));
-            for (point, &digit) in (0..).zip(&digits) {
+        for (point, row) in (0..).zip(&all_digits) {
+            for (lane, &digit) in row[..B::LANES].iter().enumerate() {
                 let magnitude = digit.unsigned_abs();
-                let place = &mut places[usize::from(magnitude)];
+                let place = &mut places[usize::from(magnitude)][lane];
                 steps[*place as usize][lane] = Turn { point, is_negative: digit < 0, magnitude };
                 *place += 1;
             }
@@ -121,7 +141,7 @@ fn shift_in<B: Backend>(mut total: Point<B>, windows: &Point<B>, width_bits: u32
     let mut window = *windows;
     for lane in (0..B::LANES).rev() {
         window.copy_lane(0, windows, lane);
-        total = total.times_two_to_the(width_bits).plus(&window);
+        total = total.times_two_to_the(width_bits).plus_all(std::slice::from_ref(&window));
     }
     total
 }
@@ -138,11 +158,12 @@ mod tests {
         for (lanes, points) in plans.into_iter().flatten() {
             for scalar in [0, 1, -1, i128::MIN, i128::MAX, i128::MAX / 3, rand::random()] {
                 let (mut spelled, mut first_bit) = (0_i128, SCALAR_BITS);
-                for width_bits in widths(lanes, points).flat_map(|width| vec![width; lanes]) {
-                    first_bit -= width_bits;
-                    let digit = digit(scalar, first_bit, width_bits);
-                    assert!(digit.abs() <= 1 << (width_bits - 1));
-                    spelled = (spelled << width_bits).wrapping_add(digit.into());
+                for width_bits in widths(lanes, points) {
+                    first_bit -= width_bits * lanes as u32;
+                    for &digit in digits(scalar, first_bit, width_bits)[..lanes].iter().rev() {
+                        assert!(digit.abs() <= 1 << (width_bits - 1));
+                        spelled = (spelled << width_bits).wrapping_add(digit.into());
+                    }
                 }
                 assert_eq!((spelled, first_bit), (scalar, 0));
             }

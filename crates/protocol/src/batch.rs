@@ -296,12 +296,14 @@ impl Batch {
         self.payload.views()
     }
 
-    /// Brings the payload into this core's cache. One sweep takes far less time than a miss for
+    /// Brings it into this core's cache. One sweep takes far less time than a miss for
     /// each transfer, which is what a walk through another thread's batch costs.
     pub fn warm(&self) {
         const CACHE_LINE_BYTES: usize = 64;
-        let lines = self.payload().as_chunks::<CACHE_LINE_BYTES>().0;
-        std::hint::black_box(lines.iter().fold(0, |sum, line| sum ^ line[0]));
+        for bytes in [self.hints(), self.payload()] {
+            let lines = bytes.as_chunks::<CACHE_LINE_BYTES>().0;
+            std::hint::black_box(lines.iter().fold(0, |sum, line| sum ^ line[0]));
+        }
     }
 
     /// Where in the payload each transfer ends.
