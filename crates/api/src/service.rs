@@ -167,6 +167,9 @@ impl Service {
         if query.next.is_some() && query.height.is_none() {
             return Err(CallError::Malformed("`next` needs a height".into()));
         }
+        if query.until.is_some() && (query.height.is_some() || query.challenge.is_some()) {
+            return Err(CallError::Malformed("`until` allows no height and no challenge".into()));
+        }
         // Only the latest height may be signed with a challenge, whoever has passed it on (K4).
         if query.challenge.is_some() && (query.height.is_some() || !query.signed) {
             return Err(CallError::Malformed("`challenge` needs `signed`, and no height".into()));

@@ -61,7 +61,7 @@ pub use network::{Network, Trust};
 pub use orders::unsigned;
 pub use outbox::{Outbox, OutboxError, Stored};
 pub use pipeline::{Completion, Completions, Counters, Route, Submission, Submitter};
-pub use reads::{Checkpoint, Follower, Resolution, WalletFollower};
+pub use reads::{Checkpoint, Follower, Resolution, StatementEvidence, WalletFollower};
 pub use saved_handovers::{Forgery, SavedHandovers};
 pub use signer::{SignError, Signer};
 pub use statement::{AccountStatement, StatementLine};

@@ -14,6 +14,7 @@
 //! `docs/ledger.md` describes the formats.
 
 mod archive;
+mod at_once;
 mod checkpoint;
 mod chunk;
 mod file_id;
@@ -27,7 +28,8 @@ mod shelf;
 mod sums;
 mod table;
 
-pub use archive::{Archive, Archiver, GROUP_CUTS, Item, Items, Work};
+pub use archive::{Archive, Archiver, GROUP_CUTS, Item, Items, Signposts, Work};
+pub use at_once::at_once;
 pub use checkpoint::{Checkpoint, Description, Manifest, Offer};
 pub use chunk::{Chunk, ChunkWriter};
 pub use file_id::{FileId, FileKind};

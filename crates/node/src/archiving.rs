@@ -6,7 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use tidewater_archive::{ArchiveConfig, PARALLEL_FILES};
-use tidewater_history::{Archive, Archiver, History, Work};
+use tidewater_history::{Archive, Archiver, History, Signposts, Work};
 use tidewater_protocol::Committee;
 use tidewater_replica::{take_up, take_up_all};
 use tidewater_storage::{Error, Store};
@@ -23,6 +23,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 pub(crate) struct Archiving {
     pub history: Arc<History>,
     pub archiver: Archiver,
+    pub signposts: Signposts,
     archive: Arc<Archive>,
     /// Stopping the threads closes the other, to end their requests.
     for_the_stop: Arc<Archive>,
@@ -52,7 +53,16 @@ impl Archiving {
         }
         let archiver =
             Archiver::new(archive.clone(), history.clone(), store.clone(), config.local_bytes());
-        Ok(Self { history, archiver, archive, for_the_stop, store: store.clone(), founders })
+        let signposts = Signposts::new(archive.clone(), history.clone());
+        Ok(Self {
+            history,
+            archiver,
+            signposts,
+            archive,
+            for_the_stop,
+            store: store.clone(),
+            founders,
+        })
     }
 
     pub(crate) fn take_up_all(&self) -> Result<(), Error> {

@@ -4,7 +4,7 @@
 //! *not* there, and what is the latest, it says only once it has confirmed that it is current (C9).
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tidewater_api::{
     Answers, Backend, BalanceAnswer, BalanceQuery, BlockPage, Caller, ClientId, HoldAnswer,
@@ -13,8 +13,8 @@ use tidewater_api::{
 };
 use tidewater_protocol::{
     Batch, BatchDigest, Committee, DebitCount, EpochShare, Epochs, Genesis, Governance, Height,
-    LatestGovernance, LatestHeight, Position, Signatory, Statement, Supply, Transfer, TransferId,
-    Uptime,
+    LatestGovernance, LatestHeight, Position, Signatory, Statement, Supply, Timestamp, Transfer,
+    TransferId, Uptime,
 };
 use tidewater_replica::{self as replica, Entry, ReadError, Reader, UnprovenEntry};
 use tidewater_validator::Input;
@@ -28,6 +28,9 @@ const SIGNATURE_POLLS: usize = 100;
 const SIGNATURE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Several round trips to a quorum, or a handover.
 const CONFIRMATION_WAIT: Duration = Duration::from_secs(2);
+/// A page of a statement ends after this long, since each record may wait for the archive. A search for
+/// a signpost may take as long again.
+const PAGE_TIME: Duration = Duration::from_secs(2);
 
 pub(crate) struct NodeBackend(pub(crate) Arc<Parts>);
 
@@ -123,10 +126,13 @@ impl Backend for NodeBackend {
     async fn balance(
         &self,
         caller: &Caller,
-        query: BalanceQuery,
+        mut query: BalanceQuery,
     ) -> Result<BalanceAnswer, Unavailable> {
         if query.height.is_none() {
             self.confirm_current(self.now()).await?;
+        }
+        if let Some(until) = query.until {
+            query.height = Some(self.closing_height(caller, until).await?);
         }
         self.read(caller, move |reader, seat| {
             let BalanceQuery { wallet, currency, height, next, debits, supply, .. } = query;
@@ -209,10 +215,18 @@ impl Backend for NodeBackend {
         let StatementQuery { wallet, currency, mut cursor, limit, proofs, debits, .. } = query;
         if cursor.is_none() {
             self.confirm_current(self.now()).await?;
+            let near = match query.until.filter(|_| query.near.is_none() && !debits) {
+                Some(until) => self.closing_height(caller, until).await.ok(),
+                None => query.near,
+            };
             // Fixed once, or a busy wallet would have a newer, unsigned entry at every poll.
-            let latest = move |reader: &Reader, _: &_| match debits {
-                true => reader.latest_debit((wallet, currency)),
-                false => reader.balance(wallet, currency, None).map(|(_, latest)| latest),
+            let latest = move |reader: &Reader, Pen(_, parts): &Pen| match near {
+                _ if debits => reader.latest_debit((wallet, currency)),
+                Some(height) => {
+                    let signposts = &parts.archiving.signposts;
+                    reader.movement_after(signposts, (wallet, currency), height, page_timer())
+                }
+                None => reader.balance(wallet, currency, None).map(|(_, latest)| latest),
             };
             cursor = self.read(caller, latest).await?;
         }
@@ -226,10 +240,14 @@ impl Backend for NodeBackend {
                         .map(|page| (proven(page.entries), page.next)),
                     false if debits => (reader.unproven_debits((wallet, currency), cursor, limit))
                         .map(|page| (unproven(page.entries), page.next)),
-                    true => (reader.statement(wallet, currency, cursor, limit))
-                        .map(|page| (proven(page.entries), page.next)),
-                    false => (reader.unproven_statement(wallet, currency, cursor, limit))
-                        .map(|page| (unproven(page.entries), page.next)),
+                    true => {
+                        (reader.statement_while((wallet, currency), cursor, limit, page_timer()))
+                            .map(|page| (proven(page.entries), page.next))
+                    }
+                    false => {
+                        (reader.unproven_statement((wallet, currency), cursor, limit, page_timer()))
+                            .map(|page| (unproven(page.entries), page.next))
+                    }
                 })
             })
         };
@@ -282,6 +300,17 @@ impl Backend for NodeBackend {
 }
 
 impl NodeBackend {
+    async fn closing_height(
+        &self,
+        caller: &Caller,
+        until: Timestamp,
+    ) -> Result<Height, Unavailable> {
+        let find = move |reader: &Reader, Pen(_, parts): &Pen| {
+            reader.closing_height(&parts.archiving.signposts, until)
+        };
+        self.read(caller, find).await
+    }
+
     /// `None` while the transfer is in the log and its receipt is not signed yet.
     async fn look_up(
         &self,
@@ -335,6 +364,12 @@ async fn once_signed<T, Read: Future<Output = Result<Option<T>, Unavailable>>>(
         tokio::time::sleep(SIGNATURE_POLL_INTERVAL).await;
     }
     Ok(None)
+}
+
+/// Says whether there is time left.
+fn page_timer() -> impl Fn() -> bool {
+    let began = Instant::now();
+    move || began.elapsed() < PAGE_TIME
 }
 
 fn if_signed<T>(read: Result<T, ReadError>) -> Result<Option<T>, ReadError> {

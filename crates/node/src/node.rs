@@ -240,6 +240,7 @@ fn spawn_disk_threads(
     for began in [Instant::now(); tidewater_archive::PARALLEL_FILES] {
         group.spawn_at(Priority::Upkeep, "archive", move |parts| threads::archive(parts, began))?;
     }
+    group.spawn_at(Priority::Upkeep, "signposts", threads::put_up_signposts)?;
     let cores = config.resources.planned_cores();
     group.spawn_at(Priority::Bulk, "serve", move |parts| threads::serve(parts, cores))?;
     Ok(())

@@ -124,6 +124,8 @@ pub struct BalanceQuery {
     pub debits: bool,
     /// Asks for a [`tidewater_protocol::Supply`] instead. The wallet must be the currency's issuer.
     pub supply: bool,
+    /// In place of a height: the first block from which on none is dated before this time.
+    pub until: Option<Timestamp>,
 }
 
 impl BalanceQuery {
@@ -134,6 +136,7 @@ impl BalanceQuery {
             currency,
             height: None,
             next: None,
+            until: None,
             signed: false,
             challenge: None,
             debits: false,
@@ -215,6 +218,8 @@ pub struct StatementQuery {
     pub currency: Currency,
     /// The previous page's [`StatementPage::next_cursor`], or `None` for the newest.
     pub cursor: Option<Position>,
+    /// Without a cursor: begins a few records after this block, and not at the newest.
+    pub near: Option<Height>,
     /// The most that are wanted.
     pub limit: usize,
     /// Whether each is to come with its receipt.
@@ -234,6 +239,7 @@ impl StatementQuery {
             wallet,
             currency,
             cursor: None,
+            near: None,
             limit,
             proofs: false,
             since: None,

@@ -179,14 +179,8 @@ async fn read_statements(validator: Arc<Validator>) -> Result<Infallible> {
             let (wallet, currency) = (record.transfer.sender(), Currency::USD);
             let limit = STATEMENT_RECORDS;
             let query = || StatementQuery {
-                wallet,
-                currency,
-                cursor: None,
-                limit,
                 proofs: true,
-                since: None,
-                until: None,
-                debits: false,
+                ..StatementQuery::newest(wallet, currency, limit)
             };
             with_retries(|| validator.statement(query())).await?;
         }

@@ -62,6 +62,9 @@ pub(super) struct BalanceOptions {
     height: Option<u64>,
     /// With a height of any age: the position of the account's first transfer after that height.
     next: Option<u64>,
+    /// In place of a height: the first block from which on none is dated before this time. A
+    /// validator that cannot tell says that the height is too old.
+    until: Option<u64>,
     /// Whether to sign the answer. f+1 equal answers confirm it.
     signed: bool,
     /// 32 random bytes in hexadecimal, with `signed` and without a height. The share is then on
@@ -92,9 +95,10 @@ pub(super) async fn balance(
 ) -> Reply<json::Balance> {
     let (
         Account { wallet, currency },
-        BalanceOptions { height, next, signed, challenge, debits, supply },
+        BalanceOptions { height, next, until, signed, challenge, debits, supply },
     ) = (account?.0, options?.0);
     let query = BalanceQuery {
+        until: until.map(Timestamp),
         wallet,
         currency,
         height: height.map(Height),
@@ -166,6 +170,8 @@ pub(super) struct StatementOptions {
     until: Option<u64>,
     /// The `next` of the previous page. Left out, the newest.
     cursor: Option<u64>,
+    /// Without a cursor: begin a few records after the block at this height, and not at the newest.
+    near: Option<u64>,
     /// 100 by default, and at most 200.
     limit: usize,
     /// Whether each record comes with its receipt.
@@ -189,9 +195,11 @@ pub(super) async fn statement(
     options: InQuery<StatementOptions>,
 ) -> Result<Response, CallError> {
     let Account { wallet, currency } = account?.0;
-    let StatementOptions { since, until, cursor, limit, proofs, debits } = options?.0;
+    let StatementOptions { since, until, cursor, near, limit, proofs, debits } = options?.0;
     let (cursor, since, until) = (cursor.map(Position), since.map(Timestamp), until.map(Timestamp));
-    let query = StatementQuery { wallet, currency, cursor, limit, proofs, since, until, debits };
+    let near = near.map(Height);
+    let query =
+        StatementQuery { wallet, currency, cursor, near, limit, proofs, since, until, debits };
     let page = service.statement(query).await?;
     page_of(&service, page.records, page.next_cursor).await
 }

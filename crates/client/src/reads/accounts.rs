@@ -119,6 +119,24 @@ async fn height_at(validator: &Validator, mut query: BalanceQuery) -> Result<Hei
     Ok(with_retries(|| validator.balance(query)).await?.balance.height)
 }
 
+/// A height from which on no block is dated before `until`. The signatures do not say that, so each
+/// must come from its signer itself, and not from a former URL (K4).
+pub(super) async fn confirm_closing_height(
+    roster: &Roster,
+    currency: Currency,
+    until: Timestamp,
+) -> Result<Height, ReadError> {
+    let latest = BalanceQuery::latest(WalletId::NOBODY, currency);
+    let query = BalanceQuery { until: Some(until), signed: true, ..latest };
+    let proof = confirm(roster, |validator| async move {
+        if validator.connection.is_detour().await? {
+            return Err(ReadError::Unconfirmed);
+        }
+        with_retries(|| validator.balance(query)).await.map(|it| (it.balance, it.share))
+    });
+    Ok(proof.await?.statement.height)
+}
+
 /// The balance, or with `debits` what the debit count holds.
 pub(super) async fn confirm_count(
     roster: &Roster,
@@ -133,7 +151,7 @@ pub(super) async fn confirm_count(
     Ok(proof.await?.statement.0)
 }
 
-async fn confirm_balance(
+pub(super) async fn confirm_balance(
     roster: &Roster,
     query: BalanceQuery,
 ) -> Result<Verified<Confirmed<Balance>>, ReadError> {

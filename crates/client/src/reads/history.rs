@@ -6,10 +6,12 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-use tidewater_protocol::{Balance, Currency, DebitCount, Height, Position, Timestamp, WalletId};
+use tidewater_protocol::{
+    Balance, Confirmed, Currency, DebitCount, Height, Position, Timestamp, WalletId,
+};
 use tidewater_rpc::{BalanceQuery, LogRecord, StatementQuery};
 
-use super::accounts::confirm_count;
+use super::accounts::{confirm_balance, confirm_closing_height, confirm_count};
 use super::race::race;
 use crate::connection::with_retries;
 use crate::error::expect;
@@ -37,6 +39,24 @@ impl From<Balance> for Checkpoint {
     }
 }
 
+/// What proves a statement complete: as many records as the two balances' counts differ by.
+#[derive(Clone, Debug)]
+pub struct StatementEvidence {
+    /// From before the period. `None` if the records begin with the account's first.
+    pub opening: Option<Confirmed<Balance>>,
+    /// From after the period, or else of the present.
+    pub closing: Confirmed<Balance>,
+    /// Oldest first, with their receipts.
+    pub records: Vec<LogRecord>,
+}
+
+/// A reading, with the balances that had to be confirmed for it.
+struct Reading<T> {
+    kept: Vec<T>,
+    opening: Option<Confirmed<Balance>>,
+    closing: Option<Confirmed<Balance>>,
+}
+
 #[derive(Clone, Copy)]
 pub(crate) enum Start {
     Since(Timestamp),
@@ -47,19 +67,21 @@ pub(crate) enum Start {
 #[derive(Clone, Copy)]
 pub(crate) struct End {
     closing: Balance,
+    /// An earlier height to end at instead, whose balance has yet to be confirmed.
+    earlier: Option<Height>,
     /// Whether the reading and both its counts are of debits alone (E23).
     debits: bool,
 }
 
 impl From<Balance> for End {
     fn from(closing: Balance) -> Self {
-        Self { closing, debits: false }
+        Self { closing, earlier: None, debits: false }
     }
 }
 
 impl From<DebitCount> for End {
     fn from(DebitCount(closing): DebitCount) -> Self {
-        Self { closing, debits: true }
+        Self { closing, earlier: None, debits: true }
     }
 }
 
@@ -72,16 +94,46 @@ impl Client {
         since: Option<Timestamp>,
         until: Option<Timestamp>,
     ) -> Result<AccountStatement, ReadError> {
-        let latest = self.confirmed_balance(wallet, currency).await?.statement;
+        let StatementEvidence { closing, records, .. } =
+            self.evidence(wallet, currency, since, until).await?;
         let (since, until) = (since.unwrap_or(Timestamp(0)), until.unwrap_or(Timestamp::NEVER));
-        let end = until.min(proven_until(&latest));
-        if since > end {
+        let end = until.min(proven_until(&closing.statement));
+        let rules = self.currency(currency).await?;
+        let of = |period| AccountStatement::new(rules, closing.statement, &records, period);
+        Ok(AccountStatement { post_dated: of(end..until).lines, ..of(since..end) })
+    }
+
+    /// An account's balance just before `time`, proven as a statement is.
+    pub async fn balance_at(
+        &self,
+        wallet: WalletId,
+        currency: Currency,
+        time: Timestamp,
+    ) -> Result<i128, ReadError> {
+        Ok(self.statement(wallet, currency, Some(time), Some(time)).await?.closing)
+    }
+
+    /// What [`Self::statement`] is made from. Its cost follows the period's length, and not its age.
+    pub async fn evidence(
+        &self,
+        wallet: WalletId,
+        currency: Currency,
+        since: Option<Timestamp>,
+        until: Option<Timestamp>,
+    ) -> Result<StatementEvidence, ReadError> {
+        let latest = self.confirmed_balance(wallet, currency).await?.into_inner();
+        let (since, until) = (since.unwrap_or(Timestamp(0)), until.unwrap_or(Timestamp::NEVER));
+        let (proven, mut end) = (proven_until(&latest.statement), End::from(latest.statement));
+        if since > until.min(proven) {
             return Err(ReadError::EmptyPeriod);
         }
-        let records = self.history(Start::Since(since), latest.into(), Some).await?;
-        let rules = self.currency(currency).await?;
-        let of = |period| AccountStatement::new(rules, latest, &records, period);
-        Ok(AccountStatement { post_dated: of(end..until).lines, ..of(since..end) })
+        if until < proven && end.closing.count > PAGE_RECORDS as u64 {
+            let height = confirm_closing_height(&self.directory().roster(), currency, until).await;
+            end.earlier = height.ok().filter(|&height| height < end.closing.height);
+        }
+        let Reading { kept, opening, closing } =
+            self.reading(Start::Since(since), end, Some).await?;
+        Ok(StatementEvidence { opening, closing: closing.unwrap_or(latest), records: kept })
     }
 
     /// Follows one account from a checkpoint on, without reading the log.
@@ -102,6 +154,15 @@ impl Client {
         end: End,
         keep: impl Fn(LogRecord) -> Option<T> + Copy,
     ) -> Result<Vec<T>, ReadError> {
+        Ok(self.reading(start, end, keep).await?.kept)
+    }
+
+    async fn reading<T>(
+        &self,
+        start: Start,
+        end: End,
+        keep: impl Fn(LogRecord) -> Option<T> + Copy,
+    ) -> Result<Reading<T>, ReadError> {
         let read = |roster: Arc<Roster>| async move {
             let verified = AtomicU32::new(0);
             let walk = |validator| history_from(&roster, validator, start, end, keep, &verified);
@@ -115,34 +176,39 @@ async fn history_from<T>(
     roster: &Roster,
     validator: &Validator,
     start: Start,
-    end @ End { closing, debits }: End,
+    end @ End { closing, earlier, debits }: End,
     keep: impl Fn(LogRecord) -> Option<T>,
     verified: &AtomicU32,
-) -> Result<Vec<T>, ReadError> {
-    let (mut kept, mut count, mut oldest) = (Vec::new(), 0, None::<(Position, Height)>);
+) -> Result<Reading<T>, ReadError> {
+    let mut reading = Reading { kept: Vec::new(), opening: None, closing: None };
+    let (mut count, mut oldest, mut next) = (0, None::<(Position, Height)>, None);
     let take = |record: LogRecord| {
-        (count, oldest) = (count + 1, Some((record.position, record.height)));
-        kept.extend(keep(record));
+        if record.height > earlier.unwrap_or(closing.height) {
+            next = Some(record.position);
+        } else {
+            (count, oldest) = (count + 1, Some((record.position, record.height)));
+            reading.kept.extend(keep(record));
+        }
     };
     let older = walk(validator, start, end, take, verified).await?;
-    kept.reverse();
+    reading.kept.reverse();
+
+    let latest = BalanceQuery::latest(closing.wallet, closing.currency);
+    let at = |height, next| BalanceQuery { height, next, signed: true, debits, ..latest };
+    if earlier.is_some() {
+        reading.closing = Some(confirm_balance(roster, at(earlier, next)).await?.into_inner());
+    }
+    let closing = reading.closing.as_ref().map_or(closing, |it| it.statement);
     let opening = match (start, older) {
         (Start::After(checkpoint), _) => checkpoint,
         (Start::Since(_), None) => Checkpoint::default(),
         (Start::Since(since), height) => {
-            let (wallet, currency) = (closing.wallet, closing.currency);
-            let next = oldest.map(|(position, _)| position);
-            let query = BalanceQuery {
-                wallet,
-                currency,
-                height,
-                next,
-                signed: true,
-                challenge: None,
-                debits,
-                supply: false,
+            let query = at(height, oldest.map(|(position, _)| position).or(next));
+            let opening = if debits {
+                confirm_count(roster, query).await?
+            } else {
+                reading.opening.insert(confirm_balance(roster, query).await?.into_inner()).statement
             };
-            let opening = confirm_count(roster, query).await?;
             expect(opening.timestamp < since, "the opening balance is too new")?;
             opening.into()
         }
@@ -150,15 +216,15 @@ async fn history_from<T>(
     let are_after = oldest.is_none_or(|(_, height)| height > opening.height);
     let are_all = closing.count.checked_sub(opening.count) == Some(count);
     expect(are_after && are_all, "a transfer was left out")?;
-    Ok(kept)
+    Ok(reading)
 }
 
-/// Takes the records between `start` and `closing`, newest first, and gives the height of the next older one.
+/// Takes the records from somewhere after the end back to `start`, and gives the height of the next older one.
 /// [`Validator::statement`] has checked that they are true, distinct and this account's.
 async fn walk(
     validator: &Validator,
     start: Start,
-    End { closing, debits }: End,
+    End { closing, earlier, debits }: End,
     mut take: impl FnMut(LogRecord),
     verified: &AtomicU32,
 ) -> Result<Option<Height>, ReadError> {
@@ -169,16 +235,16 @@ async fn walk(
     };
     let limit = due.saturating_add(SPARE_RECORDS).min(PAGE_RECORDS as u64) as usize;
     let newest = StatementQuery::newest(closing.wallet, closing.currency, limit);
-    let mut query = StatementQuery { proofs: true, debits, ..newest };
+    let mut query = StatementQuery { proofs: true, near: earlier, debits, ..newest };
     loop {
         let page = with_retries(move || validator.statement(query)).await?;
         verified.fetch_add(page.records.len() as u32, Relaxed);
-        for record in page.records.into_iter().filter(|record| record.height <= closing.height) {
+        for record in page.records {
             let is_too_old = match start {
                 Start::Since(since) => record.timestamp < since,
                 Start::After(checkpoint) => record.height <= checkpoint.height,
             };
-            if is_too_old {
+            if is_too_old && record.height <= earlier.unwrap_or(closing.height) {
                 return Ok(Some(record.height));
             }
             take(record);

@@ -19,7 +19,7 @@ use tidewater_rpc::{LogQuery, LogRecord, Lookup};
 pub use self::follower::Follower;
 use self::hedged::HedgedRead;
 pub(crate) use self::history::Start;
-pub use self::history::{Checkpoint, WalletFollower};
+pub use self::history::{Checkpoint, StatementEvidence, WalletFollower};
 use crate::roster::Roster;
 use crate::waits::POLL_INTERVAL;
 use crate::{Client, FullId, ReadError, SubmitError, sent_ids};

@@ -8,6 +8,8 @@ mod archiver;
 mod copying;
 mod ending;
 mod items;
+mod signpost_list;
+mod signposts;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -22,6 +24,7 @@ use tidewater_storage::{Error, FORMAT, Identity};
 
 pub use self::archiver::{Archiver, Work};
 pub use self::items::{Item, Items};
+pub use self::signposts::Signposts;
 use crate::{Description, FileId, FileKind, Pages, Remote};
 
 /// How many cuts share a folder, and an object of the table.

@@ -29,3 +29,12 @@ pub(crate) fn archive(parts: &Parts, began: Instant) -> Result<(), Stop> {
         }
     }
 }
+
+/// A chunk that is still being fetched fails it too, and the archiver tells of an archive that is down.
+pub(crate) fn put_up_signposts(parts: &Parts) -> Result<(), Stop> {
+    loop {
+        let step = parts.archiving.signposts.step();
+        let step = step.inspect_err(|error| tracing::debug!(%error, "cannot make signposts yet"));
+        parts.mailboxes.rest(if matches!(step, Ok(true)) { Duration::ZERO } else { IDLE_REST })?;
+    }
+}

@@ -22,7 +22,7 @@ mod serve;
 mod too_old;
 mod workers;
 
-pub(crate) use self::archive::archive;
+pub(crate) use self::archive::{archive, put_up_signposts};
 pub(crate) use self::core::{Core, Machines};
 pub(crate) use self::disk::{
     chunk, cut, execute, keep, persist_votes, prepare, repair, scrub, tally, write_log,

@@ -140,18 +140,29 @@ impl Reader {
         cursor: Option<Position>,
         limit: usize,
     ) -> Result<Statement, ReadError> {
-        self.movements((wallet, currency), cursor, limit, Self::proven)
+        self.statement_while((wallet, currency), cursor, limit, || true)
+    }
+
+    /// The same, but after the first transfer it goes on only while `has_time` says so.
+    pub fn statement_while(
+        &self,
+        account: (WalletId, Currency),
+        cursor: Option<Position>,
+        limit: usize,
+        has_time: impl Fn() -> bool,
+    ) -> Result<Statement, ReadError> {
+        self.movements(account, cursor, limit, has_time, Self::proven)
     }
 
     /// The same without receipts, as in [`Self::unproven_log`].
     pub fn unproven_statement(
         &self,
-        wallet: WalletId,
-        currency: Currency,
+        account: (WalletId, Currency),
         cursor: Option<Position>,
         limit: usize,
+        has_time: impl Fn() -> bool,
     ) -> Result<Statement<UnprovenEntry>, ReadError> {
-        self.movements((wallet, currency), cursor, limit, Self::unproven)
+        self.movements(account, cursor, limit, has_time, Self::unproven)
     }
 
     fn movements<E>(
@@ -159,11 +170,13 @@ impl Reader {
         (wallet, currency): (WalletId, Currency),
         cursor: Option<Position>,
         limit: usize,
+        has_time: impl Fn() -> bool,
         present: Present<E>,
     ) -> Result<Statement<E>, ReadError> {
         let next = cursor.or_else(|| self.shared.ledger.read().latest_movement(&wallet, currency));
         let mut page = Statement { entries: Vec::new(), next };
         while page.entries.len() < limit
+            && (page.entries.is_empty() || has_time())
             && let Some(position) = page.next
         {
             let read = |(run, link)| Ok((present(self, &run, Reading::OneEntry)?, link));

@@ -5,6 +5,7 @@
 
 mod auditors;
 mod balances;
+mod dates;
 mod debits;
 mod entries;
 mod guests;

@@ -257,7 +257,8 @@ fn h8_old_entries_without_proofs_need_no_new_signatures() {
     let statement = rig.reader().statement(wallet, Currency::USD, None, 200).unwrap();
     enter(&mut rig, &handover);
     assert_eq!(rig.reader().unproven_log(Position(0), 1_024), Ok(log));
-    let page = rig.reader().unproven_statement(wallet, Currency::USD, None, 200).unwrap();
+    let page =
+        rig.reader().unproven_statement((wallet, Currency::USD), None, 200, || true).unwrap();
     assert_eq!((page.entries, page.next), (unproven(statement.entries), None));
     assert_eq!(rig.replica.keeper.take_missing(), []);
 }

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_protocol::{Batch, BatchDigest, Block, Height, Reference, Transfer, TransferOrder};
+use tidewater_protocol::{
+    Batch, BatchDigest, Block, BlockHeader, Height, Reference, Timestamp, Transfer, TransferOrder,
+};
 use tidewater_testkit::{START, TestNetwork};
 
 /// Blocks are half a second apart, so this many reach well past a batch lifetime.
@@ -36,7 +38,10 @@ impl History {
     /// among them, and between those a batch that adds nothing at all.
     pub fn new() -> Self {
         // A cut every seventh block.
-        let network = TestNetwork::with_cuts(4, 700);
+        Self::of(TestNetwork::with_cuts(4, 700))
+    }
+
+    pub fn of(network: TestNetwork) -> Self {
         let (blocks, batches, logged, late) = Default::default();
         let mut history = Self { network, blocks, batches, logged, late };
         for number in 1..=BLOCKS {
@@ -85,6 +90,17 @@ impl History {
         self.late.push(late);
         let not_before = START + Duration::from_millis(now_ms);
         contents.iter().map(|transfers| network.batch(0, not_before, transfers)).collect()
+    }
+
+    /// As if the validators' clocks had been set back for one block.
+    pub fn set_date_back(&mut self, height: Height, date: Timestamp) {
+        let mut parent = self.network.committee.root().digest;
+        for block in &mut self.blocks {
+            let date = (block.height() == height).then_some(date);
+            let header = BlockHeader { parent, date, ..*block.header() };
+            *block = Block::new(header, block.certificates().to_vec()).into();
+            parent = block.digest();
+        }
     }
 
     pub fn block(&self, height: Height) -> Arc<Block> {

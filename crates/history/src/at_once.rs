@@ -1,0 +1,32 @@
+//! Waiting for many requests to a distant store at once.
+
+use std::thread;
+
+use tidewater_storage::Error;
+
+/// At 30 ms a request and 4 MiB each, so many bring over a gigabyte a second.
+const THREADS: usize = 16;
+
+/// Calls `read` for each item, on threads that end with the call. The answers are in order.
+///
+/// The simulator must never get here, since the order of the calls is left to chance.
+pub fn at_once<T: Sync, R: Send>(
+    items: &[T],
+    read: impl Fn(&T) -> Result<R, Error> + Sync,
+) -> Result<Vec<R>, Error> {
+    let read_all = |share: &[T]| share.iter().map(&read).collect::<Result<Vec<_>, _>>();
+    let mut shares = items.chunks(items.len().div_ceil(THREADS).max(1));
+    let own = shares.next().unwrap_or_default();
+    thread::scope(|scope| {
+        let start = |share| thread::Builder::new().spawn_scoped(scope, move || read_all(share));
+        let others = Vec::from_iter(shares.map(|share| start(share).map_err(|_| share)));
+        let mut answers = read_all(own)?;
+        for other in others {
+            answers.extend(match other {
+                Ok(thread) => thread.join().unwrap_or_else(|it| std::panic::resume_unwind(it))?,
+                Err(share) => read_all(share)?,
+            });
+        }
+        Ok(answers)
+    })
+}

@@ -1,0 +1,87 @@
+//! Finding the end of a past period.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_history::{Archive, Signposts};
+use tidewater_protocol::{Currency, Height, Outcome};
+use tidewater_replica::ReadError;
+use tidewater_storage::Identity;
+use tidewater_testkit::{START, TestNetwork};
+
+use crate::history::{BLOCKS, History};
+use crate::rig::Rig;
+
+fn signposts_of(rig: &Rig) -> Signposts {
+    let identity = Identity { network: rig.history.network.committee.network(), owner: 0 };
+    let archive = Arc::new(Archive::new(rig.objects(), identity, [0; 32]));
+    Signposts::new(archive, rig.reader().history().clone())
+}
+
+fn complete(rig: &Rig) -> Signposts {
+    let signposts = signposts_of(rig);
+    while signposts.step().unwrap() {}
+    signposts
+}
+
+/// The most movements that lie between a height and the one that is found after it.
+fn longest_walk(rig: &Rig, signposts: &Signposts) -> usize {
+    let (log, mut longest) = (rig.whole_log(), 0);
+    for wallet in [0, 3, 11, 22].map(|it| rig.history.network.wallet(it)) {
+        let own = log.iter().filter(|it| it.transfer.touches(wallet, Currency::USD));
+        let own = own.map(|it| it.receipt.entry()).filter(|it| it.outcome == Outcome::Applied);
+        let positions = Vec::from_iter(own.map(|it| it.position));
+        for height in (1..BLOCKS - 15).step_by(4).map(Height) {
+            let (reader, account) = (rig.reader(), (wallet, Currency::USD));
+            let found =
+                reader.movement_after(signposts, account, height, || true).unwrap().unwrap();
+            let way = reader.results_at(height).unwrap().next_position()..found;
+            assert!(way.start <= found && positions.contains(&found));
+            longest = longest.max(positions.iter().filter(|it| way.contains(it)).count());
+        }
+    }
+    longest
+}
+
+#[test]
+fn a4_signposts_lead_close_to_any_height_and_spoiled_ones_cost_only_time() {
+    // Enough cuts for a merged list.
+    let history = History::of(TestNetwork::with_cuts(4, 200));
+    let rig = Rig::aged(&history);
+    assert!(longest_walk(&rig, &signposts_of(&rig)) > 50);
+    let signposts = complete(&rig);
+    assert!(rig.cuts().len() > 32 && longest_walk(&rig, &signposts) <= 3);
+
+    let before = *rig.objects().requests.lock();
+    complete(&rig);
+    let after = *rig.objects().requests.lock();
+    assert!(
+        after.puts == before.puts && after.gets - before.gets < 70,
+        "a restart makes none again"
+    );
+
+    rig.objects()
+        .tamper("signposts/", |it| it.iter_mut().skip(67).step_by(12).for_each(|it| *it ^= 5));
+    assert!(longest_walk(&rig, &signposts) > 3);
+    rig.objects().tamper("signposts/", |it| it.truncate(it.len() - 1));
+    assert!(longest_walk(&rig, &complete(&rig)) <= 3);
+}
+
+#[test]
+fn a4_a_period_closes_only_where_no_later_block_can_be_dated_in_it() {
+    let mut history = History::new();
+    let at = |ms: u64| START + Duration::from_millis(ms);
+    history.set_date_back(Height(60), at(20_000));
+    let rig = Rig::aged(&history);
+    let (signposts, reader) = (signposts_of(&rig), rig.reader());
+    assert_eq!(reader.closing_height(&signposts, at(5_000)), Err(ReadError::TooOld));
+    while signposts.step().unwrap() {}
+    for ms in (250..60_000).step_by(250) {
+        let expected = match ms {
+            20_001..=30_000 => Err(ReadError::TooOld),
+            _ => Ok(Height(u64::div_ceil(ms, 500))),
+        };
+        assert_eq!(reader.closing_height(&signposts, at(ms)), expected, "{ms}");
+    }
+    assert_eq!(reader.closing_height(&signposts, at(60_001)), Err(ReadError::Behind));
+}
