@@ -1,6 +1,7 @@
 //! The history in an archive alone.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use tidewater_history::{Archive, Caching, Error, GROUP_CUTS, Item};
 use tidewater_protocol::{
@@ -8,15 +9,16 @@ use tidewater_protocol::{
 };
 
 use crate::chunks::OpenChunk;
-use crate::{Source, SourceError, Stretch};
+use crate::{Kept, Source, SourceError, Stretch};
 
 /// An archive's chunks up to its newest seal, and then its furthest ending.
+#[derive(Clone)]
 pub struct ArchivedHistory {
-    archive: Archive,
+    archive: Arc<Archive>,
     handovers: Vec<CertifiedHandover>,
-    cuts: Vec<Cut>,
+    cuts: Arc<Vec<Cut>>,
     /// With the tree over the cuts that it covers.
-    seal: Option<(CertifiedSeal, MerkleTree)>,
+    seal: Option<(CertifiedSeal, Arc<MerkleTree>)>,
     ending: Vec<Stretch>,
     batches: BTreeMap<BatchDigest, Batch>,
     chunk: OpenChunk,
@@ -31,7 +33,8 @@ impl ArchivedHistory {
         let ending_name = archive.endings()?.into_iter().next();
         let seal_name = archive.seals()?.next().transpose()?;
         let (cuts, seal, ending, batches, chunk) = Default::default();
-        let mut history = Self { archive, handovers, cuts, seal, ending, batches, chunk };
+        let mut history =
+            Self { archive: archive.into(), handovers, cuts, seal, ending, batches, chunk };
         seal_name.iter().try_for_each(|(_, name)| history.read(name))?;
         let ending_name = ending_name.filter(|(height, _)| *height >= history.chunked_height());
         ending_name.iter().try_for_each(|(_, name)| history.read(name))?;
@@ -58,7 +61,7 @@ impl ArchivedHistory {
         if let Some(seal) = seal {
             let covered = self.cuts.get(..=seal.statement.seal.cut.0 as usize);
             let leaves = covered.ok_or(Error::damaged(name, 0))?.iter().map(Cut::leaf).collect();
-            self.seal = Some((seal, MerkleTree::new(leaves)));
+            self.seal = Some((seal, MerkleTree::new(leaves).into()));
         }
         Ok(())
     }
@@ -70,7 +73,7 @@ impl ArchivedHistory {
         for cuts in groups.map(|group| self.archive.cuts(group)).chain([Ok(newest)]) {
             for cut in cuts? {
                 if cut.number.0 == self.cuts.len() as u64 {
-                    self.cuts.push(cut);
+                    Arc::make_mut(&mut self.cuts).push(cut);
                 }
             }
         }
@@ -110,7 +113,8 @@ impl Source for ArchivedHistory {
             seal: seal.clone(),
         });
         let copies = |id| Ok(vec![self.archive.pages(id, Caching::Bypassed)]);
-        Ok(Some(self.chunk.stretch((&cut, sealed), first, copies)?))
+        let next = self.cuts.get(cut.number.next().0 as usize).copied();
+        Ok(Some(self.chunk.stretch((&cut, sealed), (first, next), copies)?))
     }
 
     fn handovers(&mut self, after: Epoch) -> Result<Vec<CertifiedHandover>, SourceError> {
@@ -118,7 +122,16 @@ impl Source for ArchivedHistory {
     }
 
     fn batches(&mut self, digests: &[BatchDigest]) -> Result<Vec<Batch>, SourceError> {
-        let Some(first) = digests.first() else { return Ok(Vec::new()) };
-        Ok(Vec::from_iter(self.chunk.batch(*first)?.or_else(|| self.batches.get(first).cloned())))
+        let mut batches = self.chunk.batches(digests)?;
+        batches.extend(digests.get(batches.len()).and_then(|it| self.batches.get(it)).cloned());
+        Ok(batches)
+    }
+
+    fn kept(&self) -> Result<Vec<Kept>, SourceError> {
+        Kept::all(&self.archive, |number| Ok(self.cuts.get(number.0 as usize).copied()))
+    }
+
+    fn fork(&self) -> Option<Box<dyn Source + Send>> {
+        Some(Box::new(self.clone()))
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use serde::Serialize;
-use tidewater_ledger::{ExecutedBatch, ExecutedBlock, Ledger};
+use tidewater_ledger::{ExecutedBatch, ExecutedBlock, Ledger, Progress, Writing};
 use tidewater_protocol::{
     BatchDigest, Block, BlockDigest, Committee, Digest, Epoch, Height, OpeningBalances, Outcome,
     Timestamp,
@@ -14,7 +14,7 @@ use tidewater_protocol::{
 use crate::batches::CheckedBatches;
 use crate::chain::{Chain, Fetched};
 use crate::cuts::OpenCut;
-use crate::{AuditError, Finding, Source};
+use crate::{AuditError, Finding, Kept, Source};
 
 /// What has been checked and found sound.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -42,21 +42,41 @@ pub struct Summary {
 
 /// An audit under way.
 pub struct Audit {
-    chain: Chain,
+    pub(crate) chain: Chain,
     ledger: Ledger,
     cut: OpenCut,
     /// The batches ordered so far that are still in force, by expiry.
     ordered: BTreeSet<(Timestamp, BatchDigest)>,
-    summary: Summary,
+    pub(crate) summary: Summary,
 }
 
 impl Audit {
     /// Starts at genesis.
     pub fn new(committee: Arc<Committee>, opening: &OpeningBalances) -> Self {
+        Self::after(Ledger::new(&committee, opening), Chain::new(committee))
+    }
+
+    /// Starts after a checkpoint. It believes the quorum that sealed it, and nothing else.
+    pub fn from_checkpoint(
+        founders: Arc<Committee>,
+        source: &mut dyn Source,
+        kept: &Kept,
+    ) -> Result<Self, AuditError> {
+        let failed = |finding| AuditError { height: kept.cut.last_height, finding };
+        let mut chain = Chain::new(founders);
+        chain.skip_to(source, &kept.cut).map_err(failed)?;
+        let (ledger, recent) = kept.load().map_err(Finding::Unreadable).map_err(failed)?;
+        let headers = recent.iter().flat_map(|block| block.batches());
+        let in_force = headers.filter(|it| it.expiry >= ledger.head().timestamp);
+        let ordered = in_force.map(|it| (it.expiry, it.digest())).collect();
+        Ok(Self { ordered, ..Self::after(ledger, chain) })
+    }
+
+    fn after(ledger: Ledger, chain: Chain) -> Self {
         let summary = Summary {
-            height: Height(0),
-            block: committee.root().digest,
-            epoch: committee.epoch(),
+            height: ledger.head().height,
+            block: ledger.head().block,
+            epoch: chain.committee.epoch(),
             batches: 0,
             transfers: 0,
             applied: 0,
@@ -64,13 +84,7 @@ impl Audit {
             results_confirmed: 0,
             results_unsigned: 0,
         };
-        Self {
-            ledger: Ledger::new(&committee, opening),
-            chain: Chain::new(committee),
-            cut: OpenCut::default(),
-            ordered: BTreeSet::new(),
-            summary,
-        }
+        Self { ledger, chain, cut: OpenCut::default(), ordered: BTreeSet::new(), summary }
     }
 
     /// Demands that the source's handovers include those with these hashes.
@@ -86,20 +100,61 @@ impl Audit {
         last: Height,
         mut on_block: impl FnMut(&Summary),
     ) -> Result<Summary, AuditError> {
-        while self.summary.height < last {
-            self.check_stretch(source, last, &mut on_block)
-                .map_err(|finding| AuditError { height: self.summary.height.next(), finding })?;
-        }
+        self.advance(source, last, |_, summary| {
+            on_block(summary);
+            true
+        })?;
         let proven = self.chain.prove(source, self.ledger.head());
         proven.map_err(|finding| AuditError { height: last, finding })?;
         Ok(self.summary)
+    }
+
+    /// Replays up to `last`, or until `goes_on` says no. The last few blocks are not proven final yet.
+    pub(crate) fn advance(
+        &mut self,
+        source: &mut dyn Source,
+        last: Height,
+        mut goes_on: impl FnMut(&Block, &Summary) -> bool,
+    ) -> Result<(), AuditError> {
+        let mut is_wanted = true;
+        while self.summary.height < last && is_wanted {
+            self.check_stretch(source, last, &mut |block, it| is_wanted = goes_on(block, it))
+                .map_err(|finding| AuditError { height: self.summary.height.next(), finding })?;
+        }
+        Ok(())
+    }
+
+    /// A hash of all that the verdict on later blocks depends on, at the end of a cut.
+    pub(crate) fn fingerprint(&mut self) -> Digest {
+        let mut writing = Writing::new(&self.ledger.pin(), None);
+        loop {
+            match writing.step(&self.ledger) {
+                Progress::Advanced => {}
+                Progress::File(bytes) => writing.name_file(Digest::blake3(&bytes)),
+                Progress::Done => break,
+            }
+        }
+        self.ledger.unpin();
+        Digest::of("audited state", &(writing.layout(), &self.ordered, self.summary.epoch))
+    }
+
+    /// Goes on from where a `part` has ended that began in this very state.
+    pub(crate) fn append(&mut self, part: Self) {
+        let Self { summary: before, chain, .. } = std::mem::replace(self, part);
+        self.chain.trusted = chain.trusted;
+        self.summary.batches += before.batches;
+        self.summary.transfers += before.transfers;
+        self.summary.applied += before.applied;
+        self.summary.rejected += before.rejected;
+        self.summary.results_confirmed += before.results_confirmed;
+        self.summary.results_unsigned += before.results_unsigned;
     }
 
     fn check_stretch(
         &mut self,
         source: &mut dyn Source,
         last: Height,
-        on_block: &mut dyn FnMut(&Summary),
+        on_block: &mut dyn FnMut(&Block, &Summary),
     ) -> Result<(), Finding> {
         let Fetched { blocks, cut, results } =
             self.chain.fetch(source, self.summary.height.next())?;
@@ -128,7 +183,7 @@ impl Audit {
             self.summary.results_confirmed += sealed_blocks;
             self.summary.results_unsigned -= sealed_blocks;
             self.summary.epoch = self.chain.committee.epoch();
-            on_block(&self.summary);
+            on_block(block, &self.summary);
             // Ordering runs ahead. What it committed beyond the last block is not in the log.
             if has_ended {
                 break;

@@ -39,6 +39,26 @@ impl Chain {
         Self { epochs, trusted: Vec::new(), committee, seal: None, anchor: None }
     }
 
+    pub fn founders(&self) -> Arc<Committee> {
+        self.epochs.first().clone()
+    }
+
+    /// Moves to the end of `cut`, if a quorum of its epoch or of a later one has sealed it.
+    pub fn skip_to(&mut self, source: &mut dyn Source, cut: &Cut) -> Result<(), Finding> {
+        let stretch = source.stretch(cut.last_height).map_err(Finding::Unreadable)?;
+        let sealed = stretch.and_then(|it| it.sealed).filter(|sealed| sealed.cut == *cut);
+        self.follow(source)?;
+        self.committee = self.committee_at(cut.last_height);
+        self.check_seal(sealed.ok_or(Finding::Unreadable("the checkpoint has no seal".into()))?)?;
+        self.committee = self.committee_at(cut.last_height.next());
+        self.anchor = Some((cut.last_height, cut.last_block));
+        Ok(())
+    }
+
+    fn committee_at(&self, height: Height) -> Arc<Committee> {
+        self.epochs.committee(self.epochs.epoch_at(height)).expect("it is verified")
+    }
+
     /// Blocks from `first` on. If they come without a commit, they are proven only once their hashes
     /// have led to one, to a sealed cut's end or to the handover.
     pub fn fetch(&mut self, source: &mut dyn Source, first: Height) -> Result<Fetched, Finding> {

@@ -1,45 +1,90 @@
 //! Reading a history from its chunks, one after another.
 
-use tidewater_history::{Chunk, Error, FileId, Pages};
+use std::ops::Range;
+use std::thread::{self, JoinHandle};
+
+use rayon::prelude::*;
+use tidewater_history::{Chunk, Error, FileId, Pages, at_once};
 use tidewater_protocol::{Batch, BatchDigest, Cut, Height, SealedCut};
 
 use crate::Stretch;
 
 const STRETCH_BLOCKS: usize = 1_024;
+/// What one request asks of a store.
+const PIECE_BYTES: u64 = 4 << 20;
 
 /// The chunk that the last stretch came from. It is held whole, which spares a distant store many
-/// small reads, and shows that every page is intact.
+/// small reads, and shows that every page is intact. The next is read meanwhile.
 #[derive(Default)]
-pub(crate) struct OpenChunk(Option<Chunk>);
+pub(crate) struct OpenChunk {
+    chunk: Option<Chunk>,
+    next: Option<(FileId, JoinHandle<Result<Chunk, Error>>)>,
+}
+
+/// The clone has none open.
+impl Clone for OpenChunk {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
+}
 
 impl OpenChunk {
     /// Blocks of `cut` from `first` on. Each of its `copies` must be intact.
     pub fn stretch(
         &mut self,
         (cut, sealed): (&Cut, Option<SealedCut>),
-        first: Height,
-        copies: impl FnOnce(FileId) -> Result<Vec<Pages>, Error>,
+        (first, next_cut): (Height, Option<Cut>),
+        copies: impl Fn(FileId) -> Result<Vec<Pages>, Error>,
     ) -> Result<Stretch, Error> {
         let id = FileId::chunk(cut);
-        let chunk = match self.0.take().filter(|chunk| chunk.pages().id() == id) {
+        let chunk = match self.chunk.take().filter(|chunk| chunk.pages().id() == id) {
             Some(chunk) => chunk,
             None => {
-                let mut bytes = Vec::new();
-                for copy in copies(id)? {
-                    bytes.clear();
-                    copy.parts()
-                        .try_for_each(|part| part.map(|it| bytes.extend_from_slice(&it)))?;
-                }
-                Chunk::open(Pages::new(id, bytes))?
+                let early = self.next.take().filter(|next| next.0 == id);
+                let early = early.and_then(|(_, thread)| thread.join().ok()?.ok());
+                let chunk = early.map_or_else(|| read_whole(id, copies(id)?), Ok)?;
+                self.next = next_cut.as_ref().map(FileId::chunk).map(|id| {
+                    let copies = copies(id);
+                    (id, thread::spawn(move || read_whole(id, copies?)))
+                });
+                chunk
             }
         };
         let heights = (first.0..=cut.last_height.0).take(STRETCH_BLOCKS);
         let blocks = heights.map(|height| chunk.block(Height(height))).collect::<Result<_, _>>()?;
-        self.0 = Some(chunk);
+        self.chunk = Some(chunk);
         Ok(Stretch { blocks, sealed, ..Stretch::default() })
     }
 
-    pub fn batch(&self, digest: BatchDigest) -> Result<Option<Batch>, Error> {
-        self.0.as_ref().map_or(Ok(None), |chunk| chunk.batch(digest))
+    /// The first few of these. Decoding a batch hashes it, so all cores share that.
+    pub fn batches(&self, digests: &[BatchDigest]) -> Result<Vec<Batch>, Error> {
+        let Some(chunk) = &self.chunk else { return Ok(Vec::new()) };
+        let wanted = digests.par_iter().take(4 * rayon::current_num_threads());
+        let mut read = wanted.map(|&it| chunk.batch(it)).collect::<Vec<_>>().into_iter();
+        let Some(first) = read.next().transpose()?.flatten() else { return Ok(Vec::new()) };
+        Ok([first].into_iter().chain(read.map_while(|it| it.ok()?)).collect())
     }
+}
+
+fn read_whole(id: FileId, copies: Vec<Pages>) -> Result<Chunk, Error> {
+    let mut pieces = Vec::new();
+    for copy in copies {
+        // The last page proves the size, which a forger could have chosen.
+        copy.read(id.size_bytes.saturating_sub(1)..id.size_bytes)?;
+        let starts = Vec::from_iter((0..id.size_bytes).step_by(PIECE_BYTES as usize));
+        pieces.clear();
+        pieces =
+            at_once(&starts, |&start| copy.read(start..id.size_bytes.min(start + PIECE_BYTES)))?;
+    }
+    Chunk::open(Pages::new(id, move |Range { start, end }: Range<u64>| {
+        let cut_out = |number: u64| {
+            let (piece, offset) = (&pieces[number as usize], number * PIECE_BYTES);
+            piece.slice(
+                start.saturating_sub(offset) as usize..piece.len().min((end - offset) as usize),
+            )
+        };
+        let mut slices =
+            Vec::from_iter((start / PIECE_BYTES..end.div_ceil(PIECE_BYTES)).map(cut_out));
+        Ok(if slices.len() == 1 { slices.remove(0) } else { slices.concat().into() })
+    }))
 }

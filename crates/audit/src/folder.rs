@@ -1,21 +1,24 @@
 //! The history in a data folder.
 
+use std::sync::Arc;
+
 use tidewater_history::{Archive, Caching, FileId, GROUP_CUTS, Pages, Shelf, Table};
 use tidewater_protocol::{Batch, BatchDigest, CertifiedHandover, Epoch, Height};
 use tidewater_storage::{Error, Store};
 
 use crate::chunks::OpenChunk;
-use crate::{Source, SourceError, Stretch};
+use crate::{Kept, Source, SourceError, Stretch};
 
 /// How much of the write log is read at a time.
 const STRETCH_BYTES: usize = 1 << 20;
 
 /// A stopped validator's chunks and write log.
+#[derive(Clone)]
 pub struct DataFolder {
     store: Store,
     shelf: Shelf,
-    table: Table,
-    archive: Option<Archive>,
+    table: Arc<Table>,
+    archive: Option<Arc<Archive>>,
     chunk: OpenChunk,
 }
 
@@ -25,9 +28,9 @@ impl DataFolder {
         let shelf = Shelf::new(store.disk(), 0);
         Self {
             store,
-            table: Table::open(shelf.clone()),
+            table: Table::open(shelf.clone()).into(),
             shelf,
-            archive,
+            archive: archive.map(Arc::new),
             chunk: OpenChunk::default(),
         }
     }
@@ -71,8 +74,9 @@ impl Source for DataFolder {
         if let Some(cut) = table.by_height(first)? {
             let sealed = table.sealed(cut, store.newest_seal())?;
             if sealed.is_some() || store.block(first)?.is_none() {
-                let copies = |id| copies(shelf, archive.as_ref(), id);
-                return Ok(Some(chunk.stretch((&cut, sealed), first, copies)?));
+                let copies = |id| copies(shelf, archive.as_deref(), id);
+                let next = table.get(cut.number.next()).ok().flatten();
+                return Ok(Some(chunk.stretch((&cut, sealed), (first, next), copies)?));
             }
         }
         let (blocks, proof) = store.final_blocks_from(first, STRETCH_BYTES)?;
@@ -86,10 +90,19 @@ impl Source for DataFolder {
     }
 
     fn batches(&mut self, digests: &[BatchDigest]) -> Result<Vec<Batch>, SourceError> {
-        let Some(&first) = digests.first() else { return Ok(Vec::new()) };
-        Ok(match self.chunk.batch(first)? {
-            Some(batch) => vec![batch],
-            None => Vec::from_iter(self.store.batch(first)?),
-        })
+        let mut batches = self.chunk.batches(digests)?;
+        if let Some(&first) = digests.first().filter(|_| batches.is_empty()) {
+            batches.extend(self.store.batch(first)?);
+        }
+        Ok(batches)
+    }
+
+    fn kept(&self) -> Result<Vec<Kept>, SourceError> {
+        let of = |archive| Kept::all(archive, |number| self.table.get(number));
+        self.archive.as_ref().map_or(Ok(Vec::new()), of)
+    }
+
+    fn fork(&self) -> Option<Box<dyn Source + Send>> {
+        Some(Box::new(self.clone()))
     }
 }

@@ -21,10 +21,13 @@ mod chunks;
 mod cuts;
 mod finding;
 mod folder;
+mod kept;
+mod parts;
 mod source;
 
 pub use archived::ArchivedHistory;
 pub use audit::{Audit, Summary};
 pub use finding::{AuditError, Finding};
 pub use folder::DataFolder;
+pub use kept::Kept;
 pub use source::{Source, SourceError, Stretch};

@@ -7,6 +7,8 @@ use tidewater_protocol::{
     Height, SealedCut,
 };
 
+use crate::Kept;
+
 /// Why a source could not answer.
 pub type SourceError = Box<dyn std::error::Error + Send + Sync>;
 
@@ -36,4 +38,14 @@ pub trait Source {
 
     /// The first few of these batches, in order. None if it lacks the very first.
     fn batches(&mut self, digests: &[BatchDigest]) -> Result<Vec<Batch>, SourceError>;
+
+    /// The checkpoints in its archive, oldest first.
+    fn kept(&self) -> Result<Vec<Kept>, SourceError> {
+        Ok(Vec::new())
+    }
+
+    /// The same history, for another thread.
+    fn fork(&self) -> Option<Box<dyn Source + Send>> {
+        None
+    }
 }

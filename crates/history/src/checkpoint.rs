@@ -1,11 +1,12 @@
 //! A checkpoint is a list of files. Most of them it shares with the checkpoint before it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_ledger::Layout;
 use tidewater_protocol::{
-    BlockResults, Commit, Committee, CutNumber, Digest, Height, Timestamp, codec,
+    BlockResults, Commit, Committee, Cut, CutNumber, Digest, Height, Timestamp, codec,
 };
 
-use crate::FileId;
+use crate::{FileId, Tail};
 
 /// "I hold this checkpoint, and it is the state that the log leads to."
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -89,4 +90,33 @@ impl Checkpoint {
     pub fn files(&self) -> &[FileId] {
         &self.description.manifest.files
     }
+}
+
+/// The files that a checkpoint may hand on to the next.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Files {
+    /// The ledger's.
+    pub ledger: Layout<FileId>,
+    /// Consecutive lists of blocks, each with the height of its last.
+    pub blocks: Vec<(Height, FileId)>,
+}
+
+impl Files {
+    /// Oldest first, within each of the two kinds.
+    pub fn all(&self) -> impl Iterator<Item = FileId> {
+        self.ledger.files().copied().chain(self.blocks.iter().map(|&(_, file)| file))
+    }
+}
+
+/// The last file of a checkpoint, which says what the others are.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Root {
+    /// The others.
+    pub files: Files,
+    /// The first of the blocks that belong to it.
+    pub first_recent: Height,
+    /// The table before its cut.
+    pub tail: Tail,
+    /// That cut, which lacks only this checkpoint's hash.
+    pub cut: Cut,
 }

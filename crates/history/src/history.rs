@@ -158,7 +158,7 @@ impl History {
 
     /// All that a file of state holds, from the shelf or else from the archive.
     pub fn read_state(&self, id: FileId) -> Result<Bytes, Error> {
-        let read = |pages: Pages| pages.read(0..pages.content_bytes());
+        let read = |pages: Pages| pages.contents();
         read(self.shelf.pages(id, Caching::Bypassed)).or_else(|error| {
             self.note(id, Place::Shelf);
             self.pages(id, Place::Archive, Caching::Bypassed)

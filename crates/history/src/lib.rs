@@ -30,7 +30,7 @@ mod table;
 
 pub use archive::{Archive, Archiver, GROUP_CUTS, Item, Items, Signposts, Work};
 pub use at_once::at_once;
-pub use checkpoint::{Checkpoint, Description, Manifest, Offer};
+pub use checkpoint::{Checkpoint, Description, Files, Manifest, Offer, Root};
 pub use chunk::{Chunk, ChunkWriter};
 pub use file_id::{FileId, FileKind};
 pub use history::{History, Place, Remote};

@@ -238,6 +238,11 @@ impl Pages {
         Ok(span.cut_out(&self.read_span(span)?, range))
     }
 
+    /// All of its contents, with their padding.
+    pub fn contents(&self) -> Result<Bytes, Error> {
+        self.read(0..self.content_bytes())
+    }
+
     /// The value that fills `range`.
     pub(crate) fn decode<T: BorshDeserialize>(&self, range: Range<u64>) -> Result<T, Error> {
         codec::decode(&self.read(range.clone())?).map_err(|_| self.id.damaged_at(range.start))

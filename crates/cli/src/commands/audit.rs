@@ -1,17 +1,19 @@
 //! `tidewater audit`.
 
+use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use indicatif::{ProgressBar, ProgressStyle};
+use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use serde_json::json;
 use tidewater_archive::ArchiveConfig;
 use tidewater_audit::{
-    self as audit, ArchivedHistory, AuditError, DataFolder, Finding, Source, SourceError, Stretch,
-    Summary,
+    self as audit, ArchivedHistory, AuditError, DataFolder, Finding, Kept, Source, SourceError,
+    Stretch, Summary,
 };
 use tidewater_client::{BlockPage, ReadError, Validator};
 use tidewater_history::Archive;
@@ -32,6 +34,10 @@ const INCOMPLETE: &str = "the audit is incomplete";
 /// A validator that is busy, or limits strangers, is waited for this long for each answer.
 const RETRIES: usize = 120;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// About so many cores check signatures for one that executes.
+const CORES_PER_PART: usize = 4;
+/// By default, the ledgers of all parts but the first take no more memory than this.
+const PARTS_BYTES: u64 = 4 << 30;
 /// The options that find a running validator.
 const REMOTE: [&str; 5] = ["seed", "validator", "url", "token", "authority"];
 
@@ -51,6 +57,13 @@ pub struct Audit {
     /// The opening balances that genesis names. By default, the file beside genesis.
     #[arg(long, value_name = "FILE")]
     opening_balances: Option<PathBuf>,
+    /// Start from the archive's last checkpoint before this block, and believe the quorum that sealed it.
+    #[arg(long, value_name = "HEIGHT")]
+    from: Option<u64>,
+    /// Replay so many parts of an archive at once. Each has all accounts and two chunks in memory
+    /// [default: one for every four cores, if the accounts are few enough].
+    #[arg(long, value_name = "COUNT")]
+    parts: Option<NonZeroU64>,
     /// Stop after this block, to compare its digest with another validator's.
     #[arg(long, value_name = "HEIGHT")]
     until: Option<u64>,
@@ -61,24 +74,37 @@ pub struct Audit {
 impl Audit {
     pub fn run(self, output: Output) -> anyhow::Result<Ending> {
         let (genesis, opening_path, mut source) = self.open()?;
-        let unreadable =
-            || format!("cannot use the opening balances in {}", opening_path.display());
-        let opening = std::fs::read(&opening_path).with_context(unreadable)?;
-        let opening = OpeningBalances::load(opening.into(), &genesis).with_context(unreadable)?;
         let newest = source.height().map_err(anyhow::Error::from_boxed)?;
         let last = self.until.map_or(newest, Height);
         ensure!(last <= newest, "its history ends at block {newest}");
+        let from = Height(self.from.unwrap_or(0));
+        ensure!(from <= last, "--from is after the last block to audit, which is {last}");
+        let has_archive = self.config.is_some() || self.archive.is_some();
+        ensure!(self.from.is_none() || has_archive, "--from needs --archive or --config");
+        let kept = source.kept().or_else(|error| self.from.map_or(Ok(Vec::new()), |_| Err(error)));
+        let kept = kept.map_err(anyhow::Error::from_boxed).context(INCOMPLETE)?;
+        let start = kept.iter().rfind(|it| it.cut.last_height < from);
+        let audit = match start {
+            Some(start) => audit::Audit::from_checkpoint(genesis.committee()?, &mut *source, start),
+            None => Ok(audit::Audit::new(genesis.committee()?, &opening(&opening_path, &genesis)?)),
+        };
 
-        let bar = if output.json { ProgressBar::hidden() } else { ProgressBar::new(last.0) };
+        let after = start.map_or(Height(0), |it| it.cut.last_height);
+        let bar =
+            if output.json { ProgressBar::hidden() } else { ProgressBar::new(last.0 - after.0) };
         bar.set_style(ProgressStyle::with_template(BAR)?);
-        let trusted = self.connection.chain.named_hashes(&genesis)?;
-        let audit = audit::Audit::new(genesis.committee()?, &opening).trusting(trusted);
-        let outcome = audit.run(source.as_mut(), last, |summary| {
-            bar.set_message(summary.transfers.to_string());
-            bar.set_position(summary.height.0);
+        let (trusted, total) = (self.connection.chain.named_hashes(&genesis)?, AtomicU64::new(0));
+        let parts = self.parts.map_or_else(|| default_parts(&kept), NonZeroU64::get);
+        let outcome = audit.and_then(|audit| {
+            audit.trusting(trusted).run_in_parts(&mut *source, last, (&kept, parts), |transfers| {
+                bar.set_message(
+                    HumanCount(total.fetch_add(transfers, Relaxed) + transfers).to_string(),
+                );
+                bar.inc(1);
+            })
         });
         bar.finish_and_clear();
-        report(outcome, output)
+        report(outcome, after, output)
     }
 
     /// Genesis, where its opening balances are, and the history to check against them.
@@ -113,6 +139,18 @@ impl Audit {
         let validator = client.validators()[0].clone();
         Ok((genesis, opening_path, Box::new(Remote { validator, runtime })))
     }
+}
+
+fn opening(path: &Path, genesis: &Genesis) -> anyhow::Result<OpeningBalances> {
+    let unreadable = || format!("cannot use the opening balances in {}", path.display());
+    let bytes = std::fs::read(path).with_context(unreadable)?;
+    OpeningBalances::load(bytes.into(), genesis).with_context(unreadable)
+}
+
+fn default_parts(kept: &[Kept]) -> u64 {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let ledger_bytes = kept.last().and_then(|it| it.size_bytes().ok()).unwrap_or(u64::MAX);
+    (cores.div_ceil(CORES_PER_PART) as u64).min(1 + PARTS_BYTES / ledger_bytes.max(1))
 }
 
 /// `location` is a validator's own folder, or the one above it.
@@ -155,9 +193,22 @@ fn open_folder(
     Ok(Box::new(DataFolder::new(store, archive)))
 }
 
-fn report(outcome: Result<Summary, AuditError>, output: Output) -> anyhow::Result<Ending> {
+fn report(
+    outcome: Result<Summary, AuditError>,
+    after: Height,
+    output: Output,
+) -> anyhow::Result<Ending> {
     let error = match outcome {
-        Ok(summary) => return output.show(&summary, describe(&summary)).map(|()| Ending::Success),
+        Ok(summary) => {
+            let (mut value, mut text) = (json!(summary), describe(&summary));
+            if after > Height(0) {
+                value["after"] = json!(after);
+                text += &format!(
+                    "\nOnly the blocks after {after} were replayed and counted. A quorum has sealed the state there."
+                );
+            }
+            return output.show(&value, text).map(|()| Ending::Success);
+        }
         Err(error) => error,
     };
     if matches!(

@@ -122,6 +122,17 @@ impl Archive {
         self.newest_first(CHECKPOINTS)
     }
 
+    /// The list of the files of one of those. It is not verified.
+    pub fn checkpoint(&self, number: CutNumber) -> Result<Description, Error> {
+        let name = numbered(CHECKPOINTS, number);
+        match self.items(&name).next().transpose()? {
+            Some(Item::Record(bytes)) if let Ok(description) = codec::decode(&bytes) => {
+                Ok(description)
+            }
+            _ => Err(Error::damaged(&name, 0)),
+        }
+    }
+
     /// The names of the endings, each with the height of its last block. The furthest comes first.
     pub fn endings(&self) -> Result<Vec<(Height, String)>, Error> {
         let parse = |it: Listed| {
@@ -202,11 +213,9 @@ impl Remote for Archive {
 
     fn checkpoint_before(&self, end: CutNumber) -> Result<Option<(CutNumber, Description)>, Error> {
         for listed in self.checkpoints()? {
-            let (number, name) = listed?;
-            match (number < end).then(|| self.items(&name).next()).flatten() {
-                Some(Ok(Item::Record(bytes))) if let Ok(description) = codec::decode(&bytes) => {
-                    return Ok(Some((number, description)));
-                }
+            let (number, _) = listed?;
+            match (number < end).then(|| self.checkpoint(number)) {
+                Some(Ok(description)) => return Ok(Some((number, description))),
                 Some(Err(error @ Error::Unavailable(_))) => return Err(error),
                 _ => {}
             }

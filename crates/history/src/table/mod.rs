@@ -263,8 +263,7 @@ impl Table {
         if let Some(sheet) = self.sheets.lock().get(&file) {
             return Ok(sheet.clone());
         }
-        let pages = self.shelf.pages(file, Caching::Allowed);
-        let read = pages.read(0..pages.content_bytes());
+        let read = self.shelf.pages(file, Caching::Allowed).contents();
         let bytes = read.inspect_err(|_| _ = self.unreadable.lock().insert(file))?;
         let sheet = Arc::new(Sheet::deserialize(&mut &*bytes).map_err(|_| file.damaged_at(0))?);
         self.sheets.lock().put(file, sheet.clone());

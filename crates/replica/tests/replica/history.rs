@@ -55,6 +55,24 @@ impl History {
         history
     }
 
+    /// Each block has 100 kB of transfers, so that the archive keeps several checkpoints.
+    pub fn heavy() -> Self {
+        let mut history = Self { blocks: Vec::new(), logged: Vec::new(), ..Self::new() };
+        let (network, mut parent) = (&history.network, history.network.committee.root());
+        for number in 1..=BLOCKS {
+            let (now, memo) = (START + Duration::from_secs(number * 5), vec![0; 4_096]);
+            let order = TransferOrder { deadline: now, memo, ..network.order(1, 1) };
+            let mut transfers = vec![network.sign(0, &order); 24];
+            transfers.push(transfer(network, number, number * 5_000 + 20_000));
+            let batch = network.batch(0, now, &transfers);
+            let block = network.block(parent, now, std::slice::from_ref(&batch));
+            parent = block.reference();
+            history.blocks.push(block);
+            history.batches.insert(batch.digest(), batch);
+        }
+        history
+    }
+
     /// Each block's one batch is nearly full of repeats, and adds one small transfer.
     pub fn sparse(blocks: u64) -> Self {
         let mut history = Self { blocks: Vec::new(), logged: Vec::new(), ..Self::new() };

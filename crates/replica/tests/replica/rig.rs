@@ -331,6 +331,11 @@ impl<'a> Rig<'a> {
         self.objects.clone().expect("it has an archive")
     }
 
+    pub fn archive(&self) -> Archive {
+        let identity = Identity { network: self.history.network.committee.network(), owner: 0 };
+        Archive::new(self.objects(), identity, [0; 32])
+    }
+
     pub fn chunk_name(&self, number: usize) -> String {
         FileId::chunk(&self.cuts()[number]).name()
     }

@@ -1,21 +1,17 @@
 //! Finding the end of a past period.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_history::{Archive, Signposts};
+use tidewater_history::Signposts;
 use tidewater_protocol::{Currency, Height, Outcome};
 use tidewater_replica::ReadError;
-use tidewater_storage::Identity;
 use tidewater_testkit::{START, TestNetwork};
 
 use crate::history::{BLOCKS, History};
 use crate::rig::Rig;
 
 fn signposts_of(rig: &Rig) -> Signposts {
-    let identity = Identity { network: rig.history.network.committee.network(), owner: 0 };
-    let archive = Arc::new(Archive::new(rig.objects(), identity, [0; 32]));
-    Signposts::new(archive, rig.reader().history().clone())
+    Signposts::new(rig.archive().into(), rig.reader().history().clone())
 }
 
 fn complete(rig: &Rig) -> Signposts {
