@@ -14,6 +14,7 @@ use tidewater_protocol::CutNumber;
 use tidewater_storage::disk::Caching;
 use tidewater_storage::{Error, Store};
 
+use crate::read_ahead::ReadAhead;
 use crate::{Chunk, Description, Excerpt, FileId, FileKind, Pages, Peers, Shelf, Table};
 
 /// Each remembers up to 512 kB of its hashes and indexes.
@@ -61,7 +62,9 @@ pub struct History {
     table: Table,
     archive: Option<Arc<dyn Remote>>,
     peers: Arc<Peers>,
-    open: Mutex<LruCache<(FileId, Place), Arc<Chunk>>>,
+    /// By file, place, and whether it reads ahead.
+    open: Mutex<LruCache<(FileId, Place, bool), Arc<Chunk>>>,
+    ahead: Arc<ReadAhead>,
     failures: Mutex<BTreeSet<(FileId, Place)>>,
     /// The files of a checkpoint that is on its way to the archive.
     pub(crate) archiving: Mutex<Vec<FileId>>,
@@ -71,8 +74,8 @@ impl History {
     /// Opens the history on `shelf`. The archive is not asked for anything yet.
     pub fn open(shelf: Shelf, archive: Option<Arc<dyn Remote>>) -> Self {
         let (table, open) = (Table::open(shelf.clone()), LruCache::sparse(OPEN_CHUNKS).into());
-        let (peers, failures, archiving) = Default::default();
-        Self { shelf, table, archive, peers, open, failures, archiving }
+        let (peers, ahead, failures, archiving) = Default::default();
+        Self { shelf, table, archive, peers, open, ahead, failures, archiving }
     }
 
     /// The same in a store's folder. A cut may go as far into the disk's reserve as commits, because
@@ -128,7 +131,24 @@ impl History {
         caching: Caching,
         read: impl Fn(&Chunk) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        let attempt = |place| read(&*self.chunk(id, place, caching)?);
+        self.at_either_place(id, |place| read(&*self.chunk((id, place, false), caching)?))
+    }
+
+    /// The same for one who will want the next block or batch too.
+    pub fn read_on<T>(
+        &self,
+        id: FileId,
+        read: impl Fn(&Chunk) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let open = |place| self.chunk((id, place, place == Place::Archive), Caching::Allowed);
+        self.at_either_place(id, |place| read(&*open(place)?)).inspect_err(|_| self.ahead.forget())
+    }
+
+    fn at_either_place<T>(
+        &self,
+        id: FileId,
+        attempt: impl Fn(Place) -> Result<T, Error>,
+    ) -> Result<T, Error> {
         let mut outcome = attempt(Place::Shelf);
         if outcome.is_ok() {
             return outcome;
@@ -143,15 +163,19 @@ impl History {
         outcome
     }
 
-    fn chunk(&self, id: FileId, place: Place, caching: Caching) -> Result<Arc<Chunk>, Error> {
-        let may_cache = caching == Caching::Allowed;
-        if may_cache && let Some(chunk) = self.open.lock().get(&(id, place)) {
+    fn chunk(&self, key: (FileId, Place, bool), caching: Caching) -> Result<Arc<Chunk>, Error> {
+        let ((id, place, reads_ahead), may_cache) = (key, caching == Caching::Allowed);
+        if may_cache && let Some(chunk) = self.open.lock().get(&key) {
             return Ok(chunk.clone());
         }
-        let pages = self.pages(id, place, caching).expect("only a place that exists is tried");
+        let pages = match self.archive.clone().filter(|_| reads_ahead).zip(Some(self.ahead.clone()))
+        {
+            Some((archive, ahead)) => Pages::new(id, move |range| ahead.read(&*archive, id, range)),
+            None => self.pages(id, place, caching).expect("only a place that exists is tried"),
+        };
         let chunk = Arc::new(Chunk::open(pages)?);
         if may_cache {
-            self.open.lock().put((id, place), chunk.clone());
+            self.open.lock().put(key, chunk.clone());
         }
         Ok(chunk)
     }

@@ -33,6 +33,14 @@ impl Part {
     /// No peer serves a longer one.
     pub const MAX_BYTES: u64 = 1 << 20;
 
+    /// The most parts that one peer sends another at once.
+    pub const LANES: usize = 8;
+
+    /// Which of those it travels in. Consecutive parts take turns.
+    pub fn lane(self) -> usize {
+        ((self.offset / Self::MAX_BYTES) as usize + usize::from(self.file.hash.0[0])) % Self::LANES
+    }
+
     /// Up to `size_bytes` of `file`, from `offset` on.
     pub fn of(file: FileId, offset: u64, size_bytes: u64) -> Self {
         let size_bytes = size_bytes.min(file.size_bytes - offset).min(Self::MAX_BYTES) as u32;
@@ -56,6 +64,7 @@ struct State {
     /// All have been checked.
     held: LruCache<Part, Bytes>,
     held_bytes: usize,
+    delivered_bytes: u64,
     patience: Duration,
     /// Whether a read has waited in vain since a part last came. Then no other waits.
     are_silent: bool,
@@ -63,8 +72,15 @@ struct State {
 
 impl Default for Peers {
     fn default() -> Self {
-        let (wanted, held_bytes, patience, are_silent) = Default::default();
-        let state = State { wanted, held: LruCache::unbounded(), held_bytes, patience, are_silent };
+        let (wanted, held_bytes, delivered_bytes, patience, are_silent) = Default::default();
+        let state = State {
+            wanted,
+            held: LruCache::unbounded(),
+            held_bytes,
+            delivered_bytes,
+            patience,
+            are_silent,
+        };
         Self { state: state.into(), changed: Condvar::new() }
     }
 }
@@ -103,6 +119,7 @@ impl Peers {
         let (bytes, mut state) = (Bytes::copy_from_slice(&bytes), self.state.lock());
         state.wanted.remove(&part);
         state.held_bytes += bytes.len();
+        state.delivered_bytes += bytes.len() as u64;
         state.held_bytes -= state.held.put(part, bytes).map_or(0, |twice| twice.len());
         while state.held_bytes > Self::MAX_HELD_BYTES
             && let Some((_, oldest)) = state.held.pop_lru()
@@ -112,6 +129,11 @@ impl Peers {
         state.are_silent = false;
         self.changed.notify_all();
         true
+    }
+
+    /// How much has come since the last call.
+    pub fn take_delivered_bytes(&self) -> u64 {
+        std::mem::take(&mut self.state.lock().delivered_bytes)
     }
 
     /// Hands out a part that has come, once.

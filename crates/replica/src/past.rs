@@ -26,19 +26,19 @@ impl Shared {
         cut: Result<Option<Cut>, Error>,
         read: impl Fn(&Chunk) -> Result<T, Error>,
     ) -> Result<T, ReadError> {
-        let cut = self.found(cut).ok_or(ReadError::Behind)?;
-        let borrow = |own| self.history.borrow(FileId::chunk(&cut), &read).map_err(|_| own);
-        self.in_own_chunk(Ok(Some(cut)), &read).or_else(borrow)
+        let id = FileId::chunk(&self.found(cut).ok_or(ReadError::Behind)?);
+        let own = self.found(self.history.read(id, Caching::Allowed, &read).map(Some));
+        own.or_else(|| self.history.borrow(id, &read).ok()).ok_or(ReadError::Behind)
     }
 
-    /// The same without peers, for execution and for the peers themselves.
+    /// The same without peers, for execution and for the peers themselves, who read in order.
     fn in_own_chunk<T>(
         &self,
         cut: Result<Option<Cut>, Error>,
         read: impl Fn(&Chunk) -> Result<T, Error>,
     ) -> Result<T, ReadError> {
         let id = FileId::chunk(&self.found(cut).ok_or(ReadError::Behind)?);
-        self.found(self.history.read(id, Caching::Allowed, read).map(Some)).ok_or(ReadError::Behind)
+        self.found(self.history.read_on(id, read).map(Some)).ok_or(ReadError::Behind)
     }
 
     /// A committed block.

@@ -22,6 +22,9 @@ const PAUSE: Duration = Duration::from_secs(1);
 const REVIEW_INTERVAL: Duration = Duration::from_secs(3_600);
 /// If no seal has come for so long, as in a halted network, an ending is written (A1).
 const LONGEST_WAIT: Duration = Duration::from_secs(9 * 60);
+/// Each review reads so many of the table's newest objects, and as many of the others. For the rest a
+/// listing must do, or a stop would take longer with every year.
+const READ_GROUPS: u64 = 16;
 
 /// What a step did.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +44,8 @@ pub enum Work {
 enum Task {
     Handover(Epoch),
     Table(u64),
+    /// All groups below this one.
+    OldTables(u64),
     Seal,
     Ending,
     Chunk(FileId),
@@ -78,6 +83,7 @@ struct Plan {
     chunks: BTreeSet<FileId>,
     epoch: Epoch,
     groups: u64,
+    reviews: u64,
     /// What the listings since then have shown.
     listed: BTreeMap<u64, BTreeSet<FileId>>,
     /// Chunks for which a listing is not enough.
@@ -174,6 +180,11 @@ impl Archiver {
         let known = plan.seal.as_ref().map(|it| it.0);
         let seal = store.newest_seal().filter(|it| Some(it.statement.seal.cut) > known);
         let seal = seal.filter(|it| it.statement.seal.cut.0 < history.table().count());
+        let old_groups = (history.table().count() / GROUP_CUTS).saturating_sub(READ_GROUPS);
+        if plan.groups < old_groups {
+            plan.add(Task::OldTables(old_groups));
+            plan.groups = old_groups;
+        }
         while plan.groups < history.table().count() / GROUP_CUTS {
             plan.add(Task::Table(plan.groups));
             plan.groups += 1;
@@ -240,6 +251,12 @@ impl Archiver {
                 copier.object(&handover_name(epoch), vec![Item::Handover(handover.into())])?;
             }
             Task::Table(group) => copier.table(group)?,
+            Task::OldTables(end) => {
+                let (turn, stride) = (self.plan.lock().reviews, end.div_ceil(READ_GROUPS));
+                let listed = copier.archive.list_tables()?;
+                let is_due = |it: &u64| (it + turn).is_multiple_of(stride) || !listed.contains(it);
+                (0..end).filter(is_due).try_for_each(|group| copier.table(group))?;
+            }
             Task::Seal => {
                 let (cut, items) = self.plan.lock().seal.clone().expect("it came with its task");
                 copier.seal(&numbered(SEALS, cut), items)?;
@@ -276,7 +293,7 @@ impl Plan {
     fn review(&mut self, now: Duration) {
         (self.chunks, self.epoch, self.groups, self.listed, self.strikes) = Default::default();
         self.doubts = self.doubts.iter().copied().filter(|id| self.is_copying(*id)).collect();
-        self.review_at = now + REVIEW_INTERVAL;
+        (self.review_at, self.reviews) = (now + REVIEW_INTERVAL, self.reviews + 1);
         if self.seal.is_some() {
             self.add(Task::Seal);
         }
@@ -295,7 +312,7 @@ impl Plan {
     /// A seal is written after all that a rebuild from it needs.
     fn allows(&self, task: Task) -> bool {
         let comes_first = |it: &Task| match it {
-            Task::Handover(_) | Task::Table(_) => true,
+            Task::Handover(_) | Task::Table(_) | Task::OldTables(_) => true,
             Task::Chunk(id) => self.seal.as_ref().is_some_and(|seal| id.number <= seal.0),
             _ => false,
         };

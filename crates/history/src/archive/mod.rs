@@ -153,6 +153,10 @@ impl Archive {
         }
     }
 
+    fn list_tables(&self) -> Result<BTreeSet<u64>, Error> {
+        Ok(self.list("table")?.iter().filter_map(|it| it.name.parse().ok()).collect())
+    }
+
     /// Reads any object but a chunk, past the cache.
     pub fn items(&self, name: &str) -> Items {
         Items::new(self, name)

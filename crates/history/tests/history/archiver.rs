@@ -10,7 +10,7 @@ use tidewater_history::{
 };
 use tidewater_lab_disk::{MemoryDisk, MemoryObjects, ObjectFaults};
 use tidewater_ledger::{ExecutedBlock, Ledger};
-use tidewater_protocol::{BlockRef, BlockResults, CutNumber, Epoch, Height, Position};
+use tidewater_protocol::{BlockRef, BlockResults, Cut, CutNumber, Epoch, Height, Position};
 use tidewater_storage::{Identity, Options, Store};
 use tidewater_testkit::{START, TestNetwork};
 
@@ -251,4 +251,25 @@ fn an_item_with_a_spoiled_length_is_refused_without_reading_on() {
     let before = validator.objects.requests.lock().gets;
     assert!(validator.archive.items(&name).next().unwrap().is_err());
     assert_eq!(validator.objects.requests.lock().gets, before + 1);
+}
+
+#[test]
+fn a_start_reads_few_objects_of_a_long_table_and_still_mends_all_in_turn() {
+    let (validator, [_]) = Validator::with_cuts();
+    let (table, objects) = (validator.history.table(), &validator.objects);
+    let model = table.newest().unwrap();
+    table.append((1..80 * GROUP_CUTS).map(|it| Cut { number: CutNumber(it), ..model })).unwrap();
+    validator.run(&validator.archiver(u64::MAX), 1);
+
+    objects.objects.lock().retain(|name, _| !name.ends_with("table/000000004"));
+    objects.tamper("table/000000005", |it| it[100] ^= 1);
+    let (archiver, gets) = (validator.archiver(u64::MAX), objects.requests.lock().gets);
+    validator.run(&archiver, 1);
+    assert!(objects.requests.lock().gets - gets < 40);
+    assert!(validator.archive.cuts(4).is_ok());
+    for _ in 0..4 {
+        validator.now.set(validator.now.get() + Duration::from_secs(3_600));
+        validator.run(&archiver, 1);
+    }
+    assert!(validator.archive.cuts(5).is_ok());
 }

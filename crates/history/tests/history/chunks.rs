@@ -151,6 +151,22 @@ fn an_old_receipt_takes_a_few_small_reads_of_a_large_chunk() {
 }
 
 #[test]
+fn a_peer_that_catches_up_from_the_archive_costs_requests_by_the_bytes_and_not_by_the_batches() {
+    let sample = Sample::of(&[&[20, 20][..]; 200], 350);
+    let archive = Arc::new(Counting(sample.bytes, Mutex::default()));
+    let history = History::open(Shelf::new(Arc::new(MemoryDisk::new(0)), 0), Some(archive.clone()));
+    let id = FileId::chunk(&sample.cut);
+    for height in (1..=200).map(Height) {
+        for header in history.read_on(id, |chunk| chunk.block(height)).unwrap().batches() {
+            let batch = history.read_on(id, |chunk| chunk.batch(header.digest()));
+            assert_eq!(batch.unwrap().unwrap().header(), header);
+        }
+    }
+    assert!(id.size_bytes > 2 << 20);
+    assert_eq!(archive.1.lock().len() as u64, id.size_bytes.div_ceil(2 << 20));
+}
+
+#[test]
 fn a_damaged_local_copy_is_noted_and_the_archive_answers() {
     let (sample, disk) = (Sample::of(&[&[40][..]; 10], 0), MemoryDisk::new(0));
     let (id, shelf) = (FileId::chunk(&sample.cut), Shelf::new(Arc::new(disk.clone()), 0));

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use tidewater_history::FileKind;
+use tidewater_history::{FileKind, Part};
 use tidewater_protocol::{Epoch, RateLimiter, ValidatorIndex};
 use tidewater_scheduler::READ_PARTS;
 use tidewater_validator::Read;
@@ -40,6 +40,8 @@ pub(crate) enum Line {
     History(ValidatorIndex),
     /// Checkpoints. Their files roll away, so a joiner must not wait behind its own reads of the archive.
     State(ValidatorIndex),
+    /// One lane's parts of full size. Their bytes are limited, and so is the number of requests behind them.
+    Bulk(ValidatorIndex, usize),
 }
 
 impl Line {
@@ -48,6 +50,9 @@ impl Line {
             Read::StoredBatch(_) | Read::OwnLog(_) | Read::Delivered { .. } => Self::Own,
             Read::Batches { peer, .. } => Self::Batches(peer),
             Read::History { peer, .. } => Self::State(peer),
+            Read::Part { peer, part } if u64::from(part.size_bytes) == Part::MAX_BYTES => {
+                Self::Bulk(peer, part.lane())
+            }
             Read::Part { peer, part } if part.file.kind == FileKind::State => Self::State(peer),
             Read::Chain { peer, .. }
             | Read::Ancestors { peer, .. }
@@ -107,7 +112,7 @@ impl Reads {
         let (common, cpu_line) = match line {
             Line::Own => return Duration::ZERO,
             Line::Batches(_) => (&mut self.common_cpu[0], line),
-            Line::History(peer) | Line::State(peer) => {
+            Line::History(peer) | Line::State(peer) | Line::Bulk(peer, _) => {
                 (&mut self.common_cpu[1], Line::History(peer))
             }
         };
@@ -118,7 +123,9 @@ impl Reads {
 
         let own_time = self.time_shares.entry(line).or_insert_with(new);
         let own_cpu = self.cpu_shares.entry(cpu_line).or_insert_with(new);
-        own_time.spend_time(started, (now - started) * allowance.shares);
+        if !matches!(line, Line::Bulk(..)) {
+            own_time.spend_time(started, (now - started) * allowance.shares);
+        }
         own_cpu.spend_time(started, cpu_cost * allowance.shares);
         // A line may use what the others leave, so it never owes more than all do together.
         own_cpu.forgive(now, common.debt(now));

@@ -2,7 +2,7 @@
 //!
 //! A read may wait seconds for the archive, and nobody knows beforehand which will. So one thread
 //! is always kept free: when the last free one takes a line, it starts another. There are at most
-//! three lines for each peer, which bounds the threads.
+//! three lines for each peer, and its lanes, which bounds the threads.
 
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::thread::{self, Scope};

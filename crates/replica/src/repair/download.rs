@@ -126,9 +126,17 @@ impl Download {
                     let is_due = self.archive_rests_until.max(archives_turn) <= now;
                     let archive = archive.as_ref().filter(|_| is_due)?;
                     let read = archive.read(part.range());
-                    if let Err(Error::Unavailable(_)) = read {
-                        self.archive_rests_until = now + super::GIVE_WAY_AFTER;
-                    }
+                    self.archive_rests_until = now
+                        + match read {
+                            Err(Error::Unavailable(_)) => super::GIVE_WAY_AFTER,
+                            // Without its last page no part of a copy can be checked, as when there is none.
+                            Err(Error::Damaged { offset, .. })
+                                if offset + PAGE_BYTES == part.file.size_bytes =>
+                            {
+                                RETRY
+                            }
+                            _ => Duration::ZERO,
+                        };
                     read.ok()
                 });
                 if bytes.is_none() {

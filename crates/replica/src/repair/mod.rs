@@ -33,8 +33,10 @@ use crate::shared::{Shared, unless_fatal};
 
 /// The rest before anything that has failed is tried again.
 const RETRY: Duration = Duration::from_secs(2);
-/// The most parts that are asked for or held, of all history together.
+/// The most parts that are asked for or held, of all history together, unless more have come within
+/// `WINDOW_TIME`. So a fast link is filled, and a slow one has no long queue.
 const WINDOW_PARTS: usize = 16;
+const WINDOW_TIME: Duration = Duration::from_millis(500);
 /// The same for state. A joiner must fetch it faster than it changes, from peers that are far away.
 /// Both windows may arrive during one step, and must then be held until the next.
 const STATE_WINDOW_PARTS: usize = Peers::MAX_HELD_BYTES / Part::MAX_BYTES as usize - WINDOW_PARTS;
@@ -48,14 +50,16 @@ pub struct Repairer {
     /// The oldest has the first call on the window.
     downloads: Vec<Download>,
     retry_at: BTreeMap<FileId, Duration>,
+    /// How many parts came in the last `WINDOW_TIME`, and when that ended.
+    delivered: (usize, Duration),
     room: Room,
     target: Target,
 }
 
 impl Repairer {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
-        let (reviewer, downloads, retry_at, room, target) = Default::default();
-        Self { shared, reviewer, downloads, retry_at, room, target }
+        let (reviewer, downloads, retry_at, delivered, room, target) = Default::default();
+        Self { shared, reviewer, downloads, retry_at, delivered, room, target }
     }
 
     /// Does one step. Call it about ten times a second, and again at once while it returns `true`.
@@ -64,6 +68,10 @@ impl Repairer {
         self.shared.doubts.collect(&self.shared.history);
         self.target.step(&self.shared, now)?;
         self.forget_needless_state();
+        if self.delivered.1 + WINDOW_TIME <= now {
+            let size_bytes = self.shared.history.peers().take_delivered_bytes();
+            self.delivered = ((size_bytes / Part::MAX_BYTES) as usize, now);
+        }
         let is_busy = self.reviewer.step(&self.shared, now)?
             | self.examine_one(now)
             | self.advance_downloads(now)?;
@@ -89,7 +97,11 @@ impl Repairer {
     fn spare_parts(&self, is_state: bool) -> usize {
         let alike =
             self.downloads.iter().filter(|it| (it.file().kind == FileKind::State) == is_state);
-        let window = if is_state { STATE_WINDOW_PARTS } else { WINDOW_PARTS };
+        let window = match is_state {
+            true => STATE_WINDOW_PARTS,
+            false if alike.clone().count() < self.downloads.len() => WINDOW_PARTS,
+            false => self.delivered.0.clamp(WINDOW_PARTS, WINDOW_PARTS + STATE_WINDOW_PARTS),
+        };
         window.saturating_sub(alike.map(Download::parts_in_use).sum())
     }
 

@@ -1,9 +1,11 @@
 //! A review compares listings of the shelf and the archive with the table, and then reads (W15).
 //!
 //! It reads the write log, the sheets, and all chunks and state or a sample. One follows every start
-//! and every trouble, one comes before a peer's turn at maintenance, and one every ten minutes.
+//! and every trouble, one comes before a peer's turn at maintenance, and one every ten minutes. That
+//! last kind lists only a share of a long history, so that its work does not grow.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use tidewater_history::{Caching, FileId, FileKind, GROUP_CUTS};
@@ -19,6 +21,8 @@ const INTERVAL: Duration = Duration::from_secs(600);
 /// Unless it is urgent, a review waits this many times as long as the last one took. Any peer can
 /// ask for one.
 const REST_FACTOR: u32 = 3;
+/// How many of the older groups a routine review lists. Those of ten years take three days of turns.
+const ROUTINE_GROUPS: u64 = 64;
 /// How many chunks a sample reads in.
 const SAMPLED_CHUNKS: u64 = 256;
 /// A history up to this size is read in full, which takes under a second.
@@ -34,6 +38,9 @@ pub(super) struct Reviewer {
     rested_at: Duration,
     /// The last file of state that has been read.
     last_state: Option<FileId>,
+    /// How many reviews have ended, and how many cuts the last one knew.
+    count: u64,
+    known_cuts: u64,
 }
 
 struct Review {
@@ -42,7 +49,11 @@ struct Review {
     began_at: Duration,
     /// Later cuts are read back by the cutter.
     cut_count: u64,
+    /// The cuts that the review before it knew, and has counted in `history_bytes`.
+    known_cuts: u64,
     history_bytes: u64,
+    /// The groups that are left to list, ascending.
+    groups: Vec<u64>,
     stage: Stage,
 }
 
@@ -50,11 +61,8 @@ enum Stage {
     Segments(Vec<u64>),
     /// The files of checkpoints that are left to read.
     State(Vec<FileId>),
-    /// The groups below `end` are left. The shelf was listed first, because chunks leave it.
-    Listing {
-        local: BTreeSet<FileId>,
-        end: u64,
-    },
+    /// What the shelf has. It was listed first, because chunks leave it.
+    Listing(BTreeSet<FileId>),
     /// The cuts below `end` are left.
     Reading {
         end: u64,
@@ -77,6 +85,7 @@ impl Reviewer {
             (self.retry_at, review.began_at) = (now + RETRY, review.began_at + RETRY);
         } else if let Stage::Done = review.stage {
             shared.doubts.on_reviewed(review.meets, review.history_bytes);
+            (self.count, self.known_cuts) = (self.count + 1, review.cut_count);
             let rest = now.saturating_sub(review.began_at) * REST_FACTOR;
             (self.rested_at, self.current) = (now + rest.min(INTERVAL), None);
         }
@@ -87,12 +96,16 @@ impl Reviewer {
         let (meets, met) = shared.doubts.demands();
         let is_for_turn = meets.turn != met.turn;
         let due_at = self.rested_at + if is_for_turn { Duration::ZERO } else { INTERVAL };
-        (meets.urgent != met.urgent || due_at <= now).then(|| Review {
+        let (is_urgent, cut_count) = (meets.urgent != met.urgent, shared.history.table().count());
+        let unlisted = if is_urgent || is_for_turn { 0 } else { self.known_cuts };
+        (is_urgent || due_at <= now).then(|| Review {
             meets,
             is_for_turn,
             began_at: now,
-            cut_count: shared.history.table().count(),
-            history_bytes: 0,
+            cut_count,
+            known_cuts: self.known_cuts,
+            history_bytes: shared.doubts.history_bytes(),
+            groups: groups_to_list(unlisted..cut_count, self.count),
             stage: Stage::Segments(shared.store.segments()),
         })
     }
@@ -123,21 +136,26 @@ impl Review {
             }
             Stage::State(_) => {
                 unless_fatal(store.mend_handovers())?;
-                for sheet in history.table().missing_sheets(Caching::Bypassed) {
-                    doubts.raise(history, sheet, Cause::Unlisted);
+                let is_due =
+                    |it: &FileId| self.groups.binary_search(&(it.number.0 / GROUP_CUTS)).is_ok();
+                for sheet in history.table().sheets().into_iter().filter(is_due) {
+                    if !reads_back(history, sheet) {
+                        doubts.raise(history, sheet, Cause::Unlisted);
+                    }
                 }
-                let local = history.shelf().list()?.into_iter().collect();
-                self.stage = Stage::Listing { local, end: self.cut_count.div_ceil(GROUP_CUTS) };
+                self.stage = Stage::Listing(history.shelf().list()?.into_iter().collect());
             }
-            Stage::Listing { end: 0, .. } => {
+            Stage::Listing(local) if let Some(&group) = self.groups.last() => {
+                let cuts = list_group(shared, group, self.cut_count, local)?;
+                let new = cuts.iter().filter(|cut| cut.number.0 >= self.known_cuts);
+                self.history_bytes += new.map(|cut| cut.chunk_size_bytes).sum::<u64>();
+                self.groups.pop();
+            }
+            Stage::Listing(_) => {
                 let most =
                     if self.is_for_turn { FULL_READ_BYTES_FOR_TURN } else { FULL_READ_BYTES };
                 let time = LONGEST_FULL_READ * u32::from(self.history_bytes <= most);
                 self.stage = Stage::Reading { end: self.cut_count, in_full_until: now + time };
-            }
-            Stage::Listing { local, end } => {
-                self.history_bytes += list_group(shared, *end - 1, self.cut_count, local)?;
-                *end -= 1;
             }
             Stage::Reading { end: 0, .. } | Stage::Done => self.stage = Stage::Done,
             Stage::Reading { end, in_full_until } if now < *in_full_until => {
@@ -153,6 +171,14 @@ impl Review {
         }
         Ok(())
     }
+}
+
+/// The groups of these cuts, and those of the older ones whose turn it is.
+fn groups_to_list(cuts: Range<u64>, turn: u64) -> Vec<u64> {
+    let first = cuts.start / GROUP_CUTS;
+    let stride = first.div_ceil(ROUTINE_GROUPS).next_power_of_two();
+    let older = (turn % stride..first).step_by(stride as usize);
+    older.chain(first..cuts.end.div_ceil(GROUP_CUTS)).collect()
 }
 
 /// Puts the checkpoints' unlisted files in doubt, and returns those to read, last first. If they are
@@ -184,14 +210,14 @@ fn next_turn(files: &BTreeSet<FileId>, last_read: Option<FileId>) -> Vec<FileId>
     due
 }
 
-/// Puts a group's unlisted chunks in doubt, and returns the size of all its chunks. The archive is
+/// Puts a group's unlisted chunks in doubt, and returns its cuts. The archive is
 /// asked only if the shelf lacks any.
 fn list_group(
     shared: &Shared,
     group: u64,
     cut_count: u64,
     local: &BTreeSet<FileId>,
-) -> Result<u64, Error> {
+) -> Result<Vec<Cut>, Error> {
     let Shared { history, doubts, .. } = shared;
     let numbers = group * GROUP_CUTS..cut_count.min((group + 1) * GROUP_CUTS);
     let cuts = numbers.map(|number| cut(shared, number)).collect::<Result<Vec<_>, _>>()?;
@@ -203,7 +229,7 @@ fn list_group(
     }
     doubts.on_listing(cuts[0].first_height.0 - 1);
     lacking.into_iter().for_each(|id| doubts.raise(history, id, Cause::Unlisted));
-    Ok(cuts.iter().map(|cut| cut.chunk_size_bytes).sum())
+    Ok(cuts)
 }
 
 /// Reads the chunk of a cut, and puts it in doubt if that fails. If it is already, repair reads it.
@@ -237,6 +263,17 @@ fn cut(shared: &Shared, number: u64) -> Result<Cut, Error> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn w15_routine_reviews_of_ten_years_list_few_groups_each_and_all_within_four_days() {
+        let mut listed = BTreeSet::new();
+        for (turn, known) in (0..4 * 144).zip((32_000_000..).step_by(60)) {
+            let groups = groups_to_list(known..known + 60, turn);
+            assert!(groups.len() <= 66 && groups.contains(&((known + 59) / GROUP_CUTS)));
+            listed.extend(groups);
+        }
+        assert!((0..32_000_000 / GROUP_CUTS).all(|group| listed.contains(&group)));
+    }
 
     /// Keys stay for ever, while all other files are replaced between two reviews.
     #[test]

@@ -18,8 +18,8 @@ mod wholeness;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use tidewater_history::{Description, Manifest, Offer};
-use tidewater_history::{Excerpt, Part};
-use tidewater_protocol::{Height, Uptime, codec};
+use tidewater_history::{Excerpt, Part, Peers};
+use tidewater_protocol::{Committee, Height, Uptime, codec};
 
 pub(crate) use joiner::Joiner;
 pub(crate) use parts::PartFetcher;
@@ -28,6 +28,14 @@ pub(crate) use turn::Turn;
 pub use turn::{LONGEST_ATTEMPT, TIME_TO_STOP};
 pub use wholeness::HistoryStatus;
 pub(crate) use wholeness::Wholeness;
+
+/// In how many lanes each peer sends parts, so that few peers can fill the replica's window too. A
+/// validator of version 3 may have only one, and drop other requests.
+fn lane_count(committee: &Committee) -> usize {
+    let window = Peers::MAX_HELD_BYTES / Part::MAX_BYTES as usize;
+    let most = if committee.configuration().version > 3 { Part::LANES } else { 1 };
+    window.div_ceil(committee.size()).next_power_of_two().min(most)
+}
 
 /// What validators say about their past.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -1,15 +1,15 @@
 //! Fetching parts of files from many peers at once.
 //!
-//! Each peer owes one part at a time. So the fast do most of the work, and a silent or lying peer
+//! Each peer owes one part at a time in each lane. So the fast do most of the work, and a silent or lying peer
 //! costs one wait. The replica checks each answer, and says again what it still wants.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewater_history::{Excerpt, Part};
 use tidewater_protocol::{Committee, PeerPicker, SignerSet, Uptime, ValidatorIndex};
 
-use super::HistoryMessage;
+use super::{HistoryMessage, lane_count};
 use crate::{Action, Read};
 
 /// After this a part is asked of another peer. It is also the rest when all have said no.
@@ -19,14 +19,18 @@ const TIMEOUT: Duration = Duration::from_millis(1_500);
 const MEMORY: Duration = Duration::from_secs(5);
 const MAX_WANTED: usize = 256;
 
+/// A peer, and one of its lanes.
+type Lane = (ValidatorIndex, usize);
+
 pub(crate) struct PartFetcher {
+    lane_count: usize,
     picker: PeerPicker,
     wanted: BTreeMap<Part, Want>,
     /// What each peer owes, and when that is overdue.
-    owed: BTreeMap<ValidatorIndex, (Part, Uptime)>,
+    owed: BTreeMap<Lane, (Part, Uptime)>,
     shunned_until: BTreeMap<ValidatorIndex, Uptime>,
-    /// The peers whose answers the replica is checking.
-    checking: SignerSet,
+    /// The lanes whose answers the replica is checking.
+    checking: BTreeSet<Lane>,
     /// The smallest and the largest part take turns. Readers wait for single pages, but one that
     /// reads on and on must not starve the refill.
     is_largests_turn: bool,
@@ -45,6 +49,7 @@ impl PartFetcher {
     pub fn new(committee: &Committee, me: ValidatorIndex) -> Self {
         let (wanted, owed, shunned_until, checking) = Default::default();
         Self {
+            lane_count: lane_count(committee),
             picker: PeerPicker::new(committee.size(), me),
             wanted,
             owed,
@@ -72,16 +77,17 @@ impl PartFetcher {
         (part, excerpt): (Part, Option<Excerpt>),
         actions: &mut Vec<Action>,
     ) {
-        let was_owed = self.owed.get(&peer).is_some_and(|owed| owed.0 == part);
+        let lane = (peer, part.lane() % self.lane_count);
+        let was_owed = self.owed.get(&lane).is_some_and(|owed| owed.0 == part);
         // One that answers just in time goes last too, or a third of the peers could set the pace.
-        if was_owed && self.owed.remove(&peer).is_some_and(|(_, due)| due < now + TIMEOUT / 2) {
+        if was_owed && self.owed.remove(&lane).is_some_and(|(_, due)| due < now + TIMEOUT / 2) {
             self.picker.failed(now, peer);
         }
-        let want = self.wanted.get_mut(&part).filter(|_| !self.checking.contains(peer));
+        let want = self.wanted.get_mut(&part).filter(|_| !self.checking.contains(&lane));
         match (want.and_then(|want| want.asked.remove(peer).then_some(want)), excerpt) {
             (Some(want), Some(excerpt)) => {
                 want.ask_at = want.ask_at.max(now + TIMEOUT);
-                self.checking.insert(peer);
+                self.checking.insert(lane);
                 actions.push(Action::Read(Read::Delivered { peer, part, excerpt }));
             }
             (Some(want), None) => {
@@ -101,7 +107,7 @@ impl PartFetcher {
         (part, is_sound): (Part, bool),
         actions: &mut Vec<Action>,
     ) {
-        self.checking.remove(peer);
+        self.checking.remove(&(peer, part.lane() % self.lane_count));
         if is_sound {
             self.wanted.remove(&part);
             self.shunned_until.remove(&peer);
@@ -119,7 +125,7 @@ impl PartFetcher {
 
     pub fn tick(&mut self, now: Uptime, actions: &mut Vec<Action>) {
         let overdue = Vec::from_iter(self.owed.extract_if(.., |_, (_, due)| *due <= now));
-        overdue.iter().for_each(|&(peer, _)| self.shun(now, peer));
+        overdue.iter().for_each(|&((peer, _), _)| self.shun(now, peer));
         if !overdue.is_empty() {
             self.ask(now, actions);
         }
@@ -137,24 +143,31 @@ impl PartFetcher {
     fn ask(&mut self, now: Uptime, actions: &mut Vec<Action>) {
         self.wanted.retain(|_, want| now < want.until);
         self.shunned_until.retain(|_, until| now < *until);
-        let mut busy = self.checking.clone();
-        busy.extend(self.owed.keys().chain(self.shunned_until.keys()).copied());
+        let mut full_lanes = BTreeSet::new();
         let mut due = self.wanted.iter_mut().filter(|(_, want)| want.ask_at <= now);
         while let Some((&part, want)) =
             if self.is_largests_turn { due.next_back() } else { due.next() }
         {
-            let is_free =
-                |peer| (!busy.contains(peer) && !want.lacking.contains(peer)).then_some(());
+            let lane = part.lane() % self.lane_count;
+            if full_lanes.contains(&lane) {
+                continue;
+            }
+            let is_free = |peer| {
+                let is_busy =
+                    self.owed.contains_key(&(peer, lane)) || self.checking.contains(&(peer, lane));
+                let is_useless =
+                    self.shunned_until.contains_key(&peer) || want.lacking.contains(peer);
+                (!is_busy && !is_useless).then_some(())
+            };
             match self.picker.pick(now, is_free) {
                 Some(peer) => {
                     self.is_largests_turn = !self.is_largests_turn;
-                    busy.insert(peer);
                     want.asked.insert(peer);
                     want.ask_at = now + TIMEOUT;
-                    self.owed.insert(peer, (part, want.ask_at));
+                    self.owed.insert((peer, lane), (part, want.ask_at));
                     actions.push(Action::send_to(peer, HistoryMessage::PartWanted(part)));
                 }
-                None if want.lacking.is_empty() => return,
+                None if want.lacking.is_empty() => _ = full_lanes.insert(lane),
                 None => {}
             }
         }
@@ -163,8 +176,6 @@ impl PartFetcher {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use tidewater_history::{FileId, FileKind};
     use tidewater_protocol::Recipients;
     use tidewater_testkit::{START_UPTIME, TestNetwork};
@@ -232,6 +243,11 @@ mod tests {
     }
 
     #[test]
+    fn w10_three_peers_keep_a_whole_window_on_its_way() {
+        assert_eq!(trips(4, |_| Some(Some(true))), 256 / 16 + 1);
+    }
+
+    #[test]
     fn w10_and_although_only_one_peer_has_it() {
         assert!(trips(7, |peer| Some((peer.0 == 5).then_some(true))) < 600);
     }
@@ -250,7 +266,7 @@ mod tests {
         let (mut now, mut slow_answers) = (START_UPTIME, 0);
         for part in (0..100).map(part) {
             fetcher.on_missing(now, part, &mut Vec::new());
-            let peer = *fetcher.owed.keys().next().unwrap();
+            let (peer, _) = *fetcher.owed.keys().next().unwrap();
             slow_answers += u32::from(peer.0 <= 3);
             now = now + Duration::from_millis(if peer.0 <= 3 { 1_400 } else { 100 });
             fetcher.on_answer(now, peer, (part, Some(Excerpt::default())), &mut Vec::new());

@@ -36,7 +36,7 @@ impl Validator {
             // The timekeeper has had it.
             Message::Clocks(_) => {}
             Message::History(HistoryMessage::PartWanted(part)) => {
-                self.history_server.on_part_wanted(peer, part, actions);
+                self.history_server.on_part_wanted(now, peer, part, actions);
             }
             message if self.committee.contains(peer) => {
                 self.on_members(now, peer, message, actions)

@@ -1,0 +1,49 @@
+//! Long stretches of archived chunks, for those who read a block or a batch at a time, in order.
+//!
+//! A replay or a peer that catches up would otherwise wait several round trips for each.
+
+use std::io;
+use std::num::NonZeroUsize;
+use std::ops::Range;
+
+use bytes::Bytes;
+use lru::LruCache;
+use parking_lot::Mutex;
+use tidewater_storage::disk::Caching;
+
+use crate::{FileId, Remote};
+
+/// A store sends this much in about the time that it takes to begin.
+const STRETCH_BYTES: u64 = 2 << 20;
+/// A reader needs up to three: its place, the chunk's indexes and its hashes.
+const STRETCHES: NonZeroUsize = NonZeroUsize::new(8).unwrap();
+
+/// What it holds has not been checked.
+pub(crate) struct ReadAhead(Mutex<LruCache<(FileId, u64), Bytes>>);
+
+impl Default for ReadAhead {
+    fn default() -> Self {
+        Self(LruCache::new(STRETCHES).into())
+    }
+}
+
+impl ReadAhead {
+    pub fn read(&self, archive: &dyn Remote, id: FileId, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let (first, mut bytes) = (range.start / STRETCH_BYTES * STRETCH_BYTES, Vec::new());
+        for start in (first..range.end).step_by(STRETCH_BYTES as usize) {
+            let held = self.0.lock().get(&(id, start)).cloned();
+            let whole = start..id.size_bytes.min(start + STRETCH_BYTES);
+            let stretch = held.map_or_else(|| archive.read(id, whole, Caching::Allowed), Ok)?;
+            let [from, to] = [range.start, range.end]
+                .map(|it| stretch.len().min(it.saturating_sub(start) as usize));
+            bytes.extend_from_slice(&stretch[from..to]);
+            self.0.lock().put((id, start), stretch);
+        }
+        Ok(bytes)
+    }
+
+    /// After a failure, since the archive may be mended.
+    pub fn forget(&self) {
+        self.0.lock().clear();
+    }
+}
