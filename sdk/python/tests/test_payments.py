@@ -109,6 +109,21 @@ def test_a_statement_reads_the_same_as_on_the_command_line(localnet: Localnet) -
     assert json.loads(statement.to_json()) == json.loads(localnet.run(*command, "--json"))
 
 
+def test_a_past_period_of_a_long_statement_has_its_own_lines_and_balances(
+    localnet: Localnet,
+) -> None:
+    client, alice, bob = localnet.client(), localnet.alice, localnet.bob
+    receipts = [client.submit(signed(client, alice, bob, cents)) for cents in [1, 2, 3, 4]]
+    with ThreadPoolExecutor(25) as threads:
+        list(threads.map(client.submit, [signed(client, alice, bob, 5 + it) for it in range(100)]))
+    epoch = datetime.fromtimestamp(0, UTC)
+    since, until = (epoch + timedelta(microseconds=it.timestamp_us) for it in receipts[1::2])
+    statement = client.statement(bob.address, "USD", since, until)
+    assert [line.amount for line in statement.lines] == [2, 3]
+    assert (statement.opening, statement.closing) == (1_000_025_01, 1_000_025_06)
+    assert client._accounts.closing_height("USD", receipts[3].timestamp_us) == receipts[3].height
+
+
 def test_a_reference_is_paid_once_by_rival_threads_and_by_the_command_line(
     localnet: Localnet,
 ) -> None:

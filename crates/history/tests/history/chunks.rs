@@ -156,7 +156,7 @@ fn a_peer_that_catches_up_from_the_archive_costs_requests_by_the_bytes_and_not_b
     let archive = Arc::new(Counting(sample.bytes, Mutex::default()));
     let history = History::open(Shelf::new(Arc::new(MemoryDisk::new(0)), 0), Some(archive.clone()));
     let id = FileId::chunk(&sample.cut);
-    for height in (1..=200).map(Height) {
+    for height in (1..=200).map(tidewater_protocol::Height) {
         for header in history.read_on(id, |chunk| chunk.block(height)).unwrap().batches() {
             let batch = history.read_on(id, |chunk| chunk.batch(header.digest()));
             assert_eq!(batch.unwrap().unwrap().header(), header);

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use tidewater_history::{Caching, FileId, FileKind, GROUP_CUTS};
+use tidewater_history::{FileId, FileKind, GROUP_CUTS};
 use tidewater_protocol::{Cut, CutNumber};
 use tidewater_storage::Error;
 

@@ -75,6 +75,23 @@ class Accounts:
 
         return self.roster.in_newest_epoch(agreed)
 
+    def closing_height(self, currency: str, until_us: int) -> int:
+        """A height from which on f+1 validators know no block that is dated before `until_us`."""
+        path = f"{self.path(NOBODY, currency)}balance?until={until_us}"
+
+        def ask(connection: Connection) -> int:
+            if connection.is_detour():
+                raise Unavailable("anybody may answer at a former URL")
+            return Balance.read(NOBODY, currency, connection.call_patiently(path)).height
+
+        def agreed(committee: Committee) -> int:
+            answers, heights = self.roster.canvass(ask, committee.one_honest), list[int]()
+            while heights.count(height := next(answers)) + 1 < committee.one_honest:
+                heights.append(height)
+            return height
+
+        return self.roster.in_newest_epoch(agreed)
+
     def _present_height(self, latest: str, committee: Committee) -> int:
         """A height at or above that of every receipt that anybody held when this was called.
 

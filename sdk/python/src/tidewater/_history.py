@@ -11,10 +11,12 @@ from typing import Generic, TypeVar
 from ._accounts import Accounts
 from ._pace import Race
 from .endpoint import Connection
-from .errors import InvalidProof
+from .errors import InvalidProof, Unavailable
 from .proofs import Balance, DebitCount, Receipt, Record
 
 T = TypeVar("T")
+A = TypeVar("A")
+_PAGE_RECORDS = 100
 
 
 @dataclass
@@ -22,6 +24,8 @@ class _Walk(Generic[T]):
     kept: list[T] = field(default_factory=list)
     """Newest first."""
     count: int = 0
+    newer: Receipt | None = None
+    """That of the first record after the closing balance, if there is any."""
     oldest: Receipt | None = None
     older: Receipt | None = None
     """That of the next record, if there is any."""
@@ -35,6 +39,27 @@ class History(Generic[T]):
     ) -> None:
         self._accounts, self._closing, self._keep = accounts, closing, keep
         self._account = closing.wallet, closing.currency
+        self._first_page = ""
+
+    def end_at(self, until_us: int) -> Balance:
+        """Leaves out what is dated later, if that saves any reading. Gives the closing balance."""
+        if self._closing.count <= _PAGE_RECORDS or self._closing.timestamp_us <= until_us:
+            return self._closing
+        try:
+            height = self._accounts.closing_height(self._closing.currency, until_us)
+        except Unavailable:
+            return self._closing
+
+        def ask(connection: Connection, race: Race) -> Balance:
+            walk = self._walk(connection, race, lambda it: it.height <= height)
+            following = walk.oldest or walk.newer
+            more = f"&next={following.position}" if following else ""
+            return self._accounts.confirm(Balance, *self._account, height, more)
+
+        if height < self._closing.height:
+            self._first_page = f"&near={height}"
+            self._closing = self._from_anyone(ask)
+        return self._closing
 
     def since(self, since_us: int) -> list[T]:
         """Those from a time on, oldest first."""
@@ -61,7 +86,7 @@ class History(Generic[T]):
 
         return self._from_anyone(ask)
 
-    def _from_anyone(self, ask: Callable[[Connection, Race], list[T]]) -> list[T]:
+    def _from_anyone(self, ask: Callable[[Connection, Race], A]) -> A:
         roster = self._accounts.roster
         return roster.in_newest_epoch(lambda _: Race(roster).run(ask))
 
@@ -78,7 +103,7 @@ class History(Generic[T]):
         if only_debits := isinstance(self._closing, DebitCount):
             path += "&debits=true"
         walk = _Walk[T]()
-        newer, cursor = 1 << 64, ""
+        newer, cursor = 1 << 64, self._first_page
         while True:
             page = connection.call_patiently(path + cursor)
             for line in page["records"]:
@@ -97,6 +122,8 @@ class History(Generic[T]):
                     walk.count, walk.oldest = walk.count + 1, receipt
                     if (kept := self._keep(record)) is not None:
                         walk.kept.append(kept)
+                else:
+                    walk.newer = receipt
             if page["next"] is None:
                 return walk
             if not page["records"]:

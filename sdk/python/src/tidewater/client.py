@@ -222,8 +222,9 @@ class Client:
         until_us = microseconds(until) if until else FOREVER_US
         if since_us > (end_us := min(until_us, proven_until_us(latest))):
             raise ValueError("the period begins after its end, or in the future")
-        records = History(self._accounts, latest, _whole).since(since_us)
-        of = partial(Statement.of, self.currency(currency), latest, records)
+        history = History(self._accounts, latest, _whole)
+        closing = history.end_at(until_us) if end_us == until_us else latest
+        of = partial(Statement.of, self.currency(currency), closing, history.since(since_us))
         return replace(of(since_us, end_us), post_dated=of(end_us, until_us).lines)
 
     def follow_wallet(

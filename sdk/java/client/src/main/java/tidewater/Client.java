@@ -236,10 +236,12 @@ public final class Client implements AutoCloseable {
     if (since.isAfter(end)) {
       throw new IllegalArgumentException("the period begins after its end, or in the future");
     }
-    List<LogRecord> records = history(latest).since(since);
+    History<LogRecord> history = history(latest);
+    Balance closing = end.equals(until) ? history.endAt(until) : latest;
+    List<LogRecord> records = history.since(since);
     Currency rules = currency(currency);
-    return Statement.of(rules, latest, records, since, end)
-        .withPostDated(Statement.of(rules, latest, records, end, until).lines());
+    return Statement.of(rules, closing, records, since, end)
+        .withPostDated(Statement.of(rules, closing, records, end, until).lines());
   }
 
   /** Follows one account from a checkpoint on. */

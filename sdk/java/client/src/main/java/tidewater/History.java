@@ -18,9 +18,12 @@ import java.util.function.Predicate;
  * with its receipt, must be all of them (docs/api.md). It gives what {@code keep} takes of each.
  */
 final class History<T> {
+  private static final int PAGE_RECORDS = 100;
+
   private final Roster roster;
   private final Reads reads;
-  private final Balance closing;
+  private Balance closing;
+  private String firstPage = "";
   /** Whether the reading and both its counts are of debits alone. */
   private final boolean debits;
   private final Function<LogRecord, Optional<T>> keep;
@@ -29,6 +32,8 @@ final class History<T> {
     /** Newest first. */
     final List<T> kept = new ArrayList<>();
     long count;
+    /** That of the first record after the closing balance, if there is any. */
+    Receipt newer;
     Receipt oldest;
     /** That of the next record, if there is any. */
     Receipt older;
@@ -45,6 +50,31 @@ final class History<T> {
     this.closing = closing;
     this.debits = debits;
     this.keep = keep;
+  }
+
+  /** Leaves out what is dated later, if that saves any reading. Gives the closing balance. */
+  Balance endAt(Instant until) throws InterruptedException {
+    if (closing.count() <= PAGE_RECORDS || !until.isBefore(closing.time())) {
+      return closing;
+    }
+    long height;
+    try {
+      height = reads.closingHeight(closing.currency(), until);
+    } catch (UnavailableException nobodyCanTell) {
+      return closing;
+    }
+    if (height < closing.height()) {
+      firstPage = "&near=" + height;
+      closing =
+          fromAnyone(
+              (connection, race) -> {
+                Walk walk = walk(connection, race, it -> it.height() <= height);
+                Receipt next = walk.oldest == null ? walk.newer : walk.oldest;
+                String more = next == null ? "" : "&next=" + next.position();
+                return reads.balanceAt(closing.wallet(), closing.currency(), false, height, more);
+              });
+    }
+    return closing;
   }
 
   /** Those from {@code since} on, oldest first. */
@@ -71,8 +101,7 @@ final class History<T> {
             complete(walk(connection, race, it -> it.height() <= height), height, count));
   }
 
-  private List<T> fromAnyone(Race.Question<List<T>> question)
-      throws InterruptedException {
+  private <A> A fromAnyone(Race.Question<A> question) throws InterruptedException {
     return roster.inNewestEpoch(committee -> new Race(roster).run(question));
   }
 
@@ -91,7 +120,7 @@ final class History<T> {
     path += debits ? "&debits=true" : "";
     var walk = new Walk();
     long newer = Long.MAX_VALUE;
-    for (String cursor = ""; ; ) {
+    for (String cursor = firstPage; ; ) {
       JsonNode page = connection.getPatiently(path + cursor);
       for (JsonNode line : Json.list(page.path("records"))) {
         LogRecord record = race.verifying(connection, it -> roster.record(it, line));
@@ -99,6 +128,7 @@ final class History<T> {
         unless(belongs(record) && receipt.position() < newer, "a record does not belong here");
         newer = receipt.position();
         if (receipt.height() > closing.height()) {
+          walk.newer = receipt;
           continue;
         } else if (isTooOld.test(receipt)) {
           walk.older = receipt;

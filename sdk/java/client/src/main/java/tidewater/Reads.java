@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -209,6 +210,20 @@ final class Reads {
           Collections.sort(heights);
           return Math.max(heights.get(committee.oneHonest() - 1), roster.epochs.newestHeight.get());
         });
+  }
+
+  /** A height from which on f+1 validators know no block that is dated before {@code until}. */
+  long closingHeight(String currency, Instant until) throws InterruptedException {
+    long microseconds = ChronoUnit.MICROS.between(Instant.EPOCH, until.plusNanos(999));
+    String path = account(Passes.NOBODY, currency) + "balance?until=" + microseconds;
+    Roster.Question<Long> question =
+        connection -> {
+          if (connection.isDetour()) {
+            throw new UnavailableException("anybody may answer at a former URL");
+          }
+          return Json.number(connection.getPatiently(path).path("height"));
+        };
+    return roster.inNewestEpoch(committee -> agreed(question, committee));
   }
 
   /** Anybody may answer at a former URL, so there the member must sign a challenge (K4). */

@@ -7,7 +7,9 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +22,24 @@ class StatementTest extends NetworkTest {
 
   private static List<String> amounts(Statement statement) {
     return statement.lines().stream().map(line -> line.amount().toPlainString()).toList();
+  }
+
+  @Test
+  void aPastPeriodOfALongStatementEndsAtAnOldBalance() throws Exception {
+    pay(alice, bob, 1, "");
+    Instant since = pay(alice, bob, 2, "").time();
+    Receipt after = pay(alice, bob, 3, "");
+    var later = new ArrayList<CompletableFuture<Receipt>>();
+    while (later.size() < 100) {
+      later.add(client.submitAsync(aliceToBob(1)));
+    }
+    later.forEach(CompletableFuture::join);
+
+    Statement statement = client.statement(bob.address(), "USD", since, after.time());
+    assertEquals(List.of("0.02"), amounts(statement));
+    assertEquals("1000025.01 1000025.03", statement.opening() + " " + statement.closing());
+    Balance closing = client.history(client.balance(bob.address(), "USD")).endAt(after.time());
+    assertEquals(after.height(), closing.height());
   }
 
   @Test
