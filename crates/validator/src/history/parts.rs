@@ -244,7 +244,8 @@ mod tests {
 
     #[test]
     fn w10_three_peers_keep_a_whole_window_on_its_way() {
-        assert_eq!(trips(4, |_| Some(Some(true))), 256 / 16 + 1);
+        // The window moves a trip after its parts have come.
+        assert_eq!(trips(4, |_| Some(Some(true))), 2 * 256 / 16);
     }
 
     #[test]
