@@ -129,9 +129,8 @@ pub(super) async fn confirm_closing_height(
     let latest = BalanceQuery::latest(WalletId::NOBODY, currency);
     let query = BalanceQuery { until: Some(until), signed: true, ..latest };
     let proof = confirm(roster, |validator| async move {
-        if validator.connection.is_detour().await? {
-            return Err(ReadError::Unconfirmed);
-        }
+        let is_itself = !validator.connection.is_detour().await?;
+        is_itself.then_some(()).ok_or(ReadError::Unconfirmed)?;
         with_retries(|| validator.balance(query)).await.map(|it| (it.balance, it.share))
     });
     Ok(proof.await?.statement.height)
