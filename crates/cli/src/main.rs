@@ -11,6 +11,7 @@ mod files;
 mod governance;
 mod localnet;
 mod output;
+mod pay_file;
 mod wallet_file;
 
 use std::process::ExitCode;
@@ -48,6 +49,8 @@ enum Command {
     Wallet(wallet::Wallet),
     /// Pay one wallet, and wait for the verified receipt.
     Send(pay::Send),
+    /// Pay each row of a CSV file once. Run it again after any doubt.
+    PayFile(pay_file::PayFile),
     /// Draft and sign a payment of several legs, such as an exchange of currencies.
     #[command(subcommand)]
     Payment(payment::Payment),
@@ -59,7 +62,7 @@ enum Command {
     Statement(account::Statement),
     /// Show a wallet's movements as they happen, until Ctrl-C.
     Follow(account::Follow),
-    /// Run the connector: a verified feed of many wallets' movements, with a JSON API and webhooks.
+    /// Run the connector: a JSON API that pays, and a verified feed of movements with webhooks.
     Connect(connect::Connect),
     /// Show the log of transfers, each with its receipt verified.
     Log(read::Log),
@@ -121,6 +124,7 @@ fn run(command: Command, output: Output) -> anyhow::Result<Ending> {
         Command::Balance(account) => block_on(account.show_balance(output)),
         Command::Follow(command) => block_on(command.run(output)),
         Command::Statement(command) => block_on(command.run(output)),
+        Command::PayFile(command) => command.run(output),
         Command::Connect(command) => command.run(output),
         Command::Log(command) => block_on(command.run(output)),
         Command::Status(command) => block_on(command.run(output)),

@@ -66,12 +66,22 @@ impl Client {
     /// Submitting the same transfer again, at any time and from any process,
     /// is safe and gives the same outcome.
     pub async fn submit(&self, transfer: Transfer) -> Result<Verified<Receipt>, SubmitError> {
-        let id = FullId::from(&transfer);
-        // The caller may stop waiting or crash, and ask by the bare id.
+        self.note_sent(&transfer);
+        self.submit_unnoted(transfer).await
+    }
+
+    /// The caller may stop waiting or crash, and ask by the bare id.
+    pub(crate) fn note_sent(&self, transfer: &Transfer) {
         if transfer.network() == self.network().committee().network() {
-            self.network().sent_ids.add(id.id);
-            self.network().trust.file.iter().for_each(|it| crate::sent_ids::note(it, &transfer));
+            self.network().sent_ids.add(transfer.id());
+            self.network().trust.file.iter().for_each(|it| crate::sent_ids::note(it, transfer));
         }
+    }
+
+    pub(crate) async fn submit_unnoted(
+        &self,
+        transfer: Transfer,
+    ) -> Result<Verified<Receipt>, SubmitError> {
         let (submitter, mut completions) = pipeline::open(self.clone(), 1);
         let submission = Submission { transfer: transfer.clone(), route: Route::Any, tag: 0 };
         submitter.enqueue(vec![submission]).await;
@@ -82,7 +92,7 @@ impl Client {
             Err(Failure::Refused(refusal)) if self.is_verdict(refusal, &transfer) => {
                 Err(SubmitError::Refused(refusal))
             }
-            Err(_) => self.resolve(id).await,
+            Err(_) => Box::pin(self.resolve(FullId::from(&transfer))).await,
         }
     }
 
@@ -122,7 +132,7 @@ impl Client {
     }
 
     /// Waits while many transfers have found no validator with room (F2).
-    pub(crate) async fn await_room(&self) {
+    pub async fn await_room(&self) {
         // It fails only if the driver has ended.
         let _ = self.0.gauges.is_backed_up.clone().wait_for(|it| !it).await;
     }

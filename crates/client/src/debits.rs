@@ -2,31 +2,32 @@
 //!
 //! What is paid after a reading is claimed in the ledger (E22). So one reading serves every order
 //! whose deadline comes before such a claim can end.
+//!
+//! A statement is far slower to read than to pay. But if the outbox has seen the receipts of as many
+//! distinct debits as the signed count has grown by, those are all of them, and it reads nothing.
 
 use std::collections::{BTreeMap, HashMap};
-use std::fs::{File, OpenOptions};
-use std::io::{self, BufRead, BufReader, Write};
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use futures_util::future::try_join_all;
+use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::{
-    Currency, DebitCount, Digest, Height, Reference, Timestamp, Transfer, TransferId, WalletId,
-    codec,
+    Currency, DebitCount, Digest, Height, Outcome, Position, Receipt, Reference, Timestamp,
+    Transfer, TransferId, WalletId, codec,
 };
 use tidewater_rpc::LogRecord;
-use tokio::sync::Mutex;
 
-use crate::outbox::on_disk;
 use crate::reads::Start;
 use crate::waits::POLL_INTERVAL;
-use crate::{Checkpoint, Client, OutboxError, ReadError};
+use crate::{Checkpoint, Client, OutboxError, OutboxStorage, ReadError};
 
 /// How long a debit is remembered.
 const HORIZON: Duration = Duration::from_secs(35 * 24 * 3600);
 /// A file of more lines is written anew, without the debits beyond the horizon.
 const MAX_LINES: usize = 1000;
+/// Receipts that are still on their way are waited for until none has come for this long.
+const RECEIPT_GAP: Duration = Duration::from_millis(250);
 
 /// Which reading will do.
 #[derive(Clone, Copy)]
@@ -39,9 +40,21 @@ pub(crate) enum Need {
 
 pub(crate) struct Debits {
     client: Client,
-    folder: PathBuf,
-    wallets: parking_lot::Mutex<HashMap<WalletId, Arc<Mutex<Known>>>>,
+    storage: Arc<dyn OutboxStorage>,
+    wallets: RwLock<BTreeMap<WalletId, Arc<Payer>>>,
 }
+
+#[derive(Default)]
+struct Payer {
+    known: Mutex<Known>,
+    /// The debits whose receipts have been seen since the last reading.
+    witnessed: Mutex<BTreeMap<(Currency, Height, Position), Option<Debit>>>,
+    /// When a reading last failed, and why. Held during the next.
+    last_failure: tokio::sync::Mutex<Option<(Instant, ReadError)>>,
+}
+
+/// A payment of a reference. Some debits are none, such as those that name only other payers.
+type Debit = (Reference, TransferId);
 
 /// What is known of one wallet.
 #[derive(Default)]
@@ -53,8 +66,6 @@ struct Known {
     is_loaded: bool,
     /// When the last reading began, and the latest deadline that it serves.
     last_reading: Option<(Instant, Timestamp)>,
-    /// When one last failed, and why.
-    last_failure: Option<(Instant, ReadError)>,
 }
 
 /// The debits of one account between two of its debit counts. It is one line of the wallet's file.
@@ -63,12 +74,36 @@ struct Stretch {
     /// The height of the cursor that it continues, or 0 if it begins at the horizon.
     after: Height,
     end: Checkpoint,
-    debits: Vec<(Reference, TransferId)>,
+    debits: Vec<Debit>,
 }
 
 impl Debits {
-    pub fn new(client: Client, folder: PathBuf) -> Self {
-        Self { client, folder, wallets: Default::default() }
+    pub fn new(client: Client, storage: Arc<dyn OutboxStorage>) -> Self {
+        Self { client, storage, wallets: Default::default() }
+    }
+
+    /// Takes transfers with their verified receipts.
+    pub fn witness<'a>(&self, settled: impl IntoIterator<Item = (&'a Transfer, &'a Receipt)>) {
+        let wallets = self.wallets.read();
+        let applied = settled.into_iter().filter(|it| it.1.entry().outcome == Outcome::Applied);
+        for (transfer, receipt) in applied {
+            for leg in transfer.legs() {
+                let Some(payer) = wallets.get(&leg.from) else { continue };
+                let (entry, height) = (receipt.entry(), receipt.results.statement.height);
+                let debit = transfer.is_paid_by(leg.from).then(|| (transfer.reference(), entry.id));
+                payer.witnessed.lock().insert((leg.currency, height, entry.position), debit);
+            }
+        }
+    }
+
+    pub async fn store_witnessed(&self) -> Result<(), OutboxError> {
+        let wallets = self.wallets.read().clone();
+        for (wallet, payer) in wallets {
+            if !payer.witnessed.lock().is_empty() {
+                self.meet(wallet, &payer, Need::After(Instant::now())).await?;
+            }
+        }
+        Ok(())
     }
 
     /// The transfer by which the wallet has paid the reference. It keeps asking for `patience`.
@@ -79,69 +114,74 @@ impl Debits {
         need: Need,
         patience: Duration,
     ) -> Result<Option<TransferId>, OutboxError> {
-        let (began, shared) =
-            (Instant::now(), self.wallets.lock().entry(wallet).or_default().clone());
-        loop {
-            let asked = Instant::now();
-            let mut known = shared.lock().await;
-            // Those who have waited for one reading share its failure too.
-            let result = match &known.last_failure {
-                _ if known.meets(need) => Ok(()),
-                Some((at, error)) if *at > asked => Err(error.clone().into()),
-                _ => self.catch_up(wallet, &mut known).await,
-            };
-            let result =
-                result.and_then(|()| known.meets(need).then_some(()).ok_or_else(too_early));
-            match result {
-                Err(OutboxError::Unchecked(_)) if began.elapsed() < patience => drop(known),
-                result => return result.map(|()| known.debit_under(reference)),
+        let began = Instant::now();
+        let payer = self.wallets.read().get(&wallet).cloned();
+        let payer =
+            payer.unwrap_or_else(|| self.wallets.write().entry(wallet).or_default().clone());
+        while !payer.known.lock().meets(need) {
+            match Box::pin(self.meet(wallet, &payer, need)).await {
+                Err(OutboxError::Unchecked(_)) if began.elapsed() < patience => {
+                    tokio::time::sleep(POLL_INTERVAL).await;
+                }
+                result => result?,
             }
-            tokio::time::sleep(POLL_INTERVAL).await;
         }
+        Ok(payer.known.lock().debit_under(reference))
     }
 
-    async fn catch_up(&self, wallet: WalletId, known: &mut Known) -> Result<(), OutboxError> {
-        let network = self.client.network();
-        let path = self.folder.join(format!("{}-{wallet}-paid", network.committee().network()));
-        if !known.is_loaded {
-            *known = on_disk(path.clone(), Known::load).await?;
+    async fn meet(&self, wallet: WalletId, payer: &Payer, need: Need) -> Result<(), OutboxError> {
+        let asked = Instant::now();
+        let mut last_failure = payer.last_failure.lock().await;
+        if payer.known.lock().meets(need) {
+            return Ok(());
+        }
+        // Those who have waited for one reading share its failure too.
+        if let Some((_, error)) = last_failure.as_ref().filter(|(at, _)| *at > asked) {
+            return Err(error.clone().into());
+        }
+        if !payer.known.lock().is_loaded {
+            *payer.known.lock() = Known::load(&self.storage.debits(wallet).await?);
         }
         loop {
-            let (began, committee) = (Instant::now(), network.committee());
-            let accounts = committee.currencies().iter().map(|rules| {
-                self.read(wallet, rules.currency, known.cursors.get(&rules.currency).copied())
-            });
+            let (began, committee) = (Instant::now(), self.client.network().committee());
+            let accounts =
+                committee.currencies().iter().map(|it| self.read(wallet, payer, it.currency));
             let read = try_join_all(accounts).await;
-            known.last_failure = read.as_ref().err().map(|error| (Instant::now(), error.clone()));
+            *last_failure = read.as_ref().err().map(|error| (Instant::now(), error.clone()));
             let (times, stretches): (Vec<_>, Vec<_>) = read?.into_iter().unzip();
             for stretch in stretches.into_iter().flatten() {
-                let line = stretch.line();
-                on_disk(path.clone(), move |path| append(path, &line)).await?;
-                known.add(stretch);
+                self.storage.append_debits(wallet, stretch.line()).await?;
+                payer.known.lock().add(stretch);
             }
+            let cursors = payer.known.lock().cursors.clone();
+            payer.witnessed.lock().retain(|(currency, height, _), _| {
+                cursors.get(currency).is_none_or(|cursor| *height > cursor.height)
+            });
             // A new epoch may have another currency, or shorter claims.
-            if network.committee().epoch() == committee.epoch() {
+            if self.client.network().committee().epoch() == committee.epoch() {
                 let oldest = times.into_iter().min().unwrap_or_default();
-                if known.line_count > MAX_LINES {
-                    let text = known.forget_before(horizon(oldest));
-                    on_disk(path, move |path| replace(path, &text)).await?;
+                if payer.known.lock().line_count > MAX_LINES {
+                    let text = payer.known.lock().forget_before(horizon(oldest));
+                    self.storage.replace_debits(wallet, text).await?;
                 }
+                let mut known = payer.known.lock();
                 known.last_reading =
                     Some((began, oldest + committee.parameters().claim_lifetime()));
-                return Ok(());
+                return known.meets(need).then_some(()).ok_or_else(too_early);
             }
         }
     }
 
-    /// The time of the account's latest debit count, and what it has paid since `cursor` if that has grown.
+    /// The time of the account's latest debit count, and what it has paid since its cursor if that has grown.
     async fn read(
         &self,
         wallet: WalletId,
+        payer: &Payer,
         currency: Currency,
-        cursor: Option<Checkpoint>,
     ) -> Result<(Timestamp, Option<Stretch>), ReadError> {
+        let cursor = payer.known.lock().cursors.get(&currency).copied();
         let end @ DebitCount(closing) = self.client.confirmed_debit_count(wallet, currency).await?;
-        let Checkpoint { height: after, count } = cursor.unwrap_or_default();
+        let opening @ Checkpoint { height: after, count } = cursor.unwrap_or_default();
         if closing.count == count {
             return Ok((closing.timestamp, None));
         }
@@ -149,21 +189,44 @@ impl Debits {
         let debit = |LogRecord { transfer, .. }| {
             Transfer::is_paid_by(&transfer, wallet).then(|| (transfer.reference(), transfer.id()))
         };
-        let debits = self.client.history(start, end.into(), debit).await?;
+        let debits = match payer.all_between(currency, opening, closing.into()).await {
+            Some(debits) => debits,
+            None => self.client.history(start, end.into(), debit).await?,
+        };
         Ok((closing.timestamp, Some(Stretch { currency, after, end: closing.into(), debits })))
+    }
+}
+
+impl Payer {
+    /// An account's debits between two of its debit counts, if every one has been witnessed.
+    async fn all_between(
+        &self,
+        currency: Currency,
+        opening: Checkpoint,
+        closing: Checkpoint,
+    ) -> Option<Vec<Debit>> {
+        let due = closing.count.checked_sub(opening.count)?;
+        let after = |it: Checkpoint| (currency, Height(it.height.0 + 1), Position(0));
+        let (range, mut seen) = (after(opening)..after(closing), 0);
+        loop {
+            let debits = Vec::from_iter(self.witnessed.lock().range(range.clone()).map(|it| *it.1));
+            if debits.len() as u64 == due {
+                return Some(debits.into_iter().flatten().collect());
+            }
+            if std::mem::replace(&mut seen, debits.len()) == debits.len() {
+                return None;
+            }
+            tokio::time::sleep(RECEIPT_GAP).await;
+        }
     }
 }
 
 impl Known {
     /// A line that is torn or lost costs only a longer reading, so the file is never synced.
-    fn load(path: &Path) -> io::Result<Self> {
+    fn load(text: &[u8]) -> Self {
         let mut known = Self { is_loaded: true, ..Self::default() };
-        if path.try_exists()? {
-            for line in BufReader::new(File::open(path)?).split(b'\n') {
-                Stretch::parse(&line?).into_iter().for_each(|stretch| known.add(stretch));
-            }
-        }
-        Ok(known)
+        text.split(|&it| it == b'\n').filter_map(Stretch::parse).for_each(|it| known.add(it));
+        known
     }
 
     fn add(&mut self, Stretch { currency, after, end, debits }: Stretch) {
@@ -224,16 +287,6 @@ fn too_early() -> OutboxError {
     ReadError::Unconfirmed.into()
 }
 
-fn append(path: &Path, line: &str) -> io::Result<()> {
-    OpenOptions::new().append(true).create(true).open(path)?.write_all(line.as_bytes())
-}
-
-fn replace(path: &Path, text: &str) -> io::Result<()> {
-    let mut scratch = tempfile::NamedTempFile::new_in(path.with_file_name("."))?;
-    scratch.write_all(text.as_bytes())?;
-    Ok(scratch.into_temp_path().persist(path)?)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -246,13 +299,34 @@ mod tests {
 
     #[test]
     fn a_file_that_is_written_anew_keeps_its_cursor_and_the_debits_within_the_horizon() {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        append(file.path(), &(line(0) + &line(1))).unwrap();
-        let text = Known::load(file.path()).unwrap().forget_before(TransferId([1; 32]).deadline());
-        replace(file.path(), &(text + &line(2))).unwrap();
-        let known = Known::load(file.path()).unwrap();
+        let mut known = Known::load((line(0) + &line(1)).as_bytes());
+        let text = known.forget_before(TransferId([1; 32]).deadline());
+        let known = Known::load((text + &line(2)).as_bytes());
         let is_known = |name| known.debit_under(Reference([name; 16])).is_some();
         assert_eq!(([0, 1, 2].map(is_known), known.line_count), ([false, true, true], 2));
+    }
+
+    #[tokio::test]
+    async fn witnessed_debits_stand_for_a_statement_only_if_they_are_all_of_it() {
+        let payer = Payer::default();
+        let other = "MXN".parse().unwrap();
+        for (currency, at) in [
+            (Currency::USD, 5),
+            (Currency::USD, 6),
+            (other, 7),
+            (Currency::USD, 8),
+            (Currency::USD, 9),
+        ] {
+            let debit = (at != 6).then_some((Reference([at; 16]), TransferId([at; 32])));
+            payer
+                .witnessed
+                .lock()
+                .insert((currency, Height(at.into()), Position(at.into())), debit);
+        }
+        let at = |height, count| Checkpoint { height: Height(height), count };
+        let all = payer.all_between(Currency::USD, at(5, 10), at(8, 12)).await;
+        assert_eq!(all, Some(vec![(Reference([8; 16]), TransferId([8; 32]))]));
+        assert_eq!(payer.all_between(Currency::USD, at(5, 10), at(8, 13)).await, None);
     }
 
     #[test]
@@ -264,9 +338,7 @@ mod tests {
     #[test]
     fn the_cursor_never_passes_a_line_that_is_lost_torn_or_altered() {
         let reached = |middle: &str| {
-            let file = tempfile::NamedTempFile::new().unwrap();
-            append(file.path(), &(line(0) + middle + &line(2))).unwrap();
-            let known = Known::load(file.path()).unwrap();
+            let known = Known::load((line(0) + middle + &line(2)).as_bytes());
             (known.cursors[&Currency::USD].count, known.paid[&Currency::USD].len())
         };
         let (torn, altered) = (&line(1)[..99], line(1).replace("010101", "010102"));

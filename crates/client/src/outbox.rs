@@ -8,19 +8,19 @@
 //! the other SDKs and the command line (docs/formats.md).
 
 use std::collections::BTreeSet;
-use std::fs;
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_protocol::{
-    Action, Leg, NetworkId, Order, Outcome, Receipt, Transfer, TransferError, TransferId, Verified,
-    WalletId,
+    Action, Leg, NetworkId, Order, Outcome, Receipt, Reference, Transfer, TransferError,
+    TransferId, Verified, WalletId,
 };
 
 use crate::debits::{Debits, Need};
-use crate::{Client, ReadError, Resolution, SubmitError, sync_name};
+use crate::outbox_storage::Folder;
+use crate::{Client, LogRecord, OutboxStorage, ReadError, Resolution, SubmitError};
 
 /// A folder of the orders that have been made, by reference. Keep one for all your payments: clones
 /// share what has been read of the statements.
@@ -30,7 +30,9 @@ use crate::{Client, ReadError, Resolution, SubmitError, sync_name};
 #[derive(Clone)]
 pub struct Outbox {
     client: Client,
-    folder: PathBuf,
+    storage: Arc<dyn OutboxStorage>,
+    /// Whether its transfers are noted in [`crate::sent_ids`].
+    notes_ids: bool,
     debits: Arc<Debits>,
 }
 
@@ -75,6 +77,9 @@ pub enum OutboxError {
     /// The folder cannot be used.
     #[error("cannot keep the order in {}", .0.display())]
     Disk(PathBuf, #[source] io::Error),
+    /// Another [`OutboxStorage`] has failed.
+    #[error("the outbox's database has failed: {0}")]
+    Database(String),
 }
 
 impl From<ReadError> for OutboxError {
@@ -90,8 +95,43 @@ impl Outbox {
     /// The folder is made when it is first needed. Without it, only the references that were paid
     /// in the last 35 days are known, and no rejected ones.
     pub fn new(client: Client, folder: impl Into<PathBuf>) -> Self {
-        let folder = folder.into();
-        Self { debits: Debits::new(client.clone(), folder.clone()).into(), client, folder }
+        let folder =
+            Folder { path: folder.into(), network: client.network().committee().network() };
+        Self { notes_ids: true, ..Self::with_storage(client, Arc::new(folder)) }
+    }
+
+    /// An outbox in a database. Like a pipeline, it notes nothing in [`crate::sent_ids`].
+    pub fn with_storage(client: Client, storage: Arc<dyn OutboxStorage>) -> Self {
+        let debits = Debits::new(client.clone(), storage.clone()).into();
+        Self { client, storage, notes_ids: false, debits }
+    }
+
+    /// Takes verified records, as a [`Follower`](crate::Follower) gives them. An outbox that has seen
+    /// all of a wallet's new debits need not read its statements.
+    pub fn witness(&self, records: &[LogRecord]) {
+        self.debits
+            .witness(records.iter().filter_map(|it| Some((&it.transfer, it.receipt.as_ref()?))));
+    }
+
+    /// Stores the debits that it has seen. Call it now and then, and no payment waits for that.
+    pub async fn catch_up(&self) -> Result<(), OutboxError> {
+        self.debits.store_witnessed().await
+    }
+
+    /// The transfer by which any outbox has paid this reference in the last 35 days, as of `moment`.
+    pub async fn paid(
+        &self,
+        wallet: WalletId,
+        reference: Reference,
+        moment: Instant,
+    ) -> Result<Option<TransferId>, OutboxError> {
+        let patience = self.client.directory().config.read_timeout;
+        self.debits.find(wallet, reference, Need::After(moment), patience).await
+    }
+
+    /// Whether one order is a repeat of the other, if they have the same reference.
+    pub fn is_repeat(one: &Transfer, other: &Transfer) -> bool {
+        is_same(one, other)
     }
 
     /// Whether `path` is named like a file of an outbox. To replace one is to pay its reference again.
@@ -129,12 +169,16 @@ impl Outbox {
                 if signed.id() != stored.id() {
                     return Err(OutboxError::Swapped.into());
                 }
-                (self.client.submit(signed.clone()).await, signed)
+                if self.notes_ids {
+                    self.client.note_sent(&signed);
+                }
+                (self.client.submit_unnoted(signed.clone()).await, signed)
             } else {
-                (self.client.resolve(&stored).await, stored)
+                (Box::pin(self.client.resolve(&stored)).await, stored)
             };
             match result {
                 Ok(receipt) => {
+                    self.debits.witness([(&transfer, &*receipt)]);
                     let settled = Stored::Settled(transfer, receipt);
                     return ended(held, self.check(&fresh, settled, lifetime).await);
                 }
@@ -184,8 +228,10 @@ impl Outbox {
         let patience = lifetime + self.client.directory().config.resolve_timeout;
         for wallet in self.payers_among(wanted.legs()) {
             let finding = self.debits.find(wallet, wanted.reference(), need, patience);
-            if let Some(id) = Box::pin(finding).await? {
-                let Resolution::Settled(transfer, receipt) = self.client.lookup(id).await? else {
+            if let Some(id) = finding.await? {
+                let Resolution::Settled(transfer, receipt) =
+                    Box::pin(self.client.lookup(id)).await?
+                else {
                     return Err(ReadError::Unconfirmed.into());
                 };
                 return Ok(Some(Stored::Settled(transfer, receipt)));
@@ -230,8 +276,7 @@ impl Outbox {
         let fresh = self.claiming(order, lifetime).await?;
         let mut chosen = fresh.clone();
         for wallet in wallets_of(order) {
-            let name = format!("{}-{wallet}-{}", order.network, order.reference);
-            match self.file_under(&name, chosen).await? {
+            match self.file_under(wallet, chosen).await? {
                 Stored::New(held) | Stored::Open(held) if is_same(&held, &fresh) => chosen = held,
                 other => return Ok((fresh, other)),
             }
@@ -255,21 +300,15 @@ impl Outbox {
         order.unsigned()
     }
 
-    async fn file_under(&self, name: &str, wanted: Transfer) -> Result<Stored, OutboxError> {
-        let path = |attempt: u32| self.folder.join(format!("{name}.{attempt}"));
+    async fn file_under(&self, wallet: WalletId, wanted: Transfer) -> Result<Stored, OutboxError> {
         let mut attempt = 0;
         loop {
-            while path(attempt + 1).exists() {
-                attempt += 1;
-            }
             // A repeat within a second makes the very same order, which may have its outcome.
-            let (new, is_repeat) = (wanted.clone(), path(attempt).exists());
-            let stored = on_disk(path(attempt), move |path| write_if_absent(path, &new)).await?;
-            if stored == wanted && !is_repeat {
-                return Ok(Stored::New(stored));
-            }
-            match self.client.lookup(&stored).await {
-                Ok(Resolution::Expired(_)) => attempt += 1,
+            let Some((latest, stored)) = self.storage.file(wallet, attempt, &wanted).await? else {
+                return Ok(Stored::New(wanted));
+            };
+            match Box::pin(self.client.lookup(&stored)).await {
+                Ok(Resolution::Expired(_)) => attempt = latest + 1,
                 Ok(Resolution::Settled(sent, receipt)) => {
                     return Ok(Stored::Settled(sent, receipt));
                 }
@@ -304,36 +343,11 @@ fn is_same(one: &Transfer, other: &Transfer) -> bool {
     one.action() == other.action() && one.memo() == other.memo()
 }
 
-/// Works on a file, on a thread that may block.
-pub(crate) async fn on_disk<T: Send + 'static>(
-    path: PathBuf,
-    work: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
-) -> Result<T, OutboxError> {
-    let folder = path.parent().expect("it is a file in the outbox").to_owned();
-    let done = tokio::task::spawn_blocking(move || work(&path)).await;
-    done.unwrap_or_else(|error| Err(error.into())).map_err(|error| OutboxError::Disk(folder, error))
-}
-
-/// The addresses for which the order uses up its reference: those debited, and the first signer.
-fn wallets_of(order: &Order) -> BTreeSet<String> {
+/// The wallets for which the order uses up its reference: those debited, and the first signer.
+fn wallets_of(order: &Order) -> Vec<WalletId> {
     let first = order.signers.first().map(|signer| signer.wallet);
-    legs_of(order).map(|leg| leg.from).chain(first).map(|wallet| wallet.to_string()).collect()
-}
-
-/// The file appears whole or not at all, and never replaces one: the first writer wins.
-fn write_if_absent(path: &Path, transfer: &Transfer) -> io::Result<Transfer> {
-    let path = std::path::absolute(path)?;
-    let folder = path.parent().expect("it is a file in the outbox");
-    fs::create_dir_all(folder)?;
-    let mut scratch = tempfile::NamedTempFile::new_in(folder)?;
-    writeln!(scratch, "{}", hex::encode(transfer.bytes()))?;
-    scratch.as_file().sync_all()?;
-    if let Err(failure) = scratch.persist_noclobber(&path)
-        && failure.error.kind() != io::ErrorKind::AlreadyExists
-    {
-        return Err(failure.error);
-    }
-    sync_name(&path)?;
-    let bytes = hex::decode(fs::read_to_string(&path)?.trim()).map_err(io::Error::other)?;
-    Transfer::parse(bytes.into()).map_err(io::Error::other)
+    let distinct: BTreeSet<_> = legs_of(order).map(|leg| leg.from).chain(first).collect();
+    let mut wallets = Vec::from_iter(distinct);
+    wallets.sort_by_cached_key(WalletId::to_string);
+    wallets
 }

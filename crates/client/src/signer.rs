@@ -16,6 +16,7 @@ type Sign = dyn Fn(&[u8]) -> Result<[u8; 64], SignError> + Send + Sync;
 pub struct Signer {
     key: PublicKey,
     sign: Arc<Sign>,
+    is_outside: bool,
 }
 
 /// Why there is no signature.
@@ -44,7 +45,7 @@ impl Signer {
             let signature = answer.try_into().ok().filter(|&it| verify_key_proofs(&[proof(it)]));
             signature.ok_or(SignError::False(key))
         };
-        Self { key, sign: Arc::new(checked) }
+        Self { key, sign: Arc::new(checked), is_outside: true }
     }
 
     /// Runs `line` with `sh` for each signature. It reads the message from its standard input, and
@@ -52,6 +53,11 @@ impl Signer {
     pub fn command(key: PublicKey, line: impl Into<String>) -> Self {
         let line = line.into();
         Self::new(key, move |message| run(&line, message))
+    }
+
+    /// Whether signing may block for long.
+    pub fn is_outside(&self) -> bool {
+        self.is_outside
     }
 
     /// The public key.
@@ -76,7 +82,11 @@ impl Signer {
 
 impl From<WalletKey> for Signer {
     fn from(key: WalletKey) -> Self {
-        Self { key: key.id(), sign: Arc::new(move |message| Ok(key.signature(message))) }
+        Self {
+            key: key.id(),
+            sign: Arc::new(move |message| Ok(key.signature(message))),
+            is_outside: false,
+        }
     }
 }
 

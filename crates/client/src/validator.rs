@@ -10,8 +10,8 @@ use std::time::Duration;
 use futures_util::{Stream, StreamExt, stream};
 use tidewater_protocol::{
     Batch, BatchDigest, CertifiedHandover, DebitCount, Digest, Epoch, EpochShare, Expired,
-    Governance, Height, LatestGovernance, LatestHeight, Outcome, Position, PublicKey, Receipt,
-    Signed, Statement, Transfer, TransferId, ValidatorIndex,
+    Governance, Height, LatestGovernance, LatestHeight, Outcome, Position, ProvenResults,
+    PublicKey, Receipt, Signed, Statement, Transfer, TransferId, ValidatorIndex, check_inclusions,
 };
 use tidewater_rpc::{
     Answer, BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus,
@@ -260,22 +260,32 @@ impl Validator {
         records: &mut [LogRecord],
         proofs: bool,
     ) -> Result<(), ReadError> {
-        for record in records {
-            expect(record.receipt.is_some() == proofs, "a record's proof is missing")?;
-            if let Some(receipt) = record.receipt.take() {
-                record.receipt = Some(self.verified(receipt.entry().id, receipt).await?);
-            }
+        let are_as_asked = records.iter().all(|it| it.receipt.is_some() == proofs);
+        expect(are_as_asked, "a record's proof is missing")?;
+        let mut receipts: Vec<_> = records.iter_mut().flat_map(|it| &mut it.receipt).collect();
+        let blocks: Vec<_> =
+            receipts.chunk_by_mut(|a, b| a.results.statement == b.results.statement).collect();
+        for block in blocks {
+            self.prepare_for(&block[0].results).await?;
+            let results = self.connection.network.verify_results(block[0].results.clone())?;
+            check_inclusions(block.iter().map(|it| &it.inclusion), &results.statement)?;
+            block.iter_mut().for_each(|it| it.results.clone_from(&results));
         }
         Ok(())
     }
 
     async fn verified(&self, id: TransferId, receipt: Receipt) -> Result<Receipt, ReadError> {
-        self.connection.reach(receipt.results.statement.epoch).await?;
+        self.prepare_for(&receipt.results).await?;
+        Ok(self.connection.network.verify(id, receipt)?.into_inner())
+    }
+
+    async fn prepare_for(&self, results: &ProvenResults) -> Result<(), ReadError> {
+        self.connection.reach(results.statement.epoch).await?;
         // A signature takes a millisecond, and other calls and their timers may share this thread.
-        if !self.connection.network.has_verified(&receipt.results) {
+        if !self.connection.network.has_verified(results) {
             tokio::task::yield_now().await;
         }
-        Ok(self.connection.network.verify(id, receipt)?.into_inner())
+        Ok(())
     }
 
     async fn check_share(

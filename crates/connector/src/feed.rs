@@ -2,19 +2,24 @@
 
 use std::collections::HashSet;
 
-use tidewater_client::{Client, ReadError};
-use tidewater_protocol::WalletId;
-use tokio::sync::Notify;
+use tidewater_client::{LogRecord, ReadError};
+use tidewater_protocol::{Position, WalletId};
+use tokio::sync::{Notify, mpsc};
 
 use crate::movement::Movement;
 use crate::store::Cursor;
-use crate::{RETRY_DELAY, Store};
+use crate::{Payer, RETRY_DELAY, Store};
+
+/// The most pages that are verified ahead. Those that wait are filed in one transaction.
+const PAGES_AHEAD: usize = 32;
+
+type Pages = mpsc::Receiver<Result<Vec<LogRecord>, ReadError>>;
 
 /// Goes on for as long as the validators allow it. It tells `filed` of each new movement.
-pub(crate) async fn follow(client: &Client, store: &Store, filed: &Notify) -> ReadError {
+pub(crate) async fn follow(payer: &Payer, store: &Store, filed: &Notify) -> ReadError {
     loop {
         // A database that comes back may be a restored one, so nothing is kept from before.
-        let mut feed = Feed { client, store, filed, watched: HashSet::new(), last_watched: 0 };
+        let mut feed = Feed { payer, store, filed, watched: HashSet::new(), last_watched: 0 };
         match feed.follow_from_the_cursor().await {
             Ok(forbidden) => return forbidden,
             Err(error) => tracing::warn!(%error, "cannot file movements just now"),
@@ -24,7 +29,7 @@ pub(crate) async fn follow(client: &Client, store: &Store, filed: &Notify) -> Re
 }
 
 struct Feed<'a> {
-    client: &'a Client,
+    payer: &'a Payer,
     store: &'a Store,
     filed: &'a Notify,
     /// The database's watched wallets, up to the number `last_watched`.
@@ -34,18 +39,22 @@ struct Feed<'a> {
 
 impl Feed<'_> {
     async fn follow_from_the_cursor(&mut self) -> sqlx::Result<ReadError> {
-        let mut follower = self.client.follow(self.cursor().await?.next_position);
+        let mut start = self.cursor().await?.next_position;
+        let mut pages = self.pages_from(start);
         loop {
-            let start = follower.position();
-            let records = match follower.try_next().await {
-                Ok(records) => records,
+            let mut ready = Vec::new();
+            pages.recv_many(&mut ready, PAGES_AHEAD).await;
+            let ready: Vec<_> = match ready.into_iter().collect() {
+                Ok(ready) => ready,
                 Err(forbidden) => return Ok(forbidden),
             };
-            let (end, committee) = (follower.position(), self.client.network().committee());
+            let end = start + ready.iter().map(Vec::len).sum::<usize>() as u64;
+            let committee = self.payer.client.network().committee();
             // Another copy may have filed some of them, and new wallets may be watched by now.
             let mut cursor = self.cursor().await?;
             while (start..end).contains(&cursor.next_position) {
-                let unfiled = records.iter().filter(|it| it.position >= cursor.next_position);
+                let unfiled =
+                    ready.iter().flatten().filter(|it| it.position >= cursor.next_position);
                 let is_watched = |wallet: &WalletId| self.watched.contains(wallet);
                 let movements: Vec<_> =
                     unfiled.flat_map(|it| Movement::all_in(it, &committee, is_watched)).collect();
@@ -58,9 +67,27 @@ impl Feed<'_> {
                 }
             }
             if cursor.next_position != end {
-                follower = self.client.follow(cursor.next_position);
+                pages = self.pages_from(cursor.next_position);
             }
+            start = cursor.next_position;
         }
+    }
+
+    /// Follows the log on a task of its own, for as long as the pages are wanted.
+    fn pages_from(&self, start: Position) -> Pages {
+        let (sender, pages) = mpsc::channel(PAGES_AHEAD);
+        let (mut follower, outbox) = (self.payer.client.follow(start), self.payer.outbox.clone());
+        tokio::spawn(async move {
+            loop {
+                let page = tokio::select! {
+                    page = follower.try_next() => page,
+                    () = sender.closed() => return,
+                };
+                outbox.witness(page.as_deref().unwrap_or_default());
+                _ = sender.send(page).await;
+            }
+        });
+        pages
     }
 
     /// The database's cursor, once `watched` agrees with it.

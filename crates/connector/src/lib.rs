@@ -1,22 +1,34 @@
 //! The service that a bank runs beside its own systems, so that those need no SDK.
 //!
-//! It follows the log, verifies every record, and files each movement of a watched wallet exactly
-//! once. All of its state is in one database, so it may be killed at any moment, and several copies
-//! may share a PostgreSQL database.
+//! It pays each reference at most once. It follows the log, verifies every record, and files each
+//! movement of a watched wallet exactly once. All of its state is in one database, so it may be killed
+//! at any moment, and several copies may share a PostgreSQL database.
 
 mod api;
+mod database;
 mod feed;
+mod grouped;
 mod movement;
+mod orders;
+mod payee;
+mod payer;
+mod payment;
+mod spellings;
 mod store;
 mod webhook;
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_client::{Client, ReadError};
+use axum::serve::ListenerExt;
+use tidewater_client::ReadError;
 use tokio::net::TcpListener;
 use tokio::sync::Notify;
 
-pub use store::{Store, StoreError};
+pub use database::{Store, StoreError};
+pub use payee::Payee;
+pub use payer::{Instruction, Payer};
+pub use payment::{Payment, Status};
 pub use webhook::{Webhook, WebhookError};
 
 /// The pause before the database or a webhook is tried again.
@@ -35,8 +47,8 @@ pub enum Stopped {
 
 /// A connector that is ready to run.
 pub struct Connector {
-    /// Its way to the validators.
-    pub client: Client,
+    /// Its keys, and its way to the validators.
+    pub payer: Arc<Payer>,
     /// Its database.
     pub store: Store,
     /// The bearer token that its own callers must show.
@@ -49,7 +61,8 @@ impl Connector {
     /// Serves until it cannot go on. It outlasts failures of the database and of the webhook.
     pub async fn run(self, port: TcpListener) -> Stopped {
         let (store, filed) = (&self.store, &Notify::new());
-        let routes = api::routes(store.clone(), &self.token);
+        let routes = api::routes(store.clone(), self.payer.clone(), &self.token);
+        let port = port.tap_io(|stream| _ = stream.set_nodelay(true));
         let delivering = async {
             match &self.webhook {
                 Some(webhook) => webhook.deliver(store, filed).await,
@@ -57,7 +70,7 @@ impl Connector {
             }
         };
         tokio::select! {
-            error = feed::follow(&self.client, store, filed) => Stopped::Forbidden(error),
+            error = feed::follow(&self.payer, store, filed) => Stopped::Forbidden(error),
             Err(error) = axum::serve(port, routes) => Stopped::Port(error),
             never = delivering => match never {},
         }

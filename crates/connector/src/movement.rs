@@ -1,11 +1,12 @@
 //! What the feed says of a payment.
 
-use std::time::{Duration, UNIX_EPOCH};
-
 use serde::{Deserialize, Serialize};
 use tidewater_client::LogRecord;
 use tidewater_protocol::{Committee, Currency, Leg, Outcome, Reference, TransferId, WalletId};
 use utoipa::ToSchema;
+
+use crate::payee::customer_in;
+use crate::payment::rfc_3339;
 
 /// One side of one leg of an applied payment. `position`, `leg` and `side` name it.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -29,6 +30,10 @@ pub(crate) struct Movement {
     pub reference: String,
     /// The payer's memo. One that is not UTF-8 is `0x` and hexadecimal digits.
     pub memo: String,
+    /// The number of the payee's customer, if the address carried one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub customer: Option<String>,
     /// The transfer's id, by which any validator gives its receipt.
     #[schema(value_type = String)]
     pub id: TransferId,
@@ -73,7 +78,7 @@ impl Movement {
         let watched = sides.filter(move |(wallet, ..)| is_watched(wallet));
         watched.map(|(wallet, counterparty, side, leg, Leg { currency, amount, .. })| {
             let rules = committee.currency(currency).expect("the receipt's epoch is known");
-            let date = UNIX_EPOCH + Duration::from_micros(record.date().0);
+            let memo = transfer.memo_text();
             let movement = Self {
                 position: record.position.0,
                 leg,
@@ -83,9 +88,10 @@ impl Movement {
                 amount: rules.format_amount(amount),
                 currency,
                 reference: transfer.reference().to_text(),
-                memo: transfer.memo_text(),
+                customer: customer_in(&memo),
+                memo,
                 id: transfer.id(),
-                time: humantime::format_rfc3339_micros(date).to_string(),
+                time: rfc_3339(record.date()),
             };
             (transfer.reference(), movement)
         })

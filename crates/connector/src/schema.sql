@@ -1,6 +1,6 @@
 -- The same text serves SQLite and PostgreSQL.
 
--- One row. Whoever changes another table updates this row first, so such changes take turns.
+-- One row. Whoever changes `watched` or `movements` updates this row first, so such changes take turns.
 CREATE TABLE IF NOT EXISTS feed (
     only_row BIGINT PRIMARY KEY,
     network TEXT NOT NULL,
@@ -22,3 +22,31 @@ CREATE TABLE IF NOT EXISTS movements (
 );
 CREATE INDEX IF NOT EXISTS movements_by_wallet ON movements (wallet, number);
 CREATE INDEX IF NOT EXISTS movements_by_reference ON movements (reference, number);
+
+-- The outbox. A name is the 16 bytes of a reference, and then the 32 of the wallet that it belongs to.
+CREATE TABLE IF NOT EXISTS orders (
+    name BYTEA NOT NULL,
+    attempt BIGINT NOT NULL,
+    -- With zeros in place of its signatures.
+    transfer BYTEA NOT NULL,
+    PRIMARY KEY (name, attempt)
+);
+
+-- What has been read of each wallet's statements, in pieces.
+CREATE TABLE IF NOT EXISTS debits (
+    wallet TEXT NOT NULL,
+    number BIGINT NOT NULL,
+    piece BYTEA NOT NULL,
+    PRIMARY KEY (wallet, number)
+);
+
+-- The orders that are known to be applied, so that a repeat need not ask the validators.
+CREATE TABLE IF NOT EXISTS applied (
+    name BYTEA PRIMARY KEY,
+    transfer BYTEA NOT NULL,
+    position BIGINT NOT NULL,
+    date_us BIGINT NOT NULL
+);
+
+-- How the files that were paid spelled their references.
+CREATE TABLE IF NOT EXISTS spellings (name BYTEA PRIMARY KEY, reference TEXT NOT NULL);

@@ -166,7 +166,7 @@ impl Action {
     pub const MAX_LEGS: usize = 8;
 
     /// Checks all that needs no state: its fields, and that these are the signers that it needs.
-    pub(crate) fn check(
+    pub fn check(
         &self,
         signers: &[Signatory],
         deadline: Timestamp,

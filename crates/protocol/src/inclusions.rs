@@ -7,13 +7,17 @@ use crate::merkle::join;
 use crate::{BlockResults, Digest, Inclusion, MerklePath, ReceiptError};
 
 /// The same as [`Inclusion::check`] for each.
-pub fn check_inclusions(all: &[Inclusion], results: &BlockResults) -> Result<(), ReceiptError> {
+pub fn check_inclusions<'a>(
+    all: impl IntoIterator<Item = &'a Inclusion>,
+    results: &BlockResults,
+) -> Result<(), ReceiptError> {
     // The nodes of the last path, from its leaf up. The root is not among them.
     let mut nodes = Vec::new();
-    for (index, inclusion) in all.iter().enumerate() {
+    let mut previous = None;
+    for inclusion in all {
         let is_in_range =
             (results.first_position..results.next_position()).contains(&inclusion.entry.position);
-        let last = index.checked_sub(1).map(|it| &all[it]);
+        let last = previous.replace(inclusion);
         if !(is_in_range && leads_to(results.root, inclusion, last, &mut nodes)) {
             return Err(ReceiptError::NotIncluded);
         }

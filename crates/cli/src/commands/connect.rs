@@ -1,17 +1,19 @@
 //! `tidewater connect`.
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use clap::Args;
 use serde_json::json;
-use tidewater_connector::{Connector, Store, Webhook};
+use tidewater_connector::{Connector, Payer, Store, Webhook};
 use tidewater_protocol::Position;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::connection::Connection;
 use crate::output::{Ending, Output};
+use crate::wallet_file;
 
 /// A shorter token could be guessed.
 const MIN_TOKEN_BYTES: usize = 16;
@@ -21,6 +23,9 @@ pub struct Connect {
     /// The bearer token that your own systems must show, of at least 16 characters.
     #[arg(long, env = "TIDEWATER_API_TOKEN", value_name = "TOKEN", hide_env_values = true)]
     api_token: String,
+    /// The key file of a wallet to pay from. Repeat it for more wallets, or more keys of a policy.
+    #[arg(long, value_name = "FILE")]
+    key: Vec<PathBuf>,
     /// A sqlite: or postgres: URL. Several connectors may share a PostgreSQL database.
     #[arg(long, env = "TIDEWATER_DATABASE", value_name = "URL", hide_env_values = true)]
     #[arg(default_value = "sqlite:connector.db?mode=rwc")]
@@ -65,6 +70,9 @@ impl Connect {
 
         let (genesis, client) = self.connection.open().await?;
         let store = Store::open(&self.database, genesis.network(), Position(self.from)).await?;
+        let keys =
+            self.key.iter().map(|path| wallet_file::read(path).map(|it| (it.wallet, it.key)));
+        let payer = Payer::new(client, store.clone(), keys.collect::<Result<_, _>>()?)?;
         let port = TcpListener::bind(listen)
             .await
             .with_context(|| format!("cannot listen on {listen}"))?;
@@ -72,7 +80,7 @@ impl Connect {
         let url = format!("http://{}", port.local_addr()?);
         output.show(&json!({ "url": url }), format!("Serving {url}/v1/openapi.json"))?;
         tokio::select! {
-            stopped = Connector { client, store, token, webhook }.run(port) => Err(stopped.into()),
+            stopped = Connector { payer, store, token, webhook }.run(port) => Err(stopped.into()),
             _ = terminate.recv() => Ok(Ending::Success),
         }
     }

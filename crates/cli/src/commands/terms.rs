@@ -14,7 +14,7 @@ use crate::output;
 
 /// After this long without an answer, the user is told what is going on.
 const QUIET_WAIT: Duration = Duration::from_secs(3);
-const BAD_REFERENCE: &str = "it is empty, has a space at one end or a lost, misread or invisible character, or is not in NFC";
+pub const BAD_REFERENCE: &str = "it is empty, has a space at one end or a lost, misread or invisible character, or is not in NFC";
 
 #[derive(Args)]
 pub struct OutboxFolder {
@@ -25,7 +25,11 @@ pub struct OutboxFolder {
 
 impl OutboxFolder {
     pub fn open(&self, client: &Client, connection: &Connection) -> Outbox {
-        Outbox::new(client.clone(), self.outbox.clone().unwrap_or_else(|| connection.outbox()))
+        Outbox::new(client.clone(), self.path(connection))
+    }
+
+    pub fn path(&self, connection: &Connection) -> PathBuf {
+        self.outbox.clone().unwrap_or_else(|| connection.outbox())
     }
 }
 

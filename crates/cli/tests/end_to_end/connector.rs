@@ -12,14 +12,14 @@ use serde_json::{Value, json};
 use tidewater_protocol::Currency;
 use tokio::runtime::Runtime;
 
-use crate::harness::{ALICE, BOB, Folder, Process, curl, eventually};
+use crate::harness::{ALICE, BOB, Folder, Process, curl, eventually, signal};
 use crate::postgres::Postgres;
 
 const TOKEN: &str = "a-token-for-the-tests";
 const SECRET: [u8; 32] = [7; 32];
 
 struct Connector {
-    _process: Process,
+    process: Process,
     url: String,
 }
 
@@ -31,12 +31,19 @@ impl Connector {
             Process(folder.command(&arguments).stdout(Stdio::piped()).spawn().unwrap());
         let line = BufReader::new(process.0.stdout.take().unwrap()).lines().next();
         let welcome: Value = serde_json::from_str(&line.expect("it starts").unwrap()).unwrap();
-        Self { _process: process, url: welcome["url"].as_str().unwrap().into() }
+        Self { process, url: welcome["url"].as_str().unwrap().into() }
     }
 
     fn call(&self, path: &str, body: Option<Value>) -> (u16, Value) {
         let options = ["--oauth2-bearer", TOKEN, "--header", "content-type: application/json"];
         curl(&format!("{}/v1/{path}", self.url), &options, body.map(|it| it.to_string()).as_deref())
+    }
+
+    fn order(&self, path: &str, key: &str, body: Value) -> (u16, Value) {
+        let key = format!("idempotency-key: {key}");
+        let options =
+            ["--oauth2-bearer", TOKEN, "-H", "content-type: application/json", "-H", &key];
+        curl(&format!("{}/v1/{path}", self.url), &options, Some(&body.to_string()))
     }
 
     fn movements(&self, query: &str) -> Vec<Value> {
@@ -72,7 +79,7 @@ fn amounts_of(movements: &[Value]) -> Vec<String> {
     movements.iter().map(|it| it["amount"].as_str().unwrap().into()).collect()
 }
 
-fn files_each_credit_once_across_kills(database: &str, copies: usize) {
+fn files_and_pays_once_across_kills(database: &str, copies: usize) {
     let (folder, runtime) = (Folder::new(), Runtime::new().unwrap());
     let _localnet = folder.localnet(1);
     let (webhook, delivered) = flaky_webhook(&runtime);
@@ -102,6 +109,82 @@ fn files_each_credit_once_across_kills(database: &str, copies: usize) {
     assert_eq!(amounts_of(&connectors[0].movements("")), paid);
     let after_position_98 = format!("after={}&wallet={bob}", 99 * 16);
     assert_eq!(amounts_of(&connectors[0].movements(&after_position_98)), paid[98..]);
+
+    drop(connectors);
+    pays_each_reference_once(&folder, database, copies);
+}
+
+/// Each copy gets the same growing batch at the same time, and one is killed. So does a rival that
+/// has lost its database.
+fn pays_each_reference_once(folder: &Folder, database: &str, copies: usize) {
+    let bob = folder.wallet(BOB).id();
+    let start =
+        |database: &str| Connector::start(folder, &format!("--database {database} --key {ALICE}"));
+    let amounts: Vec<_> =
+        (200..800).map(|cents| format!("{}.{:02}", cents / 100, cents % 100)).collect();
+    let item =
+        |it| json!({ "reference": it, "payment": { "to": bob, "amount": it, "currency": "USD" } });
+    let batch = |count| Value::from_iter(amounts.iter().take(count).map(item));
+    for round in 1..=5 {
+        let mut all: Vec<_> = (0..copies).map(|_| start(database)).collect();
+        all.push(start(&format!("sqlite:rival-{round}?mode=rwc")));
+        std::thread::scope(|scope| {
+            for connector in &all {
+                scope.spawn(move || connector.call("payments/batch", Some(batch(100 * round))));
+            }
+            std::thread::sleep(std::time::Duration::from_millis(rand::random_range(0..300)));
+            signal("KILL", all[round % all.len()].process.0.id().into());
+        });
+    }
+    let connector = start(database);
+    let mut answers = Value::Null;
+    eventually("each is applied", || {
+        answers = connector.call("payments/batch", Some(batch(amounts.len()))).1;
+        answers.as_array().unwrap().iter().all(|it| it["status"] == "applied")
+    });
+    let last = folder.run(&format!("--json send --from {ALICE} --to {BOB} --amount 9")).json(0);
+    eventually("all are filed", || connector.movements("").last().unwrap()["id"] == last["id"]);
+    let mut credits = connector.movements("").split_off(100);
+    credits.pop();
+    credits.sort_by_key(|it| it["amount"].to_string());
+    assert_eq!(amounts_of(&credits), amounts);
+    assert!(credits.iter().zip(answers.as_array().unwrap()).all(|(a, b)| a["id"] == b["id"]));
+}
+
+#[test]
+fn the_api_answers_for_each_key_even_after_the_database_is_lost() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let (connector, bob) =
+        (Connector::start(&folder, &format!("--key {ALICE}")), folder.wallet(BOB).id());
+    connector.call("watched", Some(json!({ "wallets": [bob] })));
+    let body = |amount| json!({ "to": format!("{bob}:007"), "amount": amount, "currency": "USD", "memo": "rent" });
+    let uetr = "97ed4827-7b6f-4491-a06f-b548d5a7512d";
+    for (key, amount, code) in [("", "1", 400), (uetr, "1,5", 422), (uetr, "0", 422)] {
+        assert_eq!(connector.order("payments", key, body(amount)).0, code, "{amount}");
+    }
+    let paid = connector.order("payments", uetr, body("2.50"));
+    assert_eq!((paid.0, &paid.1["status"]), (200, &json!("applied")));
+    let rejected = connector.order("payments", "TOO-MUCH", body("9000000000"));
+    assert_eq!([&rejected.1["status"], &rejected.1["reason"]], ["rejected", "insufficient_funds"]);
+    assert_eq!(connector.order("payments", "TOO-MUCH", body("9000000000")), rejected);
+    assert_eq!(connector.call("payments?reference=TOO-MUCH", None), rejected);
+
+    let new = Connector::start(&folder, &format!("--key {ALICE} --database sqlite:new?mode=rwc"));
+    for connector in [&connector, &new] {
+        assert_eq!(
+            connector.call(&format!("payments?reference={}", uetr.to_uppercase()), None),
+            paid
+        );
+        assert_eq!(connector.call("payments?reference=another", None).0, 404);
+        assert_eq!(connector.order("payments", &format!("\"{uetr}\""), body("2.5")), paid);
+        assert_eq!(connector.order("payments", uetr, body("2.51")).0, 409);
+    }
+    let receipt = new.call(&format!("receipts/{}", paid.1["id"].as_str().unwrap()), None).1;
+    folder.write("receipt.json", receipt.to_string());
+    assert_eq!(folder.run("--json receipt verify receipt.json").json(0)["id"], paid.1["id"]);
+    eventually("it is filed", || !connector.movements("").is_empty());
+    assert_eq!(Vec::from_iter(connector.movements("").iter().map(|it| &it["customer"])), ["007"]);
 }
 
 #[test]
@@ -124,13 +207,13 @@ fn a_readers_cursor_skips_no_credit_when_the_database_is_lost() {
 }
 
 #[test]
-fn one_connector_on_sqlite_files_each_credit_once_across_kills() {
-    files_each_credit_once_across_kills("sqlite:feed.db?mode=rwc", 1);
+fn one_connector_on_sqlite_files_and_pays_once_across_kills() {
+    files_and_pays_once_across_kills("sqlite:feed.db?mode=rwc", 1);
 }
 
 #[test]
 fn so_do_two_at_once_on_postgresql() {
-    files_each_credit_once_across_kills(&Postgres::start().url, 2);
+    files_and_pays_once_across_kills(&Postgres::start().url, 2);
 }
 
 #[test]

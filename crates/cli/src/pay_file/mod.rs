@@ -1,0 +1,212 @@
+//! `tidewater pay-file`. Nothing is paid until the whole file has been checked, and each reference is
+//! paid at most once, however often the command is killed and run again.
+
+mod numbers;
+mod respelling;
+mod sheet;
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use clap::Args;
+use indicatif::{ProgressBar, ProgressStyle};
+use serde_json::json;
+use tidewater_client::Client;
+use tidewater_connector::{Payer, Payment, Status, Store};
+use tidewater_protocol::{Committee, Currency, Position, WalletId};
+
+use self::sheet::{Layout, Row};
+use crate::commands::terms::{self, OutboxFolder};
+use crate::connection::Connection;
+use crate::output::{Ending, Output};
+use crate::{files, wallet_file};
+
+const RESULTS_HEADER: &str = "row,reference,to,amount,currency,status,reason,id,position,time\n";
+/// The most faulty rows that an error lists.
+const FAULTS_SHOWN: usize = 20;
+
+#[derive(Args)]
+pub struct PayFile {
+    /// A CSV file with the columns `to`, `amount` and `reference`, and optionally `currency` and `memo`.
+    file: PathBuf,
+    /// The sender's key file. Repeat it for more keys of the wallet's policy.
+    #[arg(long, value_name = "KEY", required = true)]
+    from: Vec<PathBuf>,
+    /// The CSV file that gets each row's outcome.
+    #[arg(long, value_name = "FILE", required_unless_present = "dry_run")]
+    results: Option<PathBuf>,
+    /// Check the file and the balance, show the total, and pay nothing.
+    #[arg(long)]
+    dry_run: bool,
+    #[command(flatten)]
+    layout: Layout,
+    #[command(flatten)]
+    folder: OutboxFolder,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl PayFile {
+    #[tokio::main]
+    pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
+        let name = self.file.display();
+        let bytes = fs::read(&self.file).with_context(|| format!("cannot read {name}"))?;
+        let keys =
+            self.from.iter().map(|path| wallet_file::read(path).map(|it| (it.wallet, it.key)));
+        let keys = keys.collect::<Result<Vec<_>, _>>()?;
+        let wallet = keys[0].0;
+        ensure!(keys.iter().all(|it| it.0 == wallet), "the keys in --from must be one wallet's");
+        let client = self.connection.client().await?;
+        let (committee, refusal) = (client.network().committee(), || format!("cannot pay {name}"));
+        let rows = self.layout.read(&bytes, wallet, &committee).with_context(refusal)?;
+        let total = decimals(&committee, totals(&rows)?);
+        let sums: Vec<_> =
+            total.iter().map(|(currency, sum)| format!("{sum} {currency}")).collect();
+        output.say(format_args!("rows     {}\ntotal    {}", rows.len(), sums.join(", ")))?;
+
+        let store = self.store(&committee).await?;
+        let spellings = respelling::check(&rows, &store).await.with_context(refusal)?;
+        let payer = Payer::new(client.clone(), store.clone(), keys)?;
+        let paid_before = review(&rows, &payer, &client, wallet).await.with_context(refusal)?;
+        output.say(format_args!("to pay   {}", rows.len() - paid_before))?;
+        let mut summary = json!({ "rows": rows.len(), "total": total, "paid_before": paid_before });
+        let Some(results) = self.results.filter(|_| !self.dry_run) else {
+            return output
+                .show(&summary, "This dry run has paid nothing.")
+                .map(|()| Ending::Success);
+        };
+
+        // A file that cannot be written must show now, and an earlier run's must not pass for ours.
+        let is_results = |text: &str| text.starts_with(RESULTS_HEADER);
+        if results.is_file() || !results.exists() || results.is_dir() {
+            files::replace(&results, RESULTS_HEADER, is_results)?;
+        }
+        store.keep_spellings(&spellings).await?;
+        let payments = pay(&rows, &payer).await?;
+        files::replace(&results, &table(&rows, &payments, &committee)?, is_results)?;
+        // Without it, the next run only takes longer.
+        _ = payer.finish().await;
+
+        let count = |status| payments.iter().filter(|it| it.status == status).count();
+        let (applied, open) =
+            (count(Status::Applied), count(Status::Pending) + count(Status::Expired));
+        let failed = rows.len() - applied - open;
+        let (ending, advice) = match (open, failed) {
+            (0, 0) => (Ending::Success, "Each row is paid once."),
+            (0, _) if failed == count(Status::Rejected) => {
+                (Ending::Rejected, "The results say why.")
+            }
+            (0, _) => (Ending::Error, "The results say why."),
+            _ => (Ending::Unknown, "Run the same command again."),
+        };
+        [summary["applied"], summary["failed"], summary["open"]] =
+            [applied, failed, open].map(Into::into);
+        let text = format!("applied  {applied}\nfailed   {failed}\nopen     {open}\n{advice}");
+        output.show(&summary, text).map(|()| ending)
+    }
+
+    async fn store(&self, committee: &Committee) -> anyhow::Result<Store> {
+        let (folder, network) = (self.folder.path(&self.connection), committee.network());
+        let path = std::path::absolute(folder.join(format!("{network}-files.db")))?;
+        let create = || File::options().append(true).create(true).mode(files::PRIVATE).open(&path);
+        let made =
+            fs::create_dir_all(&folder).and_then(|()| create()).and_then(|_| files::sync(&path));
+        made.with_context(|| format!("cannot keep the orders in {}", folder.display()))?;
+        let escaped = path.to_str().context("the outbox's path is not UTF-8")?.replace('%', "%25");
+        let url = format!("sqlite:{}", escaped.replace('?', "%3F").replace('#', "%23"));
+        Ok(Store::open(&url, network, Position(0)).await?)
+    }
+}
+
+/// Gives the number of rows that are paid already. A rejection would use up a row's reference, so
+/// it fails if the money does not cover the others.
+async fn review(
+    rows: &[Row],
+    payer: &Payer,
+    client: &Client,
+    wallet: WalletId,
+) -> anyhow::Result<usize> {
+    // The balances come first, so that a payment of a killed run is never missing from both.
+    let mut balances = BTreeMap::new();
+    for currency in totals(rows)?.into_keys() {
+        balances
+            .insert(currency, client.confirmed_balance(wallet, currency).await?.statement.amount);
+    }
+    let statuses = payer.review(rows.iter().map(|it| &it.instruction)).await?;
+    let having =
+        |status| rows.iter().zip(&statuses).filter(move |it| *it.1 == status).map(|it| it.0);
+    let fault =
+        |row: &Row| (row.line, format!("{} has been paid with other contents", row.reference));
+    report(having(Status::Conflict).map(fault).collect())?;
+    for (currency, due) in totals(having(Status::Pending))? {
+        let (rules, held) = (terms::rules(client, currency)?, balances[&currency]);
+        let is_covered = due <= held || wallet == rules.issuer;
+        let [due, held] = [due, held].map(|it| rules.format_amount(it));
+        ensure!(is_covered, "its unpaid rows need {due} {currency}, and the wallet has {held}");
+    }
+    Ok(having(Status::Applied).count())
+}
+
+async fn pay(rows: &[Row], payer: &Arc<Payer>) -> anyhow::Result<Vec<Payment>> {
+    let style =
+        ProgressStyle::with_template("{wide_bar} {human_pos} of {human_len} rows, {eta} left")?;
+    let bar = ProgressBar::new(rows.len() as u64).with_style(style);
+    let (sender, mut started) = tokio::sync::mpsc::channel(rows.len());
+    let starting = async move {
+        for row in rows {
+            _ = sender.try_send(payer.start(row.instruction.clone()).await);
+        }
+    };
+    let mut payments = Vec::new();
+    let collecting = async {
+        while let Some(payment) = started.recv().await {
+            payments.push(payment.await);
+            bar.inc(1);
+        }
+    };
+    tokio::join!(starting, collecting);
+    bar.finish_and_clear();
+    Ok(payments)
+}
+
+fn table(rows: &[Row], payments: &[Payment], committee: &Committee) -> anyhow::Result<String> {
+    let mut writer =
+        csv::WriterBuilder::new().has_headers(false).from_writer(Vec::from(RESULTS_HEADER));
+    for (Row { line, to, reference, leg, .. }, it) in rows.iter().zip(payments) {
+        let amount = committee.currency(leg.currency).map(|it| it.format_amount(leg.amount));
+        let outcome = (it.status, &it.reason, it.id, it.position, &it.time);
+        writer.serialize((line, reference, to, amount, leg.currency, outcome))?;
+    }
+    Ok(String::from_utf8(writer.into_inner()?)?)
+}
+
+fn totals<'a>(rows: impl IntoIterator<Item = &'a Row>) -> anyhow::Result<BTreeMap<Currency, u64>> {
+    let mut totals = BTreeMap::<_, u64>::new();
+    for Row { line, leg, .. } in rows {
+        let total = totals.entry(leg.currency).or_default();
+        *total = total
+            .checked_add(leg.amount)
+            .with_context(|| format!("row {line}: the total is too large"))?;
+    }
+    Ok(totals)
+}
+
+fn decimals(committee: &Committee, totals: BTreeMap<Currency, u64>) -> BTreeMap<Currency, String> {
+    let rules = committee.currencies().iter();
+    rules
+        .filter_map(|it| Some((it.currency, it.format_amount(*totals.get(&it.currency)?))))
+        .collect()
+}
+
+/// Fails if there is a fault. Each comes with its row's number.
+fn report(faults: Vec<(usize, String)>) -> anyhow::Result<()> {
+    let shown = faults.iter().take(FAULTS_SHOWN).map(|(line, why)| format!("row {line}: {why}"));
+    let rest =
+        (faults.len() > FAULTS_SHOWN).then(|| format!("and {} more", faults.len() - FAULTS_SHOWN));
+    ensure!(faults.is_empty(), "{}", Vec::from_iter(shown.chain(rest)).join("\n"));
+    Ok(())
+}

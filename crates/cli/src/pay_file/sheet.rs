@@ -1,0 +1,217 @@
+//! Reads a file of payments as spreadsheets save it. No row that could be a payment is passed over.
+
+use std::collections::HashMap;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use clap::Args;
+use csv::StringRecord;
+use tidewater_connector::{Instruction, Payee};
+use tidewater_protocol::{
+    Action, Committee, Currency, Leg, Order, Reference, Signatory, Timestamp, WalletId,
+};
+
+use super::numbers::{Amounts, Mark, are_digits};
+use super::{report, respelling};
+use crate::commands::terms::BAD_REFERENCE;
+
+/// The first three are required.
+const COLUMNS: [&str; 5] = ["to", "amount", "reference", "currency", "memo"];
+
+#[derive(Args)]
+pub struct Layout {
+    /// The currency, if the file has no such column [default: USD].
+    #[arg(long)]
+    currency: Option<Currency>,
+    /// What stands before the decimals. It is needed only for an amount such as 1,250.
+    #[arg(long, value_name = "MARK")]
+    decimal: Option<Mark>,
+    /// Columns that are only for people, such as `name`.
+    #[arg(long, value_name = "COLUMN", value_delimiter = ',')]
+    ignore: Vec<String>,
+}
+
+pub struct Row {
+    pub line: usize,
+    /// These two as the file has them.
+    pub to: String,
+    pub reference: String,
+    pub leg: Leg,
+    pub instruction: Instruction,
+}
+
+struct Header {
+    separator: u8,
+    names: Vec<String>,
+    /// Where each of the [`COLUMNS`] is.
+    places: [Option<usize>; 5],
+}
+
+impl Layout {
+    pub fn read(
+        &self,
+        bytes: &[u8],
+        from: WalletId,
+        committee: &Committee,
+    ) -> anyhow::Result<Vec<Row>> {
+        let text = encoding_rs::UTF_8.decode(bytes).0.replace("\r\n", "\n").replace('\r', "\n");
+        if let Some(index) = text.lines().position(|it| it.contains(char::REPLACEMENT_CHARACTER)) {
+            bail!("row {} is not Unicode; save the file as \"CSV UTF-8\"", index + 1);
+        }
+        ensure!(!text.trim().is_empty(), "it is empty");
+        let (first, header) = (*b",;\t|")
+            .into_iter()
+            .find_map(|mark| {
+                records(&text, mark).find_map(|(line, it)| Some((line, Header::of(&it, mark)?)))
+            })
+            .context("no row names the columns `to`, `amount` and `reference`")?;
+        self.check(&header).with_context(|| format!("row {first}"))?;
+
+        let (mut rows, mut faults) = (Vec::new(), Vec::new());
+        let (mut amounts, mut lines) = (Amounts::new(self.decimal), HashMap::new());
+        for (line, cells) in records(&text, header.separator) {
+            if line > first {
+                match self.row(line, &header, &cells, &mut amounts, (from, committee)) {
+                    Ok(row) => match lines.insert(row.instruction.reference, line) {
+                        Some(other) => {
+                            faults.push((line, format!("row {other} has the same reference")))
+                        }
+                        None => rows.push(row),
+                    },
+                    Err(fault) => faults.push((line, format!("{fault:#}"))),
+                }
+            } else if cells.iter().any(|it| it.parse::<Payee>().is_ok_and(|it| it.wallet != from)) {
+                faults.push((line, "it has an address, but is above the columns' names".into()));
+            }
+        }
+        report(faults)?;
+        ensure!(!rows.is_empty(), "it has no payments below row {first}");
+        Ok(rows)
+    }
+
+    /// A misspelled `currency` must not make the file pay in dollars.
+    fn check(&self, Header { names, .. }: &Header) -> anyhow::Result<()> {
+        for (place, name) in names.iter().enumerate().filter(|it| !it.1.is_empty()) {
+            let is_ignored = self.ignore.iter().any(|it| it.trim().to_lowercase() == *name);
+            if COLUMNS.contains(&name.as_str()) {
+                ensure!(!names[..place].contains(name), "there are two columns `{name}`");
+                ensure!(!is_ignored, "the column `{name}` cannot be ignored; delete it");
+            } else {
+                let known = COLUMNS.join(", ");
+                ensure!(
+                    is_ignored,
+                    "the column {name:?} is none of {known}; rename it, or add `--ignore {name:?}`"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn row(
+        &self,
+        line: usize,
+        header: &Header,
+        cells: &StringRecord,
+        amounts: &mut Amounts,
+        (from, committee): (WalletId, &Committee),
+    ) -> anyhow::Result<Row> {
+        let [to, amount, name, currency, memo] = header.pick(cells)?;
+        let payee: Payee = to.parse().map_err(|why| anyhow!("{to:?} is no address: {why}"))?;
+        let currency = match currency {
+            "" => self.currency.unwrap_or(Currency::USD),
+            code => code
+                .to_uppercase()
+                .parse()
+                .ok()
+                .with_context(|| format!("{code:?} is no currency"))?,
+        };
+        ensure!(
+            self.currency.is_none_or(|it| it == currency),
+            "{currency} is not what --currency says"
+        );
+        let rules = committee
+            .currency(currency)
+            .with_context(|| format!("this network has no currency {currency}"))?;
+        let amount = rules
+            .parse_amount(&amounts.read(amount)?)
+            .with_context(|| format!("{amount} is not an amount of {currency}"))?;
+        let reference = Reference::from_text(name)
+            .with_context(|| format!("{name:?} is no reference: {BAD_REFERENCE}"))?;
+        ensure!(
+            !respelling::is_rounded(name),
+            "a spreadsheet has rounded the reference to {name}; format that column as text"
+        );
+
+        let leg = Leg { from, to: payee.wallet, currency, amount };
+        let (action, memo) = (Action::Pay { legs: vec![leg] }, payee.memo(memo.into()));
+        let (network, signers) = (committee.network(), vec![Signatory::first_key_of(from)]);
+        let order = Order {
+            network,
+            reference,
+            deadline: Timestamp(0),
+            signers,
+            action,
+            memo: memo.clone().into(),
+        };
+        tidewater_client::unsigned(&order)?.check_fields(committee)?;
+        let instruction = Instruction { wallet: from, reference, action: order.action, memo };
+        Ok(Row { line, to: to.into(), reference: name.into(), leg, instruction })
+    }
+}
+
+impl Header {
+    fn of(cells: &StringRecord, separator: u8) -> Option<Self> {
+        let names: Vec<_> = cells.iter().map(str::to_lowercase).collect();
+        let places = COLUMNS.map(|column| names.iter().position(|it| it == column));
+        places[..3].iter().all(Option::is_some).then_some(Self { separator, names, places })
+    }
+
+    /// A row's cells, in the order of the [`COLUMNS`].
+    fn pick<'a>(&self, cells: &'a StringRecord) -> anyhow::Result<[&'a str; 5]> {
+        let cell = |place: Option<usize>| place.and_then(|it| cells.get(it)).unwrap_or_default();
+        let picked @ [_, amount, ..] = self.places.map(cell);
+        let next = cell(self.places[1].map(|it| it + 1));
+        // Beside a memo, even a row of the right length may be one whose amount has fallen apart.
+        let may_be_split = cells.len() > self.names.len()
+            || (self.places[4] == self.places[1].map(|it| it + 1)
+                && next.split('.').next().is_some_and(|it| it.len() <= 3));
+        ensure!(
+            !(self.separator == b','
+                && may_be_split
+                && are_digits(amount)
+                && Mark::Point.read(next).is_some()),
+            "the amount could be {amount} or {amount},{next}; write it with a decimal point and no comma"
+        );
+        for (place, text) in cells.iter().enumerate().filter(|it| !it.1.is_empty()) {
+            let has_name = self.names.get(place).is_some_and(|it| !it.is_empty());
+            ensure!(has_name, "{text:?} is in column {}, which has no name", place + 1);
+            let later = text.lines().skip(1).flat_map(|it| it.split([self.separator as char, '"']));
+            ensure!(
+                later.map(str::trim).all(|it| it.parse::<Payee>().is_err()),
+                "a quote that is not closed hides the next row"
+            );
+        }
+        for ((column, place), text) in COLUMNS.iter().zip(self.places).zip(picked).take(4) {
+            ensure!(
+                place.is_none() || !text.is_empty(),
+                "its `{column}` is empty; if it is a total or a note, delete it"
+            );
+        }
+        Ok(picked)
+    }
+}
+
+/// The rows that are not empty, each with the number of its first line.
+fn records(text: &str, separator: u8) -> impl Iterator<Item = (usize, StringRecord)> {
+    let mut format = csv::ReaderBuilder::new();
+    format.has_headers(false).flexible(true).trim(csv::Trim::All).delimiter(separator);
+    let all = format
+        .from_reader(text.as_bytes())
+        .into_records()
+        .map(|it| it.expect("it is text in memory"));
+    all.filter(|cells| !cells.as_slice().is_empty()).map(|cells| {
+        // The reader's position is before the empty lines that it has skipped.
+        let start = cells.position().expect("it was read");
+        let skipped = text[start.byte() as usize..].bytes().take_while(|&it| it == b'\n').count();
+        (start.line() as usize + skipped, cells)
+    })
+}

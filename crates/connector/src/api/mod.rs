@@ -1,0 +1,111 @@
+//! The JSON API for the bank's own systems.
+
+mod feed;
+mod payments;
+
+use std::sync::Arc;
+
+use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use axum::http::header::AUTHORIZATION;
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use axum::{Json, Router, routing};
+use serde::Serialize;
+use tidewater_client::{OutboxError, ReadError};
+use tidewater_protocol::{Digest, Reference};
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::{OpenApi, ToSchema};
+use utoipa_axum::router::OpenApiRouter;
+
+use crate::{Payer, Store};
+
+#[derive(OpenApi)]
+#[openapi(info(title = "Tidewater connector"), security(("token" = [])))]
+struct Header;
+
+pub(crate) fn routes(store: Store, payer: Arc<Payer>, token: &str) -> Router {
+    let (calls, mut document) = OpenApiRouter::with_openapi(Header::openapi())
+        .merge(feed::routes().with_state(store))
+        .merge(payments::routes().with_state(payer))
+        .split_for_parts();
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("token", bearer);
+    let guard =
+        from_fn_with_state(Digest::sha256(format!("Bearer {token}").as_bytes()), authenticate);
+    calls.layer(guard).route("/v1/openapi.json", routing::get(Json(document)))
+}
+
+/// Tokens are compared by their hashes, so timing tells nothing about them.
+async fn authenticate(State(wanted): State<Digest>, request: Request, next: Next) -> Response {
+    if request
+        .headers()
+        .get(AUTHORIZATION)
+        .is_some_and(|it| Digest::sha256(it.as_bytes()) == wanted)
+    {
+        return next.run(request).await;
+    }
+    let advice = "send the connector's token as `authorization: Bearer TOKEN`";
+    Problem::new(StatusCode::UNAUTHORIZED, advice).into_response()
+}
+
+fn parse_reference(text: &str) -> Result<Reference, Problem> {
+    let fault =
+        "the reference is empty, has a space at an end, or has a character that is not allowed";
+    Reference::from_text(text).ok_or_else(|| Problem::new(StatusCode::BAD_REQUEST, fault))
+}
+
+/// Why a call failed.
+#[derive(Serialize, ToSchema)]
+struct Problem {
+    #[serde(skip)]
+    status: StatusCode,
+    message: String,
+}
+
+impl Problem {
+    fn new(status: StatusCode, message: impl Into<String>) -> Self {
+        Self { status, message: message.into() }
+    }
+
+    fn invalid(message: impl Into<String>) -> Self {
+        Self::new(StatusCode::UNPROCESSABLE_ENTITY, message)
+    }
+}
+
+macro_rules! from_rejections {
+    ($($rejection:ty),*) => {$(
+        impl From<$rejection> for Problem {
+            fn from(rejection: $rejection) -> Self {
+                Self::new(rejection.status(), rejection.body_text())
+            }
+        }
+    )*};
+}
+
+from_rejections!(JsonRejection, PathRejection, QueryRejection);
+
+impl From<ReadError> for Problem {
+    fn from(error: ReadError) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, error.to_string())
+    }
+}
+
+impl From<OutboxError> for Problem {
+    fn from(error: OutboxError) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, error.to_string())
+    }
+}
+
+impl From<sqlx::Error> for Problem {
+    fn from(error: sqlx::Error) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, format!("the database has failed: {error}"))
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        (self.status, Json(self)).into_response()
+    }
+}

@@ -1,0 +1,212 @@
+//! The calls that pay, and that tell what became of a payment.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
+use axum::http::{HeaderMap, StatusCode};
+use futures_util::future::join_all;
+use serde::{Deserialize, Serialize};
+use tidewater_api::json;
+use tidewater_client::{Answer, Resolution, SavedHandovers};
+use tidewater_protocol::{Action, Currency, Leg, Reference, TransferId, WalletId};
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::{Problem, parse_reference};
+use crate::{Instruction, Payee, Payer, Payment, Status};
+
+pub(super) fn routes() -> OpenApiRouter<Arc<Payer>> {
+    OpenApiRouter::new()
+        .routes(routes!(pay, find_payment))
+        .routes(routes!(pay_batch))
+        .routes(routes!(get_receipt))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct NewPayment {
+    /// The wallet that pays. You may leave it out if the connector has only one.
+    #[schema(value_type = Option<String>, nullable = false)]
+    pub from: Option<WalletId>,
+    /// The payee's address, which may carry a customer's number.
+    #[schema(value_type = String)]
+    pub to: Payee,
+    /// A decimal, such as "25.00".
+    pub amount: String,
+    #[schema(value_type = String)]
+    pub currency: Currency,
+    /// Every member can read it, and it is kept for ever.
+    #[serde(default)]
+    pub memo: String,
+}
+
+impl NewPayment {
+    pub fn instruction(
+        self,
+        payer: &Payer,
+        reference: Reference,
+        action: impl FnOnce(Vec<Leg>) -> Action,
+    ) -> Result<Instruction, Problem> {
+        let Self { from, to, amount, currency, memo } = self;
+        let wallet = payer.wallet(from).map_err(Problem::invalid)?;
+        let amount = parse_amount(payer, currency, &amount)?;
+        let action = action(vec![Leg { from: wallet, to: to.wallet, currency, amount }]);
+        Ok(Instruction { wallet, reference, action, memo: to.memo(memo) })
+    }
+}
+
+pub(super) fn parse_amount(payer: &Payer, currency: Currency, text: &str) -> Result<u64, Problem> {
+    let committee = payer.client.network().committee();
+    let unknown = || Problem::invalid(format!("this network has no currency {currency}"));
+    let amount = committee.currency(currency).ok_or_else(unknown)?.parse_amount(text);
+    amount.map_err(|why| Problem::invalid(format!("{text} is not an amount of {currency}: {why}")))
+}
+
+/// The header of every call that moves money.
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header)]
+pub(super) struct Key {
+    /// Your reference, such as INV-42 or a UETR. Each takes effect at most once for a wallet.
+    #[param(rename = "Idempotency-Key", value_type = String)]
+    pub reference: Reference,
+}
+
+impl Key {
+    pub fn of(headers: &HeaderMap) -> Result<Self, Problem> {
+        let text = headers.get("idempotency-key").and_then(|it| str::from_utf8(it.as_bytes()).ok());
+        let advice = "send your reference, in UTF-8, as the header `Idempotency-Key`";
+        let text = text.ok_or(Problem::new(StatusCode::BAD_REQUEST, advice))?;
+        // Some libraries send it in quotes, as a structured field. That must not be a second reference.
+        let bare = text.strip_prefix('"').and_then(|it| it.strip_suffix('"'));
+        Ok(Self { reference: parse_reference(bare.unwrap_or(text))? })
+    }
+}
+
+/// Only a receipt is a success, so that a client's usual retries do the right thing.
+pub(super) fn answer(payment: Payment) -> Result<Json<Payment>, Problem> {
+    let (status, advice) = match payment.status {
+        Status::Applied | Status::Rejected => return Ok(Json(payment)),
+        Status::Conflict => (StatusCode::CONFLICT, ""),
+        Status::Refused => (StatusCode::UNPROCESSABLE_ENTITY, ""),
+        Status::Expired | Status::Pending => {
+            (StatusCode::SERVICE_UNAVAILABLE, "; repeat the call with the same key")
+        }
+    };
+    Err(Problem::new(status, payment.reason.unwrap_or_default() + advice))
+}
+
+/// Pay, and wait for the outcome. After any doubt, repeat the call with the same key.
+#[utoipa::path(
+    post, path = "/v1/payments", tag = "payments", params(Key), request_body = NewPayment,
+    responses(
+        (status = OK, description = "It is applied or rejected", body = Payment),
+        (status = "default", description = "409: the key has other contents. 503: repeat the call", body = Problem),
+    ),
+)]
+async fn pay(
+    State(payer): State<Arc<Payer>>,
+    headers: HeaderMap,
+    body: Result<Json<NewPayment>, JsonRejection>,
+) -> Result<Json<Payment>, Problem> {
+    let instruction =
+        body?.0.instruction(&payer, Key::of(&headers)?.reference, |legs| Action::Pay { legs })?;
+    answer(payer.start(instruction).await.await)
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct BatchItem {
+    /// Its idempotency key.
+    reference: String,
+    payment: NewPayment,
+}
+
+/// Make many payments, each by itself. A request has room for 10,000 without memos.
+#[utoipa::path(
+    post, path = "/v1/payments/batch", tag = "payments", request_body = Vec<BatchItem>,
+    responses(
+        (status = OK, description = "What became of each, in their order", body = Vec<Payment>),
+        (status = "default", description = "This call has sent none of them", body = Problem),
+    ),
+)]
+async fn pay_batch(
+    State(payer): State<Arc<Payer>>,
+    body: Result<Json<Vec<BatchItem>>, JsonRejection>,
+) -> Result<Json<Vec<Payment>>, Problem> {
+    let check = |(index, BatchItem { reference, payment })| {
+        parse_reference(&reference)
+            .and_then(|it| payment.instruction(&payer, it, |legs| Action::Pay { legs }))
+            .map_err(|it| Problem::invalid(format!("item {index}: {}", it.message)))
+    };
+    let instructions: Result<Vec<_>, _> = body?.0.into_iter().enumerate().map(check).collect();
+    let mut started = Vec::new();
+    for instruction in instructions? {
+        started.push(payer.start(instruction).await);
+    }
+    Ok(Json(join_all(started).await))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct Wanted {
+    /// The reference or UETR under which it was paid.
+    reference: String,
+    /// The wallet that paid, if the connector has several.
+    #[param(value_type = Option<String>)]
+    from: Option<WalletId>,
+}
+
+/// Find one of your own payments. For those of others, search the movements.
+#[utoipa::path(
+    get, path = "/v1/payments", tag = "payments", params(Wanted),
+    responses(
+        (status = OK, description = "What has become of it so far", body = Payment),
+        (status = "default", description = "404: there is no such payment yet", body = Problem),
+    ),
+)]
+async fn find_payment(
+    State(payer): State<Arc<Payer>>,
+    wanted: Result<Query<Wanted>, QueryRejection>,
+) -> Result<Json<Payment>, Problem> {
+    let Query(Wanted { reference, from }) = wanted?;
+    let found = payer
+        .find(payer.wallet(from).map_err(Problem::invalid)?, parse_reference(&reference)?)
+        .await?;
+    found.map(Json).ok_or(Problem::new(StatusCode::NOT_FOUND, "no payment has this reference"))
+}
+
+#[derive(Serialize)]
+struct ReceiptFile {
+    #[serde(flatten)]
+    answer: json::Answer,
+    #[serde(flatten)]
+    chain: SavedHandovers,
+}
+
+/// Get a verified receipt, as a file for `tidewater receipt verify`.
+#[utoipa::path(
+    get, path = "/v1/receipts/{id}", tag = "payments",
+    params(("id" = String, Path, description = "The `id` of a payment or a movement")),
+    responses(
+        (status = OK, description = "The receipt and its transfer", body = HashMap<String, Value>),
+        (status = "default", description = "404: the transfer is not in the log", body = Problem),
+    ),
+)]
+async fn get_receipt(
+    State(payer): State<Arc<Payer>>,
+    id: Result<Path<TransferId>, PathRejection>,
+) -> Result<Json<ReceiptFile>, Problem> {
+    let Resolution::Settled(transfer, receipt) = payer.client.lookup(id?.0).await? else {
+        return Err(Problem::new(StatusCode::NOT_FOUND, "this transfer is not in the log"));
+    };
+    let chain = SavedHandovers::for_receipt(&payer.client.network().epochs(), &receipt);
+    let answer = Answer::Settled(receipt.into_inner()).into();
+    Ok(Json(ReceiptFile {
+        answer: json::Answer { transfer: Some((&transfer).into()), ..answer },
+        chain,
+    }))
+}

@@ -1,0 +1,97 @@
+//! SQLite or PostgreSQL, with the same SQL. Every value is a parameter, and never part of the text.
+
+use sqlx::any::{AnyArguments, AnyPoolOptions, AnyRow};
+use sqlx::query::Query;
+use sqlx::{Any, AnyConnection, AnyPool, AssertSqlSafe, query, query_scalar, raw_sql};
+use tidewater_protocol::{NetworkId, Position};
+
+/// The rows of one statement. Both databases limit its parameters.
+const ROWS_AT_ONCE: usize = 512;
+
+/// Why the database cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    /// It is out of reach, or has refused.
+    #[error("the database has failed: {0}")]
+    Database(#[from] sqlx::Error),
+    /// Its positions mean nothing here.
+    #[error("the database holds the feed of another network, {0}; check the genesis file")]
+    OtherNetwork(String),
+}
+
+/// A connector's database. Clones share its connections.
+#[derive(Clone)]
+pub struct Store {
+    pub(crate) readers: AnyPool,
+    /// SQLite gets only one, since a second would poll for its lock.
+    pub(crate) writers: AnyPool,
+}
+
+impl Store {
+    /// Opens the database at a `sqlite:` or `postgres:` URL. The feed of a new one begins at `first`.
+    pub async fn open(url: &str, network: NetworkId, first: Position) -> Result<Self, StoreError> {
+        sqlx::any::install_default_drivers();
+        let is_sqlite = url.starts_with("sqlite:");
+        let options = AnyPoolOptions::new().test_before_acquire(!is_sqlite);
+        let readers = options.clone().connect(url).await?;
+        let mut writers = readers.clone();
+        if is_sqlite {
+            writers = options
+                .max_connections(1)
+                .idle_timeout(None)
+                .max_lifetime(None)
+                .connect(url)
+                .await?;
+            raw_sql(include_str!("sqlite.sql")).execute(&writers).await?;
+        }
+        let mut change =
+            writers.begin_with(if is_sqlite { "BEGIN IMMEDIATE" } else { "BEGIN" }).await?;
+        if !is_sqlite {
+            // Two copies may start at once, and `IF NOT EXISTS` does not wait for the other.
+            raw_sql("DO 'BEGIN PERFORM pg_advisory_xact_lock(7500); END'")
+                .execute(&mut *change)
+                .await?;
+        }
+        raw_sql(include_str!("schema.sql")).execute(&mut *change).await?;
+        change.commit().await?;
+        query("INSERT INTO feed (only_row, network, next_position) VALUES (1, $1, $2) ON CONFLICT DO NOTHING")
+            .bind(network.to_string())
+            .bind(first.0.cast_signed())
+            .execute(&writers)
+            .await?;
+        let found: String = query_scalar("SELECT network FROM feed").fetch_one(&readers).await?;
+        if found == network.to_string() {
+            Ok(Self { readers, writers })
+        } else {
+            Err(StoreError::OtherNetwork(found))
+        }
+    }
+}
+
+type Statement = Query<'static, Any, AnyArguments>;
+
+/// Runs `text` with a list of rows in the place of `ROWS`. `bind` gives the `columns` values of each.
+pub(crate) async fn for_rows<T>(
+    connection: &mut AnyConnection,
+    text: &'static str,
+    mut rows: &[T],
+    columns: usize,
+    bind: fn(Statement, &T) -> Statement,
+) -> sqlx::Result<Vec<AnyRow>> {
+    // SQLite searches all of a statement's numbered parameters for each one.
+    let is_sqlite = connection.backend_name() == "SQLite";
+    let place = |number| if is_sqlite { "?".into() } else { format!("${number}") };
+    let mut answers = Vec::new();
+    while !rows.is_empty() {
+        // Of lengths above 16 only powers of two are used, so that the statements stay prepared.
+        let length =
+            if rows.len() < 16 { rows.len() } else { ROWS_AT_ONCE.min(1 << rows.len().ilog2()) };
+        let places: Vec<String> = (1..=length * columns).map(place).collect();
+        let tuples: Vec<_> = places.chunks(columns).map(|it| it.join(",")).collect();
+        let text = text.replace("ROWS", &format!("({})", tuples.join("),(")));
+        let statement = rows[..length].iter().fold(query(AssertSqlSafe(text)), bind);
+        answers.extend(statement.fetch_all(&mut *connection).await?);
+        rows = &rows[length..];
+    }
+    Ok(answers)
+}

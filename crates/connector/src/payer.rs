@@ -1,0 +1,240 @@
+//! Pays many orders at once through one outbox. The API and `pay-file` both use it.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::{Duration, Instant};
+
+use futures_util::FutureExt;
+use tidewater_client::{Client, Outbox, OutboxError, Resolution, SignError, Signer, SubmitError};
+use tidewater_protocol::{Action, Order, Reference, Signatory, Transfer, WalletId};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::orders::{Applied, Orders};
+use crate::{Payment, Status, Store};
+
+/// The most orders under way. At 0.8 s for a receipt, that allows 40,000 a second.
+const MAX_OPEN: usize = 32_768;
+/// The most of one wallet that have a deadline but no signature yet. They share a sync of the database.
+const MAX_UNSIGNED: usize = 4096;
+/// The same with an outside signer, which may take a second for each, one after another.
+const MAX_UNSIGNED_OUTSIDE: usize = 16;
+/// How often the debits that have been seen are stored. The rest are read again after a kill.
+const CATCH_UP_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What a wallet is to do, once.
+#[derive(Clone)]
+pub struct Instruction {
+    /// Whose keys sign it, and whose reference it is.
+    pub wallet: WalletId,
+    /// The idempotency key.
+    pub reference: Reference,
+    /// A payment, or a step of a hold.
+    pub action: Action,
+    /// Free text, which every member can read.
+    pub memo: String,
+}
+
+/// An outbox in a database, with the keys of some wallets.
+pub struct Payer {
+    pub(crate) client: Client,
+    pub(crate) outbox: Outbox,
+    orders: Arc<Orders>,
+    wallets: BTreeMap<WalletId, Arc<Keys>>,
+    open: Arc<Semaphore>,
+}
+
+struct Keys {
+    signers: Vec<Signer>,
+    unsigned: Arc<Semaphore>,
+}
+
+#[derive(Debug, thiserror::Error)]
+enum Failure {
+    #[error(transparent)]
+    Outbox(#[from] OutboxError),
+    #[error(transparent)]
+    Signer(#[from] SignError),
+}
+
+impl Payer {
+    /// Every key that is given for a wallet signs each of its orders.
+    pub fn new(
+        client: Client,
+        store: Store,
+        keys: Vec<(WalletId, Signer)>,
+    ) -> Result<Arc<Self>, SignError> {
+        let mut grouped = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for (wallet, signer) in keys {
+            client.read_with(wallet, &signer)?;
+            grouped.entry(wallet).or_default().insert(signer.id(), signer);
+        }
+        let wallets =
+            grouped.into_iter().map(|(wallet, it)| (wallet, Keys::new(it.into_values().collect())));
+        let orders = Arc::new(Orders::new(store));
+        let outbox = Outbox::with_storage(client.clone(), orders.clone());
+        let open = Semaphore::new(MAX_OPEN).into();
+        let payer = Arc::new(Self { client, outbox, orders, wallets: wallets.collect(), open });
+        tokio::spawn(keep_caught_up(Arc::downgrade(&payer)));
+        Ok(payer)
+    }
+
+    /// The wallet that a caller has named, or the only one.
+    pub(crate) fn wallet(&self, named: Option<WalletId>) -> Result<WalletId, String> {
+        match (named, self.wallets.keys().next()) {
+            (Some(it), _) if self.wallets.contains_key(&it) => Ok(it),
+            (Some(it), _) => Err(format!("the connector has no --key for {it}")),
+            (None, None) => Err("the connector was started without a --key".into()),
+            (None, Some(&only)) if self.wallets.len() == 1 => Ok(only),
+            (None, Some(_)) => Err("the connector has several wallets; name one in `from`".into()),
+        }
+    }
+
+    /// Waits for room, and starts the order. That goes on whether or not its outcome is awaited.
+    /// The wallet must be one of those that [`Self::new`] was given.
+    pub async fn start(
+        self: &Arc<Self>,
+        instruction: Instruction,
+    ) -> impl Future<Output = Payment> + use<> {
+        let unsigned =
+            self.wallets[&instruction.wallet].unsigned.clone().acquire_owned().await.ok();
+        let (payer, open) = (self.clone(), self.open.clone().acquire_owned().await);
+        self.client.await_room().await;
+        let task = tokio::spawn(async move {
+            let _open = open;
+            payer.carry_out(instruction, unsigned).await.unwrap_or_else(Payment::from)
+        });
+        async { task.await.expect("it is never cancelled") }
+    }
+
+    async fn carry_out(
+        &self,
+        instruction @ Instruction { wallet, reference, .. }: Instruction,
+        unsigned: Option<OwnedSemaphorePermit>,
+    ) -> Result<Payment, Failure> {
+        let applied = self.orders.applied(wallet, reference).await?;
+        let order = Box::pin(self.order(&instruction)).await;
+        if let Some(note @ Applied { transfer, position, date }) = &applied {
+            return match note.is_of(&order)? {
+                true => Ok(Payment::applied(transfer.id(), *position, *date)),
+                false => Err(OutboxError::ReferenceInUse(transfer.id()).into()),
+            };
+        }
+        // An order that is stored holds its reference until it has expired, even an invalid one.
+        let committee = self.client.network().committee();
+        order.action.check(&order.signers, &committee).map_err(OutboxError::from)?;
+        let (keys, unsigned) = (self.wallets[&wallet].clone(), Mutex::new(unsigned));
+        let sign = move |transfer: &Transfer| {
+            let place = unsigned.lock().expect("nothing panics with it").take();
+            let (keys, transfer) = (keys.clone(), transfer.clone());
+            async move { keys.sign(transfer).await.inspect(|_| drop(place)) }.boxed()
+        };
+        let (transfer, result) = self.outbox.submit(&order, sign).await?;
+        let payment = Payment::of(transfer.id(), &result);
+        if let (Status::Applied, Ok(receipt)) = (payment.status, result) {
+            let (position, date) = (receipt.entry().position, receipt.results.statement.date());
+            self.orders.note(wallet, Applied { transfer, position, date }).await;
+        }
+        Ok(payment)
+    }
+
+    /// What has become of a reference, whichever outbox has paid it. It sends nothing.
+    pub(crate) async fn find(
+        &self,
+        wallet: WalletId,
+        reference: Reference,
+    ) -> Result<Option<Payment>, OutboxError> {
+        if let Some(it) = self.orders.applied(wallet, reference).await? {
+            return Ok(Some(Payment::applied(it.transfer.id(), it.position, it.date)));
+        }
+        let (id, resolution) = match self.outbox.paid(wallet, reference, Instant::now()).await? {
+            Some(id) => (id, self.client.lookup(id).await?),
+            None => match self.orders.latest(wallet, reference).await? {
+                Some(order) => (order.id(), self.client.lookup(&order).await?),
+                None => return Ok(None),
+            },
+        };
+        let result = match resolution {
+            Resolution::Settled(_, receipt) => Ok(receipt),
+            Resolution::Expired(proof) => Err(SubmitError::Expired(proof)),
+            Resolution::Absent | Resolution::Pending => Err(SubmitError::Unknown(id)),
+        };
+        Ok(Some(Payment::of(id, &result)))
+    }
+
+    /// For each instruction `applied`, `conflict`, or `pending` if it has yet to be paid. It sends nothing.
+    pub async fn review(
+        &self,
+        all: impl Iterator<Item = &Instruction> + Clone,
+    ) -> Result<Vec<Status>, OutboxError> {
+        let (now, mut statuses) = (Instant::now(), Vec::new());
+        let notes =
+            self.orders.all_applied(all.clone().map(|it| (it.wallet, it.reference))).await?;
+        for (instruction @ &Instruction { wallet, reference, .. }, note) in all.zip(notes) {
+            statuses.push(match note {
+                Some(it) if it.is_of(&self.order(instruction).await)? => Status::Applied,
+                Some(_) => Status::Conflict,
+                None if self.outbox.paid(wallet, reference, now).await?.is_some() => {
+                    Status::Applied
+                }
+                None => Status::Pending,
+            });
+        }
+        Ok(statuses)
+    }
+
+    async fn order(&self, Instruction { wallet, reference, action, memo }: &Instruction) -> Order {
+        let signers = self.wallets[wallet]
+            .signers
+            .iter()
+            .map(|it| Signatory { wallet: *wallet, key: it.id() });
+        let order = self.client.order_for(signers.collect(), action.clone()).await;
+        Order { reference: *reference, memo: memo.clone().into(), ..order }
+    }
+
+    /// Stores what spares the next run from asking the validators.
+    pub async fn finish(&self) -> Result<(), OutboxError> {
+        tokio::try_join!(self.orders.flush(), self.outbox.catch_up()).map(drop)
+    }
+}
+
+async fn keep_caught_up(payer: Weak<Payer>) {
+    while let Some(outbox) = payer.upgrade().map(|it| it.outbox.clone()) {
+        if let Err(error) = outbox.catch_up().await {
+            tracing::debug!(%error, "cannot store the debits just now");
+        }
+        tokio::time::sleep(CATCH_UP_INTERVAL).await;
+    }
+}
+
+impl Keys {
+    fn new(signers: Vec<Signer>) -> Arc<Self> {
+        let is_outside = signers.iter().any(Signer::is_outside);
+        let places = if is_outside { MAX_UNSIGNED_OUTSIDE } else { MAX_UNSIGNED };
+        Self { signers, unsigned: Semaphore::new(places).into() }.into()
+    }
+
+    async fn sign(&self, mut transfer: Transfer) -> Result<Transfer, Failure> {
+        for signer in &self.signers {
+            transfer = if signer.is_outside() {
+                let signer = signer.clone();
+                let signing = tokio::task::spawn_blocking(move || signer.cosign(&transfer));
+                signing.await.expect("it is never cancelled")?
+            } else {
+                signer.cosign(&transfer)?
+            };
+        }
+        Ok(transfer)
+    }
+}
+
+impl From<Failure> for Payment {
+    fn from(failure: Failure) -> Self {
+        // An earlier call may have paid it, whatever has stopped this one.
+        let (status, id) = match failure {
+            Failure::Outbox(OutboxError::ReferenceInUse(id)) => (Status::Conflict, Some(id)),
+            Failure::Outbox(OutboxError::Invalid(_)) => (Status::Refused, None),
+            _ => (Status::Pending, None),
+        };
+        Self::without_receipt(status, id, failure)
+    }
+}
