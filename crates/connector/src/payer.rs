@@ -121,7 +121,10 @@ impl Payer {
         }
         // An order that is stored holds its reference until it has expired, even an invalid one.
         let committee = self.client.network().committee();
-        order.action.check(&order.signers, &committee).map_err(OutboxError::from)?;
+        order
+            .action
+            .check(&order.signers, order.deadline, &committee)
+            .map_err(OutboxError::from)?;
         let (keys, unsigned) = (self.wallets[&wallet].clone(), Mutex::new(unsigned));
         let sign = move |transfer: &Transfer| {
             let place = unsigned.lock().expect("nothing panics with it").take();

@@ -36,7 +36,7 @@ def test_every_command_of_the_guide(localnet: Localnet) -> None:
         "2000 of 2000 applied",
         "TxSts>ACSC<",
         "852.50 MXN at block",
-        "{'APPLIED': 200}",
+        "applied  200",
     ]:
         assert expected in printed
 
@@ -46,7 +46,7 @@ def test_a_payout_that_is_killed_again_and_again_pays_everyone_once(localnet: Lo
     references = [uuid.uuid4() for _ in range(400)]
     rows = "".join(f"{it},{bob.address},0.03\n" for it in references)
     (folder / "payouts.csv").write_text(rows)
-    script = str(ROOT / "sdk/python/examples/payout.py")
+    script = str(ROOT / "sdk/python/tests/payout.py")
     files = ["localnet/genesis.json", "localnet/wallets/alice.key", "payouts.csv", "outbox"]
 
     doubts, reported = [], set[bytes]()

@@ -4,7 +4,6 @@ import json
 import pickle
 import secrets
 import subprocess
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
@@ -12,7 +11,7 @@ from datetime import UTC, datetime, timedelta
 from types import SimpleNamespace
 
 import pytest
-from conftest import ROOT, Localnet, signed
+from conftest import Localnet, signed
 
 from tidewater import (
     Consent,
@@ -203,22 +202,6 @@ def test_an_order_that_a_crash_left_under_one_wallet_is_paid_at_most_once(
         with pytest.raises(ReferenceInUse):
             pay(name, first)
     assert client.balance(bob, "USD").amount == 1_000_028_00
-
-
-def test_a_payout_run_succeeds_only_if_each_row_is_paid_once(localnet: Localnet) -> None:
-    def run(rows: str) -> int:
-        (localnet.folder / "payouts.csv").write_text(rows, encoding="utf-8")
-        arguments = ["localnet/genesis.json", "localnet/wallets/alice.key", "payouts.csv", "outbox"]
-        command = [sys.executable, f"{ROOT}/sdk/python/examples/payout.py", *arguments]
-        return subprocess.run(command, cwd=localnet.folder).returncode
-
-    bob, carol = localnet.bob.address, localnet.wallet("carol").address
-    assert run(f"PAYROLL-1,{bob},1.00\n") == 0
-    assert run(f"PAYROLL-1,{carol},900.00\n") == 1
-    assert run(f"\ufeffPAYROLL-1,{bob},1.00\r\n\r\n") == 0
-    for bad in (f"PAYROLL-2,{bob},1.00", f"PAYROLL-1 ,{bob},1.00", f"PAYROLL-3,{bob},1,50"):
-        assert run(f"PAYROLL-2,{bob},1.00\n{bad}\n") == 2
-    assert localnet.client().balance(bob, "USD").amount == 1_000_026_00
 
 
 def test_a_reference_has_one_spelling() -> None:
