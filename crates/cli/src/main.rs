@@ -19,8 +19,8 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 
 use crate::commands::{
-    account, audit, connect, credential, evidence, node, pass, pay, payment, pkcs11, read, receipt,
-    replace_archive, signer, upgrade, wallet,
+    account, audit, connect, credential, evidence, hold, hold_status, node, pass, pay, payment,
+    pkcs11, read, receipt, replace_archive, signer, upgrade, wallet,
 };
 use crate::output::{Ending, Output};
 
@@ -56,6 +56,16 @@ enum Command {
     Payment(payment::Payment),
     /// Send a signed transfer or payment, again or for the first time. Always safe.
     Submit(pay::Submit),
+    /// Reserve money for a payee, until it is settled or released.
+    Hold(hold::Hold),
+    /// As a hold's resolver, pay it out, in whole or in part. The rest goes back.
+    Settle(hold::Settle),
+    /// Give all of a hold back: as its resolver, or as anyone after its expiry.
+    Release(hold::Decision),
+    /// List the open holds on a wallet's money.
+    Holds(hold_status::Holds),
+    /// Show whether a hold is open, or how it ended.
+    HoldStatus(hold_status::HoldStatus),
     /// Show a wallet's balance, confirmed by f+1 validators.
     Balance(account::Account),
     /// Show a wallet's movements between two dates, proven complete.
@@ -121,6 +131,11 @@ fn run(command: Command, output: Output) -> anyhow::Result<Ending> {
         Command::Payment(command) => block_on(command.run(output)),
         Command::Send(command) => block_on(command.run(output)),
         Command::Submit(command) => block_on(command.run(output)),
+        Command::Hold(command) => block_on(command.run(output)),
+        Command::Settle(command) => block_on(command.run(output)),
+        Command::Release(command) => block_on(command.release(output)),
+        Command::Holds(command) => block_on(command.run(output)),
+        Command::HoldStatus(command) => block_on(command.run(output)),
         Command::Balance(account) => block_on(account.show_balance(output)),
         Command::Follow(command) => block_on(command.run(output)),
         Command::Statement(command) => block_on(command.run(output)),

@@ -27,6 +27,7 @@ pub enum Ending {
     Refused = 5,
     Unknown = 6,
     Forged = 7,
+    HoldEnded = 8,
 }
 
 impl Ending {
@@ -39,7 +40,8 @@ Exit codes:
   4  expired: never took effect, so it is safe to sign anew
   5  refused as invalid: it is safe to sign anew once it has expired
   6  outcome not known yet: look it up again, and do not sign anew
-  7  the proof is false";
+  7  the proof is false
+  8  the hold was settled or released before: `tidewater hold-status` tells which";
 }
 
 impl From<Ending> for ExitCode {

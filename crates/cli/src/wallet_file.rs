@@ -109,15 +109,25 @@ fn parse(path: &Path) -> anyhow::Result<WalletFile> {
     file.with_context(|| format!("{name} holds no wallet key or governance key"))
 }
 
+/// A key that an argument names. It can sign if the argument is a key file.
+#[derive(Clone)]
+pub struct NamedKey {
+    pub id: PublicKey,
+    pub signer: Option<Signer>,
+}
+
 /// Reads an argument that is a public key: an address, a key file, or a file in PEM or DER.
-pub fn parse_key(argument: &str) -> Result<PublicKey, String> {
+pub fn parse_key(argument: &str) -> Result<NamedKey, String> {
     let bytes = std::fs::read(argument).unwrap_or_default();
     let text = String::from_utf8_lossy(&bytes);
     let body: String = text.lines().filter(|line| !line.starts_with('-')).collect();
     let der = BASE64_STANDARD.decode(body).unwrap_or(bytes);
     match der.strip_prefix(DER_PREFIX).and_then(|key| key.try_into().ok()) {
-        Some(key) => Ok(WalletId(key)),
-        None => parse_named(argument).map(|it| it.key.map_or(it.id, |key| key.id())),
+        Some(key) => Ok(NamedKey { id: WalletId(key), signer: None }),
+        None => parse_named(argument).map(|Named { id, key }| NamedKey {
+            id: key.as_ref().map_or(id, Signer::id),
+            signer: key,
+        }),
     }
 }
 
@@ -164,7 +174,7 @@ mod tests {
         let pem = format!("-----BEGIN PUBLIC KEY-----\r\n{body}\r\n-----END PUBLIC KEY-----\r\n");
         for contents in [pem.into_bytes(), BASE64_STANDARD.decode(body).unwrap()] {
             std::fs::write(&file, contents).unwrap();
-            assert_eq!(parse_key(file.path().to_str().unwrap()), Ok(key));
+            assert_eq!(parse_key(file.path().to_str().unwrap()).unwrap().id, key);
         }
     }
 }

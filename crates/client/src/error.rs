@@ -113,6 +113,12 @@ pub enum ReadError {
     /// A statement was asked for a period that cannot have one.
     #[error("the period begins after its end, or in the future")]
     EmptyPeriod,
+    /// The id is not that of an applied transfer that placed a hold.
+    #[error("no hold {0} has been placed on this network")]
+    NoHold(TransferId),
+    /// A wallet was asked about a hold that its statements cannot show.
+    #[error("{0} is no payer or payee of the hold")]
+    NotAParty(tidewater_protocol::WalletId),
 }
 
 impl ReadError {

@@ -226,7 +226,7 @@ impl Outbox {
         lifetime: Duration,
     ) -> Result<Option<Stored>, OutboxError> {
         let patience = lifetime + self.client.directory().config.resolve_timeout;
-        for wallet in self.payers_among(wanted.legs()) {
+        for wallet in self.payers_among(wanted.legs().filter(|_| !wanted.resolves())) {
             let finding = self.debits.find(wallet, wanted.reference(), need, patience);
             if let Some(id) = finding.await? {
                 let Resolution::Settled(transfer, receipt) =
@@ -250,7 +250,7 @@ impl Outbox {
     fn can_sign(&self, stored: &Transfer, wanted: &Order) -> bool {
         stored.signers().count() == wanted.signers.len()
             && stored.signers().all(|signer| wanted.signers.contains(&signer))
-            && self.payers_among(stored.legs()).into_iter().all(|payer| stored.is_paid_by(payer))
+            && self.payers_among(legs_of(wanted)).into_iter().all(|payer| stored.is_paid_by(payer))
     }
 
     /// No more than the network allows. The order may have been dated by a later time than this
@@ -292,7 +292,9 @@ impl Outbox {
         let is_named = self.client.network().committee().configuration().has_named_payers();
         let payers = self.payers_among(legs_of(order).filter(|_| is_named));
         let mut order = Order { deadline: latest.claiming(payers.len()), ..order.clone() };
-        order.signers.sort_by_key(|signer| !payers.contains(&signer.wallet));
+        let first_of = |&payer: &WalletId| order.signers.iter().find(|it| it.wallet == payer);
+        let firsts = Vec::from_iter(payers.iter().filter_map(first_of).copied());
+        order.signers.sort_by_key(|signer| !firsts.contains(signer));
         if latest.since(order.deadline) > lifetime / 4 {
             order.deadline = order.deadline + Duration::from_secs(1);
             tokio::time::sleep(order.deadline.since(latest)).await;
@@ -334,13 +336,22 @@ fn ended<E: From<OutboxError>>(
     }
 }
 
+/// The end of a hold is no new payment.
 fn legs_of(order: &Order) -> impl Iterator<Item = Leg> {
-    let legs = if let Action::Pay { legs } = &order.action { &legs[..] } else { &[] };
-    legs.iter().copied()
+    let pays = matches!(order.action, Action::Pay { .. } | Action::Hold { .. });
+    order.action.legs().into_iter().filter(move |_| pays)
 }
 
+/// A repeat counts a hold's expiry from a later moment, as it does the deadline.
 fn is_same(one: &Transfer, other: &Transfer) -> bool {
-    one.action() == other.action() && one.memo() == other.memo()
+    let [action, other_action] = [one, other].map(|transfer| match transfer.action() {
+        Ok(Action::Hold { mut terms }) => {
+            terms.expiry = Default::default();
+            Ok(Action::Hold { terms })
+        }
+        action => action,
+    });
+    action == other_action && one.memo() == other.memo()
 }
 
 /// The wallets for which the order uses up its reference: those debited, and the first signer.

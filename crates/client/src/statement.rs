@@ -7,6 +7,8 @@ use serde::Serialize;
 use tidewater_protocol::{Balance, Currency, CurrencyRules, Timestamp, TransferId, WalletId};
 use tidewater_rpc::LogRecord;
 
+use crate::holds::hold_of;
+
 /// How far a signed time may be from this machine's, and still count as the present.
 pub(crate) const MAX_AGE: Duration = Duration::from_secs(20);
 /// Dates go back only from one that is 6 s or more ahead of the validators' clocks (T2).
@@ -38,12 +40,19 @@ pub struct AccountStatement {
 pub struct StatementLine {
     /// The transfer, with its verified receipt.
     pub record: LogRecord,
-    /// The wallet on the other side.
+    /// The wallet on the other side, or [`WalletId::HELD`].
     pub counterparty: WalletId,
     /// Negative for a debit.
     pub amount: i128,
     /// The balance after it.
     pub balance: i128,
+}
+
+impl StatementLine {
+    /// The hold of which it is a step, if any.
+    pub fn hold(&self) -> Option<TransferId> {
+        hold_of(&self.record.transfer)
+    }
 }
 
 #[derive(Serialize)]
@@ -69,6 +78,8 @@ struct Row {
     amount: String,
     balance: String,
     memo: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    hold: Option<TransferId>,
 }
 
 impl AccountStatement {
@@ -117,7 +128,8 @@ impl AccountStatement {
         let mut writer =
             csv::WriterBuilder::new().terminator(csv::Terminator::CRLF).from_writer(Vec::new());
         for row in [opening].into_iter().chain(self.rows(&self.lines)).chain([closing]) {
-            let row = Row { reference: harmless(row.reference), memo: harmless(row.memo), ..row };
+            let (reference, memo) = (harmless(row.reference), harmless(row.memo));
+            let row = Row { reference, memo, hold: None, ..row };
             writer.serialize(row).expect("a row is plain data");
         }
         String::from_utf8(writer.into_inner().expect("it writes to memory")).expect("it is text")
@@ -133,6 +145,7 @@ impl AccountStatement {
             amount: self.decimal(*amount),
             balance: self.decimal(*balance),
             memo: record.transfer.memo_text(),
+            hold: hold_of(&record.transfer),
         })
     }
 }

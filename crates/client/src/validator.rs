@@ -11,11 +11,13 @@ use futures_util::{Stream, StreamExt, stream};
 use tidewater_protocol::{
     Batch, BatchDigest, CertifiedHandover, DebitCount, Digest, Epoch, EpochShare, Expired,
     Governance, Height, LatestGovernance, LatestHeight, Outcome, Position, ProvenResults,
-    PublicKey, Receipt, Signed, Statement, Transfer, TransferId, ValidatorIndex, check_inclusions,
+    PublicKey, Receipt, Signed, Statement, Supply, Transfer, TransferId, ValidatorIndex,
+    check_inclusions,
 };
 use tidewater_rpc::{
-    Answer, BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus,
-    Replies, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery, proto,
+    Answer, BalanceAnswer, BalanceQuery, BlockPage, HoldAnswer, HoldQuery, LogQuery, LogRecord,
+    Lookup, NodeStatus, Replies, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
+    proto,
 };
 use tonic::Streaming;
 
@@ -133,6 +135,7 @@ impl Validator {
             Some(challenge) => {
                 self.check_share(LatestHeight { challenge, height }, answer.share).await?
             }
+            None if query.supply => self.check_share(Supply(answer.balance), answer.share).await?,
             None if query.debits => {
                 self.check_share(DebitCount(answer.balance), answer.share).await?
             }
@@ -154,6 +157,19 @@ impl Validator {
         expect(query.height.is_none_or(|asked| asked == height), "it is for another height")?;
         expect(answer.share.is_some() == query.signed, "its signature is missing")?;
         self.check_share(answer.settings.clone(), answer.share).await?;
+        Ok(answer)
+    }
+
+    /// Whether it says that a hold is open.
+    pub async fn hold(&self, query: HoldQuery) -> Result<HoldAnswer, ReadError> {
+        let connection = &self.connection;
+        let request = connection.request(query.into());
+        let message = connection.call(connection.stub()?.get_hold(request)).await?;
+        let answer = HoldAnswer::decode(&query, message)?;
+        let height = answer.status.height;
+        expect(query.height.is_none_or(|asked| asked == height), "it is for another height")?;
+        expect(answer.share.is_some() == query.signed, "its signature is missing")?;
+        self.check_share(answer.status, answer.share).await?;
         Ok(answer)
     }
 

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use clap::Args;
 use serde_json::json;
 use tidewater_client::{AccountStatement, Checkpoint, Client, StatementLine};
-use tidewater_protocol::{Currency, Height, Timestamp};
+use tidewater_protocol::{Currency, Height, Timestamp, WalletId};
 
 use super::terms;
 use crate::connection::Connection;
@@ -36,9 +36,14 @@ impl Account {
         let client = self.client().await?;
         let proof = client.confirmed_balance(self.wallet.id, self.currency).await?;
         let (balance, signers) = (proof.statement, proof.signers.len());
-        let amount = describe::amount(&client.network().committee(), self.currency, balance.amount);
-        let text = format!("{amount} at block {}, signed by {signers} validators", balance.height);
-        output.show(&*proof, text)?;
+        let held = client.settings_beside(balance).await?.statement.held;
+        let amount = |it| describe::amount(&client.network().committee(), self.currency, it);
+        let (free, height) = (amount(balance.amount), balance.height);
+        let mut text = format!("{free} at block {height}, signed by {signers} validators");
+        text.extend((held > 0).then(|| format!("\n{} more is on hold", amount(held))));
+        let mut value = json!(*proof);
+        value["held"] = held.to_string().into();
+        output.show(&value, text)?;
         Ok(Ending::Success)
     }
 }
@@ -88,7 +93,7 @@ impl Statement {
     }
 }
 
-fn parse_date(text: &str) -> Result<Timestamp, &'static str> {
+pub fn parse_date(text: &str) -> Result<Timestamp, &'static str> {
     let moment = humantime::parse_rfc3339_weak(text);
     let moment = moment.or_else(|_| humantime::parse_rfc3339(&format!("{text}T00:00:00Z")));
     moment.map(Into::into).map_err(|_| "write it in UTC, as 2027-01-31 or 2027-01-31T09:30:00Z")
@@ -100,7 +105,10 @@ fn row(statement: &AccountStatement, line: &StatementLine) -> [String; 7] {
         line.record.position.to_string(),
         statement.decimal(line.amount),
         statement.decimal(line.balance),
-        line.counterparty.to_string(),
+        match line.hold() {
+            Some(hold) if line.counterparty == WalletId::HELD => format!("hold {hold}"),
+            _ => line.counterparty.to_string(),
+        },
         line.record.transfer.reference().to_text(),
         describe::memo(&line.record.transfer),
     ]

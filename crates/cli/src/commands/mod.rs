@@ -1,15 +1,19 @@
 //! The commands that fit in a file each.
 
 pub mod account;
+pub mod approvers;
 pub mod audit;
 pub mod connect;
 pub mod credential;
 pub mod evidence;
+pub mod hold;
+pub mod hold_status;
 pub mod node;
 pub mod pass;
 pub mod pay;
 pub mod payment;
 pub mod pkcs11;
+pub mod policy;
 pub mod read;
 pub mod receipt;
 pub mod replace_archive;

@@ -7,7 +7,8 @@ use clap::Args;
 use tidewater_api::json;
 use tidewater_protocol::{Action, Currency, Leg, Transfer, WalletId};
 
-use super::payment::Source;
+use super::approvers::Approvers;
+use super::payment::{self, Source};
 use super::receipt::Keep;
 use super::terms::{self, Terms};
 use crate::connection::Connection;
@@ -31,28 +32,31 @@ pub struct Send {
     #[command(flatten)]
     terms: Terms,
     /// Save the signed transfer before sending it, for `submit` after a crash.
-    #[arg(long, value_name = "FILE", conflicts_with = "reference")]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["reference", "out"])]
     save: Option<PathBuf>,
     /// Print the signed transfer instead of sending it.
-    #[arg(long, conflicts_with = "receipt")]
+    #[arg(long, conflicts_with_all = ["receipt", "out"])]
     sign_only: bool,
     #[command(flatten)]
-    keep: Keep,
-    #[command(flatten)]
-    connection: Connection,
+    approvers: Approvers,
 }
 
 impl Send {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let (client, sender) = (self.connection.client().await?, wallet_file::read(&self.from)?);
+        let approvers @ Approvers { connection, keep, .. } = &self.approvers;
+        let (client, sender) = (connection.client().await?, wallet_file::read(&self.from)?);
         client.read_with(sender.wallet, &sender.key)?;
         let amount = terms::parse_amount(&client, self.currency, &self.amount)?;
         let legs = vec![Leg { from: sender.wallet, to: self.to, currency: self.currency, amount }];
         let order = client.order_for(vec![sender.signatory()], Action::Pay { legs }).await;
-        let order = self.terms.apply(order, &client).await?;
-        let outbox = self.terms.outbox(&client, &self.connection);
+        if self.save.is_none() && !self.sign_only {
+            return approvers.give(&client, order, &self.terms, (&sender, None), output).await;
+        }
+        let order = self.terms.apply(approvers.list(order, sender.signatory()), &client).await?;
+        let keys = approvers.keys(&order, &[&sender.key])?;
+        let outbox = self.terms.outbox(&client, connection);
         let sign = |transfer: &Transfer| {
-            let signed = terms::sign(transfer, &[&sender.key])?;
+            let signed = terms::sign(transfer, &keys)?;
             if let Some(path) = &self.save {
                 files::create_json(path, &json::Transfer::from(&signed), files::PUBLIC)?;
             }
@@ -60,10 +64,10 @@ impl Send {
         };
         if !self.sign_only {
             let verdict =
-                terms::settle(&client, self.connection.genesis(), outbox, &order, sign).await?;
-            return self.keep.conclude(verdict, &client, output);
+                terms::settle(&client, connection.genesis(), outbox, &order, sign).await?;
+            return keep.conclude(verdict, &client, output);
         }
-        let (transfer, verdict) = terms::prepare(self.connection.genesis(), outbox, &order).await?;
+        let (transfer, verdict) = terms::prepare(connection.genesis(), outbox, &order).await?;
         // Whoever submits a settled transfer gets its receipt, so a script can simply run again.
         let signed = if verdict.is_some() { transfer } else { sign(&transfer)? };
         let described = json::Transfer::from(&signed);
@@ -87,7 +91,7 @@ pub struct Submit {
 impl Submit {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
         let (transfer, client) = (self.source.read()?, self.connection.client().await?);
-        let missing: Vec<_> = transfer.missing_signers().map(|it| it.wallet.to_string()).collect();
+        let missing: Vec<_> = transfer.missing_signers().map(payment::name).collect();
         ensure!(missing.is_empty(), "it still needs the signature of {}", missing.join(" and "));
         let verdict = terms::submit(&client, self.connection.genesis(), transfer).await;
         self.keep.conclude(verdict, &client, output)

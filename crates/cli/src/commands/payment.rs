@@ -8,9 +8,10 @@ use clap::{Args, Subcommand};
 use serde::Serialize;
 use serde_json::{Value, json};
 use tidewater_api::json;
-use tidewater_client::{Client, FullId, Resolution, sent_ids};
-use tidewater_protocol::{Leg, Signatory, Transfer, TransferId, WalletId};
+use tidewater_client::{Client, FullId, Resolution, Signer, sent_ids, with_keys};
+use tidewater_protocol::{Leg, Signatory, Timestamp, Transfer, TransferId, WalletId};
 
+use super::hold::Conditions;
 use super::terms::{self, Terms};
 use super::verdict::Verdict;
 use crate::connection::Connection;
@@ -23,7 +24,9 @@ const SHARE_OF_LONGEST_LIFETIME: f64 = 0.95;
 #[derive(Subcommand)]
 pub enum Payment {
     /// Step 1, by anyone: make a payment of up to eight legs. All of them apply, or none.
-    Draft(Draft),
+    ///
+    /// With --resolver and --expires-in, it is a hold.
+    Draft(Box<Draft>),
     /// Show what a payment does, and who has signed it.
     Show {
         #[command(flatten)]
@@ -82,6 +85,11 @@ pub struct Draft {
     /// Your debited wallet, to which the reference belongs, if no leg gives its key file.
     #[arg(long, value_name = "ADDRESS", requires = "reference")]
     payer: Vec<WalletId>,
+    /// Which keys of a wallet's policy are to sign: addresses or key files [default: its first].
+    #[arg(long, num_args = 2, value_names = ["WALLET", "KEY,KEY"])]
+    keys: Vec<String>,
+    #[command(flatten)]
+    conditions: Conditions,
     /// Write it to this file, instead of printing its digits.
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -100,31 +108,55 @@ impl Draft {
             ensure!(legs.iter().any(|leg| leg.from == payer), "no leg debits the payer {payer}");
             client.pay_as(payer);
         }
-        let mut order = client.draft(legs).await?;
-        let longest = client.network().committee().parameters().max_deadline_ahead();
-        order.deadline = client.now().await + longest.mul_f64(SHARE_OF_LONGEST_LIFETIME);
+        let mut order = match self.conditions.terms(&legs, &client).await? {
+            Some(terms) => client.hold(terms).await?,
+            None => client.draft(legs).await?,
+        };
+        for [wallet, keys] in self.keys.as_chunks().0 {
+            let keys = keys.split(',').map(|key| wallet_file::parse_key(key).map(|it| it.id));
+            let keys = keys.collect::<Result<Vec<_>, _>>().map_err(anyhow::Error::msg);
+            let wallet = wallet_file::parse_wallet(wallet).map_err(anyhow::Error::msg);
+            order = with_keys(order, wallet.context("--keys")?, keys.context("--keys")?);
+        }
+        order.deadline = deadline_for_people(&client).await;
         let order = self.terms.apply(order, &client).await?;
         let outbox = self.terms.outbox(&client, &self.connection);
-        let (transfer, verdict) = terms::prepare(self.connection.genesis(), outbox, &order).await?;
-        let Some(verdict) = verdict else {
-            pass_on(&transfer, self.out.as_deref(), &client, output).await?;
-            return Ok(Ending::Success);
-        };
-        // A script that runs again goes on to sign and submit it, which gives the same receipt.
-        let committee = client.network().committee();
-        match &self.out {
-            Some(path) => write(&transfer, path, &client).await?,
-            None if output.json => {}
-            None => {
-                output::note(format_args!("{}\n\n", verdict.text(&committee)));
-                output.say(hex::encode(transfer.bytes()))?;
-                return Ok(verdict.ending());
-            }
-        }
-        let shown = Settled { draft: described(&transfer), verdict: &verdict };
-        output.show(&json!(shown), verdict.text(&committee))?;
-        Ok(verdict.ending())
+        let prepared = terms::prepare(self.connection.genesis(), outbox, &order).await?;
+        hand_over(prepared, &[], self.out.as_deref(), &client, output).await
     }
+}
+
+pub async fn deadline_for_people(client: &Client) -> Timestamp {
+    let longest = client.network().committee().parameters().max_deadline_ahead();
+    (client.now().await + longest.mul_f64(SHARE_OF_LONGEST_LIFETIME)).not_claiming()
+}
+
+/// Signs what [`terms::prepare`] gave and passes it on, or tells the outcome that it has already.
+pub async fn hand_over(
+    (transfer, verdict): (Transfer, Option<Verdict>),
+    keys: &[&Signer],
+    out: Option<&Path>,
+    client: &Client,
+    output: Output,
+) -> anyhow::Result<Ending> {
+    let Some(verdict) = verdict else {
+        pass_on(&terms::sign(&transfer, keys)?, out, client, output).await?;
+        return Ok(Ending::Success);
+    };
+    // A script that runs again goes on to sign and submit it, which gives the same receipt.
+    let committee = client.network().committee();
+    match out {
+        Some(path) => write(&transfer, path, client).await?,
+        None if output.json => {}
+        None => {
+            output::note(format_args!("{}\n\n", verdict.text(&committee)));
+            output.say(hex::encode(transfer.bytes()))?;
+            return Ok(verdict.ending());
+        }
+    }
+    let shown = Settled { draft: described(&transfer), verdict: &verdict };
+    output.show(&json!(shown), verdict.text(&committee))?;
+    Ok(verdict.ending())
 }
 
 /// A draft whose reference has an outcome already.
@@ -169,15 +201,22 @@ impl Sign {
         terms::check(&transfer, &client)?;
         let is_needed = transfer.signers().any(|signer| signer.key == key.id());
         ensure!(is_needed, "the key in {} is not among its signers", self.key.display());
-        if !self.yes && io::stdin().is_terminal() {
-            let summary = summary(&transfer, &client).await;
-            output::note(format_args!("{summary}\n\nSign it? [y/N] "));
-            let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
-            ensure!(["y", "yes"].contains(&answer.trim().to_lowercase().as_str()), "not signed");
+        if !self.yes {
+            ask(&summary(&transfer, &client).await, "Sign it?")?;
         }
         sent_ids::note(self.connection.genesis(), &transfer);
         pass_on(&key.cosign(&transfer)?, self.source.file(), &client, output).await
     }
+}
+
+/// At a terminal, fails unless the user agrees.
+pub fn ask(summary: &str, question: &str) -> anyhow::Result<()> {
+    if io::stdin().is_terminal() {
+        output::note(format_args!("{summary}\n\n{question} [y/N] "));
+        let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
+        ensure!(["y", "yes"].contains(&answer.trim().to_lowercase().as_str()), "not signed");
+    }
+    Ok(())
 }
 
 /// Writes it to `file` and shows it, or else prints its digits for the next party.
@@ -238,13 +277,16 @@ async fn summary(transfer: &Transfer, client: &Client) -> String {
     rows.push(["deadline".into(), format!("{} ({remark})", output::date(deadline))]);
     for (signer, signature) in transfer.signatures() {
         let state = if is_signed(transfer, signer, &signature) { "signed" } else { "must sign" };
-        let key = (signer.key != signer.wallet).then(|| format!(" with the key {}", signer.key));
-        rows.push([state.into(), format!("{}{}", signer.wallet, key.unwrap_or_default())]);
+        rows.push([state.into(), name(signer)]);
     }
     rows.extend(
         terms::check(transfer, client).err().map(|why| ["INVALID".into(), why.to_string()]),
     );
     output::table(&rows)
+}
+
+pub fn name(Signatory { wallet, key }: Signatory) -> String {
+    if key == wallet { wallet.to_string() } else { format!("{wallet} with the key {key}") }
 }
 
 fn is_signed(transfer: &Transfer, signer: Signatory, signature: &[u8; 64]) -> bool {

@@ -16,7 +16,7 @@ use crate::output;
 const QUIET_WAIT: Duration = Duration::from_secs(3);
 pub const BAD_REFERENCE: &str = "it is empty, has a space at one end or a lost, misread or invisible character, or is not in NFC";
 
-#[derive(Args)]
+#[derive(Args, Default)]
 pub struct OutboxFolder {
     /// The folder that remembers which references are used [default: `outbox`, beside genesis].
     #[arg(long, env = "TIDEWATER_OUTBOX", value_name = "FOLDER")]
@@ -33,7 +33,7 @@ impl OutboxFolder {
     }
 }
 
-#[derive(Args)]
+#[derive(Args, Default)]
 pub struct Terms {
     /// Your own name for the payment, such as INV-42 or a UETR. Each is paid at most once: run the
     /// same command again after any doubt. Without the outbox that paid it, that holds for 35 days
@@ -44,8 +44,8 @@ pub struct Terms {
     #[command(flatten)]
     folder: OutboxFolder,
     /// Free text, of up to 4,096 bytes. Every member can read it, and it is kept for ever.
-    #[arg(long, default_value = "", hide_default_value = true)]
-    memo: String,
+    #[arg(long)]
+    memo: Option<String>,
     /// How long it can take effect, such as `20s`. Genesis sets the limit, usually a minute.
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     valid_for: Option<Duration>,
@@ -60,7 +60,7 @@ impl Terms {
             order.deadline = client.now().await + lifetime;
         }
         order.reference = self.reference.unwrap_or(order.reference);
-        order.memo = self.memo.clone().into_bytes();
+        order.memo = self.memo.clone().map_or(order.memo, String::into_bytes);
         check(&unsigned(&order)?, client)?;
         Ok(order)
     }

@@ -80,13 +80,11 @@ impl Verdict {
 
     pub fn ending(&self) -> Ending {
         let outcome = self.answer.receipt.as_ref().map(|receipt| receipt.entry().outcome);
-        let is_duplicate = matches!(
-            outcome,
-            Some(Outcome::Rejected { reason: Rejection::DuplicateReference, .. })
-        );
+        let is = |why| matches!(outcome, Some(Outcome::Rejected { reason, .. }) if reason == why);
         match self.answer.status {
             // A script would pay anew under another reference after "rejected".
-            _ if is_duplicate => Ending::Unknown,
+            _ if is(Rejection::DuplicateReference) => Ending::Unknown,
+            _ if is(Rejection::NoHold) => Ending::HoldEnded,
             Status::Applied => Ending::Success,
             Status::Rejected => Ending::Rejected,
             Status::Expired => Ending::Expired,

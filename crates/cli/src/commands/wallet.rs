@@ -1,6 +1,6 @@
 //! `tidewater wallet`: keys, and who controls a wallet.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::ensure;
 use clap::{Args, Subcommand, ValueEnum};
@@ -9,8 +9,9 @@ use tidewater_client::Client;
 use tidewater_protocol::{Action, Currency, Leg, PublicKey, Reference, Setting, WalletId};
 
 use super::account::Account;
-use super::receipt::Keep;
-use super::terms::{self, OutboxFolder};
+use super::approvers::Approvers;
+use super::policy::SetPolicy;
+use super::terms::{self, OutboxFolder, Terms};
 use super::verdict::Verdict;
 use crate::connection::Connection;
 use crate::describe;
@@ -34,19 +35,21 @@ pub enum Wallet {
         signer: Option<String>,
         /// That signer's key: an address, or a file in PEM or DER.
         #[arg(long, value_name = "KEY", requires = "signer", value_parser = wallet_file::parse_key)]
-        public_key: Option<PublicKey>,
+        public_key: Option<wallet_file::NamedKey>,
     },
     /// Print the address of the wallet that a key file acts for.
     Show {
         /// The key file.
         file: PathBuf,
     },
-    /// Show a wallet's keys, consent, reserves and freeze, confirmed by f+1 validators.
+    /// Show a wallet's keys, policy, consent, holds and freeze, confirmed by f+1 validators.
     Settings(Account),
     /// Replace the key that signs a wallet's payments. The address stays.
     ReplaceKey(NewKey),
     /// Name the recovery key, which can take the wallet back after a theft. Keep it offline.
     RecoveryKey(NewKey),
+    /// Require several keys for a wallet's orders. The first policy takes the recovery key, if any.
+    Policy(SetPolicy),
     /// Choose whether the wallet must sign the payments that credit it.
     Consent {
         state: Switch,
@@ -70,7 +73,7 @@ impl Wallet {
         match self {
             Self::Open(open) => open.run(output).await,
             Self::New { file, wallet, signer, public_key } => {
-                let file = match public_key.zip(signer) {
+                let file = match public_key.map(|key| key.id).zip(signer) {
                     Some((key, line)) => wallet_file::create_for_signer(&file, wallet, key, line)?,
                     None => wallet_file::create(&file, wallet)?,
                 };
@@ -81,6 +84,7 @@ impl Wallet {
             Self::Settings(account) => settings(account, output).await,
             Self::ReplaceKey(new) => new.run(Setting::SigningKey, output).await,
             Self::RecoveryKey(new) => new.run(Setting::RecoveryKey, output).await,
+            Self::Policy(policy) => policy.run(output).await,
             Self::Consent { state, owner } => {
                 owner.change(Setting::Consent(state == Switch::On), None, output).await
             }
@@ -98,18 +102,33 @@ fn show(file: &KeyFile, output: Output) -> anyhow::Result<Ending> {
 async fn settings(account: Account, output: Output) -> anyhow::Result<Ending> {
     let client = account.client().await?;
     let proof = client.confirmed_settings(account.wallet.id, account.currency).await?;
-    let (it, committee) = (proof.statement.clone(), &client.network().committee());
+    let (it, committee) = (&proof.statement, &client.network().committee());
     let no_recovery = "none, so a theft would be for good: see `tidewater wallet recovery-key`";
-    let rows = [
-        ("wallet", it.wallet.to_string()),
-        ("signing key", it.signing_key.to_string()),
-        ("recovery key", it.recovery_key.map_or(no_recovery.into(), String::from)),
+    let amount = |units| describe::amount(committee, it.currency, units);
+    let mut rows = vec![("wallet", it.wallet.to_string())];
+    if let Some(policy) = &it.policy {
+        rows.push(("policy", format!("{} of these keys", policy.threshold)));
+        rows.extend(policy.keys.iter().map(|key| ("key", key.to_string())));
+        let limits = policy.daily_limits.iter();
+        rows.extend(
+            limits.map(|it| ("daily limit", describe::amount(committee, it.currency, it.amount))),
+        );
+        rows.push(("used today", amount(it.spent_today)));
+    }
+    let unused = if it.policy.is_some() { " (not in force under the policy)" } else { "" };
+    let recovery_key = it.recovery_key.map(|key| format!("{key}{unused}"));
+    let no_recovery = if it.policy.is_some() { "none" } else { no_recovery };
+    rows.extend([
+        ("signing key", format!("{}{unused}", it.signing_key)),
+        ("recovery key", recovery_key.unwrap_or(no_recovery.into())),
         ("consent", if it.consent { "on" } else { "off" }.into()),
-        ("reserves", describe::amount(committee, it.currency, it.locked)),
+        ("reserves", amount(it.locked)),
+        ("on hold", amount(it.held)),
         ("frozen", if it.frozen { "yes" } else { "no" }.into()),
         ("verified", format!("at block {}, by {} validators", it.height, proof.signers.len())),
-    ];
-    output.show(&*proof, output::table(&rows.map(|(name, value)| [name.into(), value])))?;
+    ]);
+    let rows = Vec::from_iter(rows.into_iter().map(|(name, value)| [name.into(), value]));
+    output.show(&*proof, output::table(&rows))?;
     Ok(Ending::Success)
 }
 
@@ -117,42 +136,32 @@ async fn settings(account: Account, output: Output) -> anyhow::Result<Ending> {
 pub struct Signing {
     /// The key file that gives the order.
     #[arg(long, value_name = "FILE")]
-    key: PathBuf,
+    pub key: PathBuf,
     /// The account's currency. A wallet's first change locks a reserve in it.
     #[arg(long, default_value = "USD")]
     currency: Currency,
     #[command(flatten)]
-    keep: Keep,
-    #[command(flatten)]
-    connection: Connection,
+    pub approvers: Approvers,
 }
 
 impl Signing {
-    async fn change(
+    pub async fn change(
         &self,
         setting: Setting,
         new: Option<&KeyFile>,
         output: Output,
     ) -> anyhow::Result<Ending> {
-        let (client, owner) = (self.connection.client().await?, wallet_file::read(&self.key)?);
-        let verdict =
-            change(&client, self.connection.genesis(), &owner, self.currency, setting, new).await?;
-        self.keep.conclude(verdict, &client, output)
+        let (client, owner) = self.open().await?;
+        let order = client.change(owner.signatory(), self.currency, setting).await?;
+        self.approvers.give(&client, order, &Terms::default(), (&owner, new), output).await
     }
-}
 
-async fn change(
-    client: &Client,
-    genesis: &Path,
-    owner: &KeyFile,
-    currency: Currency,
-    setting: Setting,
-    new: Option<&KeyFile>,
-) -> anyhow::Result<Verdict> {
-    client.read_with(owner.wallet, &owner.key)?;
-    let order = client.change(owner.signatory(), currency, setting).await?;
-    let keys: Vec<_> = [owner].into_iter().chain(new).map(|file| &file.key).collect();
-    terms::settle(client, genesis, None, &order, |transfer| terms::sign(transfer, &keys)).await
+    async fn open(&self) -> anyhow::Result<(Client, KeyFile)> {
+        let client = self.approvers.connection.client().await?;
+        let owner = wallet_file::read(&self.key)?;
+        client.read_with(owner.wallet, &owner.key)?;
+        Ok((client, owner))
+    }
 }
 
 #[derive(Args)]
@@ -183,15 +192,12 @@ pub struct Subject {
 
 impl Subject {
     async fn run(self, frozen: bool, output: Output) -> anyhow::Result<Ending> {
-        let Signing { key, currency, keep, connection } = self.issuer;
-        let (client, issuer) = (connection.client().await?, wallet_file::read(&key)?);
+        let (client, issuer) = self.issuer.open().await?;
+        let Signing { key, currency, approvers } = self.issuer;
         let is_issuer = terms::rules(&client, currency)?.issuer == issuer.wallet;
         ensure!(is_issuer, "{} is not a key of the issuer of {currency}", key.display());
-        client.read_with(issuer.wallet, &issuer.key)?;
         let order = client.freeze(issuer.signatory(), self.wallet, currency, frozen).await?;
-        let sign = |transfer: &_| terms::sign(transfer, &[&issuer.key]);
-        let verdict = terms::settle(&client, connection.genesis(), None, &order, sign).await?;
-        keep.conclude(verdict, &client, output)
+        approvers.give(&client, order, &Terms::default(), (&issuer, None), output).await
     }
 }
 
@@ -252,8 +258,9 @@ impl Open {
             let recovery = recovery()?;
             let setting = Setting::RecoveryKey(recovery.key.id());
             let genesis = self.connection.genesis();
-            let verdict =
-                change(&client, genesis, &owner, currency, setting, Some(&recovery)).await?;
+            let order = client.change(owner.signatory(), currency, setting).await?;
+            let sign = |transfer: &_| terms::sign(transfer, &[&owner.key, &recovery.key]);
+            let verdict = terms::settle(&client, genesis, None, &order, sign).await?;
             if verdict.ending() != Ending::Success {
                 return failed(verdict);
             }

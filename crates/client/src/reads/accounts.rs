@@ -6,17 +6,17 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use tidewater_protocol::{
-    Balance, Confirmed, Currency, CurrencyRules, DebitCount, Digest, EpochShare, Height, Settings,
-    Statement, Tally, Timestamp, Verified, WalletId,
+    Balance, Confirmed, Currency, CurrencyRules, DebitCount, Digest, EpochShare, Height,
+    HoldStatus, Settings, Statement, Supply, Tally, Timestamp, Verified, WalletId,
 };
-use tidewater_rpc::{BalanceQuery, SettingsQuery};
+use tidewater_rpc::{BalanceQuery, HoldQuery, SettingsQuery};
 
 use super::confirmed;
 use super::hedged::HedgedRead;
 use crate::connection::with_retries;
 use crate::roster::Roster;
 use crate::statement::MAX_AGE;
-use crate::{Client, ReadError, Validator};
+use crate::{Client, Hold, ReadError, Validator};
 
 impl Client {
     /// A currency's rules, for reading and writing its amounts. If it is not known yet, the
@@ -72,10 +72,54 @@ impl Client {
     ) -> Result<Verified<Confirmed<Settings>>, ReadError> {
         self.currency(currency).await?;
         let read = |roster: Arc<Roster>| async move {
+            let height = self.present_height(&roster, currency).await?;
+            confirm_settings(&roster, wallet, currency, height).await
+        };
+        let proof = self.in_newest_epoch(read).await?;
+        check_age(proof.statement.timestamp).map(|()| proof)
+    }
+
+    /// The settings at the height of a balance that has just been read. They say what is on hold.
+    pub async fn settings_beside(
+        &self,
+        Balance { wallet, currency, height, .. }: Balance,
+    ) -> Result<Verified<Confirmed<Settings>>, ReadError> {
+        let read = |roster: Arc<Roster>| async move {
+            confirm_settings(&roster, wallet, currency, height).await
+        };
+        self.in_newest_epoch(read).await
+    }
+
+    /// How much of a currency is in circulation. As recent as a confirmed balance. Who may read the
+    /// issuer's wallet may ask.
+    pub async fn confirmed_supply(
+        &self,
+        currency: Currency,
+    ) -> Result<Verified<Confirmed<Supply>>, ReadError> {
+        let latest = BalanceQuery::latest(self.currency(currency).await?.issuer, currency);
+        let read = |roster: Arc<Roster>| async move {
             let height = Some(self.present_height(&roster, currency).await?);
-            let query = SettingsQuery { wallet, currency, height, signed: true };
+            let query = BalanceQuery { height, signed: true, supply: true, ..latest };
             let proof = confirm(&roster, |validator| async move {
-                with_retries(|| validator.settings(query)).await.map(|it| (it.settings, it.share))
+                let answer = with_retries(|| validator.balance(query)).await?;
+                Ok((Supply(answer.balance), answer.share))
+            });
+            proof.await
+        };
+        let proof = self.in_newest_epoch(read).await?;
+        check_age(proof.statement.0.timestamp).map(|()| proof)
+    }
+
+    /// Whether a hold is still open. As recent as a confirmed balance.
+    pub async fn hold_status(
+        &self,
+        hold: &Hold,
+    ) -> Result<Verified<Confirmed<HoldStatus>>, ReadError> {
+        let read = |roster: Arc<Roster>| async move {
+            let height = Some(self.present_height(&roster, hold.terms.legs[0].currency).await?);
+            let query = HoldQuery { id: hold.id(), height, signed: true };
+            let proof = confirm(&roster, |validator| async move {
+                with_retries(|| validator.hold(query)).await.map(|it| (it.status, it.share))
             });
             proof.await
         };
@@ -160,6 +204,19 @@ pub(super) async fn confirm_balance(
     proof.await
 }
 
+async fn confirm_settings(
+    roster: &Roster,
+    wallet: WalletId,
+    currency: Currency,
+    height: Height,
+) -> Result<Verified<Confirmed<Settings>>, ReadError> {
+    let query = SettingsQuery { wallet, currency, height: Some(height), signed: true };
+    let proof = confirm(roster, |validator| async move {
+        with_retries(|| validator.settings(query)).await.map(|it| (it.settings, it.share))
+    });
+    proof.await
+}
+
 async fn confirm<'a, S, Asking>(
     roster: &'a Roster,
     ask: impl Fn(&'a Validator) -> Asking,
@@ -178,7 +235,7 @@ where
             Err(forbidden @ ReadError::Forbidden(_)) => return Err(forbidden),
             _ => return Err(ReadError::Unconfirmed),
         };
-        let tally = tallies.entry(statement.clone()).or_insert(Tally::new(statement));
+        let tally = tallies.entry(statement).or_insert_with_key(|it| Tally::new(it.clone()));
         tally.add(share);
         if let Some(proof) = confirmed(tally, committee) {
             return Ok(proof);

@@ -5,7 +5,23 @@ only the same signed bytes again, and returns nothing that it has not verified.
 """
 
 from ._address import address, address_bytes
-from .actions import Change, Consent, Freeze, Leg, Pay, RecoveryKey, SigningKey
+from .actions import (
+    HELD,
+    Change,
+    Consent,
+    DailyLimit,
+    Freeze,
+    Hold,
+    HoldTerms,
+    Leg,
+    NoPolicy,
+    Pay,
+    Policy,
+    RecoveryKey,
+    Release,
+    Settle,
+    SigningKey,
+)
 from .client import Client
 from .configuration import Currency
 from .endpoint import Endpoint
@@ -26,7 +42,7 @@ from .errors import (
 )
 from .genesis import Genesis
 from .outbox import Outbox
-from .proofs import Balance, Outcome, Receipt, Record, Settings
+from .proofs import Balance, HoldStatus, Outcome, Receipt, Record, Settings
 from .statement import Line, Statement
 from .transfer import Order, Party, Signer, Transfer, TransferId, reference
 from .wallet import CommandSigner, Wallet
@@ -38,6 +54,7 @@ __all__ = [
     "CommandSigner",
     "Consent",
     "Currency",
+    "DailyLimit",
     "Endpoint",
     "Epochs",
     "Expired",
@@ -45,23 +62,31 @@ __all__ = [
     "Forgery",
     "Freeze",
     "Genesis",
+    "HELD",
     "HandoversNotSaved",
+    "Hold",
+    "HoldStatus",
+    "HoldTerms",
     "InvalidProof",
     "Leg",
     "Line",
     "NeedsRenewal",
+    "NoPolicy",
     "NoReceipt",
     "Order",
     "Outbox",
     "Outcome",
     "Party",
     "Pay",
+    "Policy",
     "Receipt",
     "Record",
     "RecoveryKey",
     "ReferenceInUse",
     "Refused",
+    "Release",
     "Settings",
+    "Settle",
     "Signer",
     "SigningKey",
     "Statement",

@@ -3,22 +3,29 @@
 import secrets
 import time
 from collections import Counter
+from collections.abc import Callable
 from functools import partial
 from itertools import islice
 from typing import TypeVar
 
 from ._address import canonical
-from ._codec import uint
+from ._codec import Json, uint
 from ._passes import NOBODY
 from ._roster import Roster
 from .committee import Committee
 from .endpoint import Connection
 from .errors import InvalidProof, Unavailable
-from .proofs import Balance, DebitCount, Settings
+from .proofs import Balance, DebitCount, HoldStatus, Settings, Supply
 
 T = TypeVar("T", Balance, Settings)
+S = TypeVar("S", Balance, Settings, HoldStatus)
 
-_QUERIES = {Balance: "balance?", DebitCount: "balance?debits=true&", Settings: "settings?"}
+_QUERIES = {
+    Balance: "balance?",
+    DebitCount: "balance?debits=true&",
+    Supply: "balance?supply=true&",
+    Settings: "settings?",
+}
 _MAX_AGE_S = 20
 _LATEST_HEIGHT = b"\x11"
 
@@ -32,9 +39,16 @@ class Accounts:
 
     def recent(self, kind: type[T], wallet: str, currency: str) -> T:
         wallet, currency = canonical(wallet), self.roster.currency(currency).code
+        return self._recent(currency, lambda height: self.confirm(kind, wallet, currency, height))
+
+    def hold_status(self, id: bytes, currency: str) -> HoldStatus:
+        path, read = f"holds/{id.hex()}?", partial(HoldStatus.read, id)
+        return self._recent(currency, lambda height: self._confirm(path, height, "", read))
+
+    def _recent(self, currency: str, confirm_at: Callable[[int], S]) -> S:
         latest = self.path(NOBODY, currency) + "balance"
         height = self.roster.in_newest_epoch(partial(self._present_height, latest))
-        answer = self.confirm(kind, wallet, currency, height)
+        answer = confirm_at(height)
         # Validators that are cut off can still sign what was true long ago.
         if (age_s := time.time() - answer.timestamp_us / 1e6) > _MAX_AGE_S:
             why = "the network has stalled, or this machine's clock is wrong"
@@ -53,20 +67,23 @@ class Accounts:
         raise Unavailable("the network has no currency")
 
     def confirm(self, kind: type[T], wallet: str, currency: str, height: int, more: str = "") -> T:
-        query = f"height={height}{more}"
-        path = f"{self.path(wallet, currency)}{_QUERIES[kind]}{query}&signed=true"
+        path = self.path(wallet, currency) + _QUERIES[kind]
+        return self._confirm(path, height, more, lambda it: kind.read(wallet, currency, it))
 
-        def signed(connection: Connection) -> T:
+    def _confirm(self, path: str, height: int, more: str, read: Callable[[Json], S]) -> S:
+        path += f"height={height}{more}&signed=true"
+
+        def signed(connection: Connection) -> S:
             answer = connection.call_patiently(path)
-            value = kind.read(wallet, currency, answer)
+            value = read(answer)
             # Whoever is on the path can play back an older answer, with its true signature.
             if value.height != height:
                 raise InvalidProof("the answer is for another height")
             self.roster.share(connection, value.statement(), answer["share"])
             return value
 
-        def agreed(committee: Committee) -> T:
-            votes: Counter[T] = Counter()
+        def agreed(committee: Committee) -> S:
+            votes: Counter[S] = Counter()
             answers = self.roster.canvass(signed, committee.one_honest)
             while True:
                 votes[value := next(answers)] += 1

@@ -55,6 +55,10 @@ def sequence(items: list[bytes]) -> bytes:
     return uint(len(items), 4) + b"".join(items)
 
 
+def optional(value: bytes | None) -> bytes:
+    return b"\0" if value is None else b"\1" + value
+
+
 def currency(code: str) -> bytes:
     if not (len(code) == 3 and code.isascii() and code.isalpha() and code.isupper()):
         raise ValueError("a currency is three capital letters, such as USD")

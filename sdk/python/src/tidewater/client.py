@@ -16,7 +16,21 @@ from ._roster import Roster
 from ._sent_ids import SentIds
 from ._submission import Submission
 from ._window import send_all
-from .actions import Action, Change, Freeze, Leg, Pay, RecoveryKey, Setting, SigningKey
+from .actions import (
+    Action,
+    Change,
+    Freeze,
+    Hold,
+    HoldTerms,
+    Leg,
+    Pay,
+    Policy,
+    RecoveryKey,
+    Release,
+    Setting,
+    Settle,
+    SigningKey,
+)
 from .committee import Committee
 from .configuration import Currency
 from .endpoint import Connection, Denied, Endpoint
@@ -34,7 +48,7 @@ from .errors import (
     UnknownOutcome,
 )
 from .genesis import Genesis
-from .proofs import Balance, Receipt, Record, Settings, expired_statement
+from .proofs import Balance, HoldStatus, Receipt, Record, Settings, Supply, expired_statement
 from .statement import FOREVER_US, Statement, microseconds, proven_until_us
 from .transfer import Order, Party, Signer, Transfer, TransferId, deadline_s, not_claiming
 
@@ -123,34 +137,74 @@ class Client:
 
         It asks the validators who must sign: each debited wallet and each credited one that
         requires consent, with the keys that they have now. A wallet that this client has no pass to
-        read is taken to have changed no setting.
+        read is taken to have changed no setting. Of a policy it lists the first keys: to choose
+        others, use `Order.with_keys`.
         """
-        pay, debited = Pay(tuple(legs)), {leg.sender for leg in legs}
-        wallets = {leg.sender: leg.currency for leg in legs}
-        wallets |= {leg.payee: leg.currency for leg in legs}
-        parties = [self._party(wallet, currency) for wallet, currency in wallets.items()]
-        return self._order([it for it, consent in parties if it.wallet in debited or consent], pay)
+        pay = Pay(tuple(legs))
+        return self._order(self._parties(pay.legs), pay)
 
-    def _party(self, wallet: str, currency: str) -> tuple[Party, bool]:
-        """The wallet with its key, and whether it requires consent."""
+    def hold(self, terms: HoldTerms) -> Order:
+        """An order that places a hold. Its signers are found as in `draft`."""
+        return self._order(self._parties(terms.legs, terms.resolver), Hold(terms))
+
+    def settle(
+        self,
+        resolver: Signer | Party,
+        hold: Transfer,
+        amounts: Sequence[int] | None = None,
+        secret: bytes | None = None,
+    ) -> Order:
+        """An order that pays out what `hold` placed: all of it, or one amount for each leg.
+
+        It has the hold's reference and memo. The ledger ends a hold only once, so it needs no
+        outbox. To use one all the same, give it a reference of its own.
+        """
+        terms = _terms_of(hold)
+        paid = tuple((leg.amount for leg in terms.legs) if amounts is None else amounts)
+        return self._end_hold(resolver, hold, Settle(terms, hold.id, paid, secret))
+
+    def release(self, who: Signer | Party, hold: Transfer) -> Order:
+        """The same for giving all of it back. After its expiry, any wallet may."""
+        return self._end_hold(who, hold, Release(_terms_of(hold), hold.id))
+
+    def _end_hold(self, who: Signer | Party, hold: Transfer, action: Action) -> Order:
+        order = self._order([self._meet(who)], action)
+        return replace(order, reference=hold.order.reference, memo=hold.order.memo)
+
+    def _parties(self, legs: Sequence[Leg], resolver: str | None = None) -> list[Party]:
+        debited = {leg.sender: leg.currency for leg in legs}
+        wallets = debited | {leg.payee: leg.currency for leg in legs if leg.payee != resolver}
+        return [
+            Party(wallet, key)
+            for wallet, currency in wallets.items()
+            for key in self._keys(wallet, currency, wallet in debited)
+        ]
+
+    def _keys(self, wallet: str, currency: str, is_debited: bool) -> Sequence[str]:
+        """Those that must sign for a party."""
         try:
-            settings = self.settings(wallet, currency)
+            now = self.settings(wallet, currency)
         except Forbidden:
             if self._roster.passes.has_one_for(wallet):
                 raise
-            return Party(wallet, wallet), False
-        return Party(wallet, settings.signing_key), settings.consent
+            return [wallet] if is_debited else []
+        policy = now.policy or Policy((now.signing_key,), 1)
+        return policy.keys[: policy.threshold if is_debited else int(now.consent)]
 
     def change(self, owner: Signer | Party, currency: str, setting: Setting) -> Order:
         """An order that changes a setting of a wallet. A new key must sign it as well.
 
         `owner` holds the signing key or the recovery key. A wallet's first change locks a reserve
-        in its account in `currency`.
+        in its account in `currency`. Of a new policy, the first keys sign up to its threshold.
         """
         party = self._meet(owner)
         self._read_for(party)
         now, signers = self.settings(party.wallet, currency), [party]
-        sequence = now.recovery_sequence if party.key == now.recovery_key else now.sequence
+        is_recovery = party.key == now.recovery_key and not now.policy
+        sequence = now.recovery_sequence if is_recovery else now.sequence
+        if isinstance(setting, Policy):
+            others = [Party(party.wallet, key) for key in setting.keys if key != party.key]
+            signers += others[: setting.threshold - (party.key in setting.keys)]
         if isinstance(setting, SigningKey | RecoveryKey):
             signers.append(Party(party.wallet, setting.key))
         return self._order(signers, Change(party.wallet, currency, sequence, setting))
@@ -208,6 +262,39 @@ class Client:
     def settings(self, wallet: str, currency: str) -> Settings:
         """Signed by f+1 validators, and no older than any receipt that anybody holds."""
         return self._accounts.recent(Settings, wallet, currency)
+
+    def held(self, balance: Balance) -> int:
+        """What the account had in open holds, beside a `balance` that has just been read."""
+        account = balance.wallet, balance.currency
+        return self._accounts.confirm(Settings, *account, balance.height).held
+
+    def supply(self, currency: str) -> Balance:
+        """Its `amount` is all that is in circulation. Who may read the issuer's wallet may ask."""
+        return self._accounts.recent(Supply, self.currency(currency).issuer, currency)
+
+    def hold_status(self, hold: Transfer) -> HoldStatus:
+        """Signed by f+1 validators, and no older than any receipt that anybody holds."""
+        return self._accounts.hold_status(hold.id, _terms_of(hold).legs[0].currency)
+
+    def hold_ending(self, hold: Record, wallet: str) -> Record | None:
+        """The settlement or release of a hold, if it is on the statement of this party.
+
+        A payer's statement shows either. A payee's shows only a settlement that paid it.
+        """
+        wallet, legs = canonical(wallet), _terms_of(hold.transfer).legs
+
+        def ending(record: Record) -> Record | None:
+            action = record.transfer.order.action
+            ends_it = isinstance(action, Settle | Release) and action.hold == hold.transfer.id
+            return record if ends_it else None
+
+        if not (currencies := {it.currency for it in legs if wallet in (it.sender, it.payee)}):
+            raise ValueError(f"{wallet} is no payer or payee of the hold")
+        for currency in currencies:
+            history = History(self._accounts, self.balance(wallet, currency), ending)
+            if found := history.since(hold.receipt.timestamp_us):
+                return found[0]
+        return None
 
     def statement(
         self,
@@ -386,6 +473,12 @@ def _noting(denials: list[Denied]) -> Iterator[None]:
 
 def _party_of(signer: Signer) -> Party:
     return getattr(signer, "party", Party(signer.key, signer.key))
+
+
+def _terms_of(hold: Transfer) -> HoldTerms:
+    if not isinstance(action := hold.order.action, Hold):
+        raise ValueError(f"the transfer {hold.id.hex()} places no hold")
+    return action.terms
 
 
 def _whole(record: Record) -> Record:

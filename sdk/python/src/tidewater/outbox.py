@@ -17,10 +17,11 @@ from pathlib import Path
 from typing import NamedTuple
 
 from ._debits import Debits, Need
+from .actions import Action, Hold
 from .client import Client
 from .errors import Expired, ReferenceInUse, Refused, Unavailable, UnknownOutcome
 from .proofs import Receipt
-from .transfer import Order, Transfer, claiming, payers_of
+from .transfer import Order, Transfer, claiming, debited_by, payers_of
 
 Sign = Callable[[Transfer], Transfer]
 
@@ -33,7 +34,7 @@ class _Held(NamedTuple):
 
     def is_same(self, wanted: Order) -> bool:
         order = self.transfer.order
-        return (order.action, order.memo) == (wanted.action, wanted.memo)
+        return (_gist(order.action), order.memo) == (_gist(wanted.action), wanted.memo)
 
 
 class Outbox:
@@ -99,7 +100,7 @@ class Outbox:
         return claiming(replace(order, deadline_us=latest_us + 10**6), named)
 
     def _payers(self, order: Order) -> set[str]:
-        debited = {leg.sender for leg in order.legs}
+        debited = debited_by(order)
         return debited & self._client._own_wallets or debited
 
     def _file(self, fresh: Transfer) -> _Held:
@@ -179,6 +180,11 @@ class Outbox:
         return Transfer.parse(path.read_text())
 
 
+def _gist(action: Action) -> Action:
+    """A repeat counts a hold's expiry from a later moment, as it does the deadline."""
+    return Hold(replace(action.terms, expiry_us=0)) if isinstance(action, Hold) else action
+
+
 def _wallets_of(order: Order) -> list[str]:
     """Those for which the order uses up its reference: the debited ones, and the first signer."""
-    return sorted({order.signers[0].wallet, *(leg.sender for leg in order.legs)})
+    return sorted({order.signers[0].wallet, *debited_by(order)})

@@ -8,6 +8,7 @@ from typing import Self
 from ._address import address_bytes, canonical
 from ._anchors import check_anchor, is_under_handover, root_from, verified_path
 from ._codec import Json, amount, currency, flag, times, uint, unhex, untrusted
+from .actions import DailyLimit, Policy, optional_policy
 from .committee import Committee
 from .configuration import date_of, encode_results
 from .epochs import Chain, Epochs
@@ -16,7 +17,7 @@ from .genesis import Genesis
 from .transfer import Transfer
 
 _RESULTS, _EXPIRED, _BALANCE, _SETTINGS = b"\x06", b"\x07", b"\x08", b"\x10"
-_DEBIT_COUNT = b"\x13"
+_DEBIT_COUNT, _SUPPLY, _HOLD_STATUS = b"\x13", b"\x14", b"\x15"
 _LEAF = b"\x00"
 _BASES = {"committed": b"\x00", "commit_voted": b"\x01"}
 _RESULTS_FIELDS = "height block timestamp date first_position entry_count root basis epoch"
@@ -44,6 +45,11 @@ class Outcome(Enum):
     TOO_MANY_ACCOUNTS = 15
     DUPLICATE_REFERENCE = 16
     """Another transfer has paid the reference. Do not pay it again."""
+    NO_HOLD = 17
+    """The hold is not open. It may have been settled: see `Client.hold_ending`."""
+    HOLD_EXPIRED = 18
+    TOO_MANY_HOLDS = 19
+    APPROVAL_REQUIRED = 20
 
 
 @dataclass(frozen=True)
@@ -186,6 +192,31 @@ class DebitCount(Balance):
         return _DEBIT_COUNT + super().statement().removeprefix(_BALANCE)
 
 
+class Supply(Balance):
+    """Its amount is all that is in circulation, and its wallet is the issuer."""
+
+    def statement(self) -> bytes:
+        return _SUPPLY + super().statement().removeprefix(_BALANCE)
+
+
+@dataclass(frozen=True)
+class HoldStatus:
+    """Whether a hold was open after the block at `height`."""
+
+    id: bytes
+    open: bool
+    """False if it has been settled or released, or was never placed."""
+    height: int
+    timestamp_us: int
+
+    @classmethod
+    def read(cls, id: bytes, answer: Json) -> Self:
+        return cls(id, answer["open"], answer["height"], answer["timestamp"])
+
+    def statement(self) -> bytes:
+        return _HOLD_STATUS + self.id + flag(self.open) + _u64s(self.height, self.timestamp_us)
+
+
 @dataclass(frozen=True, kw_only=True)
 class Settings:
     """Who controlled a wallet after the block at `height`, and the state of one of its accounts."""
@@ -203,10 +234,15 @@ class Settings:
     freeze_sequence: int
     height: int
     timestamp_us: int
+    held: int = 0
+    """What the account has in open holds. That is no part of its balance."""
+    policy: Policy | None = None
+    spent_today: int = 0
+    """How much of the policy's daily limit has been used."""
 
     @classmethod
     def read(cls, wallet: str, currency: str, answer: Json) -> Self:
-        recovery_key = answer["recovery_key"]
+        recovery_key, policy = answer["recovery_key"], answer.get("policy")
         return cls(
             wallet=wallet,
             currency=currency,
@@ -220,9 +256,13 @@ class Settings:
             freeze_sequence=answer["freeze_sequence"],
             height=answer["height"],
             timestamp_us=answer["timestamp"],
+            held=amount(answer.get("held", "0")),
+            policy=None if policy is None else _policy(policy),
+            spent_today=amount(answer.get("spent_today", "0")),
         )
 
     def statement(self) -> bytes:
+        more = _u64s(self.held) + optional_policy(self.policy) + _u64s(self.spent_today)
         return (
             _SETTINGS
             + address_bytes(self.wallet)
@@ -234,6 +274,7 @@ class Settings:
             + _u64s(self.sequence, self.recovery_sequence, self.locked)
             + flag(self.frozen)
             + _u64s(self.freeze_sequence, self.height, self.timestamp_us)
+            + (more if any(more) else b"")
         )
 
 
@@ -248,6 +289,11 @@ def results_statement(results: Json) -> bytes:
 def leaf(id: bytes, position: int, outcome: Outcome, leg: int) -> bytes:
     code = outcome.value + _CODES_PER_LEG * leg
     return sha256(_LEAF + id + uint(position, 8) + uint(code, 1)).digest()
+
+
+def _policy(fields: Json) -> Policy:
+    limits = (DailyLimit(it["currency"], amount(it["amount"])) for it in fields["daily_limits"])
+    return Policy(fields["keys"], fields["threshold"], tuple(limits))
 
 
 def _u64s(*numbers: int) -> bytes:

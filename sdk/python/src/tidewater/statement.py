@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
 from typing import Self
 
+from .actions import Hold, Release, Settle
 from .configuration import Currency
 from .proofs import Balance, Record
 from .transfer import reference_text
@@ -29,6 +30,14 @@ class Line:
     counterparty: str
     amount: int
     balance: int
+
+    @property
+    def hold(self) -> bytes | None:
+        """The id of the hold of which this is a step, if any."""
+        transfer = self.record.transfer
+        if isinstance(action := transfer.order.action, Settle | Release):
+            return action.hold
+        return transfer.id if isinstance(action, Hold) else None
 
 
 @dataclass(frozen=True)
@@ -91,7 +100,7 @@ class Statement:
 
     def to_csv(self) -> str:
         """The first and the last row hold the two balances."""
-        writer = csv.DictWriter(text := io.StringIO(), _COLUMNS)
+        writer = csv.DictWriter(text := io.StringIO(), _COLUMNS, extrasaction="ignore")
         writer.writeheader()
         writer.writerow(self._balance_row(self.since_us, self.opening, "opening balance"))
         for row in map(self._row, self.lines):
@@ -102,7 +111,7 @@ class Statement:
     def _balance_row(self, time_us: int, balance: int, memo: str) -> dict[str, str]:
         return {"time": _date(time_us), "balance": self.currency.format(balance), "memo": memo}
 
-    def _row(self, line: Line) -> dict[str, str | int]:
+    def _row(self, line: Line) -> dict[str, object]:
         receipt, order = line.record.receipt, line.record.transfer.order
         return {
             "time": _date(receipt.date_us),
@@ -113,7 +122,7 @@ class Statement:
             "amount": self.currency.format(line.amount),
             "balance": self.currency.format(line.balance),
             "memo": _memo_text(order.memo),
-        }
+        } | ({"hold": line.hold.hex()} if line.hold else {})
 
 
 def proven_until_us(latest: Balance) -> int:

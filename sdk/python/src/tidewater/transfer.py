@@ -11,9 +11,20 @@ from typing import NamedTuple, Protocol, Self
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-from ._address import address_bytes
+from ._address import address_bytes, canonical
 from ._codec import Reader, sized, uint
-from .actions import Action, Leg, Pay, decode_action
+from .actions import (
+    Action,
+    Change,
+    Hold,
+    Leg,
+    Pay,
+    RecoveryKey,
+    Release,
+    Settle,
+    SigningKey,
+    decode_action,
+)
 
 MAX_MEMO_BYTES = 4096
 
@@ -93,7 +104,17 @@ class Order:
     @property
     def legs(self) -> tuple[Leg, ...]:
         """The money that it moves, if it is applied."""
-        return self.action.legs if isinstance(self.action, Pay) else ()
+        return self.action.legs if isinstance(self.action, Pay | Hold | Settle | Release) else ()
+
+    def with_keys(self, wallet: str, *keys: str) -> Self:
+        """With these keys of its policy to sign for `wallet`, in place of those that it lists."""
+        wallet, action = canonical(wallet), self.action
+        setting = action.setting if isinstance(action, Change) else None
+        # A new key stays last.
+        end = len(self.signers) - isinstance(setting, SigningKey | RecoveryKey)
+        ours = dict.fromkeys(Party(wallet, canonical(key)) for key in keys)
+        others = (it for it in self.signers[:end] if it.wallet != wallet)
+        return replace(self, signers=(*ours, *others, *self.signers[end:]))
 
     def signed_by(self, *signers: Signer) -> "Transfer":
         """With the signatures of these keys. Any others can be added to the result later."""
@@ -169,7 +190,8 @@ def is_signature(signature: bytes, key: str, message: bytes) -> bool:
 def claiming(order: Order, payers: set[str]) -> Transfer:
     """Unsigned, in the form in which a payment claims its reference for these payers."""
     excess_us = (order.deadline_us - _CLAIMING_US - len(payers)) % 10**6
-    signers = tuple(sorted(order.signers, key=lambda it: it.wallet not in payers))
+    firsts = {it.wallet: it for it in reversed(order.signers) if it.wallet in payers}
+    signers = tuple(sorted(order.signers, key=lambda it: it not in firsts.values()))
     deadline_us = max(order.deadline_us - excess_us, 0)
     return replace(order, signers=signers, deadline_us=deadline_us)._unsigned(False)
 
@@ -180,12 +202,17 @@ def not_claiming(deadline_us: int) -> int:
     return deadline_us - count - 1 if 0 <= count <= _MAX_PAYERS else deadline_us
 
 
+def debited_by(order: Order) -> set[str]:
+    """The wallets that a payment or a hold debits. The end of a hold is no new payment."""
+    return {leg.sender for leg in order.legs if isinstance(order.action, Pay | Hold)}
+
+
 def payers_of(transfer: Transfer) -> set[str]:
     """Those whose reference it uses up: the payers that it names, or else every debited wallet."""
     order = transfer.order
-    debited, count = {leg.sender for leg in order.legs}, order.deadline_us % 10**6 - _CLAIMING_US
-    named = debited & {party.wallet for party in order.signers[: max(count, 0)]}
-    return named if len(named) == count > 0 else debited
+    debited, count = debited_by(order), order.deadline_us % 10**6 - _CLAIMING_US
+    named = [it.wallet for it in order.signers[: max(count, 0)] if it.wallet in debited]
+    return set(named) if len(named) == count > 0 else debited
 
 
 def reference(text: str) -> bytes:

@@ -1,6 +1,9 @@
 package tidewater;
 
+import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** What an order does. */
 public sealed interface Action {
@@ -27,6 +30,55 @@ public sealed interface Action {
 
   /** An issuer freezes or thaws an account in its own currency. */
   record Freeze(Address wallet, String currency, long sequence, boolean frozen) implements Action {}
+
+  /** Takes money from its senders, and keeps it until it is settled or released. */
+  record Hold(HoldTerms terms) implements Action {
+    @Override
+    public List<Leg> legs() {
+      return terms.legs().stream().map(it -> new Leg(it.from(), Leg.HELD, it.amount())).toList();
+    }
+  }
+
+  /** Ends a hold. */
+  sealed interface Ending extends Action {
+    /** The transfer that placed it. */
+    TransferId hold();
+  }
+
+  /** Pays a hold out, with so many minor units for each of its legs. The rest goes back. */
+  record Settle(HoldTerms terms, TransferId hold, List<BigInteger> amounts, Optional<Bytes> secret)
+      implements Ending {
+    public Settle {
+      amounts = List.copyOf(amounts);
+      amounts.forEach(Amount::checkRange);
+      secret.ifPresent(it -> it.sized(HoldTerms.SECRET_SIZE));
+      if (amounts.size() != terms.legs().size()) {
+        throw new IllegalArgumentException("a settlement has one amount for each leg");
+      }
+    }
+
+    /** It gives all back, and then pays. */
+    @Override
+    public List<Leg> legs() {
+      var legs = new ArrayList<>(new Release(terms, hold).legs());
+      for (int index = 0; index < amounts.size(); index++) {
+        Leg leg = terms.legs().get(index);
+        var paid = new Amount(leg.amount().currency(), amounts.get(index));
+        if (paid.minorUnits().signum() > 0) {
+          legs.add(new Leg(leg.from(), leg.to(), paid));
+        }
+      }
+      return List.copyOf(legs);
+    }
+  }
+
+  /** Gives all of a hold back. */
+  record Release(HoldTerms terms, TransferId hold) implements Ending {
+    @Override
+    public List<Leg> legs() {
+      return terms.legs().stream().map(it -> new Leg(Leg.HELD, it.from(), it.amount())).toList();
+    }
+  }
 
   /** A kind that is newer than this library. */
   record Other(Bytes bytes) implements Action {}

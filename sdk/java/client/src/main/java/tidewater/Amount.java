@@ -6,6 +6,10 @@ import java.math.BigInteger;
 public record Amount(String currency, BigInteger minorUnits) {
   public Amount {
     checkCurrency(currency);
+    checkRange(minorUnits);
+  }
+
+  static void checkRange(BigInteger minorUnits) {
     if (minorUnits.signum() < 0 || minorUnits.bitLength() > Long.SIZE) {
       throw new IllegalArgumentException("an amount is from 0 to 2^64 - 1 minor units");
     }

@@ -21,6 +21,7 @@ public record Balance(
     Instant date) {
   private static final int KIND = 8;
   private static final int DEBIT_COUNT = 19;
+  private static final int SUPPLY = 20;
 
   static Balance read(Address wallet, String currency, JsonNode answer) {
     return new Balance(
@@ -39,7 +40,16 @@ public record Balance(
 
   /** A debit count has the same fields. It counts debits alone, and its amount is 0. */
   Bytes statement(boolean isDebitCount) {
-    var out = new Encoder().uint(isDebitCount ? DEBIT_COUNT : KIND, 1).address(wallet).currency(currency);
+    return encode(isDebitCount ? DEBIT_COUNT : KIND);
+  }
+
+  /** So has a supply. Its wallet is the issuer. */
+  Bytes supplyStatement() {
+    return encode(SUPPLY);
+  }
+
+  private Bytes encode(int kind) {
+    var out = new Encoder().uint(kind, 1).address(wallet).currency(currency);
     out.uint(minorUnits.longValue(), 8).uint(count, 8);
     return out.uint(height, 8).times(time, date).finish();
   }

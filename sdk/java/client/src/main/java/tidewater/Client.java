@@ -1,5 +1,6 @@
 package tidewater;
 
+import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -119,25 +120,63 @@ public final class Client implements AutoCloseable {
   /**
    * A payment whose legs all apply, or none. It asks the validators who must sign: each debited
    * wallet and each credited one that requires consent, with the keys that they have now. A wallet
-   * that this client has no pass to read is taken to have changed no setting.
+   * that this client has no pass to read is taken to have changed no setting. Of a policy it lists
+   * the first keys: to choose others, use {@link Order#withKeys}.
    */
   public Order draft(List<Leg> legs) throws InterruptedException {
     var pay = new Action.Pay(legs);
-    var signers = new LinkedHashMap<Address, Party>();
+    return order(parties(legs, null), pay);
+  }
+
+  /** An order that places a hold. Its signers are found as in {@link #draft}. */
+  public Order hold(HoldTerms terms) throws InterruptedException {
+    return order(parties(terms.legs(), terms.resolver()), new Action.Hold(terms));
+  }
+
+  /**
+   * An order that pays out all that {@code hold} placed. It has the hold's reference and memo. The
+   * ledger ends a hold only once, so it needs no outbox. To use one all the same, give it a
+   * reference of its own.
+   */
+  public Order settle(Wallet resolver, Transfer hold) {
+    return settle(resolver, hold, HoldTerms.of(hold).whole(), Optional.empty());
+  }
+
+  /** The same for a {@link HoldTerms#part}, or for a hold with a lock. */
+  public Order settle(
+      Wallet resolver, Transfer hold, List<BigInteger> amounts, Optional<Bytes> secret) {
+    return end(resolver, hold, new Action.Settle(HoldTerms.of(hold), hold.id(), amounts, secret));
+  }
+
+  /** The same for giving all of it back. After its expiry, any wallet may. */
+  public Order release(Wallet who, Transfer hold) {
+    return end(who, hold, new Action.Release(HoldTerms.of(hold), hold.id()));
+  }
+
+  private Order end(Wallet who, Transfer hold, Action.Ending ending) {
+    Order placed = hold.order();
+    return order(List.of(who.party()), ending).withReference(placed.reference()).withMemo(placed.memo());
+  }
+
+  /** A payee that is the {@code resolver} need not consent yet. */
+  private List<Party> parties(List<Leg> legs, Address resolver) throws InterruptedException {
+    var keys = new LinkedHashMap<Address, List<Address>>();
     for (Leg leg : legs) {
-      if (!signers.containsKey(leg.from())) {
-        Address key = visibleSettings(leg.from(), leg).map(Settings::signingKey).orElse(leg.from());
-        signers.put(leg.from(), new Party(leg.from(), key));
+      if (!keys.containsKey(leg.from())) {
+        var known = visibleSettings(leg.from(), leg).map(Settings::enoughKeys);
+        keys.put(leg.from(), known.orElse(List.of(leg.from())));
       }
     }
     for (Leg leg : legs) {
-      if (!signers.containsKey(leg.to())) {
+      if (!keys.containsKey(leg.to()) && !leg.to().equals(resolver)) {
         visibleSettings(leg.to(), leg)
             .filter(Settings::requiresConsent)
-            .ifPresent(payee -> signers.put(leg.to(), new Party(leg.to(), payee.signingKey())));
+            .ifPresent(payee -> keys.put(leg.to(), payee.enoughKeys().subList(0, 1)));
       }
     }
-    return order(List.copyOf(signers.values()), pay);
+    var parties = new ArrayList<Party>();
+    keys.forEach((wallet, own) -> own.forEach(key -> parties.add(new Party(wallet, key))));
+    return parties;
   }
 
   private Optional<Settings> visibleSettings(Address wallet, Leg leg) throws InterruptedException {
@@ -152,7 +191,8 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * An order that changes a setting of a wallet. A new key must sign it as well.
+   * An order that changes a setting of a wallet. A new key must sign it as well. Of a new policy,
+   * the first keys sign up to its threshold.
    *
    * @param owner the wallet, with its signing key or its recovery key
    * @param currency the account in which the wallet's first change locks a reserve
@@ -161,12 +201,18 @@ public final class Client implements AutoCloseable {
     roster.passes.add(owner);
     Settings now = settings(owner.address(), currency);
     boolean isRecovery = now.recoveryKey().equals(Optional.of(owner.signer().publicKey()));
-    long sequence = isRecovery ? now.recoverySequence() : now.sequence();
+    long sequence = isRecovery && now.policy().isEmpty() ? now.recoverySequence() : now.sequence();
     var signers = new ArrayList<>(List.of(owner.party()));
     if (setting instanceof Setting.SigningKey it) {
       signers.add(new Party(owner.address(), it.key()));
     } else if (setting instanceof Setting.RecoveryKey it) {
       signers.add(new Party(owner.address(), it.key()));
+    } else if (setting instanceof Setting.Policy it) {
+      Address own = owner.signer().publicKey();
+      it.keys().stream()
+          .filter(key -> !key.equals(own))
+          .limit(Math.max(0, it.threshold() - (it.keys().contains(own) ? 1 : 0)))
+          .forEach(key -> signers.add(new Party(owner.address(), key)));
     }
     return order(signers, new Action.Change(owner.address(), currency, sequence, setting));
   }
@@ -225,6 +271,50 @@ public final class Client implements AutoCloseable {
   /** Signed by f+1 validators, and no older than any receipt that anybody holds. */
   public Settings settings(Address wallet, String currency) throws InterruptedException {
     return reads.settings(wallet, currency);
+  }
+
+  /** The minor units that the account had in open holds, beside a balance that was just read. */
+  public BigInteger held(Balance balance) throws InterruptedException {
+    return reads.settingsAt(balance.wallet(), balance.currency(), balance.height()).held();
+  }
+
+  /** All that is in circulation. Who may read the issuer's wallet may ask. */
+  public Balance supply(String currency) throws InterruptedException {
+    return reads.supply(currency);
+  }
+
+  /** Signed by f+1 validators, and no older than any receipt that anybody holds. */
+  public HoldStatus holdStatus(Transfer hold) throws InterruptedException {
+    return reads.holdStatus(hold.id(), HoldTerms.of(hold).legs().get(0).amount().currency());
+  }
+
+  /**
+   * The settlement or release of a hold, if it is on the statement of this party. A payer's
+   * statement shows either. A payee's shows only a settlement that paid it.
+   */
+  public Optional<LogRecord> holdEnding(LogRecord hold, Address wallet) throws InterruptedException {
+    List<String> currencies =
+        HoldTerms.of(hold.transfer()).legs().stream()
+            .filter(leg -> leg.from().equals(wallet) || leg.to().equals(wallet))
+            .map(leg -> leg.amount().currency())
+            .distinct()
+            .toList();
+    if (currencies.isEmpty()) {
+      throw new IllegalArgumentException(wallet + " is no payer or payee of the hold");
+    }
+    Function<LogRecord, Optional<LogRecord>> ending =
+        record ->
+            record.transfer().order().action() instanceof Action.Ending it
+                    && it.hold().equals(hold.transfer().id())
+                ? Optional.of(record)
+                : Optional.empty();
+    for (String currency : currencies) {
+      var history = new History<>(roster, reads, balance(wallet, currency), false, ending);
+      for (LogRecord found : history.since(hold.receipt().time())) {
+        return Optional.of(found);
+      }
+    }
+    return Optional.empty();
   }
 
   /** The period begins at {@code since}, and ends just before {@code until} or now. */

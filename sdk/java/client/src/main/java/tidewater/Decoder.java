@@ -3,7 +3,11 @@ package tidewater;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 
 /** Reads what {@link Encoder} writes. Bytes that run out are an IllegalArgumentException. */
 final class Decoder {
@@ -49,6 +53,18 @@ final class Decoder {
       throw new IllegalArgumentException("neither true nor false");
     }
     return value == 1;
+  }
+
+  <T> List<T> list(Function<Decoder, T> read) {
+    var items = new ArrayList<T>();
+    for (long left = uint(4); left > 0; left--) {
+      items.add(read.apply(this));
+    }
+    return items;
+  }
+
+  <T> Optional<T> optional(Function<Decoder, T> read) {
+    return bool() ? Optional.of(read.apply(this)) : Optional.empty();
   }
 
   void end() {

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
 import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
 
 /** Writes the pieces of Borsh that a client needs (docs/formats.md). */
 final class Encoder {
@@ -47,6 +50,22 @@ final class Encoder {
 
   Encoder bool(boolean value) {
     return uint(value ? 1 : 0, 1);
+  }
+
+  Encoder amount(Amount value) {
+    return currency(value.currency()).uint(value.minorUnits().longValue(), 8);
+  }
+
+  <T> Encoder list(List<T> items, BiConsumer<Encoder, T> write) {
+    uint(items.size(), 4);
+    items.forEach(it -> write.accept(this, it));
+    return this;
+  }
+
+  <T> Encoder optional(Optional<T> value, BiConsumer<Encoder, T> write) {
+    bool(value.isPresent());
+    value.ifPresent(it -> write.accept(this, it));
+    return this;
   }
 
   Bytes finish() {

@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import tidewater.Order.Party;
 
@@ -19,13 +20,6 @@ final class Layout {
    */
   private static final int CLAIMING_MICROS = 999_983;
 
-  private static final int PAY = 0;
-  private static final int CHANGE = 1;
-  private static final int FREEZE = 2;
-  private static final int SIGNING_KEY = 0;
-  private static final int RECOVERY_KEY = 1;
-  private static final int CONSENT = 2;
-
   private Layout() {}
 
   /** In the shorter layout where that will do, and with zeros in place of the signatures. */
@@ -40,7 +34,10 @@ final class Layout {
     long signNanos = 1000L * (CLAIMING_MICROS + payers.size());
     Instant second = order.deadline().minusNanos(signNanos).truncatedTo(ChronoUnit.SECONDS);
     var signers = new ArrayList<>(order.signers());
-    signers.sort(Comparator.comparing(it -> !payers.contains(it.wallet())));
+    var firsts = new HashMap<Address, Party>();
+    signers.forEach(it -> firsts.putIfAbsent(it.wallet(), it));
+    firsts.keySet().retainAll(payers);
+    signers.sort(Comparator.comparing(it -> !firsts.containsValue(it)));
     Instant deadline = second.plusNanos(signNanos);
     var claiming =
         new Order(order.network(), order.reference(), deadline, order.memo(), signers, order.action());
@@ -63,8 +60,10 @@ final class Layout {
     return count > 0 && named.size() == count ? named : debited;
   }
 
+  /** The wallets that a payment or a hold debits. The end of a hold is no new payment. */
   static List<Address> debitedBy(Order order) {
-    return order.action().legs().stream().map(Leg::from).distinct().toList();
+    List<Leg> legs = order.action() instanceof Action.Ending ? List.of() : order.action().legs();
+    return legs.stream().map(Leg::from).distinct().toList();
   }
 
   private static int payerCount(Instant deadline) {
@@ -84,7 +83,7 @@ final class Layout {
       throw new IllegalArgumentException("not a transfer");
     }
     Bytes network = in.bytes(Order.NETWORK_SIZE);
-    Leg plain = tag.equals(PLAIN_TAG) ? leg(in) : null;
+    Leg plain = tag.equals(PLAIN_TAG) ? ActionLayout.leg(in) : null;
     var reference = new Reference(in.bytes(Reference.SIZE));
     Instant deadline = Micros.instant(in.uint(8));
     int memoSize = (int) in.uint(2);
@@ -98,7 +97,7 @@ final class Layout {
       for (long left = in.uint(1); left > 0; left--) {
         signers.add(new Party(in.address(), in.address()));
       }
-      action = action(in.bytes(actionSize));
+      action = ActionLayout.decode(in.bytes(actionSize));
     }
     var order = new Order(network, reference, deadline, in.bytes(memoSize), signers, action);
     in.bytes(SIGNATURE_SIZE * signers.size());
@@ -111,11 +110,12 @@ final class Layout {
   }
 
   private static Encoder plain(Order order, Leg leg) {
-    return terms(leg(new Encoder().bytes(PLAIN_TAG).bytes(order.network()), leg), order);
+    Encoder out = new Encoder().bytes(PLAIN_TAG).bytes(order.network());
+    return terms(ActionLayout.leg(out, leg), order);
   }
 
   private static Encoder general(Order order) {
-    Bytes action = action(order.action());
+    Bytes action = ActionLayout.encode(order.action());
     Encoder out = terms(new Encoder().bytes(ORDER_TAG).bytes(order.network()), order);
     out.uint(action.size(), 2).uint(order.signers().size(), 1);
     order.signers().forEach(party -> out.address(party.wallet()).address(party.key()));
@@ -125,73 +125,5 @@ final class Layout {
   private static Encoder terms(Encoder out, Order order) {
     out.bytes(order.reference().bytes()).uint(Micros.of(order.deadline()), 8);
     return out.uint(order.memo().size(), 2);
-  }
-
-  private static Encoder leg(Encoder out, Leg leg) {
-    out.address(leg.from()).address(leg.to()).currency(leg.amount().currency());
-    return out.uint(leg.amount().minorUnits().longValue(), 8);
-  }
-
-  private static Leg leg(Decoder in) {
-    return new Leg(in.address(), in.address(), new Amount(in.currency(), in.amount()));
-  }
-
-  private static Bytes action(Action action) {
-    var out = new Encoder();
-    if (action instanceof Action.Pay pay) {
-      out.uint(PAY, 1).uint(pay.legs().size(), 4);
-      pay.legs().forEach(leg -> leg(out, leg));
-    } else if (action instanceof Action.Change it) {
-      out.uint(CHANGE, 1).address(it.wallet()).currency(it.currency()).uint(it.sequence(), 8);
-      setting(out, it.setting());
-    } else if (action instanceof Action.Freeze it) {
-      out.uint(FREEZE, 1).address(it.wallet()).currency(it.currency()).uint(it.sequence(), 8);
-      out.bool(it.frozen());
-    } else {
-      out.bytes(((Action.Other) action).bytes());
-    }
-    return out.finish();
-  }
-
-  private static Action action(Bytes bytes) {
-    var in = new Decoder(bytes);
-    Action action =
-        switch ((int) in.uint(1)) {
-          case PAY -> new Action.Pay(legs(in));
-          case CHANGE -> new Action.Change(in.address(), in.currency(), in.uint(8), setting(in));
-          case FREEZE -> new Action.Freeze(in.address(), in.currency(), in.uint(8), in.bool());
-          default -> new Action.Other(bytes);
-        };
-    if (!(action instanceof Action.Other)) {
-      in.end();
-    }
-    return action;
-  }
-
-  private static List<Leg> legs(Decoder in) {
-    var legs = new ArrayList<Leg>();
-    for (long left = in.uint(4); left > 0; left--) {
-      legs.add(leg(in));
-    }
-    return legs;
-  }
-
-  private static void setting(Encoder out, Setting setting) {
-    if (setting instanceof Setting.SigningKey it) {
-      out.uint(SIGNING_KEY, 1).address(it.key());
-    } else if (setting instanceof Setting.RecoveryKey it) {
-      out.uint(RECOVERY_KEY, 1).address(it.key());
-    } else {
-      out.uint(CONSENT, 1).bool(((Setting.Consent) setting).isRequired());
-    }
-  }
-
-  private static Setting setting(Decoder in) {
-    return switch ((int) in.uint(1)) {
-      case SIGNING_KEY -> new Setting.SigningKey(in.address());
-      case RECOVERY_KEY -> new Setting.RecoveryKey(in.address());
-      case CONSENT -> new Setting.Consent(in.bool());
-      default -> throw new IllegalArgumentException("an unknown setting");
-    };
   }
 }

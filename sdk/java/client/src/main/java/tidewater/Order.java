@@ -2,6 +2,7 @@ package tidewater;
 
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -46,6 +47,19 @@ public record Order(
 
   public Order withMemo(Bytes memo) {
     return new Order(network, reference, deadline, memo, signers, action);
+  }
+
+  /** With these keys of its policy to sign for {@code wallet}, in place of those that it lists. */
+  public Order withKeys(Address wallet, Address... keys) {
+    var parties = new ArrayList<Party>();
+    List.of(keys).stream().distinct().forEach(key -> parties.add(new Party(wallet, key)));
+    signers.stream().filter(it -> !it.wallet.equals(wallet)).forEach(parties::add);
+    if (action instanceof Action.Change it
+        && (it.setting() instanceof Setting.SigningKey
+            || it.setting() instanceof Setting.RecoveryKey)) {
+      parties.add(signers.get(signers.size() - 1)); // A new key stays last.
+    }
+    return new Order(network, reference, deadline, memo, parties, action);
   }
 
   /** With the signatures of these keys. Any others can be added to the result later. */

@@ -45,7 +45,16 @@ public final class Outbox {
   private record Held(Transfer transfer, Optional<Receipt> receipt) {
     boolean isSame(Order wanted) {
       Order order = transfer.order();
-      return order.action().equals(wanted.action()) && order.memo().equals(wanted.memo());
+      return gist(order).equals(gist(wanted)) && order.memo().equals(wanted.memo());
+    }
+
+    /** A repeat counts a hold's expiry from a later moment, as it does the deadline. */
+    private static Action gist(Order order) {
+      if (order.action() instanceof Action.Hold hold) {
+        HoldTerms it = hold.terms();
+        return new Action.Hold(new HoldTerms(it.legs(), it.resolver(), Instant.EPOCH, it.lock()));
+      }
+      return order.action();
     }
   }
 
@@ -217,7 +226,7 @@ public final class Outbox {
   private static Set<Address> walletsOf(Order order) {
     var wallets = new TreeSet<>(Comparator.comparing(Address::toString));
     wallets.add(order.signers().get(0).wallet());
-    order.action().legs().forEach(leg -> wallets.add(leg.from()));
+    wallets.addAll(Layout.debitedBy(order));
     return wallets;
   }
 

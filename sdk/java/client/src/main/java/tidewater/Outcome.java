@@ -24,7 +24,12 @@ public enum Outcome {
   NOT_A_MEMBER,
   TOO_MANY_ACCOUNTS,
   /** Another transfer has paid the reference. Do not pay it again. */
-  DUPLICATE_REFERENCE;
+  DUPLICATE_REFERENCE,
+  /** The hold is not open. It may have been settled: see {@link Client#holdEnding}. */
+  NO_HOLD,
+  HOLD_EXPIRED,
+  TOO_MANY_HOLDS,
+  APPROVAL_REQUIRED;
 
   static Outcome rejection(String name) {
     for (Outcome outcome : values()) {

@@ -164,11 +164,28 @@ final class Reads {
   }
 
   Settings settings(Address wallet, String currency) throws InterruptedException {
-    long height = presentHeight(currency);
+    return recent(settingsAt(wallet, currency, presentHeight(currency)), Settings::time);
+  }
+
+  Settings settingsAt(Address wallet, String currency, long height) throws InterruptedException {
     String path = account(wallet, currency) + "settings?height=" + height;
-    Settings settings =
-        confirm(path, height, it -> Settings.read(wallet, currency, it), Settings::statement);
-    return recent(settings, Settings::time);
+    return confirm(path, height, it -> Settings.read(wallet, currency, it), Settings::statement);
+  }
+
+  Balance supply(String currency) throws InterruptedException {
+    Address issuer = currency(currency).issuer();
+    long height = presentHeight(currency);
+    String path = account(issuer, currency) + "balance?supply=true&height=" + height;
+    Balance supply =
+        confirm(path, height, it -> Balance.read(issuer, currency, it), Balance::supplyStatement);
+    return recent(supply, Balance::time);
+  }
+
+  HoldStatus holdStatus(TransferId id, String currency) throws InterruptedException {
+    long height = presentHeight(currency);
+    String path = "holds/" + id + "?height=" + height;
+    HoldStatus status = confirm(path, height, it -> HoldStatus.read(id, it), HoldStatus::statement);
+    return recent(status, HoldStatus::time);
   }
 
   /** Validators that are cut off can still sign what was true long ago. */

@@ -1,5 +1,7 @@
 package tidewater;
 
+import java.util.List;
+
 /** What the owner of a wallet can change. A new key signs the change as well. */
 public sealed interface Setting {
   /** The key that signs the wallet's payments. */
@@ -10,4 +12,19 @@ public sealed interface Setting {
 
   /** Whether the wallet must sign the payments that credit it. */
   record Consent(boolean isRequired) implements Setting {}
+
+  /**
+   * Any {@code threshold} of up to 8 keys act for the wallet. Its other keys then count for nothing.
+   *
+   * @param dailyLimits what all orders of a day in UTC may spend, if each has fewer keys than that
+   */
+  record Policy(List<Address> keys, int threshold, List<Amount> dailyLimits) implements Setting {
+    public Policy {
+      keys = List.copyOf(keys);
+      dailyLimits = List.copyOf(dailyLimits);
+    }
+  }
+
+  /** Gives the signing key and the recovery key their power back. */
+  record NoPolicy() implements Setting {}
 }

@@ -12,6 +12,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
@@ -40,6 +41,15 @@ public record Statement(
 
   /** One side of one leg. A debit's {@code amount} is negative. */
   public record Line(LogRecord record, Address counterparty, BigDecimal amount, BigDecimal balance) {
+    /** The hold of which this is a step, if any. */
+    public Optional<TransferId> hold() {
+      Action action = record.transfer().order().action();
+      if (action instanceof Action.Ending ending) {
+        return Optional.of(ending.hold());
+      }
+      return action instanceof Action.Hold ? Optional.of(record.transfer().id()) : Optional.empty();
+    }
+
     private List<String> cells() {
       Receipt receipt = record.receipt();
       Order order = record.transfer().order();
@@ -132,6 +142,7 @@ public record Statement(
       List<String> cells = line.cells();
       COLUMNS.forEach(column -> object.put(column, cells.get(COLUMNS.indexOf(column))));
       object.put("position", line.record.receipt().position());
+      line.hold().ifPresent(id -> object.put("hold", id.toString()));
     }
   }
 

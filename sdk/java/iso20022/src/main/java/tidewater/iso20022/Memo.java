@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import tidewater.Action;
 import tidewater.Bytes;
 import tidewater.Order;
 
@@ -59,7 +60,7 @@ record Memo(String salt) {
   /** Whether the order looks like a gateway's, with a short hash of the currency that it pays. */
   static boolean showsASalt(Order order) {
     int size = order.memo().size();
-    return !order.action().legs().isEmpty()
+    return order.action() instanceof Action.Pay
         && order.reference().toString().matches(Instruction.UETR)
         && size > HASH_BYTES
         && SIZES.contains(size);

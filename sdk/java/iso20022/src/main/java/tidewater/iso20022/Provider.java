@@ -5,6 +5,7 @@ import java.math.RoundingMode;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import tidewater.Action;
 import tidewater.Address;
 import tidewater.Amount;
 import tidewater.Currency;
@@ -47,7 +48,8 @@ record Provider(
     Transfer transfer = Transfer.parse(partlySigned);
     boolean isInTime = transfer.order().deadline().isBefore(clock.instant().plus(quoteLife));
     boolean isLast = transfer.missing().equals(List.of(wallet.party()));
-    if (!isInTime || !isLast || !isAtMyRate(transfer.order().action().legs())) {
+    boolean isFair = transfer.order().action() instanceof Action.Pay pay && isAtMyRate(pay.legs());
+    if (!isInTime || !isLast || !isFair) {
       throw new Declined();
     }
     return transfer.signedBy(wallet.signer()).toString();

@@ -1,0 +1,124 @@
+package tidewater;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tidewater.Outcome.APPLIED;
+import static tidewater.Outcome.APPROVAL_REQUIRED;
+
+import java.math.BigInteger;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Holds on the money of a bank whose policy asks for two of the keys a, b and c. */
+class HoldsTest extends NetworkTest {
+  private static final Bytes SECRET = Bytes.fromHex("07".repeat(32));
+
+  private final Map<Address, Signer> keys = new HashMap<>();
+  private Address bank;
+  private Wallet provider;
+  private Wallet a;
+  private Wallet b;
+  private Wallet c;
+  private Leg dollars;
+
+  @BeforeEach
+  void setPolicy() throws Exception {
+    Wallet first = network.wallet("carol");
+    bank = first.address();
+    provider = network.wallet("provider");
+    dollars = new Leg(bank, provider.address(), cents(1000));
+    a = network.hsmKey("hsm", "--for", bank.toString());
+    b = new Wallet(bank, alice.signer());
+    c = new Wallet(bank, bob.signer());
+    List.of(first, provider, a, b, c).forEach(it -> keys.put(key(it), it.signer()));
+    var policy = new Setting.Policy(List.of(key(a), key(b), key(c)), 2, List.of(cents(9)));
+    assertEquals(APPLIED, outcome(client.change(first, "USD", policy)));
+    assertEquals(Optional.of(policy), client.settings(bank, "USD").policy());
+  }
+
+  @Test
+  void rivalsWithOtherApproversPlaceOneHoldWhichEndsOnce() throws Exception {
+    var rival = new FutureTask<>(() -> place("other", c, a));
+    new Thread(rival).start();
+    TransferId id = place("one", a, b);
+    assertEquals(List.of(id, id), List.of(rival.get(), place("one", b, c)));
+    LogRecord placed = client.lookup(id).orElseThrow();
+    Transfer hold = placed.transfer();
+    Balance balance = client.balance(bank, "USD");
+    assertEquals(1000, client.held(balance).intValue());
+    assertTrue(client.holdStatus(hold).isOpen());
+
+    List<BigInteger> part = HoldTerms.of(hold).part(cents(400));
+    assertEquals(APPLIED, outcome(client.settle(provider, hold, part, Optional.of(SECRET))));
+    assertEquals(Outcome.NO_HOLD, outcome(client.release(provider, hold)));
+    assertFalse(client.holdStatus(hold).isOpen());
+    LogRecord ending = client.follow(bank, "USD", new Follower.Checkpoint(balance)).next().get(0);
+    assertEquals(ending.transfer().id(), client.holdEnding(placed, bank).get().transfer().id());
+    assertEquals(6800, balance(a, "MXN"));
+    assertEquals(id, place("late", b, c));
+
+    Statement statement = client.statement(bank, "USD", Instant.EPOCH, Instant.MAX);
+    assertEquals(3, statement.lines().stream().filter(it -> it.hold().get().equals(id)).count());
+    assertEquals(
+        Json.MAPPER.readTree(network.run("--json", "statement", bank.toString())).get("lines"),
+        Json.MAPPER.readTree(statement.toJson()).get("lines"));
+  }
+
+  @Test
+  void aboveTheDailyLimitAMakerNeedsAChecker() throws Exception {
+    assertEquals(APPLIED, outcome(client.order(a, provider.address(), cents(5))));
+    assertEquals(APPROVAL_REQUIRED, outcome(client.order(b, provider.address(), cents(5))));
+    assertEquals(5, client.settings(bank, "USD").spentToday().intValue());
+    assertEquals(APPLIED, outcome(client.draft(List.of(dollars))));
+
+    var terms = new HoldTerms(List.of(dollars), bank, client.now().plusSeconds(3600));
+    Transfer approved = client.hold(terms).withKeys(bank, key(a)).signedBy(a.signer());
+    Transfer withdrawn = client.hold(terms).withKeys(bank, key(a)).signedBy(a.signer());
+    assertTrue(client.submit(approved).isApplied() && client.submit(withdrawn).isApplied());
+    assertEquals(APPROVAL_REQUIRED, outcome(client.settle(a, approved)));
+    assertEquals(APPLIED, outcome(client.settle(c, approved)));
+    assertEquals(APPLIED, outcome(client.release(a, withdrawn)));
+    assertEquals(100_000_000 - 2005, balance(a, "USD"));
+
+    for (Setting setting : List.of(new Setting.SigningKey(key(b)), new Setting.NoPolicy())) {
+      assertEquals(APPLIED, outcome(client.change(b, "USD", setting).withKeys(bank, key(b), key(c))));
+    }
+    assertEquals(Optional.empty(), client.settings(bank, "USD").policy());
+
+    BigInteger before = client.supply("USD").minorUnits();
+    Wallet issuer = network.wallet("issuer");
+    client.submit(client.order(issuer, bank, cents(700)).signedBy(issuer.signer()));
+    assertEquals(700, client.supply("USD").minorUnits().subtract(before).intValue());
+  }
+
+  private TransferId place(String outbox, Wallet one, Wallet other) throws Exception {
+    var legs = List.of(dollars, new Leg(provider.address(), bank, new Amount("MXN", 17_000)));
+    Instant expiry = client.now().plusSeconds(3600);
+    var terms = new HoldTerms(legs, provider.address(), expiry, Optional.of(SECRET.sha256()));
+    Order order = client.hold(terms).withKeys(bank, key(one), key(other));
+    order = order.withReference(Reference.of("R"));
+    return new Outbox(client, folder.resolve(outbox)).submit(order, this::sign).id();
+  }
+
+  private Outcome outcome(Order order) throws Exception {
+    return client.submit(sign(order.signedBy())).outcome();
+  }
+
+  private Transfer sign(Transfer transfer) {
+    for (Order.Party party : transfer.missing()) {
+      transfer = transfer.signedBy(keys.get(party.key()));
+    }
+    return transfer;
+  }
+
+  private static Address key(Wallet wallet) {
+    return wallet.signer().publicKey();
+  }
+}
