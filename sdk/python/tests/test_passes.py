@@ -58,6 +58,11 @@ def test_a_key_in_an_hsm_pays_and_reads(localnet):
     for line, fault in [("exit 3", "status 3"), ("head -c 64", "64 bytes"), ("echo", "64 bytes")]:
         with pytest.raises(OSError, match=fault):
             order.signed_by(CommandSigner(bank.key, line))
+    stranger, broken = localnet.client(), CommandSigner(bank.key, f"echo >> {path}.tries; exit 3")
+    order = stranger.order(broken, bob.address, "USD", 7)
+    with pytest.raises(OSError, match="status 3"):
+        Outbox(stranger, localnet.folder / "outbox").submit(order, lambda it: it.signed_by(broken))
+    assert path.with_suffix(".key.tries").read_text() == "\n", "a wrong PIN is tried only once"
     path.chmod(0o666)
     with pytest.raises(PermissionError, match="chmod 600"):
         Wallet.load(path)

@@ -13,6 +13,7 @@ from tidewater import (
     Balance,
     Currency,
     Genesis,
+    HoldStatus,
     InvalidProof,
     Leg,
     Order,
@@ -28,11 +29,12 @@ from tidewater import (
     address_bytes,
     reference,
 )
-from tidewater.proofs import expired_statement, leaf, results_statement
+from tidewater.proofs import Supply, expired_statement, leaf, results_statement
 from tidewater.transfer import reference_text
 
 VECTORS = json.loads((ROOT / "docs/vectors.json").read_bytes())
 GENESIS = Genesis(VECTORS["genesis"])
+HOLDS = VECTORS["holds"]
 
 
 def test_genesis_hash() -> None:
@@ -137,7 +139,9 @@ def test_expired_balance_and_settings_statements() -> None:
         assert not GENESIS.committee.is_signed(statement, [0, 1], signature)
 
 
-@pytest.mark.parametrize("vector", VECTORS["orders"], ids=lambda vector: vector["name"])
+@pytest.mark.parametrize(
+    "vector", VECTORS["orders"] + HOLDS["orders"], ids=lambda vector: vector["name"]
+)
 def test_order(vector: Any) -> None:
     unsigned = Transfer.parse(vector["unsigned"])
     order, keys = unsigned.order, [Wallet(bytes.fromhex(seed)) for seed in vector["seeds"]]
@@ -145,7 +149,7 @@ def test_order(vector: Any) -> None:
     assert type(order.action).__name__.lower() == vector["action"]["kind"]
     assert [(it.sender, it.payee, it.currency, str(it.amount)) for it in order.legs] == [
         (it["from"], it["to"], it["currency"], it["amount"])
-        for it in vector["action"].get("legs", [])
+        for it in vector.get("legs", vector["action"].get("legs", []))
     ]
     assert unsigned.id.hex() == vector["id"] and unsigned.missing() == list(order.signers)
     assert str(unsigned.signed_by(keys[0])) == vector["signed_by_first"]
@@ -153,8 +157,19 @@ def test_order(vector: Any) -> None:
     assert not Transfer.parse(vector["bytes"]).missing()
 
 
+def test_statements_of_policies_holds_and_supplies() -> None:
+    committee = Genesis(HOLDS["genesis"]).committee
+    for kind, vector in [(Supply, HOLDS["supply"]), *((Settings, it) for it in HOLDS["settings"])]:
+        fields = vector["certified"]["statement"]
+        statement = kind.read(fields["wallet"], "USD", fields).statement()
+        assert committee.message(statement).hex() == vector["message"]
+    fields = HOLDS["status"]["certified"]["statement"]
+    statement = HoldStatus.read(bytes.fromhex(fields["id"]), fields).statement()
+    assert committee.message(statement).hex() == HOLDS["status"]["message"]
+
+
 def test_outcome_codes() -> None:
-    for vector in VECTORS["outcomes"][1:]:
+    for vector in VECTORS["outcomes"][1:] + HOLDS["outcomes"]:
         outcome = vector["outcome"]
         assert Outcome[outcome["rejected"].upper()].value + 32 * outcome["leg"] == vector["code"]
 

@@ -126,6 +126,11 @@ impl Decision {
     ) -> anyhow::Result<(Client, KeyFile, tidewater_client::Hold)> {
         let client = self.approvers.connection.client().await?;
         let (owner, hold) = (wallet_file::read(&self.key)?, client.find_hold(self.hold.id).await?);
+        // Two desks would both give that one, and both hear that they had settled it.
+        ensure!(
+            self.terms.reference != Some(hold.record.transfer.reference()),
+            "--reference must differ from the hold's; leave it out, or name this order anew"
+        );
         if !self.yes {
             let rows = describe::terms(&client.network().committee(), &hold.record.transfer);
             payment::ask(&output::table(&rows), question)?;

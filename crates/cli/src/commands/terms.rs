@@ -40,7 +40,7 @@ pub struct Terms {
     /// [default: a random one].
     #[arg(long, value_name = "TEXT")]
     #[arg(value_parser = |text: &str| Reference::from_text(text).ok_or(BAD_REFERENCE))]
-    reference: Option<Reference>,
+    pub reference: Option<Reference>,
     #[command(flatten)]
     folder: OutboxFolder,
     /// Free text, of up to 4,096 bytes. Every member can read it, and it is kept for ever.

@@ -45,6 +45,7 @@ fn a_hold_is_placed_once_and_ends_once() {
     run(settle.replace("code", "guess")).assert_fails_with("does not fit");
     run(settle.replace(BOB, CAROL)).assert_fails_with("only its resolver");
     run(format!("{settle} --amount 50.01")).assert_fails_with("more than is held");
+    run(format!("{settle} --reference CASH-1")).assert_fails_with("must differ");
     let at_desk = format!("{settle} --amount 20 --reference DESK-7 --receipt receipt");
     assert_eq!(id(run(at_desk.clone())), id(run(at_desk)));
     assert!(folder.run("receipt verify receipt").output.contains("20.00 USD"));

@@ -1,7 +1,9 @@
 """The passes that a client shows when it reads (docs/api.md)."""
 
 import re
+import threading
 import time
+from contextlib import suppress
 
 from ._address import address, address_bytes
 from ._codec import uint
@@ -11,8 +13,10 @@ from .transfer import Signer
 NOBODY = address(bytes(32))
 """No account can have this id. Its balance is public, and shows the ledger's height and time."""
 
-# A pass that the client signs need only outlast a clock's error. It is renewed at half its life.
+# A pass that the client signs need only outlast a clock's error.
 _LIFETIME_S = 2 * 24 * 3600
+# How often it is signed anew, or that is tried. An HSM locks its key after a few wrong PINs.
+_RENEWAL_S = 12 * 3600
 _PASS = re.compile("(?:00|01(?P<wallet>[0-9a-f]{64}))(?P<expiry>[0-9a-f]{16})[0-9a-f]{192}")
 _LEDGER = "ledger"
 
@@ -21,6 +25,8 @@ class Passes:
     def __init__(self, epochs: Epochs) -> None:
         self._epochs = epochs
         self._signers: dict[str, Signer] = {}
+        self._tried_s: dict[str, float] = {}
+        self._renewing = threading.Lock()
         # By wallet: the expiry in seconds, and the pass.
         self._held: dict[str, tuple[float, str]] = {}
 
@@ -34,8 +40,10 @@ class Passes:
         self._held[scope] = int.from_bytes(bytes.fromhex(parts["expiry"]), "little") / 1e6, parts[0]
 
     def add_signer(self, wallet: str, signer: Signer) -> None:
-        if wallet not in self._signers or self._signers[wallet].key != signer.key:
-            self._held.pop(wallet, None)
+        """It signs at once, so that a signer's failure reaches the caller, and is not retried."""
+        is_known = wallet in self._signers and self._signers[wallet].key == signer.key
+        if not is_known or self._held[wallet][0] < time.time():
+            self._sign(wallet, signer)
         self._signers[wallet] = signer
 
     def has_one_for(self, wallet: str) -> bool:
@@ -59,13 +67,17 @@ class Passes:
         return expired
 
     def _newest(self, scope: str) -> tuple[float, str] | None:
-        held, signer = self._held.get(scope), self._signers.get(scope)
-        if signer and (not held or held[0] < time.time() + _LIFETIME_S / 2):
-            expiry_s = int(time.time()) + _LIFETIME_S
-            terms = b"\x01" + address_bytes(scope) + uint(expiry_s * 1_000_000, 8)
-            signature = signer.sign(b"\x11G" + self._epochs.genesis.network + b"\x40" + terms)
-            held = self._held[scope] = (
-                expiry_s,
-                (terms + address_bytes(signer.key) + signature).hex(),
-            )
-        return held
+        with self._renewing:
+            signer = self._signers.get(scope)
+            if signer and time.time() > self._tried_s[scope] + _RENEWAL_S:
+                self._tried_s[scope] = time.time()
+                with suppress(Exception):  # The old one lasts for several more tries.
+                    self._sign(scope, signer)
+        return self._held.get(scope)
+
+    def _sign(self, wallet: str, signer: Signer) -> None:
+        expiry_s = int(time.time()) + _LIFETIME_S
+        terms = b"\x01" + address_bytes(wallet) + uint(expiry_s * 1_000_000, 8)
+        signature = signer.sign(b"\x11G" + self._epochs.genesis.network + b"\x40" + terms)
+        self._held[wallet] = expiry_s, (terms + address_bytes(signer.key) + signature).hex()
+        self._tried_s[wallet] = time.time()

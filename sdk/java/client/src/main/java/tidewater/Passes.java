@@ -16,8 +16,11 @@ final class Passes {
   /** No account can have this id. Its balance is public, and shows the ledger's height and time. */
   static final Address NOBODY = new Address(new Bytes(new byte[32]));
 
-  /** A pass that the client signs need only outlast a clock's error. It is renewed at half of this. */
+  /** A pass that the client signs need only outlast a clock's error. */
   private static final Duration LIFETIME = Duration.ofDays(2);
+
+  /** How often it is signed anew, or that is tried. An HSM locks its key after a few wrong PINs. */
+  private static final Duration RENEWAL = Duration.ofHours(12);
 
   private static final Pattern PASS =
       Pattern.compile("(?:00|01(\\p{XDigit}{64}))(\\p{XDigit}{16})\\p{XDigit}{192}");
@@ -26,7 +29,11 @@ final class Passes {
   private static final String LEDGER = "ledger";
 
   /** With a {@code wallet}, the client renews it. */
-  private record Held(String text, Instant expiry, Wallet wallet) {}
+  private record Held(String text, Instant expiry, Wallet wallet, Instant tried) {
+    boolean isValidFor(Wallet other) {
+      return wallet != null && wallet.party().equals(other.party()) && expiry.isAfter(Instant.now());
+    }
+  }
 
   private final Epochs epochs;
   private final Map<String, Held> byScope = new ConcurrentHashMap<>();
@@ -48,17 +55,17 @@ final class Passes {
     String scope =
         wallet == null ? LEDGER : new Address(new Bytes(HexFormat.of().parseHex(wallet))).toString();
     long expiry = Long.reverseBytes(HexFormat.fromHexDigitsToLong(parts.group(2)));
-    byScope.put(scope, new Held(parts.group(), Micros.instant(expiry), null));
+    byScope.put(scope, new Held(parts.group(), Micros.instant(expiry), null, null));
   }
 
+  /** It signs at once, so that a signer's failure reaches the caller, and is not retried. */
   void add(Wallet wallet) {
-    byScope.merge(
+    byScope.compute(
         wallet.address().toString(),
-        new Held(null, Instant.EPOCH, wallet),
-        (old, unsigned) ->
-            old.wallet != null && old.wallet.party().equals(wallet.party())
-                ? new Held(old.text, old.expiry, wallet)
-                : unsigned);
+        (scope, old) ->
+            old != null && old.isValidFor(wallet)
+                ? new Held(old.text, old.expiry, wallet, old.tried)
+                : signed(wallet));
   }
 
   boolean hasOneFor(Address wallet) {
@@ -91,16 +98,24 @@ final class Passes {
   }
 
   private Held renewed(Held old) {
-    if (old.wallet == null || old.expiry.isAfter(Instant.now().plus(LIFETIME.dividedBy(2)))) {
+    if (old.wallet == null || old.tried.plus(RENEWAL).isAfter(Instant.now())) {
       return old;
     }
+    try {
+      return signed(old.wallet);
+    } catch (RuntimeException theOldOneLastsForSeveralMoreTries) {
+      return new Held(old.text, old.expiry, old.wallet, Instant.now());
+    }
+  }
+
+  private Held signed(Wallet wallet) {
     Instant expiry = Instant.now().plus(LIFETIME);
-    Signer signer = old.wallet.signer();
+    Signer signer = wallet.signer();
     Bytes terms =
-        new Encoder().uint(1, 1).address(old.wallet.address()).uint(Micros.of(expiry), 8).finish();
+        new Encoder().uint(1, 1).address(wallet.address()).uint(Micros.of(expiry), 8).finish();
     var message = new Encoder().uint(DOCUMENT_TAG, 2).bytes(epochs.genesis().network());
     byte[] signature = signer.sign(message.uint(KIND, 1).bytes(terms).finish().array);
     var pass = new Encoder().bytes(terms).address(signer.publicKey()).bytes(Bytes.of(signature));
-    return new Held(pass.finish().toString(), expiry, old.wallet);
+    return new Held(pass.finish().toString(), expiry, wallet, Instant.now());
   }
 }

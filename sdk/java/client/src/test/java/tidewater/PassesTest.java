@@ -25,6 +25,7 @@ class PassesTest {
       for (String line : List.of("exit 3", "head -c 64", "echo")) {
         Signer broken = Signer.command(bank.address(), line);
         assertThrows(UncheckedIOException.class, () -> order.signedBy(broken));
+        assertThrows(UncheckedIOException.class, () -> localnet.client().readAs(new Wallet(broken)));
       }
     }
   }

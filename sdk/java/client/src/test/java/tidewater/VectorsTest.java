@@ -1,6 +1,7 @@
 package tidewater;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,6 +11,8 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.Locale;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -110,6 +113,45 @@ class VectorsTest {
       assertEquals(List.of(), transfer.missing());
       assertEquals(order, Transfer.of(transfer.bytes()).order());
     }
+  }
+
+  @Test
+  void ordersOfHoldsAndPolicies() {
+    assertFalse(vectors.at("/holds/orders").isEmpty());
+    for (JsonNode vector : vectors.at("/holds/orders")) {
+      Order order = Transfer.of(bytes(vector, "unsigned")).order();
+      var legs = new ArrayList<Leg>();
+      vector.get("legs").forEach(leg -> legs.add(leg(leg, "from", "to")));
+      assertEquals(legs, order.action().legs());
+      Transfer transfer = order.signedBy();
+      for (JsonNode seed : vector.get("seeds")) {
+        transfer = transfer.signedBy(Wallet.fromSeed(Json.bytes(seed)).signer());
+      }
+      assertEquals(bytes(vector, "bytes"), transfer.bytes());
+    }
+    for (JsonNode vector : vectors.at("/holds/outcomes")) {
+      Outcome outcome = Outcome.rejection(vector.at("/outcome/rejected").asText());
+      assertEquals(vector.get("code").asInt(), outcome.ordinal());
+    }
+  }
+
+  @Test
+  void statementsOfPoliciesHoldsAndSupplies() {
+    JsonNode holds = vectors.get("holds");
+    Committee committee = new Genesis(holds.get("genesis")).committee();
+    BiConsumer<JsonNode, Function<JsonNode, Bytes>> check =
+        (vector, encode) ->
+            assertEquals(
+                bytes(vector, "message"),
+                committee.message(encode.apply(vector.at("/certified/statement"))));
+    for (JsonNode vector : holds.get("settings")) {
+      check.accept(vector, it -> Settings.read(Json.address(it.get("wallet")), "USD", it).statement());
+    }
+    check.accept(
+        holds.get("supply"),
+        it -> Balance.read(Json.address(it.get("wallet")), "USD", it).supplyStatement());
+    check.accept(
+        holds.get("status"), it -> HoldStatus.read(new TransferId(bytes(it, "id")), it).statement());
   }
 
   @Test
