@@ -21,7 +21,9 @@
 //! ```
 //!
 //! An [`Outbox`] does that saving for you. [`Client::draft`] makes a payment of several legs, and
-//! [`Client::pipeline`] carries many transfers at once.
+//! [`Client::pipeline`] carries many transfers at once. [`Client::hold`] reserves money,
+//! [`with_keys`] chooses the approvers, a [`Signer`] keeps a key in an HSM, and a [`Proof`] is for
+//! a regulator.
 
 mod client;
 mod config;

@@ -27,6 +27,7 @@ class Localnet:
     processes: list[int]
     alice: Wallet
     bob: Wallet
+    port: int
 
     def client(self, first_url: str | None = None) -> Client:
         """A client that prefers validator 0, or whatever stands in its place at `first_url`."""
@@ -96,6 +97,7 @@ def localnet(request: pytest.FixtureRequest) -> Iterator[Localnet]:
                 [validator["process"] for validator in validators],
                 Wallet.load(folder / "localnet/wallets/alice.key"),
                 Wallet.load(folder / "localnet/wallets/bob.key"),
+                port,
             )
         finally:
             process.terminate()

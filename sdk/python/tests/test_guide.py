@@ -18,8 +18,11 @@ def test_every_command_of_the_guide(localnet: Localnet) -> None:
     path = os.pathsep.join(
         [str(BINARY.parent), str(Path(sys.executable).parent), os.environ["PATH"]]
     )
+    # The last of the ports that the network has claimed are free.
+    script = "trap 'kill $(jobs -p) 2>/dev/null || true' EXIT\n" + "\n".join(blocks)
+    script = re.sub(r"\b750([01])\b", lambda it: str(localnet.port + 14 + int(it[1])), script)
     printed = subprocess.run(
-        ["bash", "-euxo", "pipefail", "-c", "\n".join(blocks)],
+        ["bash", "-euxo", "pipefail", "-c", script],
         cwd=localnet.folder,
         env=os.environ | {"PATH": path, "no_proxy": "*"},
         stdout=subprocess.PIPE,
@@ -36,6 +39,10 @@ def test_every_command_of_the_guide(localnet: Localnet) -> None:
         "2000 of 2000 applied",
         "TxSts>ACSC<",
         "852.50 MXN at block",
+        "900.00 USD on hold",
+        "credit of 900.00 USD: REMIT-2",
+        "3850.00,closing balance",
+        "USD was in circulation",
         "applied  200",
     ]:
         assert expected in printed
