@@ -6,6 +6,7 @@
 mod ceremony;
 mod commands;
 mod connection;
+mod dates;
 mod describe;
 mod files;
 mod governance;
@@ -20,7 +21,7 @@ use clap::{Parser, Subcommand};
 
 use crate::commands::{
     account, audit, connect, credential, evidence, hold, hold_status, node, pass, pay, payment,
-    pkcs11, read, receipt, replace_archive, signer, upgrade, wallet,
+    pkcs11, proof, read, receipt, replace_archive, signer, upgrade, wallet,
 };
 use crate::output::{Ending, Output};
 
@@ -67,9 +68,13 @@ enum Command {
     /// Show whether a hold is open, or how it ended.
     HoldStatus(hold_status::HoldStatus),
     /// Show a wallet's balance, confirmed by f+1 validators.
-    Balance(account::Account),
+    Balance(account::Balance),
     /// Show a wallet's movements between two dates, proven complete.
     Statement(account::Statement),
+    /// Show how much of a currency is in circulation. It takes its issuer's or a member's pass.
+    Supply(proof::Supply),
+    /// Check the proof of a statement, a balance or a supply against genesis, without any network.
+    Verify(proof::Verify),
     /// Show a wallet's movements as they happen, until Ctrl-C.
     Follow(account::Follow),
     /// Run the connector: a JSON API that pays, and a verified feed of movements with webhooks.
@@ -136,7 +141,9 @@ fn run(command: Command, output: Output) -> anyhow::Result<Ending> {
         Command::Release(command) => block_on(command.release(output)),
         Command::Holds(command) => block_on(command.run(output)),
         Command::HoldStatus(command) => block_on(command.run(output)),
-        Command::Balance(account) => block_on(account.show_balance(output)),
+        Command::Balance(command) => block_on(command.run(output)),
+        Command::Supply(command) => block_on(command.run(output)),
+        Command::Verify(command) => command.run(output),
         Command::Follow(command) => block_on(command.run(output)),
         Command::Statement(command) => block_on(command.run(output)),
         Command::PayFile(command) => command.run(output),

@@ -21,6 +21,7 @@ def test_every_command_of_the_guide(localnet: Localnet) -> None:
     # The last of the ports that the network has claimed are free.
     script = "trap 'kill $(jobs -p) 2>/dev/null || true' EXIT\n" + "\n".join(blocks)
     script = re.sub(r"\b750([01])\b", lambda it: str(localnet.port + 14 + int(it[1])), script)
+    script = script.replace("cargo run", f"cargo run --manifest-path '{ROOT}/Cargo.toml'")
     printed = subprocess.run(
         ["bash", "-euxo", "pipefail", "-c", script],
         cwd=localnet.folder,

@@ -7,10 +7,11 @@ use serde_json::json;
 use tidewater_client::{AccountStatement, Checkpoint, Client, StatementLine};
 use tidewater_protocol::{Currency, Height, Timestamp, WalletId};
 
+use super::proof::{self, ProofFile};
 use super::terms;
 use crate::connection::Connection;
 use crate::output::{self, Ending, Output};
-use crate::{describe, wallet_file};
+use crate::{dates, describe, wallet_file};
 
 #[derive(Args)]
 pub struct Account {
@@ -32,7 +33,7 @@ impl Account {
         Ok(client)
     }
 
-    pub async fn show_balance(self, output: Output) -> anyhow::Result<Ending> {
+    async fn show_balance(self, output: Output) -> anyhow::Result<Ending> {
         let client = self.client().await?;
         let proof = client.confirmed_balance(self.wallet.id, self.currency).await?;
         let (balance, signers) = (proof.statement, proof.signers.len());
@@ -49,16 +50,44 @@ impl Account {
 }
 
 #[derive(Args)]
+pub struct Balance {
+    /// Just before this moment. For the end of January, give 2027-02-01 [default: now].
+    #[arg(long, value_name = "DATE", value_parser = dates::parse)]
+    at: Option<Timestamp>,
+    #[command(flatten)]
+    file: ProofFile,
+    #[command(flatten)]
+    account: Account,
+}
+
+impl Balance {
+    pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
+        let Self { at, file, account } = self;
+        if at.is_none() && file.proof.is_none() {
+            return account.show_balance(output).await;
+        }
+        let (client, wallet) = (account.client().await?, account.wallet.id);
+        let fetch = async || match at {
+            Some(_) => client.prove_statement(wallet, account.currency, at, at).await,
+            None => client.prove_balance(wallet, account.currency).await,
+        };
+        proof::show(file.make(&client, fetch).await?, false, &client.network().committee(), output)
+    }
+}
+
+#[derive(Args)]
 pub struct Statement {
-    /// The first moment, in UTC: 2027-01-31, or 2027-01-31T09:30:00Z [default: genesis].
-    #[arg(long, value_name = "DATE", value_parser = parse_date)]
+    /// The first moment: 2027-01-31 in UTC, or 2027-01-31T00:00:00-06:00 [default: genesis].
+    #[arg(long, value_name = "DATE", value_parser = dates::parse)]
     since: Option<Timestamp>,
     /// The first moment that is left out. For January, give 1 February [default: now].
-    #[arg(long, value_name = "DATE", value_parser = parse_date)]
+    #[arg(long, value_name = "DATE", value_parser = dates::parse)]
     until: Option<Timestamp>,
     /// Print CSV instead of text.
     #[arg(long)]
     csv: bool,
+    #[command(flatten)]
+    file: ProofFile,
     #[command(flatten)]
     account: Account,
 }
@@ -67,36 +96,45 @@ impl Statement {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
         let (client, Account { wallet, currency, .. }) =
             (self.account.client().await?, self.account);
+        if self.file.proof.is_some() {
+            let fetch =
+                async || client.prove_statement(wallet.id, currency, self.since, self.until).await;
+            let proven = self.file.make(&client, fetch).await?;
+            return proof::show(proven, self.csv, &client.network().committee(), output);
+        }
         let statement = client.statement(wallet.id, currency, self.since, self.until).await?;
-        if self.csv {
-            io::stdout().write_all(statement.to_csv().as_bytes())?;
-            return Ok(Ending::Success);
-        }
-        let balance = |time, amount, name: &str| {
-            let (time, amount) = (output::date(time).to_string(), statement.decimal(amount));
-            [time, String::new(), String::new(), amount, name.into(), String::new(), String::new()]
-        };
-        let heading =
-            ["time", "position", "amount", "balance", "counterparty", "reference", "memo"];
-        let mut rows = vec![heading.map(String::from)];
-        rows.push(balance(statement.period.start, statement.opening, "opening balance"));
-        rows.extend(statement.lines.iter().map(|line| row(&statement, line)));
-        rows.push(balance(statement.period.end, statement.closing, "closing balance"));
-        let mut text = format!("{}\n\nIn {currency}. Proven complete.", output::table(&rows));
-        if !statement.post_dated.is_empty() {
-            let rows = Vec::from_iter(statement.post_dated.iter().map(|it| row(&statement, it)));
-            text += "\n\nFinal already, but dated after this period because a clock was wrong:\n";
-            text += &output::table(&rows);
-        }
-        output.show(&statement, text)?;
-        Ok(Ending::Success)
+        show_statement(&statement, self.csv, output)
     }
 }
 
-pub fn parse_date(text: &str) -> Result<Timestamp, &'static str> {
-    let moment = humantime::parse_rfc3339_weak(text);
-    let moment = moment.or_else(|_| humantime::parse_rfc3339(&format!("{text}T00:00:00Z")));
-    moment.map(Into::into).map_err(|_| "write it in UTC, as 2027-01-31 or 2027-01-31T09:30:00Z")
+pub fn show_statement(
+    statement: &AccountStatement,
+    csv: bool,
+    output: Output,
+) -> anyhow::Result<Ending> {
+    if csv {
+        io::stdout().write_all(statement.to_csv().as_bytes())?;
+        return Ok(Ending::Success);
+    }
+    let (wallet, currency) = (statement.wallet, statement.rules.currency);
+    let balance = |time, amount, name: &str| {
+        let (time, amount) = (output::date(time).to_string(), statement.decimal(amount));
+        [time, String::new(), String::new(), amount, name.into(), String::new(), String::new()]
+    };
+    let heading = ["time", "position", "amount", "balance", "counterparty", "reference", "memo"];
+    let mut rows = vec![heading.map(String::from)];
+    rows.push(balance(statement.period.start, statement.opening, "opening balance"));
+    rows.extend(statement.lines.iter().map(|line| row(statement, line)));
+    rows.push(balance(statement.period.end, statement.closing, "closing balance"));
+    let mut text =
+        format!("{}\n\nOf {wallet}. In {currency}. Proven complete.", output::table(&rows));
+    if !statement.post_dated.is_empty() {
+        let rows = Vec::from_iter(statement.post_dated.iter().map(|it| row(statement, it)));
+        text += "\n\nFinal already, but dated after this period because a clock was wrong:\n";
+        text += &output::table(&rows);
+    }
+    output.show(statement, text)?;
+    Ok(Ending::Success)
 }
 
 fn row(statement: &AccountStatement, line: &StatementLine) -> [String; 7] {

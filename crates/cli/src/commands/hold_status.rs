@@ -8,15 +8,15 @@ use tidewater_api::json;
 use tidewater_client::{FullId, Hold};
 use tidewater_protocol::{Action, Committee, HoldTerms, Timestamp};
 
-use super::account::{self, Account};
+use super::account::Account;
 use crate::connection::Connection;
 use crate::output::{self, Ending, Output};
-use crate::{describe, wallet_file};
+use crate::{dates, describe, wallet_file};
 
 #[derive(Args)]
 pub struct Holds {
     /// List those that were placed from then on [default: 31 days ago].
-    #[arg(long, value_name = "DATE", value_parser = account::parse_date)]
+    #[arg(long, value_name = "DATE", value_parser = dates::parse)]
     since: Option<Timestamp>,
     #[command(flatten)]
     account: Account,

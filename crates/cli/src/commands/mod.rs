@@ -14,6 +14,7 @@ pub mod pay;
 pub mod payment;
 pub mod pkcs11;
 pub mod policy;
+pub mod proof;
 pub mod read;
 pub mod receipt;
 pub mod replace_archive;

@@ -1,0 +1,152 @@
+//! `--proof`, `tidewater supply` and `tidewater verify`: files to hand to a regulator.
+
+use std::path::PathBuf;
+
+use anyhow::{bail, ensure};
+use clap::Args;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use tidewater_client::{Client, Proof, ProofError, Proven, ReadError, SavedHandovers};
+use tidewater_protocol::{Committee, Currency, ReceiptError, Timestamp};
+
+use super::account;
+use crate::connection::{Chain, Connection};
+use crate::output::{Ending, Output};
+use crate::{dates, describe, files};
+
+/// The handovers lead from genesis to those who signed the proof.
+#[derive(Serialize, Deserialize)]
+struct Saved {
+    #[serde(flatten)]
+    proof: Proof,
+    #[serde(flatten)]
+    chain: SavedHandovers,
+}
+
+#[derive(Args)]
+pub struct ProofFile {
+    /// Write the proof to this file, for `tidewater verify`. It replaces no file but a proof.
+    #[arg(long, value_name = "FILE")]
+    pub proof: Option<PathBuf>,
+}
+
+impl ProofFile {
+    /// What the fetched proof shows. No file is written that `verify` would not take.
+    pub async fn make(
+        &self,
+        client: &Client,
+        fetch: impl AsyncFn() -> Result<Proof, ReadError>,
+    ) -> anyhow::Result<Proven> {
+        let (proof, epochs) = loop {
+            let (proof, epochs) = (fetch().await?, client.network().epochs());
+            if proof.epoch() == epochs.newest().epoch() {
+                break (proof, epochs);
+            }
+        };
+        let saved = Saved { proof, chain: SavedHandovers::of(&epochs) };
+        let text = serde_json::to_string(&saved)? + "\n";
+        let proven = saved.proof.verify(&epochs)?;
+        let is_proof = |text: &str| serde_json::from_str::<Saved>(text).is_ok();
+        self.proof.iter().try_for_each(|path| files::replace(path, &text, is_proof))?;
+        Ok(proven)
+    }
+}
+
+#[derive(Args)]
+pub struct Supply {
+    /// An ISO 4217 code.
+    #[arg(long, default_value = "USD")]
+    currency: Currency,
+    /// Just before this moment. For the end of January, give 2027-02-01 [default: now].
+    #[arg(long, value_name = "DATE", value_parser = dates::parse)]
+    at: Option<Timestamp>,
+    #[command(flatten)]
+    file: ProofFile,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Supply {
+    pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
+        let client = self.connection.client().await?;
+        let fetch = async || client.prove_supply(self.currency, self.at).await;
+        show(self.file.make(&client, fetch).await?, false, &client.network().committee(), output)
+    }
+}
+
+#[derive(Args)]
+pub struct Verify {
+    /// A file from the --proof of `statement`, `balance` or `supply`.
+    file: PathBuf,
+    /// Print a statement as CSV.
+    #[arg(long)]
+    csv: bool,
+    #[command(flatten)]
+    chain: Chain,
+}
+
+impl Verify {
+    /// The handovers that this machine has kept come first. The file's own can only add later ones.
+    pub fn run(self, output: Output) -> anyhow::Result<Ending> {
+        let mut epochs = self.chain.open()?.1.epochs();
+        let what = "a proof (for a receipt, use `tidewater receipt verify`)";
+        let Saved { proof, chain } = files::read_json(&self.file, what)?;
+        let forged = |why: String| {
+            let value = json!({ "status": "forged", "message": why });
+            output.show(&value, format!("NOT A VALID PROOF: {why}")).map(|()| Ending::Forged)
+        };
+        if let Err(why) = chain.add_to(&mut epochs) {
+            return forged(format!("one of its handovers is false: {why}"));
+        }
+        ensure!(
+            proof.epoch() <= epochs.newest().epoch() && self.chain.trust().is_met_by(&epochs),
+            "cannot verify it: the handovers up to its epoch, or up to the trusted one, are missing; \
+             `tidewater status` fetches them"
+        );
+        match proof.verify(&epochs) {
+            Ok(proven) => show(proven, self.csv, epochs.newest(), output),
+            Err(ProofError::Receipt(ReceiptError::NeedsRenewal(epoch))) => bail!(
+                "cannot verify it: it is signed in epoch {epoch}, which has ended, and retired keys \
+                 prove nothing; ask for a new proof of the same dates"
+            ),
+            Err(why) => forged(why.to_string()),
+        }
+    }
+}
+
+pub fn show(
+    proven: Proven,
+    csv: bool,
+    committee: &Committee,
+    output: Output,
+) -> anyhow::Result<Ending> {
+    let decimal = |currency, units| committee.currency(currency).map(|it| it.format_amount(units));
+    let (value, text) = match proven {
+        Proven::Statement(it) if csv || !it.period.is_empty() => {
+            return account::show_statement(&it, csv, output);
+        }
+        Proven::Statement(it) => {
+            let (wallet, currency, amount) = (it.wallet, it.rules.currency, it.decimal(it.closing));
+            let at = dates::exact(it.period.end);
+            let text = format!("{wallet} had {amount} {currency} at {at}, apart from any holds");
+            (json!({ "wallet": wallet, "currency": currency, "at": at, "balance": amount }), text)
+        }
+        Proven::Balance { balance, held } => {
+            let (wallet, currency) = (balance.wallet, balance.currency);
+            let at = dates::exact(balance.date());
+            let [free, kept] =
+                [balance.amount, held].map(|it| describe::amount(committee, currency, it));
+            let [amount, held] = [balance.amount, held].map(|it| decimal(currency, it));
+            let value = json!({ "wallet": wallet, "currency": currency, "at": at, "balance": amount, "held": held });
+            (value, format!("{wallet} had {free} at {at}, and {kept} on hold"))
+        }
+        Proven::Supply { currency, amount, at } => {
+            let (total, at) = (describe::amount(committee, currency, amount), dates::exact(at));
+            let value =
+                json!({ "currency": currency, "at": at, "supply": decimal(currency, amount) });
+            (value, format!("{total} was in circulation at {at}"))
+        }
+    };
+    output.show(&value, text)?;
+    Ok(Ending::Success)
+}

@@ -1,0 +1,99 @@
+//! Files for a regulator, who has only genesis.
+
+use serde_json::{Value, json};
+
+use crate::harness::{ALICE, BOB, Folder};
+
+const ISSUER: &str = "localnet/wallets/issuer.key";
+
+#[test]
+fn a_statement_a_past_balance_and_a_supply_verify_offline_and_no_altered_one_does() {
+    let folder = Folder::new();
+    let network = folder.localnet(4);
+    let run = |arguments: &str| folder.run(&format!("--json {arguments}")).json(0);
+    let send = |from, to, amount| run(&format!("send --from {from} --to {to} --amount {amount}"));
+    let text = |value: &Value| value.as_str().unwrap().to_owned();
+    let earlier = send(ISSUER, BOB, "1");
+    let first_supply = run("supply");
+    send(ISSUER, BOB, "100");
+    send(BOB, ISSUER, "30");
+    let others = send(ISSUER, ALICE, "5");
+    let rejected = folder.run(&format!("--json send --from {BOB} --to {ALICE} --amount 9999999"));
+    let hold = |from, to| {
+        run(&format!("hold --from {from} --to {to} --amount 8 --resolver {to} --expires-in 1h"))
+    };
+    hold(BOB, ALICE);
+    hold(ISSUER, BOB);
+    run(&format!("settle {} --key {BOB} --amount 2", text(&hold(ISSUER, BOB)["id"])));
+    let second_supply = run("supply");
+    let later = send(ISSUER, BOB, "1000");
+
+    let (since, until) = (text(&first_supply["at"]), text(&second_supply["at"]));
+    let shown = [
+        run(&format!("statement {BOB} --since {since} --until {until} --proof statement")),
+        run(&format!("balance {BOB} --at {until} --proof then")),
+        run(&format!("balance {BOB} --proof now")),
+        run(&format!("supply --at {since} --proof supply")),
+    ];
+    assert_eq!([&shown[0]["opening"], &shown[0]["closing"]], ["1000026.00", "1000090.00"]);
+    assert_eq!([&shown[1]["balance"], &shown[2]["balance"]], ["1000090.00", "1001090.00"]);
+    assert_eq!((&shown[2]["held"], &shown[3]), (&json!("8.00"), &first_supply));
+    assert_eq!(run(&format!("supply --at {until}")), second_supply);
+    run(&format!("balance {ALICE} --proof alices"));
+    folder.run("supply --at 2999-01-01").assert_fails_with("future");
+    folder.run(&format!("supply --proof {BOB}")).assert_fails_with("something else");
+    let after = send(ISSUER, BOB, "3");
+    drop(network);
+    assert_eq!(
+        ["statement", "then", "now", "supply"].map(|it| run(&format!("verify {it}"))),
+        shown
+    );
+    assert_no_altered_one_verifies(&folder, [earlier, others, rejected.json(3), later, after]);
+}
+
+/// All these transfers have genuine receipts, and only `later` is among the statement's records.
+fn assert_no_altered_one_verifies(
+    folder: &Folder,
+    [earlier, others, rejected, later, after]: [Value; 5],
+) {
+    let read = |name| serde_json::from_str::<Value>(&folder.read(name)).unwrap();
+    let record =
+        |it: &Value| json!({ "transfer": it["transfer"]["bytes"], "receipt": it["receipt"] });
+    let records = read("statement")["movements"]["records"].take();
+    assert_eq!(records[4]["transfer"], later["transfer"]["bytes"]);
+    let without_second = |it| json!([records[0], it, records[2], records[3], records[4]]);
+    let alterations = [
+        ("statement", "/movements/records", json!(records.as_array().unwrap()[1..])),
+        ("statement", "/movements/records", without_second(records[0].clone())),
+        ("statement", "/movements/records", without_second(record(&others))),
+        ("statement", "/movements/records", without_second(record(&rejected))),
+        ("statement", "/movements/records/0", record(&earlier)),
+        ("statement", "/movements/records/4", record(&after)),
+        ("statement", "/movements/records/0/transfer", later["transfer"]["bytes"].clone()),
+        (
+            "statement",
+            "/movements/records/1/receipt/results",
+            records[0]["receipt"]["results"].clone(),
+        ),
+        ("statement", "/movements/records/0/receipt/results/statement/timestamp", json!(1)),
+        ("statement", "/movements/opening/statement/timestamp", json!(1)),
+        ("statement", "/movements/opening", Value::Null),
+        ("statement", "/movements/since", json!(0)),
+        ("statement", "/until", json!(1_u64 << 52)),
+        ("then", "/closing/statement/amount", json!("1")),
+        ("now", "/balance/statement/amount", json!("1")),
+        ("now", "/settings/statement/held", json!("1")),
+        ("now", "/settings", read("alices")["settings"].take()),
+        ("supply", "/closing/statement/amount", json!("1")),
+        ("supply", "/closing", read("now")["balance"].take()),
+        ("supply", "/movements/records", json!([])),
+    ];
+    for (name, field, value) in alterations {
+        let mut altered = read(name);
+        *altered.pointer_mut(field).unwrap() = value;
+        folder.write("altered", altered.to_string());
+        assert_eq!(folder.run("verify altered").code, 7, "{name} {field}");
+    }
+    folder.write("other.json", folder.read("localnet/genesis.json").replace("localnet", "other"));
+    assert_eq!(folder.run("verify supply --genesis other.json").code, 7);
+}
