@@ -15,7 +15,7 @@ it signs long input in parts, which SoftHSM does not do for Ed25519. A short tes
 and the test pays with a memo of 4,096 bytes.
 
 The Rust client signed a fresh pass for every read. With an HSM that is a process and a login for each validator asked, and a wrong PIN would lock the token at once.
-It now signs one when it is given the key, and tries again twice a day. Each signature from outside is verified before use.
+Java and Python kept their passes, but called a failing signer again at each read. All three now sign one when they are given the key, and try again twice a day. Each signature from outside is verified before use.
 
 The price: a key file can now run a program. One that other users can write is refused.
 

@@ -97,3 +97,27 @@ fn assert_no_altered_one_verifies(
     folder.write("other.json", folder.read("localnet/genesis.json").replace("localnet", "other"));
     assert_eq!(folder.run("verify supply --genesis other.json").code, 7);
 }
+
+#[test]
+fn a_proof_is_made_again_once_its_signers_have_retired() {
+    let folder = Folder::new();
+    let _network = folder.localnet(1);
+    let run = |arguments: &str| folder.run(&format!("--json {arguments}")).json(0);
+    let old = run(&format!("statement {BOB} --proof old"));
+    for step in [
+        "draft --set max_deadline_ahead_ms=50000 --out change",
+        "sign change --key localnet/validator-0/governance.key --out approval",
+        "submit change approval",
+        "wait change",
+    ] {
+        let finished = folder.run(&format!("governance {step}"));
+        assert_eq!(finished.code, 0, "{}", finished.errors);
+    }
+    folder.run("verify old").assert_fails_with("ask for a new proof");
+    run(&format!("statement {BOB} --until {} --proof new", old["until"].as_str().unwrap()));
+    for name in ["old", "new"] {
+        assert_eq!(run(&format!("verify {name} --handovers none.json")), old);
+    }
+    folder.write("forged", folder.read("new").replace(":50000", ":50001"));
+    assert_eq!(folder.run("verify forged --handovers none.json").code, 7);
+}
