@@ -57,8 +57,6 @@ pub(crate) struct Author {
     rate: RateCap<Timestamp>,
     started_at: Timestamp,
     sealed_at: Timestamp,
-    /// What our last batch counts as.
-    sealed_bytes: u64,
 }
 
 impl Author {
@@ -78,7 +76,6 @@ impl Author {
             rate: RateCap::for_sealing(now.ledger, limits),
             started_at: now.ledger,
             sealed_at: Timestamp(0),
-            sealed_bytes: 0,
         }
     }
 
@@ -194,8 +191,7 @@ impl Author {
     }
 
     fn take_charge(&mut self, now: Now, batch: Batch, ids: Vec<TransferId>) {
-        self.sealed_bytes = counted_batch_bytes(batch.header());
-        self.in_flight_bytes += self.sealed_bytes;
+        self.in_flight_bytes += counted_batch_bytes(batch.header());
         self.sealed_at = self.sealed_at.max(batch.header().not_before);
         self.batches.insert(now.uptime_at(batch.header().not_before), batch, ids);
     }

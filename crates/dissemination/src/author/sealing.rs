@@ -30,26 +30,12 @@ impl Author {
         let earliest = self.rate.opens_at().max(self.sealed_at + Duration::from_micros(1));
         let usual_bytes = size_bytes.min(limits.batch_bytes(self.interval(limits)));
         let earliest = earliest.max(self.spaced_from() + limits.spacing_for(usual_bytes));
-        let earliest = earliest.max(self.sealed_at + self.pause(limits));
         let is_full = usual_bytes == limits.max_batch_bytes;
         earliest.max(if is_full {
             self.sealed_at + limits.spacing_for_blocks
         } else {
             limits.on_beat(self.sealed_at + self.interval(limits))
         })
-    }
-
-    /// Whether the window is about to bind.
-    fn is_paced(&self) -> bool {
-        self.in_flight_bytes > self.grants.window_bytes() / 2
-    }
-
-    fn pause(&self, limits: &Limits) -> Duration {
-        if !self.is_paced() {
-            return Duration::ZERO;
-        }
-        let part = self.sealed_bytes as f64 / self.grants.window_bytes().max(1) as f64;
-        limits.horizon.mul_f64(part.min(1.0) / 1.5).min(limits.step())
     }
 
     /// We may have sealed a batch just before a restart, and know nothing of it.
@@ -111,8 +97,6 @@ impl Author {
         // A batch that has had to wait may be larger, so scarce room makes fewer of them.
         let waited = step.clocks.ledger.since(self.spaced_from()).min(limits.step());
         let batch_bytes = limits.batch_bytes(waited.max(self.interval(limits)));
-        let paced_bytes = self.grants.window_bytes() / 8;
-        let batch_bytes = if self.is_paced() { batch_bytes.min(paced_bytes) } else { batch_bytes };
         let clients_bytes = self.clients_bytes();
         let mut taken = self.queue.take(batch_bytes.min(self.sealable_bytes(limits)), |_| true);
         if taken.is_empty() {
