@@ -85,19 +85,16 @@ impl Proposer {
     }
 
     /// A block that is not committed after two round trips shows that the quorum is short of CPU,
-    /// and more blocks would cost it more (L2). Over long distances, blocks are rare anyway.
+    /// and more blocks would cost it more (L2). So the next waits as long as that one is late.
     fn interval_for_quorum(&self, view: &View) -> Duration {
         let on_the_wire = 2 * view.timing.quorum_round_trip();
-        let is_late = |it: &Proposal| {
-            let header = it.block.header();
-            header.height > view.proven_height()
-                && view.clocks.ledger.since(header.timestamp) > on_the_wire
-        };
-        if self.recent.iter().any(is_late) {
-            LONGEST_NEAR_INTERVAL.saturating_sub(on_the_wire)
-        } else {
-            Duration::ZERO
-        }
+        let mut headers = self.recent.iter().map(|it| it.block.header());
+        let oldest = headers.rfind(|header| header.height > view.proven_height());
+        let age = oldest.map(|header| view.clocks.ledger.since(header.timestamp));
+        age.filter(|&age| age > on_the_wire).map_or(Duration::ZERO, |age| {
+            let late_by = (age - on_the_wire).min(view.timing.config().leader_timeout / 4);
+            late_by.max(LONGEST_NEAR_INTERVAL.saturating_sub(on_the_wire))
+        })
     }
 
     /// Liars can swell our blocks. They get three quarters of what a peer reads from us, or they
