@@ -185,6 +185,11 @@ impl Limits {
             .clamp(LEAST_LATE_AFTER, LONGEST_LATE_AFTER)
     }
 
+    /// A batch that takes longer than this to be proposed has queued on its way (D14).
+    pub fn proposed_within(&self) -> Duration {
+        3 * self.quorum_round_trip / 2 + self.block_interval + self.patience()
+    }
+
     /// The time between batches at which half of the quota lasts until the first is executed (D3).
     pub fn spacing_for_quota(&self) -> Duration {
         2 * self.late_after() / self.window_batches.div_ceil(2).max(1) as u32

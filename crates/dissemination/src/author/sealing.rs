@@ -169,17 +169,18 @@ impl Author {
     }
 
     /// What our clients have queued beyond our allowance, or beyond what we can
-    /// seal soon. When everyone is as busy as we are, the latter has nowhere to go.
+    /// seal within a step. When everyone is as busy as we are, the latter has nowhere to go.
     fn excess_bytes(&self, step: &Step) -> u64 {
         let limits = &step.limits;
         let mut kept_bytes = self.allowance.payload_bytes(limits);
         if self.allowance.is_busier_than_others() {
             let soon = step.clocks.ledger + 2 * limits.batch_interval;
             let by_rate = limits.bytes_in(soon.since(self.rate.opens_at()));
-            kept_bytes = kept_bytes
-                .min(by_rate)
-                .min(self.sealable_bytes(limits))
-                .min(limits.soon_bytes() / 2);
+            let standing_bytes = limits.step_bytes(self.grants.window_bytes());
+            let by_window = self.sealable_bytes(limits) + standing_bytes;
+            kept_bytes = kept_bytes.min(by_rate).min(by_window).min(limits.soon_bytes() / 2);
+            // Most of our clients' transfers take the extra hop anyway, and they need our cores.
+            kept_bytes *= u64::from(self.hand_off.helped_bytes() <= self.allowance.own_bytes());
         }
         self.clients_bytes().saturating_sub(kept_bytes)
     }

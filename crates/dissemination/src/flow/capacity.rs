@@ -17,6 +17,9 @@ const HEADROOM: f64 = 2.0;
 pub(crate) struct Capacity {
     bytes_per_s: f64,
     period: Period,
+    /// What was executed, and for how many seconds work queued, in the latest periods of an overload.
+    /// Execution comes in waves, and windows that followed each would make the next one higher.
+    overload: (f64, f64),
     observed_at: Uptime,
     /// From when work queues, unless some of it finishes first.
     queues_from: Uptime,
@@ -35,7 +38,13 @@ impl Capacity {
     pub fn new(now: Uptime, bytes_per_s: u64) -> Self {
         let period = Period { began_at: now, ..Period::default() };
         let bytes_per_s = bytes_per_s as f64;
-        Self { bytes_per_s, period, observed_at: now, queues_from: Uptime::NEVER }
+        Self {
+            bytes_per_s,
+            period,
+            overload: (0.0, 0.0),
+            observed_at: now,
+            queues_from: Uptime::NEVER,
+        }
     }
 
     pub fn bytes_per_s(&self) -> u64 {
@@ -73,8 +82,13 @@ impl Capacity {
         let ended = std::mem::replace(&mut self.period, next);
         let length = now.since(ended.began_at);
         let raised = self.raised_by(ended.timely_bytes, length);
+        let (earlier_bytes, earlier_s) = std::mem::take(&mut self.overload);
         self.bytes_per_s = if ended.has_queued(now) {
-            let measured = ended.executed_bytes as f64 / ended.queued.as_secs_f64();
+            let kept = limits.horizon.div_duration_f64(limits.horizon + length / 2);
+            let executed_bytes = kept * earlier_bytes + ended.executed_bytes as f64;
+            let queued_s = kept * earlier_s + ended.queued.as_secs_f64();
+            self.overload = (executed_bytes, queued_s);
+            let measured = executed_bytes / queued_s;
             // Work also queues for reasons that no window cures. Smaller windows then carry less,
             // which would measure as less again.
             let least = self.bytes_per_s.max(limits.surely_bytes_per_s() as f64) / HEADROOM;

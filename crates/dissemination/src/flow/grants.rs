@@ -73,6 +73,11 @@ impl Grants {
         self.window_bytes
     }
 
+    /// The most that any quorum gives an honest author, since honest granters give all the same.
+    pub fn widest_window_bytes(&self) -> u64 {
+        self.of_all_but(self.quorum - 1, |grant| grant.window_bytes)
+    }
+
     /// What a quorum lets us have in batches that we have not executed.
     pub fn covered_bytes(&self) -> u64 {
         self.covered_bytes
@@ -104,7 +109,12 @@ impl Grants {
     }
 
     fn of_quorum(&self, bytes_of: impl Fn(&Grant) -> u64) -> u64 {
+        self.of_all_but(self.newest.len() - self.quorum, bytes_of)
+    }
+
+    /// The least, once the `ignored` lowest are left out.
+    fn of_all_but(&self, ignored: usize, bytes_of: impl Fn(&Grant) -> u64) -> u64 {
         let mut all: Vec<_> = self.newest.iter().map(bytes_of).collect();
-        *all.select_nth_unstable(self.newest.len() - self.quorum).1
+        *all.select_nth_unstable(ignored).1
     }
 }

@@ -71,6 +71,9 @@ impl Dissemination {
         if self.limits.is_ours(header) && self.author.batches.proposed(step.now, &digest) {
             self.author.checkers.answered(step, &block.holders(index));
             self.collector.review_soon();
+            if step.clocks.ledger.since(header.not_before) > step.limits.proposed_within() {
+                self.server.yield_to_live_traffic(step);
+            }
         }
         self.certified(step, digest, header, stage);
         digest

@@ -118,11 +118,12 @@ impl Dissemination {
     }
 
     /// The pause is short, and renewed every period, so that it ends soon after its cause (D20).
-    /// Committed batches are no cause: what we do not read of those, we must fetch.
+    /// Batches that are committed, or that quicker peers may have granted, are no cause: what we do
+    /// not read of those, we must fetch.
     pub(super) fn pause_if_far_ahead(&mut self, step: &mut Step, author: ValidatorIndex) {
-        let window_bytes = self.grant().window_bytes;
+        let (window_bytes, used) = (self.grant().window_bytes, self.holdings.usage(author));
         if self.intake.waiting_bytes_of(author) > window_bytes
-            && self.holdings.usage(author).bytes > 2 * window_bytes
+            && used.bytes / 2 > window_bytes.max(self.author.grants.widest_window_bytes())
         {
             self.mute(step, author, step.limits.horizon);
         }

@@ -352,7 +352,7 @@ impl Serving {
 
 #[test]
 fn d14_a_backlog_gets_only_its_floor_while_our_own_batches_are_late() {
-    for (delay, expected) in [(ms(100), 30..35), (ms(500), 4..6)] {
+    for (delay, expected) in [(ms(100), 30..35), (ms(200), 4..6)] {
         let mut serving = Serving::new();
         serving.author(delay);
         let [old, _] = serving.serve(100, 0);
@@ -365,7 +365,7 @@ fn d14_a_backlog_gets_only_its_floor_while_our_own_batches_are_late() {
 #[test]
 fn d14_each_guest_gets_a_floor_of_its_own() {
     let mut serving = Serving::new();
-    serving.author(ms(500));
+    serving.author(ms(200));
     let Serving { cluster, old, .. } = &mut serving;
     cluster.lose(|sent| sent.to >= 100);
     for guest in [100, 101].repeat(100).into_iter().map(ValidatorIndex) {
@@ -380,7 +380,7 @@ fn d14_each_guest_gets_a_floor_of_its_own() {
 #[test]
 fn d14_fresh_batches_never_yield_and_cannot_take_the_backlogs_floor() {
     let mut serving = Serving::new();
-    serving.author(ms(500));
+    serving.author(ms(200));
     let [old, fresh] = serving.serve(100, 100);
     assert!((4..6).contains(&old) && (26..31).contains(&fresh), "{old}, {fresh}");
 }
@@ -398,7 +398,7 @@ fn d14_an_old_batch_that_has_only_just_been_committed_is_no_backlog() {
     let genesis = cluster.network.committee.root();
     let block = cluster.network.block(genesis, cluster.now, std::slice::from_ref(old));
     cluster.input(0, |machine, now, out| machine.on_committed(now, &block, out));
-    serving.author(ms(500));
+    serving.author(ms(200));
     assert!(serving.serve(100, 0)[0] >= 30);
 }
 

@@ -217,6 +217,22 @@ fn d20_a_validator_that_lags_goes_on_reading_authors_whose_batches_are_committed
     assert!(cluster.nodes[3].muted.is_empty());
 }
 
+/// A slow host's own window is small, and would have it stop reading honest authors.
+#[test]
+fn d20_an_author_is_read_as_far_as_any_quorum_may_have_granted() {
+    for (generous, is_read) in [(2..4, true), (3..4, false)] {
+        let mut cluster = four();
+        cluster.lose(|sent| sent.message.kind() == "grant");
+        generous.for_each(|from| grant(&mut cluster, from, u64::MAX));
+        cluster.set_disk(0, Disk::Stuck);
+        for _ in 0..30 {
+            flood(&mut cluster, 1, 1, 190);
+            cluster.wait(ms(100));
+        }
+        assert_eq!(cluster.nodes[0].muted.is_empty(), is_read);
+    }
+}
+
 #[test]
 fn d20_an_author_beyond_its_grant_is_held_back_only_while_work_queues() {
     for (disk, is_held_back) in [(Disk::Prompt, false), (Disk::Stuck, true)] {
