@@ -80,6 +80,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [One machine again, without the pace and pooling](one-machine-again.md)
 - [One scheduler: payments before reads](one-scheduler.md)
 - [Credit, from the executor back to the client](credit.md)
+- [Goodput under overload](goodput.md)
 - [A review of flow control](review-of-flow-control.md)
 - [History read too much, and most when a validator was late](history-off-the-hot-path.md)
 - [Small machines: the window, junk, and no CPU to spare](small-machines.md) (replaced by credit)

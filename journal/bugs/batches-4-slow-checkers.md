@@ -1,5 +1,7 @@
 # batches-4: slow checkers were taken for dead ones
 
+**Mended.** Its last case was [a storm of refusals](../goodput.md), which the SDK caused. The rest of this note is older.
+
 **How it showed.** With 16 validators on one core each, under a burst of six times their load, authors sent batches again whose checkers were alive. One transfer waited 25.3 s.
 
 **Cause.** D8 gave a batch up after one offer interval, whatever its checkers were doing.

@@ -32,14 +32,13 @@ fn p6_nor_do_receipts_pause_for_long_in_other_seeds_of_that_overload() {
     }
 }
 
-/// The burst leaves a backlog in the SDKs, which nobody has called busy.
+/// The burst leaves a backlog in the SDKs. Their guesses must not take the validators' cores.
 #[test]
 fn p6_no_transfer_waits_long_without_a_refusal_after_a_burst() {
     let mut scenario = Scenario::at_target(7, 1, 256).on_hosts(1);
     (scenario.workload.rate_per_s, scenario.workload.seconds) = (20_000.0, 35.0);
     scenario.workload.bursts = vec!["8:10:9".parse().unwrap()];
-    let run = simulate(&scenario, None);
-    expect_failure("batches-4", "on a stable network", || assert_sound(&run));
+    assert_sound(&simulate(&scenario, None));
 }
 
 /// The same backlog without a burst: small windows and slow disks carry less than is offered.
@@ -99,10 +98,10 @@ fn p5_clients_that_repeat_themselves_early_do_not_waste_the_caps_in_a_glut() {
 /// Half a core carries the honest load with ease, but not what the caps let two liars add.
 #[test]
 fn p6_liars_within_their_caps_do_not_overload_small_machines() {
-    let p99_s = |faults: &str| {
+    let p99_s = |faults: &str, seed| {
         let faults = FaultPlan::parse_for(faults, 7).unwrap();
         let mut scenario =
-            Scenario::at_target(7, 0, 128).on_hosts(1).slower_by(2.0).with_faults(faults);
+            Scenario::at_target(7, seed, 128).on_hosts(1).slower_by(2.0).with_faults(faults);
         let suited = Parameters::for_machines(7, 1.0);
         scenario.parameters.batch_interval_ms = suited.batch_interval_ms;
         scenario.parameters.block_interval_ms = suited.block_interval_ms;
@@ -110,8 +109,10 @@ fn p6_liars_within_their_caps_do_not_overload_small_machines() {
         let run = simulate(&scenario, None);
         run.wait_s(0.99, run.sent_in(5.0..30.0))
     };
-    assert!(p99_s("") < 3.0);
-    let flooded_s = p99_s(include_str!("../../../faults/flood-within-cap.toml"));
+    assert!(p99_s("", 0) < 3.0);
+    let flood = include_str!("../../../faults/flood-within-cap.toml");
+    let flooded_s = (0..6).map(|seed| p99_s(flood, seed)).fold(0.0, f64::max);
+    assert!(flooded_s < 5.0, "p99 is {flooded_s} s, which is worse than the known issue");
     expect_failure("limits-18", "under the flood", || {
         assert!(flooded_s < 3.0, "p99 is {flooded_s} s under the flood");
     });

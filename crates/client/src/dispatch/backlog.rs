@@ -39,7 +39,11 @@ impl Backlog {
 
     /// On a slow network, even a short backlog is a long wait.
     pub fn has_lasted(&self) -> bool {
-        self.len() > 0 && self.seen.is_some_and(|(since, latest)| latest - since > ROUND)
+        self.len() > 0 && self.age() > ROUND
+    }
+
+    pub fn age(&self) -> Duration {
+        self.seen.map_or(Duration::ZERO, |(since, latest)| latest - since)
     }
 
     pub fn hold<W>(&mut self, id: TransferId, flight: &Flight<W>) {

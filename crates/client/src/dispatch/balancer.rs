@@ -4,7 +4,7 @@
 //! have room. Neighbours tend to fail together, and spreading finds the good ones in a single round.
 
 use std::ops::{Index, IndexMut};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
@@ -13,8 +13,8 @@ use smallvec::SmallVec;
 
 use super::budget::RetryBudget;
 use super::health::HealthChecks;
-use super::rearrange;
 use super::record::Record;
+use super::{ROUND, rearrange};
 
 /// Transfers go to one endpoint in runs, of this part of an equal share. One message each would
 /// cost both sides several times the CPU.
@@ -54,6 +54,8 @@ struct Run {
 pub(super) struct Balancer {
     pub health: HealthChecks,
     pub budget: RetryBudget,
+    /// For how long transfers have waited for room without a break, if receipts are coming.
+    pub overloaded_for: Duration,
     records: Vec<Record>,
     /// How many endpoints are honest, at least.
     honest_count: usize,
@@ -67,6 +69,7 @@ impl Balancer {
         Self {
             health: HealthChecks::new(endpoints, &mut rng, now),
             budget: RetryBudget::FULL,
+            overloaded_for: Duration::ZERO,
             records: vec![Record::new(now); endpoints],
             honest_count: honest_count(endpoints, max_faulty),
             run: None,
@@ -78,6 +81,10 @@ impl Balancer {
         rearrange(&mut self.records, former, || Record::new(now));
         self.health.regroup(former, &mut self.rng);
         (self.honest_count, self.run) = (honest_count(former.len(), max_faulty), None);
+    }
+
+    pub fn set_backlog_age(&mut self, age: Duration, now: Instant) {
+        self.overloaded_for = age * u32::from(self.records.iter().any(|it| it.is_proven(now)));
     }
 
     /// Whether an endpoint is in good order and has room.
@@ -128,6 +135,12 @@ impl Balancer {
     ) -> Option<Rank> {
         let record = &self[slot];
         let (held, is_over_window) = (record.window.held, !record.has_room(on_trust, now));
+        // In an overload a window shows what its endpoint can carry. After an outage it does not.
+        let share = if self.overloaded_for > 2 * ROUND {
+            share.min(record.window.next_rise())
+        } else {
+            share
+        };
         let excess = || self.budget.excess(share, now - record.backoff_until);
         let may_exceed = || record.is_busy(now) && held < record.window.size + excess();
         (!is_over_window || may_exceed()).then(|| Rank {

@@ -193,6 +193,7 @@ impl<W> Dispatcher<W> {
         }
         self.release(now);
         self.backlog.pass_time(now);
+        self.balancer.set_backlog_age(self.backlog.age(), now);
         // Last, so that it finds a transfer which liars hand back between any two ticks.
         self.probe(now);
     }

@@ -7,7 +7,7 @@ use tidewater_protocol::TransferId;
 use super::balancer::Wish;
 use super::flight::Sending;
 use super::track::Attempt;
-use super::{Dispatcher, MAX_BACKLOG, Slot};
+use super::{Dispatcher, MARGIN, MAX_BACKLOG, Slot};
 
 impl<W> Dispatcher<W> {
     /// Sends a transfer that is at no endpoint, unless it must wait its turn.
@@ -119,7 +119,10 @@ impl<W> Dispatcher<W> {
         if let Some(Sending { slot, .. }) = flight.current.take() {
             flight.note_tried(slot);
             // An invalid transfer must hear f+1 objections, and each is sought at random anyway.
-            if flight.refusal.is_none_or(|refusal| refusal.reason.is_temporary()) {
+            // In a lasting overload a refusal singles nobody out, and copies would take scarce room.
+            if flight.refusal.is_none_or(|refusal| refusal.reason.is_temporary())
+                && (may_yet_succeed || self.balancer.overloaded_for <= MARGIN)
+            {
                 flight.hedging.end_attempt(self.laps.number);
             }
             flight.copied |= may_yet_succeed;
