@@ -6,7 +6,7 @@ use tidewater_client::{LogRecord, ReadError};
 use tidewater_protocol::{Position, WalletId};
 use tokio::sync::{Notify, mpsc};
 
-use crate::movement::Movement;
+use crate::movement::Entry;
 use crate::store::Cursor;
 use crate::{Payer, RETRY_DELAY, Store};
 
@@ -57,7 +57,7 @@ impl Feed<'_> {
                     ready.iter().flatten().filter(|it| it.position >= cursor.next_position);
                 let is_watched = |wallet: &WalletId| self.watched.contains(wallet);
                 let movements: Vec<_> =
-                    unfiled.flat_map(|it| Movement::all_in(it, &committee, is_watched)).collect();
+                    unfiled.flat_map(|it| Entry::all_in(it, &committee, is_watched)).collect();
                 cursor = match self.store.file(cursor, end, &movements).await? {
                     true => Cursor { next_position: end, ..cursor },
                     false => self.cursor().await?,

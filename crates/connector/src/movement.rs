@@ -2,13 +2,15 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_client::LogRecord;
-use tidewater_protocol::{Committee, Currency, Leg, Outcome, Reference, TransferId, WalletId};
+use tidewater_protocol::{
+    Action, Committee, Currency, Leg, Outcome, Reference, TransferId, WalletId,
+};
 use utoipa::ToSchema;
 
 use crate::payee::customer_in;
 use crate::payment::rfc_3339;
 
-/// One side of one leg of an applied payment. `position`, `leg` and `side` name it.
+/// One side of one leg of an applied payment, or of a step of a hold. `position`, `leg` and `side` name it.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub(crate) struct Movement {
     /// The payment's position in the log.
@@ -39,6 +41,32 @@ pub(crate) struct Movement {
     pub id: TransferId,
     /// When it took effect, in RFC 3339.
     pub time: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub step: Option<Step>,
+    /// The id of the hold of which it is a step.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, nullable = false)]
+    pub hold: Option<TransferId>,
+}
+
+/// A hold debits its payer, and a release credits it. A settlement is a release, and then a payment.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Step {
+    Hold,
+    Settle,
+    Release,
+}
+
+/// A row of the database.
+pub(crate) struct Entry {
+    /// Its place among all, from 1. That follows from the log alone, so a reader's `after` skips
+    /// nothing in a database that was restored or made anew.
+    pub number: i64,
+    pub reference: Reference,
+    /// Of one wallet. A position has only 16 numbers, so a wallet's part in a step of a hold shares one.
+    pub movements: Vec<Movement>,
 }
 
 /// Whether the money left the wallet or came to it.
@@ -57,29 +85,34 @@ pub(crate) struct Page {
     pub next: i64,
 }
 
-impl Movement {
-    /// Its place among all movements, from 1. That follows from the log alone, so a reader's `after`
-    /// skips nothing in a database that was restored or made anew. A payment has up to eight legs.
-    pub fn number(&self) -> i64 {
-        (self.position.cast_signed() * 8 + i64::from(self.leg)) * 2 + self.side as i64 + 1
-    }
-
-    /// Those of a record that concern a watched wallet, each with its reference.
+impl Entry {
+    /// Those of a record that concern a watched wallet.
     pub fn all_in(
         record: &LogRecord,
         committee: &Committee,
         is_watched: impl Fn(&WalletId) -> bool,
-    ) -> impl Iterator<Item = (Reference, Self)> {
-        let transfer = &record.transfer;
+    ) -> Vec<Self> {
+        let (transfer, mut entries) = (&record.transfer, Vec::<Self>::new());
         let legs = (0..).zip(transfer.legs()).filter(|_| record.outcome == Outcome::Applied);
         let sides = legs.flat_map(|(index, leg @ Leg { from, to, .. })| {
             [(from, to, Side::Debit, index, leg), (to, from, Side::Credit, index, leg)]
         });
-        let watched = sides.filter(move |(wallet, ..)| is_watched(wallet));
-        watched.map(|(wallet, counterparty, side, leg, Leg { currency, amount, .. })| {
+        let watched = sides.filter(|it| is_watched(&it.0) && it.0 != WalletId::HELD);
+        for (wallet, counterparty, side, leg, Leg { currency, amount, .. }) in watched {
             let rules = committee.currency(currency).expect("the receipt's epoch is known");
-            let memo = transfer.memo_text();
-            let movement = Self {
+            let (id, reference, memo) = (transfer.id(), transfer.reference(), transfer.memo_text());
+            let action = transfer.action().ok();
+            let (step, hold) = match action {
+                Some(Action::Hold { .. }) => (Some(Step::Hold), Some(id)),
+                Some(Action::Settle { hold, .. }) => (Some(Step::Settle), Some(hold)),
+                Some(Action::Release { hold, .. }) => (Some(Step::Release), Some(hold)),
+                _ => (None, None),
+            };
+            let held = action.iter().flat_map(Action::terms).flat_map(|terms| &terms.legs);
+            let party = held.flat_map(|it| [it.from, it.to]).position(|it| it == wallet);
+            let place = party.unwrap_or(2 * usize::from(leg) + side as usize);
+            let number = record.position.0.cast_signed() * 16 + place as i64 + 1;
+            let movement = Movement {
                 position: record.position.0,
                 leg,
                 side,
@@ -87,13 +120,19 @@ impl Movement {
                 counterparty,
                 amount: rules.format_amount(amount),
                 currency,
-                reference: transfer.reference().to_text(),
+                reference: reference.to_text(),
                 customer: customer_in(&memo),
                 memo,
-                id: transfer.id(),
+                id,
                 time: rfc_3339(record.date()),
+                step,
+                hold,
             };
-            (transfer.reference(), movement)
-        })
+            match entries.iter_mut().find(|it| it.number == number) {
+                Some(entry) => entry.movements.push(movement),
+                None => entries.push(Self { number, reference, movements: vec![movement] }),
+            }
+        }
+        entries
     }
 }

@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use tidewater_client::{Client, Outbox, OutboxError, Resolution, SignError, Signer, SubmitError};
-use tidewater_protocol::{Action, Order, Reference, Signatory, Transfer, WalletId};
+use tidewater_protocol::{
+    Action, Order, Outcome, Receipt, Reference, Rejection, Signatory, Transfer, Verified, WalletId,
+};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::orders::{Applied, Orders};
@@ -31,7 +33,7 @@ pub struct Instruction {
     /// A payment, or a step of a hold.
     pub action: Action,
     /// Free text, which every member can read.
-    pub memo: String,
+    pub memo: Vec<u8>,
 }
 
 /// An outbox in a database, with the keys of some wallets.
@@ -131,13 +133,43 @@ impl Payer {
             let (keys, transfer) = (keys.clone(), transfer.clone());
             async move { keys.sign(transfer).await.inspect(|_| drop(place)) }.boxed()
         };
-        let (transfer, result) = self.outbox.submit(&order, sign).await?;
+        let (transfer, result) = match self.outbox.submit(&order, sign).await? {
+            (transfer, Ok(receipt)) => {
+                self.or_earlier_ending(transfer, receipt).await.map(|it| (it.0, Ok(it.1)))?
+            }
+            open => open,
+        };
         let payment = Payment::of(transfer.id(), &result);
         if let (Status::Applied, Ok(receipt)) = (payment.status, result) {
             let (position, date) = (receipt.entry().position, receipt.results.statement.date());
             self.orders.note(wallet, Applied { transfer, position, date }).await;
         }
         Ok(payment)
+    }
+
+    /// A settlement or release claims no reference. If it finds its hold gone, the same instruction may
+    /// have ended it through another outbox, and that transfer is then the answer.
+    async fn or_earlier_ending(
+        &self,
+        transfer: Transfer,
+        receipt: Verified<Receipt>,
+    ) -> Result<(Transfer, Verified<Receipt>), OutboxError> {
+        if let Outcome::Rejected { reason: Rejection::NoHold | Rejection::HoldExpired, .. } =
+            receipt.entry().outcome
+            && let Ok(Action::Settle { hold, .. } | Action::Release { hold, .. }) =
+                transfer.action()
+            && let hold = Box::pin(self.client.find_hold(hold)).await?
+            && let Some(it) =
+                Box::pin(self.client.hold_ending(&hold, hold.terms.legs[0].from)).await?
+            && it.transfer.reference() == transfer.reference()
+            && let Some(receipt) = it.receipt
+        {
+            let (is_repeat, id) = (Outbox::is_repeat(&it.transfer, &transfer), it.transfer.id());
+            return is_repeat
+                .then(|| (it.transfer, Verified::assume(receipt)))
+                .ok_or(OutboxError::ReferenceInUse(id));
+        }
+        Ok((transfer, receipt))
     }
 
     /// What has become of a reference, whichever outbox has paid it. It sends nothing.
@@ -157,7 +189,10 @@ impl Payer {
             },
         };
         let result = match resolution {
-            Resolution::Settled(_, receipt) => Ok(receipt),
+            Resolution::Settled(transfer, receipt) => {
+                let (transfer, receipt) = self.or_earlier_ending(transfer, receipt).await?;
+                return Ok(Some(Payment::of(transfer.id(), &Ok(receipt))));
+            }
             Resolution::Expired(proof) => Err(SubmitError::Expired(proof)),
             Resolution::Absent | Resolution::Pending => Err(SubmitError::Unknown(id)),
         };
@@ -191,7 +226,7 @@ impl Payer {
             .iter()
             .map(|it| Signatory { wallet: *wallet, key: it.id() });
         let order = self.client.order_for(signers.collect(), action.clone()).await;
-        Order { reference: *reference, memo: memo.clone().into(), ..order }
+        Order { reference: *reference, memo: memo.clone(), ..order }
     }
 
     /// Stores what spares the next run from asking the validators.

@@ -8,7 +8,7 @@ use tidewater_protocol::{Position, Reference, WalletId};
 
 use crate::Store;
 use crate::database::for_rows;
-use crate::movement::{Movement, Page};
+use crate::movement::{Entry, Page};
 
 /// How far the feed has come, and with which wallets.
 #[derive(Clone, Copy)]
@@ -61,13 +61,14 @@ impl Store {
         &self,
         cursor: Cursor,
         end: Position,
-        movements: &[(Reference, Movement)],
+        entries: &[Entry],
     ) -> sqlx::Result<bool> {
-        let row = |(reference, movement): &(Reference, Movement)| {
-            let json = serde_json::to_string(movement).expect("it is plain data");
-            (movement.number(), [movement.wallet.to_string(), reference.to_string(), json])
+        let row = |Entry { number, reference, movements }: &Entry| {
+            let json =
+                movements.iter().map(|it| serde_json::to_string(it).expect("it is plain data"));
+            (*number, [movements[0].wallet.to_string(), reference.to_string(), json.collect()])
         };
-        let rows: Vec<_> = movements.iter().map(row).collect();
+        let rows: Vec<_> = entries.iter().map(row).collect();
         let mut change = self.writers.begin().await?;
         let update = query(
             "UPDATE feed SET next_position = $1 WHERE next_position = $2 AND last_watched = $3",
@@ -101,7 +102,8 @@ impl Store {
         let select = query_as(AssertSqlSafe(text)).bind(filter.after).bind(i64::from(limit));
         let select = values.into_iter().fold(select, |select, value| select.bind(value));
         let rows: Vec<(i64, String)> = select.fetch_all(&self.readers).await?;
-        let movements = rows.iter().map(|(_, json)| serde_json::from_str(json));
+        let movements =
+            rows.iter().flat_map(|(_, json)| serde_json::Deserializer::from_str(json).into_iter());
         Ok(Page {
             movements: movements.collect::<Result<_, _>>().map_err(sqlx::Error::decode)?,
             next: rows.last().map_or(filter.after, |&(number, _)| number),

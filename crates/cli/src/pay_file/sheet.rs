@@ -150,10 +150,11 @@ impl Layout {
             deadline: Timestamp(0),
             signers,
             action,
-            memo: memo.clone().into(),
+            memo: memo.into(),
         };
         tidewater_client::unsigned(&order)?.check_fields(committee)?;
-        let instruction = Instruction { wallet: from, reference, action: order.action, memo };
+        let instruction =
+            Instruction { wallet: from, reference, action: order.action, memo: order.memo };
         Ok(Row { line, to: to.into(), reference: name.into(), leg, instruction })
     }
 }

@@ -9,7 +9,7 @@ use axum::http::{HeaderMap, StatusCode};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hmac::{Hmac, KeyInit, Mac};
 use serde_json::{Value, json};
-use tidewater_protocol::Currency;
+use tidewater_protocol::{Currency, HoldTerms, Leg};
 use tokio::runtime::Runtime;
 
 use crate::harness::{ALICE, BOB, Folder, Process, curl, eventually, signal};
@@ -258,4 +258,59 @@ fn it_finds_a_reference_leaves_out_rejections_and_refuses_what_is_wrong() {
     other
         .run(&format!("{command} --database sqlite:{}", ours.display()))
         .assert_fails_with("another network");
+}
+
+#[test]
+fn a_hold_ends_once_and_each_of_its_movements_is_filed() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let start = |name| {
+        Connector::start(&folder, &format!("--key {ALICE} --database sqlite:{name}?mode=rwc"))
+    };
+    let (connector, alice, bob) = (start("first"), folder.wallet(ALICE), folder.wallet(BOB).id());
+    connector.call("watched", Some(json!({ "wallets": [alice.id(), bob] })));
+    let place = |key| {
+        let hold = json!({ "payment": { "to": bob, "amount": "10", "currency": "USD" }, "expires_in": "30d" });
+        connector.order("holds", key, hold).1["id"].as_str().unwrap().to_owned()
+    };
+    let (first, second) = (place("HOLD-1"), place("HOLD-2"));
+    assert_eq!(place("HOLD-1"), first);
+    let (settle, part) = (format!("holds/{first}/settle"), json!({ "amount": "8" }));
+    assert_eq!(connector.order(&settle, "END-1", json!({ "amount": "11" })).0, 422);
+    let settled = connector.order(&settle, "END-1", part.clone());
+    assert_eq!(settled.1["status"], "applied");
+    assert_eq!(start("new").order(&settle, "END-1", part.clone()), settled);
+    assert_eq!(connector.order(&settle, "ANOTHER", part).1["reason"], "no_hold");
+    assert_eq!(
+        connector.order(&format!("holds/{second}/release"), "END-2", json!({})).1["status"],
+        "applied"
+    );
+
+    let widest = Runtime::new().unwrap().block_on(async {
+        let (client, from) = (folder.client(), alice.id());
+        let legs = vec![Leg { from, to: bob, currency: Currency::USD, amount: 100 }; 8];
+        let expiry = client.now().await + HoldTerms::MAX_LIFE / 2;
+        let order = client.hold(HoldTerms { legs, resolver: from, expiry, lock: None }).await;
+        let signed = alice.cosign(&order.unwrap().unsigned().unwrap()).unwrap();
+        client.submit(signed).await.unwrap().entry().id.to_string()
+    });
+    connector.order(&format!("holds/{widest}/settle"), "END-3", json!({}));
+    let last = place("HOLD-4");
+    let filed = |hold: &str| -> Vec<_> {
+        let own = connector.movements("").into_iter().filter(|it| it["hold"] == hold);
+        own.map(|it| json!([it["step"], it["side"], it["amount"], it["wallet"] == json!(bob)]))
+            .collect()
+    };
+    eventually("all are filed", || !filed(&last).is_empty());
+    assert_eq!(
+        json!(filed(&first)),
+        json!([
+            ["hold", "debit", "10.00", false],
+            ["settle", "credit", "10.00", false],
+            ["settle", "debit", "8.00", false],
+            ["settle", "credit", "8.00", true],
+        ])
+    );
+    assert_eq!(filed(&second)[1], json!(["release", "credit", "10.00", false]));
+    assert_eq!(filed(&widest).len(), 8 + 24);
 }

@@ -1,6 +1,7 @@
 //! The JSON API for the bank's own systems.
 
 mod feed;
+mod holds;
 mod payments;
 
 use std::sync::Arc;
@@ -28,6 +29,7 @@ struct Header;
 pub(crate) fn routes(store: Store, payer: Arc<Payer>, token: &str) -> Router {
     let (calls, mut document) = OpenApiRouter::with_openapi(Header::openapi())
         .merge(feed::routes().with_state(store))
+        .merge(holds::routes().with_state(payer.clone()))
         .merge(payments::routes().with_state(payer))
         .split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
@@ -88,7 +90,10 @@ from_rejections!(JsonRejection, PathRejection, QueryRejection);
 
 impl From<ReadError> for Problem {
     fn from(error: ReadError) -> Self {
-        Self::new(StatusCode::SERVICE_UNAVAILABLE, error.to_string())
+        match error {
+            ReadError::NoHold(_) => Self::new(StatusCode::NOT_FOUND, error.to_string()),
+            _ => Self::new(StatusCode::SERVICE_UNAVAILABLE, error.to_string()),
+        }
     }
 }
 

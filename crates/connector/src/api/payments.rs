@@ -54,7 +54,7 @@ impl NewPayment {
         let wallet = payer.wallet(from).map_err(Problem::invalid)?;
         let amount = parse_amount(payer, currency, &amount)?;
         let action = action(vec![Leg { from: wallet, to: to.wallet, currency, amount }]);
-        Ok(Instruction { wallet, reference, action, memo: to.memo(memo) })
+        Ok(Instruction { wallet, reference, action, memo: to.memo(memo).into() })
     }
 }
 

@@ -1,0 +1,147 @@
+//! The calls that place a hold, and end it.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::rejection::{JsonRejection, PathRejection};
+use axum::extract::{Path, State};
+use axum::http::HeaderMap;
+use serde::Deserialize;
+use tidewater_client::Hold;
+use tidewater_protocol::{Action, Digest, HoldTerms, Secret, TransferId, WalletId};
+use utoipa::ToSchema;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::Problem;
+use super::payments::{Key, NewPayment, answer, parse_amount};
+use crate::{Instruction, Payer, Payment};
+
+pub(super) fn routes() -> OpenApiRouter<Arc<Payer>> {
+    OpenApiRouter::new()
+        .routes(routes!(place_hold))
+        .routes(routes!(settle_hold))
+        .routes(routes!(release_hold))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct NewHold {
+    payment: NewPayment,
+    /// For how long it can be settled, such as "4h". At most "30d".
+    expires_in: String,
+    /// The wallet that settles or releases it. By default, the one that pays.
+    #[schema(value_type = Option<String>, nullable = false)]
+    resolver: Option<WalletId>,
+    /// The SHA-256 of a secret of 32 bytes that a settlement must show, in hexadecimal.
+    #[schema(value_type = Option<String>, nullable = false)]
+    lock: Option<Digest>,
+}
+
+/// Reserve money for a payee. The answer's `id` names the hold.
+#[utoipa::path(
+    post, path = "/v1/holds", tag = "holds", params(Key), request_body = NewHold,
+    responses(
+        (status = OK, description = "It is applied or rejected", body = Payment),
+        (status = "default", description = "As for a payment", body = Problem),
+    ),
+)]
+async fn place_hold(
+    State(payer): State<Arc<Payer>>,
+    headers: HeaderMap,
+    body: Result<Json<NewHold>, JsonRejection>,
+) -> Result<Json<Payment>, Problem> {
+    let Json(NewHold { payment, expires_in, resolver, lock }) = body?;
+    let life = humantime::parse_duration(&expires_in)
+        .ok()
+        .filter(|it| !it.is_zero() && *it <= HoldTerms::MAX_LIFE);
+    let life = life.ok_or_else(|| {
+        Problem::invalid("`expires_in` must be a time such as 4h, of at most 30d")
+    })?;
+    let expiry = payer.client.now().await + life;
+    let instruction = payment.instruction(&payer, Key::of(&headers)?.reference, |legs| {
+        let resolver = resolver.unwrap_or(legs[0].from);
+        Action::Hold { terms: HoldTerms { legs, resolver, expiry, lock }.into() }
+    })?;
+    answer(payer.start(instruction).await.await)
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Settlement {
+    /// What the payee gets, if not all. The rest goes back. Further legs settle the same share.
+    #[schema(nullable = false)]
+    amount: Option<String>,
+    /// The secret of the hold's lock, in hexadecimal.
+    #[schema(value_type = Option<String>, nullable = false)]
+    secret: Option<Secret>,
+}
+
+/// Pay out a hold, as its resolver. It takes another key than the one that placed it.
+#[utoipa::path(
+    post, path = "/v1/holds/{id}/settle", tag = "holds", request_body = Settlement,
+    params(("id" = String, Path, description = "The hold's id"), Key),
+    responses(
+        (status = OK, description = "It is applied or rejected", body = Payment),
+        (status = "default", description = "As for a payment. 404: there is no such hold", body = Problem),
+    ),
+)]
+async fn settle_hold(
+    State(payer): State<Arc<Payer>>,
+    id: Result<Path<TransferId>, PathRejection>,
+    headers: HeaderMap,
+    body: Result<Json<Settlement>, JsonRejection>,
+) -> Result<Json<Payment>, Problem> {
+    let (key, Json(Settlement { amount, secret })) = (Key::of(&headers)?, body?);
+    let hold = payer.client.find_hold(id?.0).await?;
+    let amounts = match amount {
+        Some(text) => hold.terms.part(parse_amount(&payer, hold.terms.legs[0].currency, &text)?),
+        None => hold.terms.whole(),
+    };
+    let action =
+        Action::Settle { terms: hold.terms.clone().into(), hold: hold.id(), amounts, secret };
+    end(&payer, Some(hold.terms.resolver), key, &hold, action).await
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Release {
+    /// The wallet that signs. By default the resolver, or else the connector's only wallet.
+    #[schema(value_type = Option<String>, nullable = false)]
+    from: Option<WalletId>,
+}
+
+/// Give all of a hold back: as its resolver, or as anyone after its expiry. It takes a key of its own.
+#[utoipa::path(
+    post, path = "/v1/holds/{id}/release", tag = "holds", request_body = Release,
+    params(("id" = String, Path, description = "The hold's id"), Key),
+    responses(
+        (status = OK, description = "It is applied or rejected", body = Payment),
+        (status = "default", description = "As for a payment. 404: there is no such hold", body = Problem),
+    ),
+)]
+async fn release_hold(
+    State(payer): State<Arc<Payer>>,
+    id: Result<Path<TransferId>, PathRejection>,
+    headers: HeaderMap,
+    body: Result<Json<Release>, JsonRejection>,
+) -> Result<Json<Payment>, Problem> {
+    let (key, Json(Release { from })) = (Key::of(&headers)?, body?);
+    let hold = payer.client.find_hold(id?.0).await?;
+    let signer = from.or(payer.wallet(Some(hold.terms.resolver)).ok());
+    let action = Action::Release { terms: hold.terms.clone().into(), hold: hold.id() };
+    end(&payer, signer, key, &hold, action).await
+}
+
+/// The hold's memo goes along, since it tells the payee whom the money is for.
+async fn end(
+    payer: &Arc<Payer>,
+    signer: Option<WalletId>,
+    Key { reference }: Key,
+    hold: &Hold,
+    action: Action,
+) -> Result<Json<Payment>, Problem> {
+    let wallet = payer.wallet(signer).map_err(Problem::invalid)?;
+    let memo = hold.record.transfer.memo().into();
+    answer(payer.start(Instruction { wallet, reference, action, memo }).await.await)
+}
