@@ -20,7 +20,7 @@ const QUEUED_MESSAGES: usize = 256;
 /// Where one transfer's ending goes. Its place in the queue is reserved.
 pub(crate) struct Waiter {
     pub tag: u64,
-    pub completions: mpsc::Sender<Completion>,
+    pub completions: mpsc::Sender<Box<Completion>>,
     /// Where to note the id if it gets no receipt. A transfer of another network has none.
     pub sent_ids: Option<Arc<SentIds>>,
 }
@@ -31,7 +31,7 @@ impl Waiter {
             sent_ids.add(id);
         }
         // This fails only if nobody listens any more.
-        let _ = self.completions.try_send(Completion { tag: self.tag, id, result, at });
+        let _ = self.completions.try_send(Completion { tag: self.tag, id, result, at }.into());
     }
 }
 

@@ -71,13 +71,14 @@ pub struct Counters {
 #[derive(Clone)]
 pub struct Submitter {
     client: Client,
-    completions: mpsc::Sender<Completion>,
+    completions: mpsc::Sender<Box<Completion>>,
     room: Arc<Semaphore>,
 }
 
 /// The way out of a pipeline: one [`Completion`] for each [`Submission`].
 pub struct Completions {
-    queue: mpsc::Receiver<Completion>,
+    /// Boxed, since even the channel of one transfer has room for 32.
+    queue: mpsc::Receiver<Box<Completion>>,
     room: Arc<Semaphore>,
 }
 
@@ -161,7 +162,7 @@ impl Completions {
         let mut completions = Vec::new();
         let count = self.queue.recv_many(&mut completions, AT_ONCE).await;
         self.room.add_permits(count);
-        (count > 0).then_some(completions)
+        (count > 0).then(|| completions.into_iter().map(|it| *it).collect())
     }
 }
 

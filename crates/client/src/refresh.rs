@@ -62,7 +62,7 @@ impl Directory {
         if refreshes.is_older_than(|_| MAX_AGE) {
             let _turn = refreshes.asking.lock().await;
             if refreshes.is_older_than(|_| MAX_AGE) {
-                self.refresh().await;
+                Box::pin(self.refresh()).await;
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use sqlx::any::{AnyArguments, AnyPoolOptions, AnyRow};
 use sqlx::query::Query;
-use sqlx::{Any, AnyConnection, AnyPool, AssertSqlSafe, query, query_scalar, raw_sql};
+use sqlx::{Any, AnyConnection, AnyPool, AssertSqlSafe, Transaction, query, query_scalar, raw_sql};
 use tidewater_protocol::{NetworkId, Position};
 
 /// The rows of one statement. Both databases limit its parameters.
@@ -25,6 +25,7 @@ pub struct Store {
     pub(crate) readers: AnyPool,
     /// SQLite gets only one, since a second would poll for its lock.
     pub(crate) writers: AnyPool,
+    is_sqlite: bool,
 }
 
 impl Store {
@@ -61,10 +62,27 @@ impl Store {
             .await?;
         let found: String = query_scalar("SELECT network FROM feed").fetch_one(&readers).await?;
         if found == network.to_string() {
-            Ok(Self { readers, writers })
+            Ok(Self { readers, writers, is_sqlite })
         } else {
             Err(StoreError::OtherNetwork(found))
         }
+    }
+
+    /// A change that is on the disk when it has been committed.
+    pub(crate) async fn begin(&self) -> sqlx::Result<Transaction<'static, Any>> {
+        self.writers
+            .begin_with(if self.is_sqlite { "PRAGMA synchronous = FULL; BEGIN" } else { "BEGIN" })
+            .await
+    }
+
+    /// One that can be made again from the ledger, so no payment waits for its sync. A power cut loses
+    /// it whole or not at all, and only with every later change.
+    pub(crate) async fn begin_unsynced(&self) -> sqlx::Result<Transaction<'static, Any>> {
+        let text = match self.is_sqlite {
+            true => "PRAGMA synchronous = NORMAL; BEGIN",
+            false => "BEGIN; SET LOCAL synchronous_commit = off",
+        };
+        self.writers.begin_with(text).await
     }
 }
 

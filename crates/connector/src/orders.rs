@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use async_trait::async_trait;
 use sqlx::any::AnyRow;
-use sqlx::{Row, query, query_scalar};
+use sqlx::{AnyConnection, Row, query, query_scalar};
 use tidewater_client::{Outbox, OutboxError, OutboxStorage};
 use tidewater_protocol::{Order, Position, Reference, Timestamp, Transfer, WalletId};
 
@@ -16,6 +16,8 @@ use crate::grouped::Grouped;
 const PIECE_BYTES: usize = 1 << 20;
 
 type Name = Vec<u8>;
+/// It has a name if the transfer may be missing from `orders`.
+type Note = (Applied, Option<Name>);
 type Attempt = (u32, Transfer);
 
 /// An order that has taken effect.
@@ -36,7 +38,7 @@ pub(crate) struct Orders {
     store: Store,
     filing: Grouped<(Name, Attempt), Option<Attempt>>,
     finding: Grouped<Name, Option<Applied>>,
-    noting: Grouped<Option<(Name, Applied)>, ()>,
+    noting: Grouped<Option<Note>, ()>,
 }
 
 impl Orders {
@@ -68,8 +70,9 @@ impl Orders {
     }
 
     /// It does not wait for the disk: a note that is lost costs only a question to the validators.
-    pub async fn note(&self, wallet: WalletId, applied: Applied) {
-        drop(self.noting.post(Some((name(wallet, applied.transfer.reference()), applied))).await);
+    pub async fn note(&self, wallet: WalletId, applied: Applied, is_filed: bool) {
+        let name = (!is_filed).then(|| name(wallet, applied.transfer.reference()));
+        drop(self.noting.post(Some((applied, name))).await);
     }
 
     /// Waits for all earlier notes.
@@ -94,7 +97,7 @@ impl Orders {
         text: String,
         replaces: bool,
     ) -> sqlx::Result<()> {
-        let mut change = self.store.writers.begin().await?;
+        let mut change = self.store.begin_unsynced().await?;
         if replaces {
             let delete = query("DELETE FROM debits WHERE wallet = $1");
             delete.bind(wallet.to_string()).execute(&mut *change).await?;
@@ -140,18 +143,28 @@ impl OutboxStorage for Orders {
     }
 }
 
-async fn file(store: Store, orders: Vec<(Name, Attempt)>) -> sqlx::Result<Vec<Option<Attempt>>> {
-    // In one order for all copies, or two could wait for each other. Of equals, the first stays.
-    let mut rows = orders.clone();
-    rows.sort_by(|a, b| (&a.0, a.1.0).cmp(&(&b.0, b.1.0)));
-    rows.dedup_by(|a, b| (&a.0, a.1.0) == (&b.0, b.1.0));
-    let mut change = store.writers.begin().await?;
+/// Gives the names and attempts of those that are new. Of equals, the first is stored.
+async fn insert_orders(
+    change: &mut AnyConnection,
+    mut rows: Vec<(Name, i64, Transfer)>,
+) -> sqlx::Result<Vec<AnyRow>> {
+    // In one order for all copies, or two could wait for each other.
+    rows.sort_by(|a, b| (&a.0, a.1).cmp(&(&b.0, b.1)));
+    rows.dedup_by(|a, b| (&a.0, a.1) == (&b.0, b.1));
     let insert = "INSERT INTO orders VALUES ROWS ON CONFLICT DO NOTHING RETURNING name, attempt";
-    let mut new = HashSet::<(Name, i64)>::new();
-    let inserted = for_rows(&mut change, insert, &rows, 3, |to, (name, (attempt, order))| {
-        to.bind(name.clone()).bind(i64::from(*attempt)).bind(order.bytes().to_vec())
+    let inserted = for_rows(change, insert, &rows, 4, |to, (name, attempt, order)| {
+        to.bind(name.clone())
+            .bind(*attempt)
+            .bind(order.id().0.to_vec())
+            .bind(order.bytes().to_vec())
     });
-    for row in inserted.await? {
+    inserted.await
+}
+
+async fn file(store: Store, orders: Vec<(Name, Attempt)>) -> sqlx::Result<Vec<Option<Attempt>>> {
+    let rows = orders.iter().cloned().map(|(name, it)| (name, it.0.into(), it.1)).collect();
+    let (mut change, mut new) = (store.begin().await?, HashSet::<(Name, i64)>::new());
+    for row in insert_orders(&mut change, rows).await? {
         new.insert((row.try_get(0)?, row.try_get(1)?));
     }
     let repeat = |(name, (attempt, _)): (Name, Attempt)| {
@@ -172,7 +185,7 @@ async fn file(store: Store, orders: Vec<(Name, Attempt)>) -> sqlx::Result<Vec<Op
 
 async fn find_applied(store: Store, names: Vec<Name>) -> sqlx::Result<Vec<Option<Applied>>> {
     let (mut reader, mut found) = (store.readers.acquire().await?, HashMap::<Name, _>::new());
-    let select = "SELECT name, transfer, position, date_us FROM applied WHERE name IN (ROWS)";
+    let select = "SELECT name, transfer, position, date_us FROM orders JOIN applied USING (id) WHERE name IN (ROWS)";
     for row in for_rows(&mut reader, select, &names, 1, |to, name| to.bind(name.clone())).await? {
         let number = |column: usize| row.try_get(column).map(i64::cast_unsigned);
         let (position, date) = (Position(number(2)?), Timestamp(number(3)?));
@@ -181,15 +194,18 @@ async fn find_applied(store: Store, names: Vec<Name>) -> sqlx::Result<Vec<Option
     Ok(names.iter().map(|name| found.get(name).cloned()).collect())
 }
 
-async fn note_applied(store: Store, notes: Vec<Option<(Name, Applied)>>) -> sqlx::Result<Vec<()>> {
+async fn note_applied(store: Store, notes: Vec<Option<Note>>) -> sqlx::Result<Vec<()>> {
     let answers = vec![(); notes.len()];
-    let mut rows: Vec<_> = notes.into_iter().flatten().collect();
-    rows.sort_by(|a, b| a.0.cmp(&b.0));
-    let mut change = store.writers.begin().await?;
+    let mut rows: Vec<_> = notes.into_iter().flatten().map(|it| (it.0.transfer.id(), it)).collect();
+    rows.sort_by_key(|it| it.0.0);
+    let named =
+        rows.iter().filter_map(|(_, (it, name))| Some((name.clone()?, -1, it.transfer.clone())));
+    let named = named.collect();
+    let mut change = store.begin_unsynced().await?;
+    insert_orders(&mut change, named).await?;
     let insert = "INSERT INTO applied VALUES ROWS ON CONFLICT DO NOTHING";
-    let inserted = for_rows(&mut change, insert, &rows, 4, |to, (name, it)| {
-        let to = to.bind(name.clone()).bind(it.transfer.bytes().to_vec());
-        to.bind(it.position.0.cast_signed()).bind(it.date.0.cast_signed())
+    let inserted = for_rows(&mut change, insert, &rows, 3, |to, (id, (it, _))| {
+        to.bind(id.0.to_vec()).bind(it.position.0.cast_signed()).bind(it.date.0.cast_signed())
     });
     inserted.await?;
     change.commit().await.map(|()| answers)
@@ -205,4 +221,28 @@ fn transfer_in(row: &AnyRow) -> sqlx::Result<Transfer> {
 
 fn failure(error: sqlx::Error) -> OutboxError {
     OutboxError::Database(error.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_testkit::TestNetwork;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn the_first_order_of_an_attempt_wins_and_a_repeat_gets_the_latest() {
+        let (keys, folder) = (TestNetwork::new(4), tempfile::tempdir().unwrap());
+        let url = format!("sqlite:{}/db?mode=rwc", folder.path().display());
+        let store = Store::open(&url, keys.committee.network(), Position(0)).await.unwrap();
+        let attempt = |number, amount| (number, keys.sign(0, &keys.order(1, amount)));
+        let [first, rival, second] = [attempt(0, 1), attempt(0, 2), attempt(1, 3)];
+        let file = async |group: &[&Attempt]| {
+            file(store.clone(), group.iter().map(|&it| (vec![7], it.clone())).collect())
+                .await
+                .unwrap()
+        };
+        assert_eq!(file(&[&first, &rival]).await, [None, Some(first.clone())]);
+        assert_eq!(file(&[&second, &first]).await, [None, Some(second.clone())]);
+        assert_eq!(file(&[&second]).await, [Some(second)]);
+    }
 }

@@ -1,7 +1,7 @@
 //! Pays many orders at once through one outbox. The API and `pay-file` both use it.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
@@ -114,7 +114,7 @@ impl Payer {
         unsigned: Option<OwnedSemaphorePermit>,
     ) -> Result<Payment, Failure> {
         let applied = self.orders.applied(wallet, reference).await?;
-        let order = Box::pin(self.order(&instruction)).await;
+        let order = self.order(&instruction).await;
         if let Some(note @ Applied { transfer, position, date }) = &applied {
             return match note.is_of(&order)? {
                 true => Ok(Payment::applied(transfer.id(), *position, *date)),
@@ -128,7 +128,10 @@ impl Payer {
             .check(&order.signers, order.deadline, &committee)
             .map_err(OutboxError::from)?;
         let (keys, unsigned) = (self.wallets[&wallet].clone(), Mutex::new(unsigned));
+        let signed = Arc::new(OnceLock::new());
+        let signing = signed.clone();
         let sign = move |transfer: &Transfer| {
+            signing.get_or_init(|| transfer.id());
             let place = unsigned.lock().expect("nothing panics with it").take();
             let (keys, transfer) = (keys.clone(), transfer.clone());
             async move { keys.sign(transfer).await.inspect(|_| drop(place)) }.boxed()
@@ -142,7 +145,13 @@ impl Payer {
         let payment = Payment::of(transfer.id(), &result);
         if let (Status::Applied, Ok(receipt)) = (payment.status, result) {
             let (position, date) = (receipt.entry().position, receipt.results.statement.date());
-            self.orders.note(wallet, Applied { transfer, position, date }).await;
+            self.orders
+                .note(
+                    wallet,
+                    Applied { transfer, position, date },
+                    signed.get() == payment.id.as_ref(),
+                )
+                .await;
         }
         Ok(payment)
     }

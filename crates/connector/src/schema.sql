@@ -26,8 +26,9 @@ CREATE INDEX IF NOT EXISTS movements_by_reference ON movements (reference, numbe
 -- The outbox. A name is the 16 bytes of a reference, and then the 32 of the wallet that it belongs to.
 CREATE TABLE IF NOT EXISTS orders (
     name BYTEA NOT NULL,
+    -- From 0, each without its signatures. Or -1, for a transfer that was found to have paid it.
     attempt BIGINT NOT NULL,
-    -- With zeros in place of its signatures.
+    id BYTEA NOT NULL,
     transfer BYTEA NOT NULL,
     PRIMARY KEY (name, attempt)
 );
@@ -41,12 +42,8 @@ CREATE TABLE IF NOT EXISTS debits (
 );
 
 -- The orders that are known to be applied, so that a repeat need not ask the validators.
-CREATE TABLE IF NOT EXISTS applied (
-    name BYTEA PRIMARY KEY,
-    transfer BYTEA NOT NULL,
-    position BIGINT NOT NULL,
-    date_us BIGINT NOT NULL
-);
+-- An id begins with its deadline, so new rows lie together.
+CREATE TABLE IF NOT EXISTS applied (id BYTEA PRIMARY KEY, position BIGINT NOT NULL, date_us BIGINT NOT NULL);
 
 -- How the files that were paid spelled their references.
 CREATE TABLE IF NOT EXISTS spellings (name BYTEA PRIMARY KEY, reference TEXT NOT NULL);

@@ -22,7 +22,7 @@ impl Store {
 
     /// Durably keeps each spelling, unless its name has one.
     pub async fn keep_spellings(&self, all: &[(Digest, String)]) -> Result<(), StoreError> {
-        let mut change = self.writers.begin().await?;
+        let mut change = self.begin().await?;
         let insert = "INSERT INTO spellings VALUES ROWS ON CONFLICT DO NOTHING";
         for_rows(&mut change, insert, all, 2, |to, it| to.bind(it.0.0.to_vec()).bind(it.1.clone()))
             .await?;

@@ -36,7 +36,7 @@ impl Store {
 
     /// Gives the position from which every movement of these wallets is filed.
     pub(crate) async fn watch(&self, wallets: &[WalletId]) -> sqlx::Result<Position> {
-        let (mut change, count) = (self.writers.begin().await?, wallets.len() as i64);
+        let (mut change, count) = (self.begin().await?, wallets.len() as i64);
         let (position, last): (i64, i64) = query_as(
             "UPDATE feed SET last_watched = last_watched + $1 RETURNING next_position, last_watched",
         )
@@ -69,7 +69,7 @@ impl Store {
             (*number, [movements[0].wallet.to_string(), reference.to_string(), json.collect()])
         };
         let rows: Vec<_> = entries.iter().map(row).collect();
-        let mut change = self.writers.begin().await?;
+        let mut change = self.begin_unsynced().await?;
         let update = query(
             "UPDATE feed SET next_position = $1 WHERE next_position = $2 AND last_watched = $3",
         )
