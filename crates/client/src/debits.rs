@@ -26,8 +26,6 @@ use crate::{Checkpoint, Client, OutboxError, OutboxStorage, ReadError};
 const HORIZON: Duration = Duration::from_secs(35 * 24 * 3600);
 /// A file of more lines is written anew, without the debits beyond the horizon.
 const MAX_LINES: usize = 1000;
-/// Receipts that are still on their way are waited for until none has come for this long.
-const RECEIPT_GAP: Duration = Duration::from_millis(250);
 
 /// Which reading will do.
 #[derive(Clone, Copy)]
@@ -189,9 +187,19 @@ impl Debits {
         let debit = |LogRecord { transfer, .. }| {
             Transfer::is_paid_by(&transfer, wallet).then(|| (transfer.reference(), transfer.id()))
         };
-        let debits = match payer.all_between(currency, opening, closing.into()).await {
-            Some(debits) => debits,
-            None => self.client.history(start, end.into(), debit).await?,
+        // Some receipts may still be on their way.
+        let witnessing = async {
+            loop {
+                match payer.all_between(currency, opening, closing.into()) {
+                    Some(debits) => return debits,
+                    None => tokio::time::sleep(POLL_INTERVAL).await,
+                }
+            }
+        };
+        let debits = tokio::select! {
+            biased;
+            debits = witnessing => debits,
+            read = self.client.history(start, end.into(), debit) => read?,
         };
         Ok((closing.timestamp, Some(Stretch { currency, after, end: closing.into(), debits })))
     }
@@ -199,7 +207,7 @@ impl Debits {
 
 impl Payer {
     /// An account's debits between two of its debit counts, if every one has been witnessed.
-    async fn all_between(
+    fn all_between(
         &self,
         currency: Currency,
         opening: Checkpoint,
@@ -207,17 +215,9 @@ impl Payer {
     ) -> Option<Vec<Debit>> {
         let due = closing.count.checked_sub(opening.count)?;
         let after = |it: Checkpoint| (currency, Height(it.height.0 + 1), Position(0));
-        let (range, mut seen) = (after(opening)..after(closing), 0);
-        loop {
-            let debits = Vec::from_iter(self.witnessed.lock().range(range.clone()).map(|it| *it.1));
-            if debits.len() as u64 == due {
-                return Some(debits.into_iter().flatten().collect());
-            }
-            if std::mem::replace(&mut seen, debits.len()) == debits.len() {
-                return None;
-            }
-            tokio::time::sleep(RECEIPT_GAP).await;
-        }
+        let witnessed = self.witnessed.lock();
+        let debits = witnessed.range(after(opening)..after(closing).max(after(opening)));
+        (debits.clone().count() as u64 == due).then(|| debits.filter_map(|it| *it.1).collect())
     }
 }
 
@@ -306,8 +306,8 @@ mod tests {
         assert_eq!(([0, 1, 2].map(is_known), known.line_count), ([false, true, true], 2));
     }
 
-    #[tokio::test]
-    async fn witnessed_debits_stand_for_a_statement_only_if_they_are_all_of_it() {
+    #[test]
+    fn witnessed_debits_stand_for_a_statement_only_if_they_are_all_of_it() {
         let payer = Payer::default();
         let other = "MXN".parse().unwrap();
         for (currency, at) in [
@@ -324,9 +324,9 @@ mod tests {
                 .insert((currency, Height(at.into()), Position(at.into())), debit);
         }
         let at = |height, count| Checkpoint { height: Height(height), count };
-        let all = payer.all_between(Currency::USD, at(5, 10), at(8, 12)).await;
+        let all = payer.all_between(Currency::USD, at(5, 10), at(8, 12));
         assert_eq!(all, Some(vec![(Reference([8; 16]), TransferId([8; 32]))]));
-        assert_eq!(payer.all_between(Currency::USD, at(5, 10), at(8, 13)).await, None);
+        assert_eq!(payer.all_between(Currency::USD, at(5, 10), at(8, 13)), None);
     }
 
     #[test]

@@ -12,7 +12,7 @@ use tidewater_protocol::{
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::orders::{Applied, Orders};
-use crate::{Payment, Status, Store};
+use crate::{Payment, RETRY_DELAY, Status, Store};
 
 /// The most orders under way. At 0.8 s for a receipt, that allows 40,000 a second.
 const MAX_OPEN: usize = 32_768;
@@ -22,6 +22,8 @@ const MAX_UNSIGNED: usize = 4096;
 const MAX_UNSIGNED_OUTSIDE: usize = 16;
 /// How often the debits that have been seen are stored. The rest are read again after a kill.
 const CATCH_UP_INTERVAL: Duration = Duration::from_secs(1);
+/// How long that may take at the end. What others have paid meanwhile can be long to read.
+const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What a wallet is to do, once.
 #[derive(Clone)]
@@ -48,14 +50,16 @@ pub struct Payer {
 struct Keys {
     signers: Vec<Signer>,
     unsigned: Arc<Semaphore>,
+    /// When an outside signer last failed, and why. A wrong PIN must not be tried for every order.
+    last_failure: Mutex<Option<(Instant, String)>>,
 }
 
 #[derive(Debug, thiserror::Error)]
 enum Failure {
     #[error(transparent)]
     Outbox(#[from] OutboxError),
-    #[error(transparent)]
-    Signer(#[from] SignError),
+    #[error("{0}")]
+    Signer(String),
 }
 
 impl Payer {
@@ -239,8 +243,9 @@ impl Payer {
     }
 
     /// Stores what spares the next run from asking the validators.
-    pub async fn finish(&self) -> Result<(), OutboxError> {
-        tokio::try_join!(self.orders.flush(), self.outbox.catch_up()).map(drop)
+    pub async fn finish(&self) {
+        let catching_up = tokio::time::timeout(FINISH_TIMEOUT, self.outbox.catch_up());
+        _ = tokio::join!(self.orders.flush(), catching_up);
     }
 }
 
@@ -257,20 +262,26 @@ impl Keys {
     fn new(signers: Vec<Signer>) -> Arc<Self> {
         let is_outside = signers.iter().any(Signer::is_outside);
         let places = if is_outside { MAX_UNSIGNED_OUTSIDE } else { MAX_UNSIGNED };
-        Self { signers, unsigned: Semaphore::new(places).into() }.into()
+        Self { signers, unsigned: Semaphore::new(places).into(), last_failure: None.into() }.into()
     }
 
-    async fn sign(&self, mut transfer: Transfer) -> Result<Transfer, Failure> {
-        for signer in &self.signers {
-            transfer = if signer.is_outside() {
-                let signer = signer.clone();
-                let signing = tokio::task::spawn_blocking(move || signer.cosign(&transfer));
-                signing.await.expect("it is never cancelled")?
-            } else {
-                signer.cosign(&transfer)?
-            };
+    async fn sign(self: Arc<Self>, transfer: Transfer) -> Result<Transfer, Failure> {
+        if !self.signers.iter().any(Signer::is_outside) {
+            return self.sign_here(transfer);
         }
-        Ok(transfer)
+        let signing = tokio::task::spawn_blocking(move || self.sign_here(transfer));
+        signing.await.unwrap_or_else(|error| Err(Failure::Signer(error.to_string())))
+    }
+
+    fn sign_here(&self, transfer: Transfer) -> Result<Transfer, Failure> {
+        let last_failure = || self.last_failure.lock().expect("nothing panics with it");
+        if let Some((_, why)) = last_failure().clone().filter(|it| it.0.elapsed() < RETRY_DELAY) {
+            return Err(Failure::Signer(why));
+        }
+        self.signers.iter().try_fold(transfer, |it, signer| signer.cosign(&it)).map_err(|error| {
+            *last_failure() = Some((Instant::now(), error.to_string()));
+            Failure::Signer(error.to_string())
+        })
     }
 }
 

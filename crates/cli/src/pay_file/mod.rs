@@ -13,11 +13,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use clap::Args;
+use futures_util::TryFutureExt;
+use futures_util::future::try_join_all;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 use tidewater_client::Client;
 use tidewater_connector::{Payer, Payment, Status, Store};
-use tidewater_protocol::{Committee, Currency, Position, WalletId};
+use tidewater_protocol::{Balance, Committee, Currency, Position, WalletId};
 
 use self::sheet::{Layout, Row};
 use crate::commands::terms::{self, OutboxFolder};
@@ -87,9 +89,10 @@ impl PayFile {
         }
         store.keep_spellings(&spellings).await?;
         let payments = pay(&rows, &payer).await?;
-        files::replace(&results, &table(&rows, &payments, &committee)?, is_results)?;
-        // Without it, the next run only takes longer.
-        _ = payer.finish().await;
+        let finishing = tokio::spawn(async move { payer.finish().await });
+        files::replace(&results, &table(&rows, &payments, &committee)?, is_results)
+            .context("the rows have been sent; run the same command again for their outcomes")?;
+        finishing.await?;
 
         let count = |status| payments.iter().filter(|it| it.status == status).count();
         let (applied, open) =
@@ -130,25 +133,37 @@ async fn review(
     client: &Client,
     wallet: WalletId,
 ) -> anyhow::Result<usize> {
-    // The balances come first, so that a payment of a killed run is never missing from both.
-    let mut balances = BTreeMap::new();
-    for currency in totals(rows)?.into_keys() {
-        balances
-            .insert(currency, client.confirmed_balance(wallet, currency).await?.statement.amount);
+    let check = || payer.review(rows.iter().map(|it| &it.instruction)).err_into::<anyhow::Error>();
+    let balances =
+        try_join_all(totals(rows)?.into_keys().map(|it| client.confirmed_balance(wallet, it)));
+    let (balances, mut statuses) = tokio::try_join!(balances.err_into(), check())?;
+    let cover = |statuses: &[Status]| {
+        let totals = totals(having(rows, statuses, Status::Pending))?;
+        for Balance { currency, amount: held, .. } in balances.iter().map(|it| it.statement) {
+            let (rules, due) =
+                (terms::rules(client, currency)?, *totals.get(&currency).unwrap_or(&0));
+            let is_covered = due <= held || wallet == rules.issuer;
+            let [due, held] = [due, held].map(|it| rules.format_amount(it));
+            ensure!(is_covered, "its unpaid rows need {due} {currency}, and the wallet has {held}");
+        }
+        Ok(())
+    };
+    if cover(&statuses).is_err() {
+        // A killed run's payment may have come after the check, and before the balances.
+        statuses = check().await?;
     }
-    let statuses = payer.review(rows.iter().map(|it| &it.instruction)).await?;
-    let having =
-        |status| rows.iter().zip(&statuses).filter(move |it| *it.1 == status).map(|it| it.0);
     let fault =
         |row: &Row| (row.line, format!("{} has been paid with other contents", row.reference));
-    report(having(Status::Conflict).map(fault).collect())?;
-    for (currency, due) in totals(having(Status::Pending))? {
-        let (rules, held) = (terms::rules(client, currency)?, balances[&currency]);
-        let is_covered = due <= held || wallet == rules.issuer;
-        let [due, held] = [due, held].map(|it| rules.format_amount(it));
-        ensure!(is_covered, "its unpaid rows need {due} {currency}, and the wallet has {held}");
-    }
-    Ok(having(Status::Applied).count())
+    report(having(rows, &statuses, Status::Conflict).map(fault).collect())?;
+    cover(&statuses).map(|()| having(rows, &statuses, Status::Applied).count())
+}
+
+fn having<'a>(
+    rows: &'a [Row],
+    statuses: &[Status],
+    status: Status,
+) -> impl Iterator<Item = &'a Row> {
+    rows.iter().zip(statuses).filter(move |it| *it.1 == status).map(|it| it.0)
 }
 
 async fn pay(rows: &[Row], payer: &Arc<Payer>) -> anyhow::Result<Vec<Payment>> {

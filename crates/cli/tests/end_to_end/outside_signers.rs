@@ -46,7 +46,15 @@ fn a_key_in_an_hsm_does_all_that_a_key_in_a_file_does() {
     let pass = folder.run("pass --wallet hsm.key").output;
     folder.assert_balance(&format!("{key} --pass {pass}"), 4200);
 
+    let pay_file = |name: &str| {
+        let rows: String = (0..20).map(|row| format!("{key},1,{name}-{row}\n")).collect();
+        folder.write("rows.csv", format!("to,amount,reference\n{rows}"));
+        folder.run("--json pay-file rows.csv --from hsm.key --results results.csv")
+    };
+    assert_eq!(pay_file("FIRST").json(0)["applied"], 20);
+
     folder.write("hsm/pin", "0000");
+    pay_file("SECOND").assert_fails_with("cannot log in");
     folder.run(&format!("{send} INV-2")).assert_fails_with("cannot log in");
     folder.run("--json wallet replace-key --key hsm.recovery --new fresh.key").json(0);
     folder.assert_balance("fresh.key", 4200);
