@@ -1,8 +1,11 @@
 //! SQLite or PostgreSQL, with the same SQL. Every value is a parameter, and never part of the text.
 
+use futures_util::{FutureExt, TryFutureExt};
 use sqlx::any::{AnyArguments, AnyPoolOptions, AnyRow};
 use sqlx::query::Query;
-use sqlx::{Any, AnyConnection, AnyPool, AssertSqlSafe, Transaction, query, query_scalar, raw_sql};
+use sqlx::{
+    Any, AnyConnection, AnyPool, AssertSqlSafe, Executor, Transaction, query, query_scalar, raw_sql,
+};
 use tidewater_protocol::{NetworkId, Position};
 
 /// The rows of one statement. Both databases limit its parameters.
@@ -33,7 +36,12 @@ impl Store {
     pub async fn open(url: &str, network: NetworkId, first: Position) -> Result<Self, StoreError> {
         sqlx::any::install_default_drivers();
         let is_sqlite = url.starts_with("sqlite:");
-        let options = AnyPoolOptions::new().test_before_acquire(!is_sqlite);
+        let options = match is_sqlite {
+            true => AnyPoolOptions::new().test_before_acquire(false),
+            false => AnyPoolOptions::new().after_connect(|connection, _| {
+                connection.execute(include_str!("postgres.sql")).map_ok(drop).boxed()
+            }),
+        };
         let readers = options.clone().connect(url).await?;
         let mut writers = readers.clone();
         if is_sqlite {
