@@ -51,6 +51,7 @@ struct Keys {
     signers: Vec<Signer>,
     unsigned: Arc<Semaphore>,
     /// When an outside signer last failed, and why. A wrong PIN must not be tried for every order.
+    /// Held while one signs, since some tokens fail under two logins at once.
     last_failure: Mutex<Option<(Instant, String)>>,
 }
 
@@ -267,21 +268,23 @@ impl Keys {
 
     async fn sign(self: Arc<Self>, transfer: Transfer) -> Result<Transfer, Failure> {
         if !self.signers.iter().any(Signer::is_outside) {
-            return self.sign_here(transfer);
+            return self.cosign(transfer).map_err(Failure::Signer);
         }
-        let signing = tokio::task::spawn_blocking(move || self.sign_here(transfer));
-        signing.await.unwrap_or_else(|error| Err(Failure::Signer(error.to_string())))
+        let signing = tokio::task::spawn_blocking(move || {
+            let mut last_failure = self.last_failure.lock().expect("nothing panics with it");
+            match last_failure.clone() {
+                Some((at, why)) if at.elapsed() < RETRY_DELAY => Err(why),
+                _ => self
+                    .cosign(transfer)
+                    .inspect_err(|why| *last_failure = Some((Instant::now(), why.clone()))),
+            }
+        });
+        signing.await.unwrap_or_else(|error| Err(error.to_string())).map_err(Failure::Signer)
     }
 
-    fn sign_here(&self, transfer: Transfer) -> Result<Transfer, Failure> {
-        let last_failure = || self.last_failure.lock().expect("nothing panics with it");
-        if let Some((_, why)) = last_failure().clone().filter(|it| it.0.elapsed() < RETRY_DELAY) {
-            return Err(Failure::Signer(why));
-        }
-        self.signers.iter().try_fold(transfer, |it, signer| signer.cosign(&it)).map_err(|error| {
-            *last_failure() = Some((Instant::now(), error.to_string()));
-            Failure::Signer(error.to_string())
-        })
+    fn cosign(&self, transfer: Transfer) -> Result<Transfer, String> {
+        let signed = self.signers.iter().try_fold(transfer, |it, signer| signer.cosign(&it));
+        signed.map_err(|error| error.to_string())
     }
 }
 
