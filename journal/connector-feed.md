@@ -18,7 +18,4 @@ The price is that two copies both verify the whole log, and both may call the we
 
 **One SQL text** serves SQLite and PostgreSQL, through `sqlx`'s `Any` driver. A movement is stored as its JSON, because PostgreSQL's `TEXT` refuses the zero bytes that a stranger can put in a memo, and that would stop the feed for good.
 
-## What is not built
-
-Paying. The folder outbox would work today, but it would become a stored format that needs a migration. The outbox first needs an interface for its storage.
-Nothing has been timed yet, neither with a million wallets nor at 300,000 records a second.
+Paying and the timings [came later](connector-paying.md).
