@@ -2,6 +2,7 @@
 
 use std::thread;
 
+use itertools::Itertools;
 use tidewater_storage::Error;
 
 /// At 30 ms a request and 4 MiB each, so many bring over a gigabyte a second.
@@ -9,7 +10,7 @@ const THREADS: usize = 16;
 
 /// Calls `read` for each item, on threads that end with the call. The answers are in order.
 ///
-/// The simulator must never get here, since the order of the calls is left to chance.
+/// The order of the calls is left to chance, so they must change nothing that a simulated run depends on.
 pub fn at_once<T: Sync, R: Send>(
     items: &[T],
     read: impl Fn(&T) -> Result<R, Error> + Sync,
@@ -29,4 +30,13 @@ pub fn at_once<T: Sync, R: Send>(
         }
         Ok(answers)
     })
+}
+
+/// The same for more items than fit in memory. Nothing is read beyond the wave that is being taken.
+pub fn in_waves<T: Sync, R: Send>(
+    mut items: impl Iterator<Item = T>,
+    read: impl Fn(&T) -> Result<R, Error> + Sync,
+) -> impl Iterator<Item = Result<R, Error>> {
+    let waves = std::iter::repeat_with(move || Vec::from_iter(items.by_ref().take(THREADS)));
+    waves.take_while(|wave| !wave.is_empty()).map(move |wave| at_once(&wave, &read)).flatten_ok()
 }

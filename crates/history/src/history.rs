@@ -138,9 +138,10 @@ impl History {
     pub fn read_on<T>(
         &self,
         id: FileId,
+        caching: Caching,
         read: impl Fn(&Chunk) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        let open = |place| self.chunk((id, place, place == Place::Archive), Caching::Allowed);
+        let open = |place| self.chunk((id, place, place == Place::Archive), caching);
         self.at_either_place(id, |place| read(&*open(place)?)).inspect_err(|_| self.ahead.forget())
     }
 
@@ -168,9 +169,9 @@ impl History {
         if may_cache && let Some(chunk) = self.open.lock().get(&key) {
             return Ok(chunk.clone());
         }
-        let pages = match self.archive.clone().filter(|_| reads_ahead).zip(Some(self.ahead.clone()))
-        {
-            Some((archive, ahead)) => Pages::new(id, move |range| ahead.read(&*archive, id, range)),
+        let ahead = if may_cache { self.ahead.clone() } else { Arc::default() };
+        let pages = match self.archive.clone().filter(|_| reads_ahead) {
+            Some(archive) => Pages::new(id, move |range| ahead.read(&*archive, id, range, caching)),
             None => self.pages(id, place, caching).expect("only a place that exists is tried"),
         };
         let chunk = Arc::new(Chunk::open(pages)?);

@@ -30,7 +30,7 @@ mod sums;
 mod table;
 
 pub use archive::{Archive, Archiver, GROUP_CUTS, Item, Items, Signposts, Work};
-pub use at_once::at_once;
+pub use at_once::{at_once, in_waves};
 pub use checkpoint::{Checkpoint, Description, Files, Manifest, Offer, Root};
 pub use chunk::{Chunk, ChunkWriter};
 pub use file_id::{FileId, FileKind};

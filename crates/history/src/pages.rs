@@ -283,6 +283,15 @@ impl Pages {
         starts.map(move |start| self.read(start..end.min(start.saturating_add(STEP_BYTES))))
     }
 
+    /// The same with many requests at once, for a distant store.
+    pub(crate) fn parts_in_waves(&self) -> impl Iterator<Item = Result<Bytes, Error>> {
+        let end = self.id.size_bytes.max(1);
+        let starts = (0..end).step_by(STEP_BYTES as usize);
+        crate::in_waves(starts, move |&start| {
+            self.read(start..end.min(start.saturating_add(STEP_BYTES)))
+        })
+    }
+
     /// Reads the whole file.
     pub fn check(&self) -> Result<(), Error> {
         self.parts().try_for_each(|part| part.map(drop))

@@ -1,6 +1,6 @@
 //! Long stretches of archived chunks, for those who read a block or a batch at a time, in order.
 //!
-//! A replay or a peer that catches up would otherwise wait several round trips for each.
+//! A follower, an auditor or a peer that catches up would otherwise wait several round trips for each.
 
 use std::io;
 use std::num::NonZeroUsize;
@@ -28,12 +28,18 @@ impl Default for ReadAhead {
 }
 
 impl ReadAhead {
-    pub fn read(&self, archive: &dyn Remote, id: FileId, range: Range<u64>) -> io::Result<Vec<u8>> {
+    pub fn read(
+        &self,
+        archive: &dyn Remote,
+        id: FileId,
+        range: Range<u64>,
+        caching: Caching,
+    ) -> io::Result<Vec<u8>> {
         let (first, mut bytes) = (range.start / STRETCH_BYTES * STRETCH_BYTES, Vec::new());
         for start in (first..range.end).step_by(STRETCH_BYTES as usize) {
             let held = self.0.lock().get(&(id, start)).cloned();
             let whole = start..id.size_bytes.min(start + STRETCH_BYTES);
-            let stretch = held.map_or_else(|| archive.read(id, whole, Caching::Allowed), Ok)?;
+            let stretch = held.map_or_else(|| archive.read(id, whole, caching), Ok)?;
             let [from, to] = [range.start, range.end]
                 .map(|it| stretch.len().min(it.saturating_sub(start) as usize));
             bytes.extend_from_slice(&stretch[from..to]);

@@ -99,7 +99,7 @@ impl Shelf {
     /// Copies a whole file to the shelf, in place of any that has its name.
     pub fn copy_from(&self, pages: &Pages) -> Result<(), Error> {
         let mut draft = self.draft(&format!("copy-of-{}", pages.id().name()))?;
-        pages.parts().try_for_each(|part| draft.append(&part?))?;
+        pages.parts_in_waves().try_for_each(|part| draft.append(&part?))?;
         draft.publish(pages.id())
     }
 

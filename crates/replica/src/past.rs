@@ -38,7 +38,8 @@ impl Shared {
         read: impl Fn(&Chunk) -> Result<T, Error>,
     ) -> Result<T, ReadError> {
         let id = FileId::chunk(&self.found(cut).ok_or(ReadError::Behind)?);
-        self.found(self.history.read_on(id, read).map(Some)).ok_or(ReadError::Behind)
+        self.found(self.history.read_on(id, Caching::Allowed, read).map(Some))
+            .ok_or(ReadError::Behind)
     }
 
     /// A committed block.
@@ -104,6 +105,16 @@ impl Shared {
         let fresh = self.fresh.read().holding(position).map(|fresh| fresh.executed.clone());
         let run = record.run(position, limit, fresh.as_deref(), |it| self.committed_batch(it));
         run.ok_or(ReadError::Behind)
+    }
+
+    /// The same for one who will want the entries after them too.
+    pub fn run_on(&self, position: Position, limit: usize) -> Result<Run, ReadError> {
+        let is_chunked = position < self.uncut.read().before.next_position();
+        let cut = is_chunked.then(|| self.found(self.history.table().by_position(position)));
+        let Some(cut) = cut.flatten() else { return self.run(position, limit) };
+        let read = |chunk: &Chunk| chunk.run(position, limit);
+        let borrow = |own| self.history.borrow(FileId::chunk(&cut), read).map_err(|_| own);
+        self.in_own_chunk(Ok(Some(cut)), read).or_else(borrow)
     }
 
     /// Looks in a bucket that execution has sealed. `None` is proof of absence (E10).

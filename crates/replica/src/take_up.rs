@@ -9,7 +9,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidewater_history::{Archive, Caching, GROUP_CUTS, Item, Table};
+use tidewater_history::{Archive, Caching, GROUP_CUTS, Item, Table, in_waves};
 use tidewater_protocol::{
     Batch, BatchDigest, Block, BlockDigest, CertifiedSeal, Commit, CommitCertificate, Committee,
     Cut, CutRanges, Digest, Epochs, Height, Seal, codec,
@@ -109,8 +109,8 @@ impl Folder<'_> {
             return Err(spoiled());
         };
         let hashes = self.verify_table(&seal, &newest)?.ok_or_else(spoiled)?;
-        for (group, hash) in (0..).zip(hashes) {
-            let cuts = Some(self.archive.cuts(group)?).filter(|cuts| hash_of(cuts) == hash);
+        for (cuts, hash) in self.groups(hashes.len() as u64).zip(hashes) {
+            let cuts = Some(cuts?).filter(|cuts| hash_of(cuts) == hash);
             self.table.append(cuts.ok_or_else(spoiled)?)?;
         }
         self.table.append(newest)?;
@@ -124,6 +124,11 @@ impl Folder<'_> {
         unless_spoiled(self.take_log(name))?;
         self.store.sync()?;
         self.store.put_seal(&seal)
+    }
+
+    fn groups(&self, count: u64) -> impl Iterator<Item = Result<Vec<Cut>, Error>> {
+        let archive = self.archive;
+        in_waves(0..count, move |&group| archive.cuts(group))
     }
 
     /// The hash of each full group of cuts, if they and `newest` are what a quorum has sealed.
@@ -140,8 +145,8 @@ impl Folder<'_> {
             return Ok(None);
         }
         let (mut ranges, mut hashes) = (CutRanges::default(), Vec::new());
-        for group in 0..seal.statement.seal.cut.0 / GROUP_CUTS {
-            let cuts = self.archive.cuts(group)?;
+        for cuts in self.groups(seal.statement.seal.cut.0 / GROUP_CUTS) {
+            let cuts = cuts?;
             cuts.iter().for_each(|cut| _ = ranges.history.push(cut.leaf()));
             hashes.push(hash_of(&cuts));
         }

@@ -136,3 +136,45 @@ impl<'a> List<'a> {
         is_whole.then_some(bytes).ok_or_else(|| Error::damaged(name, range.start))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tidewater_lab_disk::MemoryObjects;
+    use tidewater_storage::Identity;
+    use tidewater_testkit::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn a4_a_list_of_any_length_is_searched_in_at_most_four_requests() {
+        let (objects, network) = (Arc::new(MemoryObjects::default()), TestNetwork::new(1));
+        let identity = Identity { network: network.committee.network(), owner: 0 };
+        let archive = Archive::new(objects.clone(), identity, [0; 32]);
+        let list = List::new(&archive, Span { first: 0, count: 1 }, Digest::default());
+        // Each account has the even positions below 2,000.
+        let signpost = |number: u64| {
+            let bytes =
+                (u128::from(number / 2_000) << 80 | u128::from(number % 2_000) << 32).to_be_bytes();
+            Signpost(bytes.as_chunks().0[0])
+        };
+        for count in [0, 1, 1_023, 1_024, 1_025, PIECE, 1 << 20, 2_500_000] {
+            let header = Header { count, setback: Setback::default() };
+            list.store(header, (0..count).map(|it| Ok(signpost(2 * it)))).unwrap();
+            assert_eq!(list.header().unwrap().count, count);
+            let edges = [0, 2_000, 2_048, 2 * PIECE, 2 << 20, 2 * count];
+            for number in edges.into_iter().flat_map(|it| it.saturating_sub(3)..it + 3) {
+                let (gets, next) = (objects.requests.lock().gets, number.next_multiple_of(2));
+                let is_there = next < 2 * count && next / 2_000 == number / 2_000;
+                let found = list.first_from(signpost(number)).unwrap();
+                assert_eq!(
+                    found,
+                    is_there.then_some(Position(next % 2_000)),
+                    "{number} of {count}"
+                );
+                assert!(objects.requests.lock().gets - gets <= 4);
+            }
+        }
+    }
+}

@@ -95,8 +95,12 @@ impl Signposts {
 
     /// Finds or makes the newest list that is lacking, and says whether any was. One thread calls this.
     pub fn step(&self) -> Result<bool, Error> {
+        self.step_from(0)
+    }
+
+    fn step_from(&self, first: u64) -> Result<bool, Error> {
         let is_lacking = |span: &Span| !self.made.lock().contains_key(span);
-        let mut next = Span::cover(0, self.history.table().count()).filter(is_lacking).last();
+        let mut next = Span::cover(first, self.history.table().count()).filter(is_lacking).last();
         while let Some(span) = next {
             let list = self.list(span)?;
             next = span.parts().rfind(is_lacking);
@@ -201,6 +205,11 @@ impl Signposts {
         // An error comes first, and ends the upload.
         let merged = itertools::kmerge_by(sources, |a: &Result<_, _>, b: &Result<_, _>| {
             a.as_ref().ok() < b.as_ref().ok()
+        });
+        // The longest merge takes a quarter of an hour, and statements wait for the lists of new cuts.
+        let merged = merged.zip(1u64..).map(|(signpost, count)| {
+            while count.is_multiple_of(1 << 20) && self.step_from(span.end()).unwrap_or(false) {}
+            signpost
         });
         list.store(header, merged).map(|()| header)
     }

@@ -157,8 +157,10 @@ fn a_peer_that_catches_up_from_the_archive_costs_requests_by_the_bytes_and_not_b
     let history = History::open(Shelf::new(Arc::new(MemoryDisk::new(0)), 0), Some(archive.clone()));
     let id = FileId::chunk(&sample.cut);
     for height in (1..=200).map(tidewater_protocol::Height) {
-        for header in history.read_on(id, |chunk| chunk.block(height)).unwrap().batches() {
-            let batch = history.read_on(id, |chunk| chunk.batch(header.digest()));
+        for header in
+            history.read_on(id, Caching::Allowed, |chunk| chunk.block(height)).unwrap().batches()
+        {
+            let batch = history.read_on(id, Caching::Allowed, |chunk| chunk.batch(header.digest()));
             assert_eq!(batch.unwrap().unwrap().header(), header);
         }
     }

@@ -1,6 +1,6 @@
 //! Bringing a checkpoint back from the archive, which is not trusted.
 
-use tidewater_history::{Caching, Checkpoint, FileId, Pages, Remote, Shelf, Table};
+use tidewater_history::{Caching, Checkpoint, FileId, Pages, Remote, Shelf, Table, in_waves};
 use tidewater_protocol::{Committee, CutNumber};
 use tidewater_storage::{Error, Store};
 
@@ -12,7 +12,7 @@ const MOST_TRIES: usize = 16;
 pub(crate) fn take_from_archive(
     store: &Store,
     table: &Table,
-    (archive, pages): (&dyn Remote, impl Fn(FileId) -> Pages),
+    (archive, pages): (&dyn Remote, impl Fn(FileId) -> Pages + Sync),
     newest: &Committee,
     mut end: CutNumber,
 ) -> Result<Option<Checkpoint>, Error> {
@@ -27,8 +27,14 @@ pub(crate) fn take_from_archive(
         }
         let checkpoint = Checkpoint { description, own_past: None };
         let is_lacking = |file: &&FileId| shelf.pages(**file, Caching::Bypassed).check().is_err();
-        let mut lacking = checkpoint.files().iter().filter(is_lacking);
-        match lacking.try_for_each(|&file| shelf.copy_from(&pages(file))) {
+        let lacking = checkpoint.files().iter().filter(is_lacking);
+        let read = |&&file: &&FileId| Ok((file, pages(file).read(0..file.size_bytes)?));
+        let copied = in_waves(lacking, read).try_for_each(|read| {
+            let (file, bytes) = read?;
+            let mut draft = shelf.draft("archived-state")?;
+            draft.append(&bytes).and_then(|()| draft.publish(file))
+        });
+        match copied {
             Err(error @ Error::Damaged { .. }) => {
                 tracing::error!(%error, "passing over a checkpoint in the archive");
             }

@@ -26,7 +26,7 @@ impl Reader {
         let Some(cut) = self.shared.history.table().by_height(first)? else {
             return Ok(Vec::new());
         };
-        self.shared.history.read(FileId::chunk(&cut), Caching::Bypassed, |chunk| {
+        self.shared.history.read_on(FileId::chunk(&cut), Caching::Bypassed, |chunk| {
             let heights = (first.0..=cut.last_height.0).map(Height);
             page_of(heights.map(|height| chunk.block(height).map(Some)), budget_bytes)
         })
@@ -42,7 +42,7 @@ impl Reader {
         for cut in digests.iter().take(1).flat_map(|first| shared.cuts_that_may_hold(*first)) {
             let read =
                 |chunk: &Chunk| page_of(digests.iter().map(|it| chunk.batch(*it)), budget_bytes);
-            match shared.history.read(FileId::chunk(&cut), Caching::Bypassed, read) {
+            match shared.history.read_on(FileId::chunk(&cut), Caching::Bypassed, read) {
                 Ok(page) if page.is_empty() => {}
                 Ok(page) => return Ok(page),
                 Err(error) => outcome = Err(error),

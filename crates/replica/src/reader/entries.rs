@@ -5,10 +5,13 @@ use tidewater_ledger::Link;
 use tidewater_protocol::{Currency, Height, Inclusion, Position, Receipt, TransferId, WalletId};
 
 use super::{Entry, ReadError, Reader, UnprovenEntry};
+use crate::shared::Shared;
 
 /// A page of the log ends once its batches add up to this. An author can fill a batch with repeats,
 /// so the number of entries does not bound the work.
 const PAGE_READ_BYTES: usize = 4 << 20;
+/// A longer page reads ahead in the archive. For a shorter one that would be many times its own bytes.
+const SHORT_PAGE_ENTRIES: usize = 32;
 
 /// Makes a run's entries into what was asked for.
 pub(super) type Present<E> = fn(&Reader, &Run, Reading) -> Result<Vec<E>, ReadError>;
@@ -94,9 +97,10 @@ impl Reader {
         present: Present<E>,
     ) -> Result<Vec<E>, ReadError> {
         let (end, mut page, mut read_bytes) = (self.head().next_position(), Vec::new(), 0);
+        let read = if limit > SHORT_PAGE_ENTRIES { Shared::run_on } else { Shared::run };
         while page.len() < limit && from + (page.len() as u64) < end && read_bytes < PAGE_READ_BYTES
         {
-            let run = self.shared.run(from + page.len() as u64, limit - page.len());
+            let run = read(&self.shared, from + page.len() as u64, limit - page.len());
             read_bytes += run.as_ref().map_or(0, Run::read_bytes);
             match run.and_then(|run| present(self, &run, Reading::Onwards)) {
                 Ok(entries) => page.extend(entries),

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use tidewater_history::{FileId, FileKind, GROUP_CUTS};
+use tidewater_history::{FileId, FileKind, GROUP_CUTS, at_once};
 use tidewater_protocol::{Cut, CutNumber};
 use tidewater_storage::Error;
 
@@ -23,6 +23,8 @@ const INTERVAL: Duration = Duration::from_secs(600);
 const REST_FACTOR: u32 = 3;
 /// How many of the older groups a routine review lists. Those of ten years take three days of turns.
 const ROUTINE_GROUPS: u64 = 64;
+/// With so many listings at once, a bucket of ten years takes a few minutes.
+const GROUPS_AT_ONCE: usize = 16;
 /// How many chunks a sample reads in.
 const SAMPLED_CHUNKS: u64 = 256;
 /// A history up to this size is read in full, which takes under a second.
@@ -54,6 +56,7 @@ struct Review {
     history_bytes: u64,
     /// The groups that are left to list, ascending.
     groups: Vec<u64>,
+    listed: usize,
     stage: Stage,
 }
 
@@ -106,6 +109,7 @@ impl Reviewer {
             known_cuts: self.known_cuts,
             history_bytes: shared.doubts.history_bytes(),
             groups: groups_to_list(unlisted..cut_count, self.count),
+            listed: 0,
             stage: Stage::Segments(shared.store.segments()),
         })
     }
@@ -145,11 +149,17 @@ impl Review {
                 }
                 self.stage = Stage::Listing(history.shelf().list()?.into_iter().collect());
             }
-            Stage::Listing(local) if let Some(&group) = self.groups.last() => {
-                let cuts = list_group(shared, group, self.cut_count, local)?;
+            Stage::Listing(local) if !self.groups.is_empty() => {
+                // Each may put a thousand files in doubt, so many are listed at once only while all is well.
+                let is_well = self.listed > 1 && doubts.files().is_empty();
+                let first =
+                    self.groups.len().saturating_sub(if is_well { GROUPS_AT_ONCE } else { 1 });
+                let list = |&group: &u64| list_group(shared, group, self.cut_count, local);
+                let cuts = at_once(&self.groups[first..], list)?.concat();
+                doubts.on_listing(cuts[0].first_height.0 - 1);
                 let new = cuts.iter().filter(|cut| cut.number.0 >= self.known_cuts);
                 self.history_bytes += new.map(|cut| cut.chunk_size_bytes).sum::<u64>();
-                self.groups.pop();
+                self.listed += self.groups.drain(first..).count();
             }
             Stage::Listing(_) => {
                 let most =
@@ -227,7 +237,6 @@ fn list_group(
         let archived = archive.list(group).inspect_err(|_| doubts.on_outage())?;
         lacking.retain(|id| !archived.contains(id) || history.shelf().has(*id));
     }
-    doubts.on_listing(cuts[0].first_height.0 - 1);
     lacking.into_iter().for_each(|id| doubts.raise(history, id, Cause::Unlisted));
     Ok(cuts)
 }

@@ -229,3 +229,15 @@ fn c8_a_read_for_a_peer_that_is_out_of_time_answers_with_its_first_item() {
         assert!(items(false) == 1 && items(true) >= 9, "{read:?}");
     }
 }
+
+#[test]
+fn following_the_log_through_the_archive_takes_one_request_for_a_small_chunk() {
+    let history = History::new();
+    let rig = Rig::aged(&history);
+    let gets = rig.objects().requests.lock().gets;
+    assert_eq!(
+        rig.reader().unproven_log(Position(0), usize::MAX).unwrap().len(),
+        history.logged.len()
+    );
+    assert!(rig.objects().requests.lock().gets - gets < rig.cuts().len());
+}
