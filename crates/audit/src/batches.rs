@@ -11,6 +11,8 @@ use crate::{Finding, Source};
 /// How much is fetched before it is checked together. This bounds an audit's memory.
 const WINDOW_BYTES: usize = 32 << 20;
 const WINDOW_BATCHES: usize = 1024;
+/// About so many transfers have their signatures checked together. Fewer would cost more each.
+const GROUP_TRANSFERS: usize = 1024;
 
 /// The instructions of some ordered batches, in order. A flaw comes out at its own batch's
 /// turn, however early it was found, so that it is blamed on the right block.
@@ -31,7 +33,11 @@ impl<'a> CheckedBatches<'a> {
             let mut batches = Vec::new();
             let shortfall = self.fetch_window(source, &mut batches).err();
             self.unfetched = &self.unfetched[batches.len()..];
-            let checked = batches.par_iter().map(|batch| check_batch(self.committee, batch));
+            let transfers: usize =
+                batches.iter().map(|it| it.header().transfer_count as usize).sum();
+            let groups =
+                batches.par_chunks((batches.len() * GROUP_TRANSFERS / transfers.max(1)).max(1));
+            let checked = groups.flat_map_iter(|group| check_group(self.committee, group));
             self.checked.extend(checked.collect::<Vec<_>>());
             self.checked.extend(shortfall.map(Err));
         }
@@ -61,6 +67,15 @@ impl<'a> CheckedBatches<'a> {
         }
         Ok(())
     }
+}
+
+fn check_group(committee: &Committee, group: &[Batch]) -> Vec<Result<Vec<Instruction>, Finding>> {
+    let are_sound = group.iter().all(|batch| batch.check_fields(committee).is_ok())
+        && committee.verifier().verify_batches(&Vec::from_iter(group));
+    let check = |batch| {
+        if are_sound { Ok(Instruction::all_of(batch)) } else { check_batch(committee, batch) }
+    };
+    group.iter().map(check).collect()
 }
 
 fn check_batch(committee: &Committee, batch: &Batch) -> Result<Vec<Instruction>, Finding> {

@@ -1,17 +1,14 @@
 //! Reading a history from its chunks, one after another.
 
-use std::ops::Range;
 use std::thread::{self, JoinHandle};
 
 use rayon::prelude::*;
-use tidewater_history::{Chunk, Error, FileId, Pages, at_once};
+use tidewater_history::{Chunk, Error, FileId, Pages};
 use tidewater_protocol::{Batch, BatchDigest, Cut, Height, SealedCut};
 
 use crate::Stretch;
 
 const STRETCH_BLOCKS: usize = 1_024;
-/// What one request asks of a store.
-const PIECE_BYTES: u64 = 4 << 20;
 
 /// The chunk that the last stretch came from. It is held whole, which spares a distant store many
 /// small reads, and shows that every page is intact. The next is read meanwhile.
@@ -42,10 +39,10 @@ impl OpenChunk {
             None => {
                 let early = self.next.take().filter(|next| next.0 == id);
                 let early = early.and_then(|(_, thread)| thread.join().ok()?.ok());
-                let chunk = early.map_or_else(|| read_whole(id, copies(id)?), Ok)?;
+                let chunk = early.map_or_else(|| read_whole(copies(id)?), Ok)?;
                 self.next = next_cut.as_ref().map(FileId::chunk).map(|id| {
                     let copies = copies(id);
-                    (id, thread::spawn(move || read_whole(id, copies?)))
+                    (id, thread::spawn(move || read_whole(copies?)))
                 });
                 chunk
             }
@@ -66,25 +63,8 @@ impl OpenChunk {
     }
 }
 
-fn read_whole(id: FileId, copies: Vec<Pages>) -> Result<Chunk, Error> {
-    let mut pieces = Vec::new();
-    for copy in copies {
-        // The last page proves the size, which a forger could have chosen.
-        copy.read(id.size_bytes.saturating_sub(1)..id.size_bytes)?;
-        let starts = Vec::from_iter((0..id.size_bytes).step_by(PIECE_BYTES as usize));
-        pieces.clear();
-        pieces =
-            at_once(&starts, |&start| copy.read(start..id.size_bytes.min(start + PIECE_BYTES)))?;
-    }
-    Chunk::open(Pages::new(id, move |Range { start, end }: Range<u64>| {
-        let cut_out = |number: u64| {
-            let (piece, offset) = (&pieces[number as usize], number * PIECE_BYTES);
-            piece.slice(
-                start.saturating_sub(offset) as usize..piece.len().min((end - offset) as usize),
-            )
-        };
-        let mut slices =
-            Vec::from_iter((start / PIECE_BYTES..end.div_ceil(PIECE_BYTES)).map(cut_out));
-        Ok(if slices.len() == 1 { slices.remove(0) } else { slices.concat().into() })
-    }))
+fn read_whole(mut copies: Vec<Pages>) -> Result<Chunk, Error> {
+    let last = copies.pop().expect("a source names a copy");
+    copies.iter().try_for_each(Pages::check)?;
+    Chunk::open(last.in_memory()?)
 }

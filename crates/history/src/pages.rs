@@ -207,6 +207,8 @@ fn content_pages(file: &FileId) -> u64 {
 
 /// An open file. Whatever it returns has been checked.
 pub struct Pages {
+    /// Whether the source is memory, and has been checked already.
+    is_held: bool,
     id: FileId,
     pub(crate) source: Box<dyn Source>,
     checked: Mutex<LruCache<u64, Box<[u8]>>>,
@@ -215,7 +217,12 @@ pub struct Pages {
 impl Pages {
     /// Opens the file `id`, without reading anything yet.
     pub fn new(id: FileId, source: impl Source + 'static) -> Self {
-        Self { id, source: Box::new(source), checked: Mutex::new(LruCache::sparse(CACHED_PAGES)) }
+        Self {
+            id,
+            source: Box::new(source),
+            is_held: false,
+            checked: Mutex::new(LruCache::sparse(CACHED_PAGES)),
+        }
     }
 
     /// Which file it is.
@@ -235,6 +242,9 @@ impl Pages {
             return Ok(Bytes::new());
         }
         let span = Span::covering(&self.id, &range)?;
+        if self.is_held {
+            return Ok(self.source.read(range).expect("memory does not fail"));
+        }
         Ok(span.cut_out(&self.read_span(span)?, range))
     }
 
@@ -290,6 +300,23 @@ impl Pages {
         crate::in_waves(starts, move |&start| {
             self.read(start..end.min(start.saturating_add(STEP_BYTES)))
         })
+    }
+
+    /// The same file, read whole. Reading it again costs no hashing, and seldom a copy.
+    pub fn in_memory(&self) -> Result<Self, Error> {
+        let parts = self.parts_in_waves().collect::<Result<Vec<_>, _>>()?;
+        let source = move |Range { start, end }: Range<u64>| {
+            let cut_out = |number: u64| {
+                let (part, offset) = (&parts[number as usize], number * STEP_BYTES);
+                part.slice(
+                    start.saturating_sub(offset) as usize..part.len().min((end - offset) as usize),
+                )
+            };
+            let mut slices =
+                Vec::from_iter((start / STEP_BYTES..end.div_ceil(STEP_BYTES)).map(cut_out));
+            Ok(if slices.len() == 1 { slices.remove(0) } else { slices.concat().into() })
+        };
+        Ok(Self { is_held: true, ..Self::new(self.id, source) })
     }
 
     /// Reads the whole file.
