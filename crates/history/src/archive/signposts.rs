@@ -15,15 +15,18 @@ use tidewater_storage::disk::Caching;
 
 use super::Archive;
 use super::signpost_list::{Header, List, Signpost};
-use crate::run::GROUP_ENTRIES;
 use crate::{Chunk, FileId, History, Place, at_once};
 
 /// So many lists are merged into one of the next level.
 const MERGED: u64 = 32;
 /// The longest span. At full cuts its list has 12 GB.
 const MOST_CUTS: u64 = MERGED.pow(3);
-/// So many groups of each cut are sampled: all of a small cut, and one in 30 of a full one.
-const SAMPLES: u64 = 512;
+/// Consecutive entries in one sample. A shorter one would read mostly what leads to it.
+const SAMPLE_ENTRIES: u64 = 128;
+/// So many samples are taken of a small cut, which may be all of it.
+const LEAST_SAMPLES: u64 = 16;
+/// Of a large one, one entry in so many is. That is also a reader's mean walk from a signpost.
+const ENTRIES_PER_SAMPLED: u64 = 64;
 
 /// The cuts of one list. Their count is a power of [`MERGED`], and divides the first's number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -168,9 +171,9 @@ impl Signposts {
     fn open(&self, number: u64) -> Result<(Cut, Chunk, Place), Error> {
         let (cut, shelf) = (self.cut(number)?, self.history.shelf());
         let id = FileId::chunk(&cut);
-        // Clients wait for the archive's cached reads, and a failure of one holds up the others.
+        // Through the cache, the kernel would read far beyond each sample.
         let (pages, place) = match shelf.has(id) {
-            true => (shelf.pages(id, Caching::Allowed), Place::Shelf),
+            true => (shelf.pages(id, Caching::Bypassed), Place::Shelf),
             false => (self.archive.pages(id, Caching::Bypassed), Place::Archive),
         };
         Ok((cut, Chunk::open(pages)?, place))
@@ -178,9 +181,9 @@ impl Signposts {
 
     fn sample(&self, number: u64, list: &List) -> Result<Header, Error> {
         let (cut, chunk, place) = self.open(number)?;
-        let (first, end, length) =
-            (cut.first_position.0, cut.next_position.0, GROUP_ENTRIES as u64);
-        let stride = (end - first).div_ceil(SAMPLES).max(length);
+        let (first, end, length) = (cut.first_position.0, cut.next_position.0, SAMPLE_ENTRIES);
+        let stride =
+            (end - first).div_ceil(LEAST_SAMPLES).clamp(length, length * ENTRIES_PER_SAMPLED);
         // Nobody knows the chunk's hash in time to aim a flood of payments between the samples.
         let offset = u64::from_le_bytes(cut.chunk.0.as_chunks().0[0]) % (stride - length + 1);
         let starts = Vec::from_iter((first + offset..end).step_by(stride as usize));
