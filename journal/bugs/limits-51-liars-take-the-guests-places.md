@@ -17,3 +17,6 @@ More guests than f + 2 still need [more memory](../../docs/operations.md#memory)
 
 **Review.** That remainder is now a known issue, and `h6_the_least_memory_has_room_for_a_move_beside_a_liar_and_two_newcomers` is expected to fail. An amendment may bring any number of newcomers, so no fixed room is enough.
 To let key changes in first would only let liars hold up amendments instead.
+
+**The second fix.** Room for f + 2 still kept a member out beside two newcomers. A guest was dear because it could send the largest frame on every lane, although only its requests are heard.
+The links now drop the rest as it comes, so among 100 validators a guest counts as 9 MiB in place of 40. Every plan has room for n + 1, and the bound is lower than before.

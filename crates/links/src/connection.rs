@@ -18,7 +18,7 @@ use crate::heartbeat::Heartbeat;
 use crate::link::{Link, PeerLinks};
 use crate::renewal::Renewal;
 use crate::socket::{Controls, Stream};
-use crate::{Credit, Delivery, Frame};
+use crate::{Credit, Delivery, Frame, MAX_GUEST_FRAME_BYTES};
 
 /// A shorter frame is all on its way before anyone could stop it.
 const LONG_FRAME_BYTES: usize = 256 << 10;
@@ -36,6 +36,8 @@ pub(crate) enum Ended {
     Oversized(usize),
     #[error("the peer does not accept this validator's key; it may have been replaced or removed")]
     KeyRefused,
+    #[error("the peer left the committee in the middle of a long frame")]
+    Left,
     #[error("the peer fell silent")]
     Silent,
     #[error("the control lane ended")]
@@ -160,9 +162,9 @@ impl Connection<'_> {
         let mut credit = self.take_credit(size_bytes).await;
         let epoch = Epoch(reader.read_u32_le().await?);
         let sender = self.peer.on_heard_in(epoch).map(|index| (epoch, index));
-        let bytes = self.read_message(reader, sender, size_bytes).await?;
+        let bytes = self.read_if_wanted(reader, sender, size_bytes).await?;
         self.link.counters.received_bytes.fetch_add((EPOCH_BYTES + size_bytes) as u64, Relaxed);
-        if let Some((epoch, from)) = sender {
+        if let Some(((epoch, from), bytes)) = sender.zip(bytes) {
             if self.lane == Lane::Repair && self.link.allowance.is_outsize(size_bytes) {
                 credit.outsize_place = self.peer.outsize_places.clone().acquire_owned().await.ok();
             }
@@ -170,6 +172,26 @@ impl Connection<'_> {
             self.peer.receiver.on_delivery(delivery);
         }
         Ok(())
+    }
+
+    /// A guest can make us hold only short requests, so that there is memory for many (H6).
+    async fn read_if_wanted(
+        &self,
+        reader: &mut (impl AsyncRead + Unpin),
+        sender: Option<(Epoch, ValidatorIndex)>,
+        size_bytes: usize,
+    ) -> Result<Option<Bytes>, Ended> {
+        let is_short = size_bytes <= MAX_GUEST_FRAME_BYTES;
+        if !(is_short && self.lane == Lane::Control) && *self.peer.is_guest.borrow() {
+            tokio::io::copy(&mut reader.take(size_bytes as u64), &mut tokio::io::sink()).await?;
+            return Ok(None);
+        }
+        let left = async { _ = self.peer.is_guest.subscribe().wait_for(|&is| is).await };
+        tokio::select! {
+            biased;
+            bytes = self.read_message(reader, sender, size_bytes) => Ok(Some(bytes?)),
+            () = left, if !is_short => Err(Ended::Left),
+        }
     }
 
     async fn take_credit(&self, size_bytes: usize) -> Credit {

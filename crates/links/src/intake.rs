@@ -21,6 +21,8 @@ const MAX_INVITED_BYTES: usize = 256 << 20;
 /// How many frames of the repair lane that are larger than a peer's whole allowance are delivered
 /// at once, from all peers together. They can decode to several times their size.
 pub const MAX_OUTSIZE_REPAIRS: usize = 4;
+/// A guest only asks. Its larger frames, and all on other lanes than control, are dropped as they come.
+pub const MAX_GUEST_FRAME_BYTES: usize = 64 << 10;
 
 /// Takes what the links receive. It is called on the lanes' threads and must not block.
 pub trait Receiver: Send + Sync + 'static {

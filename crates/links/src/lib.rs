@@ -45,7 +45,7 @@ mod tls;
 
 pub use config::{Config, LaneLimits, Peer, Rate, Roster};
 pub use frame::Frame;
-pub use intake::{Credit, Delivery, MAX_OUTSIZE_REPAIRS, Receiver};
+pub use intake::{Credit, Delivery, MAX_GUEST_FRAME_BYTES, MAX_OUTSIZE_REPAIRS, Receiver};
 pub use links::{Links, StartError};
 pub use private_line::{Line, LineEnd};
 pub use statistics::{LaneStatistics, PeerStatistics};

@@ -25,6 +25,8 @@ pub(crate) struct PeerLinks {
     pub(crate) round_trip: Mutex<Option<Duration>>,
     /// Ends the connections of all lanes.
     pub(crate) reset: Notify,
+    /// Whether the roster has it beyond the committee.
+    pub(crate) is_guest: watch::Sender<bool>,
     incumbent: Mutex<Incumbent>,
     duplicate_connections: AtomicU64,
     lanes: [Link; 3],
@@ -77,6 +79,7 @@ impl PeerLinks {
             outsize_places,
             round_trip: Mutex::new(None),
             reset: Notify::new(),
+            is_guest: watch::Sender::new(false),
             incumbent: Mutex::default(),
             duplicate_connections: AtomicU64::new(0),
             lanes,
@@ -96,6 +99,13 @@ impl PeerLinks {
         for (link, limits) in self.lanes.iter().zip(limits) {
             link.outbox.set_limit(limits.outbox_bytes);
             link.allowance.set_limits(&limits);
+        }
+    }
+
+    /// What a leaver has yet to be pushed is dropped. It fetches what it lacks.
+    pub(crate) fn set_guest(&self, is_guest: bool) {
+        if !self.is_guest.send_replace(is_guest) && is_guest {
+            self.lane(Lane::Batches).outbox.clear();
         }
     }
 

@@ -81,6 +81,11 @@ impl Outbox {
         *self.queue.lock() = Queue::default();
     }
 
+    pub(crate) fn clear(&self) {
+        let mut queue = self.queue.lock();
+        *queue = Queue { is_open: queue.is_open, ..Queue::default() };
+    }
+
     pub(crate) fn is_open(&self) -> bool {
         self.queue.lock().is_open
     }

@@ -125,6 +125,9 @@ impl TableMaker {
                 Some(Arc::new(entry))
             });
         }
+        for entry in entries.iter().flatten() {
+            entry.links.set_guest(!committee.contains(entry.links.id()));
+        }
         let (me, member_count, own_key) = (roster.me, committee.size(), own.public_key);
         Ok(Table { epoch, me, member_count, acceptor, own_key, entries })
     }

@@ -122,6 +122,10 @@ fn a_guest_is_heard_but_is_no_member_and_can_be_sent_away() {
     let [host, guest] = [host, guest].map(Member::start);
     wait_until("it is connected", || guest.connected_peers() == 1);
 
+    let long = vec![0; tidewater_links::MAX_GUEST_FRAME_BYTES + 1];
+    for lane in Lane::ALL {
+        assert_eq!(guest.links.broadcast(lane, &crate::harness::frame(&long)), 1);
+    }
     send_in(0, &guest, 0, b"a question");
     assert_eq!(host.receive(1), [(1, Lane::Control, b"a question".to_vec())]);
     assert_eq!(host.links.broadcast(Lane::Control, &crate::harness::frame(b"a vote")), 0);

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tidewater_links::MAX_OUTSIZE_REPAIRS;
+use tidewater_links::{MAX_GUEST_FRAME_BYTES, MAX_OUTSIZE_REPAIRS};
 use tidewater_protocol::{
     AddedParameter, CAP_BYTES_PER_TRANSFER, Configuration, Epochs, Handover, Lane, Timestamp,
 };
@@ -42,6 +42,8 @@ const UNCUT_BYTES: u64 = 45 + 20;
 const UNFINISHED_CUTS: u64 = 5;
 /// The file of state that is being written, and the parts that a join fetches at once.
 const CHECKPOINT_BYTES: u64 = 104 * MIB;
+/// What is read ahead of history for peers, and a merge of its signposts.
+const READ_AHEAD_BYTES: u64 = 41 * MIB;
 
 /// TLS, and the write in progress.
 const LINK_BYTES: u64 = MIB / 4;
@@ -64,9 +66,9 @@ pub(super) fn by_part(sizes: &Sizes, needs: &Needs, guests: u64) -> [(&'static s
         ("accounts", accounts_bytes(configuration, *opening_accounts as u64)),
         ("recent_transfers", recent_bytes),
         ("batches", batches_bytes(sizes, configuration)),
-        ("peers", peers_bytes(sizes, configuration, guests)),
+        ("peers", peers_bytes(sizes, configuration) + guests * guest_bytes(sizes)),
         ("clients", clients_bytes(sizes, config)),
-        ("archive", archive_bytes() + CHECKPOINT_BYTES),
+        ("archive", archive_bytes() + CHECKPOINT_BYTES + READ_AHEAD_BYTES),
     ]
 }
 
@@ -134,11 +136,23 @@ fn batches_bytes(sizes: &Sizes, configuration: &Configuration) -> u64 {
         + Message::most_decoded_bytes(Lane::Batches, config.most_received_bytes(parameters))
 }
 
+/// Only a guest's short requests are kept. It gets no push, but for one that was being written as it left.
+fn guest_bytes(sizes: &Sizes) -> u64 {
+    let sent_bytes = |lane: Lane| {
+        sizes.lanes[lane as usize].outbox_bytes as u64 + HONEST_FRAME_BYTES[lane as usize]
+    };
+    let intake_bytes = sizes.lanes[Lane::Control as usize].intake_bytes.max(MAX_GUEST_FRAME_BYTES);
+    Lane::ALL.len() as u64 * LINK_BYTES
+        + sent_bytes(Lane::Control)
+        + HONEST_FRAME_BYTES[Lane::Batches as usize]
+        + sent_bytes(Lane::Repair)
+        + Message::most_decoded_bytes(Lane::Control, intake_bytes as u64)
+}
+
 /// A frame that is larger than a lane's intake is read all the same, and f peers may send such.
-/// So may every guest.
-fn peers_bytes(sizes: &Sizes, configuration: &Configuration, guests: u64) -> u64 {
-    let members = configuration.validators.len() as u64 - 1;
-    let (peers, liars) = (members + guests, members / 3 + guests);
+fn peers_bytes(sizes: &Sizes, configuration: &Configuration) -> u64 {
+    let peers = configuration.validators.len() as u64 - 1;
+    let liars = peers / 3;
     let lane_bytes = |lane: Lane| {
         let (limits, frame_bytes) = (sizes.lanes[lane as usize], HONEST_FRAME_BYTES[lane as usize]);
         let (largest_bytes, intake_bytes) =

@@ -213,9 +213,9 @@ impl Needs {
     }
 
     /// Every plan has room for these. Each liar can hold a place for ever with a pending key
-    /// change. That must leave one for a member that moves, and one for a newcomer (H6).
+    /// change. That leaves places for over two thirds of the committee to be replaced at once (H6).
     fn least_guests(&self) -> usize {
-        self.configuration.max_faulty() + 2
+        self.configuration.validators.len() + 1
     }
 }
 
@@ -359,11 +359,13 @@ mod tests {
     fn the_largest_frames_of_liars_are_counted_at_what_they_decode_to() {
         // With many liars, the repair lane's largest frames wait for their turns to be decoded.
         for (validators, least_mib) in [(4, (1 + 16) * 233 / 100 + 4), (100, 233 / 100 + 16 + 4)] {
-            let genesis = TestNetwork::new(validators).genesis;
-            let needs = Needs::new(&NodeConfig::default(), &genesis.configuration(), 0, 0);
-            let [with_liar, without] =
-                [1, 0].map(|guests| MemoryPlan::with(&needs, 0.0, guests, None));
-            assert!(with_liar.total_mib() - without.total_mib() >= least_mib);
+            let [with_liar, without] = [validators, validators - 1].map(|size| {
+                let configuration = TestNetwork::new(size).genesis.configuration();
+                let needs = Needs::new(&NodeConfig::default(), &configuration, 0, 0);
+                let parts = MemoryPlan::with(&needs, 0.0, 0, None).parts;
+                parts.iter().find(|part| part.0 == "peers").unwrap().1
+            });
+            assert!(with_liar - without >= least_mib * MIB);
         }
     }
 
@@ -382,14 +384,17 @@ mod tests {
     }
 
     #[test]
-    fn h6_every_plan_has_room_for_a_newcomer_and_one_more_key_change_than_there_are_liars() {
-        for (validators, liars) in [(1, 0), (4, 1), (7, 2), (31, 10), (100, 33)] {
+    fn h6_every_plan_has_room_for_a_newcomer_and_a_key_change_of_each_member() {
+        for validators in [1, 4, 7, 31, 100] {
             let genesis = TestNetwork::new(validators).genesis;
             let least_mib = MemoryPlan::least_mib(&NodeConfig::default(), &genesis, 4_000_000);
             for mib in [least_mib, least_mib + 100, least_mib + 2_000] {
                 let plan = fit(mib, &genesis).unwrap();
-                let [quiet, crowded] = [0, liars + 2].map(|guests| plan.for_guests(guests));
-                assert!(crowded.fits() && crowded.guests == liars + 2, "{validators} in {mib}");
+                let [quiet, crowded] = [0, validators + 1].map(|guests| plan.for_guests(guests));
+                assert!(
+                    crowded.fits() && crowded.guests == validators + 1,
+                    "{validators} in {mib}"
+                );
                 assert_eq!(crowded.parts, quiet.parts, "liars can make it close connections");
             }
         }
@@ -400,9 +405,7 @@ mod tests {
         let genesis = TestNetwork::new(4).genesis;
         let least_mib = MemoryPlan::least_mib(&NodeConfig::default(), &genesis, 4_000_000);
         let plan = fit(least_mib, &genesis).unwrap().for_guests(4);
-        tidewater_testkit::expect_failure("limits-51", "is kept out", || {
-            assert_eq!(plan.guests, 4, "the member that moves is kept out");
-        });
+        assert!(plan.fits() && plan.guests >= 4, "the member that moves is kept out");
     }
 
     /// The ledger's tests show that no more can be opened.
