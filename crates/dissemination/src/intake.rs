@@ -180,7 +180,11 @@ impl Intake {
         unexecuted_bytes: impl Fn(ValidatorIndex) -> u64,
     ) -> Option<BatchDigest> {
         let is_covered = |author| {
-            unexecuted_bytes(author).saturating_sub(self.waiting.bytes_of(author)) < window_bytes
+            let waiting_bytes = self.waiting.bytes_of(author);
+            // A wiped author's window may be full of batches that it has forgotten.
+            let is_overdue = self.waiting.wait_of(author, step.now) > step.limits.horizon;
+            unexecuted_bytes(author).saturating_sub(waiting_bytes) < window_bytes
+                || (is_overdue && waiting_bytes <= window_bytes)
         };
         let is_idle = !has_queued && self.checking_bytes < window_bytes;
         let author = self.waiting.sources().find(|&author| is_idle || is_covered(author));

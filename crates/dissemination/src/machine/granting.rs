@@ -89,7 +89,7 @@ impl Dissemination {
     }
 
     pub(super) fn note_queueing(&mut self, now: Uptime) {
-        let is_late = self.intake.late_authors() > self.committee.max_faulty()
+        let is_late = 2 * self.intake.late_authors() >= self.limits.size
             || now < self.waits.admission_late_until;
         self.capacity.set_queues_from(if is_late { now } else { self.queues_from() });
     }

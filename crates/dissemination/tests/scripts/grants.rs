@@ -86,6 +86,39 @@ fn d2_a_push_is_late_only_if_its_author_has_been_quicker() {
 }
 
 #[test]
+fn d2_liars_and_one_slow_author_do_not_lower_our_capacity() {
+    for (late_authors, has_fallen) in [(4, false), (6, true)] {
+        let mut cluster = Cluster::new(10);
+        let first = capacity(&cluster, 0);
+        cluster.lose(|_| true);
+        for age_ms in [0].into_iter().chain([400; 6]) {
+            for author in 1..=late_authors {
+                let transfers = cluster.transfers(1, 500);
+                let batch = cluster.network.batch(author, cluster.now - ms(age_ms), &transfers);
+                cluster.deliver(author, 0, Message::Push(batch));
+            }
+            cluster.wait(ms(500));
+        }
+        assert_eq!(capacity(&cluster, 0) < first, has_fallen, "{late_authors} are late");
+    }
+}
+
+#[test]
+fn d20_batches_that_a_wiped_author_has_forgotten_do_not_hold_its_new_ones_back_for_good() {
+    let mut cluster = four();
+    cluster.set_disk(0, Disk::Stuck);
+    for _ in 0..5 {
+        flood(&mut cluster, 1, 1, 190);
+        cluster.wait(ms(100));
+    }
+    cluster.wait(ms(2_000));
+    flood(&mut cluster, 1, 1, 10);
+    assert_eq!(cluster.status(0).intake_bytes, 5_000);
+    cluster.wait(ms(2_500));
+    assert_eq!(cluster.status(0).intake_bytes, 0);
+}
+
+#[test]
 fn d4_little_waits_for_checks_that_stand_still_however_much_was_executed_before() {
     let mut cluster = four();
     offer(&mut cluster, &[0, 1, 2, 3], 30);
