@@ -86,12 +86,14 @@ fn p5_clients_that_repeat_themselves_early_do_not_waste_the_caps_in_a_glut() {
     assert!(2 * late < 3 * early, "{:?}", run.held_bytes);
 
     scenario.client_patience = Duration::from_millis(1_500);
-    // It is so near the limit that some seeds hold.
+    let logged = [0, 1, 2, 3].map(|seed| {
+        scenario.seed = seed;
+        // It has no figures if it broke a promise.
+        glut.simulate(&scenario, None).figures["logged_over_capacity"]
+    });
+    assert!(logged.iter().all(|&it| it > 0.83), "{logged:?} is worse than the known issue");
     expect_failure("limits-17", "logged_over_capacity", || {
-        for seed in 0..8 {
-            scenario.seed = seed;
-            assert_sound(&glut.simulate(&scenario, None));
-        }
+        assert!(logged.iter().sum::<f64>() / 4.0 >= 0.9, "logged_over_capacity is {logged:?}");
     });
 }
 
@@ -116,4 +118,24 @@ fn p6_liars_within_their_caps_do_not_overload_small_machines() {
     expect_failure("limits-18", "under the flood", || {
         assert!(flooded_s < 3.0, "p99 is {flooded_s} s under the flood");
     });
+}
+
+/// The honest authors alone are offered more than the hosts can carry.
+#[test]
+fn d20_liars_that_flood_leave_honest_authors_two_thirds_of_the_capacity() {
+    let flood = "[[fault]]\nat_s = 1\nfor_s = 19\nkind = 'flood-within-cap'\nwho = [5, 6]";
+    let faults = FaultPlan::parse_for(flood, 7).unwrap();
+    let mut scenario = Scenario::at_target(7, 0, 128).on_hosts(1).with_faults(faults);
+    (scenario.workload.rate_per_s, scenario.workload.seconds) = (35_000.0, 20.0);
+    let run = simulate(&scenario, None);
+    let flooded = run
+        .chain
+        .iter()
+        .filter(|it| (5.0..20.0).contains(&it.timestamp().since(run.origin).as_secs_f64()));
+    let mut bytes = [0; 2];
+    for header in flooded.flat_map(|block| block.batches()) {
+        bytes[usize::from(header.author.0 >= 5)] += header.size_bytes;
+    }
+    let [honest_bytes, liars_bytes] = bytes;
+    assert!(liars_bytes > 0 && honest_bytes >= 2 * liars_bytes, "{bytes:?}");
 }
