@@ -19,4 +19,4 @@ More guests than f + 2 still need [more memory](../../docs/operations.md#memory)
 To let key changes in first would only let liars hold up amendments instead.
 
 **The second fix.** Room for f + 2 still kept a member out beside two newcomers. A guest was dear because it could send the largest frame on every lane, although only its requests are heard.
-The links now drop the rest as it comes, so among 100 validators a guest counts as 9 MiB in place of 40. Every plan has room for n + 1, and the bound is lower than before.
+The links now drop the rest as it comes, so among 100 validators a guest counts as 9 MiB in place of 34. Every plan has room for n + 1, and the least setting is lower than before.
