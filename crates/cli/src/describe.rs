@@ -71,10 +71,10 @@ pub fn action(committee: &Committee, transfer: &Transfer) -> Vec<String> {
 
 /// What its parties agree on, as rows of a table.
 pub fn terms(committee: &Committee, transfer: &Transfer) -> Vec<[String; 2]> {
-    let label = |index| match transfer.legs().count() {
-        0 => "order".into(),
-        1 => "payment".into(),
-        _ => format!("leg {index}"),
+    let label = |index| match transfer.action() {
+        Ok(Action::Pay { legs }) if legs.len() == 1 => "payment".into(),
+        Ok(Action::Pay { .. }) => format!("leg {index}"),
+        _ => if index == 0 { "order" } else { "" }.into(),
     };
     let lines = action(committee, transfer).into_iter().enumerate();
     let mut rows: Vec<_> = lines.map(|(index, line)| [label(index), line]).collect();

@@ -21,7 +21,7 @@ pub enum Rejection {
     #[error("the currency's total would overflow")]
     Overflow = 2,
     /// The credit would open an account, and is less than the reserve.
-    #[error("a first credit must be at least the currency's reserve")]
+    #[error("a first credit or a hold must be at least the currency's reserve")]
     BelowReserve = 3,
     /// A signer's key may not do this for its wallet.
     #[error("the key may not do this for the wallet")]
