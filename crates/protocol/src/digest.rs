@@ -19,8 +19,7 @@ impl Digest {
 
     /// SHA-256 of each. With AVX-512, sixteen are hashed side by side.
     pub fn sha256_of_each<const SIZE: usize>(messages: &[[u8; SIZE]]) -> Vec<Self> {
-        let messages: Vec<_> = messages.iter().map(|message| &message[..]).collect();
-        tidewater_sha256::of_each(&messages).into_iter().map(Self).collect()
+        tidewater_sha256::of_each_short(messages).into_iter().map(Self).collect()
     }
 
     /// BLAKE3, several times faster on large inputs.

@@ -8,6 +8,8 @@
 //! (`journal/a-leaner-transfer.md`).
 
 #[cfg(target_arch = "x86_64")]
+mod in_step;
+#[cfg(target_arch = "x86_64")]
 mod lanes;
 #[cfg(target_arch = "x86_64")]
 mod turns;
@@ -21,4 +23,16 @@ pub fn of_each(messages: &[&[u8]]) -> Vec<[u8; 32]> {
         return turns::hash(lanes, messages);
     }
     messages.iter().map(|message| Sha256::digest(message).into()).collect()
+}
+
+/// The same for messages of one length below 120 bytes, which is quicker still.
+pub fn of_each_short<const SIZE: usize>(messages: &[[u8; SIZE]]) -> Vec<[u8; 32]> {
+    let mut digests = Vec::<[u8; 32]>::with_capacity(messages.len());
+    #[cfg(target_arch = "x86_64")]
+    if let Some(lanes) = lanes::Lanes::try_new() {
+        let stragglers = Some(messages.len() % lanes::COUNT).filter(|&it| it < turns::LEAST_BUSY);
+        in_step::hash(lanes, &messages[..messages.len() - stragglers.unwrap_or(0)], &mut digests);
+    }
+    digests.extend(messages[digests.len()..].iter().map(|it| <[u8; 32]>::from(Sha256::digest(it))));
+    digests
 }

@@ -9,7 +9,7 @@ use crate::lanes::{Block, COUNT, Lanes, State};
 /// With fewer lanes in use, one by one is quicker.
 pub(crate) const LEAST_BUSY: usize = COUNT / 2;
 
-const INITIAL_STATE: [u32; 8] = [
+pub(crate) const INITIAL_STATE: [u32; 8] = [
     0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19,
 ];
 
@@ -29,13 +29,12 @@ impl<'a> Turn<'a> {
 
     #[inline(always)]
     fn begin(&mut self, index: usize, message: &'a [u8]) {
-        let ((whole, rest), length) = (message.as_chunks(), 8 * message.len() as u64);
-        let end_blocks = (rest.len() + 1 + size_of_val(&length)).div_ceil(size_of::<Block>());
+        let (whole, rest) = message.as_chunks();
+        let end_blocks = padded_blocks(rest.len());
         *self = Self { index: Some(index), whole, left: whole.len() + end_blocks, ..Self::IDLE };
         let end = self.end[2 - end_blocks..].as_flattened_mut();
         end[..rest.len()].copy_from_slice(rest);
-        end[rest.len()] = 0x80;
-        *end.last_chunk_mut().expect("a block has room for the length") = length.to_be_bytes();
+        pad(end, rest.len(), message.len());
     }
 
     #[inline(always)]
@@ -50,6 +49,19 @@ impl<'a> Turn<'a> {
         compress256(&mut state, &self.end[2 - (self.left - self.whole.len())..]);
         state
     }
+}
+
+/// How many blocks so many bytes take, with their padding.
+pub(crate) const fn padded_blocks(size_bytes: usize) -> usize {
+    (size_bytes + 1 + size_of::<u64>()).div_ceil(size_of::<Block>())
+}
+
+/// Pads the last blocks of a message, which are zero from `used_bytes` on.
+#[inline(always)]
+pub(crate) fn pad(end: &mut [u8], used_bytes: usize, message_bytes: usize) {
+    let length = 8 * message_bytes as u64;
+    end[used_bytes] = 0x80;
+    *end.last_chunk_mut().expect("a block has room for the length") = length.to_be_bytes();
 }
 
 pub(crate) fn hash(lanes: Lanes, messages: &[&[u8]]) -> Vec<[u8; 32]> {
@@ -92,11 +104,11 @@ pub(crate) fn hash(lanes: Lanes, messages: &[&[u8]]) -> Vec<[u8; 32]> {
 }
 
 #[inline(always)]
-fn words_in(state: &State, lane: usize) -> [u32; 8] {
+pub(crate) fn words_in(state: &State, lane: usize) -> [u32; 8] {
     std::array::from_fn(|word| state[word][lane])
 }
 
 #[inline(always)]
-fn digest(words: [u32; 8]) -> [u8; 32] {
+pub(crate) fn digest(words: [u32; 8]) -> [u8; 32] {
     cast(words.map(u32::to_be_bytes))
 }

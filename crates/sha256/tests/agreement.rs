@@ -30,3 +30,17 @@ fn a_message_that_outlasts_the_others_is_finished_from_any_of_its_blocks() {
         assert_agreement([long].into_iter().chain([short; 15]));
     }
 }
+
+#[test]
+fn short_messages_of_one_length_agree_in_any_number() {
+    fn check<const SIZE: usize>() {
+        let message = |number: usize| std::array::from_fn(|place| (31 * number + 7 * place) as u8);
+        for count in 0..50 {
+            let messages: Vec<[u8; SIZE]> = (0..count).map(message).collect();
+            let expected = messages.iter().map(|it| <[u8; 32]>::from(Sha256::digest(it)));
+            assert_eq!(tidewater_sha256::of_each_short(&messages), Vec::from_iter(expected));
+        }
+    }
+    let sizes = [check::<0>, check::<32>, check::<55>, check::<56>, check::<65>, check::<119>];
+    sizes.into_iter().for_each(|check| check());
+}

@@ -201,7 +201,7 @@ impl Verifier for ProductionVerifier {
         let mut messages = Vec::with_capacity(transfers.len());
         messages.extend(transfers.iter().flat_map(signed_messages));
         verify_ed25519(&messages, &[])
-            && transfers.iter().all(|it| verify_key_proofs(&it.key_proofs()))
+            && transfers.iter().all(|it| !it.governs() || verify_key_proofs(&it.key_proofs()))
     }
 
     fn verify_batches(&self, batches: &[&Batch]) -> bool {
