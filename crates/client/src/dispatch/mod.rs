@@ -98,7 +98,8 @@ pub struct Outgoing {
 /// Its decisions depend only on its seed, its events and the time between them. Take the three
 /// outputs after each call.
 pub struct Dispatcher<W> {
-    flights: HashMap<TransferId, Flight<W>>,
+    /// Boxed, so that the table is small, and neighbours in time are neighbours in memory.
+    flights: HashMap<TransferId, Box<Flight<W>>>,
     tracks: Vec<Track>,
     balancer: Balancer,
     timing: Timing,
@@ -176,7 +177,9 @@ impl<W> Dispatcher<W> {
         };
         match self.flights.entry(id) {
             Entry::Occupied(known) => return known.into_mut().other_callers.push((bytes, waiter)),
-            Entry::Vacant(new) => new.insert(Flight::new(bytes, waiter, deadline, preferred, now)),
+            Entry::Vacant(new) => {
+                new.insert(Box::new(Flight::new(bytes, waiter, deadline, preferred, now)))
+            }
         };
         self.counters.submitted += 1;
         self.balancer.budget.earn();
@@ -220,7 +223,7 @@ impl<W> Dispatcher<W> {
 
     /// Ends a flight, and frees its place in a window or in the backlog.
     fn take_flight(&mut self, id: TransferId) -> Option<Flight<W>> {
-        let flight = self.flights.remove(&id)?;
+        let flight = *self.flights.remove(&id)?;
         match flight.current {
             Some(sending) => self.balancer[sending.slot].window.held -= 1,
             None => self.backlog.remove(id, &flight),
