@@ -156,18 +156,13 @@ impl Accounts {
         guess.filter(|&account| self.rows.key(account) == key).or_else(|| self.find_key(key))
     }
 
-    /// The first step of a look-up: it asks for the key's place in the index.
-    #[inline]
-    pub fn begin_guess(&self, key: &AccountKey) -> u64 {
-        let hash = self.index.hash(key);
-        self.index.warm(hash);
-        hash
-    }
-
-    /// The second, which asks for the row.
-    #[inline]
-    pub fn guess(&self, hash: u64) -> Guess {
-        self.index.find(hash, |_| true).inspect(|&account| self.rows.warm(account))
+    /// A guess for each key, whose row is then on its way into the cache.
+    pub fn guess_all(&self, keys: &[AccountKey]) -> Vec<Guess> {
+        let hashes = Vec::from_iter(keys.iter().map(|key| self.index.hash(key)));
+        hashes.iter().for_each(|&hash| self.index.warm(hash));
+        let guesses = Vec::from_iter(hashes.into_iter().map(|it| self.index.find(it, |_| true)));
+        guesses.iter().flatten().for_each(|&account| self.rows.warm(account));
+        guesses
     }
 
     /// Whether one of the first `count` accounts is the wallet's.

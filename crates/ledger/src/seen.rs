@@ -119,16 +119,10 @@ impl SeenIds {
     /// Uses up each id that is not used yet, with the positions from `position` on, and says which
     /// those were. Neighbours mostly share a bucket, which is then looked up once.
     pub fn claim_all(&mut self, ids: &[&TransferId], mut position: Position) -> Vec<bool> {
-        let bucket_of = |id: &TransferId| Bucket::at(id.deadline());
         let mut are_new = Vec::with_capacity(ids.len());
         for group in ids.chunks(IDS_AT_ONCE) {
-            let runs = || group.chunk_by(|one, next| bucket_of(one) == bucket_of(next));
-            for (run, table) in
-                runs().filter_map(|run| Some((run, self.buckets.get(&bucket_of(run[0]))?)))
-            {
-                run.iter().for_each(|id| table.warm_slots(&[fingerprint(id)]));
-            }
-            for run in runs() {
+            self.warm(group);
+            for run in runs(group) {
                 let table = self.bucket_mut(bucket_of(run[0]));
                 for id in run {
                     let is_new = table.push_if_new((fingerprint(id), position));
@@ -138,6 +132,15 @@ impl SeenIds {
             }
         }
         are_new
+    }
+
+    /// Asks for the places of these ids.
+    pub fn warm(&self, ids: &[&TransferId]) {
+        for run in runs(ids) {
+            if let Some(table) = self.buckets.get(&bucket_of(run[0])) {
+                table.warm_slots(run.iter().map(|id| fingerprint(id)));
+            }
+        }
     }
 
     pub fn bucket_mut(&mut self, bucket: Bucket) -> &mut BucketIds {
@@ -166,6 +169,15 @@ impl SeenIds {
             oldest.remove();
         }
     }
+}
+
+fn bucket_of(id: &TransferId) -> Bucket {
+    Bucket::at(id.deadline())
+}
+
+/// Neighbours that share a bucket.
+fn runs<'a>(ids: &'a [&'a TransferId]) -> impl Iterator<Item = &'a [&'a TransferId]> {
+    ids.chunk_by(|one, next| bucket_of(one) == bucket_of(next))
 }
 
 #[cfg(test)]

@@ -95,9 +95,9 @@ impl<R: Row, const SHARDS: usize> Table<R, SHARDS> {
 
     /// Asks for the places of these keys in the index, unless the table stays in the cache by itself.
     #[inline]
-    pub fn warm_slots(&self, keys: &[R::Key]) {
+    pub fn warm_slots(&self, keys: impl Iterator<Item = R::Key>) {
         if self.len >= CACHED_ROWS {
-            for (shard, hash) in keys.iter().map(|key| self.hash(key)) {
+            for (shard, hash) in keys.map(|key| self.hash(&key)) {
                 self.shards[shard].warm(hash);
             }
         }
@@ -105,10 +105,10 @@ impl<R: Row, const SHARDS: usize> Table<R, SHARDS> {
 
     /// The next step: it gives `ask_for` the rows that probably have these keys.
     #[inline]
-    pub fn warm_rows(&self, keys: &[R::Key], ask_for: impl Fn(&R)) {
+    pub fn warm_rows(&self, keys: impl Iterator<Item = R::Key>, ask_for: impl Fn(&R)) {
         if self.len >= CACHED_ROWS {
             let first = |(shard, hash): (usize, u32)| self.shards[shard].find(hash, |_| true);
-            keys.iter().filter_map(|key| first(self.hash(key))).for_each(|row| ask_for(&self[row]));
+            keys.filter_map(|key| first(self.hash(&key))).for_each(|row| ask_for(&self[row]));
         }
     }
 

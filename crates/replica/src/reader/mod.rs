@@ -161,7 +161,9 @@ impl Reader {
             Sighting::NotYet if !ledger.is_authorized(transfer) => Screening::WrongKey,
             Sighting::NotYet => Screening::New,
         };
-        transfers.into_iter().map(screen).collect()
+        let transfers = Vec::from_iter(transfers);
+        let groups = transfers.chunks(tidewater_ledger::Ledger::WARMED_AT_ONCE);
+        groups.inspect(|group| ledger.warm(group)).flatten().copied().map(screen).collect()
     }
 
     /// Whether this is the wallet's signing key or its recovery key, at the head.
