@@ -277,6 +277,24 @@ fn every_signature_of_a_payment_is_checked_and_authority_is_replayed() {
     }
 }
 
+#[test]
+fn a_hold_is_replayed_and_settled_only_once() {
+    let (legs, resolver) = (vec![NETWORK.leg(8, 9, Currency::USD, 500)], NETWORK.wallet(9));
+    let terms =
+        Box::new(tidewater_protocol::HoldTerms { legs, resolver, expiry: at(9), lock: None });
+    let hold = NETWORK.signed(&[(8, 8)], Action::Hold { terms: terms.clone() });
+    let settle = |amount| {
+        let (terms, hold, amounts) = (terms.clone(), hold.id(), vec![amount]);
+        NETWORK.signed(&[(9, 9)], Action::Settle { terms, hold, amounts, secret: None })
+    };
+    let batch = |amount| [NETWORK.batch(0, START, &[hold.clone(), settle(amount), settle(1)])];
+    let history = History::new();
+    let block = history.second(at(2), &batch(500));
+    let summary = history.audit_commit(&NETWORK.commit(&[block])).unwrap();
+    assert_eq!((summary.applied, summary.rejected), (2 + 2, 1 + 1));
+    assert!(finding_in(at(2), &batch(501)).to_string().contains("more than is held"));
+}
+
 /// As when the newest segments are missing from a backup.
 #[test]
 fn a_folder_whose_log_ends_below_its_checkpoint_is_incomplete() {

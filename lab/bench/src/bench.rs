@@ -43,8 +43,9 @@ pub async fn bench(bench: &Bench) -> Result<Report> {
     let Load { workload, faults, .. } = &bench.load;
     bench.load.check(bench.validators)?;
     bench.load.check_trace(bench.validators)?;
-    if !faults.faults.is_empty() && !bench.extras.iter().all(|it| Extra::FLOODS.contains(it)) {
-        bail!("of --with, only the floods can be combined with --faults");
+    let bears_faults = |it: &Extra| *it == Extra::Holds || Extra::FLOODS.contains(it);
+    if !faults.faults.is_empty() && !bench.extras.iter().all(bears_faults) {
+        bail!("of --with, only holds and the floods can be combined with --faults");
     }
     fs::create_dir_all(&bench.parent_folder)?;
     let mut builder = tempfile::Builder::new();

@@ -14,7 +14,7 @@ use tidewater_node::NodeConfig;
 use tidewater_protocol::{Currency, Position, PublicKey};
 
 use crate::layout::Service;
-use crate::{Layout, read_flood, usage};
+use crate::{Layout, read_flood, treasurers, usage};
 
 const TOKEN: &str = "lab";
 /// The same as the console's.
@@ -37,6 +37,8 @@ pub enum Extra {
     Statements,
     /// Each chunk leaves the data folder as soon as it is archived
     Archive,
+    /// Three more wallets use holds and policies, with 60 orders a second
+    Holds,
     /// 256 callers ask for its status without a pause
     StatusFlood,
     /// 256 callers look up transfers without a pause
@@ -119,7 +121,7 @@ pub(crate) async fn read_along(
             }
             Extra::Follower => Some(follow(validator()).boxed()),
             Extra::Statements => Some(read_statements(validator()).boxed()),
-            Extra::Tls | Extra::Archive => None,
+            Extra::Tls | Extra::Archive | Extra::Holds => None,
             Extra::StatusFlood
             | Extra::LookUpFlood
             | Extra::StatementFlood
@@ -129,6 +131,9 @@ pub(crate) async fn read_along(
                 Some(read_flood::flood(*extra, validator(), address).boxed())
             }
         }));
+    }
+    if layout.extras.contains(&Extra::Holds) {
+        readers.push(treasurers::run(treasurers::keys(layout), client).boxed());
     }
     // Each is a task of its own, and ends with this set.
     let mut tasks: tokio::task::JoinSet<_> = readers.into_iter().collect();

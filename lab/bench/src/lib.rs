@@ -35,6 +35,7 @@ pub mod relay;
 mod report;
 mod strike;
 mod summary;
+mod treasurers;
 mod turns;
 mod usage;
 pub mod validator;

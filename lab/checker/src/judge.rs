@@ -163,6 +163,11 @@ impl<'a> Judge<'a> {
         }
     }
 
+    /// How many holds the entries so far have settled or released.
+    pub fn ended_holds(&self) -> u64 {
+        self.replay.ended_holds
+    }
+
     /// Ends the log, which is known to hold all blocks up to `height`. Balances from later
     /// heights cannot be judged.
     pub fn finish(mut self, height: Height) -> Vec<Violation> {

@@ -81,6 +81,11 @@ impl Lab {
 /// Runs four validators under faults, each written `KIND WHO AT_S [FOR_S [AMOUNT]]`.
 #[track_caller]
 fn assert_all_acked(seconds: u32, faults: &[&str]) -> Report {
+    assert_all_acked_with(&format!("--seconds {seconds}"), faults)
+}
+
+#[track_caller]
+fn assert_all_acked_with(options: &str, faults: &[&str]) -> Report {
     let lab = Lab::new();
     let table = |fault: &&str| {
         let words = ["kind", "who", "at_s", "for_s", "amount"].iter().zip(fault.split(' '));
@@ -91,8 +96,7 @@ fn assert_all_acked(seconds: u32, faults: &[&str]) -> Report {
         format!("[[fault]]\n{}", words.map(line).collect::<String>())
     };
     lab.write("faults.toml", &faults.iter().map(table).collect::<String>());
-    let report =
-        lab.bench(&format!("--validators 4 --rate 400 --seconds {seconds} --faults faults.toml"));
+    let report = lab.bench(&format!("--validators 4 --rate 400 {options} --faults faults.toml"));
     assert_eq!(report.acked, report.offered, "{report}");
     assert_eq!(report.faults.len(), faults.len());
     report
@@ -141,6 +145,16 @@ fn every_extra_works_under_load() {
     let report =
         Lab::new().bench(&format!("--validators 4 --rate 400 --seconds 3 --with {extras}"));
     assert_eq!((report.acked, report.logs_compared), (report.offered, 4), "{report}");
+}
+
+#[test]
+fn holds_and_policies_survive_a_power_loss_and_a_wiped_disk() {
+    let report = assert_all_acked_with(
+        "--seconds 12 --with holds",
+        &["power-loss all 2 1", "wipe [1] 7 0.5"],
+    );
+    assert!(report.faults.iter().all(|fault| fault.took_effect == Some(true)), "{report}");
+    assert!(report.logs_compared == 4 && report.clients.contains_key("ended_holds"), "{report}");
 }
 
 #[test]

@@ -148,9 +148,11 @@ async fn question(
     let mut answering = Vec::new();
     for (witness, answers) in witnesses.into_iter().zip(answers) {
         match answers {
-            Ok((lookups, balances)) => {
-                record.lookups.extend(lookups);
-                record.balances.extend(balances.into_iter().map(|one| (witness.index, one)));
+            Ok(answers) => {
+                record.lookups.extend(answers.lookups);
+                record.settings.extend(answers.settings);
+                record.supplies.extend(answers.supplies);
+                record.balances.extend(answers.balances);
                 answering.push(witness);
             }
             Err(error) => summary.violations.extend(unreadable(&witness, &error)),
@@ -196,6 +198,9 @@ async fn read_logs(
             }
             (witness, Err(error)) => summary.violations.extend(unreadable(&witness, &error)),
         }
+    }
+    if let Some(run) = summary.run.as_mut().filter(|_| judge.ended_holds() > 0) {
+        run.clients.insert("ended_holds".into(), judge.ended_holds());
     }
     summary.violations.extend(judge.finish(judged_height));
     Ok(())

@@ -7,15 +7,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tidewater_checker::{Ending, Entry, Fingerprint, Lookup, ReadBack, Submission};
+use tidewater_checker::{Ending, Entry, Fingerprint, Lookup, ReadBack, Record, Submission};
 use tidewater_client::{
     BalanceQuery, Client, LogQuery, LogRecord, Network, NodeStatus, ReadError, Validator,
 };
-use tidewater_protocol::{Balance, Height, Position};
+use tidewater_protocol::{Currency, Height, Position, Supply};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use crate::{Layout, network};
+use crate::{Extra, Layout, network, treasurers};
 
 /// How long a validator may go without any progress: catching up, filling in history, or
 /// repairing what a read found damaged.
@@ -69,7 +69,7 @@ impl Witness {
         layout: &Layout,
         length: u64,
         sample: &[Submission],
-    ) -> Result<(Vec<Lookup>, Vec<Balance>)> {
+    ) -> Result<Record> {
         if self.is_local {
             network::ensure_running(layout, self.index)?;
         }
@@ -79,17 +79,28 @@ impl Witness {
         self.await_status(|status| status.caught_up && status.log_length.0 >= length).await?;
         let lookups =
             stream::iter(sample).map(|sent| self.look_up(sent)).buffered(QUESTIONS_AT_ONCE);
-        let lookups = lookups.try_collect().await?;
-        let mut balances = Vec::new();
+        let mut record = Record { lookups: lookups.try_collect().await?, ..Record::default() };
+        let balance = async |query| self.persist(|| self.validator.balance(query)).await;
         for entry in self.page(length.saturating_sub(BALANCE_ENTRIES), length).await? {
             let legs: Vec<_> = entry.transfer.legs().collect();
             for query in legs.into_iter().flat_map(|leg| {
                 [leg.from, leg.to].map(|wallet| BalanceQuery::latest(wallet, leg.currency))
             }) {
-                balances.push(self.persist(|| self.validator.balance(query)).await?.balance);
+                record.balances.push((self.index, balance(query).await?.balance));
             }
         }
-        Ok((lookups, balances))
+        if layout.extras.contains(&Extra::Holds) {
+            let queries @ [issuers, ..] =
+                treasurers::keys(layout).map(|it| BalanceQuery::latest(it.id(), Currency::USD));
+            let supply = balance(BalanceQuery { supply: true, ..issuers }).await?.balance;
+            record.supplies.push((self.index, Supply(supply)));
+            for query in queries {
+                let settings = self.persist(|| treasurers::settings(&self.validator, query.wallet));
+                record.settings.push((self.index, settings.await?));
+                record.balances.push((self.index, balance(query).await?.balance));
+            }
+        }
+        Ok(record)
     }
 
     /// Reads the whole log as it is now, and returns the height that it reaches.

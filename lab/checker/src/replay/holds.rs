@@ -102,6 +102,7 @@ impl Replay {
         }
         self.within_limits(&counted, now, |it| it.pay_out(&terms.legs, &paid))?;
         self.holds.remove(&id);
+        self.ended_holds += 1;
         Ok(())
     }
 

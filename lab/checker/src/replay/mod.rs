@@ -71,6 +71,7 @@ pub(crate) struct Replay {
     policies: HashMap<WalletId, Guarded>,
     holds: HashMap<TransferId, OpenHold>,
     held_legs: HashMap<Currency, u64>,
+    pub ended_holds: u64,
     /// Until when a limit on deadlines that was lowered still counts.
     honoured_until: Timestamp,
 }
@@ -111,6 +112,7 @@ impl Replay {
             policies: HashMap::new(),
             holds: HashMap::new(),
             held_legs: HashMap::new(),
+            ended_holds: 0,
             honoured_until,
         };
         for it in opening.iter() {

@@ -9,8 +9,8 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidewater_checker::{Entry, Log, Record, judge};
 use tidewater_ledger::{Instruction, Ledger};
-use tidewater_protocol::{Height, Position, Transfer, codec};
-use tidewater_testkit::{START, TestNetwork, stand_in};
+use tidewater_protocol::{Currency, Height, Position, Transfer, codec};
+use tidewater_testkit::{Outlook, START, TestNetwork, Treasurers, stand_in};
 
 static NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| TestNetwork::new(4));
 
@@ -30,7 +30,18 @@ pub fn examples() -> Vec<Vec<u8>> {
         let orders: Vec<_> = (0..3).map(&mut order).chain([NETWORK.transfer(0, 1, 5)]).collect();
         codec::encode(&orders)
     };
-    (0..12).map(&mut example).collect()
+    let outlook =
+        Outlook { now: START, settings: &|it| settings(it, Currency::USD), is_open: &|_| true };
+    let with_holds = |seed| {
+        let wallets = [0, 1, 2];
+        let mut treasurers =
+            Treasurers::new(&NETWORK.committee, wallets.map(|it| NETWORK.wallet(it)), seed);
+        let order = |_| {
+            NETWORK.sign_among(&wallets, &treasurers.draw(&outlook, NETWORK.order(0, 1).deadline))
+        };
+        codec::encode(&Vec::from_iter((0..6).map(order)))
+    };
+    (0..12).map(&mut example).chain((0..12).map(with_holds)).collect()
 }
 
 /// Reads every field, and signs in every place.

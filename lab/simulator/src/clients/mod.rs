@@ -18,7 +18,7 @@ use rand::RngExt;
 use tidewater_checker::{Ending, Promise, Record, Submission};
 use tidewater_client::{Failure, Reason, Refusal};
 use tidewater_protocol::{
-    Action, Outcome, SignerSet, Timestamp, Transfer, TransferId, ValidatorIndex,
+    Action, Outcome, Rejection, SignerSet, Timestamp, Transfer, TransferId, ValidatorIndex,
 };
 use tidewater_scenario::Payment;
 use tidewater_validator::ClientId;
@@ -90,7 +90,7 @@ impl Clients {
         let mut clients = Self {
             origin: world.now(),
             payments: orders::payments(world.scenario).peekable(),
-            owners: WalletOwners::new(world.scenario),
+            owners: WalletOwners::new(world),
             sdks: BTreeMap::new(),
             by_id: BTreeMap::new(),
             flights: Vec::new(),
@@ -153,7 +153,7 @@ impl Clients {
     }
 
     /// How often each kind of order has had a receipt, for the report.
-    pub fn order_counts(&self) -> [(&'static str, u64); 4] {
+    pub fn order_counts(&self) -> [(&'static str, u64); 8] {
         let count = |is_wanted: fn(&Action, Outcome) -> bool| {
             let has_it =
                 |flight: &&Flight| match (flight.submission.ending, flight.transfer.action()) {
@@ -189,6 +189,22 @@ impl Clients {
                     matches!((it, outcome), (Action::Freeze { .. }, Outcome::Applied))
                 }),
             ),
+            (
+                "holds settled",
+                count(|it, end| matches!(it, Action::Settle { .. }) && end == Outcome::Applied),
+            ),
+            (
+                "holds released",
+                count(|it, end| matches!(it, Action::Release { .. }) && end == Outcome::Applied),
+            ),
+            (
+                "holds met too late",
+                count(|_, end| end == Outcome::rejected(Rejection::HoldExpired)),
+            ),
+            (
+                "orders short of keys",
+                count(|_, end| end == Outcome::rejected(Rejection::ApprovalRequired)),
+            ),
         ]
     }
 
@@ -210,7 +226,8 @@ impl Clients {
                     machine.sign_and_verify_transfer(world);
                 }
                 let wallet_order = self.owners.draw(order.home, hosts, world);
-                for order in [order].into_iter().chain(wallet_order) {
+                let treasurers = self.owners.draw_for_treasurers(order.home, hosts, world);
+                for order in [order].into_iter().chain(wallet_order).chain(treasurers) {
                     self.launch(order, false, hosts, world);
                 }
                 self.await_arrival(world);

@@ -4,7 +4,8 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tidewater_checker::{self as checker, Ending, Promise, Record};
 use tidewater_protocol::{
-    Currency, Expired, Height, Receipt, SignerSet, Tally, TransferId, ValidatorIndex, WalletId,
+    Currency, Expired, Height, Receipt, SignerSet, Supply, Tally, TransferId, ValidatorIndex,
+    WalletId,
 };
 use tidewater_replica::{Lookup, Reader};
 use tidewater_scenario::FaultKind;
@@ -100,6 +101,8 @@ impl Clients {
             if let Some(answer) = lookup(id, validator, process, world) {
                 self.record.lookups.push(checker::Lookup { validator: validator.0, id, answer });
             }
+            let status = process.reader.recently(None, |it, height| it.hold_status(id, height));
+            self.record.holds.extend(status.map(|it| (validator.0, it)));
             let legs = flight
                 .transfer
                 .legs()
@@ -126,5 +129,7 @@ fn ask_about(
     };
     let balances = reader.balance(wallet, currency, None).into_iter().chain(opening());
     record.balances.extend(balances.map(|(balance, _)| (validator, balance)));
+    let supply = reader.recently(None, |it, height| it.supply(wallet, currency, height));
+    record.supplies.extend(supply.map(|(it, _)| (validator, Supply(it))));
     record.settings.extend(reader.settings(wallet, currency, None).map(|it| (validator, it)));
 }

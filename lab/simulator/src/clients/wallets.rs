@@ -1,4 +1,5 @@
-//! Clients who make payments of several legs, change keys, demand consent, and freeze accounts.
+//! Clients who make payments of several legs, change keys, demand consent, freeze accounts, place holds
+//! and set policies.
 //!
 //! They come on top of the workload, with wallets and luck of their own. A wallet whose key has been
 //! replaced would have the workload's plain transfers refused until their deadlines.
@@ -7,11 +8,11 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_protocol::{Reference, ValidatorIndex};
+use tidewater_protocol::{Currency, Reference, ValidatorIndex};
+use tidewater_testkit::{Outlook, Treasurers};
 use tidewater_validator::ClientId;
 
 use super::orders::Order;
-use crate::Scenario;
 use crate::event::HostId;
 use crate::host::Host;
 use crate::surroundings::Surroundings;
@@ -19,20 +20,49 @@ use crate::surroundings::Surroundings;
 /// Genesis funds this many of their wallets, which come after the workload's.
 pub const FUNDED_WALLETS: u64 = 4;
 const WALLETS: u64 = FUNDED_WALLETS + 1;
+/// Those with holds and policies.
+const TREASURIES: [u64; 3] = [1 << 36, 2 << 36, 3 << 36];
 /// An order with a stale key is refused until it expires, which must not look like a stall (P6).
 const LIFETIME: Duration = Duration::from_secs(3);
 
 pub struct WalletOwners {
     wallets: Vec<u64>,
     random: ChaCha8Rng,
+    treasurers: Treasurers,
+    payment_count: u64,
 }
 
 impl WalletOwners {
-    pub fn new(scenario: &Scenario) -> Self {
+    pub fn new(world: &Surroundings<'_>) -> Self {
+        let (scenario, treasuries) = (world.scenario, TREASURIES.map(|it| world.keys.wallet(it)));
+        let treasurers = Treasurers::new(&world.keys.committee, treasuries, scenario.seed);
         let first = u64::from(scenario.workload.wallets);
         let mut random = ChaCha8Rng::seed_from_u64(scenario.seed);
         random.set_stream(u64::MAX);
-        Self { wallets: (first..first + WALLETS).collect(), random }
+        Self { wallets: (first..first + WALLETS).collect(), random, treasurers, payment_count: 0 }
+    }
+
+    /// The same as [`Self::draw`] for the treasurers, once the validator at `home` runs version 4.
+    pub fn draw_for_treasurers(
+        &mut self,
+        home: ValidatorIndex,
+        hosts: &[Host],
+        world: &Surroundings<'_>,
+    ) -> Option<Order> {
+        self.payment_count += 1;
+        let is_due = world.scenario.has_odd_clients && self.payment_count.is_multiple_of(4);
+        let reader = &hosts[HostId::first(home).index()].awake().filter(|_| is_due)?.reader;
+        reader.epochs().newest().configuration().has_holds().then_some(())?;
+        let status = |id| reader.recently(None, |ledger, height| ledger.hold_status(id, height));
+        let outlook = Outlook {
+            now: world.clients_time(),
+            settings: &|wallet| reader.settings(wallet, Currency::USD, None).expect("of the head"),
+            is_open: &|id| status(id).expect("of the head").open,
+        };
+        let order = self.treasurers.draw(&outlook, outlook.now + LIFETIME);
+        let (transfer, client) =
+            (world.keys.sign_among(&TREASURIES, &order), ClientId(2 * u64::from(home.0)));
+        Some(Order { transfer, client, home, via: Vec::new() })
     }
 
     /// An order to go with one payment in four. It relies on what the validator at `home` has
