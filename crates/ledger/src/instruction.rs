@@ -14,6 +14,7 @@ use crate::wallet_hash::WalletHash;
 pub struct Instruction {
     /// The transfer's name, which holds its deadline.
     pub id: TransferId,
+    pub(crate) reference: Reference,
     pub(crate) body: Body,
     /// For each leg, the wallet that it debits and then the one that it credits.
     pub(crate) parties: SmallVec<[WalletHash; 2]>,
@@ -22,12 +23,11 @@ pub struct Instruction {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Body {
     /// Nearly all are of this kind, so it needs no allocation.
-    Plain(Leg, Reference),
+    Plain(Leg),
     Order {
         signers: Box<[Signatory]>,
         action: Box<Action>,
-        reference: Reference,
-        /// Whether it claims that (E22).
+        /// Whether it claims its reference (E22).
         claims: bool,
     },
     /// A governance entry stays encoded until it is executed. Decoded, it can be 50 times as large.
@@ -48,7 +48,7 @@ impl Instruction {
     /// The memory that it takes.
     pub fn size_bytes(&self) -> usize {
         let parts = match &self.body {
-            Body::Plain(..) | Body::Unreadable => return size_of::<Self>(),
+            Body::Plain(_) | Body::Unreadable => return size_of::<Self>(),
             Body::Order { signers, action, .. } => [
                 size_of_val(&**signers),
                 size_of::<Action>()
@@ -78,7 +78,7 @@ impl Instruction {
 
     pub(crate) fn legs(&self) -> &[Leg] {
         match &self.body {
-            Body::Plain(leg, _) => std::slice::from_ref(leg),
+            Body::Plain(leg) => std::slice::from_ref(leg),
             Body::Order { action, .. } if let Action::Pay { legs } = &**action => legs,
             Body::Order { action, .. } if let Some(terms) = action.terms() => &terms.legs,
             _ => &[],
@@ -91,8 +91,7 @@ impl Body {
     #[inline]
     pub fn decoded(&self) -> Cow<'_, Self> {
         let Self::Govern { signers, action } = self else { return Cow::Borrowed(self) };
-        let (reference, claims) = (Reference([0; 16]), false);
-        let order = |action| Self::Order { signers: signers.clone(), action, reference, claims };
+        let order = |action| Self::Order { signers: signers.clone(), action, claims: false };
         Cow::Owned(Action::decode(action).map(Box::new).map_or(Self::Unreadable, order))
     }
 }
@@ -106,22 +105,22 @@ impl From<&Transfer> for Instruction {
 }
 
 impl Instruction {
+    #[inline]
     fn without_parties(transfer: Transfer<&[u8]>, id: TransferId) -> Self {
         let order = |action: Action| Body::Order {
             signers: transfer.signers().collect(),
             action: action.into(),
-            reference: transfer.reference(),
             claims: transfer.claims_reference(),
         };
         let body = match transfer.plain_leg() {
-            Some(leg) => Body::Plain(leg, transfer.reference()),
+            Some(leg) => Body::Plain(leg),
             None if transfer.governs() => Body::Govern {
                 signers: transfer.signers().collect(),
                 action: transfer.action_bytes().into(),
             },
             None => transfer.action().map_or(Body::Unreadable, order),
         };
-        Self { id, body, parties: SmallVec::new() }
+        Self { id, reference: transfer.reference(), body, parties: SmallVec::new() }
     }
 }
 

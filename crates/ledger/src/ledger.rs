@@ -157,10 +157,11 @@ impl Ledger {
             parties: instruction.parties.as_chunks().0,
             guesses: guesses.as_chunks().0,
         };
+        let &Instruction { id, reference, .. } = instruction;
         let outcome = match &*body {
-            Body::Plain(leg, reference) => entry.pay_plainly(&instruction.id, leg, reference),
-            &Body::Order { ref signers, ref action, reference, claims } => {
-                entry.perform(&Request { id: instruction.id, signers, reference, claims }, action)
+            Body::Plain(leg) => entry.pay_plainly(&instruction.id, leg, &instruction.reference),
+            &Body::Order { ref signers, ref action, claims } => {
+                entry.perform(&Request { id, signers, reference, claims }, action)
             }
             Body::Govern { .. } | Body::Unreadable => unreachable!("it was decoded, or skipped"),
         };

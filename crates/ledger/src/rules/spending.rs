@@ -32,19 +32,11 @@ impl Entry<'_> {
         let (signers, mut charges) = (request.signers, Charges::new());
         let payers = self.parties.iter().map(|&[from, _]| self.controls.get(from));
         let debits = SmallVec::<[_; 2]>::from_iter(legs.iter().zip(payers));
-        let mut claims = SmallVec::<[_; 2]>::new();
+        let mut claims = SmallVec::new();
         // Without a wallet's key, nobody may learn what it has paid. One of the legs will fail.
         if debits.iter().all(|&(leg, payer)| has_signed(leg.from, payer, signers) == Ok(true)) {
-            // E31: the same for every set of signers.
-            let first = debits.iter().position(|it| it.1.is_some_and(|it| it.policy.is_some()));
-            let content = (request.reference, legs, terms.is_some());
-            let whole = first.map(|index| (index, fingerprint("payment", &content)));
-            for (index, claim) in self.payers_claims(request, legs).chain(whole) {
-                if self.references.is_claimed(&claim, self.timestamp) {
-                    return Err((index, Rejection::DuplicateReference));
-                }
-                claims.push(claim);
-            }
+            let guarded = debits.iter().position(|it| it.1.is_some_and(|it| it.policy.is_some()));
+            claims = self.check_claims(request, (legs, terms.is_some()), guarded)?;
             for (index, &(leg, control)) in debits.iter().enumerate() {
                 if terms.is_none_or(|terms| terms.resolver != leg.from) {
                     let payer = Spender { wallet: leg.from, control, signers, makers: 0 };
@@ -67,12 +59,43 @@ impl Entry<'_> {
         Ok(())
     }
 
-    /// Each payer's claim on the reference, with the index of its leg (E22).
-    fn payers_claims(
+    /// The claims that a payment or a hold makes, unless it meets one. `guarded` is its first leg from a
+    /// wallet with a policy. There is at most one for each debited wallet, as the memory plan counts.
+    fn check_claims(
         &self,
         request: &Request,
-        legs: &[Leg],
-    ) -> impl Iterator<Item = (usize, Fingerprint)> {
+        content @ (legs, _is_hold): (&[Leg], bool),
+        guarded: Option<usize>,
+    ) -> Result<SmallVec<[Fingerprint; 2]>, Failure> {
+        let is_claimed = |claim: &Fingerprint| self.references.is_claimed(claim, self.timestamp);
+        let claim_of = |leg: &Leg| fingerprint("reference", &(leg.from, request.reference));
+        let mut claims = SmallVec::new();
+        for (index, leg) in self.payers_legs(request, legs) {
+            let claim = claim_of(leg);
+            if is_claimed(&claim) {
+                return Err((index, Rejection::DuplicateReference));
+            }
+            claims.push(claim);
+        }
+        if let Some(index) = guarded {
+            // E31: the same for every set of signers. The claims of all debited wallets stand for it.
+            let whole = fingerprint("payment", &(request.reference, content));
+            if is_claimed(&whole) || legs.iter().all(|leg| is_claimed(&claim_of(leg))) {
+                return Err((index, Rejection::DuplicateReference));
+            }
+            if !legs.iter().all(|leg| claims.contains(&claim_of(leg))) {
+                claims.push(whole);
+            }
+        }
+        Ok(claims)
+    }
+
+    /// The legs of the wallets for which it claims its reference, each with its index (E22).
+    fn payers_legs<'a>(
+        &self,
+        request: &Request,
+        legs: &'a [Leg],
+    ) -> impl Iterator<Item = (usize, &'a Leg)> {
         let is_known = |count| count == 0 || self.governance.configuration().has_named_payers();
         let count =
             request.id.deadline().payer_count().filter(|&it| request.claims && is_known(it));
@@ -81,8 +104,7 @@ impl Entry<'_> {
             Some(0) => leg.is_guessed_payers_in(legs),
             Some(count) => request.signers[..count].iter().any(|payer| payer.wallet == leg.from),
         };
-        let debits = legs.iter().enumerate().filter(move |(_, leg)| is_payers(leg));
-        debits.map(|(index, leg)| (index, fingerprint("reference", &(leg.from, request.reference))))
+        legs.iter().enumerate().filter(move |(_, leg)| is_payers(leg))
     }
 
     /// Counts a leg against the spender's daily limit, if too few of its keys have signed (E29).

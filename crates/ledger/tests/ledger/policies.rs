@@ -133,6 +133,20 @@ fn e31_two_sets_of_signers_make_one_payment() {
 }
 
 #[test]
+fn e31_holds_if_only_one_of_the_two_comes_from_an_outbox() {
+    for outbox in [0, 1] {
+        let mut books = Books::guarded();
+        let verdicts = [(0, [A, B]), (1, [A, C])].map(|(turn, signers)| {
+            let mut order = books.network.draft(&signers, books.to_bob(5_000));
+            order.deadline =
+                if turn == outbox { order.deadline.claiming(1) } else { order.deadline };
+            books.send_at(10 + turn, books.network.cosign(&signers, &order))
+        });
+        assert_eq!(verdicts, [Ok(()), Err((0, DuplicateReference))]);
+    }
+}
+
+#[test]
 fn e28_an_issuers_lone_key_neither_mints_much_nor_freezes() {
     let (mut books, [a, b, _]) = (Books::new(), KEYS.map(|key| (BANK, key)));
     let (supply, mint) = (books.supply(), [(BANK, BOB, USD, 5_000)]);

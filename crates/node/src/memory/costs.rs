@@ -29,9 +29,9 @@ const ID_BYTES: u64 = 45 + 8;
 /// A claim on a reference, and its index. It stays in memory for up to `ENDED_CLAIM_S` after its end.
 const CLAIM_BYTES: u64 = 16 + 21;
 const ENDED_CLAIM_S: u64 = 15;
-/// The most that the undo log holds of a transfer, which is for a change of settings. It is kept for
-/// `RECENT_S`.
-const RECENT_BYTES: u64 = 240;
+/// The most that the undo log holds of a transfer, which is for one under a daily limit. It is kept
+/// for `RECENT_S`. A change of policy leaves more there, but makes no claim.
+const RECENT_BYTES: u64 = 330;
 const RECENT_S: u64 = 5;
 /// An entry, its part of the results tree and its movement, in the block that is being executed.
 const ENTRY_BYTES: u64 = 180;

@@ -342,10 +342,11 @@ impl Replay {
         }
         let twin = (reference, legs.to_vec(), resolver.is_some());
         if let Some(index) = guarded {
-            unless_any(
-                index as u8,
-                [(self.twins.get(&twin).is_some_and(is_running), DuplicateReference)],
-            )?;
+            let has_claim =
+                |leg: &Leg| self.claims.get(&(leg.from, reference)).is_some_and(is_running);
+            let is_twin =
+                self.twins.get(&twin).is_some_and(is_running) || legs.iter().all(has_claim);
+            unless_any(index as u8, [(is_twin, DuplicateReference)])?;
         }
         let spender = |&leg: &Leg| {
             let counts = resolver != Some(leg.from) && self.is_short_of_keys(leg.from, signers);

@@ -178,3 +178,28 @@ fn e8_a_genesis_with_more_currencies_than_a_byte_can_number_keeps_them_apart() {
     let amount = |currency| it.books.ledger.balance(wallet, currency, height).unwrap().0.amount;
     assert_eq!([late, early].map(amount), [RESERVE, 0]);
 }
+
+/// The builds of version 3 could not decode such an amendment, so they would refuse its batch.
+#[test]
+fn e25_only_version_4_takes_a_limit_on_holds_and_it_can_only_rise() {
+    let limit = |count| {
+        [Change::SetParameters(
+            Parameters::for_committee_of(4)
+                .with(tidewater_protocol::AddedParameter::MaxHolds, count),
+        )]
+    };
+    for version in [3, 4] {
+        let network = TestNetwork::new(4).founded_with_version(version);
+        let amendment = tidewater_protocol::Governance::new(&network.committee)
+            .draft(limit(200_000).into(), tidewater_testkit::START);
+        let entry = tidewater_protocol::GovernanceEntry::Amend(tidewater_protocol::Approved::new(
+            amendment,
+        ));
+        let verdict =
+            network.submission(entry, tidewater_testkit::START).check_fields(&network.committee);
+        let is_unknown = verdict.is_err_and(|it| it.to_string().contains("unknown or malformed"));
+        assert_eq!(is_unknown, version == 3);
+    }
+    let mut it = Council::of(4);
+    assert_eq!([99_999, 200_000].map(|count| it.amend(&limit(count))), [Err(Unworkable), Ok(())]);
+}
