@@ -95,6 +95,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [The ledger: one thread, no database](ledger.md)
 - [Compact rows, and an executor that did not get faster](compact-rows.md)
 - [Payments of several legs, wallet control and reserves](payments.md)
+- [Holds, and wallets with several keys](holds.md)
 - [One log, and an index of our own](segment-log-and-index.md), whose index chunks have replaced
 - [Snapshots, restarts and joining](snapshots-and-joining.md), replaced by rolling checkpoints
 - [Rolling checkpoints](rolling-checkpoints.md)
