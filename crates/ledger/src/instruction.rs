@@ -39,6 +39,7 @@ pub(crate) enum Body {
 impl Instruction {
     /// A batch's instructions, in order.
     pub fn all_of(batch: &Batch) -> Vec<Self> {
+        batch.warm();
         let named = batch.views().zip(batch.ids());
         let mut all = Vec::from_iter(named.map(|(it, &id)| Self::without_parties(it, id)));
         Self::hash_parties(&mut all);

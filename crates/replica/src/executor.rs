@@ -152,9 +152,10 @@ impl Executor {
                 .or_else(|| shared.instructions(header).map(Cow::from))?;
             let (first_position, lines) = (position, shared.ledger.write().apply(&instructions));
             position = position + lines.iter().filter_map(Line::outcome).count() as u64;
-            Some(Applied { first_position, instructions, lines })
+            let ids = instructions.iter().map(|instruction| instruction.id).collect();
+            Some(Applied { first_position, ids, lines })
         });
-        let (batches, records) = self.recorder.record(block, applied);
+        let (batches, records) = self.recorder.record(applied);
         if batches.len() < block.batches().len() {
             self.roll_back();
             return Err(self.lost_among(&block.batches()[batches.len()..]));

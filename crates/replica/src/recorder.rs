@@ -1,74 +1,121 @@
-//! Hashing a batch's results and encoding its lines, which need no ledger and take as long as
-//! applying it. In a large block, another thread does that while the executor applies the next batch.
+//! Hashing a batch's results and encoding its lines, which need no ledger. In a large block, another
+//! thread does that while the executor applies the next batches.
+//!
+//! The executor never waits for that thread, which may be short of a core. At the end of the block
+//! it does whatever is not done, even if the other has begun it.
 
-use std::borrow::Cow;
 use std::cell::OnceCell;
-use std::collections::VecDeque;
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use rayon::{ThreadPool, ThreadPoolBuilder};
 use tidewater_history::BatchRecord;
-use tidewater_ledger::{ExecutedBatch, Instruction, Line};
-use tidewater_protocol::{Block, Position};
+use tidewater_ledger::{ExecutedBatch, Line};
+use tidewater_protocol::{Position, TransferId};
 
-/// A block with fewer transfers takes under a millisecond, which is not worth waking a thread.
-const LARGE_BLOCK_TRANSFERS: u64 = 2_000;
+/// Fewer transfers take under half a millisecond, which is not worth waking a thread.
+const GROUP_TRANSFERS: usize = 2_000;
+/// A thread that is further behind gets no more.
+const QUEUED_GROUPS: usize = 16;
+
+type Recorded = (ExecutedBatch, BatchRecord);
+type Group = Vec<Weak<Mutex<Stage>>>;
 
 /// A batch that the ledger has applied.
-pub(crate) struct Applied<'a> {
+pub(crate) struct Applied {
     pub first_position: Position,
-    pub instructions: Cow<'a, [Instruction]>,
+    pub ids: Vec<TransferId>,
     pub lines: Vec<Line>,
 }
 
-impl Applied<'_> {
-    fn record(self) -> (ExecutedBatch, BatchRecord) {
-        let ids = self.instructions.iter().map(|instruction| instruction.id);
-        let batch = ExecutedBatch::new(self.first_position, ids, &self.lines);
+impl Applied {
+    fn record(&self) -> Recorded {
+        let batch = ExecutedBatch::new(self.first_position, self.ids.iter().copied(), &self.lines);
         let record = BatchRecord::new(&batch, &self.lines);
         (batch, record)
     }
 }
 
 #[derive(Default)]
+enum Stage {
+    Applied(Arc<Applied>),
+    Recorded(Recorded),
+    #[default]
+    Taken,
+}
+
+#[derive(Default)]
 pub(crate) struct Recorder {
-    /// One thread, from the first large block on. `None` if the system would not start it.
-    helper: OnceCell<Option<ThreadPool>>,
+    /// To the other thread, from the first large block on.
+    groups: OnceCell<SyncSender<Group>>,
 }
 
 impl Recorder {
-    /// Draws the block's batches on this thread, and gives what came of them, in order.
-    pub fn record<'a>(
+    /// Draws a block's batches on this thread, and gives what came of them, in order.
+    pub fn record(
         &self,
-        block: &Block,
-        batches: impl Iterator<Item = Applied<'a>>,
+        batches: impl Iterator<Item = Applied>,
     ) -> (Vec<ExecutedBatch>, Vec<BatchRecord>) {
-        let transfers: u64 = block.batches().iter().map(|it| u64::from(it.transfer_count)).sum();
-        let Some(helper) = (transfers >= LARGE_BLOCK_TRANSFERS).then(|| self.helper()).flatten()
-        else {
-            return batches.map(Applied::record).unzip();
-        };
-        let (waiting, done) = (Mutex::new(VecDeque::new()), Mutex::new(Vec::new()));
-        let record_next = || {
-            let (index, batch): (usize, Applied) = waiting.lock().pop_front()?;
-            let recorded = batch.record();
-            done.lock().push((index, recorded));
-            Some(())
-        };
-        helper.in_place_scope(|scope| {
-            for batch in batches.enumerate() {
-                waiting.lock().push_back(batch);
-                scope.spawn(|_| _ = record_next());
+        let (mut stages, mut offered, mut transfers) = (Vec::new(), 0, 0);
+        for batch in batches {
+            if transfers >= GROUP_TRANSFERS {
+                let group = stages[offered..].iter().map(Arc::downgrade).collect();
+                _ = self.groups.get_or_init(start_thread).try_send(group);
+                (offered, transfers) = (stages.len(), 0);
             }
-            while record_next().is_some() {}
-        });
-        let mut done = done.into_inner();
-        done.sort_unstable_by_key(|&(index, _)| index);
-        done.into_iter().map(|(_, recorded)| recorded).unzip()
+            transfers += batch.lines.len();
+            stages.push(Arc::new(Mutex::new(Stage::Applied(batch.into()))));
+        }
+        // From the far end, so that the two threads meet only once.
+        let recorded = Vec::from_iter(stages.into_iter().rev().map(|stage| take(&stage)));
+        recorded.into_iter().rev().unzip()
     }
+}
 
-    fn helper(&self) -> Option<&ThreadPool> {
-        let builder = || ThreadPoolBuilder::new().num_threads(1).thread_name(|_| "results".into());
-        self.helper.get_or_init(|| builder().build().ok()).as_ref()
+fn take(stage: &Mutex<Stage>) -> Recorded {
+    let stage = std::mem::take(&mut *stage.lock());
+    match stage {
+        Stage::Applied(batch) => batch.record(),
+        Stage::Recorded(recorded) => recorded,
+        Stage::Taken => unreachable!("each is taken once"),
+    }
+}
+
+fn record_ahead(stage: &Mutex<Stage>) {
+    let batch = match &*stage.lock() {
+        Stage::Applied(batch) => batch.clone(),
+        _ => return,
+    };
+    let recorded = batch.record();
+    *stage.lock() = Stage::Recorded(recorded);
+}
+
+/// It ends with its sender. If the system will not start it, the executor does without.
+fn start_thread() -> SyncSender<Group> {
+    let (sender, groups) = sync_channel::<Group>(QUEUED_GROUPS);
+    let wanted = groups.into_iter().flatten().filter_map(|stage| stage.upgrade());
+    let work = || wanted.for_each(|stage| record_ahead(&stage));
+    _ = std::thread::Builder::new().name("results".into()).spawn(work);
+    sender
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_results_are_the_same_whether_or_not_the_other_thread_ever_runs() {
+        let batch = |number: u8| Applied {
+            first_position: Position(500 * u64::from(number)),
+            ids: vec![TransferId([number; 32]); 500],
+            lines: vec![Line::Applied(Default::default()); 500],
+        };
+        let (sender, _never_read) = sync_channel(QUEUED_GROUPS);
+        for recorder in [Recorder::default(), Recorder { groups: sender.into() }] {
+            let (executed, records) = recorder.record((0..100).map(batch));
+            let expected = (0..100).map(|number| batch(number).record().0.root());
+            assert!(executed.iter().map(ExecutedBatch::root).eq(expected));
+            assert_eq!(records.len(), 100);
+        }
     }
 }
