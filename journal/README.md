@@ -105,6 +105,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [Execution records that do not fit in a message](large-records.md), replaced by chunks
 - [Chunks: history that is the same on every validator](chunks.md)
 - [One repair loop, and a write log without an index](one-repair-loop.md)
+- [Old history at the speed of new: signposts, audits in parts, and refills](old-history.md)
 - [An archive that stands alone](an-archive-that-stands-alone.md)
 - [A review of trimming, repair and "whole"](review-of-repair.md)
 - [A review of the archive and of the read path](review-of-the-archive.md)

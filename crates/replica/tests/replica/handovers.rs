@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
+use tidewater_audit::{ArchivedHistory, Audit, Source};
 use tidewater_history::{Caching, FileId};
 use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::{
@@ -30,7 +31,10 @@ fn history() -> History {
 
 /// The last three blocks are `gap` apart.
 fn history_with(change: Change, gap: Duration) -> History {
-    let mut history = History::new();
+    ended(History::new(), change, gap)
+}
+
+fn ended(mut history: History, change: Change, gap: Duration) -> History {
     history.blocks.truncate(LAST.0 as usize - 1);
     let network = &history.network;
     let (governance, mut parent) = (Governance::new(&network.committee), history.block(LAST - 1));
@@ -454,4 +458,38 @@ fn a3_a_crash_between_a_handover_and_its_seal_leaves_an_archive_that_reaches_the
         let is_reached = (sealed.0 + 1..=LAST.0).all(|it| store.holds_block(Height(it)));
         assert!(is_reached, "the archive ends before the handover");
     });
+}
+
+#[test]
+fn an_audit_passes_a_handover_from_a_checkpoint_before_it_or_at_it() {
+    let shorter = Parameters { max_batch_lifetime_ms: 10_000, ..Parameters::for_committee_of(4) };
+    let history = ended(History::heavy(), Change::SetParameters(shorter), Duration::from_millis(1));
+    let TestNetwork { committee, opening_balances, .. } = &history.network;
+    for archived_early in [0, LAST.0 - 1] {
+        let mut rig = Rig::archiving(&history, Arc::default());
+        rig.run_sealed_to(archived_early);
+        rig.run_to(LAST.0 - 1);
+        let (mut rig, handover) = execute_the_last(rig);
+        enter(&mut rig, &handover);
+        rig.keep();
+        let vote = rig.replica.cutter.take_seal().unwrap().vote(Epoch(1));
+        let seal = history.network.certify_in(rig.reader().epochs().newest(), vote);
+        assert!(rig.write([Write::Seal(Verified::assume(seal)), Write::Commit(next_commit(&rig))]));
+        rig.tend();
+        rig.now += Duration::from_secs(600);
+        rig.tend();
+
+        let mut source = ArchivedHistory::open(rig.archive()).unwrap();
+        let (kept, genesis) =
+            (source.kept().unwrap(), || Audit::new(committee.clone(), opening_balances));
+        assert_eq!(kept[0].cut.last_height == LAST, archived_early == 0);
+        let whole = genesis().run(&mut source, LAST + 3, |_| {}).unwrap();
+        assert_eq!(
+            genesis().run_in_parts(&mut source, LAST + 3, (&kept, 9), |_| {}).unwrap(),
+            whole
+        );
+        let audit = Audit::from_checkpoint(committee.clone(), &mut source, &kept[0]).unwrap();
+        let rest = audit.run(&mut source, LAST + 3, |_| {}).unwrap();
+        assert_eq!((rest.block, rest.epoch), (whole.block, Epoch(1)));
+    }
 }
