@@ -7,7 +7,7 @@ Validators and clients shared four cores of a machine whose load was 30 to 120, 
 
 | | 48063309 | now | wanted |
 |---|---|---|---|
-| an old statement of about 100 lines, with 4,800 movements after it, from a bucket | failed: the first page took over 10 s | 116 lines: 16 s, 1,061 requests, 8.3 MB | 1 s, 10 MB |
+| an old statement of about 100 lines, with 4,800 movements after it, from a bucket | failed even for 5 lines: a page took over 10 s | 116 lines: 16 s, 1,061 requests, 8.3 MB | 1 s, 10 MB |
 | the same from a local disk | | 77 ms | |
 | a network whose quorum was restored from backups, with history only in buckets, is ready | 58 s | 3 s | |
 | refill from peers' disks, MB/s | 130, 130, 130 | 350, 205, 360 | 400 |
