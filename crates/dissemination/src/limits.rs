@@ -26,7 +26,7 @@ const LONGEST_LATE_AFTER: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Limits {
     pub config: Config,
-    block_interval: Duration,
+    pub block_interval: Duration,
     /// The time between one author's batches (D3).
     pub batch_interval: Duration,
     /// The least time between them, even if they are full, so that blocks can carry them (D3).
@@ -39,6 +39,8 @@ pub(crate) struct Limits {
     /// See [`Parameters::time_for_a_batch`].
     pub time_for_a_batch: Duration,
     pub quorum_round_trip: Duration,
+    /// How long a quorum takes to vouch for a batch, beyond the time on the wire.
+    pub quorum_delay: Duration,
     /// A batch that is sealed whole block intervals after this waits least for a block.
     pub beat: Option<Timestamp>,
     pub epoch: Epoch,
@@ -68,6 +70,7 @@ impl Limits {
             max_clock_skew: parameters.max_clock_skew(),
             time_for_a_batch: parameters.time_for_a_batch(),
             quorum_round_trip: Duration::ZERO,
+            quorum_delay: Duration::ZERO,
             beat: None,
             epoch: committee.epoch(),
             me,
@@ -180,8 +183,9 @@ impl Limits {
 
     /// How long a batch may wait for a proposal, and then for its commit (D9). On the fast way it
     /// needs three one-way trips, and waits up to a block interval for statements and one for a block.
+    /// Bundles would only slow a busy quorum further, so that gets twice the delay that it last had.
     pub fn late_after(&self) -> Duration {
-        (3 * (self.quorum_round_trip / 2 + self.block_interval))
+        (3 * (self.quorum_round_trip / 2 + self.block_interval) + 2 * self.quorum_delay)
             .clamp(LEAST_LATE_AFTER, LONGEST_LATE_AFTER)
     }
 

@@ -27,6 +27,7 @@ mod action;
 mod blocks;
 mod config;
 mod dating;
+mod delay;
 mod election;
 mod evidence;
 mod handshake;

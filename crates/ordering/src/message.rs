@@ -58,6 +58,8 @@ pub enum Message {
     /// "I sit out this round, and may not sign a timeout to say so" (S8). Binds the sender to
     /// nothing, and only asks that the round be closed (L8).
     Abstention(Round),
+    /// The sender takes this many microseconds to vouch for a batch (L11). From version 4.
+    Delay(u32),
 }
 
 /// A block, and the proofs that entitle its sender to propose it.
@@ -189,6 +191,7 @@ impl Message {
             Self::Rival(_) => "rival",
             Self::DoubleProposal(_) => "double-proposal",
             Self::Abstention(_) => "abstention",
+            Self::Delay(_) => "delay",
         }
     }
 }

@@ -6,8 +6,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tidewater_protocol::{Committee, Now, Recipients, Timestamp, Uptime, ValidatorIndex};
+use tidewater_protocol::{
+    BatchHeader, Committee, Now, Recipients, Timestamp, Uptime, ValidatorIndex,
+};
 
+use crate::delay::{Delays, reached_by};
 use crate::lag::Lag;
 use crate::outbox::Outbox;
 use crate::{Message, Pong};
@@ -46,6 +49,25 @@ struct Peer {
     to_leader: Option<Duration>,
 }
 
+/// What a peer's own pings have shown.
+#[derive(Clone, Copy, Debug, Default)]
+struct Heard {
+    /// How old its last three looked when they came, newest first. A clock that is ahead makes that negative.
+    ages_us: Option<[i64; 3]>,
+    /// The delay that followed the last (L11).
+    delay: Option<Duration>,
+    /// What is left of earlier ones. A slow checker is quick once all spare it, and they must not
+    /// all name it again at once.
+    former_delay: Duration,
+}
+
+impl Heard {
+    /// When something that the peer sent at `sent_at` would have come, if it had met no queue.
+    fn earliest_arrival(&self, sent_at: Timestamp) -> Option<Timestamp> {
+        Some(Timestamp(sent_at.0.saturating_add_signed(self.ages_us?.into_iter().min()?)))
+    }
+}
+
 impl Peer {
     fn sorted(&self) -> [Duration; 3] {
         let mut sorted = self.round_trips;
@@ -66,9 +88,16 @@ pub(crate) struct QuorumRoundTrip {
 #[derive(Debug)]
 pub(crate) struct Peers {
     peers: Vec<Option<Peer>>,
-    /// How old each peer's last ping looked when it came.
-    clock_lags: Vec<Duration>,
+    heard: Vec<Heard>,
+    delays: Delays,
+    /// As of the last ping.
+    own_delay: Option<Duration>,
+    /// By how much that was over twice the delay of f+1 peers.
+    excess_delay: Duration,
+    /// Members of version 3 may not know the message.
+    tells_delay: bool,
     quorum: usize,
+    one_honest: usize,
     interval: Duration,
     /// When this process sent its last pings, oldest first.
     pings: VecDeque<Now>,
@@ -89,7 +118,12 @@ impl Peers {
     pub fn new(committee: &Committee, now: Uptime) -> Self {
         Self {
             peers: vec![None; committee.size()],
-            clock_lags: vec![Duration::ZERO; committee.size()],
+            heard: vec![Heard::default(); committee.size()],
+            delays: Delays::default(),
+            own_delay: None,
+            excess_delay: Duration::ZERO,
+            tells_delay: committee.configuration().version >= 4,
+            one_honest: committee.one_honest(),
             quorum: committee.quorum(),
             interval: Duration::from_millis(10 * committee.size().max(100) as u64),
             pings: VecDeque::new(),
@@ -118,6 +152,13 @@ impl Peers {
             }
             self.pings.push_back(now);
             out.send(Recipients::All, Message::Ping(now.ledger));
+            self.own_delay = self.delays.take(self.one_honest).filter(|_| self.tells_delay);
+            let both = self.own_delay.zip(self.peers_delay(now.uptime));
+            self.excess_delay =
+                both.map_or(Duration::ZERO, |(own, theirs)| own.saturating_sub(2 * theirs));
+            if let Some(delay_us) = self.own_delay.and_then(|it| it.as_micros().try_into().ok()) {
+                out.send(Recipients::All, Message::Delay(delay_us));
+            }
             self.ping_at = out.wake_after(interval);
         }
         is_due
@@ -137,12 +178,49 @@ impl Peers {
     }
 
     pub fn on_ping(&mut self, peer: ValidatorIndex, sent_at: Timestamp, now: Timestamp) {
-        self.clock_lags[peer.as_usize()] = now.since(sent_at);
+        let heard = &mut self.heard[peer.as_usize()];
+        let newest = now.0.wrapping_sub(sent_at.0).cast_signed();
+        let [last, older, _] = heard.ages_us.unwrap_or([newest; 3]);
+        heard.ages_us = Some([newest, last, older]);
+        heard.former_delay = heard.former_delay.max(heard.delay.take().unwrap_or_default()) / 2;
+    }
+
+    pub fn on_delay(&mut self, peer: ValidatorIndex, delay_us: u32) {
+        self.heard[peer.as_usize()].delay = Some(Duration::from_micros(delay_us.into()));
+    }
+
+    pub fn on_vouched(&mut self, header: &BatchHeader, me: ValidatorIndex, now: Timestamp) {
+        let heard = self.heard.get(header.author.as_usize());
+        if let Some(due_at) = heard.and_then(|it| it.earliest_arrival(header.not_before))
+            // One that a partition or a restart has held up says nothing of the present.
+            && now.since(due_at) <= self.memory()
+        {
+            self.delays.note(header.author, now.since(due_at), !header.excused.contains(me));
+        }
+    }
+
+    /// L11: our own delay, or that of f+1 peers if it is longer. No leader can stretch it.
+    pub fn quorum_delay(&self, now: Uptime) -> Duration {
+        self.peers_delay(now).max(self.own_delay).unwrap_or_default()
+    }
+
+    fn peers_delay(&self, now: Uptime) -> Option<Duration> {
+        let heard = (0..).map(ValidatorIndex).zip(&self.heard);
+        reached_by(
+            self.one_honest,
+            heard.filter_map(|(peer, it)| self.live(peer, now).and(it.delay)),
+        )
     }
 
     /// At most how far a peer's clock is behind ours, by its own word.
     pub fn clock_lag(&self, peer: ValidatorIndex) -> Duration {
-        self.clock_lags[peer.as_usize()]
+        let [age_us, ..] = self.heard[peer.as_usize()].ages_us.unwrap_or_default();
+        Duration::from_micros(age_us.try_into().unwrap_or(0))
+    }
+
+    /// When a ping would have come that the peer sent at `sent_at`, by its own word.
+    pub fn earliest_arrival(&self, peer: ValidatorIndex, sent_at: Timestamp) -> Timestamp {
+        self.heard[peer.as_usize()].earliest_arrival(sent_at).unwrap_or(sent_at)
     }
 
     /// Notes the answer to a ping, and says whether this process sent that ping. An answer to an
@@ -207,19 +285,25 @@ impl Peers {
         self.live(peer, now)?.claim
     }
 
-    /// What this validator would claim: slow checks and a lag in execution count as distance (L3).
+    /// What this validator would claim: slow checks, and a lag in executing or vouching, count as distance (L3).
     /// The checks' part is capped, so that the lead stays put when every machine is busy.
     pub fn own_claim(&self) -> Option<Duration> {
         let distance = self.quorum_round_trip?.best;
         let slowness = (self.check_time.value * CHECKS_IN_LEADERS_DELAY).min(distance / 2);
-        Some(distance + slowness + self.execution_lag.value)
+        Some(distance + slowness + self.execution_lag.value.max(self.excess_delay))
     }
 
-    /// How long news of ours takes to reach the leader by way of each peer, by their word.
-    pub fn ways_to_leader(&self, now: Uptime) -> impl Iterator<Item = (Duration, ValidatorIndex)> {
-        (0..).map(ValidatorIndex).take(self.peers.len()).filter_map(move |peer| {
+    /// How long word of our batch takes to reach the leader by way of each peer, by their own account.
+    /// One that has told no delay is taken to have the `usual` one.
+    pub fn ways_to_leader(
+        &self,
+        usual: Duration,
+        now: Uptime,
+    ) -> impl Iterator<Item = (Duration, ValidatorIndex)> {
+        (0..).map(ValidatorIndex).zip(&self.heard).filter_map(move |(peer, heard)| {
             let known = self.live(peer, now)?;
-            Some(((known.sorted()[1] + known.to_leader?) / 2, peer))
+            let delay = heard.delay.unwrap_or(usual).max(heard.former_delay);
+            Some(((known.sorted()[0] + known.to_leader?) / 2 + delay, peer))
         })
     }
 

@@ -106,8 +106,12 @@ impl Proposer {
 
     pub fn propose(&mut self, block: Arc<Block>, view: &View, out: &mut Outbox) {
         out.push(Action::Sign(Unsigned::Proposal(block, view.sync_info().clone(), None)));
-        out.wake_after(view.timing.block_interval());
-        self.proposed_at = Some(view.now);
+        // Authors aim at a block that is several ticks away (L10), so a late timer must not move the beat.
+        let tick = view.timing.block_interval();
+        let on_beat = self.proposed_at.map(|last| last + tick);
+        let proposed_at = on_beat.filter(|&at| view.now.since(at) < tick / 4).unwrap_or(view.now);
+        out.is_due(proposed_at + tick);
+        self.proposed_at = Some(proposed_at);
     }
 
     pub fn on_proposed(&mut self, proposal: Proposal) {

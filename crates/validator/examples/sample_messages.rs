@@ -125,6 +125,7 @@ impl Story {
             Ordering::Blocks(vec![self.block.clone()]),
             Ordering::Rival(rival),
             Ordering::Abstention(block.round),
+            Ordering::Delay(25_000),
             Ordering::DoubleProposal(
                 DoubleProposal { first: proposal.signed(), second: rival }.into(),
             ),

@@ -17,9 +17,9 @@ const NEEDED_FOR_EACH_SPARE: usize = 5;
 pub(crate) struct Checkers {
     /// It has everyone's statements to verify, and is spared the checking if others can do it.
     pub leader: Option<ValidatorIndex>,
-    /// A quorum whose statements on our batches reach the leader first, by their own account.
-    pub quickest: SignerSet,
-    /// Those on whose word our last batch was ordered. They are likely to be up and near.
+    /// The order in which statements on our batches reach the leader, by the signers' own account.
+    pub ranking: Vec<ValidatorIndex>,
+    /// The quickest of those on whose word our last batch was ordered.
     prompt: Vec<ValidatorIndex>,
     prompt_until: Uptime,
     cautious_until: Uptime,
@@ -28,11 +28,18 @@ pub(crate) struct Checkers {
 }
 
 impl Checkers {
-    pub fn answered(&mut self, step: &Step, signers: &SignerSet) {
-        let are_quickest_sound = self.quickest.iter().all(|it| signers.contains(it));
-        let is_known = are_quickest_sound && !self.quickest.is_empty();
-        let prompt = if is_known { &self.quickest } else { signers };
-        self.prompt = prompt.iter().filter(|&signer| signer != step.limits.me).collect();
+    /// Any signer may have been excused, so having signed does not show that it checks quickly. And
+    /// any may lie about its delay, so its rank does not show that it signs. It takes both.
+    pub fn answered(&mut self, step: &Step, committee: &Committee, signers: &SignerSet) {
+        let mut prompt = signers.clone();
+        prompt.remove(step.limits.me);
+        for &slow in self.ranking.iter().skip(committee.quorum()).rev() {
+            // One more than is named, so that the leader can be spared.
+            if prompt.len() > named_peers(committee) + 1 {
+                prompt.remove(slow);
+            }
+        }
+        self.prompt = prompt.iter().collect();
         self.prompt_until = step.now + step.limits.timely_within();
     }
 
@@ -65,7 +72,7 @@ impl Checkers {
     }
 
     fn all_but_a_few(&self, step: &Step, committee: &Committee) -> Excused {
-        let others = committee.max_faulty() + committee.one_honest() / NEEDED_FOR_EACH_SPARE;
+        let others = named_peers(committee);
         let is_spared = |peer| Some(peer) == self.leader && self.prompt.len() > others;
         let free = self.in_turn(&self.prompt, step).filter(|&peer| !is_spared(peer));
         let named = free.take(others).chain([step.limits.me]);
@@ -103,4 +110,9 @@ impl Checkers {
         let (before, after) = validators.split_at(turn % validators.len().max(1));
         after.iter().chain(before).copied()
     }
+}
+
+/// How many checkers an author names beside itself.
+fn named_peers(committee: &Committee) -> usize {
+    committee.max_faulty() + committee.one_honest() / NEEDED_FOR_EACH_SPARE
 }

@@ -1,6 +1,7 @@
 //! The author's side: telling admission how much room there is, and getting each transfer into a
 //! batch, ours or another's, until it is executed or past its deadline.
 
+mod aim;
 mod allowance;
 mod checkers;
 mod hand_off;

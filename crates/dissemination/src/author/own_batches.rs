@@ -6,6 +6,7 @@ use tidewater_protocol::{
     Batch, BatchDigest, BatchHeader, Bundle, SignerSet, TransferId, Uptime, ValidatorIndex,
 };
 
+use super::aim::Aim;
 use crate::Message;
 use crate::action::Step;
 use crate::limits::Limits;
@@ -17,6 +18,7 @@ pub(crate) struct OwnBatches {
     waiting: BTreeSet<(Uptime, BatchDigest)>,
     /// How many of those have never been proposed.
     unordered_count: u32,
+    pub aim: Aim,
 }
 
 pub(crate) struct OwnBatch {
@@ -58,13 +60,14 @@ impl OwnBatches {
     }
 
     /// Begins the wait for a batch's commit. Only its first proposal gains time, and says `true`.
-    pub fn proposed(&mut self, now: Uptime, digest: &BatchDigest) -> bool {
+    pub fn proposed(&mut self, step: &Step, digest: &BatchDigest) -> bool {
         let Some(own) = self.batches.get_mut(digest).filter(|own| !own.is_proposed) else {
             return false;
         };
         self.waiting.remove(&(own.waits_since, *digest));
-        self.waiting.insert((now, *digest));
-        (own.waits_since, own.is_proposed) = (now, true);
+        self.waiting.insert((step.now, *digest));
+        self.aim.proposed(step.now.since(own.waits_since), step.limits.block_interval);
+        (own.waits_since, own.is_proposed) = (step.now, true);
         self.unordered_count -= 1;
         true
     }

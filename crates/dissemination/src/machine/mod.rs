@@ -12,8 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Batch, BatchDigest, BatchHeader, Committee, Height, Now, Recipients, SignerSet, Timestamp,
-    Transfer, TransferId, Uptime, ValidatorIndex, Verified,
+    Batch, BatchDigest, BatchHeader, Committee, Height, Now, Recipients, Timestamp, Transfer,
+    TransferId, Uptime, ValidatorIndex, Verified,
 };
 
 use self::granting::Waits;
@@ -293,12 +293,19 @@ impl Dissemination {
         self.limits.quorum_round_trip = round_trip;
     }
 
-    /// Says when a batch had to be sealed to just make it into the last block, and on whose word
-    /// (D3, D8).
-    pub fn set_beat(&mut self, now: Now, beat: Option<(Uptime, SignerSet)>) {
-        let (beat, quickest) = beat.unzip();
-        self.author.checkers.quickest = quickest.unwrap_or_default();
-        self.limits.beat = beat.map(|beat| now.ledger - now.uptime.since(beat));
+    /// Says how long a quorum takes to vouch for a batch, beyond the time on the wire (D9).
+    pub fn set_quorum_delay(&mut self, delay: Duration) {
+        self.limits.quorum_delay = delay;
+    }
+
+    /// Says when the last block came, and how soon a block could come that holds each signer's word
+    /// on a new batch of ours, quickest first (D3, D8).
+    pub fn set_beat(&mut self, now: Now, block_at: Uptime, ways: &[(Duration, ValidatorIndex)]) {
+        self.author.checkers.ranking = ways.iter().map(|&(_, signer)| signer).collect();
+        let aim = &mut self.author.batches.aim;
+        aim.guess = ways.get(self.committee.quorum() - 1).map(|&(way, _)| way);
+        let lead = aim.lead(self.limits.block_interval);
+        self.limits.beat = lead.map(|lead| now.ledger - now.uptime.since(block_at) - lead);
     }
 
     /// Says how long a round trip usually takes to each peer that has answered recently (D8, D13).

@@ -45,6 +45,19 @@ fn d9_a_batch_that_is_unordered_after_half_a_second_is_certified_in_a_bundle() {
 }
 
 #[test]
+fn d9_a_slow_quorum_gets_no_bundle_for_up_to_two_seconds() {
+    for (delay_ms, late_after_ms) in [(600, 1_200), (60_000, 2_000)] {
+        let mut cluster = without_statements(Cluster::new(4));
+        cluster.input(0, |machine, _, _| machine.set_quorum_delay(ms(delay_ms)));
+        cluster.submit_one(0);
+        cluster.run(ms(late_after_ms - 100));
+        assert_eq!(cluster.sent_of("bundle").count(), 0);
+        cluster.run(ms(300));
+        assert_eq!(cluster.bundles.len(), 1);
+    }
+}
+
+#[test]
 fn d9_bundles_alone_carry_a_steady_load_at_two_a_second() {
     for size in [4, 100] {
         let mut cluster = without_statements(Cluster::new(size));

@@ -40,6 +40,7 @@ impl Ordering {
     /// Notes that this validator vouches for a batch: it is synced, and checked unless we are excused.
     pub fn on_vouched(&mut self, now: Now, header: BatchHeader, actions: &mut Vec<Action>) {
         self.begin(now);
+        self.view.peers.on_vouched(&header, self.view.me, now.ledger);
         let batch = BatchKey::of(&header);
         if !self.blocks.chain().is_settled(&batch) {
             self.pool.stater.on_vouched(batch, header);
@@ -145,6 +146,7 @@ impl Ordering {
             Message::Vote(vote) => return self.on_vote(vote),
             Message::CommitVote(vote) => return self.votes.on_commit_vote(vote, view, out),
             Message::Ping(sent_at) => return self.on_ping(from, sent_at),
+            Message::Delay(delay_us) => return self.view.peers.on_delay(from, delay_us),
             Message::Fetch(fetch) => return self.blocks.on_fetch(from, fetch, view, out),
 
             Message::Proposal(proposal) => {

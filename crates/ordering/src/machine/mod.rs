@@ -150,9 +150,15 @@ impl Ordering {
         self.view.peers.quorum_round_trip().map(|measured| measured.best)
     }
 
-    /// When a batch had to be sealed here to just make it into the last block, and on whose word.
-    pub fn sealing_beat(&self) -> Option<(Uptime, SignerSet)> {
+    /// When the last block came, and how soon one could that holds each signer's word on a new batch
+    /// of ours, quickest first.
+    pub fn sealing_beat(&self) -> (Uptime, Vec<(Duration, ValidatorIndex)>) {
         self.pool.stater.sealing_beat(&self.view)
+    }
+
+    /// How long a quorum takes to vouch for a batch, beyond the time on the wire (L11).
+    pub fn quorum_delay(&self) -> Duration {
+        self.view.peers.quorum_delay(self.view.now)
     }
 
     /// When leaders were lately deposed, for the next epoch's [`Restored`] (L3).

@@ -5,8 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    BatchHeader, Block, LinkSigner, Rank, Recipients, Row, SignerSet, StorageStatement, Uptime,
-    ValidatorIndex,
+    BatchHeader, Block, LinkSigner, Rank, Recipients, Row, StorageStatement, Uptime, ValidatorIndex,
 };
 
 use super::collector::Collector;
@@ -58,8 +57,8 @@ impl Stater {
 
     /// The leader's block has come. It answers our statements, and sets the beat for the next.
     pub fn on_proposal(&mut self, block: &Block, view: &View) {
-        let way = view.peers.clock_lag(block.header().proposer);
-        self.beat = view.now.min(view.clocks.uptime_at(block.timestamp() + way));
+        let due_at = view.peers.earliest_arrival(block.header().proposer, block.timestamp());
+        self.beat = view.now.min(view.clocks.uptime_at(due_at));
         (self.block, self.block_at, self.unanswered_since) =
             (block.reference().rank(), view.now, None);
     }
@@ -137,30 +136,33 @@ impl Stater {
     }
 
     /// A statement that leaves a round trip before a block comes has just made it into that block.
-    /// Keeping to that beat, with a fifth of a tick to spare, saves up to half a tick on average.
+    /// Keeping to that beat, with a little to spare, saves up to half a tick on average.
     fn next_beat(&self, view: &View) -> Uptime {
         let tick = view.timing.block_interval();
-        let lead = view.leader_round_trip().unwrap_or_default() + tick / 5;
+        let lead = view.leader_round_trip().unwrap_or_default() + spare(tick);
         let earliest = view.now + tick / 2;
         let tick_us = tick.as_micros().max(1);
         let past_beat_us = (earliest + lead).since(self.beat).as_micros() % tick_us;
         earliest + Duration::from_micros((tick_us - past_beat_us) as u64)
     }
 
-    /// When a batch of ours had to be sealed for a quorum's statements to just make it into the last
-    /// block. Keeping to that beat saves as much again, if its checkers are in that quorum.
-    pub fn sealing_beat(&self, view: &View) -> Option<(Uptime, SignerSet)> {
-        let (timing, round_trip) = (&view.timing, view.leader_round_trip()?);
-        let own = (round_trip / 2, view.me);
-        let mut ways: Vec<_> = view.peers.ways_to_leader(view.now).chain([own]).collect();
-        ways.sort_unstable();
-        let (way, _) = *ways.get(view.committee.quorum() - 1)?;
-        let quickest =
-            ways.iter().filter(|(it, _)| *it <= way).map(|&(_, signer)| signer).collect();
-        let storing = timing.step() - timing.quorum_round_trip();
+    /// When the last block came, and how soon one could that holds each signer's word on a new batch
+    /// of ours, quickest first. Sealing to that beat saves as much again.
+    pub fn sealing_beat(&self, view: &View) -> (Uptime, Vec<(Duration, ValidatorIndex)>) {
+        let Some(round_trip) = view.leader_round_trip() else { return (self.beat, Vec::new()) };
+        let (timing, tick) = (&view.timing, view.timing.block_interval());
         // Pushing a tick's worth to everyone takes about half a tick.
-        let tick = timing.block_interval();
-        let beat = self.beat - round_trip / 2 - way - storing - tick * 2 / 3;
-        (tick == view.committee.parameters().block_interval()).then_some((beat, quickest))
+        let usual_delay = timing.step() - timing.quorum_round_trip() + tick / 2;
+        let ways =
+            view.peers.ways_to_leader(usual_delay, view.now).chain([(round_trip / 2, view.me)]);
+        let and_back = |(way, signer)| (way + spare(tick) + round_trip / 2, signer);
+        let mut ways: Vec<_> = ways.map(and_back).collect();
+        ways.sort_unstable();
+        (self.beat, ways)
     }
+}
+
+/// How long before a block a statement should reach the leader, which has yet to verify it.
+fn spare(tick: Duration) -> Duration {
+    tick / 5
 }

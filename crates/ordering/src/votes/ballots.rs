@@ -92,12 +92,15 @@ impl<S: Ballot> Ballots<S> {
             return None;
         }
         let count = self.count_mut(statement)?;
-        let credible = count.tally.signers().iter().filter(|&signer| !liars.contains(signer));
-        let is_ready = !count.is_being_checked
-            && count.tally.is_full(committee)
-            && credible.count() >= committee.quorum();
+        let is_ready = count.is_ready(committee, liars);
         count.is_being_checked |= is_ready;
         is_ready.then(|| count.tally.clone())
+    }
+
+    /// The highest that has votes enough for a check, and is in none.
+    pub fn highest_waiting(&self, committee: &Committee, liars: &SignerSet) -> Option<S> {
+        let mut counts = self.contests.values().rev().flat_map(|contest| &contest.counts);
+        counts.find(|it| it.is_ready(committee, liars)).map(|it| *it.tally.statement())
     }
 
     /// How many have voted for `statement`.
@@ -204,6 +207,13 @@ impl Ballots<Vote> {
 }
 
 impl<S: Ballot> Count<S> {
+    fn is_ready(&self, committee: &Committee, liars: &SignerSet) -> bool {
+        let credible = self.tally.signers().iter().filter(|&signer| !liars.contains(signer));
+        !self.is_being_checked
+            && self.tally.is_full(committee)
+            && credible.count() >= committee.quorum()
+    }
+
     fn vote_of(&self, voter: ValidatorIndex) -> Option<Signed<S>> {
         self.tally.signers().contains(voter).then_some(())?;
         Some(Signed { statement: *self.tally.statement(), share: self.tally.share_of(voter)? })

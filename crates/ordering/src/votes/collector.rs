@@ -7,6 +7,7 @@ use tidewater_protocol::{
 use super::ballots::Ballots;
 use crate::job::Task;
 use crate::outbox::Outbox;
+use crate::timing::BLOCKS_PER_STEP;
 use crate::view::View;
 use crate::{DoubleVote, Message, SyncInfo};
 
@@ -18,6 +19,7 @@ const KEPT_ROUNDS: u64 = 3;
 pub(crate) struct VoteCollector {
     pub(super) votes: Ballots<Vote>,
     pub(super) commit_votes: Ballots<CommitVote>,
+    running_commit_checks: u32,
     /// Those against whom evidence is being checked, or has been reported.
     accused: SignerSet,
     /// A final block's rank, and the peers that have shown its proof and no QC as high.
@@ -27,7 +29,8 @@ pub(crate) struct VoteCollector {
 impl VoteCollector {
     pub fn new(committee: &Committee) -> Self {
         let (votes, commit_votes) = (Ballots::new(committee), Ballots::new(committee));
-        Self { votes, commit_votes, accused: SignerSet::default(), lacking: Default::default() }
+        let (running_commit_checks, accused, lacking) = Default::default();
+        Self { votes, commit_votes, running_commit_checks, accused, lacking }
     }
 
     pub fn on_vote(&mut self, vote: Signed<Vote>, view: &View, out: &mut Outbox) {
@@ -52,9 +55,13 @@ impl VoteCollector {
         }
     }
 
+    /// A commit certificate proves all blocks below it, so a slow validator checks only the highest.
     fn check_commit_votes(&mut self, vote: CommitVote, view: &View, out: &mut Outbox) {
         let liars = view.suspects.banned();
-        if let Some(tally) = self.commit_votes.start_check(&vote, &view.committee, liars) {
+        if self.running_commit_checks < BLOCKS_PER_STEP
+            && let Some(tally) = self.commit_votes.start_check(&vote, &view.committee, liars)
+        {
+            self.running_commit_checks += 1;
             out.run(Task::CommitVotes { tally, ignoring: liars.clone() });
         }
     }
@@ -68,7 +75,12 @@ impl VoteCollector {
     /// The same for commit votes.
     pub fn on_commit_votes_checked(&mut self, vote: CommitVote, view: &View, out: &mut Outbox) {
         self.commit_votes.finish_check(&vote);
-        self.check_commit_votes(vote, view, out);
+        self.running_commit_checks -= 1;
+        if let Some(next) =
+            self.commit_votes.highest_waiting(&view.committee, view.suspects.banned())
+        {
+            self.check_commit_votes(next, view, out);
+        }
     }
 
     /// Notes a QC of this rank, and says whether it is news.

@@ -5,6 +5,7 @@ mod backlogs;
 mod backoff;
 mod bans;
 mod complaints;
+mod delays;
 mod equivocation;
 mod forgeries;
 mod forgetting;

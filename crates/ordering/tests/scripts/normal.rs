@@ -173,5 +173,5 @@ fn v4_a_slow_validator_skips_the_blocks_that_are_certified_without_it() {
     network.node_mut(slow).slowness = ms(200);
     network.load(&[network.leader()].repeat(300), ms(1_000));
     let checks = [slow, quick].map(|index| network.node(index).signature_checks);
-    assert!(checks[0] * 3 < checks[1] * 2, "{checks:?}");
+    assert!(checks[0] * 2 < checks[1], "{checks:?}");
 }

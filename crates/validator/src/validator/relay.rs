@@ -170,7 +170,9 @@ impl Validator {
         if let Some(own) = ordering.quorum_round_trip() {
             self.dissemination.set_quorum_round_trip(own);
         }
-        self.dissemination.set_beat(self.now, ordering.sealing_beat());
+        self.dissemination.set_quorum_delay(ordering.quorum_delay());
+        let (block_at, ways) = ordering.sealing_beat();
+        self.dissemination.set_beat(self.now, block_at, &ways);
         self.dissemination.set_round_trips(|peer| ordering.round_trip_to(peer));
     }
 

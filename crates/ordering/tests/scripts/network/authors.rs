@@ -1,6 +1,7 @@
 //! Stands in for dissemination: it makes batches, has validators vouch for them, and bundles them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_protocol::{
     BatchDigest, BatchHeader, Block, BlockBody, BlockHeader, Bundle, BundleCertificate, Bundled,
@@ -89,8 +90,12 @@ impl Network {
 
     /// Has `signers` vouch for a batch, each once it could have come from its author.
     pub fn push(&mut self, header: BatchHeader, signers: &[u16]) {
+        self.push_late(header, signers, Duration::ZERO);
+    }
+
+    pub fn push_late(&mut self, header: BatchHeader, signers: &[u16], lateness: Duration) {
         for &signer in signers {
-            let delay = self.delays[header.author.as_usize()][usize::from(signer)];
+            let delay = lateness + self.delays[header.author.as_usize()][usize::from(signer)];
             self.schedule(delay, signer, Event::Vouched(header));
         }
     }

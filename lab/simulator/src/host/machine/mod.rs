@@ -75,7 +75,7 @@ impl Machine {
             cpu: Cpu::new(cores, world.scenario.slowness(id.validator), weights),
             traffic: Traffic::new(world.everyone().count()),
             workers,
-            neighbours: Neighbours::default(),
+            neighbours: Neighbours::new(world.scenario.is_crowded(id.validator)),
             stages: Stages::new(id.validator),
             checking_thread: Thread::Worker(0),
             log_written_at: Timestamp(0),

@@ -16,19 +16,24 @@ const SPELL: Duration = Duration::from_secs(2);
 /// How long they keep a core.
 const STEPS: u32 = 8;
 
-#[derive(Default)]
 pub struct Neighbours {
+    least_share: f64,
     share: f64,
     spell_ends_at: Timestamp,
 }
 
 impl Neighbours {
+    pub fn new(is_crowded: bool) -> Self {
+        let least_share = if is_crowded { MOST_SHARE / 2.0 } else { 0.0 };
+        Self { least_share, share: 0.0, spell_ends_at: Timestamp(0) }
+    }
+
     /// To be called before each step.
     pub fn take_cores<T>(&mut self, cpu: &mut Cpu<T>, world: &mut Surroundings<'_>) {
         if self.spell_ends_at <= world.now() {
             self.spell_ends_at = world.now() + SPELL.mul_f64(world.random.random_range(0.5..1.5));
             let exponential = -(1.0 - world.random.random::<f64>()).ln();
-            self.share = (MEAN_SHARE * exponential).min(MOST_SHARE);
+            self.share = (self.least_share + MEAN_SHARE * exponential).min(MOST_SHARE);
         }
         for core in 0..cpu.core_count() {
             if world.random.random_bool(self.share / f64::from(STEPS)) {

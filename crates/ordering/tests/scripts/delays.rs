@@ -1,0 +1,55 @@
+//! What validators tell each other of how long they take to vouch (L11).
+
+use std::time::Duration;
+
+use tidewater_ordering::Message;
+
+use crate::network::{Network, ms};
+
+/// Every author makes batches for 5 s, and each signer is so late with each author's.
+fn vouch(network: &mut Network, lateness: impl Fn(u16, u16) -> Duration) {
+    for _ in 0..25 {
+        for author in network.everyone() {
+            let header = network.header(author);
+            for signer in network.everyone() {
+                network.push_late(header, &[signer], lateness(author, signer));
+            }
+        }
+        network.run(ms(200));
+    }
+}
+
+#[test]
+fn l11_a_quick_author_learns_that_every_quorum_is_slow_whatever_the_clocks_say() {
+    let mut network = Network::local(7);
+    network.node_mut(4).clock_lag = ms(300);
+    vouch(&mut network, |_, signer| ms(if signer >= 4 { 600 } else { 0 }));
+    let delay = network.machine(0).quorum_delay();
+    assert!((ms(590)..ms(610)).contains(&delay), "{delay:?}");
+    vouch(&mut network, |_, _| ms(0));
+    assert!(network.machine(0).quorum_delay() < ms(10));
+}
+
+#[test]
+fn l11_liars_that_push_late_and_claim_to_be_slow_stretch_no_wait() {
+    let mut network = Network::local(7);
+    network.meddle(|letter| {
+        if let (5.., Message::Delay(delay_us)) = (letter.from, &mut letter.message) {
+            *delay_us = u32::MAX;
+        }
+    });
+    vouch(&mut network, |author, _| ms(if author >= 5 { 900 } else { 20 }));
+    let delay = network.machine(0).quorum_delay();
+    assert!((ms(15)..ms(30)).contains(&delay), "{delay:?}");
+}
+
+#[test]
+fn l11_a_slow_signer_is_ranked_last_and_passes_the_lead_on() {
+    let mut network = Network::local(7);
+    let (slow, failed_rounds) = (network.leader(), network.failed_rounds());
+    vouch(&mut network, |_, signer| ms(if signer == slow { 300 } else { 10 }));
+    assert_ne!(network.leader(), slow);
+    assert_eq!(network.failed_rounds(), failed_rounds);
+    let (_, ways) = network.machine(network.leader()).sealing_beat();
+    assert_eq!(ways.last().map(|(_, signer)| signer.0), Some(slow));
+}
