@@ -31,6 +31,8 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [Three visits to a hundred hosts](holding-the-target.md)
 - [The first target, as measured at 25dc094](the-first-target.md)
 - [Slow hosts: snapshots, priorities and the leader](slow-hosts.md)
+- [Signers say how slow they are](slow-signers.md)
+- [Should a vote stand for a share?](the-vote-as-the-share.md)
 - [What the fixes for the outside review cost together](cost-of-the-fixes.md)
 - [Version 3 on 100 hosts: four times slower, and then level](version-3-on-hosts.md)
 - [What chunks, early archiving and the signer cost together](cost-of-losing-nothing.md)
