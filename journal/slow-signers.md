@@ -70,3 +70,8 @@ It would have passed the lead on, but its claim is the least of a whole ping int
 A slow validator checked every block's commit certificate, although the highest proves them all. It now runs six such checks at most, and then takes the highest.
 
 We did not drop the check of the proposer's signature, which is one of four for each block. The link does show who sent the block. But a leader could then split the vote with two falsely signed blocks, and nobody could prove it (L7).
+
+## Under faults
+
+31 simulated hosts at 150,000 a second, with the intervals of 100, one run each and no run of older code: with a third down, p50 / p99 is 911 / 1,254 ms.
+The worst second's p99 is 2.1 s when a fifth lose power and return, and 1.9 s when all keys change.

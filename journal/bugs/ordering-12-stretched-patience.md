@@ -22,3 +22,5 @@ Giving a winner [less time for all that waits](ordering-6-odds.md#a-third-attemp
 We take that for this bug, but did not trace it. The test keeps its seed and limits. That one assertion is marked, and a new one caps it at 3 s.
 
 **With [statements](../statements.md)** a dragging leader also gains the time until a batch is bundled. With 16 validators, 11 of 60 seeds miss the limit, where 3 did.
+
+**Bundling sooner does not help.** In seeds 0 to 59 with 16 validators, 13 miss at 48063309, and 14 with [signers' delays](../slow-signers.md). With a floor of 250 ms for being late, not 500, 17 did. So we kept the floor.

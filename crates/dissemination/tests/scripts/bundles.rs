@@ -92,6 +92,26 @@ fn d9_a_leader_that_drags_builds_up_no_backlog_even_in_a_small_committee() {
     }
 }
 
+/// The same leader, and authors that each fill ten batches a second.
+#[test]
+fn d9_nor_a_backlog_of_full_batches() {
+    tidewater_testkit::expect_failure("batches-11", "a backlog of", || {
+        let mut cluster = without_statements(Cluster::with(4, |it| it.max_batch_bytes = 1 << 16));
+        for turn in 1..=14 * 12 {
+            for author in 0..4 {
+                let transfers = cluster.transfers(131, 500);
+                cluster.submit(author, 1, &transfers);
+            }
+            cluster.wait(ms(104));
+            if turn % 14 == 0 {
+                cluster.commit();
+                let backlog = turn - cluster.nodes[1].log.len() / (4 * 131);
+                assert!(backlog <= 2 * 14, "a backlog of {backlog} batches");
+            }
+        }
+    });
+}
+
 #[test]
 fn d9_a_certified_bundle_is_not_made_again_at_once_while_no_block_comes() {
     let mut cluster = without_statements(Cluster::new(4));
