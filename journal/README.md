@@ -85,6 +85,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [Goodput under overload](goodput.md)
 - [A review of flow control](review-of-flow-control.md)
 - [History read too much, and most when a validator was late](history-off-the-hot-path.md)
+- [Cheaper passes over a byte of history, but no fewer](passes-over-a-byte.md)
 - [Small machines: the window, junk, and no CPU to spare](small-machines.md) (replaced by credit)
 - [A hundred validators on one machine, and what a batch and a block cost](fixed-costs.md)
 - [A hundred processes under faults](pooling-under-faults.md), about pooling, which we removed
@@ -101,6 +102,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [One log, and an index of our own](segment-log-and-index.md), whose index chunks have replaced
 - [Snapshots, restarts and joining](snapshots-and-joining.md), replaced by rolling checkpoints
 - [Rolling checkpoints](rolling-checkpoints.md)
+- [Loading and joining with 100 million accounts](loading-and-joining.md)
 - [Telling an operator when it is safe to touch the next validator](whole-history.md), revised by the one repair loop
 - [Moving old segments to an object store](archive.md), replaced by the archive that stands alone
 - [An index that does not grow old, and an archive that survives a wipe](ageing.md), replaced by chunks and that archive

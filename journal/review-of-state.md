@@ -42,4 +42,4 @@ For 3, a row of 43 bytes would pass 50 with its index, and a hash of 19 bytes wo
 
 ## A later reading
 
-Once one of several targets was complete, the doubts about the others' files were dropped, but the repair loop remembered having raised them. A further target that shared those files could then be saved without them, and the next start would have passed over it. The loop now forgets both together. This was found by reading, and has no test.
+Once one of several targets was complete, the doubts about the others' files were dropped, but the repair loop remembered having raised them. A further target that shared those files could then be saved without them, and the next start would have passed over it. The loop now forgets both together. This was found by reading. `e14_a_target_that_follows_…` fails without the fix.
