@@ -75,3 +75,6 @@ We did not drop the check of the proposer's signature, which is one of four for 
 
 31 simulated hosts at 150,000 a second, with the intervals of 100, one run each and no run of older code: with a third down, p50 / p99 is 911 / 1,254 ms.
 The worst second's p99 is 2.1 s when a fifth lose power and return, and 1.9 s when all keys change.
+
+A slice of the campaign held: 240 drawn, wide and handover seeds, 16 situations among 100, and 30 seeds each of eight attacks on elections among 31. That is far too few to test the odds of P6.
+On a busy network a lying leader can gain up to 1.5 s more, since batches are then late only after 2 s. None of those runs was busy.
