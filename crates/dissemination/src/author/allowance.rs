@@ -45,6 +45,11 @@ impl Allowance {
         (self.balance_bytes / limits.peer_count().max(1) as f64) as u64
     }
 
+    /// The payload that we have authored in about the last horizon.
+    pub fn own_bytes(&self) -> u64 {
+        self.own_bytes as u64
+    }
+
     /// Whether the others are likely to have room that we lack.
     pub fn is_busier_than_others(&self) -> bool {
         self.own_bytes > CLEARLY_MORE * self.mean_bytes

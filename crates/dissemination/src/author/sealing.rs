@@ -128,7 +128,7 @@ impl Author {
         let parcel_bytes = batch_bytes.div_ceil(PARCELS_PER_BATCH).max(1);
         let least_bytes = if is_due { 1 } else { parcel_bytes };
         let mut may_try = true;
-        while let excess_bytes = self.excess_bytes(step, parcel_bytes)
+        while let excess_bytes = self.excess_bytes(step)
             && excess_bytes >= least_bytes
             && let Some(helper) = self.hand_off.next_helper(step, presence, may_try)
         {
@@ -170,7 +170,7 @@ impl Author {
 
     /// What our clients have queued beyond our allowance, or beyond what we can
     /// seal within a step. When everyone is as busy as we are, the latter has nowhere to go.
-    fn excess_bytes(&self, step: &Step, parcel_bytes: u64) -> u64 {
+    fn excess_bytes(&self, step: &Step) -> u64 {
         let limits = &step.limits;
         let mut kept_bytes = self.allowance.payload_bytes(limits);
         if self.allowance.is_busier_than_others() {
@@ -179,11 +179,8 @@ impl Author {
             let standing_bytes = limits.step_bytes(self.grants.window_bytes());
             let by_window = self.sealable_bytes(limits) + standing_bytes;
             kept_bytes = kept_bytes.min(by_rate).min(by_window).min(limits.soon_bytes() / 2);
-        }
-        if self.hand_off.helped_bytes() > limits.bytes_in(limits.horizon) {
-            // Most of our clients' transfers take the extra hop anyway, and they need our cores and
-            // our link. But trials need some batch of ours.
-            kept_bytes = kept_bytes.min(parcel_bytes);
+            // Most of our clients' transfers take the extra hop anyway, and they need our cores.
+            kept_bytes *= u64::from(self.hand_off.helped_bytes() <= self.allowance.own_bytes());
         }
         self.clients_bytes().saturating_sub(kept_bytes)
     }
