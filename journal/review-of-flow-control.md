@@ -51,5 +51,5 @@ And before those two commits a transfer waited about 1.2 s at the door, and some
 - Accepting a connection takes no turn, and all strangers share one floor. [campaign-5](bugs/campaign-5-lookups-after-an-outage.md) was not run again with its own checker on a third of a core.
   In the lab, four validators on one whole vCPU all crashed for 20 s under floods of look-ups and new connections. No client then waited over 2 s between receipts, in one run.
 - Liars can fill the four places for outsize repairs. The line is first come, first served, and a place is taken only by a whole frame, so an honest frame waits for at most one of each liar's.
-- f liars and one honest author whose uplink is really full still count as queueing. The floor of D2 bounds that.
-- A wiped author's forgotten batches count against it under D20 until they expire. Under a lasting overload its clients must go elsewhere meanwhile.
+
+Two more were [mended later](goodput.md): f liars and one honest author with a full uplink counted as queueing, and a wiped author's forgotten batches shut its window until they expired.
