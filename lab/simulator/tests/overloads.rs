@@ -86,14 +86,15 @@ fn p5_clients_that_repeat_themselves_early_do_not_waste_the_caps_in_a_glut() {
     assert!(2 * late < 3 * early, "{:?}", run.held_bytes);
 
     scenario.client_patience = Duration::from_millis(1_500);
-    let logged = [0, 1, 2, 3].map(|seed| {
+    let logged = [0, 1, 2, 3, 4, 5, 6, 7].map(|seed| {
         scenario.seed = seed;
         // It has no figures if it broke a promise.
         glut.simulate(&scenario, None).figures["logged_over_capacity"]
     });
     assert!(logged.iter().all(|&it| it > 0.83), "{logged:?} is worse than the known issue");
+    // It is so near the limit that some seeds hold.
     expect_failure("limits-17", "logged_over_capacity", || {
-        assert!(logged.iter().sum::<f64>() / 4.0 >= 0.9, "logged_over_capacity is {logged:?}");
+        assert!(logged.iter().sum::<f64>() / 8.0 >= 0.9, "logged_over_capacity is {logged:?}");
     });
 }
 
