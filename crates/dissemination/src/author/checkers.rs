@@ -33,7 +33,10 @@ impl Checkers {
     pub fn answered(&mut self, step: &Step, committee: &Committee, signers: &SignerSet) {
         let mut prompt = signers.clone();
         prompt.remove(step.limits.me);
-        for &slow in self.ranking.iter().skip(committee.quorum()).rev() {
+        // With a bare quorum every batch waits for the very slowest, so those check none.
+        let slowest_count = (committee.one_honest() / NEEDED_FOR_EACH_SPARE).max(1);
+        let quick_count = committee.quorum().min(self.ranking.len().saturating_sub(slowest_count));
+        for &slow in self.ranking.iter().skip(quick_count).rev() {
             // One more than is named, so that the leader can be spared.
             if prompt.len() > named_peers(committee) + 1 {
                 prompt.remove(slow);

@@ -157,8 +157,12 @@ fn d8_the_checking_goes_round_those_who_answer() {
 }
 
 #[test]
-fn d8_a_slow_member_of_a_bare_quorum_holds_no_batch_up_for_longer_than_it_is_slow() {
+fn d8_a_slow_member_of_a_bare_quorum_is_excused() {
     let mut cluster = Cluster::new(10);
+    // What ordering would have measured.
+    let way = |it| (ms(if it == 4 { 40 } else { 0 }), ValidatorIndex(it));
+    let ways = [0, 1, 2, 3, 5, 6, 4].map(way);
+    cluster.input(0, |machine, now, _| machine.set_beat(now, now.uptime, &ways));
     cluster.lose(|sent| sent.from >= 7);
     for _ in 0..20 {
         cluster.set_disk(4, Disk::Stuck);
@@ -167,6 +171,8 @@ fn d8_a_slow_member_of_a_bare_quorum_holds_no_batch_up_for_longer_than_it_is_slo
         cluster.set_disk(4, Disk::Prompt);
         cluster.run(ms(100));
     }
+    let batches = cluster.batches_by(0);
+    assert!(batches[1..].iter().all(|batch| !checkers_of(&cluster, batch).contains(&4)));
     assert_eq!((cluster.nodes[0].log.len(), cluster.bundles.len()), (20, 0));
 }
 
