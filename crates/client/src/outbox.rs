@@ -95,8 +95,7 @@ impl Outbox {
     /// The folder is made when it is first needed. Without it, only the references that were paid
     /// in the last 35 days are known, and no rejected ones.
     pub fn new(client: Client, folder: impl Into<PathBuf>) -> Self {
-        let folder =
-            Folder { path: folder.into(), network: client.network().committee().network() };
+        let folder = Folder::new(folder.into(), client.network().committee().network());
         Self { notes_ids: true, ..Self::with_storage(client, Arc::new(folder)) }
     }
 

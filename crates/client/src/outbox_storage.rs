@@ -1,13 +1,36 @@
 //! Where an outbox keeps its orders. The rules by which it pays once are the same for every storage.
 
+use std::collections::HashMap;
 use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use async_trait::async_trait;
-use tidewater_protocol::{NetworkId, Transfer, WalletId};
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use tidewater_protocol::{
+    Currency, Height, NetworkId, Reference, Timestamp, Transfer, TransferId, WalletId,
+};
 
-use crate::{OutboxError, sync_name};
+use crate::paid_file::Known;
+use crate::{Checkpoint, OutboxError, sync_name};
+
+/// A file of debits with more lines is written anew, without those that may be forgotten.
+const MAX_LINES: usize = 1000;
+
+/// For each account of a wallet, the debit count up to which its debits are stored.
+pub type Cursors = HashMap<Currency, Checkpoint>;
+
+/// The debits of one account between two of its debit counts.
+pub struct Stretch {
+    /// The account's.
+    pub currency: Currency,
+    /// The height of the cursor that it continues, or 0 if there was none.
+    pub after: Height,
+    /// The new cursor.
+    pub end: Checkpoint,
+    /// Those that have paid a reference.
+    pub debits: Vec<(Reference, TransferId)>,
+}
 
 /// The storage of one network's [`Outbox`](crate::Outbox). Several processes may use it at once.
 #[async_trait]
@@ -21,20 +44,31 @@ pub trait OutboxStorage: Send + Sync {
         order: &Transfer,
     ) -> Result<Option<(u32, Transfer)>, OutboxError>;
 
-    /// The text that says what has been read of the wallet's statements. Any part of it may be lost.
-    async fn debits(&self, wallet: WalletId) -> Result<Vec<u8>, OutboxError>;
+    /// How far the wallet's debits are stored.
+    async fn cursors(&self, wallet: WalletId) -> Result<Cursors, OutboxError>;
 
-    /// Adds to the end of that text.
-    async fn append_debits(&self, wallet: WalletId, text: String) -> Result<(), OutboxError>;
+    /// The stored debit that has used up this reference, and cursors up to which none is missing.
+    async fn debit(
+        &self,
+        wallet: WalletId,
+        reference: Reference,
+    ) -> Result<(Option<TransferId>, Cursors), OutboxError>;
 
-    /// Replaces that text.
-    async fn replace_debits(&self, wallet: WalletId, text: String) -> Result<(), OutboxError>;
+    /// Stores the debits and moves their cursor, if that lies in the stretch. Both may be lost again,
+    /// but only together. It may forget debits whose deadlines are before `horizon`.
+    async fn add_debits(
+        &self,
+        wallet: WalletId,
+        stretch: Stretch,
+        horizon: Timestamp,
+    ) -> Result<(), OutboxError>;
 }
 
 /// The layout that all SDKs share (docs/formats.md).
 pub(crate) struct Folder {
-    pub path: PathBuf,
-    pub network: NetworkId,
+    path: PathBuf,
+    network: NetworkId,
+    known: Mutex<HashMap<WalletId, Known>>,
 }
 
 #[async_trait]
@@ -58,21 +92,52 @@ impl OutboxStorage for Folder {
         self.on_disk(wallet, &name, work).await
     }
 
-    async fn debits(&self, wallet: WalletId) -> Result<Vec<u8>, OutboxError> {
-        let read = |path: &Path| if path.try_exists()? { fs::read(path) } else { Ok(Vec::new()) };
-        self.on_disk(wallet, "paid", read).await
+    async fn cursors(&self, wallet: WalletId) -> Result<Cursors, OutboxError> {
+        Ok(self.known(wallet).await?.cursors.clone())
     }
 
-    async fn append_debits(&self, wallet: WalletId, text: String) -> Result<(), OutboxError> {
-        self.on_disk(wallet, "paid", move |path| append(path, &text)).await
+    async fn debit(
+        &self,
+        wallet: WalletId,
+        reference: Reference,
+    ) -> Result<(Option<TransferId>, Cursors), OutboxError> {
+        self.known(wallet).await.map(|it| (it.debit_under(reference), it.cursors.clone()))
     }
 
-    async fn replace_debits(&self, wallet: WalletId, text: String) -> Result<(), OutboxError> {
+    async fn add_debits(
+        &self,
+        wallet: WalletId,
+        stretch: Stretch,
+        horizon: Timestamp,
+    ) -> Result<(), OutboxError> {
+        let line = stretch.line();
+        self.on_disk(wallet, "paid", move |path| append(path, &line)).await?;
+        let whole = self.known(wallet).await.map(|mut known| {
+            known.add(stretch);
+            (known.line_count > MAX_LINES).then(|| known.forget_before(horizon))
+        });
+        let Some(text) = whole? else { return Ok(()) };
         self.on_disk(wallet, "paid", move |path| replace(path, &text)).await
     }
 }
 
 impl Folder {
+    pub fn new(path: PathBuf, network: NetworkId) -> Self {
+        Self { path, network, known: Mutex::default() }
+    }
+
+    async fn known(&self, wallet: WalletId) -> Result<MappedMutexGuard<'_, Known>, OutboxError> {
+        let mut text = Vec::new();
+        if !self.known.lock().contains_key(&wallet) {
+            let read =
+                |path: &Path| if path.try_exists()? { fs::read(path) } else { Ok(Vec::new()) };
+            text = self.on_disk(wallet, "paid", read).await?;
+        }
+        Ok(MutexGuard::map(self.known.lock(), |all| {
+            all.entry(wallet).or_insert_with(|| Known::load(&text))
+        }))
+    }
+
     /// Works on one of a wallet's files, on a thread that may block.
     async fn on_disk<T: Send + 'static>(
         &self,

@@ -17,9 +17,9 @@ type Pages = mpsc::Receiver<Result<Vec<LogRecord>, ReadError>>;
 
 /// Goes on for as long as the validators allow it. It tells `filed` of each new movement.
 pub(crate) async fn follow(payer: &Payer, store: &Store, filed: &Notify) -> ReadError {
+    let mut feed =
+        Feed { payer, store, filed, watched: HashSet::new(), last_watched: 0, newest: None };
     loop {
-        // A database that comes back may be a restored one, so nothing is kept from before.
-        let mut feed = Feed { payer, store, filed, watched: HashSet::new(), last_watched: 0 };
         match feed.follow_from_the_cursor().await {
             Ok(forbidden) => return forbidden,
             Err(error) => tracing::warn!(%error, "cannot file movements just now"),
@@ -35,6 +35,8 @@ struct Feed<'a> {
     /// The database's watched wallets, up to the number `last_watched`.
     watched: HashSet<WalletId>,
     last_watched: i64,
+    /// The one with the greatest number. A database that has lost it was restored.
+    newest: Option<(i64, WalletId)>,
 }
 
 impl Feed<'_> {
@@ -94,8 +96,14 @@ impl Feed<'_> {
     async fn cursor(&mut self) -> sqlx::Result<Cursor> {
         let cursor = self.store.cursor().await?;
         if cursor.last_watched != self.last_watched {
-            self.watched.extend(self.store.watched(self.last_watched, cursor.last_watched).await?);
-            self.last_watched = cursor.last_watched;
+            let (first, last) = (self.newest.map_or(0, |it| it.0), cursor.last_watched);
+            let mut rows = self.store.watched(first, last).await?;
+            if self.newest.is_some_and(|it| !rows.contains(&it)) {
+                rows = self.store.watched(0, last).await?;
+                self.watched.clear();
+            }
+            self.watched.extend(rows.iter().map(|it| it.1));
+            (self.last_watched, self.newest) = (last, rows.into_iter().max());
         }
         Ok(cursor)
     }

@@ -6,6 +6,7 @@
 
 mod api;
 mod database;
+mod debits;
 mod feed;
 mod grouped;
 mod movement;

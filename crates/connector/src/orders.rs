@@ -4,17 +4,16 @@ use std::collections::{HashMap, HashSet};
 
 use async_trait::async_trait;
 use sqlx::any::AnyRow;
-use sqlx::{AnyConnection, Row, query, query_scalar};
-use tidewater_client::{Outbox, OutboxError, OutboxStorage};
-use tidewater_protocol::{Order, Position, Reference, Timestamp, Transfer, WalletId};
+use sqlx::{AnyConnection, Row, query};
+use tidewater_client::{Cursors, Outbox, OutboxError, OutboxStorage, Stretch};
+use tidewater_protocol::{Order, Position, Receipt, Reference, Timestamp, Transfer, WalletId};
 
 use crate::Store;
 use crate::database::for_rows;
+use crate::debits::{self, Found};
 use crate::grouped::Grouped;
 
-/// The most bytes in a row of `debits`. Both databases limit a value.
-const PIECE_BYTES: usize = 1 << 20;
-
+/// The bytes of a reference.
 type Name = Vec<u8>;
 /// It has a name if the transfer may be missing from `orders`.
 type Note = (Applied, Option<Name>);
@@ -29,6 +28,14 @@ pub(crate) struct Applied {
 }
 
 impl Applied {
+    pub fn new(transfer: Transfer, receipt: &Receipt) -> Self {
+        Self {
+            transfer,
+            position: receipt.entry().position,
+            date: receipt.results.statement.date(),
+        }
+    }
+
     pub fn is_of(&self, order: &Order) -> Result<bool, OutboxError> {
         Ok(Outbox::is_repeat(&self.transfer, &order.unsigned()?))
     }
@@ -39,39 +46,28 @@ pub(crate) struct Orders {
     filing: Grouped<(Name, Attempt), Option<Attempt>>,
     finding: Grouped<Name, Option<Applied>>,
     noting: Grouped<Option<Note>, ()>,
+    debits: Grouped<(WalletId, Reference), Found>,
 }
 
 impl Orders {
     pub fn new(store: Store) -> Self {
-        let [filer, finder, noter] = [(); 3].map(|()| store.clone());
+        let [filer, finder, noter, reader] = [(); 4].map(|()| store.clone());
         Self {
             store,
             filing: Grouped::new(move |orders| file(filer.clone(), orders)),
             finding: Grouped::new(move |names| find_applied(finder.clone(), names)),
             noting: Grouped::new(move |rows| note_applied(noter.clone(), rows)),
+            debits: Grouped::new(move |all| debits::find(reader.clone(), all)),
         }
     }
 
-    pub async fn applied(
-        &self,
-        wallet: WalletId,
-        reference: Reference,
-    ) -> Result<Option<Applied>, OutboxError> {
-        self.finding.ask(name(wallet, reference)).await
-    }
-
-    pub async fn all_applied(
-        &self,
-        all: impl Iterator<Item = (WalletId, Reference)>,
-    ) -> Result<Vec<Option<Applied>>, OutboxError> {
-        find_applied(self.store.clone(), all.map(|it| name(it.0, it.1)).collect())
-            .await
-            .map_err(failure)
+    pub async fn applied(&self, reference: Reference) -> Result<Option<Applied>, OutboxError> {
+        self.finding.ask(reference.0.into()).await
     }
 
     /// It does not wait for the disk: a note that is lost costs only a question to the validators.
-    pub async fn note(&self, wallet: WalletId, applied: Applied, is_filed: bool) {
-        let name = (!is_filed).then(|| name(wallet, applied.transfer.reference()));
+    pub async fn note(&self, applied: Applied, is_filed: bool) {
+        let name = (!is_filed).then(|| applied.transfer.reference().0.into());
         drop(self.noting.post(Some((applied, name))).await);
     }
 
@@ -80,40 +76,11 @@ impl Orders {
         self.noting.ask(None).await
     }
 
-    pub async fn latest(
-        &self,
-        wallet: WalletId,
-        reference: Reference,
-    ) -> Result<Option<Transfer>, OutboxError> {
+    pub async fn latest(&self, reference: Reference) -> Result<Option<Transfer>, OutboxError> {
         let select =
-            query("SELECT transfer FROM orders WHERE name = $1 ORDER BY attempt DESC LIMIT 1");
-        let row = select.bind(name(wallet, reference)).fetch_optional(&self.store.readers).await;
+            query("SELECT transfer FROM orders WHERE reference = $1 ORDER BY attempt DESC LIMIT 1");
+        let row = select.bind(reference.0.to_vec()).fetch_optional(&self.store.readers).await;
         row.and_then(|it| it.as_ref().map(transfer_in).transpose()).map_err(failure)
-    }
-
-    async fn write_debits(
-        &self,
-        wallet: WalletId,
-        text: String,
-        replaces: bool,
-    ) -> sqlx::Result<()> {
-        let mut change = self.store.begin_unsynced().await?;
-        if replaces {
-            let delete = query("DELETE FROM debits WHERE wallet = $1");
-            delete.bind(wallet.to_string()).execute(&mut *change).await?;
-        }
-        for piece in text.as_bytes().chunks(PIECE_BYTES) {
-            let insert =
-                || {
-                    query(
-                "INSERT INTO debits SELECT $1, COALESCE(MAX(number), 0) + 1, $2 FROM debits \
-                 WHERE wallet = $1 ON CONFLICT DO NOTHING",
-            ).bind(wallet.to_string()).bind(piece.to_vec())
-                };
-            // Another copy may have taken the number.
-            while insert().execute(&mut *change).await?.rows_affected() == 0 {}
-        }
-        change.commit().await
     }
 }
 
@@ -121,25 +88,29 @@ impl Orders {
 impl OutboxStorage for Orders {
     async fn file(
         &self,
-        wallet: WalletId,
+        _: WalletId,
         attempt: u32,
         order: &Transfer,
     ) -> Result<Option<Attempt>, OutboxError> {
-        self.filing.ask((name(wallet, order.reference()), (attempt, order.clone()))).await
+        self.filing.ask((order.reference().0.into(), (attempt, order.clone()))).await
     }
 
-    async fn debits(&self, wallet: WalletId) -> Result<Vec<u8>, OutboxError> {
-        let select = query_scalar("SELECT piece FROM debits WHERE wallet = $1 ORDER BY number");
-        let pieces = select.bind(wallet.to_string()).fetch_all(&self.store.readers).await;
-        pieces.map(|it: Vec<Vec<u8>>| it.concat()).map_err(failure)
+    async fn cursors(&self, wallet: WalletId) -> Result<Cursors, OutboxError> {
+        let mut reader = self.store.readers.acquire().await.map_err(failure)?;
+        debits::cursors(&mut reader, wallet).await.map_err(failure)
     }
 
-    async fn append_debits(&self, wallet: WalletId, text: String) -> Result<(), OutboxError> {
-        self.write_debits(wallet, text, false).await.map_err(failure)
+    async fn debit(&self, wallet: WalletId, reference: Reference) -> Result<Found, OutboxError> {
+        self.debits.ask((wallet, reference)).await
     }
 
-    async fn replace_debits(&self, wallet: WalletId, text: String) -> Result<(), OutboxError> {
-        self.write_debits(wallet, text, true).await.map_err(failure)
+    async fn add_debits(
+        &self,
+        wallet: WalletId,
+        stretch: Stretch,
+        _: Timestamp,
+    ) -> Result<(), OutboxError> {
+        debits::add(&self.store, wallet, stretch).await.map_err(failure)
     }
 }
 
@@ -151,7 +122,7 @@ async fn insert_orders(
     // In one order for all copies, or two could wait for each other.
     rows.sort_by(|a, b| (&a.0, a.1).cmp(&(&b.0, b.1)));
     rows.dedup_by(|a, b| (&a.0, a.1) == (&b.0, b.1));
-    let insert = "INSERT INTO orders VALUES ROWS ON CONFLICT DO NOTHING RETURNING name, attempt";
+    let insert = "INSERT INTO orders VALUES ROWS ON CONFLICT (reference, attempt) DO NOTHING RETURNING reference, attempt";
     let inserted = for_rows(change, insert, &rows, 4, |to, (name, attempt, order)| {
         to.bind(name.clone())
             .bind(*attempt)
@@ -173,7 +144,7 @@ async fn file(store: Store, orders: Vec<(Name, Attempt)>) -> sqlx::Result<Vec<Op
     };
     let repeats: Vec<_> = orders.into_iter().map(repeat).collect();
     let names: Vec<_> = repeats.iter().flatten().cloned().collect();
-    let select = "SELECT name, attempt, transfer FROM orders WHERE name IN (ROWS) ORDER BY attempt";
+    let select = "SELECT reference, attempt, transfer FROM orders WHERE reference IN (ROWS) ORDER BY attempt";
     let mut latest = HashMap::<Name, Attempt>::new();
     for row in for_rows(&mut change, select, &names, 1, |to, name| to.bind(name.clone())).await? {
         latest.insert(row.try_get(0)?, (row.try_get::<i64, _>(1)? as u32, transfer_in(&row)?));
@@ -185,7 +156,7 @@ async fn file(store: Store, orders: Vec<(Name, Attempt)>) -> sqlx::Result<Vec<Op
 
 async fn find_applied(store: Store, names: Vec<Name>) -> sqlx::Result<Vec<Option<Applied>>> {
     let (mut reader, mut found) = (store.readers.acquire().await?, HashMap::<Name, _>::new());
-    let select = "SELECT name, transfer, position, date_us FROM orders JOIN applied USING (id) WHERE name IN (ROWS)";
+    let select = "SELECT reference, transfer, position, date_us FROM orders JOIN applied USING (id) WHERE reference IN (ROWS)";
     for row in for_rows(&mut reader, select, &names, 1, |to, name| to.bind(name.clone())).await? {
         let number = |column: usize| row.try_get(column).map(i64::cast_unsigned);
         let (position, date) = (Position(number(2)?), Timestamp(number(3)?));
@@ -203,16 +174,12 @@ async fn note_applied(store: Store, notes: Vec<Option<Note>>) -> sqlx::Result<Ve
     let named = named.collect();
     let mut change = store.begin_unsynced().await?;
     insert_orders(&mut change, named).await?;
-    let insert = "INSERT INTO applied VALUES ROWS ON CONFLICT DO NOTHING";
+    let insert = "INSERT INTO applied VALUES ROWS ON CONFLICT (id) DO NOTHING";
     let inserted = for_rows(&mut change, insert, &rows, 3, |to, (id, (it, _))| {
         to.bind(id.0.to_vec()).bind(it.position.0.cast_signed()).bind(it.date.0.cast_signed())
     });
     inserted.await?;
     change.commit().await.map(|()| answers)
-}
-
-fn name(wallet: WalletId, reference: Reference) -> Name {
-    [&reference.0[..], &wallet.0].concat()
 }
 
 fn transfer_in(row: &AnyRow) -> sqlx::Result<Transfer> {

@@ -9,7 +9,7 @@ use tidewater_protocol::WalletId;
 
 const MEMO_PREFIX: &str = "customer:";
 
-/// `ADDRESS`, or `ADDRESS:NUMBER`.
+/// `ADDRESS`, or `ADDRESS:NUMBER-CC`, where `CC` are the number's check digits.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(try_from = "String")]
 pub struct Payee {
@@ -29,12 +29,16 @@ impl Payee {
     }
 }
 
+/// A mistyped number names nobody, and not another customer.
 pub(crate) fn customer_in(memo: &str) -> Option<String> {
-    memo.strip_prefix(MEMO_PREFIX)?.split(' ').next().filter(|it| is_number(it)).map(Into::into)
+    checked_number(memo.strip_prefix(MEMO_PREFIX)?.split(' ').next()?).map(Into::into)
 }
 
-fn is_number(text: &str) -> bool {
-    (1..=34).contains(&text.len()) && text.bytes().all(|it| it.is_ascii_digit())
+/// The check digits are ISO 7064's MOD 97-10, as in an IBAN. A 1 goes in front, so that leading zeros count.
+fn checked_number(text: &str) -> Option<&str> {
+    let (number, check) = text.split_once('-').filter(|it| (1..=34).contains(&it.0.len()))?;
+    let rest = number.chars().try_fold(1, |rest, it| Some((rest * 10 + it.to_digit(10)?) % 97))?;
+    (check == format!("{:02}", 98 - rest * 100 % 97)).then_some(number)
 }
 
 impl FromStr for Payee {
@@ -44,8 +48,8 @@ impl FromStr for Payee {
         let (address, customer) =
             text.split_once(':').map_or((text, None), |it| (it.0, Some(it.1)));
         let wallet = address.parse::<WalletId>().map_err(|why| why.to_string())?;
-        if !customer.is_none_or(is_number) {
-            return Err("a customer's number, after the colon, has 1 to 34 digits".into());
+        if customer.is_some_and(|it| checked_number(it).is_none()) {
+            return Err("the customer's number is mistyped: after the colon come 1 to 34 digits, a hyphen, and their two check digits".into());
         }
         Ok(Self { wallet, customer: customer.map(Into::into) })
     }
@@ -56,5 +60,18 @@ impl TryFrom<String> for Payee {
 
     fn try_from(text: String) -> Result<Self, String> {
         text.parse()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mistyped_number_names_no_customer() {
+        assert_eq!(customer_in("customer:007-84 rent").unwrap(), "007");
+        for text in ["008-84", "070-84", "07-84", "0007-84", "007", "007-", "-95", "x-84"] {
+            assert_eq!(customer_in(&format!("customer:{text}")), None, "{text}");
+        }
     }
 }

@@ -4,8 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
-use futures_util::FutureExt;
-use tidewater_client::{Client, Outbox, OutboxError, Resolution, SignError, Signer, SubmitError};
+use futures_util::future::try_join_all;
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
+use tidewater_client::{
+    Client, Outbox, OutboxError, ReadError, Resolution, SignError, Signer, SubmitError,
+};
 use tidewater_protocol::{
     Action, Order, Outcome, Receipt, Reference, Rejection, Signatory, Transfer, Verified, WalletId,
 };
@@ -20,6 +23,8 @@ const MAX_OPEN: usize = 32_768;
 const MAX_UNSIGNED: usize = 4096;
 /// The same with an outside signer, which may take a second for each, one after another.
 const MAX_UNSIGNED_OUTSIDE: usize = 16;
+/// The most transfers that a review asks the validators for at once.
+const MAX_LOOKUPS: usize = 512;
 /// How often the debits that have been seen are stored. The rest are read again after a kill.
 const CATCH_UP_INTERVAL: Duration = Duration::from_secs(1);
 /// How long that may take at the end. What others have paid meanwhile can be long to read.
@@ -28,7 +33,7 @@ const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
 /// What a wallet is to do, once.
 #[derive(Clone)]
 pub struct Instruction {
-    /// Whose keys sign it, and whose reference it is.
+    /// Whose keys sign it.
     pub wallet: WalletId,
     /// The idempotency key.
     pub reference: Reference,
@@ -118,7 +123,7 @@ impl Payer {
         instruction @ Instruction { wallet, reference, .. }: Instruction,
         unsigned: Option<OwnedSemaphorePermit>,
     ) -> Result<Payment, Failure> {
-        let applied = self.orders.applied(wallet, reference).await?;
+        let applied = self.orders.applied(reference).await?;
         let order = self.order(&instruction).await;
         if let Some(note @ Applied { transfer, position, date }) = &applied {
             return match note.is_of(&order)? {
@@ -149,26 +154,20 @@ impl Payer {
         };
         let payment = Payment::of(transfer.id(), &result);
         if let (Status::Applied, Ok(receipt)) = (payment.status, result) {
-            let (position, date) = (receipt.entry().position, receipt.results.statement.date());
-            self.orders
-                .note(
-                    wallet,
-                    Applied { transfer, position, date },
-                    signed.get() == payment.id.as_ref(),
-                )
-                .await;
+            let is_filed = signed.get() == payment.id.as_ref();
+            self.orders.note(Applied::new(transfer, &receipt), is_filed).await;
         }
         Ok(payment)
     }
 
-    /// A settlement or release claims no reference. If it finds its hold gone, the same instruction may
-    /// have ended it through another outbox, and that transfer is then the answer.
+    /// A settlement or release claims no reference. Unless the ledger has found its hold open, the same
+    /// instruction may have ended that through another outbox, and that transfer is then the answer.
     async fn or_earlier_ending(
         &self,
         transfer: Transfer,
         receipt: Verified<Receipt>,
     ) -> Result<(Transfer, Verified<Receipt>), OutboxError> {
-        if let Outcome::Rejected { reason: Rejection::NoHold | Rejection::HoldExpired, .. } =
+        if let Outcome::Rejected { reason: Rejection::NoHold | Rejection::WrongKey, .. } =
             receipt.entry().outcome
             && let Ok(Action::Settle { hold, .. } | Action::Release { hold, .. }) =
                 transfer.action()
@@ -187,17 +186,14 @@ impl Payer {
     }
 
     /// What has become of a reference, whichever outbox has paid it. It sends nothing.
-    pub(crate) async fn find(
-        &self,
-        wallet: WalletId,
-        reference: Reference,
-    ) -> Result<Option<Payment>, OutboxError> {
-        if let Some(it) = self.orders.applied(wallet, reference).await? {
+    pub(crate) async fn find(&self, reference: Reference) -> Result<Option<Payment>, OutboxError> {
+        if let Some(it) = self.orders.applied(reference).await? {
             return Ok(Some(Payment::applied(it.transfer.id(), it.position, it.date)));
         }
-        let (id, resolution) = match self.outbox.paid(wallet, reference, Instant::now()).await? {
+        let paid = self.wallets.keys().map(|&it| self.outbox.paid(it, reference, Instant::now()));
+        let (id, resolution) = match try_join_all(paid).await?.into_iter().flatten().next() {
             Some(id) => (id, self.client.lookup(id).await?),
-            None => match self.orders.latest(wallet, reference).await? {
+            None => match self.orders.latest(reference).await? {
                 Some(order) => (order.id(), self.client.lookup(&order).await?),
                 None => return Ok(None),
             },
@@ -216,22 +212,31 @@ impl Payer {
     /// For each instruction `applied`, `conflict`, or `pending` if it has yet to be paid. It sends nothing.
     pub async fn review(
         &self,
-        all: impl Iterator<Item = &Instruction> + Clone,
+        all: impl Iterator<Item = &Instruction>,
     ) -> Result<Vec<Status>, OutboxError> {
-        let (now, mut statuses) = (Instant::now(), Vec::new());
-        let notes =
-            self.orders.all_applied(all.clone().map(|it| (it.wallet, it.reference))).await?;
-        for (instruction @ &Instruction { wallet, reference, .. }, note) in all.zip(notes) {
-            statuses.push(match note {
+        let (now, lookups) = (Instant::now(), Semaphore::new(MAX_LOOKUPS));
+        let status = async |instruction @ &Instruction { wallet, reference, .. }| {
+            let mut applied = self.orders.applied(reference).await?;
+            if applied.is_none()
+                && let Some(id) = self.outbox.paid(wallet, reference, now).await?
+            {
+                let _turn = lookups.acquire().await;
+                let Resolution::Settled(transfer, receipt) =
+                    Box::pin(self.client.lookup(id)).await?
+                else {
+                    return Err(OutboxError::from(ReadError::Unconfirmed));
+                };
+                self.orders
+                    .note(applied.insert(Applied::new(transfer, &receipt)).clone(), false)
+                    .await;
+            }
+            Ok(match applied {
                 Some(it) if it.is_of(&self.order(instruction).await)? => Status::Applied,
                 Some(_) => Status::Conflict,
-                None if self.outbox.paid(wallet, reference, now).await?.is_some() => {
-                    Status::Applied
-                }
                 None => Status::Pending,
-            });
-        }
-        Ok(statuses)
+            })
+        };
+        stream::iter(all).map(&status).buffered(MAX_UNSIGNED).try_collect().await
     }
 
     async fn order(&self, Instruction { wallet, reference, action, memo }: &Instruction) -> Order {
@@ -245,8 +250,8 @@ impl Payer {
 
     /// Stores what spares the next run from asking the validators.
     pub async fn finish(&self) {
-        let catching_up = tokio::time::timeout(FINISH_TIMEOUT, self.outbox.catch_up());
-        _ = tokio::join!(self.orders.flush(), catching_up);
+        _ = self.orders.flush().await;
+        _ = tokio::time::timeout(FINISH_TIMEOUT, self.outbox.catch_up()).await;
     }
 }
 

@@ -1,4 +1,6 @@
 -- The same text serves SQLite and PostgreSQL.
+-- A restore makes each table, then fills it, and then gives it its keys. Nobody must act on one that is half
+-- full, so statements name a key in ON CONFLICT or GROUP BY, and fail until it is there.
 
 -- One row. Whoever changes `watched` or `movements` updates this row first, so such changes take turns.
 CREATE TABLE IF NOT EXISTS feed (
@@ -23,23 +25,25 @@ CREATE TABLE IF NOT EXISTS movements (
 CREATE INDEX IF NOT EXISTS movements_by_wallet ON movements (wallet, number);
 CREATE INDEX IF NOT EXISTS movements_by_reference ON movements (reference, number);
 
--- The outbox. A name is the 16 bytes of a reference, and then the 32 of the wallet that it belongs to.
+-- The outbox. A reference is used once among all wallets, so a repeat that names another pays nothing.
 CREATE TABLE IF NOT EXISTS orders (
-    name BYTEA NOT NULL,
+    reference BYTEA NOT NULL,
     -- From 0, each without its signatures. Or -1, for a transfer that was found to have paid it.
     attempt BIGINT NOT NULL,
     id BYTEA NOT NULL,
     transfer BYTEA NOT NULL,
-    PRIMARY KEY (name, attempt)
+    PRIMARY KEY (reference, attempt)
 );
 
--- What has been read of each wallet's statements, in pieces.
-CREATE TABLE IF NOT EXISTS debits (
+-- Every debit of an account up to its cursor is among the applied orders, or else in `other_debits`.
+CREATE TABLE IF NOT EXISTS cursors (
     wallet TEXT NOT NULL,
-    number BIGINT NOT NULL,
-    piece BYTEA NOT NULL,
-    PRIMARY KEY (wallet, number)
+    currency TEXT NOT NULL,
+    height BIGINT NOT NULL,
+    debit_count BIGINT NOT NULL,
+    PRIMARY KEY (wallet, currency)
 );
+CREATE TABLE IF NOT EXISTS other_debits (reference BYTEA PRIMARY KEY, id BYTEA NOT NULL);
 
 -- The orders that are known to be applied, so that a repeat need not ask the validators.
 -- An id begins with its deadline, so new rows lie together.

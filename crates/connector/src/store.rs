@@ -34,26 +34,35 @@ impl Store {
         Ok(Cursor { next_position: Position(position.cast_unsigned()), last_watched })
     }
 
-    /// Gives the position from which every movement of these wallets is filed.
+    /// Gives the position from which every movement of these wallets is filed. Their numbers follow a
+    /// random gap, so that a database that was restored gives none out again.
     pub(crate) async fn watch(&self, wallets: &[WalletId]) -> sqlx::Result<Position> {
         let (mut change, count) = (self.begin().await?, wallets.len() as i64);
         let (position, last): (i64, i64) = query_as(
             "UPDATE feed SET last_watched = last_watched + $1 RETURNING next_position, last_watched",
         )
-        .bind(count)
+        .bind(count + i64::from(rand::random::<u32>()))
         .fetch_one(&mut *change)
         .await?;
         let rows: Vec<_> = (last - count + 1..).zip(wallets.iter().copied()).collect();
-        let insert = "INSERT INTO watched VALUES ROWS ON CONFLICT DO NOTHING";
+        let insert = "INSERT INTO watched VALUES ROWS ON CONFLICT (wallet) DO NOTHING";
         for_rows(&mut change, insert, &rows, 2, |to, it| to.bind(it.0).bind(it.1.to_string()))
             .await?;
         change.commit().await.map(|()| Position(position.cast_unsigned()))
     }
 
-    pub(crate) async fn watched(&self, after: i64, last: i64) -> sqlx::Result<Vec<WalletId>> {
-        let select = query_scalar("SELECT wallet FROM watched WHERE number > $1 AND number <= $2");
-        let wallets: Vec<String> = select.bind(after).bind(last).fetch_all(&self.readers).await?;
-        wallets.iter().map(|wallet| wallet.parse().map_err(sqlx::Error::decode)).collect()
+    /// Those whose numbers lie between these two, or are one of them.
+    pub(crate) async fn watched(
+        &self,
+        first: i64,
+        last: i64,
+    ) -> sqlx::Result<Vec<(i64, WalletId)>> {
+        let select = query_as(
+            "SELECT number, wallet FROM watched WHERE number BETWEEN $1 AND $2 GROUP BY number",
+        );
+        let rows: Vec<(i64, String)> =
+            select.bind(first).bind(last).fetch_all(&self.readers).await?;
+        rows.iter().map(|it| Ok((it.0, it.1.parse().map_err(sqlx::Error::decode)?))).collect()
     }
 
     /// Files all movements from `cursor` up to `end`, unless `cursor` is out of date. Says whether it did.

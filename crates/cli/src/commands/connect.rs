@@ -69,6 +69,11 @@ impl Connect {
         rustix::process::umask(0o077.into());
 
         let (genesis, client) = self.connection.open().await?;
+        // The credits up to there would never be filed.
+        if let Some(last) = self.from.checked_sub(1) {
+            let is_beyond = client.log(Position(last), 1).await.is_ok_and(|it| it.is_empty());
+            ensure!(!is_beyond, "--from {} is beyond the end of the log", self.from);
+        }
         let store = Store::open(&self.database, genesis.network(), Position(self.from)).await?;
         let keys =
             self.key.iter().map(|path| wallet_file::read(path).map(|it| (it.wallet, it.key)));

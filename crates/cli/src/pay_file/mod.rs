@@ -1,6 +1,7 @@
 //! `tidewater pay-file`. Nothing is paid until the whole file has been checked, and each reference is
 //! paid at most once, however often the command is killed and run again.
 
+mod dates;
 mod numbers;
 mod respelling;
 mod sheet;
@@ -70,7 +71,7 @@ impl PayFile {
             total.iter().map(|(currency, sum)| format!("{sum} {currency}")).collect();
         output.say(format_args!("rows     {}\ntotal    {}", rows.len(), sums.join(", ")))?;
 
-        let store = self.store(&committee).await?;
+        let store = self.store(&committee, wallet).await?;
         let spellings = respelling::check(&rows, &store).await.with_context(refusal)?;
         let payer = Payer::new(client.clone(), store.clone(), keys)?;
         let paid_before = review(&rows, &payer, &client, wallet).await.with_context(refusal)?;
@@ -112,9 +113,9 @@ impl PayFile {
         output.show(&summary, text).map(|()| ending)
     }
 
-    async fn store(&self, committee: &Committee) -> anyhow::Result<Store> {
+    async fn store(&self, committee: &Committee, wallet: WalletId) -> anyhow::Result<Store> {
         let (folder, network) = (self.folder.path(&self.connection), committee.network());
-        let path = std::path::absolute(folder.join(format!("{network}-files.db")))?;
+        let path = std::path::absolute(folder.join(format!("{network}-{wallet}.db")))?;
         let create = || File::options().append(true).create(true).mode(files::PRIVATE).open(&path);
         let made =
             fs::create_dir_all(&folder).and_then(|()| create()).and_then(|_| files::sync(&path));
@@ -194,9 +195,16 @@ fn table(rows: &[Row], payments: &[Payment], committee: &Committee) -> anyhow::R
     for (Row { line, to, reference, leg, .. }, it) in rows.iter().zip(payments) {
         let amount = committee.currency(leg.currency).map(|it| it.format_amount(leg.amount));
         let outcome = (it.status, &it.reason, it.id, it.position, &it.time);
-        writer.serialize((line, reference, to, amount, leg.currency, outcome))?;
+        writer.serialize((line, as_text(reference), to, amount, leg.currency, outcome))?;
     }
     Ok(String::from_utf8(writer.into_inner()?)?)
+}
+
+/// A spreadsheet would run a cell that begins like a formula. Some begin a cell at each semicolon.
+fn as_text(text: &str) -> String {
+    let is_formula = |it: &str| it.trim_start_matches([' ', '"']).starts_with(['=', '+', '-', '@']);
+    let cells = text.split(';').map(|it| if is_formula(it) { format!("'{it}") } else { it.into() });
+    Vec::from_iter(cells).join(";")
 }
 
 fn totals<'a>(rows: impl IntoIterator<Item = &'a Row>) -> anyhow::Result<BTreeMap<Currency, u64>> {

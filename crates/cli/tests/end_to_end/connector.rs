@@ -16,6 +16,7 @@ use crate::harness::{ALICE, BOB, Folder, Process, curl, eventually, signal};
 use crate::postgres::Postgres;
 
 const TOKEN: &str = "a-token-for-the-tests";
+const CAROL: &str = "localnet/wallets/carol.key";
 const SECRET: [u8; 32] = [7; 32];
 
 struct Connector {
@@ -158,11 +159,13 @@ fn the_api_answers_for_each_key_even_after_the_database_is_lost() {
     let (connector, bob) =
         (Connector::start(&folder, &format!("--key {ALICE}")), folder.wallet(BOB).id());
     connector.call("watched", Some(json!({ "wallets": [bob] })));
-    let body = |amount| json!({ "to": format!("{bob}:007"), "amount": amount, "currency": "USD", "memo": "rent" });
+    let body = |amount| json!({ "to": format!("{bob}:007-84"), "amount": amount, "currency": "USD", "memo": "rent" });
     let uetr = "97ed4827-7b6f-4491-a06f-b548d5a7512d";
     for (key, amount, code) in [("", "1", 400), (uetr, "1,5", 422), (uetr, "0", 422)] {
         assert_eq!(connector.order("payments", key, body(amount)).0, code, "{amount}");
     }
+    let mistyped = json!({ "to": format!("{bob}:070-84"), "amount": "1", "currency": "USD" });
+    assert_eq!(connector.order("payments", uetr, mistyped).0, 422);
     let paid = connector.order("payments", uetr, body("2.50"));
     assert_eq!((paid.0, &paid.1["status"]), (200, &json!("applied")));
     let rejected = connector.order("payments", "TOO-MUCH", body("9000000000"));
@@ -258,6 +261,7 @@ fn it_finds_a_reference_leaves_out_rejections_and_refuses_what_is_wrong() {
     other
         .run(&format!("{command} --database sqlite:{}", ours.display()))
         .assert_fails_with("another network");
+    other.run(&format!("{command} --from 1000")).assert_fails_with("beyond the end");
 }
 
 #[test]
@@ -313,4 +317,94 @@ fn a_hold_ends_once_and_each_of_its_movements_is_filed() {
     );
     assert_eq!(filed(&second)[1], json!(["release", "credit", "10.00", false]));
     assert_eq!(filed(&widest).len(), 8 + 24);
+}
+
+/// A power cut does the same to the changes that were not synced.
+#[test]
+fn a_database_that_goes_back_under_a_running_connector_costs_no_credit_and_no_second_payment() {
+    let (folder, postgres) = (Folder::new(), Postgres::start());
+    let _localnet = folder.localnet(1);
+    let options = format!("--key {ALICE} --key {CAROL} --from 1 --database {}", postgres.url);
+    let connector = Connector::start(&folder, &options);
+    let [alice, bob, carol] = [ALICE, BOB, CAROL].map(|it| folder.wallet(it).id());
+    let watch = |it| assert_eq!(connector.call("watched", Some(json!({ "wallets": [it] }))).0, 200);
+    let pay = |key, from, amount| {
+        let body = json!({ "from": from, "to": bob, "amount": amount, "currency": "USD" });
+        connector.order("payments", key, body)
+    };
+    let is_at = |position: u64| connector.call("status", None).1["next_position"] == position;
+    let restore = postgres.back_up();
+    watch(carol);
+    let paid = pay("A", alice, "1");
+    // For this answer it reads the statement, and so knows of that payment.
+    assert_eq!(connector.call("payments?reference=B", None).0, 404);
+    eventually("it has followed", || is_at(2));
+
+    restore("--section=pre-data");
+    assert_eq!(pay("B", alice, "2").0, 503);
+    restore("--exit-on-error");
+    watch(bob);
+    assert_eq!(pay("A", alice, "1"), paid);
+    assert_eq!(pay("B", alice, "2").1["status"], "applied");
+    eventually("it has followed again", || is_at(3));
+    assert_eq!(amounts_of(&connector.movements("reference=B")), ["2.00"]);
+    assert_eq!(pay("B", carol, "2").0, 409);
+}
+
+#[test]
+fn a_settlement_that_has_paid_is_not_rejected_when_other_keys_of_a_policy_repeat_it() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let run = |command: &str| folder.run(&format!("--json {command}")).json(0);
+    run(&format!("wallet open firm.key --from {ALICE} --amount 500"));
+    let (firm, bob) = (folder.wallet("firm.key").id(), folder.wallet(BOB).id());
+    for name in ["a", "b", "c"] {
+        run(&format!("wallet new {name}.key --for {firm}"));
+    }
+    run("wallet policy --key firm.recovery --keys a.key b.key c.key --threshold 2");
+    let all = ["a.key --key b.key", "c.key --key b.key", "b.key"].map(|keys| {
+        Connector::start(
+            &folder,
+            &format!("--key {keys} --database sqlite:{}?mode=rwc", &keys[..1]),
+        )
+    });
+    let hold =
+        json!({ "payment": { "to": bob, "amount": "10", "currency": "USD" }, "expires_in": "1h" });
+    let ask_all = |path: &str, key, body: Value| {
+        let [first, others @ ..] = all.each_ref().map(|it| it.order(path, key, body.clone()));
+        assert_eq!(first.1["status"], "applied");
+        assert_eq!(others.each_ref(), [&first; 2]);
+        first.1["id"].as_str().unwrap().to_owned()
+    };
+    ask_all(&format!("holds/{}/settle", ask_all("holds", "HOLD", hold)), "END", json!({}));
+}
+
+/// The tables and rows are as that build wrote them, but for the network's id and Bob's address.
+#[test]
+fn a_database_of_48063309_carries_on() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let bob = folder.wallet(BOB).id();
+    let dump = include_str!("../../../../samples/old/48063309-connector.sql")
+        .replace("NETWORK", &folder.genesis().network().to_string())
+        .replace("BOB", &bob.to_string());
+    let load = "import sqlite3, sys; sqlite3.connect('connector.db').executescript(sys.argv[1])";
+    let mut python = std::process::Command::new("python3");
+    assert!(
+        python.args(["-c", load, &dump]).current_dir(folder.path("")).status().unwrap().success()
+    );
+
+    let connector = Connector::start(&folder, &format!("--key {ALICE}"));
+    for amount in ["2", "3"] {
+        connector.order(
+            "payments",
+            amount,
+            json!({ "to": bob, "amount": amount, "currency": "USD" }),
+        );
+    }
+    // The old build has filed position 1, which was another payment there.
+    eventually("it is filed", || connector.movements("").len() > 1);
+    assert_eq!(amounts_of(&connector.movements("")), ["1.50", "3.00"]);
+    assert_eq!(amounts_of(&connector.movements(&format!("reference=OLD&wallet={bob}"))), ["1.50"]);
+    assert_eq!(amounts_of(&connector.movements("after=18")), ["3.00"]);
 }

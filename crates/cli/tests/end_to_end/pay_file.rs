@@ -27,6 +27,7 @@ fn each_row_is_paid_once_across_kills_a_spreadsheet_and_a_lost_outbox() {
     let before = balance(&folder);
     let rows: String = (1..=600).map(|row| format!("@,0.01,{row:06}\n")).collect();
     let text = format!("to,amount,reference\n{rows}@,0.01,12345678901234567\n@,0.01,NÓMINA\n");
+    let text = text.replace("000001", "1-2").replace("000002", "=1+1;-A");
     assert_eq!(pay(&folder, &text, "--dry-run").json(0)["total"]["USD"], "6.02");
     assert_eq!((balance(&folder), folder.path("out.csv").exists()), (before, false));
     for round in 1..=8 {
@@ -36,10 +37,14 @@ fn each_row_is_paid_once_across_kills_a_spreadsheet_and_a_lost_outbox() {
     assert_eq!(pay(&folder, &text, "").json(0)["applied"], 602);
     let results = folder.read("out.csv");
     assert_eq!(results.matches(",0.01,USD,applied,,").count(), 602);
+    assert!(results.contains("\n3,'=1+1;'-A,"));
+    let changed = text.replace("0.01,000009", "0.02,000009") + "@,1,NEW";
+    pay(&folder, &changed, "--outbox lost").assert_fails_with("row 10: 000009 has been paid with");
     assert_eq!(pay(&folder, &text, "--outbox new").json(0)["paid_before"], 602);
     assert_eq!(folder.read("out.csv"), results);
 
     for (old, new, fault) in [
+        ("1-2", "2-Jan", "row 2: the reference 2-Jan was 1-2"),
         ("000123", "123", "row 124: the reference 123 was 000123"),
         ("12345678901234567", "12345678901234500", "row 602: the reference"),
         (
@@ -53,6 +58,7 @@ fn each_row_is_paid_once_across_kills_a_spreadsheet_and_a_lost_outbox() {
     folder
         .run(&format!("--json send --from {ALICE} --to {BOB} --amount 0.01 --reference 000007"))
         .json(0);
+    assert_eq!(pay(&folder, "to,amount,reference\n@,0.01,000007 ", "").json(0)["paid_before"], 1);
     assert_eq!(balance(&folder), before + 602);
 
     let stranger = tidewater_protocol::WalletKey::from_seed(&[9; 32]).id();

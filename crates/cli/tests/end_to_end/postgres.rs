@@ -13,7 +13,7 @@ const NOBODY: u32 = 65534;
 pub struct Postgres {
     pub url: String,
     server: Process,
-    _folder: TempDir,
+    folder: TempDir,
 }
 
 impl Postgres {
@@ -48,7 +48,18 @@ impl Postgres {
         eventually("PostgreSQL is up", || {
             command("pg_isready", &address).status().unwrap().success()
         });
-        Self { url: format!("postgres://bank@127.0.0.1:{port}/postgres"), server, _folder: folder }
+        Self { url: format!("postgres://bank@127.0.0.1:{port}/postgres"), server, folder }
+    }
+
+    /// Gives what puts the database back as it is now. That takes an option of `pg_restore`.
+    pub fn back_up(&self) -> impl Fn(&str) {
+        let run = |program: &str, arguments: &[&str]| {
+            let mut command = Command::new(program);
+            command.args(["--dbname", &self.url]).args(arguments).current_dir(&self.folder);
+            assert!(command.status().unwrap().success());
+        };
+        run("pg_dump", &["--format=custom", "--file=backup"]);
+        move |option| run("pg_restore", &["--clean", "--if-exists", option, "backup"])
     }
 }
 

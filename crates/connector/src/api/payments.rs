@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
-use axum::extract::{Path, Query, State};
+use axum::extract::{DefaultBodyLimit, Path, Query, State};
 use axum::http::{HeaderMap, StatusCode};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -18,10 +18,14 @@ use utoipa_axum::routes;
 use super::{Problem, parse_reference};
 use crate::{Instruction, Payee, Payer, Payment, Status};
 
+/// Enough for 10,000 payments with memos of 500 bytes.
+const MAX_BATCH_BYTES: usize = 8 << 20;
+
 pub(super) fn routes() -> OpenApiRouter<Arc<Payer>> {
     OpenApiRouter::new()
-        .routes(routes!(pay, find_payment))
         .routes(routes!(pay_batch))
+        .layer(DefaultBodyLimit::max(MAX_BATCH_BYTES))
+        .routes(routes!(pay, find_payment))
         .routes(routes!(get_receipt))
 }
 
@@ -69,7 +73,7 @@ pub(super) fn parse_amount(payer: &Payer, currency: Currency, text: &str) -> Res
 #[derive(IntoParams)]
 #[into_params(parameter_in = Header)]
 pub(super) struct Key {
-    /// Your reference, such as INV-42 or a UETR. Each takes effect at most once for a wallet.
+    /// Your reference, such as INV-42 or a UETR. Each takes effect at most once.
     #[param(rename = "Idempotency-Key", value_type = String)]
     pub reference: Reference,
 }
@@ -124,7 +128,7 @@ struct BatchItem {
     payment: NewPayment,
 }
 
-/// Make many payments, each by itself. A request has room for 10,000 without memos.
+/// Make many payments, each by itself. A request may have 8 MiB, which is room for 10,000.
 #[utoipa::path(
     post, path = "/v1/payments/batch", tag = "payments", request_body = Vec<BatchItem>,
     responses(
@@ -155,9 +159,6 @@ async fn pay_batch(
 struct Wanted {
     /// The reference or UETR under which it was paid.
     reference: String,
-    /// The wallet that paid, if the connector has several.
-    #[param(value_type = Option<String>)]
-    from: Option<WalletId>,
 }
 
 /// Find one of your own payments. For those of others, search the movements.
@@ -172,10 +173,7 @@ async fn find_payment(
     State(payer): State<Arc<Payer>>,
     wanted: Result<Query<Wanted>, QueryRejection>,
 ) -> Result<Json<Payment>, Problem> {
-    let Query(Wanted { reference, from }) = wanted?;
-    let found = payer
-        .find(payer.wallet(from).map_err(Problem::invalid)?, parse_reference(&reference)?)
-        .await?;
+    let found = payer.find(parse_reference(&wanted?.reference)?).await?;
     found.map(Json).ok_or(Problem::new(StatusCode::NOT_FOUND, "no payment has this reference"))
 }
 
