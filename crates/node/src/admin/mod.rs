@@ -36,7 +36,7 @@ fn routes(parts: Arc<Parts>) -> Router {
         .route("/health", get(health))
         .route("/ready", get(ready))
         .route("/whole", get(whole))
-        .route("/safe-to-stop", get(safe_to_stop).post(safe_to_stop))
+        .route("/safe-to-stop", get(point_to_post).post(safe_to_stop))
         .route("/status", get(status))
         .route("/evidence", get(evidence))
         .with_state(Arc::new(Admin { parts: parts.clone(), registry }))
@@ -112,9 +112,14 @@ async fn whole(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
     (StatusCode::SERVICE_UNAVAILABLE, obstacle)
 }
 
+/// A `GET` takes no turn, so it is never told "safe". It gets 503 and not 405, because a script
+/// may take any other status than 503 as leave to stop.
+async fn point_to_post() -> (StatusCode, &'static str) {
+    (StatusCode::SERVICE_UNAVAILABLE, "not safe: a GET takes no turn, so send a POST\n")
+}
+
 /// Succeeds if a quorum of other members is whole, and none of those has been given a turn (C10).
-/// Even if f of them lie, f+1 copies remain. A `GET` takes the turn too: whoever is told "safe"
-/// will act on it.
+/// Even if f of them lie, f+1 copies remain.
 async fn safe_to_stop(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
     let whole = admin.parts.history().whole_peers.len();
     let quorum = admin.parts.seat().committee.quorum();

@@ -40,12 +40,12 @@ fn c7_a_validator_whose_disk_refuses_commits_is_no_copy() {
     let (mut testnet, controls) = (Testnet::write(4), Controls::default());
     testnet.start(3, hooks(&controls));
     testnet.start_the_rest();
-    wait_until("all are whole", || testnet.admin(0, "/safe-to-stop").0 == 200);
+    wait_until("all are whole", || testnet.ask_for_turn(0).0 == 200);
     // Under half of the reserve, so commits are refused and votes are not.
     controls.set_space_left(Some(100 << 20));
-    wait_until("nobody counts on it", || testnet.admin(0, "/safe-to-stop").0 == 503);
+    wait_until("nobody counts on it", || testnet.ask_for_turn(0).0 == 503);
     controls.set_space_left(None);
-    wait_until("it counts again", || testnet.admin(0, "/safe-to-stop").0 == 200);
+    wait_until("it counts again", || testnet.ask_for_turn(0).0 == 200);
 }
 
 #[test]
@@ -193,8 +193,8 @@ fn w15_the_next_turn_does_not_count_a_copy_that_has_lost_one_old_object() {
 
     let object = oldest_object(archive);
     fs::remove_file(&object).unwrap();
-    assert!((0..3).all(|_| testnet.admin(0, "/safe-to-stop").0 == 503));
+    assert!((0..3).all(|_| testnet.ask_for_turn(0).0 == 503));
     MAY_FETCH.store(true, Relaxed);
-    wait_until("the copy counts again", || testnet.admin(0, "/safe-to-stop").0 == 200);
+    wait_until("the copy counts again", || testnet.ask_for_turn(0).0 == 200);
     wait_until("the object is replaced", || object.exists());
 }

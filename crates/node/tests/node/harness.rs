@@ -148,6 +148,10 @@ impl Testnet {
         get(self.configs[index].admin.listen, path)
     }
 
+    pub fn ask_for_turn(&self, index: usize) -> (u16, String) {
+        response_on(request(self.configs[index].admin.listen, "POST /safe-to-stop", "", ""))
+    }
+
     /// The value of one series, such as `tidewater_peer_up{peer="1"}`.
     pub fn metric(&self, index: usize, series: &str) -> Option<f64> {
         let page = self.admin(index, "/metrics").1;

@@ -37,7 +37,7 @@ fn wiped_and_given_a_snapshot() -> (Testnet, Transfer) {
     testnet.start_the_rest();
     let early = testnet.transfer();
     let receipt = testnet.pay(0, &early).unwrap();
-    wait_until("all are whole", || testnet.admin(0, "/safe-to-stop").0 == 200);
+    wait_until("all are whole", || testnet.ask_for_turn(0).0 == 200);
     let paid_at = receipt.results.statement.results.height;
     wait_until("snapshots have passed the transfer", || {
         testnet.pay(0, &testnet.transfer()).unwrap().results.statement.results.height > paid_at + 20
@@ -99,10 +99,10 @@ fn a_validator_that_joined_from_a_snapshot_is_neither_ready_nor_whole_until_it_h
     assert!(code == 503 && reason.starts_with("refilling: "), "{reason}");
     let status = testnet.ask(3, async |it| it.status().await.unwrap());
     assert!(status.caught_up && !status.history_whole && status.refill_blocks > 0, "{status:?}");
-    assert_eq!(testnet.admin(0, "/safe-to-stop").0, 503);
+    assert_eq!(testnet.ask_for_turn(0).0, 503);
 
     MAY_REFILL.store(true, Relaxed);
-    wait_until("the next may stop", || testnet.admin(0, "/safe-to-stop").0 == 200);
+    wait_until("the next may stop", || testnet.ask_for_turn(0).0 == 200);
     wait_until("it says so itself", || testnet.admin(3, "/whole").0 == 200);
     testnet.wait_for_readiness(3, "ready");
     (0..3).for_each(|index| testnet.stop(index));
@@ -115,8 +115,7 @@ fn c10_of_operators_who_ask_at_once_only_as_many_get_a_turn_as_leave_a_whole_quo
     let mut testnet = Testnet::running(4);
     let ask_all = |testnet: &Testnet, nodes: &[usize]| -> Vec<usize> {
         let ask = |&node: &usize| {
-            let line = ["GET /safe-to-stop", "POST /safe-to-stop"][node / 3];
-            (node, request(testnet.configs[node].admin.listen, line, "", ""))
+            (node, request(testnet.configs[node].admin.listen, "POST /safe-to-stop", "", ""))
         };
         let calls: Vec<_> = nodes.iter().map(ask).collect();
         let answers = calls.into_iter().map(|(node, call)| (node, response_on(call).0));
@@ -132,7 +131,7 @@ fn c10_of_operators_who_ask_at_once_only_as_many_get_a_turn_as_leave_a_whole_quo
     let [first] = told[..] else { panic!("both were told that it is safe") };
     let others: Vec<_> = (0..4).filter(|&node| node != first).collect();
     assert_eq!(ask_all(&testnet, &others), [0; 0]);
-    assert_eq!(testnet.admin(others[0], "/safe-to-stop").0, 503, "nor one that asks alone");
+    assert_eq!(testnet.ask_for_turn(others[0]).0, 503, "nor one that asks alone");
 
     testnet.stop(first);
     testnet.wipe(first);
@@ -146,11 +145,18 @@ fn a_monitor_that_only_reads_the_admin_port_holds_up_no_other_member() {
     let testnet = Testnet::running(4);
     let sees_all_whole = |node| testnet.metric(node, "tidewater_whole_members") == Some(4.0);
     wait_until("all see that all are whole", || (0..4).all(sees_all_whole));
-    wait_until("the monitor has its answer", || testnet.admin(0, "/safe-to-stop").0 == 200);
-    let (code, answer) = testnet.admin(1, "/safe-to-stop");
-    tidewater_testkit::expect_failure("promises-7", "not safe", || {
-        assert_eq!(code, 200, "{answer}");
+    let monitor = |node| {
+        let (code, answer) = testnet.admin(node, "/safe-to-stop");
+        assert!(
+            code == 503 && answer.starts_with("not safe") && answer.contains("POST"),
+            "{answer}"
+        );
+    };
+    wait_until("the operator has the turn", || {
+        [0, 2, 3].into_iter().for_each(monitor);
+        testnet.ask_for_turn(1).0 == 200
     });
+    (0..4).for_each(monitor);
 }
 
 /// Nobody has told it to stop: it has crashed, and its operator is still about to wipe it.
@@ -160,18 +166,18 @@ fn c10_a_turn_outlasts_a_restart() {
     let mut asked_at = Instant::now();
     wait_until("it has the turn", || {
         asked_at = Instant::now();
-        testnet.admin(0, "/safe-to-stop").0 == 200
+        testnet.ask_for_turn(0).0 == 200
     });
     drop(testnet.nodes[0].take());
     testnet.start_the_rest();
     wait_until("it is whole", || testnet.admin(0, "/whole").0 == 200);
     wait_until("all are", || testnet.metric(1, "tidewater_whole_members") == Some(4.0));
     for _ in 0..2 {
-        let is_told = testnet.admin(1, "/safe-to-stop").0 == 200;
+        let is_told = testnet.ask_for_turn(1).0 == 200;
         assert!(!is_told || asked_at.elapsed() > TIME_TO_STOP, "both were told that it is safe");
     }
 
     testnet.stop(0);
     testnet.start_the_rest();
-    wait_until("it is the next one's turn", || testnet.admin(1, "/safe-to-stop").0 == 200);
+    wait_until("it is the next one's turn", || testnet.ask_for_turn(1).0 == 200);
 }
