@@ -82,7 +82,7 @@ impl Readings {
             (Some([("currency", it.currency.to_string()), ("kind", it.kind.to_owned())]), it)
         });
         let used = rows.clone().map(|(labels, room)| (labels, room.used as f64));
-        page.write((Gauge, "room_used", "A currency's new accounts, settings or freezes."), used)?;
+        page.write((Gauge, "room_used", "New accounts, settings, freezes or legs on hold."), used)?;
         let limits = rows.map(|(labels, room)| (labels, room.limit as f64));
         page.write((Gauge, "room_limit", "How many of those it may have."), limits)
     }
