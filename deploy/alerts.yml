@@ -1,4 +1,4 @@
-# docs/operations.md says what to do about each alert. Wake somebody for severity "page".
+# docs/monitoring.md says what to do about each alert. Wake somebody for severity "page".
 groups:
   - name: tidewater
     rules:

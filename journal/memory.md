@@ -10,7 +10,7 @@ The two runs that should show flat memory at 100 validators had never finished.
 A validator could watch its own resident memory and refuse work near the limit. But the allocator keeps
 what was freed, and most of the memory is not the clients' doing, so the door might shut and stay shut.
 We did not build that. The setting instead scales the limits until their worst case fits
-([the guide](../docs/operations.md#memory) has the table).
+([the guide](../docs/sizing.md#memory) has the table).
 
 The sum surprised us. At 100 validators it is 7.2 GiB at full size and 4.6 GiB at least, where real hosts
 have measured 1.4 to 1.9. Two things cannot be cut by one validator: 1.2 GB of ids, if everyone sends at

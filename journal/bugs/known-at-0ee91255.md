@@ -33,7 +33,7 @@ The README now gives one short line for each bug that is [still open](../../READ
 - **limits-19** (weaker promise): If a third of the validators lie and one honest validator has a very slow disk or CPU, replacing a leader can take eight elections, or over 10 s. Among 15 validators or fewer it takes f+2. Test: `l5_nor_out_of_the_first`.
 - **epochs-22** (weaker promise): A wiped validator votes and takes transfers once it has the present state, which can be long before it has refilled the history. `/ready` and `/whole` fail until then, but operators who wipe others without waiting for either, or [taking turns](../../docs/operations.md#maintenance-one-validator-after-another), can lose old blocks. [Holding its votes back](epochs-22-votes-before-it-is-whole.md) lost them all the same, and stopped payments when one more validator failed. Test: `a_validator_signs_nothing_in_ordering_until_it_holds_the_whole_history`.
 - **storage-18** (weaker promise): While a validator's object store is down, it fetches archived history from its peers when a client asks. That takes longer the older the history is, and stops once an eighth of its free disk space has gone. Meanwhile and after that it answers "behind", and clients must ask another validator. Nothing is lost. Test: `p2_nor_does_reading_it_from_peers_need_room_on_the_disk`.
-- **limits-51** (weaker promise): At the least `resources.memory_mib`, a validator has room for f + 2 machines that are not yet members. If f liars have key changes pending, and an amendment brings two newcomers, a member's move to a clean machine waits until that amendment is over. An amendment with over f + 2 newcomers waits too. [More memory](../../docs/operations.md#memory) ends both waits. Test: `h6_the_least_memory_has_room_for_a_move_beside_a_liar_and_two_newcomers`.
+- **limits-51** (weaker promise): At the least `resources.memory_mib`, a validator has room for f + 2 machines that are not yet members. If f liars have key changes pending, and an amendment brings two newcomers, a member's move to a clean machine waits until that amendment is over. An amendment with over f + 2 newcomers waits too. [More memory](../../docs/sizing.md#memory) ends both waits. Test: `h6_the_least_memory_has_room_for_a_move_beside_a_liar_and_two_newcomers`.
 - **promises-7** (weaker promise): The admin port has no login, and is not quite read-only. Whoever asks it for `/safe-to-stop`, even a monitor, takes that validator's turn at maintenance, and can hold up another member's for 90 s each time. Payments do not wait for that. [A validator cannot tell a monitor from an operator](promises-7-admin-port-takes-a-turn.md). Test: `a_monitor_that_only_reads_the_admin_port_holds_up_no_other_member`.
 - **ports-10** (minor): A validator on an overloaded machine once ended with an error status when it was told to stop. No data was harmed. We have [mended two ways to that](ports-10-error-status-on-a-stop.md), but the status and the log were not kept, so we do not know that it was either. Not reproduced: over 8,000 later stops were clean.
 - **campaign-2** (minor): In one overloaded run with 100 validators a relay of the test lab ran out of open files, and such a run gives no verdict. [About 8,400 of those files are not explained](campaign-2-relay-out-of-open-files.md): we do not know whether the lab or the validators kept those connections. A relay now has twice the room, and says who was called if it runs out. Not reproduced: that run has held twice since, and no relay ran out in a whole campaign with 100 validators.

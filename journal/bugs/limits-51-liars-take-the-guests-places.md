@@ -13,7 +13,7 @@ Newcomers come before key changes, so liars could not hold up an amendment in th
 **Tests.** `h6_a_liars_key_change_keeps_no_member_from_moving_at_the_least_memory`, with real validators, and `h6_every_plan_has_room_for_a_newcomer_and_one_more_key_change_than_there_are_liars`.
 
 **Cost.** The least setting rises by 109 MiB with 4 validators, and by 1,904 MiB with 100. Real use does not rise.
-More guests than f + 2 still need [more memory](../../docs/operations.md#memory), and the log says how much. So at the least setting, f liars and an amendment with two newcomers make a move wait until that amendment is over.
+More guests than f + 2 still need [more memory](../../docs/sizing.md#memory), and the log says how much. So at the least setting, f liars and an amendment with two newcomers make a move wait until that amendment is over.
 
 **Review.** That remainder is now a known issue, and `h6_the_least_memory_has_room_for_a_move_beside_a_liar_and_two_newcomers` is expected to fail. An amendment may bring any number of newcomers, so no fixed room is enough.
 To let key changes in first would only let liars hold up amendments instead.

@@ -169,7 +169,7 @@ fn every_alert_watches_real_series_and_a_lost_peer_raises_one() {
 fn the_guide_explains_exactly_the_metrics_and_alerts_that_there_are() {
     let testnet = Testnet::running(2);
     make_traffic(&testnet);
-    let (page, guide) = (testnet.admin(0, "/metrics").1, read("docs/operations.md"));
+    let (page, guide) = (testnet.admin(0, "/metrics").1, read("docs/monitoring.md"));
     let served = &metrics_in(&page) | &BTreeSet::from(RARE_METRICS);
     let documented = metrics_in(&guide);
     assert_eq!(&served ^ &documented, BTreeSet::new());
