@@ -39,7 +39,7 @@ Every command that the pages give did what they say. The trouble was in what no 
 |---|---|
 | The table of memory was out of date. It gave 4,758 to 7,406 MiB for 100 validators, and a real validator asked for 5,300 to 7,992. The archive's 448 MiB were missing. | New figures, read from `tidewater_memory_plan_bytes`. No test pins them, so they can drift again. |
 | The threat model says to start a wiped validator with `trusted_handovers`. The steps for a wipe did not, and no page named the file. | [The steps](../docs/operations.md#wiping-a-validator) do now. |
-| "Change its rates and intervals" linked to a section that has neither. No page gave the parameters' defaults or ranges. | [A table](../docs/governance.md#parameters). |
+| "Change its rates and intervals" linked to a section that has neither. No page gave the parameters' defaults or ranges. | [A table](../docs/amendments.md#parameters). |
 | A wiped validator called itself whole, while the audit said that 47 of 60 results were "not signed here". The page promised every signature since genesis. | The code was right (H8), and the page now says what it does. |
 | A validator whose keys had been replaced logged `received fatal alert: UnknownCA`, though Tidewater has no certificate authority. | It says that the peer does not accept its key. It still says so about once a second for each peer. |
 | `governance wait` was silent for ever on a proposal that I had not submitted. `submit` said "0 members" have signed, when I had signed with the wrong key. | `wait` gives a hint after 5 s, and `submit` names the key. |
