@@ -8,7 +8,7 @@ With 100 validators across the [reference network](../networks/kelpline-wan.toml
 **All figures on this page are from before the fixes for the outside review.** Only [runs with 4 and 16 validators](cost-of-the-fixes.md) have been repeated since.
 
 Every figure has client signatures checked, batches synced before they are signed, TLS, execution and deduplication on, and 4,000,000 wallets.
-Latency runs from the intended send time until the client has verified the receipt. [The lab](../docs/lab.md) defines the figures.
+Latency runs from the intended send time until the client has verified the receipt. [The lab](../lab/README.md) defines the figures.
 
 ## On 100 hosts
 

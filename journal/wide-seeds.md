@@ -2,7 +2,7 @@
 
 **The problem.** 126,540 drawn seeds found almost none of the bugs that an outside review then did. The review listed 25 ways in which the seeds were narrower than the promises.
 
-**What we chose.** A second family of seeds, in which each [widening](../docs/simulator.md#wide-seeds) has its own stream of randomness. To widen the drawn seeds themselves would have changed every
+**What we chose.** A second family of seeds, in which each [widening](../lab/simulator/README.md#wide-seeds) has its own stream of randomness. To widen the drawn seeds themselves would have changed every
 seed that a test or the register names. 300 drawn seeds and 34 situations had the same fingerprints before and after. The later fixes below change the product, and so some of them.
 
 **Of the 25,** 17 are lifted. Five are lifted in part: damage (a folder without its identity is emptied), clocks (no quorum is less than a day ahead), the validators that P6 counts (loss and slow syncs still excuse),

@@ -2,7 +2,7 @@
 
 **How it showed.** `tidewater-lab sim --validators 4 --wide --seeds 5000021` failed with `P6: v4 served 5 of its last 62 transfers`. At c98d9fb it was 2 of 55.
 
-**Cause.** The check was wrong, and the validator was not. The seed cuts off v2 for good, and v4 replaces it. A client [is cut off with the validator beside it](../../docs/simulator.md#what-is-real-and-what-is-not).
+**Cause.** The check was wrong, and the validator was not. The seed cuts off v2 for good, and v4 replaces it. A client [is cut off with the validator beside it](../../lab/simulator/README.md#what-is-real-and-what-is-not).
 So v2's clients went on asking v4 first, and the partition dropped every request. The check counted those against v4. The trace shows that v4 refused nothing that reached it from 55 s on.
 P6's count of the time without a receipt already leaves such clients out.
 

@@ -438,7 +438,7 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
 ## The lab's power loss could close connections, as a crash does
 
 - **Symptom:** in some runs clients left a validator that had lost power at once, and the report had few
-  `closes_held` or none. The fault was then milder than [the lab](../../docs/lab.md#faults) says.
+  `closes_held` or none. The fault was then milder than [the lab](../../lab/README.md#faults) says.
 - **Cause:** the relays looked at the strikes every 40 ms, and the kill came sooner.
 - **Found by:** comparing two runs of `faults/leaders-lose-power.toml` with 16 validators.
 - **Fix:** a relay looks at the clock before it passes a close on, and the test counts the closes held.

@@ -26,7 +26,7 @@ struct Arguments {
 
 const AFTER_HELP: &str = "\
 `prepare`, `start`, `load`, `check`, `merge` and `stop` are the steps of `bench`, for a run on many \
-hosts. See docs/lab.md.
+hosts. See lab/README.md.
 
 Exit status: 0 if every promise held, 1 if one was broken, 2 if the run could not be made.";
 

@@ -7,7 +7,7 @@
 //! job, message and byte takes the CPU time that it takes on real ones.
 //!
 //! A run is judged twice: by the checker, from what clients saw, and from the inside, by rules
-//! that honest validators must keep even when no client happens to suffer. `docs/simulator.md`
+//! that honest validators must keep even when no client happens to suffer. `lab/simulator/README.md`
 //! says how to use it.
 
 mod agenda;

@@ -1,4 +1,4 @@
-//! A slice of the campaign in `docs/simulator.md`, and proof that the simulator itself works.
+//! A slice of the campaign in `lab/simulator/README.md`, and proof that the simulator itself works.
 
 use std::collections::BTreeSet;
 use std::ops::Range;

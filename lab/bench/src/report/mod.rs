@@ -1,4 +1,4 @@
-//! The report of a run. `docs/lab.md` defines every field.
+//! The report of a run. `lab/README.md` defines every field.
 
 mod banks;
 mod costs;

@@ -1,7 +1,7 @@
 //! What work costs on a usual host, in microseconds of one core.
 //!
 //! The figures are fitted to 100 validators with an even load of 150,000 transfers a second, on
-//! virtual machines with AMD EPYC processors. `docs/simulator.md` says where each comes from.
+//! virtual machines with AMD EPYC processors. See `journal/simulating-hosts.md`.
 
 use crate::meter::SignatureCounts;
 use crate::surroundings::Surroundings;
