@@ -100,7 +100,7 @@ impl Audit {
         last: Height,
         mut on_block: impl FnMut(&Summary),
     ) -> Result<Summary, AuditError> {
-        self.advance(source, last, |_, summary| {
+        self.advance(source, (last, last), |_, summary| {
             on_block(summary);
             true
         })?;
@@ -109,17 +109,20 @@ impl Audit {
         Ok(self.summary)
     }
 
-    /// Replays up to `last`, or until `goes_on` says no. The last few blocks are not proven final yet.
+    /// Replays up to `end` of an audit up to `last`, or until `goes_on` says no. The last few blocks are
+    /// not proven final yet.
     pub(crate) fn advance(
         &mut self,
         source: &mut dyn Source,
-        last: Height,
+        (end, last): (Height, Height),
         mut goes_on: impl FnMut(&Block, &Summary) -> bool,
     ) -> Result<(), AuditError> {
         let mut is_wanted = true;
-        while self.summary.height < last && is_wanted {
-            self.check_stretch(source, last, &mut |block, it| is_wanted = goes_on(block, it))
-                .map_err(|finding| AuditError { height: self.summary.height.next(), finding })?;
+        while self.summary.height < end && is_wanted {
+            self.check_stretch(source, (end, last), &mut |block, it| {
+                is_wanted = goes_on(block, it)
+            })
+            .map_err(|finding| AuditError { height: self.summary.height.next(), finding })?;
         }
         Ok(())
     }
@@ -153,13 +156,13 @@ impl Audit {
     fn check_stretch(
         &mut self,
         source: &mut dyn Source,
-        last: Height,
+        (end, last): (Height, Height),
         on_block: &mut dyn FnMut(&Block, &Summary),
     ) -> Result<(), Finding> {
         let Fetched { blocks, cut, results } =
             self.chain.fetch(source, self.summary.height.next())?;
         let committee = self.chain.committee.clone();
-        let blocks = &blocks[..blocks.len().min((last.0 - self.summary.height.0) as usize)];
+        let blocks = &blocks[..blocks.len().min((end.0 - self.summary.height.0) as usize)];
         let headers: Vec<_> = blocks.iter().flat_map(|block| block.batches()).collect();
         let mut batches = CheckedBatches::new(&committee, &headers);
         let proofs: Vec<_> =

@@ -43,6 +43,10 @@ impl Kept {
         };
         let root = read(self.manifest()?.files.last().ok_or(Malformed)?)?;
         let (files, mut recent) = (Root::deserialize(&mut &*root)?.files, Vec::new());
+        let head = files.ledger.head();
+        if (head.height, head.block) != (self.cut.last_height, self.cut.last_block) {
+            return Err("the checkpoint is not of its cut's last block".into());
+        }
         for (_, file) in &files.blocks {
             recent.extend(Vec::<Arc<Block>>::deserialize(&mut &*read(file)?)?);
         }

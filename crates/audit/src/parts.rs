@@ -32,7 +32,7 @@ impl Audit {
             let mut source = source?;
             let mut part = Self::from_checkpoint(founders.clone(), &mut *source, kept).ok()?;
             let start = part.fingerprint();
-            part.advance(&mut *source, end, goes_on).ok().map(|()| (start, part))
+            part.advance(&mut *source, (end, last), goes_on).ok().map(|()| (start, part))
         };
         thread::scope(|scope| {
             let (first_end, run_part) = (ends.next().unwrap_or(last), &run_part);
@@ -41,12 +41,12 @@ impl Audit {
                 (end, scope.spawn(move || run_part(kept, end, source)))
             }));
             let join_all = || {
-                self.advance(source, first_end, goes_on)?;
+                self.advance(source, (first_end, last), goes_on)?;
                 others.into_iter().try_for_each(|(end, thread)| {
                     let state = self.fingerprint();
                     let part = thread.join().ok().flatten().filter(|(start, _)| *start == state);
                     part.into_iter().for_each(|(_, part)| self.append(part));
-                    self.advance(source, end, goes_on)
+                    self.advance(source, (end, last), goes_on)
                 })
             };
             join_all().inspect_err(|_| has_failed.store(true, Relaxed))

@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
-use tidewater_audit::{ArchivedHistory, Audit, Source};
+use tidewater_audit::{ArchivedHistory, Audit, Finding, Source, SourceError, Stretch};
 use tidewater_history::{Caching, FileId};
 use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::{
-    Block, BlockHeader, CertifiedHandover, Change, Claim, Commit, CommitVote, Committee, Currency,
-    Document, Epoch, Epochs, GenesisError, Governance, GovernanceEntry, Height, Member, Parameters,
-    Position, Ready, Signature, Transfer, Verified, Verifier,
+    Batch, BatchDigest, Block, BlockHeader, CertifiedHandover, Change, Claim, Commit, CommitVote,
+    Committee, Currency, Document, Epoch, Epochs, GenesisError, Governance, GovernanceEntry,
+    Height, Member, Parameters, Position, Ready, Signature, Transfer, Verified, Verifier,
 };
 use tidewater_replica::{Entry, Error, Replica, UnprovenEntry};
 use tidewater_storage::{Disk, Identity, Options, Store};
@@ -491,5 +491,37 @@ fn an_audit_passes_a_handover_from_a_checkpoint_before_it_or_at_it() {
         let audit = Audit::from_checkpoint(committee.clone(), &mut source, &kept[0]).unwrap();
         let rest = audit.run(&mut source, LAST + 3, |_| {}).unwrap();
         assert_eq!((rest.block, rest.epoch), (whole.block, Epoch(1)));
+
+        let commit = history.network.commit(&next_commit(&rig).blocks).into_inner();
+        let mut source = Usurped(source, commit);
+        for parts in [1, 9] {
+            let verdict = genesis().run_in_parts(&mut source, LAST + 3, (&kept, parts), |_| {});
+            assert!(matches!(verdict.unwrap_err().finding, Finding::MissingHandover(_)));
+        }
+    }
+}
+
+/// It keeps quiet about the handover, and goes on with a commit of the retired committee.
+struct Usurped(ArchivedHistory, Commit);
+
+impl Source for Usurped {
+    fn height(&mut self) -> Result<Height, SourceError> {
+        self.0.height()
+    }
+
+    fn stretch(&mut self, first: Height) -> Result<Option<Stretch>, SourceError> {
+        let Commit { blocks, proof } = self.1.clone();
+        if first > LAST {
+            return Ok(Some(Stretch { blocks, proof: Some(proof), ..Stretch::default() }));
+        }
+        Ok(self.0.stretch(first)?.map(|it| Stretch { sealed: None, ..it }))
+    }
+
+    fn handovers(&mut self, _: Epoch) -> Result<Vec<CertifiedHandover>, SourceError> {
+        Ok(Vec::new())
+    }
+
+    fn batches(&mut self, digests: &[BatchDigest]) -> Result<Vec<Batch>, SourceError> {
+        self.0.batches(digests)
     }
 }
