@@ -2,6 +2,8 @@
 //!
 //! Every row says when it last changed, so the files can be read in any order: the later row wins.
 //! Keys are indexed as they come, so that the disk never waits for that.
+//!
+//! The ledger gets nothing that a checkpoint of it would leave out, since audits compare ledgers by those.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Mutex;
@@ -33,6 +35,7 @@ struct Tables<'a> {
     controls: Vec<Mutex<&'a mut [Option<Control>]>>,
     holds: Vec<Mutex<&'a mut [Option<Hold>]>>,
     now: Timestamp,
+    next_position: Position,
 }
 
 /// What a file holds that has to be indexed in the order of the log.
@@ -49,6 +52,7 @@ impl Ledger {
         read: impl Fn(&F) -> Result<B, E> + Sync,
     ) -> Result<Self, E> {
         let Summary { head, governance, cuts, opening_count } = layout.summary.clone();
+        has_each_key_once(layout).then_some(()).ok_or(Malformed)?;
         let rows = Rows::zeroed(layout.rolls.accounts.len);
         let mut controls = vec![None; layout.rolls.controls.len as usize];
         let mut holds = vec![None; layout.rolls.holds.len as usize];
@@ -60,6 +64,7 @@ impl Ledger {
                 controls: controls.chunks_mut(SLICE_ROWS).map(Mutex::new).collect(),
                 holds: holds.chunks_mut(SLICE_ROWS).map(Mutex::new).collect(),
                 now: head.timestamp,
+                next_position: head.next_position(),
             };
             let files = layout.files.par_iter().with_max_len(1).map(|(content, name)| {
                 Ok(tables.absorb(content, &mut read(name)?.as_ref()).ok_or(Malformed)?)
@@ -96,6 +101,14 @@ impl Ledger {
     }
 }
 
+fn has_each_key_once<F>(layout: &Layout<F>) -> bool {
+    let end = layout.files.iter().try_fold(0, |end, (content, _)| match content {
+        Content::Keys(rows) => (rows.start == end && !rows.is_empty()).then_some(rows.end),
+        _ => Some(end),
+    });
+    end == Some(layout.rolls.accounts.len)
+}
+
 impl Tables<'_> {
     fn absorb(&self, content: &Content, bytes: &mut &[u8]) -> Option<Ordered> {
         let mut ordered = Ordered::default();
@@ -123,6 +136,8 @@ impl Tables<'_> {
             }
             Content::Ids { .. } => {
                 while let Some((bucket, run)) = Option::<IdRun>::deserialize(bytes).ok()? {
+                    let last = run.iter().try_fold(0u64, |sum, it| sum.checked_add(it.gap));
+                    last.filter(|&it| Position(it) < self.next_position)?;
                     let unpack = |position: &mut Position, PackedId { fingerprint, gap }| {
                         *position = *position + gap;
                         Some((fingerprint, *position))
@@ -136,7 +151,11 @@ impl Tables<'_> {
             }
             Content::Claims { .. } => {
                 while let Some(page) = Option::<Vec<Claims>>::deserialize(bytes).ok()? {
-                    ordered.claims.extend(page);
+                    let past = Timestamp(1)..=self.now;
+                    page.iter().all(|(term, _)| past.contains(&term.start)).then_some(())?;
+                    ordered
+                        .claims
+                        .extend(page.into_iter().filter(|(term, _)| term.end >= self.now));
                 }
             }
         }

@@ -6,7 +6,9 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_ledger::{Ledger, Malformed};
-use tidewater_protocol::{Order, Outcome, Reference, Rejection, Transfer};
+use tidewater_protocol::{
+    Action, Order, Outcome, Reference, Rejection, Timestamp, Transfer, codec,
+};
 use tidewater_testkit::START;
 
 use crate::books::{Books, Checkpoint, restore};
@@ -73,6 +75,48 @@ fn a_file_that_is_cut_short_is_an_error() {
         };
         assert_eq!(Ledger::load(&checkpoint, read).err(), Some(Malformed));
     }
+}
+
+/// An audit compares a loaded ledger with its own by writing both. So nothing may hide in one.
+#[test]
+fn a_ledger_holds_nothing_that_its_next_checkpoint_would_leave_out() {
+    let mut books = Books::new();
+    let network = books.network.clone();
+    let claiming = |serial: u8, now: Timestamp| {
+        let legs = network.transfer(0, 1, 1).legs().collect();
+        let mut order = network.draft(&[(0, 0)], Action::Pay { legs });
+        order.reference = Reference([serial; 16]);
+        order.deadline = (now + Duration::from_secs(20)).claiming(1);
+        network.cosign(&[(0, 0)], &order)
+    };
+    books.execute(1_000, &[&[claiming(1, START)]]);
+    let (checkpoint, mut ahead) = (books.snapshot(|_| {}), books.clone());
+    ahead.execute(1_001, &[&[claiming(2, START)]]);
+    let ids_and_claims =
+        |it: &Checkpoint| it.files().cloned().collect::<Vec<_>>().last_chunk().cloned();
+    let [ids, claims] = ids_and_claims(&checkpoint).unwrap();
+    let [later_ids, later_claims] = ids_and_claims(&ahead.snapshot(|_| {})).unwrap();
+
+    // The same claim, but ended, is found before the one that holds.
+    type Page = Option<Vec<(Timestamp, Timestamp, Vec<[u8; 16]>)>>;
+    let (page, _): (Page, u8) = codec::decode(&claims).unwrap();
+    let (start, end, claimed) = page.unwrap().remove(0);
+    let mut near_its_end = books.clone();
+    near_its_end.execute(end.since(START).as_millis() as u64 - 10, &[]);
+    let ended = (start, end - Duration::from_millis(20), claimed);
+    let masked = [&codec::encode(&Some(vec![ended]))[..], &claims].concat();
+
+    let load = |checkpoint: &Checkpoint, true_file: &[u8], false_file: &[u8]| {
+        let read = |it: &[u8]| if it == true_file { false_file.to_vec() } else { it.to_vec() };
+        Ledger::load(checkpoint, |file| Ok::<_, Malformed>(read(file)))
+    };
+    assert!(load(&checkpoint, &ids, &later_ids).is_err());
+    assert!(load(&checkpoint, &claims, &later_claims).is_err());
+
+    let ledger = load(&near_its_end.snapshot(|_| {}), &claims, &masked).unwrap();
+    let mut books = Books { ledger, ..near_its_end };
+    let (block, _) = books.execute(end.since(START).as_millis() as u64 - 5, &[&[claiming(1, end)]]);
+    assert_ne!(block.entries().next().unwrap().outcome, Outcome::Applied);
 }
 
 /// Makes the next rolling checkpoint, and says how many bytes it adds.
