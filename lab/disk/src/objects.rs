@@ -39,6 +39,8 @@ pub struct ObjectRequests {
     pub puts: usize,
     /// Reads of any kind.
     pub gets: usize,
+    /// Those that a cache may answer.
+    pub cached_gets: usize,
     /// Pages listed.
     pub lists: usize,
 }
@@ -110,6 +112,7 @@ impl MemoryObjects {
         caching: Caching,
     ) -> io::Result<Vec<u8>> {
         self.requests.lock().gets += 1;
+        self.requests.lock().cached_gets += usize::from(caching == Caching::Allowed);
         let part = |object: &Vec<u8>| {
             let [start, end] = [range.start, range.end].map(|at| object.len().min(at as usize));
             object[start..end].to_vec()

@@ -83,6 +83,7 @@ struct Plan {
     chunks: BTreeSet<FileId>,
     epoch: Epoch,
     groups: u64,
+    /// It starts from the ledger's hour, so that restarts do not begin the table's turns anew.
     reviews: u64,
     /// What the listings since then have shown.
     listed: BTreeMap<u64, BTreeSet<FileId>>,
@@ -103,8 +104,11 @@ impl Archiver {
         store: Store,
         local_bytes: u64,
     ) -> Self {
+        let time_us = history.table().newest().map_or(0, |cut| cut.last_timestamp.0);
+        let plan =
+            Plan { reviews: time_us / REVIEW_INTERVAL.as_micros() as u64, ..Plan::default() };
         let copier = Copier { archive, history, store };
-        Self { copier, local_bytes, is_stopping: false, plan: Mutex::default() }
+        Self { copier, local_bytes, is_stopping: false, plan: plan.into() }
     }
 
     /// For a stop, when nothing else uses the store. It adds all that a rebuild needs, up to the last

@@ -154,7 +154,13 @@ impl Archive {
     }
 
     fn list_tables(&self) -> Result<BTreeSet<u64>, Error> {
-        Ok(self.list("table")?.iter().filter_map(|it| it.name.parse().ok()).collect())
+        let is_full = |it: &&Listed| it.size_bytes > GROUP_CUTS * Cut::SIZE_BYTES as u64;
+        Ok(self
+            .list("table")?
+            .iter()
+            .filter(is_full)
+            .filter_map(|it| it.name.parse().ok())
+            .collect())
     }
 
     /// Reads any object but a chunk, past the cache.

@@ -1,7 +1,7 @@
 //! One object of [signposts](super::signposts).
 //!
 //! After a header come the signposts, ascending, then a copy of every 1,024th, of every 1,024th of
-//! those, and so on. Only the header is checked, because only it is believed.
+//! those, and so on. Only the header is believed, so only it has a code, which needs the storage secret.
 
 use std::ops::Range;
 
@@ -50,6 +50,7 @@ pub(super) struct List<'a> {
     name: String,
     /// The hash of its last chunk. After `accept-loss`, a cut's number may be used again.
     chunk: Digest,
+    caching: Caching,
 }
 
 /// Where the signposts and each level of their copies lie.
@@ -61,7 +62,12 @@ fn levels(count: u64) -> Vec<Range<u64>> {
 impl<'a> List<'a> {
     pub fn new(archive: &'a Archive, Span { first, count }: Span, chunk: Digest) -> Self {
         let name = format!("{}/{first:012}-{count}", group_folder("signposts", first / GROUP_CUTS));
-        Self { archive, name, chunk }
+        Self { archive, name, chunk, caching: Caching::Bypassed }
+    }
+
+    /// The same for a client, who does not wait long for an archive that hangs.
+    pub fn for_a_client(self) -> Self {
+        Self { caching: Caching::Allowed, ..self }
     }
 
     /// It is [`Error::Damaged`] if the list is absent, is another history's, or has lost its end.
@@ -110,7 +116,7 @@ impl<'a> List<'a> {
     }
 
     fn checksum(&self, header: Header) -> Digest {
-        Digest::of("signposts", &(&self.name, self.chunk, header))
+        Digest::of("signposts", &(self.archive.secret, &self.name, self.chunk, header))
     }
 
     fn start(&self) -> Result<Header, Error> {
@@ -130,7 +136,7 @@ impl<'a> List<'a> {
             return Ok(Bytes::new());
         }
         let Self { archive, name, .. } = self;
-        let read = archive.objects.get(&archive.locate(name), range.clone(), Caching::Bypassed);
+        let read = archive.objects.get(&archive.locate(name), range.clone(), self.caching);
         let bytes = read.map_err(|error| Error::reading(name, range.start, &error))?;
         let is_whole = bytes.len() as u64 == range.end - range.start;
         is_whole.then_some(bytes).ok_or_else(|| Error::damaged(name, range.start))

@@ -88,12 +88,14 @@ pub struct Signposts {
     history: Arc<History>,
     /// The longest spans whose lists are known to be there.
     made: Mutex<BTreeMap<Span, Setback>>,
+    /// Held for each wide round of a search, so that many clients make few more requests than one.
+    wide_round: Mutex<()>,
 }
 
 impl Signposts {
     /// The archive is not asked for anything yet.
     pub fn new(archive: Arc<Archive>, history: Arc<History>) -> Self {
-        Self { archive, history, made: Mutex::default() }
+        Self { archive, history, made: Mutex::default(), wide_round: Mutex::default() }
     }
 
     /// Finds or makes the newest list that is lacking, and says whether any was. One thread calls this.
@@ -146,10 +148,12 @@ impl Signposts {
         let first = table.by_position(start).ok().flatten().map_or(u64::MAX, |cut| cut.number.0);
         let mut spans = Span::cover(first.min(table.count()), table.count());
         // A busy account is in the first list, and should not pay for more.
-        let widths = std::iter::successors(Some(2), |width| Some(MERGED.min(width * 4)));
+        let widths = std::iter::successors(Some(1), |width| Some(MERGED.min(width * 8)));
         widths.map_while(move |width| {
+            let turn = (width > 1).then(|| self.wide_round.try_lock()).flatten();
+            let width = if turn.is_some() { width } else { 1 };
             let spans = Vec::from_iter(spans.by_ref().take(width as usize));
-            let look = |&span: &Span| match self.list(span)?.first_from(sought) {
+            let look = |&span: &Span| match self.list(span)?.for_a_client().first_from(sought) {
                 Err(Error::Damaged { .. }) => Ok(None),
                 found => found,
             };

@@ -272,4 +272,14 @@ fn a_start_reads_few_objects_of_a_long_table_and_still_mends_all_in_turn() {
         validator.run(&archiver, 1);
     }
     assert!(validator.archive.cuts(5).is_ok());
+
+    // Restarts do not begin the turns anew, and an object that was cut short waits for none.
+    objects.tamper("table/00000001", |it| it[100] ^= 1);
+    for hour in 0..4 {
+        objects.tamper("table/00000002", |it| it.truncate(4_096));
+        let last_timestamp = model.last_timestamp + Duration::from_secs(3_600 * hour);
+        table.append([Cut { number: CutNumber(table.count()), last_timestamp, ..model }]).unwrap();
+        validator.run(&validator.archiver(u64::MAX), 1);
+    }
+    assert!((10..30).all(|group| validator.archive.cuts(group).is_ok()));
 }

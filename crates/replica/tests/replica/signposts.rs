@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use tidewater_history::Signposts;
+use tidewater_history::{Archive, Signposts};
 use tidewater_protocol::{Currency, Height, Outcome};
 use tidewater_replica::ReadError;
+use tidewater_storage::Identity;
 use tidewater_testkit::{START, TestNetwork};
 
 use crate::history::{BLOCKS, History};
@@ -80,4 +81,32 @@ fn a4_a_period_closes_only_where_no_later_block_can_be_dated_in_it() {
         assert_eq!(reader.closing_height(&signposts, at(ms)), expected, "{ms}");
     }
     assert_eq!(reader.closing_height(&signposts, at(60_001)), Err(ReadError::Behind));
+}
+
+/// A list says whether clocks were set back, so a false one would cut lines from statements.
+#[test]
+fn a4_lists_that_were_written_without_the_storage_secret_are_not_believed() {
+    let history = History::new();
+    let rig = Rig::aged(&history);
+    let identity = Identity { network: history.network.committee.network(), owner: 0 };
+    let intruder = Archive::new(rig.objects(), identity, [9; 32]);
+    let intruder = Signposts::new(intruder.into(), rig.reader().history().clone());
+    while intruder.step().unwrap() {}
+    rig.objects().faults.lock().is_full = true;
+    let signposts = signposts_of(&rig);
+    while signposts.step().unwrap_or(false) {}
+    let until = START + Duration::from_secs(5);
+    assert_eq!(rig.reader().closing_height(&signposts, until), Err(ReadError::TooOld));
+}
+
+/// A read past the cache is background work, which waits 30 s for a store that hangs.
+#[test]
+fn a4_a_search_has_only_a_clients_patience() {
+    let history = History::new();
+    let rig = Rig::aged(&history);
+    let (signposts, before) = (complete(&rig), *rig.objects().requests.lock());
+    signposts.search((history.network.wallet(0), Currency::USD), Default::default()).for_each(drop);
+    let after = *rig.objects().requests.lock();
+    assert!(after.gets > before.gets);
+    assert_eq!(after.cached_gets - before.cached_gets, after.gets - before.gets);
 }
