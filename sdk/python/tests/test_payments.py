@@ -113,6 +113,7 @@ def test_a_past_period_of_a_long_statement_has_its_own_lines_and_balances(
 ) -> None:
     client, alice, bob = localnet.client(), localnet.alice, localnet.bob
     receipts = [client.submit(signed(client, alice, bob, cents)) for cents in [1, 2, 3, 4]]
+    quiet_us = client.submit(signed(client, alice, localnet.wallet("carol"), 1)).timestamp_us
     with ThreadPoolExecutor(25) as threads:
         list(threads.map(client.submit, [signed(client, alice, bob, 5 + it) for it in range(100)]))
     epoch = datetime.fromtimestamp(0, UTC)
@@ -121,6 +122,14 @@ def test_a_past_period_of_a_long_statement_has_its_own_lines_and_balances(
     assert [line.amount for line in statement.lines] == [2, 3]
     assert (statement.opening, statement.closing) == (1_000_025_01, 1_000_025_06)
     assert client._accounts.closing_height("USD", receipts[3].timestamp_us) == receipts[3].height
+
+    # For five seconds, validators know an old balance without being told the next movement.
+    forgotten_us = client.balance(bob.address, "USD").timestamp_us + 6e6
+    while client.balance(bob.address, "USD").timestamp_us < forgotten_us:
+        time.sleep(0.2)
+    moment = epoch + timedelta(microseconds=quiet_us)
+    quiet = client.statement(bob.address, "USD", moment, moment)
+    assert (len(quiet.lines), quiet.opening, quiet.closing) == (0, 1_000_025_10, 1_000_025_10)
 
 
 def test_a_reference_is_paid_once_by_rival_threads_and_by_the_command_line(

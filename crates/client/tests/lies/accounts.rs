@@ -4,6 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use tidewater_client::{
     BalanceAnswer, BalanceQuery, ReadError, SettingsAnswer, SettingsQuery, StatementPage,
+    StatementQuery,
 };
 use tidewater_protocol::{Balance, Currency, Height, Settings, Timestamp};
 use tidewater_rpc::proto;
@@ -149,6 +150,41 @@ async fn a_statement_with_a_transfer_left_out_is_refused() {
         let since = Some(time_of(since));
         let statement = client.statement(keys.wallet(1), Currency::USD, since, None).await;
         assert_eq!(statement.ok().map(|it| it.lines.len()), lines, "{shown:?}");
+    }
+}
+
+/// Any member can sign a true balance at a height that is too early.
+#[tokio::test]
+async fn a4_a_period_closes_early_only_on_the_word_of_more_than_the_liars() {
+    let (keys, now) = (TestNetwork::new(4), SystemTime::now().into());
+    let records = (0..110).rev().map(|position| payment(&keys, position));
+    let records = std::sync::Arc::new(Vec::from_iter(records));
+    let script = |(index, closing): (u16, u64)| {
+        let (signer, records) = (keys.clone(), records.clone());
+        let balance = move |request: proto::GetBalanceRequest| {
+            let query = BalanceQuery::try_from(request).unwrap();
+            let height = query.height.map_or(query.until.map_or(200, |_| closing), |it| it.0);
+            let (count, timestamp) =
+                if height < 200 { (height, time_of(height)) } else { (110, now) };
+            let (wallet, rest) = (query.wallet, balance_at(&signer, height, now));
+            let balance = Balance { wallet, amount: count, count, timestamp, ..rest };
+            let share = query.signed.then(|| share(&signer, index, &balance));
+            vec![proto::GetBalanceResponse::from(BalanceAnswer { balance, cursor: None, share })]
+        };
+        let page = move |request: proto::GetStatementRequest| {
+            let query = StatementQuery::try_from(request).unwrap();
+            let (records, next_cursor) = match query.cursor {
+                None => (records[..100].to_vec(), Some(records[100].position)),
+                Some(_) => (records[100..].to_vec(), None),
+            };
+            vec![proto::GetStatementResponse::from(StatementPage { records, next_cursor })]
+        };
+        Script::default().at_height(&keys, 200).on("GetBalance", balance).on("GetStatement", page)
+    };
+    for (said, closes_at) in [([2, 5, 5], 5), ([2, 5, 200], 200)] {
+        let client = client_of(&keys, (0..).zip(said).map(script)).await;
+        let evidence = client.evidence(keys.wallet(1), Currency::USD, None, Some(time_of(5)));
+        assert_eq!(evidence.await.unwrap().closing.statement.height, Height(closes_at));
     }
 }
 

@@ -30,6 +30,11 @@ class _Walk(Generic[T]):
     older: Receipt | None = None
     """That of the next record, if there is any."""
 
+    def next_option(self) -> str:
+        """Names the movement after `older`, by which a validator finds an old balance."""
+        following = self.oldest or self.newer
+        return f"&next={following.position}" if following else ""
+
 
 class History(Generic[T]):
     """It gives what `keep` takes of each record. Up to a debit count, it reads debits alone."""
@@ -52,9 +57,7 @@ class History(Generic[T]):
 
         def ask(connection: Connection, race: Race) -> Balance:
             walk = self._walk(connection, race, lambda it: it.height <= height)
-            following = walk.oldest or walk.newer
-            more = f"&next={following.position}" if following else ""
-            return self._accounts.confirm(Balance, *self._account, height, more)
+            return self._accounts.confirm(Balance, *self._account, height, walk.next_option())
 
         if height < self._closing.height:
             self._first_page = f"&near={height}"
@@ -68,8 +71,7 @@ class History(Generic[T]):
             walk = self._walk(connection, race, lambda it: it.timestamp_us < since_us)
             if walk.older is None:
                 return self._complete(walk, 0, 0)
-            more = f"&next={walk.oldest.position}" if walk.oldest else ""
-            kind = type(self._closing)
+            kind, more = type(self._closing), walk.next_option()
             opening = self._accounts.confirm(kind, *self._account, walk.older.height, more)
             if opening.timestamp_us >= since_us:
                 raise InvalidProof("the opening balance is too new")

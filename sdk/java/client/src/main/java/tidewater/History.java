@@ -37,6 +37,12 @@ final class History<T> {
     Receipt oldest;
     /** That of the next record, if there is any. */
     Receipt older;
+
+    /** Names the movement after {@code older}, by which a validator finds an old balance. */
+    String nextOption() {
+      Receipt next = oldest == null ? newer : oldest;
+      return next == null ? "" : "&next=" + next.position();
+    }
   }
 
   History(
@@ -69,8 +75,7 @@ final class History<T> {
           fromAnyone(
               (connection, race) -> {
                 Walk walk = walk(connection, race, it -> it.height() <= height);
-                Receipt next = walk.oldest == null ? walk.newer : walk.oldest;
-                String more = next == null ? "" : "&next=" + next.position();
+                String more = walk.nextOption();
                 return reads.balanceAt(closing.wallet(), closing.currency(), false, height, more);
               });
     }
@@ -85,7 +90,7 @@ final class History<T> {
           if (walk.older == null) {
             return complete(walk, 0, 0);
           }
-          String more = walk.oldest == null ? "" : "&next=" + walk.oldest.position();
+          String more = walk.nextOption();
           long height = walk.older.height();
           Balance opening =
               reads.balanceAt(closing.wallet(), closing.currency(), debits, height, more);

@@ -10,6 +10,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +30,7 @@ class StatementTest extends NetworkTest {
     pay(alice, bob, 1, "");
     Instant since = pay(alice, bob, 2, "").time();
     Receipt after = pay(alice, bob, 3, "");
+    Instant moment = pay(alice, network.wallet("carol"), 1, "").time();
     var later = new ArrayList<CompletableFuture<Receipt>>();
     while (later.size() < 100) {
       later.add(client.submitAsync(aliceToBob(1)));
@@ -40,6 +42,26 @@ class StatementTest extends NetworkTest {
     assertEquals("1000025.01 1000025.03", statement.opening() + " " + statement.closing());
     Balance closing = client.history(client.balance(bob.address(), "USD")).endAt(after.time());
     assertEquals(after.height(), closing.height());
+
+    BiConsumer<String, ObjectNode> closesEarly =
+        (path, it) -> {
+          if (path.contains("until=")) {
+            it.put("height", 1);
+          }
+        };
+    try (var liar = new Liar(network.genesis.endpoints().get(0), closesEarly)) {
+      var read = network.client(liar.url()).statement(bob.address(), "USD", since, after.time());
+      assertEquals(statement.toJson(), read.toJson());
+      assertEquals(1, liar.lies.get());
+    }
+
+    // For five seconds, validators know an old balance without being told the next movement.
+    Instant forgotten = client.balance(bob.address(), "USD").time().plusSeconds(6);
+    while (client.balance(bob.address(), "USD").time().isBefore(forgotten)) {
+      Thread.sleep(200);
+    }
+    Statement quiet = client.statement(bob.address(), "USD", moment, moment);
+    assertEquals("1000025.06 1000025.06", quiet.opening() + " " + quiet.closing());
   }
 
   @Test
