@@ -17,6 +17,9 @@ const TIMEOUT: Duration = Duration::from_millis(1_500);
 /// A part is forgotten unless it is wanted again within this time. A peer that has failed is not
 /// asked for as long.
 const MEMORY: Duration = Duration::from_secs(5);
+/// A peer goes last for this many times as long as it has kept us waiting. One late part holds up the
+/// window, so 33 liars that stall in turn cost a sixth of the time.
+const REST_FACTOR: u32 = 200;
 const MAX_WANTED: usize = 256;
 
 /// A peer, and one of its lanes.
@@ -29,6 +32,8 @@ pub(crate) struct PartFetcher {
     /// What each peer owes, and when that is overdue.
     owed: BTreeMap<Lane, (Part, Uptime)>,
     shunned_until: BTreeMap<ValidatorIndex, Uptime>,
+    /// By peer. Of those that are free, the one whose rest ends first is asked.
+    rested_at: Vec<Uptime>,
     /// The lanes whose answers the replica is checking.
     checking: BTreeSet<Lane>,
     /// The smallest and the largest part take turns. Readers wait for single pages, but one that
@@ -54,6 +59,7 @@ impl PartFetcher {
             wanted,
             owed,
             shunned_until,
+            rested_at: vec![Uptime::default(); committee.size()],
             checking,
             is_largests_turn: false,
         }
@@ -79,9 +85,11 @@ impl PartFetcher {
     ) {
         let lane = (peer, part.lane() % self.lane_count);
         let was_owed = self.owed.get(&lane).is_some_and(|owed| owed.0 == part);
-        // One that answers just in time goes last too, or a third of the peers could set the pace.
-        if was_owed && self.owed.remove(&lane).is_some_and(|(_, due)| due < now + TIMEOUT / 2) {
-            self.picker.failed(now, peer);
+        if was_owed && let Some((_, due)) = self.owed.remove(&lane) {
+            // Refusals add up, or those who refuse quickly would always be asked first.
+            let from =
+                if excerpt.is_some() { now } else { now.max(self.rested_at[peer.as_usize()]) };
+            self.rest(now, peer, from, (now + TIMEOUT).since(due));
         }
         let want = self.wanted.get_mut(&part).filter(|_| !self.checking.contains(&lane));
         match (want.and_then(|want| want.asked.remove(peer).then_some(want)), excerpt) {
@@ -111,7 +119,6 @@ impl PartFetcher {
         if is_sound {
             self.wanted.remove(&part);
             self.shunned_until.remove(&peer);
-            self.picker.answered(now, peer);
         } else {
             self.wanted.entry(part).and_modify(|want| want.ask_at = now);
             self.shun(now, peer);
@@ -136,8 +143,13 @@ impl PartFetcher {
     }
 
     fn shun(&mut self, now: Uptime, peer: ValidatorIndex) {
-        self.picker.failed(now, peer);
+        self.rest(now, peer, now, TIMEOUT);
         self.shunned_until.insert(peer, now + MEMORY);
+    }
+
+    fn rest(&mut self, now: Uptime, peer: ValidatorIndex, from: Uptime, waited: Duration) {
+        let rested_at = &mut self.rested_at[peer.as_usize()];
+        *rested_at = (from + waited * REST_FACTOR).max(*rested_at).min(now + TIMEOUT * REST_FACTOR);
     }
 
     fn ask(&mut self, now: Uptime, actions: &mut Vec<Action>) {
@@ -157,7 +169,7 @@ impl PartFetcher {
                     self.owed.contains_key(&(peer, lane)) || self.checking.contains(&(peer, lane));
                 let is_useless =
                     self.shunned_until.contains_key(&peer) || want.lacking.contains(peer);
-                (!is_busy && !is_useless).then_some(())
+                (!is_busy && !is_useless).then_some(now.max(self.rested_at[peer.as_usize()]))
             };
             match self.picker.pick(now, is_free) {
                 Some(peer) => {
@@ -274,6 +286,37 @@ mod tests {
             fetcher.on_checked(now, peer, (part, true), &mut Vec::new());
         }
         assert_eq!(slow_answers, 3);
+    }
+
+    /// One late part holds up the window, so liars who take turns could keep it shut all the time.
+    #[test]
+    fn w10_liars_that_stall_in_turn_leave_a_refill_most_of_its_speed() {
+        let fetched = |delay_trips: u32| {
+            let mut fetcher = PartFetcher::new(&TestNetwork::new(100).committee, ValidatorIndex(0));
+            let (mut window, mut late, mut actions) = (BTreeSet::new(), None, Vec::new());
+            let mut end = 0;
+            let part = |number| Part { offset: number << 20, ..part(0) };
+            for trip in 0..3_000 {
+                let now = START_UPTIME + Duration::from_millis(100) * trip;
+                let mut owed = Vec::from_iter(fetcher.owed.iter().map(|(lane, it)| (lane.0, it.0)));
+                let of_a_liar = owed.iter().filter(|it| it.0.0 <= 33).min_by_key(|it| it.1);
+                late = late.or(of_a_liar.map(|&it| (it, trip + delay_trips - 1)));
+                late.take_if(|(_, due)| *due == trip);
+                owed.retain(|it| late.is_none_or(|(late, _)| late != *it));
+                for (peer, part) in owed {
+                    fetcher.on_answer(now, peer, (part, Some(Excerpt::default())), &mut actions);
+                    fetcher.on_checked(now, peer, (part, true), &mut actions);
+                    window.remove(&(part.offset >> 20));
+                }
+                let next_end = window.first().unwrap_or(&end) + 16;
+                window.extend(std::mem::replace(&mut end, next_end)..next_end);
+                window.iter().for_each(|&it| fetcher.on_missing(now, part(it), &mut actions));
+                actions.clear();
+            }
+            end
+        };
+        let [prompt, slow, slowest] = [1, 7, 14].map(fetched);
+        assert!(slow.min(slowest) > prompt * 3 / 4, "{slow} and {slowest} of {prompt}");
     }
 
     #[test]
