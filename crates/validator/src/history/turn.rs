@@ -28,7 +28,7 @@ struct Attempt {
     ends_at: Uptime,
     ask_at: Uptime,
     staying: SignerSet,
-    /// Those, and the peers that may stay once they have reviewed their copies.
+    /// Those, and the peers that may stay once their reviews or their own attempts have ended.
     willing: SignerSet,
 }
 
@@ -65,7 +65,7 @@ impl Turn {
     }
 
     /// Whether its operator may stop this validator at any moment.
-    fn is_held(&self) -> bool {
+    pub fn is_held(&self) -> bool {
         self.held_until.is_some()
     }
 

@@ -96,10 +96,10 @@ impl Wholeness {
         actions: &mut Vec<Action>,
     ) {
         self.turn.on_wanted_by_peer();
-        // A rival reviews too, or the last one left would have no time to wait for that.
-        let is_fresh = self.is_whole && self.reviews.is_fresh(now, peer, first, actions);
-        if self.is_whole && self.turn.is_staying() {
-            let answer = if is_fresh { HistoryMessage::Staying } else { HistoryMessage::Reviewing };
+        if self.is_whole && !self.turn.is_held() {
+            // A rival says "not yet". After a no, the next attempt would need new reviews from all.
+            let stays = self.reviews.is_fresh(now, peer, first, actions) && self.turn.is_staying();
+            let answer = if stays { HistoryMessage::Staying } else { HistoryMessage::Reviewing };
             actions.push(Action::send_to(peer, answer(attempt)));
         }
     }
@@ -132,6 +132,7 @@ impl Wholeness {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Event, Message};
 
     #[test]
     fn history_is_whole_only_once_caught_up_with_nothing_left_to_refill() {
@@ -141,6 +142,66 @@ mod tests {
             let mut wholeness = Wholeness { refill_blocks: *refill_blocks, ..Default::default() };
             wholeness.review(Uptime(0), *is_caught_up, &mut Vec::new());
             assert_eq!(wholeness.is_whole(), *expected, "{refill_blocks:?} {is_caught_up}");
+        }
+    }
+
+    /// Each operator waits two seconds for its answer, and then asks again.
+    #[test]
+    fn c10_exactly_one_of_four_rivals_gets_the_turn_although_a_review_takes_a_minute() {
+        let mut members = [(); 4].map(|()| Wholeness::new(Some(0), Turn::default()));
+        let (mut tickets, mut reviews) = ([None; 4], [None; 4]);
+        let mut sent: [Vec<Action>; 4] = Default::default();
+        let turns = (1..20_000u64).map(|step| {
+            let now = Uptime(step * 10_000 + step * step % 997);
+            let arriving = std::mem::take(&mut sent);
+            for (index, member) in members.iter_mut().enumerate() {
+                let (me, out) = (ValidatorIndex(index as u16), &mut sent[index]);
+                if step % 200 == 1 {
+                    member.turn.on_wanted(Uptime(now.0 + index as u64 * 257));
+                }
+                for (peer, actions) in (0..).map(ValidatorIndex).zip(&arriving) {
+                    for action in actions {
+                        match *action {
+                            Action::Report(Event::ReviewWanted(it)) if peer == me => {
+                                tickets[index] = Some(it);
+                            }
+                            Action::Send { ref to, message: Message::History(ref message) }
+                                if peer != me
+                                    && [Recipients::All, Recipients::One(me)].contains(to) =>
+                            {
+                                hear(member, now, peer, message, out);
+                            }
+                            _ => {}
+                        }
+                    }
+                }
+                let begin = || Some((tickets[index].take()?, now + Duration::from_secs(60)));
+                reviews[index] = reviews[index].or_else(begin);
+                if let Some((ticket, _)) = reviews[index].take_if(|(_, end)| *end <= now) {
+                    member.on_reviewed(now, ticket);
+                }
+                member.review(now, true, out);
+                member.turn.advance(now, 3, out);
+            }
+            members.iter().filter(|it| it.turn.is_offered()).count()
+        });
+        assert_eq!(turns.skip_while(|&count| count == 0).take(2_000).max(), Some(1));
+    }
+
+    fn hear(
+        member: &mut Wholeness,
+        now: Uptime,
+        peer: ValidatorIndex,
+        message: &HistoryMessage,
+        actions: &mut Vec<Action>,
+    ) {
+        match *message {
+            HistoryMessage::TurnWanted { attempt, first } => {
+                member.on_turn_wanted(now, peer, (attempt, first), actions);
+            }
+            HistoryMessage::Staying(attempt) => member.turn.on_staying(peer, attempt),
+            HistoryMessage::Reviewing(attempt) => member.turn.on_reviewing(peer, attempt),
+            _ => {}
         }
     }
 
