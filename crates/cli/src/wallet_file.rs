@@ -135,7 +135,7 @@ pub fn parse_key(argument: &str) -> Result<NamedKey, String> {
 #[derive(Clone)]
 pub struct Named {
     pub id: WalletId,
-    key: Option<Signer>,
+    pub key: Option<Signer>,
 }
 
 impl Named {

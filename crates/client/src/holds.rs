@@ -1,6 +1,7 @@
 //! Placing a hold, ending it, and learning what became of it.
 
 use std::collections::{BTreeSet, HashSet};
+use std::time::Duration;
 
 use tidewater_protocol::{
     Action, Balance, HoldTerms, Order, Outcome, Secret, Signatory, Timestamp, Transfer, TransferId,
@@ -71,7 +72,9 @@ impl Client {
 
     async fn end(&self, signer: Signatory, hold: &Hold, action: Action) -> Order {
         let (placed, order) = (&hold.record.transfer, self.order_for(vec![signer], action).await);
-        Order { reference: placed.reference(), memo: placed.memo().to_vec(), ..order }
+        // Only the deadline tells two desks' orders apart, and their clocks may read alike (K7).
+        let deadline = order.deadline - Duration::from_micros(rand::random::<u16>().into());
+        Order { reference: placed.reference(), deadline, memo: placed.memo().to_vec(), ..order }
     }
 
     /// The settlement or release of a hold, if it is on the statement of this party. A payer's
@@ -121,6 +124,6 @@ pub(crate) fn hold_of(transfer: &Transfer) -> Option<TransferId> {
     }
 }
 
-fn hold_ended_by(transfer: &Transfer) -> Option<TransferId> {
-    hold_of(transfer).filter(|_| transfer.resolves())
+pub(crate) fn hold_ended_by(transfer: &Transfer) -> Option<TransferId> {
+    transfer.resolves().then(|| hold_of(transfer))?
 }

@@ -19,8 +19,12 @@ use tidewater_protocol::{
 };
 
 use crate::debits::{Debits, Need};
+use crate::holds::hold_ended_by;
 use crate::outbox_storage::Folder;
 use crate::{Client, LogRecord, OutboxStorage, ReadError, Resolution, SubmitError};
+
+/// By how much a repeat's expiry may be off. It is more than any order's lifetime.
+const EXPIRY_SLACK: Duration = Duration::from_mins(15);
 
 /// A folder of the orders that have been made, by reference. Keep one for all your payments: clones
 /// share what has been read of the statements.
@@ -224,6 +228,13 @@ impl Outbox {
         need: Need,
         lifetime: Duration,
     ) -> Result<Option<Stored>, OutboxError> {
+        // A hold owns its reference. Every desk would give that one, and get the first desk's receipt.
+        if let Some(id) = hold_ended_by(wanted) {
+            let hold = Box::pin(self.client.find_hold(id)).await?;
+            if hold.record.transfer.reference() == wanted.reference() {
+                return Err(OutboxError::ReferenceInUse(id));
+            }
+        }
         let patience = lifetime + self.client.directory().config.resolve_timeout;
         for wallet in self.payers_among(wanted.legs().filter(|_| !wanted.resolves())) {
             let finding = self.debits.find(wallet, wanted.reference(), need, patience);
@@ -341,15 +352,19 @@ fn legs_of(order: &Order) -> impl Iterator<Item = Leg> {
     order.action.legs().into_iter().filter(move |_| pays)
 }
 
-/// A repeat counts a hold's expiry from a later moment, as it does the deadline.
+/// A repeat gives a hold the same expiry, or counts the same life from a later moment.
 fn is_same(one: &Transfer, other: &Transfer) -> bool {
-    let [action, other_action] = [one, other].map(|transfer| match transfer.action() {
-        Ok(Action::Hold { mut terms }) => {
-            terms.expiry = Default::default();
-            Ok(Action::Hold { terms })
+    let (mut action, other_action) = (one.action(), other.action());
+    if let (Ok(Action::Hold { terms }), Ok(Action::Hold { terms: others })) =
+        (&mut action, &other_action)
+    {
+        let [life, other_life] =
+            [terms.expiry.since(one.deadline()), others.expiry.since(other.deadline())];
+        let gap = Duration::from_micros(terms.expiry.0.abs_diff(others.expiry.0));
+        if gap.min(life.abs_diff(other_life)) <= EXPIRY_SLACK {
+            terms.expiry = others.expiry;
         }
-        action => action,
-    });
+    }
     action == other_action && one.memo() == other.memo()
 }
 

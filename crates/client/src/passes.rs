@@ -12,6 +12,8 @@ use crate::{Client, SignError, Signer};
 const LIFETIME: Duration = Duration::from_hours(48);
 /// How often it is signed anew, or that is tried. An HSM locks its key after a few wrong PINs.
 const RENEWAL: Duration = Duration::from_hours(12);
+/// The same once it has expired, when every read fails.
+const LATE_RENEWAL: Duration = Duration::from_mins(1);
 
 impl Client {
     /// Shows this pass with every read that it covers, in place of any earlier one of its scope.
@@ -30,8 +32,9 @@ impl Client {
 
     /// The same with a key that may be kept elsewhere. It signs a pass now, and twice a day.
     pub fn read_with(&self, wallet: WalletId, signer: &Signer) -> Result<(), SignError> {
-        let pass = sign(self.network().committee().network(), Scope::Wallet(wallet), signer)?;
-        let source = Source { pass, renewal: Some((signer.clone(), SystemTime::now())) };
+        let (network, now) = (self.network().committee().network(), SystemTime::now().into());
+        let pass = sign(network, Scope::Wallet(wallet), signer, now)?;
+        let source = Source { pass, renewal: Some((signer.clone(), now)) };
         self.directory().passes.sources.write().insert(pass.scope(), source);
         self.pay_as(wallet);
         Ok(())
@@ -61,7 +64,7 @@ pub(crate) struct Passes {
 struct Source {
     pass: Pass,
     /// Who signs it anew, and when that was last tried.
-    renewal: Option<(Signer, SystemTime)>,
+    renewal: Option<(Signer, Timestamp)>,
 }
 
 impl Passes {
@@ -70,18 +73,19 @@ impl Passes {
     pub fn covering(&self, wallets: &[WalletId], network: NetworkId) -> Option<Pass> {
         let now = Timestamp::from(SystemTime::now());
         let scopes = [Scope::Ledger].into_iter().chain(wallets.iter().copied().map(Scope::Wallet));
-        let held = scopes.filter_map(|scope| self.newest(scope, network));
+        let held = scopes.filter_map(|scope| self.newest(scope, network, now));
         held.min_by_key(|pass| pass.expiry() < now)
     }
 
-    fn newest(&self, scope: Scope, network: NetworkId) -> Option<Pass> {
+    fn newest(&self, scope: Scope, network: NetworkId, now: Timestamp) -> Option<Pass> {
         let mut sources = self.sources.write();
         let Source { pass, renewal } = sources.get_mut(&scope)?;
+        let pause = if pass.expiry() < now { LATE_RENEWAL } else { RENEWAL };
         if let Some((signer, tried)) = renewal
-            && !tried.elapsed().is_ok_and(|age| age < RENEWAL)
+            && now.since(*tried).max(tried.since(now)) >= pause
         {
-            *tried = SystemTime::now();
-            match sign(network, scope, signer) {
+            *tried = now;
+            match sign(network, scope, signer, now) {
                 Ok(new) => *pass = new,
                 Err(error) => tracing::warn!(%error, "cannot renew a pass; showing the old one"),
             }
@@ -90,7 +94,40 @@ impl Passes {
     }
 }
 
-fn sign(network: NetworkId, scope: Scope, signer: &Signer) -> Result<Pass, SignError> {
-    let expiry = Timestamp::from(SystemTime::now()) + LIFETIME;
-    Pass::sign_with(network, scope, expiry, signer.id(), |message| signer.signature(message))
+fn sign(
+    network: NetworkId,
+    scope: Scope,
+    signer: &Signer,
+    now: Timestamp,
+) -> Result<Pass, SignError> {
+    Pass::sign_with(network, scope, now + LIFETIME, signer.id(), |message| {
+        signer.signature(message)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+    use super::*;
+
+    #[test]
+    fn a_pass_is_renewed_twice_a_day_and_sooner_once_it_has_expired() {
+        let (key, tries) = (WalletKey::from_seed(&[1; 32]), Arc::new(AtomicU32::new(0)));
+        let (network, scope, count) = (NetworkId([0; 16]), Scope::Wallet(key.id()), tries.clone());
+        let signer = Signer::new(key.id(), move |message| match count.fetch_add(1, Relaxed) {
+            1 | 2 => Err(std::io::Error::other("it is down")),
+            _ => Ok(key.signature(message).into()),
+        });
+        let (passes, pass) = (Passes::default(), sign(network, scope, &signer, Timestamp(0)));
+        let source = Source { pass: pass.unwrap(), renewal: Some((signer, Timestamp(0))) };
+        passes.sources.write().insert(scope, source);
+        let states = [11.0, 13.0, 14.0, 60.0, 60.01, 60.1, 61.0].map(|hours| {
+            let now = Timestamp((hours * 3.6e9) as u64);
+            (passes.newest(scope, network, now).unwrap().expiry() > now, tries.load(Relaxed))
+        });
+        assert_eq!(states.map(|it| it.0), [true, true, true, false, false, true, true]);
+        assert_eq!(states.map(|it| it.1), [1, 2, 2, 3, 3, 4, 4]);
+    }
 }

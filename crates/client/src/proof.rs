@@ -24,9 +24,20 @@ pub struct Proof(Claim);
 #[serde(tag = "proves", rename_all = "snake_case")]
 #[allow(clippy::large_enum_variant, reason = "there is one at a time")]
 enum Claim {
-    Balance { balance: Confirmed<Balance>, settings: Confirmed<Settings> },
-    Statement { closing: Confirmed<Balance>, until: Timestamp, movements: Movements },
-    Supply { closing: Confirmed<Supply>, movements: Option<Movements> },
+    Balance {
+        balance: Confirmed<Balance>,
+        settings: Confirmed<Settings>,
+        movements: Option<Movements>,
+    },
+    Statement {
+        closing: Confirmed<Balance>,
+        until: Timestamp,
+        movements: Movements,
+    },
+    Supply {
+        closing: Confirmed<Supply>,
+        movements: Option<Movements>,
+    },
 }
 
 /// All of an account's transfers from before `since` up to a closing balance.
@@ -48,12 +59,18 @@ struct Record {
 /// What a proof shows.
 #[derive(Clone, Debug)]
 pub enum Proven {
-    /// An account after one block.
+    /// An account at one moment.
     Balance {
+        /// Whose.
+        wallet: WalletId,
+        /// In what.
+        currency: Currency,
         /// What it could spend, and its reserves.
-        balance: Balance,
+        amount: u64,
         /// What it had in open holds besides.
         held: u64,
+        /// Just before this moment.
+        at: Timestamp,
     },
     /// If its period is empty, it shows the balance at that moment.
     Statement(AccountStatement),
@@ -80,15 +97,18 @@ pub enum ProofError {
 }
 
 impl Client {
-    /// Proof of an account's present balance, and of what it has on hold.
+    /// Proof of an account's balance and of what it has on hold, now or just before `at`. It lists
+    /// every movement since then.
     pub async fn prove_balance(
         &self,
         wallet: WalletId,
         currency: Currency,
+        at: Option<Timestamp>,
     ) -> Result<Proof, ReadError> {
         let balance = self.confirmed_balance(wallet, currency).await?.into_inner();
         let settings = self.settings_beside(balance.statement).await?.into_inner();
-        Ok(Proof(Claim::Balance { balance, settings }))
+        let movements = self.movements_since(at, balance.statement).await?;
+        Ok(Proof(Claim::Balance { balance, settings, movements }))
     }
 
     /// Proof of a [`Self::statement`]. For the balance at a moment, begin and end it there.
@@ -113,21 +133,28 @@ impl Client {
         at: Option<Timestamp>,
     ) -> Result<Proof, ReadError> {
         let closing = self.confirmed_supply(currency).await?.into_inner();
-        let (Supply(now), mut movements) = (closing.statement, None);
-        if let Some(since) = at {
-            if since > proven_until(&now) {
-                return Err(ReadError::EmptyPeriod);
-            }
-            let mut evidence = self.evidence(now.wallet, currency, at, None).await?;
-            evidence.records.retain(|record| record.height <= now.height);
-            movements = Some(Movements::new(since, evidence));
-        }
+        let movements = self.movements_since(at, closing.statement.0).await?;
         Ok(Proof(Claim::Supply { closing, movements }))
+    }
+
+    /// What leads back from a figure of the present, since validators sign no earlier one.
+    async fn movements_since(
+        &self,
+        at: Option<Timestamp>,
+        now: Balance,
+    ) -> Result<Option<Movements>, ReadError> {
+        let Some(since) = at else { return Ok(None) };
+        if since > proven_until(&now) {
+            return Err(ReadError::EmptyPeriod);
+        }
+        let mut evidence = self.evidence(now.wallet, now.currency, at, None).await?;
+        evidence.records.retain(|record| record.height <= now.height);
+        Ok(Some(Movements::new(since, evidence)))
     }
 }
 
 impl Proof {
-    /// The epoch of those who signed it. Once that has ended, ask for it again.
+    /// The epoch of those who signed it. Once that has ended, it counts only for who had it before.
     pub fn epoch(&self) -> Epoch {
         match &self.0 {
             Claim::Balance { balance: it, .. } | Claim::Statement { closing: it, .. } => it.epoch,
@@ -138,14 +165,19 @@ impl Proof {
     /// Checks it against these handovers. It asks no validator.
     pub fn verify(self, epochs: &Epochs) -> Result<Proven, ProofError> {
         match self.0 {
-            Claim::Balance { balance: signed, settings } => {
+            Claim::Balance { balance: signed, settings, movements } => {
                 let (balance, it) = (signed.statement, &settings.statement);
                 check_signed(&signed, balance.height, epochs)?;
                 check_signed(&settings, it.height, epochs)?;
                 let Balance { wallet, currency, height, .. } = balance;
                 let is_same = (it.wallet, it.currency, it.height) == (wallet, currency, height);
                 fits(is_same, "the settings are of another account or block")?;
-                Ok(Proven::Balance { balance, held: it.held })
+                let (at, records) = Movements::verify_since(movements, &balance, epochs)?;
+                let rules = rules_of(currency, epochs)?;
+                let later = AccountStatement::new(rules, balance, &records, at..Timestamp::NEVER);
+                let steps = later.lines.iter().filter(|line| line.counterparty == WalletId::HELD);
+                let held = figure(steps.fold(it.held.into(), |held, line| held + line.amount))?;
+                Ok(Proven::Balance { wallet, currency, amount: figure(later.opening)?, held, at })
             }
             Claim::Statement { closing: signed, until, movements } => {
                 let (closing, period) = (signed.statement, movements.since..until);
@@ -157,16 +189,11 @@ impl Proof {
             Claim::Supply { closing: signed, movements } => {
                 let Supply(closing @ Balance { currency, .. }) = signed.statement;
                 check_signed(&signed, closing.height, epochs)?;
-                let at = movements
-                    .as_ref()
-                    .map_or(closing.date() + Duration::from_micros(1), |it| it.since);
-                let records = movements.map(|it| it.verify(&closing, &(at..at), epochs));
-                let records = records.transpose()?.unwrap_or_default();
+                let (at, records) = Movements::verify_since(movements, &closing, epochs)?;
                 let later = records.iter().filter(|record| record.date() >= at);
                 let legs = later.flat_map(|record| record.transfer.legs());
                 let minted: i128 = legs.map(|leg| minted_by(leg, closing.wallet, currency)).sum();
-                let amount = u64::try_from(i128::from(closing.amount) - minted)
-                    .map_err(|_| ProofError::Unfit("wrong clocks leave no supply at this date"))?;
+                let amount = figure(i128::from(closing.amount) - minted)?;
                 Ok(Proven::Supply { currency, amount, at })
             }
         }
@@ -181,6 +208,20 @@ impl Movements {
         };
         let records = evidence.records.into_iter().map(record).collect();
         Self { since, opening: evidence.opening, records }
+    }
+
+    /// The moment that a figure is about, and the records from there up to `closing`.
+    fn verify_since(
+        movements: Option<Self>,
+        closing: &Balance,
+        epochs: &Epochs,
+    ) -> Result<(Timestamp, Vec<LogRecord>), ProofError> {
+        match movements {
+            Some(it @ Self { since, .. }) => {
+                Ok((since, it.verify(closing, &(since..since), epochs)?))
+            }
+            None => Ok((closing.date() + Duration::from_micros(1), Vec::new())),
+        }
     }
 
     /// The two counts say how many transfers lie between the balances. So many distinct ones of the
@@ -261,6 +302,10 @@ fn minted_by(leg: Leg, issuer: WalletId, currency: Currency) -> i128 {
 
 fn rules_of(currency: Currency, epochs: &Epochs) -> Result<CurrencyRules, ProofError> {
     epochs.newest().currency(currency).copied().ok_or(ProofError::Unfit("its currency is unknown"))
+}
+
+fn figure(amount: i128) -> Result<u64, ProofError> {
+    amount.try_into().or(Err(ProofError::Unfit("wrong clocks leave no figure at this date")))
 }
 
 fn fits(holds: bool, otherwise: &'static str) -> Result<(), ProofError> {

@@ -98,7 +98,7 @@ impl Entry {
             [(from, to, Side::Debit, index, leg), (to, from, Side::Credit, index, leg)]
         });
         let watched = sides.filter(|it| is_watched(&it.0) && it.0 != WalletId::HELD);
-        for (wallet, counterparty, side, leg, Leg { currency, amount, .. }) in watched {
+        for (wallet, counterparty, side, leg, Leg { from, currency, amount, .. }) in watched {
             let rules = committee.currency(currency).expect("the receipt's epoch is known");
             let (id, reference, memo) = (transfer.id(), transfer.reference(), transfer.memo_text());
             let action = transfer.action().ok();
@@ -121,7 +121,8 @@ impl Entry {
                 amount: rules.format_amount(amount),
                 currency,
                 reference: reference.to_text(),
-                customer: customer_in(&memo),
+                // What comes back to the payer is for none of its own customers.
+                customer: customer_in(&memo).filter(|_| from != WalletId::HELD),
                 memo,
                 id,
                 time: rfc_3339(record.date()),

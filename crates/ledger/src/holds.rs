@@ -30,10 +30,11 @@ impl Hold {
     pub fn new(
         id: TransferId,
         terms: &HoldTerms,
+        memo: Digest,
         legs: &[HeldLeg],
         makers: (Approvals, u64),
     ) -> Self {
-        Self { terms: digest(terms), legs: legs.into(), makers, ..Self::vacant(id) }
+        Self { terms: digest(terms, memo), legs: legs.into(), makers, ..Self::vacant(id) }
     }
 
     pub fn vacant(id: TransferId) -> Self {
@@ -45,13 +46,14 @@ impl Hold {
         !self.legs.is_empty()
     }
 
-    pub fn has_terms(&self, terms: &HoldTerms) -> bool {
-        self.terms == digest(terms)
+    pub fn has_terms(&self, terms: &HoldTerms, memo: Digest) -> bool {
+        self.terms == digest(terms, memo)
     }
 }
 
-fn digest(terms: &HoldTerms) -> Digest {
-    Digest::of("hold", terms)
+/// The memo counts as a term, since it may tell the payee which of its customers the money is for.
+fn digest(terms: &HoldTerms, memo: Digest) -> Digest {
+    Digest::of("hold", &(terms, memo))
 }
 
 impl Key for TransferId {

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use smallvec::SmallVec;
 use tidewater_protocol::{
-    Action, Batch, Leg, Reference, Signatory, Timestamp, Transfer, TransferId,
+    Action, Batch, Digest, Leg, Reference, Signatory, Timestamp, Transfer, TransferId,
 };
 
 use crate::wallet_hash::WalletHash;
@@ -29,6 +29,8 @@ pub(crate) enum Body {
         action: Box<Action>,
         /// Whether it claims its reference (E22).
         claims: bool,
+        /// The hash of its memo, if it is a step of a hold (E26).
+        memo: Digest,
     },
     /// A governance entry stays encoded until it is executed. Decoded, it can be 50 times as large.
     Govern { signers: Box<[Signatory]>, action: Box<[u8]> },
@@ -92,7 +94,12 @@ impl Body {
     #[inline]
     pub fn decoded(&self) -> Cow<'_, Self> {
         let Self::Govern { signers, action } = self else { return Cow::Borrowed(self) };
-        let order = |action| Self::Order { signers: signers.clone(), action, claims: false };
+        let order = |action| Self::Order {
+            signers: signers.clone(),
+            action,
+            claims: false,
+            memo: Digest::default(),
+        };
         Cow::Owned(Action::decode(action).map(Box::new).map_or(Self::Unreadable, order))
     }
 }
@@ -110,6 +117,7 @@ impl Instruction {
     fn without_parties(transfer: Transfer<&[u8]>, id: TransferId) -> Self {
         let order = |action: Action| Body::Order {
             signers: transfer.signers().collect(),
+            memo: action.terms().map(|_| Digest::sha256(transfer.memo())).unwrap_or_default(),
             action: action.into(),
             claims: transfer.claims_reference(),
         };

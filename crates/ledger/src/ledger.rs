@@ -160,8 +160,8 @@ impl Ledger {
         let &Instruction { id, reference, .. } = instruction;
         let outcome = match &*body {
             Body::Plain(leg) => entry.pay_plainly(&instruction.id, leg, &instruction.reference),
-            &Body::Order { ref signers, ref action, claims } => {
-                entry.perform(&Request { id, signers, reference, claims }, action)
+            &Body::Order { ref signers, ref action, claims, memo } => {
+                entry.perform(&Request { id, signers, reference, claims, memo }, action)
             }
             Body::Govern { .. } | Body::Unreadable => unreachable!("it was decoded, or skipped"),
         };

@@ -1,8 +1,8 @@
 //! Questions about the ledger. They see final blocks only (E11).
 
 use tidewater_protocol::{
-    Action, Balance, BlockResults, Currency, Height, HoldStatus, Position, Rejection, Settings,
-    Signatory, Transfer, TransferId, WalletId,
+    Action, Balance, BlockResults, Currency, Digest, Height, HoldStatus, Position, Rejection,
+    Settings, Signatory, Transfer, TransferId, WalletId,
 };
 
 use crate::accounts::{AccountNumber, Standing};
@@ -49,10 +49,11 @@ impl Ledger {
     pub fn knows_sender(&self, transfer: &Transfer) -> bool {
         let is_resolver = || match transfer.action() {
             Ok(Action::Settle { terms, hold, .. } | Action::Release { terms, hold }) => {
+                let memo = Digest::sha256(transfer.memo());
                 // A tentative block may have ended it with this very transfer.
                 terms.resolver == transfer.sender()
                     && self.is_open(&hold, self.head.height)
-                    && self.holds.get(&hold).is_none_or(|hold| hold.has_terms(&terms))
+                    && self.holds.get(&hold).is_none_or(|hold| hold.has_terms(&terms, memo))
             }
             _ => false,
         };

@@ -62,8 +62,10 @@ pub enum Rejection {
     /// It claims its reference, and a debited wallet has lately paid another order that did.
     #[error("another transfer has paid this reference; do not pay it again")]
     DuplicateReference = 16,
-    /// No hold with this id and these terms is open.
-    #[error("no such hold is open: it has been settled or released, or was never placed")]
+    /// No hold with this id, these terms and this memo is open.
+    #[error(
+        "no such hold is open: it has been settled or released, or was not placed with these terms and this memo"
+    )]
     NoHold = 17,
     /// The hold's expiry has passed.
     #[error("the hold's expiry has passed")]

@@ -37,7 +37,9 @@ pub struct Treasurers {
     network: NetworkId,
     currencies: Vec<CurrencyRules>,
     wallets: Vec<WalletId>,
-    holds: VecDeque<(TransferId, HoldTerms)>,
+    holds: VecDeque<(TransferId, HoldTerms, [u8; 8])>,
+    /// That of the hold which the latest settlement or release names.
+    held_memo: [u8; 8],
     previous: Option<Order>,
     random: ChaCha8Rng,
 }
@@ -54,6 +56,7 @@ impl Treasurers {
             currencies: committee.currencies().into(),
             wallets: wallets.into_iter().collect(),
             holds: VecDeque::new(),
+            held_memo: [0; 8],
             previous: None,
             random: ChaCha8Rng::seed_from_u64(seed),
         }
@@ -61,16 +64,24 @@ impl Treasurers {
 
     /// The next order. One in six is the previous one again, with its signers drawn anew (E31).
     pub fn draw(&mut self, outlook: &Outlook, deadline: Timestamp) -> Order {
-        let (action, reference) = match self.previous.take().filter(|_| self.one_in(6)) {
+        let (action, mut reference) = match self.previous.take().filter(|_| self.one_in(6)) {
             Some(previous) => (previous.action, previous.reference),
             None => (self.action(outlook), Reference(self.random.random())),
         };
-        let (signers, memo) =
-            (self.signers(&action, outlook), self.random.random::<[u8; 8]>().into());
+        let (signers, serial) = (self.signers(&action, outlook), self.random.random::<[u8; 8]>());
+        let mut memo = serial.into();
+        if matches!(action, Action::Settle { .. } | Action::Release { .. }) && serial[0] >= 8 {
+            memo = self.held_memo.into();
+            reference.0[..8].copy_from_slice(&serial);
+        }
         let deadline = if self.one_in(4) { deadline.claiming(1) } else { deadline };
         let order = Order { network: self.network, reference, deadline, signers, action, memo };
         if let Action::Hold { terms } = &order.action {
-            self.holds.push_front((order.unsigned().expect("it is small").id(), *terms.clone()));
+            self.holds.push_front((
+                order.unsigned().expect("it is small").id(),
+                *terms.clone(),
+                serial,
+            ));
             self.holds.truncate(REMEMBERED_HOLDS);
         }
         self.previous.insert(order).clone()
@@ -126,9 +137,10 @@ impl Treasurers {
     fn resolution(&mut self, outlook: &Outlook) -> Option<Action> {
         let is_blind = self.one_in(10);
         let place = self.holds.iter().rposition(|it| is_blind || (outlook.is_open)(it.0))?;
-        let (hold, mut terms) = self.holds.remove(place)?;
+        let (hold, mut terms, memo) = self.holds.remove(place)?;
+        self.held_memo = memo;
         if self.one_in(3) {
-            self.holds.push_front((hold, terms.clone()));
+            self.holds.push_front((hold, terms.clone(), memo));
         }
         terms.legs[0].amount += u64::from(self.one_in(20));
         if self.one_in(3) {

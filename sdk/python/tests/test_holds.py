@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from hashlib import sha256
 
+import pytest
 from conftest import signed
 
 from tidewater import (
@@ -16,6 +17,7 @@ from tidewater import (
     Outbox,
     Outcome,
     Policy,
+    ReferenceInUse,
     SigningKey,
     Wallet,
     reference,
@@ -24,7 +26,7 @@ from tidewater import (
 HOUR_US = 3600 * 10**6
 
 
-def test_two_approvers_hold_and_settle_a_reference_once(localnet):
+def test_two_approvers_hold_and_settle_a_reference_once(localnet, monkeypatch):
     client, bank, provider = (
         localnet.client(),
         localnet.wallet("carol"),
@@ -51,9 +53,9 @@ def test_two_approvers_hold_and_settle_a_reference_once(localnet):
     secret, dollars = bytes(range(32)), Leg(bank.address, provider.address, "USD", 1000)
     legs = dollars, Leg(provider.address, bank.address, "MXN", 17_000)
 
-    def place(name, one, other):
+    def place(name, one, other, life_us=HOUR_US):
         terms = HoldTerms(
-            legs, provider.address, client.now_us() + HOUR_US, sha256(secret).digest()
+            legs, provider.address, client.now_us() + life_us, sha256(secret).digest()
         )
         order = client.hold(terms).with_keys(bank.address, one.key, other.key)
         order = replace(order, reference=reference("R"))
@@ -65,6 +67,15 @@ def test_two_approvers_hold_and_settle_a_reference_once(localnet):
     hold, balance = client.lookup(first.id), client.balance(bank.address, "USD")
     assert client.held(balance) == 1000 and client.hold_status(hold.transfer).open
     part = hold.transfer.order.action.terms.part(400)
+    with pytest.raises(ReferenceInUse):
+        place("one", a, b, 2 * HOUR_US)
+    # Two desks must never get the same receipt, even if they read the same time.
+    with monkeypatch.context() as patch:
+        patch.setattr(client, "now_us", lambda: hold.receipt.timestamp_us)
+        one, *others = (client.settle(provider, hold.transfer, part, secret) for _ in "123")
+    assert others != [one, one]
+    with pytest.raises(ReferenceInUse):
+        Outbox(client, localnet.folder / "desks").submit(one, sign)
     assert outcome(client.settle(provider, hold.transfer, part, secret)) is Outcome.APPLIED
     assert outcome(client.release(provider, hold.transfer)) is Outcome.NO_HOLD
     assert not client.hold_status(hold.transfer).open

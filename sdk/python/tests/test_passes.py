@@ -1,9 +1,12 @@
 """Reads on a network whose validators want passes."""
 
+import time
+from unittest.mock import Mock
+
 import pytest
 from conftest import signed
 
-from tidewater import CommandSigner, Consent, Forbidden, Outbox, Wallet
+from tidewater import CommandSigner, Consent, Forbidden, Outbox, Wallet, _passes
 
 pytestmark = pytest.mark.parametrize("localnet", ["--private"], indirect=True)
 
@@ -66,3 +69,15 @@ def test_a_key_in_an_hsm_pays_and_reads(localnet):
     path.chmod(0o666)
     with pytest.raises(PermissionError, match="chmod 600"):
         Wallet.load(path)
+
+
+def test_a_pass_is_renewed_twice_a_day_and_sooner_once_it_has_expired(localnet, monkeypatch):
+    passes, start_s = _passes.Passes(localnet.client().epochs), time.time()
+    signer, tries = Mock(key=localnet.bob.key), []
+    signer.sign.side_effect = [bytes(64), OSError(), OSError(), bytes(64)]
+    passes.add_signer(signer.key, signer)
+    for hours in 11, 13, 14, 60, 60.01, 60.1, 61:
+        monkeypatch.setattr(_passes, "time", Mock(time=Mock(return_value=start_s + hours * 3600)))
+        expiry_s, _ = passes._newest(signer.key)
+        tries.append(signer.sign.call_count)
+    assert tries == [1, 2, 2, 3, 3, 4, 4] and expiry_s > start_s + 100 * 3600

@@ -54,6 +54,9 @@ pub struct Balance {
     /// Just before this moment. For the end of January, give 2027-02-01 [default: now].
     #[arg(long, value_name = "DATE", value_parser = dates::parse)]
     at: Option<Timestamp>,
+    /// Show what was on hold then, too. This reads every movement since, and a proof lists them.
+    #[arg(long, requires = "at")]
+    holds: bool,
     #[command(flatten)]
     file: ProofFile,
     #[command(flatten)]
@@ -62,14 +65,14 @@ pub struct Balance {
 
 impl Balance {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let Self { at, file, account } = self;
+        let Self { at, holds, file, account } = self;
         if at.is_none() && file.proof.is_none() {
             return account.show_balance(output).await;
         }
         let (client, wallet) = (account.client().await?, account.wallet.id);
         let fetch = async || match at {
-            Some(_) => client.prove_statement(wallet, account.currency, at, at).await,
-            None => client.prove_balance(wallet, account.currency).await,
+            Some(_) if !holds => client.prove_statement(wallet, account.currency, at, at).await,
+            _ => client.prove_balance(wallet, account.currency, at).await,
         };
         proof::show(file.make(&client, fetch).await?, false, &client.network().committee(), output)
     }

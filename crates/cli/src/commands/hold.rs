@@ -97,7 +97,7 @@ const OWN_REFERENCE: &str = "A name for this order, other than the hold's. Runni
     again under it gives the same receipt, and not the exit code 8 [default: the hold's]";
 
 #[derive(Args)]
-#[command(mut_arg("reference", |it| it.help(OWN_REFERENCE)))]
+#[command(mut_arg("reference", |it| it.help(OWN_REFERENCE)), mut_arg("memo", |it| it.hide(true)))]
 pub struct Decision {
     /// The id of the transfer that placed the hold.
     hold: FullId,
@@ -131,6 +131,7 @@ impl Decision {
             self.terms.reference != Some(hold.record.transfer.reference()),
             "--reference must differ from the hold's; leave it out, or name this order anew"
         );
+        ensure!(self.terms.memo.is_none(), "this order takes the hold's memo; leave out --memo");
         if !self.yes {
             let rows = describe::terms(&client.network().committee(), &hold.record.transfer);
             payment::ask(&output::table(&rows), question)?;

@@ -169,15 +169,15 @@ struct Settled<'a> {
 }
 
 fn parse_leg([from, to, amount, code]: &[String; 4], client: &Client) -> anyhow::Result<Leg> {
-    let wallet = |text: &str| {
-        let named =
-            wallet_file::parse_named(text).map_err(|why| anyhow::anyhow!("{text}: {why}"))?;
-        named.open_to(client)?;
-        anyhow::Ok(named.id)
-    };
+    let named = |text| wallet_file::parse_named(text).map_err(|it| anyhow::anyhow!("{text}: {it}"));
+    let (from, mut to) = (named(from)?, named(to)?);
+    // A payee's file may come from anybody, so its command is never run.
+    to.key.take_if(|key| key.is_outside());
+    from.open_to(client)?;
+    to.open_to(client)?;
     let currency = code.parse()?;
     let amount = terms::parse_amount(client, currency, amount)?;
-    Ok(Leg { from: wallet(from)?, to: wallet(to)?, currency, amount })
+    Ok(Leg { from: from.id, to: to.id, currency, amount })
 }
 
 #[derive(Args)]

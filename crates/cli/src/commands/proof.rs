@@ -7,7 +7,7 @@ use clap::Args;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tidewater_client::{Client, Proof, ProofError, Proven, ReadError, SavedHandovers};
-use tidewater_protocol::{Committee, Currency, ReceiptError, Timestamp};
+use tidewater_protocol::{Committee, Currency, Epochs, ReceiptError, Timestamp};
 
 use super::account;
 use crate::connection::{Chain, Connection};
@@ -81,6 +81,9 @@ pub struct Verify {
     /// Print a statement as CSV.
     #[arg(long)]
     csv: bool,
+    /// When you got the file, by your own records. Signers that retired after that still count.
+    #[arg(long, value_name = "DATE", value_parser = dates::parse)]
+    received: Option<Timestamp>,
     #[command(flatten)]
     chain: Chain,
 }
@@ -103,11 +106,17 @@ impl Verify {
             "cannot verify it: the handovers up to its epoch, or up to the trusted one, are missing; \
              `tidewater status` fetches them"
         );
+        let end = epochs.handovers_after(proof.epoch()).first().map(|it| it.statement.last.date());
+        if self.received.zip(end).is_some_and(|(received, end)| received <= end) {
+            let then = SavedHandovers::up_to(&epochs, proof.epoch());
+            epochs = Epochs::assume(epochs.first().clone(), then.handovers);
+        }
         match proof.verify(&epochs) {
             Ok(proven) => show(proven, self.csv, epochs.newest(), output),
             Err(ProofError::Receipt(ReceiptError::NeedsRenewal(epoch))) => bail!(
                 "cannot verify it: it is signed in epoch {epoch}, which has ended, and retired keys \
-                 prove nothing; ask for a new proof of the same dates"
+                 can sign anything; if you had the file before that, give --received, or else ask for \
+                 a new proof of the same dates"
             ),
             Err(why) => forged(why.to_string()),
         }
@@ -129,14 +138,13 @@ pub fn show(
             let (wallet, currency, amount) = (it.wallet, it.rules.currency, it.decimal(it.closing));
             let at = dates::exact(it.period.end);
             let text = format!("{wallet} had {amount} {currency} at {at}, apart from any holds");
-            (json!({ "wallet": wallet, "currency": currency, "at": at, "balance": amount }), text)
+            let value = json!({ "wallet": wallet, "currency": currency, "at": at, "balance": amount, "held": null });
+            (value, text + "; `balance --holds` shows those")
         }
-        Proven::Balance { balance, held } => {
-            let (wallet, currency) = (balance.wallet, balance.currency);
-            let at = dates::exact(balance.date());
-            let [free, kept] =
-                [balance.amount, held].map(|it| describe::amount(committee, currency, it));
-            let [amount, held] = [balance.amount, held].map(|it| decimal(currency, it));
+        Proven::Balance { wallet, currency, amount, held, at } => {
+            let at = dates::exact(at);
+            let [free, kept] = [amount, held].map(|it| describe::amount(committee, currency, it));
+            let [amount, held] = [amount, held].map(|it| decimal(currency, it));
             let value = json!({ "wallet": wallet, "currency": currency, "at": at, "balance": amount, "held": held });
             (value, format!("{wallet} had {free} at {at}, and {kept} on hold"))
         }

@@ -45,7 +45,7 @@ pub struct Terms {
     folder: OutboxFolder,
     /// Free text, of up to 4,096 bytes. Every member can read it, and it is kept for ever.
     #[arg(long)]
-    memo: Option<String>,
+    pub memo: Option<String>,
     /// How long it can take effect, such as `20s`. Genesis sets the limit, usually a minute.
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     valid_for: Option<Duration>,

@@ -37,6 +37,7 @@ fn a_hold_is_placed_once_and_ends_once() {
     let pick_up = format!("{hold} 30d --reference CASH-1 --secret code");
     let (cash, review) = (id(run(pick_up.clone())), id(run(format!("{hold} 4h"))));
     assert_eq!(id(run(pick_up.clone())), cash);
+    run(pick_up.replace("30d", "4h")).assert_fails_with("other contents");
     assert_eq!(run(format!("balance {CAROL}")).json(0)["held"], "10000");
     assert_eq!(state(&cash, BOB), "open");
 
@@ -46,6 +47,7 @@ fn a_hold_is_placed_once_and_ends_once() {
     run(settle.replace(BOB, CAROL)).assert_fails_with("only its resolver");
     run(format!("{settle} --amount 50.01")).assert_fails_with("more than is held");
     run(format!("{settle} --reference CASH-1")).assert_fails_with("must differ");
+    run(format!("{settle} --memo other")).assert_fails_with("the hold's memo");
     let at_desk = format!("{settle} --amount 20 --reference DESK-7 --receipt receipt");
     assert_eq!(id(run(at_desk.clone())), id(run(at_desk)));
     assert!(folder.run("receipt verify receipt").output.contains("20.00 USD"));
@@ -167,6 +169,10 @@ async fn rivals_with_other_approvers_place_one_hold() {
     let (hold, resolver) =
         (client.find_hold(one).await.unwrap(), Signatory::first_key_of(provider));
     let settlement = client.settle(resolver, &hold, hold.terms.part(400), None).await;
+    // Under the hold's reference, every desk would get the first one's receipt.
+    let desks = Outbox::new(client.clone(), folder.path("desks"));
+    let shared = desks.submit(&settlement, async |it| Ok(sign(it))).await;
+    assert!(matches!(shared, Err(OutboxError::ReferenceInUse(id)) if id == one));
     assert_eq!(outcome(settlement.clone()).await, Outcome::Applied);
     let release = client.release(resolver, &hold).await;
     assert_eq!(outcome(release).await, Outcome::rejected(Rejection::NoHold));

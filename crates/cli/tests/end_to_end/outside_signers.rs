@@ -56,6 +56,10 @@ fn a_key_in_an_hsm_does_all_that_a_key_in_a_file_does() {
     folder.write("hsm/pin", "0000");
     pay_file("SECOND").assert_fails_with("cannot log in");
     folder.run(&format!("{send} INV-2")).assert_fails_with("cannot log in");
+    // A payee's command is not run, or these would fail too.
+    folder.run(&format!("--json payment draft --leg {BOB} hsm.key 1 USD")).json(0);
+    folder.run(&format!("--json send --from {BOB} --to hsm.key --amount 1 --sign-only")).json(0);
+    folder.run("--json wallet show hsm.key").json(0);
     folder.run("--json wallet replace-key --key hsm.recovery --new fresh.key").json(0);
     folder.assert_balance("fresh.key", 4200);
 }

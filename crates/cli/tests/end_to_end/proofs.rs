@@ -22,7 +22,7 @@ fn a_statement_a_past_balance_and_a_supply_verify_offline_and_no_altered_one_doe
     let hold = |from, to| {
         run(&format!("hold --from {from} --to {to} --amount 8 --resolver {to} --expires-in 1h"))
     };
-    hold(BOB, ALICE);
+    let hidden = hold(BOB, ALICE);
     hold(ISSUER, BOB);
     run(&format!("settle {} --key {BOB} --amount 2", text(&hold(ISSUER, BOB)["id"])));
     let second_supply = run("supply");
@@ -34,10 +34,16 @@ fn a_statement_a_past_balance_and_a_supply_verify_offline_and_no_altered_one_doe
         run(&format!("balance {BOB} --at {until} --proof then")),
         run(&format!("balance {BOB} --proof now")),
         run(&format!("supply --at {since} --proof supply")),
+        {
+            run(&format!("release {} --key {ALICE}", text(&hidden["id"])));
+            run(&format!("balance {BOB} --at {until} --holds --proof held"))
+        },
     ];
     assert_eq!([&shown[0]["opening"], &shown[0]["closing"]], ["1000026.00", "1000090.00"]);
     assert_eq!([&shown[1]["balance"], &shown[2]["balance"]], ["1000090.00", "1001090.00"]);
     assert_eq!((&shown[2]["held"], &shown[3]), (&json!("8.00"), &first_supply));
+    assert_eq!([&shown[4]["balance"], &shown[4]["held"]], ["1000090.00", "8.00"]);
+    assert_eq!(run(&format!("balance {BOB} --at {since} --holds"))["held"], "0.00");
     assert_eq!(run(&format!("supply --at {until}")), second_supply);
     run(&format!("balance {ALICE} --proof alices"));
     folder.run("supply --at 2999-01-01").assert_fails_with("future");
@@ -45,7 +51,7 @@ fn a_statement_a_past_balance_and_a_supply_verify_offline_and_no_altered_one_doe
     let after = send(ISSUER, BOB, "3");
     drop(network);
     assert_eq!(
-        ["statement", "then", "now", "supply"].map(|it| run(&format!("verify {it}"))),
+        ["statement", "then", "now", "supply", "held"].map(|it| run(&format!("verify {it}"))),
         shown
     );
     assert_no_altered_one_verifies(&folder, [earlier, others, rejected.json(3), later, after]);
@@ -84,6 +90,8 @@ fn assert_no_altered_one_verifies(
         ("now", "/balance/statement/amount", json!("1")),
         ("now", "/settings/statement/held", json!("1")),
         ("now", "/settings", read("alices")["settings"].take()),
+        ("held", "/movements/records", json!([])),
+        ("held", "/settings", read("now")["settings"].take()),
         ("supply", "/closing/statement/amount", json!("1")),
         ("supply", "/closing", read("now")["balance"].take()),
         ("supply", "/movements/records", json!([])),
@@ -99,7 +107,7 @@ fn assert_no_altered_one_verifies(
 }
 
 #[test]
-fn a_proof_is_made_again_once_its_signers_have_retired() {
+fn a_proof_outlasts_its_signers_only_if_it_was_received_before_they_retired() {
     let folder = Folder::new();
     let _network = folder.localnet(1);
     let run = |arguments: &str| folder.run(&format!("--json {arguments}")).json(0);
@@ -114,6 +122,8 @@ fn a_proof_is_made_again_once_its_signers_have_retired() {
         assert_eq!(finished.code, 0, "{}", finished.errors);
     }
     folder.run("verify old").assert_fails_with("ask for a new proof");
+    assert_eq!(run(&format!("verify old --received {}", old["until"].as_str().unwrap())), old);
+    folder.run("verify old --received 2999-01-01").assert_fails_with("ask for a new proof");
     run(&format!("statement {BOB} --until {} --proof new", old["until"].as_str().unwrap()));
     for name in ["old", "new"] {
         assert_eq!(run(&format!("verify {name} --handovers none.json")), old);

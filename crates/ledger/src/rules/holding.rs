@@ -1,7 +1,7 @@
 //! The steps of a hold (E25 to E27).
 
 use smallvec::SmallVec;
-use tidewater_protocol::{AddedParameter, HoldTerms, Leg, Rejection, Signatory, TransferId};
+use tidewater_protocol::{AddedParameter, HoldTerms, Leg, Rejection, TransferId};
 
 use super::spending::{Charges, Spender};
 use super::{Entry, Failure, Request, check_parties, check_thawed, has_signed};
@@ -33,7 +33,7 @@ impl Entry<'_> {
             held.push((account, leg.currency, leg.amount));
             Ok(())
         })?;
-        self.put(Hold::new(request.id, terms, &held, makers));
+        self.put(Hold::new(request.id, terms, request.memo, &held, makers));
         Ok(())
     }
 
@@ -55,12 +55,12 @@ impl Entry<'_> {
     /// Ends a hold: it gives all back, and then pays the `amounts` of a settlement (E26, E27).
     pub(super) fn resolve(
         &mut self,
-        signers: &[Signatory],
+        request: &Request,
         id: TransferId,
         terms: &HoldTerms,
         amounts: Option<&[u64]>,
     ) -> Result<(), Failure> {
-        let charges = self.check_resolver(signers, id, terms, amounts)?;
+        let charges = self.check_resolver(request, id, terms, amounts)?;
         for (index, leg) in terms.legs.iter().enumerate() {
             let account = self.debited(leg, index).expect("the hold has debited it");
             self.undo_log.move_money(self.accounts, [(account, false)], leg.amount);
@@ -79,7 +79,7 @@ impl Entry<'_> {
     /// Whether the hold is open, and these signers may end it so.
     fn check_resolver(
         &self,
-        signers: &[Signatory],
+        &Request { signers, memo, .. }: &Request,
         id: TransferId,
         terms: &HoldTerms,
         amounts: Option<&[u64]>,
@@ -87,7 +87,7 @@ impl Entry<'_> {
         let (wallet, mut charges) = (signers[0].wallet, Charges::new());
         let control = self.controls.get(WalletHash::of(&wallet));
         has_signed(wallet, control, signers).map_err(|reason| (0, reason))?;
-        let hold = self.holds.get(&id).filter(|hold| hold.has_terms(terms));
+        let hold = self.holds.get(&id).filter(|hold| hold.has_terms(terms, memo));
         let (makers, sequence) = hold.ok_or((0, Rejection::NoHold))?.makers;
         if terms.expiry < self.timestamp {
             return amounts.map_or(Ok(charges), |_| Err((0, Rejection::HoldExpired)));

@@ -9,8 +9,8 @@ mod spending;
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Action, AddedParameter, Currency, Governance, GovernanceEntry, GovernanceError, Leg, Outcome,
-    PublicKey, Reference, Rejection, Setting, Signatory, Timestamp, TransferId, WalletId,
+    Action, AddedParameter, Currency, Digest, Governance, GovernanceEntry, GovernanceError, Leg,
+    Outcome, PublicKey, Reference, Rejection, Setting, Signatory, Timestamp, TransferId, WalletId,
 };
 
 use crate::accounts::{AccountNumber, Accounts, Guess};
@@ -46,6 +46,8 @@ pub(crate) struct Request<'a> {
     pub reference: Reference,
     /// Whether it claims that (E22).
     pub claims: bool,
+    /// The hash of its memo, if it is a step of a hold.
+    pub memo: Digest,
 }
 
 /// The first leg that failed, and why.
@@ -86,10 +88,10 @@ impl Entry<'_> {
                 return outcome(self.spend(request, &terms.legs, Some(terms)));
             }
             Action::Settle { ref terms, hold, ref amounts, .. } => {
-                return outcome(self.resolve(signers, hold, terms, Some(amounts)));
+                return outcome(self.resolve(request, hold, terms, Some(amounts)));
             }
             Action::Release { ref terms, hold } => {
-                return outcome(self.resolve(signers, hold, terms, None));
+                return outcome(self.resolve(request, hold, terms, None));
             }
             Action::Change { wallet, currency, sequence, ref setting } => {
                 self.change(signers, wallet, currency, sequence, setting)
@@ -108,7 +110,8 @@ impl Entry<'_> {
         let signers = &[Signatory::first_key_of(leg.from)];
         let payer = self.controls.find(self.parties[0][0]);
         if payer.is_some_and(|row| self.controls.table[row].policy.is_some()) {
-            let request = Request { id: *id, signers, reference: *reference, claims: false };
+            let (id, reference, memo) = (*id, *reference, Digest::default());
+            let request = Request { id, signers, reference, claims: false, memo };
             return outcome(self.spend(&request, std::slice::from_ref(leg), None));
         }
         self.pay_leg(signers, leg, 0, payer).map_or_else(Outcome::rejected, |()| Outcome::Applied)

@@ -2,7 +2,7 @@
 
 use tidewater_protocol::Rejection::*;
 use tidewater_protocol::{
-    Action, AddedParameter, DailyLimit, Parameters, Policy, Setting, Signatory,
+    Action, AddedParameter, DailyLimit, Order, Parameters, Policy, Setting, Signatory,
 };
 use tidewater_testkit::{OPENING_BALANCE as OPEN, TestNetwork};
 
@@ -115,6 +115,24 @@ fn e30_a_maker_needs_a_checker_and_counts_only_until_the_settings_change() {
     assert_eq!(books.order(&[B], settle(&second, &[5_000])), Err((0, ApprovalRequired)));
     assert_eq!(books.order(&[B], release(&second)), Ok(()));
     assert_eq!((books.account(ALICE, USD).0, books.settings(ALICE).spent_today), (OPEN - 5_000, 0));
+}
+
+/// The memo tells a bank which of its customers gets the money.
+#[test]
+fn e30_a_checker_cannot_pay_another_customer_than_the_maker_named() {
+    let mut books = Books::guarded();
+    let order = |books: &Books, key, action, memo: &str| {
+        let order = Order { memo: memo.into(), ..books.network.draft(&[key], action) };
+        books.network.cosign(&[key], &order)
+    };
+    let terms = books.terms(ALICE, &[(ALICE, BOB, USD, 5_000)]);
+    let hold = order(&books, A, Action::Hold { terms: terms.clone() }, "customer:1");
+    let placed = (hold.id(), terms);
+    books.send_at(10, hold).unwrap();
+    let (whole, no_hold) = (settle(&placed, &[5_000]), Err((0, NoHold)));
+    assert_eq!(books.send_at(11, order(&books, B, whole.clone(), "customer:2")), no_hold);
+    assert_eq!(books.send_at(12, order(&books, B, release(&placed), "customer:2")), no_hold);
+    assert_eq!(books.send_at(13, order(&books, B, whole, "customer:1")), Ok(()));
 }
 
 #[test]

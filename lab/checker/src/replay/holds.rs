@@ -9,6 +9,7 @@ use super::{Draft, Failure, Replay, unless_any};
 
 pub(super) struct OpenHold {
     terms: HoldTerms,
+    memo: Vec<u8>,
     /// Those who signed for its payers.
     makers: Vec<Signatory>,
     /// The resolver's, when it was placed.
@@ -35,7 +36,7 @@ impl Replay {
 
     pub(super) fn place(
         &mut self,
-        id: TransferId,
+        (id, memo): (TransferId, &[u8]),
         signers: &[Signatory],
         terms: &HoldTerms,
         now: Timestamp,
@@ -65,7 +66,8 @@ impl Replay {
         let mut makers = signers.to_vec();
         makers.retain(|signer| terms.legs.iter().any(|leg| leg.from == signer.wallet));
         let sequence = self.wallet(terms.resolver).sequence;
-        self.holds.insert(id, OpenHold { terms: terms.clone(), makers, sequence });
+        self.holds
+            .insert(id, OpenHold { terms: terms.clone(), memo: memo.into(), makers, sequence });
         Ok(())
     }
 
@@ -73,14 +75,15 @@ impl Replay {
     pub(super) fn resolve(
         &mut self,
         signers: &[Signatory],
-        (id, terms): (TransferId, &HoldTerms),
+        (id, terms, memo): (TransferId, &HoldTerms, &[u8]),
         amounts: Option<&[u64]>,
         now: Timestamp,
     ) -> Result<(), Failure> {
         let (wallet, has_expired) = (signers[0].wallet, now > terms.expiry);
         let is_entitled =
             self.is_signed_by(wallet, signers) && (has_expired || wallet == terms.resolver);
-        let is_open = self.holds.get(&id).is_some_and(|hold| hold.terms == *terms);
+        let is_open =
+            self.holds.get(&id).is_some_and(|hold| hold.terms == *terms && hold.memo == memo);
         unless_any(
             0,
             [

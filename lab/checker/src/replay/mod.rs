@@ -290,15 +290,18 @@ impl Replay {
             }
             Action::Hold { ref terms } => {
                 (terms.expiry <= transfer.deadline() + Duration::from_hours(720)).then_some(())?;
-                let place = |it: &mut Self| it.place(transfer.id(), signers, terms, now);
+                let place =
+                    |it: &mut Self| it.place((transfer.id(), transfer.memo()), signers, terms, now);
                 self.spend(transfer, (&terms.legs, Some(terms.resolver)), now, place)
             }
             Action::Settle { ref terms, hold, ref amounts, secret } => {
                 (holds::is_fair(terms, amounts, secret) && signers[0].wallet == terms.resolver)
                     .then_some(())?;
-                self.resolve(signers, (hold, terms), Some(amounts), now)
+                self.resolve(signers, (hold, terms, transfer.memo()), Some(amounts), now)
             }
-            Action::Release { ref terms, hold } => self.resolve(signers, (hold, terms), None, now),
+            Action::Release { ref terms, hold } => {
+                self.resolve(signers, (hold, terms, transfer.memo()), None, now)
+            }
             Action::Change { wallet, currency, sequence, ref setting } => {
                 let approvers = policies::approvers_of_change(wallet, signers, setting)?;
                 self.change(approvers, &self.rules(currency)?, sequence, setting)

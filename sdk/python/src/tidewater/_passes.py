@@ -17,6 +17,8 @@ NOBODY = address(bytes(32))
 _LIFETIME_S = 2 * 24 * 3600
 # How often it is signed anew, or that is tried. An HSM locks its key after a few wrong PINs.
 _RENEWAL_S = 12 * 3600
+# The same once it has expired, when every read fails.
+_LATE_RENEWAL_S = 60
 _PASS = re.compile("(?:00|01(?P<wallet>[0-9a-f]{64}))(?P<expiry>[0-9a-f]{16})[0-9a-f]{192}")
 _LEDGER = "ledger"
 
@@ -68,8 +70,9 @@ class Passes:
 
     def _newest(self, scope: str) -> tuple[float, str] | None:
         with self._renewing:
-            signer = self._signers.get(scope)
-            if signer and time.time() > self._tried_s[scope] + _RENEWAL_S:
+            held, signer = self._held.get(scope), self._signers.get(scope)
+            pause_s = _LATE_RENEWAL_S if held and held[0] < time.time() else _RENEWAL_S
+            if signer and time.time() > self._tried_s[scope] + pause_s:
                 self._tried_s[scope] = time.time()
                 with suppress(Exception):  # The old one lasts for several more tries.
                     self._sign(scope, signer)

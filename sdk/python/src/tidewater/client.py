@@ -1,5 +1,6 @@
 """The client: paying, and reading the ledger."""
 
+import secrets
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -169,6 +170,8 @@ class Client:
 
     def _end_hold(self, who: Signer | Party, hold: Transfer, action: Action) -> Order:
         order = self._order([self._meet(who)], action)
+        # Only the deadline tells two desks' orders apart, and their clocks may read alike (K7).
+        order = replace(order, deadline_us=order.deadline_us - secrets.randbits(16))
         return replace(order, reference=hold.order.reference, memo=hold.order.memo)
 
     def _parties(self, legs: Sequence[Leg], resolver: str | None = None) -> list[Party]:

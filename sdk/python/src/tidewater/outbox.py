@@ -17,13 +17,16 @@ from pathlib import Path
 from typing import NamedTuple
 
 from ._debits import Debits, Need
-from .actions import Action, Hold
+from .actions import Hold, Release, Settle
 from .client import Client
 from .errors import Expired, ReferenceInUse, Refused, Unavailable, UnknownOutcome
 from .proofs import Receipt
 from .transfer import Order, Transfer, claiming, debited_by, payers_of
 
 Sign = Callable[[Transfer], Transfer]
+
+# By how much a repeat's expiry may be off. It is more than any order's lifetime.
+_EXPIRY_SLACK_US = 15 * 60 * 10**6
 
 
 class _Held(NamedTuple):
@@ -33,8 +36,14 @@ class _Held(NamedTuple):
     receipt: Receipt | None = None
 
     def is_same(self, wanted: Order) -> bool:
-        order = self.transfer.order
-        return (_gist(order.action), order.memo) == (_gist(wanted.action), wanted.memo)
+        """A repeat gives a hold the same expiry, or counts the same life from a later moment."""
+        order, action = self.transfer.order, wanted.action
+        if isinstance(order.action, Hold) and isinstance(action, Hold):
+            gap_us = action.terms.expiry_us - order.action.terms.expiry_us
+            later_us = wanted.deadline_us - order.deadline_us
+            if min(abs(gap_us), abs(gap_us - later_us)) <= _EXPIRY_SLACK_US:
+                action = Hold(replace(action.terms, expiry_us=order.action.terms.expiry_us))
+        return (order.action, order.memo) == (action, wanted.memo)
 
 
 class Outbox:
@@ -149,13 +158,20 @@ class Outbox:
         return held
 
     def _find_paid(self, wanted: Order, need: Need, patience_s: float) -> _Held | None:
+        # A hold owns its reference. Every desk would give that, and get the first desk's receipt.
+        if isinstance(wanted.action, Settle | Release):
+            hold = self._fetch(wanted.action.hold)
+            return hold if hold.transfer.order.reference == wanted.reference else None
         for wallet in sorted(self._payers(wanted)):
             debits = self._debits.setdefault(wallet, Debits(self._client, self._folder, wallet))
             if id := debits.find(wanted.reference, need, patience_s):
-                if not (record := self._client.lookup(id)):
-                    raise Unavailable(f"no validator shows the transfer {id.hex()}")
-                return _Held(record.transfer, record.receipt)
+                return self._fetch(id)
         return None
+
+    def _fetch(self, id: bytes) -> _Held:
+        if not (record := self._client.lookup(bytes(id))):  # A bare id is never called expired.
+            raise Unavailable(f"no validator shows the transfer {id.hex()}")
+        return _Held(record.transfer, record.receipt)
 
     def _send(self, stored: Transfer, sign: Sign) -> Receipt:
         if (signed := sign(stored)).id != stored.id:
@@ -178,11 +194,6 @@ class Outbox:
             finally:
                 os.close(descriptor)
         return Transfer.parse(path.read_text())
-
-
-def _gist(action: Action) -> Action:
-    """A repeat counts a hold's expiry from a later moment, as it does the deadline."""
-    return Hold(replace(action.terms, expiry_us=0)) if isinstance(action, Hold) else action
 
 
 def _wallets_of(order: Order) -> list[str]:

@@ -1,6 +1,7 @@
 package tidewater;
 
 import java.math.BigInteger;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -155,7 +156,10 @@ public final class Client implements AutoCloseable {
 
   private Order end(Wallet who, Transfer hold, Action.Ending ending) {
     Order placed = hold.order();
-    return order(List.of(who.party()), ending).withReference(placed.reference()).withMemo(placed.memo());
+    Order order = order(List.of(who.party()), ending);
+    // Only the deadline tells two desks' orders apart, and their clocks may read alike (K7).
+    Instant deadline = order.deadline().minusNanos(1000L * new SecureRandom().nextInt(1 << 16));
+    return order.withDeadline(deadline).withReference(placed.reference()).withMemo(placed.memo());
   }
 
   /** A payee that is the {@code resolver} need not consent yet. */

@@ -37,24 +37,29 @@ import java.util.function.UnaryOperator;
  * a folder, also with the other SDKs and the command line (docs/formats.md).
  */
 public final class Outbox {
+  /** By how much a repeat's expiry may be off. It is more than any order's lifetime. */
+  private static final Duration EXPIRY_SLACK = Duration.ofMinutes(15);
+
   private final Client client;
   private final Path folder;
   private final Map<Address, Debits> debits = new ConcurrentHashMap<>();
 
   /** The order that holds a reference for one wallet. */
   private record Held(Transfer transfer, Optional<Receipt> receipt) {
+    /** A repeat gives a hold the same expiry, or counts the same life from a later moment. */
     boolean isSame(Order wanted) {
       Order order = transfer.order();
-      return gist(order).equals(gist(wanted)) && order.memo().equals(wanted.memo());
-    }
-
-    /** A repeat counts a hold's expiry from a later moment, as it does the deadline. */
-    private static Action gist(Order order) {
-      if (order.action() instanceof Action.Hold hold) {
+      Action action = wanted.action();
+      if (order.action() instanceof Action.Hold held && action instanceof Action.Hold hold) {
         HoldTerms it = hold.terms();
-        return new Action.Hold(new HoldTerms(it.legs(), it.resolver(), Instant.EPOCH, it.lock()));
+        Instant expiry = held.terms().expiry();
+        Duration gap = Duration.between(expiry, it.expiry());
+        Duration ofLives = gap.minus(Duration.between(order.deadline(), wanted.deadline()));
+        if (gap.abs().compareTo(EXPIRY_SLACK) <= 0 || ofLives.abs().compareTo(EXPIRY_SLACK) <= 0) {
+          action = new Action.Hold(new HoldTerms(it.legs(), it.resolver(), expiry, it.lock()));
+        }
       }
-      return order.action();
+      return order.action().equals(action) && order.memo().equals(wanted.memo());
     }
   }
 
@@ -162,6 +167,11 @@ public final class Outbox {
 
   private Optional<Held> findPaid(Order wanted, Held filed, Duration patience)
       throws IOException, InterruptedException {
+    // A hold owns its reference. Every desk would give that one, and get the first desk's receipt.
+    if (wanted.action() instanceof Action.Ending ending) {
+      return Optional.of(fetch(ending.hold().bytes()))
+          .filter(hold -> hold.transfer.order().reference().equals(wanted.reference()));
+    }
     for (Address wallet : payers(wanted)) {
       Debits known = debitsOf(wallet);
       // "Rejected" tells the caller to pay anew, so it must hold for every folder.

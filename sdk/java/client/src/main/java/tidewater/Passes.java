@@ -2,6 +2,7 @@ package tidewater;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -22,6 +23,9 @@ final class Passes {
   /** How often it is signed anew, or that is tried. An HSM locks its key after a few wrong PINs. */
   private static final Duration RENEWAL = Duration.ofHours(12);
 
+  /** The same once it has expired, when every read fails. */
+  private static final Duration LATE_RENEWAL = Duration.ofMinutes(1);
+
   private static final Pattern PASS =
       Pattern.compile("(?:00|01(\\p{XDigit}{64}))(\\p{XDigit}{16})\\p{XDigit}{192}");
   private static final int DOCUMENT_TAG = 0x4711;
@@ -30,18 +34,20 @@ final class Passes {
 
   /** With a {@code wallet}, the client renews it. */
   private record Held(String text, Instant expiry, Wallet wallet, Instant tried) {
-    boolean isValidFor(Wallet other) {
-      return wallet != null && wallet.party().equals(other.party()) && expiry.isAfter(Instant.now());
+    boolean isValidFor(Wallet other, Instant now) {
+      return wallet != null && wallet.party().equals(other.party()) && expiry.isAfter(now);
     }
   }
 
   private final Epochs epochs;
+  private final InstantSource clock;
   private final Map<String, Held> byScope = new ConcurrentHashMap<>();
 
   /** The wallets that the caller has called its own. They are an outbox's payers. */
   final Set<Address> own = ConcurrentHashMap.newKeySet();
 
-  Passes(Epochs epochs) {
+  Passes(Epochs epochs, InstantSource clock) {
+    this.clock = clock;
     this.epochs = epochs;
   }
 
@@ -63,7 +69,7 @@ final class Passes {
     byScope.compute(
         wallet.address().toString(),
         (scope, old) ->
-            old != null && old.isValidFor(wallet)
+            old != null && old.isValidFor(wallet, clock.instant())
                 ? new Held(old.text, old.expiry, wallet, old.tried)
                 : signed(wallet));
   }
@@ -77,7 +83,7 @@ final class Passes {
     String expired = null;
     for (String scope : scopesOf(path.split("[/?]"))) {
       Held held = byScope.computeIfPresent(scope, (same, old) -> renewed(old));
-      if (held != null && held.expiry.isAfter(Instant.now())) {
+      if (held != null && held.expiry.isAfter(clock.instant())) {
         return held.text;
       }
       expired = held == null ? expired : held.text;
@@ -98,24 +104,25 @@ final class Passes {
   }
 
   private Held renewed(Held old) {
-    if (old.wallet == null || old.tried.plus(RENEWAL).isAfter(Instant.now())) {
+    Duration pause = old.expiry.isBefore(clock.instant()) ? LATE_RENEWAL : RENEWAL;
+    if (old.wallet == null || old.tried.plus(pause).isAfter(clock.instant())) {
       return old;
     }
     try {
       return signed(old.wallet);
     } catch (RuntimeException theOldOneLastsForSeveralMoreTries) {
-      return new Held(old.text, old.expiry, old.wallet, Instant.now());
+      return new Held(old.text, old.expiry, old.wallet, clock.instant());
     }
   }
 
   private Held signed(Wallet wallet) {
-    Instant expiry = Instant.now().plus(LIFETIME);
+    Instant expiry = clock.instant().plus(LIFETIME);
     Signer signer = wallet.signer();
     Bytes terms =
         new Encoder().uint(1, 1).address(wallet.address()).uint(Micros.of(expiry), 8).finish();
     var message = new Encoder().uint(DOCUMENT_TAG, 2).bytes(epochs.genesis().network());
     byte[] signature = signer.sign(message.uint(KIND, 1).bytes(terms).finish().array);
     var pass = new Encoder().bytes(terms).address(signer.publicKey()).bytes(Bytes.of(signature));
-    return new Held(pass.finish().toString(), expiry, wallet, Instant.now());
+    return new Held(pass.finish().toString(), expiry, wallet, clock.instant());
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -44,7 +45,7 @@ final class Roster {
       throw new IllegalArgumentException("list no member twice");
     }
     this.epochs = epochs;
-    this.passes = new Passes(epochs);
+    this.passes = new Passes(epochs, InstantSource.system());
     this.options = options;
     this.threads = threads;
     this.clock = clock;

@@ -2,6 +2,7 @@ package tidewater;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tidewater.Outcome.APPLIED;
 import static tidewater.Outcome.APPROVAL_REQUIRED;
@@ -27,6 +28,7 @@ class HoldsTest extends NetworkTest {
   private Wallet b;
   private Wallet c;
   private Leg dollars;
+  private long lifeSeconds = 3600;
 
   @BeforeEach
   void setPolicy() throws Exception {
@@ -56,13 +58,19 @@ class HoldsTest extends NetworkTest {
     assertTrue(client.holdStatus(hold).isOpen());
 
     List<BigInteger> part = HoldTerms.of(hold).part(cents(400));
-    assertEquals(APPLIED, outcome(client.settle(provider, hold, part, Optional.of(SECRET))));
+    Order settlement = client.settle(provider, hold, part, Optional.of(SECRET));
+    // Under the hold's reference, every desk would get the first one's receipt.
+    var desks = new Outbox(client, folder.resolve("desks"));
+    assertThrows(NoReceiptException.ReferenceInUse.class, () -> desks.submit(settlement, this::sign));
+    assertEquals(APPLIED, outcome(settlement));
     assertEquals(Outcome.NO_HOLD, outcome(client.release(provider, hold)));
     assertFalse(client.holdStatus(hold).isOpen());
     LogRecord ending = client.follow(bank, "USD", new Follower.Checkpoint(balance)).next().get(0);
     assertEquals(ending.transfer().id(), client.holdEnding(placed, bank).get().transfer().id());
     assertEquals(6800, balance(a, "MXN"));
     assertEquals(id, place("late", b, c));
+    lifeSeconds *= 2;
+    assertThrows(NoReceiptException.ReferenceInUse.class, () -> place("late", b, c));
 
     Statement statement = client.statement(bank, "USD", Instant.EPOCH, Instant.MAX);
     assertEquals(3, statement.lines().stream().filter(it -> it.hold().get().equals(id)).count());
@@ -100,7 +108,7 @@ class HoldsTest extends NetworkTest {
 
   private TransferId place(String outbox, Wallet one, Wallet other) throws Exception {
     var legs = List.of(dollars, new Leg(provider.address(), bank, new Amount("MXN", 17_000)));
-    Instant expiry = client.now().plusSeconds(3600);
+    Instant expiry = client.now().plusSeconds(lifeSeconds);
     var terms = new HoldTerms(legs, provider.address(), expiry, Optional.of(SECRET.sha256()));
     Order order = client.hold(terms).withKeys(bank, key(one), key(other));
     order = order.withReference(Reference.of("R"));

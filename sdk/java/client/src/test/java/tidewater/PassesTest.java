@@ -7,12 +7,47 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Reads on a network whose validators want passes. */
 class PassesTest {
+  @Test
+  void aPassIsRenewedTwiceADayAndSoonerOnceItHasExpired() throws Exception {
+    var vectors = Json.MAPPER.readTree(Localnet.ROOT.resolve("docs/vectors.json").toFile());
+    var epochs = new Epochs(new Genesis(vectors.get("genesis")));
+    var seconds = new AtomicInteger();
+    var passes = new Passes(epochs, () -> Instant.ofEpochSecond(seconds.get()));
+    var tries = new ArrayList<Integer>();
+    var key = new Address(Bytes.fromHex("07".repeat(32)));
+    var failsTwice =
+        new Signer() {
+          @Override
+          public Address publicKey() {
+            return key;
+          }
+
+          @Override
+          public byte[] sign(byte[] message) {
+            tries.add(seconds.get());
+            if (tries.size() == 2 || tries.size() == 3) {
+              throw new IllegalStateException("it is down");
+            }
+            return new byte[64];
+          }
+        };
+    passes.add(new Wallet(failsTwice));
+    for (int now : List.of(40_000, 50_000, 60_000, 200_000, 200_030, 200_100, 210_000)) {
+      seconds.set(now);
+      passes.covering("wallets/" + key + "/USD/balance");
+    }
+    assertEquals(List.of(0, 50_000, 200_000, 200_100), tries);
+  }
+
   @Test
   void aKeyInAnHsmPaysAndReads(@TempDir Path folder) throws Exception {
     try (var localnet = new Localnet(folder, "--private", "--validators=1")) {
