@@ -87,6 +87,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [ledger-7: an older change of a wallet's settings, held back, undid a newer one](ledger-7-held-back-changes.md)
 - [ledger-8: the memory plan left out wallets' settings](ledger-8-settings-in-the-memory-plan.md)
 - [ledger-9: a validator that joined from a peer's snapshot lost an id run, and still called itself whole](ledger-9-join-forgets-a-late-run.md)
+- [holds-1: the room for holds is cheap to fill](holds-1-the-room-is-cheap-to-fill.md)
 
 ## Batches
 

@@ -23,7 +23,8 @@ pub fn action(committee: &Committee, transfer: &Transfer) -> Vec<String> {
             Setting::Consent(true) => format!("{wallet} must sign the payments that credit it"),
             Setting::Consent(false) => format!("{wallet} takes credits without signing"),
             Setting::Policy(None) => format!(
-                "{wallet} ends its policy, and its signing key and recovery key count again"
+                "{wallet} ends its policy, and its only key is then {}",
+                transfer.signers().next().expect("an order has a signer").key
             ),
             Setting::Policy(Some(policy)) => {
                 let keys = policy.keys.iter().map(|key| format!("key {key}"));

@@ -120,7 +120,9 @@ impl Control {
             {
                 return Err(Rejection::WrongKey);
             }
-            return policy.check_threshold(approvals).map(|()| Role::Threshold);
+            policy.check_threshold(approvals)?;
+            // Such a key would have no power, and the one that it seemed to replace would keep its own.
+            return setting.new_key().map_or(Ok(Role::Threshold), |_| Err(Rejection::WrongKey));
         }
         let displaces_recovery_key = self.recovery_key.is_some()
             && matches!(setting, Setting::RecoveryKey(_) | Setting::Policy(_));
@@ -145,7 +147,7 @@ impl Control {
 
     /// Makes a change, and so voids the orders that it must not be undone by (E17). An order does not
     /// say in which role it was signed, so no key may meet one of its numbers again in the other.
-    pub fn change(&mut self, role: Role, setting: &Setting) {
+    pub fn change(&mut self, role: Role, first_signer: PublicKey, setting: &Setting) {
         let is_first = self.sequence == 0;
         self.sequence += 1;
         self.recovery_sequence += u64::from(role == Role::Recovery);
@@ -153,6 +155,10 @@ impl Control {
             self.recovery_sequence = self.sequence;
         }
         match *setting {
+            // Nobody has had a reason to guard the former keys, so they never come back (E28).
+            Setting::Policy(None) if role == Role::Threshold => {
+                (self.policy, self.signing_key, self.recovery_key) = (None, first_signer, None);
+            }
             Setting::Policy(ref policy) => self.policy = policy.clone().map(PolicyState::new),
             Setting::SigningKey(key) => self.signing_key = key,
             Setting::Consent(consent) => self.consent = consent,

@@ -47,7 +47,7 @@ pub enum Setting {
     RecoveryKey(PublicKey),
     /// Whether the wallet must sign the payments that credit it.
     Consent(bool),
-    /// The keys that act in place of those two, or `None` to give those their power back.
+    /// The keys that act in place of those two. `None` leaves the order's first signer as the only key.
     Policy(Option<Policy>),
 }
 

@@ -10,6 +10,7 @@ from conftest import signed
 
 from tidewater import (
     HELD,
+    Consent,
     DailyLimit,
     HoldTerms,
     Leg,
@@ -18,7 +19,6 @@ from tidewater import (
     Outcome,
     Policy,
     ReferenceInUse,
-    SigningKey,
     Wallet,
     reference,
 )
@@ -101,7 +101,7 @@ def test_two_approvers_hold_and_settle_a_reference_once(localnet, monkeypatch):
     assert json.loads(statement.to_json())["lines"] == by_command["lines"]
     assert statement.to_csv().count("\n") == len(statement.lines) + 3
 
-    for setting in SigningKey(b.key), NoPolicy():
+    for setting in Consent(False), NoPolicy():
         order = client.change(b, "USD", setting).with_keys(bank.address, b.key, c.key)
         assert outcome(order) is Outcome.APPLIED
     assert client.settings(bank.address, "USD").policy is None

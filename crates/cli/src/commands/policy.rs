@@ -21,7 +21,7 @@ pub struct SetPolicy {
     /// What fewer keys may spend in a day, all together. Repeat it for each currency [default: 0].
     #[arg(long, num_args = 2, value_names = ["AMOUNT", "CURRENCY"])]
     daily_limit: Vec<String>,
-    /// End the policy. The wallet's former signing key and recovery key count again.
+    /// End the policy. --key becomes the signing key, and there is no recovery key until you name one.
     #[arg(long, conflicts_with_all = ["keys", "threshold", "daily_limit"])]
     remove: bool,
     #[command(flatten)]

@@ -175,7 +175,12 @@ pub struct NewKey {
 
 impl NewKey {
     async fn run(self, role: fn(PublicKey) -> Setting, output: Output) -> anyhow::Result<Ending> {
-        let wallet = wallet_file::read(&self.owner.key)?.wallet;
+        let (client, KeyFile { wallet, .. }) = self.owner.open().await?;
+        let now = client.confirmed_settings(wallet, self.owner.currency).await?;
+        ensure!(
+            now.statement.policy.is_none(),
+            "it has a policy; list its keys with `wallet policy`"
+        );
         let new = wallet_file::read_or_create(&self.new, Some(wallet))?;
         self.owner.change(role(new.key.id()), Some(&new), output).await
     }

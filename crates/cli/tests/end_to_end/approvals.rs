@@ -122,9 +122,10 @@ fn a_policy_takes_two_approvers_at_once_or_days_apart() {
         "{settings}"
     );
     assert_ne!(run("wallet policy --remove --key a").code, 0);
-    run("wallet replace-key --key a --with b --new fresh").json(0);
+    run("wallet replace-key --key a --with b --new fresh").assert_fails_with("has a policy");
     run("wallet policy --remove --key a --with c").json(0);
-    send("--from fresh").json(0);
+    send("--from a").json(0);
+    assert!(send(&format!("--from {CAROL}")).output.contains("wrong_key"));
 }
 
 #[tokio::test]

@@ -224,7 +224,7 @@ impl Entry<'_> {
             control.reserve_currency = Some(currency);
         }
         let numbers = (control.sequence, control.recovery_sequence);
-        control.change(role, setting);
+        control.change(role, signers[0].key, setting);
         if let Some(currency) = control.reserve_currency.filter(|_| control.places() > places) {
             self.check_room(self.controls.counts(currency).settings - places + control.places())?;
         }

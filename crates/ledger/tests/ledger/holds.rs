@@ -165,3 +165,13 @@ fn e25_each_place_costs_a_reserve_and_is_free_again_when_its_hold_ends() {
     let has_id = |file: &std::sync::Arc<[u8]>| file.windows(32).any(|it| it == hold.0.0);
     assert!(!books.snapshot(|_| {}).files().any(has_id), "its row has been used again");
 }
+
+#[test]
+fn e25_small_holds_to_oneself_do_not_keep_out_a_remittance() {
+    let parameters = Parameters::for_committee_of(4).with(AddedParameter::MaxHolds, 8);
+    let mut books = Books::on(TestNetwork::with(4, 16, parameters));
+    books.hold(&[(BOB, BOB)], BOB, &[(BOB, BOB, USD, 100); 8]).unwrap();
+    tidewater_testkit::expect_failure("holds-1", "TooManyHolds", || {
+        books.hold(&[(ALICE, ALICE)], PROVIDER, &[(ALICE, PROVIDER, USD, 5_000)]).unwrap();
+    });
+}

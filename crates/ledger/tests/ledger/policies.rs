@@ -61,9 +61,15 @@ fn e28_neither_the_signing_key_nor_the_recovery_key_is_a_back_door() {
         assert_eq!(books.ledger.is_present_key(Signatory { wallet, key }), reason != WrongKey);
     }
     assert_eq!(books.plain(ALICE, BOB, 1), Err((0, WrongKey)));
+    let powerless = Setting::SigningKey(books.network.wallet(SECOND));
+    assert_eq!(books.change(&[A, B, (ALICE, SECOND)], 2, powerless), Err((0, WrongKey)));
     books.change(&[B, C], 2, Setting::Policy(None)).unwrap();
-    assert_eq!(books.set_signing_key(ALICE, RESCUE, 2, THIEF), Err((0, WrongSequence)));
-    assert_eq!(books.plain(ALICE, BOB, 5_000), Ok(()));
+    for sequence in [2, 3] {
+        assert_eq!(books.set_signing_key(ALICE, RESCUE, sequence, THIEF), Err((0, WrongKey)));
+    }
+    assert_eq!(books.set_signing_key(ALICE, B.1, 2, THIEF), Err((0, WrongSequence)));
+    assert_eq!(books.plain(ALICE, BOB, 5_000), Err((0, WrongKey)));
+    assert_eq!(books.order(&[B], books.to_bob(5_000)), Ok(()));
 }
 
 #[test]

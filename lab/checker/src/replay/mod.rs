@@ -500,6 +500,7 @@ impl Replay {
             [
                 (!self.may_change(approvers, setting), WrongKey),
                 (self.is_short_of_keys(signer.wallet, approvers), ApprovalRequired),
+                (is_guarded && setting.new_key().is_some(), WrongKey),
                 (count != sequence, WrongSequence),
                 (is_short, InsufficientFunds),
                 (is_first && self.is_full(&self.with_settings, rules.currency), TooManyAccounts),
@@ -516,7 +517,11 @@ impl Replay {
             wallet.recovery_sequence += 1;
         }
         match *setting {
-            Setting::Policy(None) => drop(self.policies.remove(&signer.wallet)),
+            Setting::Policy(None) => {
+                if self.policies.remove(&signer.wallet).is_some() {
+                    (wallet.signing_key, wallet.recovery_key) = (signer.key, None);
+                }
+            }
             Setting::Policy(Some(ref it)) => {
                 drop(self.policies.insert(signer.wallet, Guarded::by(it)))
             }

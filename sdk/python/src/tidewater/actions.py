@@ -196,7 +196,7 @@ class Policy:
 
 @dataclass(frozen=True)
 class NoPolicy:
-    """Gives the signing key and the recovery key their power back."""
+    """Ends a policy. The order's first signer is then the wallet's only key."""
 
     def encode(self) -> bytes:
         return _POLICY + optional_policy(None)

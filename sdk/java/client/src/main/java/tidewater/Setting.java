@@ -25,6 +25,6 @@ public sealed interface Setting {
     }
   }
 
-  /** Gives the signing key and the recovery key their power back. */
+  /** Ends a policy. The order's first signer is then the wallet's only key. */
   record NoPolicy() implements Setting {}
 }

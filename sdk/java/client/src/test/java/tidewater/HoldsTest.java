@@ -95,7 +95,7 @@ class HoldsTest extends NetworkTest {
     assertEquals(APPLIED, outcome(client.release(a, withdrawn)));
     assertEquals(100_000_000 - 2005, balance(a, "USD"));
 
-    for (Setting setting : List.of(new Setting.SigningKey(key(b)), new Setting.NoPolicy())) {
+    for (Setting setting : List.of(new Setting.Consent(false), new Setting.NoPolicy())) {
       assertEquals(APPLIED, outcome(client.change(b, "USD", setting).withKeys(bank, key(b), key(c))));
     }
     assertEquals(Optional.empty(), client.settings(bank, "USD").policy());
