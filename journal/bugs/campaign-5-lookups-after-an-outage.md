@@ -15,7 +15,7 @@ The checkers got 1% or less, and always waited. There were three reasons.
 2. Reads ran at the highest priority, four threads for each credential, and each "expired" takes a signature. Only quotas limited them, and a quota knows nothing of the machine.
 3. A call that is refused comes again at once, so refusing saved nothing.
 
-**Fix.** ports-18, and [a share of the CPU](../../docs/api.md#when-cpu-is-short). A thread looks ten times a second whether checks are late. While they are, reads get a quarter of the CPU that the process gets, in equal parts for the clients.
+**Fix.** ports-18, and [a share of the CPU](../../crates/api/README.md#when-cpu-is-short). A thread looks ten times a second whether checks are late. While they are, reads get a quarter of the CPU that the process gets, in equal parts for the clients.
 A client whose refused calls cost more than such a part has the connections that brought them read more slowly.
 
 | four validators on about 0.4 of one core, with 30 s more of load after the fault; one run each | longest gap | `read` threads, while checks were late | open after 90 s more |

@@ -1,4 +1,4 @@
-//! Pins the bytes on disk. If this fails, raise the format version and update `docs/storage.md`.
+//! Pins the bytes on disk. If this fails, raise the format version and update `README.md`.
 
 use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::Height;
@@ -39,5 +39,5 @@ fn the_files_are_as_the_document_shows_them() {
         .unwrap();
 
     let dump = dump(&disk);
-    assert!(include_str!("../../../../docs/storage.md").contains(&dump), "they are now:\n{dump}");
+    assert!(include_str!("../../README.md").contains(&dump), "they are now:\n{dump}");
 }
