@@ -274,7 +274,7 @@ fn a_hold_ends_once_and_each_of_its_movements_is_filed() {
     let (connector, alice, bob) = (start("first"), folder.wallet(ALICE), folder.wallet(BOB).id());
     connector.call("watched", Some(json!({ "wallets": [alice.id(), bob] })));
     let place = |key| {
-        let hold = json!({ "payment": { "to": format!("{bob}:7"), "amount": "10", "currency": "USD" }, "expires_in": "30d" });
+        let hold = json!({ "payment": { "to": format!("{bob}:007-84"), "amount": "10", "currency": "USD" }, "expires_in": "30d" });
         connector.order("holds", key, hold).1["id"].as_str().unwrap().to_owned()
     };
     let (first, second) = (place("HOLD-1"), place("HOLD-2"));
@@ -318,7 +318,7 @@ fn a_hold_ends_once_and_each_of_its_movements_is_filed() {
     assert_eq!(filed(&second)[1], json!(["release", "credit", "10.00", false]));
     assert_eq!(filed(&widest).len(), 8 + 24);
     let credits = connector.movements("").into_iter().filter(|it| it["side"] == "credit");
-    let customers = credits.filter(|it| it["customer"] == "7").map(|mut it| it["wallet"].take());
+    let customers = credits.filter(|it| it["customer"] == "007").map(|mut it| it["wallet"].take());
     assert_eq!(Vec::from_iter(customers), [json!(bob)], "Alice's customer 7 is somebody else");
 }
 
