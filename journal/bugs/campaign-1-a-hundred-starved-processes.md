@@ -45,7 +45,7 @@ We changed nothing. Shorter waits [depose honest leaders on slow machines](order
 **`replay` acked 99.76%,** and has its mark again. It held with 99.94% at ba7a1b5, so the mark lets it hold too. The other 661 transfers were of 57 clients. All validators crashed at 12 s, and over 1% of what was sent in each second from 11 to 13 s got no receipt.
 Receipts resumed at 17 s, and from 20 s on a third of the machine was idle. Yet over 1% of what was sent in each second from 14 to 19 s waited until about 28 s, and the deadlines were 15 s.
 So this is not for lack of CPU. Our reading, which we have not confirmed: the liars send more batches than their cap allows and are banned (D6), so they take transfers and never get them ordered.
-With these intervals the SDK's timeout is 3 s. A transfer that meets two or three liars in a row after an outage of 5 s is then too late. [F12](../../docs/failover.md#what-follows) promises no better. We tried no fix.
+With these intervals the SDK's timeout is 3 s. A transfer that meets two or three liars in a row after an outage of 5 s is then too late. [F12](../../crates/client/README.md#what-follows) promises no better. We tried no fix.
 
 **A second reader checked the marks.** No limit, load or timing of a run has changed, and no mark hides a broken promise other than P6.
 But a verdict names only the first fault, so the marks of `replay` and `handovers-liars` passed their reports even with half of the acks taken away.

@@ -7,7 +7,7 @@ Mended in part. `replay` with 100 validators still fails in some runs, as [campa
 **Cause.** We had each slow transfer print its way, with 40 and with 100 processes. It takes only one liar, and not two or three as we had thought. After the outage the backlog goes to whoever is up, and a third of it to liars.
 The first receipts have waited through the stall, so the usual latency doubles, and F8 needed 5.5 to 9 s to call such an attempt lost. By then the transfer had little or no time left.
 
-**Fix.** [F14](../../docs/failover.md#when-an-attempt-ends): 5 s before its deadline, a late transfer moves once to a validator that has just earned a receipt. Only the Rust SDK has these rules.
+**Fix.** [F14](../../crates/client/README.md#when-an-attempt-ends): 5 s before its deadline, a late transfer moves once to a validator that has just earned a receipt. Only the Rust SDK has these rules.
 
 **Test.** In `f14_censors_do_not_run_out_the_deadlines_of_what_has_waited_through_an_outage`, 150 of 29,510 transfers were too late without the fix, and 4 with it.
 `f14_near_deadlines_cause_no_storm_in_a_network_that_is_slow_for_all` guards the other side.

@@ -124,3 +124,22 @@ only by a gap that begins as the outage ends and is shorter than 15 s.
 
 **Review.** Both marks are sound, and both seeds fail in the same way at cbbf6b0c. Safety is judged first, and clients wait for a minute, so a halt cannot pass for a short gap. Every other mark keeps its share of a tenth.
 The campaign's mark cannot see the cause: it allows 7 of 3,000 seeds where about 2 are expected, so a new bug that is as rare could hide in it. In a seed that it excuses, it also hides one transfer's long wait.
+
+## How the manual's odds are worked out
+
+The first lying leader costs 3.0 s, each election that a liar wins 1.15 to 1.35 s, and the last election with the receipt 1.1 s.
+So passing 10 s takes five or six wins in a row: one try in 240 to 730. Liars that hide a QC could save themselves one win by spoiling a round, and one by choosing between two draws.
+That would make it one try in 27 to 80. None of our test attacks does so. Checkers that fall silent at the same time add up to 0.8 s (D8), which may save them one more.
+
+After an outage there is no first leader. But links take 0.7 s to come back, the election that is under way may be lost (up to 1.2 s), and a win in a patient election takes 3.7 s.
+**Then four or five wins are enough: one try in 80 to 240,** if liars have failed just so many elections during the outage that a patient one is among them. The daily odds below count no outages.
+
+With up to 15 validators, liars win at most four draws in a row, so they pass 10 s only with an outage or a trick. At the longest intervals that [the ceremony accepts](../../docs/amendments.md#parameters), a win takes 1.65 s, and they need one fewer.
+
+To try again, liars need the lead again, and by L3 honest winners hand it on only four times a day. Liars win a third of the last elections too, so they get about six tries a day.
+**A day of unbroken attack thus breaks P6 with odds of 1 in 40 to 120, or up to 1 in 5 with the two tricks.** A lying member can also [force a handover every 10 minutes](../../docs/governance.md#limits) until it is removed.
+An honest incumbent stays, so that is no new try, unless the epoch's first election fails. But a lying incumbent is sure of one win, **which makes the odds 1 in 27 to 80.**
+All epochs of one day have the same draws, so that is only one more try a day. If it succeeds, they can repeat it that day whenever they lead.
+Anyone can [foresee the lots of keys that are not in genesis](ordering-20-lots-of-later-keys-are-public.md), and remember those that an earlier epoch of the day has shown. That helps an attacker who can choose its members.
+A committee that takes turns has no incumbent, so there each handover may give liars a try. The count of deposed leaders is kept in memory, so a restart gives them more tries.
+So does an unstable moment, in which f liars and one honest validator can depose a leader. A breach lasts 1.3 s longer with each further win, and never gives a wrong answer.

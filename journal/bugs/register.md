@@ -968,7 +968,7 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
   100 simulated validators it stayed over 4 s.
 - **Cause:** F3 sent a transfer elsewhere at once only if the named validator was down. The SDK had ejected the censor, and still waited for it.
 - **Found by:** [uneven loads in the simulator](../uneven-loads.md). `cargo test -p tidewater-client --lib f3_a_bank` fails without the fix.
-- **Fix:** an ejected or doubted validator counts like one that is down ([F3](../../docs/failover.md#where-a-transfer-goes)).
+- **Fix:** an ejected or doubted validator counts like one that is down ([F3](../../crates/client/README.md#where-a-transfer-goes)).
 
 ## A restart forgot an unfinished repair of disk damage
 
@@ -1057,7 +1057,7 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
 - **Symptom:** after a third restarted, up to a fifth of the transfers went to them first, and were refused. After a third lost power, some transfers waited 3 s at one dead validator.
 - **Cause:** any answer to a health check counted as "up". And the check's timeout, which grows in a stall, was tripled on a new connection.
 - **Found by:** [tracing `hosts-third-returns`](../a-third-returns.md#on-hosts-the-return). Both tests of `cargo test -p tidewater-client --lib f7` fail without the fixes.
-- **Fix:** a validator stays down while its status is "behind", and a new connection gets a fixed 900 ms more ([F7](../../docs/failover.md#when-an-attempt-ends)).
+- **Fix:** a validator stays down while its status is "behind", and a new connection gets a fixed 900 ms more ([F7](../../crates/client/README.md#when-an-attempt-ends)).
 
 ## Validators that differed on the barred leader lost election after election
 
@@ -1073,7 +1073,7 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
 - **Cause:** there were two. A validator refused its busiest client a clump of transfers that was under half a batch, and each refusal stopped that client's window from growing.
   And windows that had fallen to one grew back only by rounds of receipts, since the retry budget was a moment of such a bank's traffic.
 - **Found by:** [uneven loads in the simulator](../uneven-loads.md). The tests `d2_the_busiest_client` and `f4_a_large_bank` fail without the fixes.
-- **Fix:** the queue always has room for the next batch ([D2](../../docs/dissemination.md#the-author)), and a large client's new transfers refill its budget ([F4](../../docs/failover.md#where-a-transfer-goes)).
+- **Fix:** the queue always has room for the next batch ([D2](../../docs/dissemination.md#the-author)), and a large client's new transfers refill its budget ([F4](../../crates/client/README.md#where-a-transfer-goes)).
 
 ## With long intervals, authors waited 12 s for checkers that were cut off
 

@@ -13,7 +13,7 @@ from formats import address, key_of, outcome_code, u32, unhex
 from replay import Replay
 
 RECOVERY_LIMIT_US = 10_000_000
-# What F12 of docs/failover.md allows the Rust SDK. The others name no limit of their own.
+# What F12 of crates/client/README.md allows the Rust SDK. The others name no limit.
 SDK_LIMIT_US = 20_000_000
 # The refusals of which docs/api.md says that the bytes can never take effect.
 FINAL_REFUSALS = set("memo_too_long too_many_legs wrong_network zero_amount weak_key".split())

@@ -1,6 +1,6 @@
 //! Decides where each transfer goes, and when it goes again.
 //!
-//! The dispatcher does no I/O and reads no clock. It keeps rules F1 to F14 of `docs/failover.md`, and so
+//! The dispatcher does no I/O and reads no clock. It keeps the F rules of the crate's README, and so
 //! guarantees that
 //!
 //! - every transfer handed in ends exactly once, at the latest shortly after
