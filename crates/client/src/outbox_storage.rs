@@ -48,6 +48,7 @@ pub trait OutboxStorage: Send + Sync {
     async fn cursors(&self, wallet: WalletId) -> Result<Cursors, OutboxError>;
 
     /// The stored debit that has used up this reference, and cursors up to which none is missing.
+    /// It may leave out an order that [`Self::file`] would give.
     async fn debit(
         &self,
         wallet: WalletId,

@@ -12,11 +12,6 @@ use crate::database::for_rows;
 
 pub(crate) type Found = (Option<TransferId>, Cursors);
 
-const APPLIED: &str =
-    "SELECT reference, id FROM orders JOIN applied USING (id) WHERE reference IN (ROWS)";
-const OTHERS: &str =
-    "SELECT reference, id FROM other_debits WHERE reference IN (ROWS) GROUP BY reference";
-
 pub(crate) async fn cursors(reader: &mut AnyConnection, wallet: WalletId) -> sqlx::Result<Cursors> {
     let select = query_as("SELECT currency, height, debit_count FROM cursors WHERE wallet = $1");
     let rows = select.bind(wallet.to_string()).fetch_all(reader).await?;
@@ -38,10 +33,17 @@ pub(crate) async fn find(
             place.insert(cursors(&mut reader, wallet).await?);
         }
     }
-    let references: Vec<_> = all.iter().map(|it| it.1).collect();
-    let mut paid = ids(&mut reader, OTHERS, &references).await?;
-    paid.extend(ids(&mut reader, APPLIED, &references).await?);
-    Ok(all.iter().map(|(wallet, it)| (paid.get(it).copied(), stored[wallet].clone())).collect())
+    let select =
+        "SELECT reference, id FROM other_debits WHERE reference IN (ROWS) GROUP BY reference";
+    let mut paid = HashMap::<Vec<u8>, _>::new();
+    for row in for_rows(&mut reader, select, &all, 1, |to, it| to.bind(it.1.0.to_vec())).await? {
+        let id = row.try_get::<&[u8], _>(1)?.try_into().map_err(sqlx::Error::decode)?;
+        paid.insert(row.try_get(0)?, TransferId(id));
+    }
+    Ok(all
+        .iter()
+        .map(|(wallet, it)| (paid.get(&it.0[..]).copied(), stored[wallet].clone()))
+        .collect())
 }
 
 pub(crate) async fn add(store: &Store, wallet: WalletId, stretch: Stretch) -> sqlx::Result<()> {
@@ -63,31 +65,14 @@ pub(crate) async fn add(store: &Store, wallet: WalletId, stretch: Stretch) -> sq
     if update.execute(&mut *change).await?.rows_affected() == 0 {
         return change.rollback().await;
     }
-    let references: Vec<_> = debits.iter().map(|it| it.0).collect();
-    let applied = ids(&mut change, APPLIED, &references).await?;
-    debits.retain(|it| !applied.contains_key(&it.0));
     // In one order for all copies, or two could wait for each other.
     debits.sort_by_key(|it| it.0.0);
-    let insert = "INSERT INTO other_debits VALUES ROWS ON CONFLICT (reference) DO NOTHING";
+    let insert = "INSERT INTO other_debits SELECT * FROM (VALUES ROWS) AS debits \
+        WHERE NOT EXISTS (SELECT 1 FROM orders JOIN applied USING (id) WHERE reference = column1) \
+        ON CONFLICT (reference) DO NOTHING";
     for_rows(&mut change, insert, &debits, 2, |to, it| {
         to.bind(it.0.0.to_vec()).bind(it.1.0.to_vec())
     })
     .await?;
     change.commit().await
-}
-
-async fn ids(
-    reader: &mut AnyConnection,
-    select: &'static str,
-    references: &[Reference],
-) -> sqlx::Result<HashMap<Reference, TransferId>> {
-    let mut found = HashMap::new();
-    for row in for_rows(reader, select, references, 1, |to, it| to.bind(it.0.to_vec())).await? {
-        let (reference, id): (&[u8], &[u8]) = (row.try_get(0)?, row.try_get(1)?);
-        found.insert(
-            Reference(reference.try_into().map_err(sqlx::Error::decode)?),
-            TransferId(id.try_into().map_err(sqlx::Error::decode)?),
-        );
-    }
-    Ok(found)
 }
