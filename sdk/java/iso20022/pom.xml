@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>tidewater-iso20022-example</artifactId>
-  <description>A pacs.008 in, a payment in two currencies, a pacs.002 out</description>
+  <description>Pays a pacs.008 or pacs.004, and reports by pacs.002 and camt.053</description>
 
   <dependencies>
     <dependency>
@@ -19,11 +19,13 @@
       <groupId>com.prowidesoftware</groupId>
       <artifactId>pw-iso20022</artifactId>
       <version>SRU2025-10.3.4</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>com.prowidesoftware</groupId>
       <artifactId>pw-swift-core</artifactId>
       <version>SRU2025-10.3.14</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
@@ -35,6 +37,7 @@
       <groupId>com.sun.xml.bind</groupId>
       <artifactId>jaxb-impl</artifactId>
       <version>4.0.5</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>tidewater</groupId>

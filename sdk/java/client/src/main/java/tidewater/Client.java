@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import tidewater.Order.Party;
 
 /**
@@ -83,6 +84,12 @@ public final class Client implements AutoCloseable {
   /** A currency of the newest epoch. Throws IllegalArgumentException if it has no such currency. */
   public Currency currency(String code) throws InterruptedException {
     return reads.currency(code);
+  }
+
+  /** Those of the newest epoch. */
+  public List<Currency> currencies() throws InterruptedException {
+    roster.refresher.stayCurrent();
+    return List.copyOf(epochs.newest().currencies().values());
   }
 
   /**
@@ -235,8 +242,13 @@ public final class Client implements AutoCloseable {
    * To be safe across crashes, use an {@link Outbox}.
    */
   public Receipt submit(Transfer transfer) throws NoReceiptException, InterruptedException {
+    return await(submitAsync(transfer));
+  }
+
+  static Receipt await(CompletableFuture<Receipt> ending)
+      throws NoReceiptException, InterruptedException {
     try {
-      return submitAsync(transfer).get();
+      return ending.get();
     } catch (ExecutionException error) {
       throw (NoReceiptException) error.getCause();
     }
@@ -254,6 +266,15 @@ public final class Client implements AutoCloseable {
     }
     epochs().sentIds.note(transfer.id());
     return pipeline.submit(transfer);
+  }
+
+  /**
+   * From now on, lets a transfer wait this long for others to share its request. They then share a
+   * block, and each block's certificate takes tens of milliseconds to check. It is off by default,
+   * since it adds to the latency. Turn it on for bulk payments (journal/iso-gateway.md).
+   */
+  public void linger(Duration time) {
+    pipeline.lingerMs = Math.max(time.toMillis(), 0);
   }
 
   /** Waits for a transfer's outcome without sending it. */
@@ -336,6 +357,17 @@ public final class Client implements AutoCloseable {
     Currency rules = currency(currency);
     return Statement.of(rules, closing, records, since, end)
         .withPostDated(Statement.of(rules, closing, records, end, until).lines());
+  }
+
+  /**
+   * The account's applied transfers from {@code since} on, oldest first, proven complete. It keeps
+   * only those that are {@code wanted}, so it can search a statement that would not fit in memory.
+   */
+  public List<LogRecord> search(
+      Address wallet, String currency, Instant since, Predicate<LogRecord> wanted)
+      throws InterruptedException {
+    Function<LogRecord, Optional<LogRecord>> keep = it -> Optional.of(it).filter(wanted);
+    return new History<>(roster, reads, balance(wallet, currency), false, keep).since(since);
   }
 
   /** Follows one account from a checkpoint on. */

@@ -15,6 +15,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import tidewater.Follower.Checkpoint;
@@ -33,6 +36,8 @@ final class Debits {
   /** A file of more lines is written anew, without the debits beyond the horizon. */
   private static final int MAX_LINES = 1000;
   private static final long RETRY_MS = 250;
+  /** How often a reading waits for receipts that are on their way, before it does without. */
+  private static final int MAX_WAITS = 8;
   private static final int HASH_SIZE = 32;
 
   private final Client client;
@@ -41,6 +46,8 @@ final class Debits {
   private final ReentrantLock lock = new ReentrantLock();
   private final Map<String, Map<Reference, Debit>> paid = new HashMap<>();
   private final Map<String, Checkpoint> cursors = new HashMap<>();
+  private final Map<TransferId, Witnessed> witnessed = new ConcurrentHashMap<>();
+  private final AtomicInteger underWay = new AtomicInteger();
   private int lineCount;
   private boolean isLoaded;
   private Instant servesUntil = Instant.MIN;
@@ -49,6 +56,9 @@ final class Debits {
   private String failure;
 
   private record Debit(Reference reference, Bytes id) {}
+
+  /** A debit whose receipt has come since the last reading. */
+  private record Witnessed(long height, List<String> currencies, Optional<Debit> debit) {}
 
   /**
    * The debits of one account between two debit counts. It is one line of the file.
@@ -109,6 +119,32 @@ final class Debits {
     return find(reference, () -> readingBeganNanos - nowNanos > 0, patience);
   }
 
+  /** Notes the transfer if it is applied, so that no reading has to fetch it. */
+  void witness(Transfer transfer, CompletableFuture<Receipt> ending) {
+    var legs = transfer.order().action().legs().stream().filter(it -> it.from().equals(wallet));
+    List<String> currencies = legs.map(it -> it.amount().currency()).toList();
+    underWay.incrementAndGet();
+    ending.whenComplete(
+        (receipt, failure) -> {
+          if (receipt != null && receipt.isApplied()) {
+            witnessed.put(transfer.id(), new Witnessed(receipt.height(), currencies, debit(transfer)));
+          }
+          underWay.decrementAndGet();
+        });
+  }
+
+  /** Files what has been witnessed, unless one page of a statement would give it all. */
+  void saveWitnessed() throws IOException, InterruptedException {
+    lock.lockInterruptibly();
+    try {
+      if (witnessed.size() > History.PAGE_RECORDS) {
+        catchUp(System.nanoTime());
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
   private Optional<Bytes> find(Reference reference, BooleanSupplier isRead, Duration patience)
       throws IOException, InterruptedException {
     for (long beganNanos = System.nanoTime(); ; Thread.sleep(RETRY_MS)) {
@@ -159,6 +195,7 @@ final class Debits {
     for (String currency : committee.currencies().keySet()) {
       times.add(read(currency));
     }
+    witnessed.values().removeIf(this::isFiled);
     if (client.epochs().newest().epoch() != committee.epoch()) {
       return false;
     }
@@ -169,6 +206,11 @@ final class Debits {
     servesUntil = oldest.plus(committee.maxDeadlineAhead()).plus(CLAIM_MARGIN);
     readingBeganNanos = beganNanos;
     return true;
+  }
+
+  private boolean isFiled(Witnessed it) {
+    return it.currencies.stream()
+        .allMatch(code -> cursors.getOrDefault(code, Checkpoint.START).height() >= it.height);
   }
 
   /** Writes the file anew, with one line for each account. */
@@ -189,11 +231,7 @@ final class Debits {
     Balance closing = client.debitCount(wallet, currency);
     Checkpoint cursor = cursors.getOrDefault(currency, Checkpoint.START);
     if (closing.count() != cursor.count()) {
-      History<Debit> history = client.debits(closing, this::debit);
-      List<Debit> debits =
-          cursor.equals(Checkpoint.START)
-              ? history.since(horizon(closing.time()))
-              : history.after(cursor.height(), cursor.count());
+      List<Debit> debits = between(cursor, closing);
       var stretch = new Stretch(currency, cursor.height(), new Checkpoint(closing), debits);
       Files.createDirectories(path.getParent());
       try (var file = new FileOutputStream(path.toFile(), true)) {
@@ -204,10 +242,31 @@ final class Debits {
     return closing.time();
   }
 
-  private Optional<Debit> debit(LogRecord record) {
-    Order order = record.transfer().order();
+  /** As many distinct receipts as the signed count has grown by are all that there can be. */
+  private List<Debit> between(Checkpoint cursor, Balance closing) throws InterruptedException {
+    for (int waits = 0; ; waits++, Thread.sleep(RETRY_MS)) {
+      boolean isLast = underWay.get() == 0 || waits == MAX_WAITS;
+      List<Witnessed> own =
+          witnessed.values().stream()
+              .filter(it -> cursor.height() < it.height && it.height <= closing.height())
+              .filter(it -> it.currencies.contains(closing.currency()))
+              .toList();
+      if (own.size() == closing.count() - cursor.count()) {
+        return own.stream().flatMap(it -> it.debit.stream()).toList();
+      } else if (isLast) {
+        break;
+      }
+    }
+    History<Debit> history = client.debits(closing, record -> debit(record.transfer()));
+    return cursor.equals(Checkpoint.START)
+        ? history.since(horizon(closing.time()))
+        : history.after(cursor.height(), cursor.count());
+  }
+
+  private Optional<Debit> debit(Transfer transfer) {
+    Order order = transfer.order();
     return Layout.payersOf(order).contains(wallet)
-        ? Optional.of(new Debit(order.reference(), record.transfer().id().bytes()))
+        ? Optional.of(new Debit(order.reference(), transfer.id().bytes()))
         : Optional.empty();
   }
 

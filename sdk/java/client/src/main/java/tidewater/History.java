@@ -18,7 +18,7 @@ import java.util.function.Predicate;
  * with its receipt, must be all of them (docs/api.md). It gives what {@code keep} takes of each.
  */
 final class History<T> {
-  private static final int PAGE_RECORDS = 100;
+  static final int PAGE_RECORDS = 100;
 
   private final Roster roster;
   private final Reads reads;

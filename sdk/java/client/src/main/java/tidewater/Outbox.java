@@ -1,23 +1,18 @@
 package tidewater;
 
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 
@@ -42,6 +37,7 @@ public final class Outbox {
 
   private final Client client;
   private final Path folder;
+  private final OrderFiles files;
   private final Map<Address, Debits> debits = new ConcurrentHashMap<>();
 
   /** The order that holds a reference for one wallet. */
@@ -63,9 +59,19 @@ public final class Outbox {
     }
   }
 
+  /** A payment that is under way. */
+  public interface Started {
+    /** Ends as {@link #submit} does. */
+    Receipt await() throws NoReceiptException, IOException, InterruptedException;
+  }
+
+  private record Request(
+      Order order, UnaryOperator<Transfer> sign, Duration lifetime, boolean isFiled) {}
+
   public Outbox(Client client, Path folder) {
     this.client = client;
     this.folder = folder.toAbsolutePath();
+    this.files = new OrderFiles(this.folder, client.genesis().network());
   }
 
   /**
@@ -78,41 +84,77 @@ public final class Outbox {
    */
   public Receipt submit(Order order, UnaryOperator<Transfer> sign)
       throws NoReceiptException, IOException, InterruptedException {
+    return start(order, sign).await();
+  }
+
+  /**
+   * As {@link #submit}, but it returns once the order is on disk and has been sent. Threads that
+   * call it at once share the disk's syncs.
+   */
+  public Started start(Order order, UnaryOperator<Transfer> sign)
+      throws NoReceiptException, IOException, InterruptedException {
+    return attempt(request(order, sign, true), true);
+  }
+
+  /**
+   * As {@link #start}, but past this folder's orders, as a rival with an empty folder would. The
+   * ledger alone decides who has the reference. So a rejection leaves it free, and a payment holds
+   * it for only 35 days.
+   */
+  public Started startUnfiled(Order order, UnaryOperator<Transfer> sign)
+      throws NoReceiptException, IOException, InterruptedException {
+    return attempt(request(order, sign, false), true);
+  }
+
+  /** Call it after many payments. It spares the next process reading them from the statements. */
+  public void saveDebits() throws IOException, InterruptedException {
+    for (Debits each : debits.values()) {
+      each.saveWitnessed();
+    }
+  }
+
+  private Request request(Order order, UnaryOperator<Transfer> sign, boolean isFiled)
+      throws NoReceiptException {
     // Only a network's own validators can say what has expired on it.
     if (!order.network().equals(client.genesis().network())) {
       throw new NoReceiptException.Refused(order.signedBy().id(), "wrong_network");
     }
     order.signers().forEach(client::readFor);
-    Duration lifetime = lifetimeOf(order);
-    Duration patience = lifetime.plus(client.resolveTimeout());
-    for (boolean mayRenew = true; ; ) {
-      Transfer fresh = date(order, lifetime);
-      Held filed = file(fresh);
-      long beganNanos = System.nanoTime();
-      Held held = check(order, filed, patience);
-      if (held.receipt.isPresent()) {
-        return held.receipt.get();
-      }
-      // A first reading of a long statement can use up an order's time.
-      long readingMs = Duration.ofNanos(System.nanoTime() - beganNanos).toMillis();
-      boolean wasDelayed = readingMs > Math.max(lifetime.toMillis() / 2, 1000);
-      Transfer stored = held.transfer;
-      try {
-        // A stored order that has a replaced key, or leaves out a payer, must run out unsigned.
-        boolean canSign =
-            Set.copyOf(stored.order().signers()).equals(Set.copyOf(order.signers()))
-                && Layout.payersOf(stored.order()).containsAll(payers(order));
-        Receipt receipt = canSign ? send(stored, sign) : client.resolve(stored.id());
-        return check(order, new Held(stored, Optional.of(receipt)), patience).receipt.orElseThrow();
-      } catch (NoReceiptException.Expired neverTookEffect) {
-        if (stored.id().equals(fresh.id())) {
-          if (!wasDelayed || !mayRenew) {
-            throw neverTookEffect;
-          }
-          mayRenew = false;
-        }
-      }
+    return new Request(order, sign, lifetimeOf(order), isFiled);
+  }
+
+  private Started attempt(Request request, boolean mayRenew)
+      throws NoReceiptException, IOException, InterruptedException {
+    Order order = request.order;
+    Duration patience = request.lifetime.plus(client.resolveTimeout());
+    Transfer fresh = date(order, request.lifetime);
+    Held filed = request.isFiled ? file(fresh) : new Held(fresh, Optional.empty());
+    long beganNanos = System.nanoTime();
+    Held held = check(order, filed, patience);
+    if (held.receipt.isPresent()) {
+      return held.receipt::get;
     }
+    // A first reading of a long statement can use up an order's time.
+    long readingMs = Duration.ofNanos(System.nanoTime() - beganNanos).toMillis();
+    boolean wasDelayed = readingMs > Math.max(request.lifetime.toMillis() / 2, 1000);
+    Transfer stored = held.transfer;
+    // A stored order that has a replaced key, or leaves out a payer, must run out unsigned.
+    boolean canSign =
+        Set.copyOf(stored.order().signers()).equals(Set.copyOf(order.signers()))
+            && Layout.payersOf(stored.order()).containsAll(payers(order));
+    Started sent = canSign ? send(stored, request.sign) : () -> client.resolve(stored.id());
+    return () -> {
+      try {
+        var ended = new Held(stored, Optional.of(sent.await()));
+        return check(order, ended, patience).receipt.orElseThrow();
+      } catch (NoReceiptException.Expired neverTookEffect) {
+        boolean wasFresh = stored.id().equals(fresh.id());
+        if (wasFresh && !(wasDelayed && mayRenew)) {
+          throw neverTookEffect;
+        }
+        return attempt(request, mayRenew && !wasFresh).await();
+      }
+    };
   }
 
   /** One deadline in each second claims. A short-lived order may have to wait for the next. */
@@ -140,9 +182,10 @@ public final class Outbox {
    */
   private Held file(Transfer fresh) throws IOException, InterruptedException {
     var held = new Held(fresh, Optional.empty());
+    var copies = new HashMap<TransferId, Path>();
     for (Address wallet : walletsOf(fresh.order())) {
       if (held.receipt.isEmpty() && held.isSame(fresh.order())) {
-        held = fileUnder(wallet, held.transfer);
+        held = fileUnder(wallet, held.transfer, copies);
       }
     }
     return held;
@@ -228,8 +271,8 @@ public final class Outbox {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();
     }
-    Path path = path(wallet, reference, latestAttempt(wallet, reference));
-    return exists(path) ? Optional.of(read(path)) : Optional.empty();
+    Path path = files.path(wallet, reference, files.latestAttempt(wallet, reference));
+    return OrderFiles.exists(path) ? Optional.of(OrderFiles.read(path)) : Optional.empty();
   }
 
   /** Those for which the order uses up its reference: the debited ones, and the first signer. */
@@ -240,12 +283,14 @@ public final class Outbox {
     return wallets;
   }
 
-  private Held fileUnder(Address wallet, Transfer wanted) throws IOException, InterruptedException {
+  private Held fileUnder(Address wallet, Transfer wanted, Map<TransferId, Path> copies)
+      throws IOException, InterruptedException {
     Reference reference = wanted.order().reference();
-    for (int attempt = latestAttempt(wallet, reference); ; attempt++) {
+    for (int attempt = files.latestAttempt(wallet, reference); ; attempt++) {
+      Path path = files.path(wallet, reference, attempt);
       // A repeat within a second makes the very same order, which may have its outcome.
-      boolean isRepeat = exists(path(wallet, reference, attempt));
-      Transfer stored = storeIfAbsent(path(wallet, reference, attempt), wanted);
+      boolean isRepeat = OrderFiles.exists(path);
+      Transfer stored = files.storeIfAbsent(path, wanted, copies);
       try {
         boolean isOurs = stored.id().equals(wanted.id()) && !isRepeat;
         Optional<LogRecord> settled = isOurs ? Optional.empty() : client.lookup(stored.id());
@@ -258,67 +303,13 @@ public final class Outbox {
     }
   }
 
-  private Receipt send(Transfer stored, UnaryOperator<Transfer> sign)
-      throws NoReceiptException, InterruptedException {
+  private Started send(Transfer stored, UnaryOperator<Transfer> sign) throws InterruptedException {
     Transfer signed = sign.apply(stored);
     if (!signed.id().equals(stored.id())) {
       throw new IllegalArgumentException("a signer returned another order than it was given");
     }
-    return client.submit(signed);
-  }
-
-  private int latestAttempt(Address wallet, Reference reference) throws IOException {
-    int attempt = 0;
-    while (exists(path(wallet, reference, attempt + 1))) {
-      attempt++;
-    }
-    return attempt;
-  }
-
-  /** A file that cannot be seen is an error, and not a sign that nothing was paid. */
-  private static boolean exists(Path path) throws IOException {
-    try {
-      Files.size(path);
-      return true;
-    } catch (NoSuchFileException absent) {
-      return false;
-    }
-  }
-
-  private Path path(Address wallet, Reference reference, int attempt) {
-    Bytes network = client.genesis().network();
-    return folder.resolve(network + "-" + wallet + "-" + reference.bytes() + "." + attempt);
-  }
-
-  /** A hard link appears whole or not at all, and never replaces a file: the first writer wins. */
-  private Transfer storeIfAbsent(Path path, Transfer transfer) throws IOException {
-    Files.createDirectories(folder);
-    Path scratch = Files.createTempFile(folder, ".tmp", "");
-    try {
-      Files.writeString(scratch, transfer + "\n");
-      try (var file = FileChannel.open(scratch, WRITE)) {
-        file.force(true);
-      }
-      Files.createLink(path, scratch);
-    } catch (FileAlreadyExistsException earlier) {
-      // Its writer may have died before the sync below.
-    } finally {
-      Files.delete(scratch);
-    }
-    // Every folder on the way may be new.
-    for (Path each = folder; each != null && Files.isWritable(each); each = each.getParent()) {
-      try (var directory = FileChannel.open(each, READ)) {
-        directory.force(true);
-      }
-    }
-    return read(path);
-  }
-
-  private static Transfer read(Path path) throws IOException {
-    try {
-      return Transfer.parse(Files.readString(path));
-    } catch (IllegalArgumentException error) {
-      throw new IOException(path + " is damaged: " + error.getMessage());
-    }
+    CompletableFuture<Receipt> ending = client.submitAsync(signed);
+    payers(signed.order()).forEach(wallet -> debitsOf(wallet).witness(signed, ending));
+    return () -> Client.await(ending);
   }
 }

@@ -30,6 +30,7 @@ final class Pipeline {
   private final Semaphore room = new Semaphore(MAX_IN_FLIGHT);
   private final Semaphore groups = new Semaphore(GROUPS_AT_ONCE);
   private volatile boolean isClosed;
+  volatile long lingerMs;
 
   Pipeline(Roster roster, Reads reads) {
     this.roster = roster;
@@ -55,7 +56,7 @@ final class Pipeline {
       while (true) {
         groups.acquire();
         group.add(queue.take());
-        Thread.sleep(GATHER_MS);
+        Thread.sleep(GATHER_MS + (queue.size() < GROUP_TRANSFERS ? lingerMs : 0));
         int size = group.get(0).transfer().bytes().size();
         while (group.size() < GROUP_TRANSFERS && !queue.isEmpty()) {
           size += queue.element().transfer().bytes().size();

@@ -67,8 +67,9 @@ public final class Transfer {
 
   private boolean isSigned(int place) {
     byte[] key = party(place).key().bytes().array;
-    return Ed25519.verify(
-        bytes.array, offset(place), key, 0, signedBytes.array, 0, signedBytes.size());
+    int start = offset(place);
+    return IntStream.range(start, start + Layout.SIGNATURE_SIZE).anyMatch(at -> bytes.array[at] != 0)
+        && Ed25519.verify(bytes.array, start, key, 0, signedBytes.array, 0, signedBytes.size());
   }
 
   private IntStream places() {

@@ -1,19 +1,19 @@
 package tidewater.iso20022;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import tidewater.Address;
-import tidewater.Amount;
 import tidewater.Bytes;
 import tidewater.Client;
-import tidewater.Currency;
-import tidewater.ForbiddenException;
 import tidewater.Leg;
 import tidewater.LogRecord;
 import tidewater.NoReceiptException;
@@ -22,27 +22,22 @@ import tidewater.Outbox;
 import tidewater.Reference;
 import tidewater.Transfer;
 import tidewater.TransferId;
-import tidewater.UnavailableException;
-import tidewater.Wallet;
 
 /**
- * The debtor's bank. It pays the provider in one currency, and the provider pays the creditor's
- * bank in the other, in one payment: both legs apply, or neither does.
+ * The debtor's bank, which pays the transactions of a pacs.008.
  *
  * <p>The UETR is the payment's reference, so the outbox pays it at most once. Nothing is rejected
  * until the ledger has shown that it was not paid.
  *
- * @param vetoes a rival of {@code outbox}, for each {@link Veto}
- * @param bic this bank's, if the settings name it
+ * @param bic this bank's, or another of its names, if the settings give one
+ * @param banks by {@link Agent#names}
  */
 record Bank(
     Client client,
     Outbox outbox,
-    Outbox vetoes,
     Rejections rejections,
-    Wallet wallet,
+    Payer payer,
     Optional<String> bic,
-    Provider provider,
     Map<String, Address> banks,
     Memo memos) {
   private static final String WAS_REJECTED = "it was rejected before, and needs a new UETR";
@@ -51,28 +46,56 @@ record Bank(
       Status.rejected("AM05", "this UETR was used for another payment");
   private static final Status TOO_LATE = Status.rejected("TM01", "its time to settle has passed");
 
-  Status settle(Part transaction) throws InterruptedException {
+  List<Status> settle(Batch batch, List<Part> transactions) throws InterruptedException {
     try {
       pairing().check();
-      Instruction instruction;
-      Conditions conditions;
-      try {
-        instruction = Instruction.of(transaction);
-        conditions = Conditions.of(transaction, instruction);
-      } catch (IllegalArgumentException error) {
-        return refuse(transaction, error.getMessage());
-      }
-      Status status = pay(instruction, conditions);
-      return status.isRejected() ? rejectForGood(instruction, status) : status;
     } catch (IOException error) {
-      return Status.pending("the outbox cannot be used: " + error.getMessage());
-    } catch (ForbiddenException error) {
-      return Status.pending("check the settings key and pass: " + error.getMessage());
-    } catch (NoReceiptException | UnavailableException | Provider.Declined doubt) {
-      // A provider that declines holds our signature, and can still submit. If a payment expires,
-      // the next run makes a new one at the new rate.
-      return Status.pending(doubt.getMessage());
+      return Collections.nCopies(transactions.size(), Status.of(error));
     }
+    Function<Part, Settlement.Start> start = it -> () -> start(it);
+    List<Status> statuses = batch.settle(transactions, Instruction::uetrsOf, start);
+    // A later transaction may have paid the UETR of an invalid one.
+    var invalid = IntStream.range(0, statuses.size()).filter(it -> statuses.get(it).isInvalid());
+    List<Integer> places = transactions.size() > 1 ? invalid.boxed().toList() : List.of();
+    List<Part> again = places.stream().map(transactions::get).toList();
+    var answers = batch.settle(again, Instruction::uetrsOf, start).iterator();
+    places.forEach(place -> statuses.set(place, answers.next()));
+    return statuses;
+  }
+
+  Status settle(Part transaction) throws InterruptedException {
+    return settle(new Batch(1), List.of(transaction)).get(0);
+  }
+
+  /** Whether the settings allow that this is their own bank. */
+  boolean mayBe(Agent agent) {
+    Optional<Address> listed = agent.wallet(name -> banks.getOrDefault(name, null));
+    return bic.filter(agent.names()::contains).isPresent()
+        || listed.map(payer.address()::equals).orElse(bic.isEmpty());
+  }
+
+  private Settlement start(Part transaction)
+      throws NoReceiptException, IOException, InterruptedException {
+    Instruction it;
+    Conditions conditions;
+    try {
+      it = Instruction.of(transaction);
+      conditions = Conditions.of(transaction, "InstdAmt", it.money(), it.creditorCurrency());
+    } catch (IllegalArgumentException error) {
+      return Settlement.ended(refuse(transaction, error.getMessage()));
+    }
+    Settlement payment = Settlement.of(() -> pay(transaction, it, conditions));
+    return () -> {
+      Status status;
+      try {
+        status = payment.await();
+      } catch (NoReceiptException.ReferenceInUse conflict) {
+        status = afterConflict(it, conflict.id());
+      } catch (CancellationException stopped) {
+        status = wasRejected(memos.allOf(it)) ? REJECTED_BEFORE : Status.pending(stopped.getMessage());
+      }
+      return status.isRejected() ? rejectForGood(it, status) : status;
+    };
   }
 
   /**
@@ -94,41 +117,46 @@ record Bank(
   }
 
   /** A rejection that this gives is not final yet. */
-  private Status pay(Instruction instruction, Conditions conditions)
+  private Settlement pay(Part transaction, Instruction instruction, Conditions conditions)
       throws NoReceiptException, IOException, InterruptedException {
-    boolean wasRejected = wasRejected(instruction);
+    List<Bytes> spellings = memos.allOf(instruction);
+    boolean wasRejected = wasRejected(spellings);
     Instant now = Instant.now();
     if (now.isAfter(conditions.latest())) {
-      return TOO_LATE;
+      return Settlement.ended(TOO_LATE);
     } else if (now.isBefore(conditions.earliest()) && !wasRejected) {
-      Optional<Transfer> holder = holderOf(instruction.uetr());
-      return holder.isPresent()
-          ? judge(holder.get(), instruction)
-          : Status.pending("it is not due until " + conditions.earliest() + "; give it again then");
+      var early = Status.pending("it is not due until " + conditions.earliest() + "; give it again then");
+      return Settlement.ended(judgeOr(early, holderOf(instruction.uetr()), instruction));
     }
+    Agent debtor = Agent.of(transaction, "DbtrAgt");
     List<Leg> legs;
     try {
-      legs = legs(instruction, conditions);
+      Part.check(mayBe(debtor), "DbtrAgt is not this bank");
+      Optional<Address> creditor = Agent.of(transaction, "CdtrAgt").wallet(banks::get);
+      Part.check(creditor.isPresent(), "no wallet is known for " + instruction.creditorBic());
+      legs = payer.legs(creditor.get(), instruction.money(), instruction.creditorCurrency(), conditions);
     } catch (IllegalArgumentException error) {
-      return Status.rejected(Status.NARRATIVE, error.getMessage());
+      return Settlement.ended(Status.rejected(Status.NARRATIVE, error.getMessage()));
     }
     if (wasRejected) {
-      return REJECTED_BEFORE;
+      return Settlement.ended(REJECTED_BEFORE);
     }
-    if (bic.isEmpty() && !pairing().bic(conditions.debtorBic()).equals(conditions.debtorBic())) {
-      return Status.pending("earlier payments had another DbtrAgt; name this bank in the setting bic");
+    boolean isNamed = bic.isPresent() || debtor.names().stream().anyMatch(banks::containsKey);
+    if (!isNamed && !debtor.bic().equals(pairing().bic(debtor.bic()))) {
+      String why = "earlier payments had another DbtrAgt; name this bank in the setting bic";
+      return Settlement.ended(Status.pending(why));
     }
-    Order order = client.draft(legs).withReference(Reference.of(instruction.uetr()));
-    Duration left = Duration.between(Instant.now(), conditions.latest());
-    Duration lifetime = left.compareTo(provider.quoteLife()) < 0 ? left : provider.quoteLife();
-    order = order.withMemo(memos.of(instruction)).withDeadline(client.now().plus(lifetime));
-    try {
-      return Status.of(outbox.submit(order, it -> collectSignatures(instruction, conditions, it)));
-    } catch (NoReceiptException.ReferenceInUse conflict) {
-      return afterConflict(instruction, conflict.id());
-    } catch (CancellationException stopped) {
-      return wasRejected(instruction) ? REJECTED_BEFORE : Status.pending("its time is running out");
-    }
+    Reference reference = Reference.of(instruction.uetr());
+    Order order = payer.order(legs, reference, memos.of(instruction), conditions.latest());
+    UnaryOperator<Transfer> sign =
+        unsigned -> {
+          if (wasRejected(spellings)) {
+            throw new CancellationException(WAS_REJECTED);
+          }
+          return payer.sign(unsigned, conditions.latest());
+        };
+    Outbox.Started started = outbox.start(order, sign);
+    return () -> Status.of(started.await());
   }
 
   /**
@@ -141,7 +169,7 @@ record Bank(
     rejections.add(memos.of(instruction));
     Optional<Transfer> holder = holderOf(instruction.uetr());
     Status status = judgeOr(rejection, holder, instruction);
-    boolean isAnothers = holder.filter(it -> !memos.isOf(instruction, it.order().memo())).isPresent();
+    boolean isAnothers = holder.filter(it -> !isOf(instruction, it.order().memo())).isPresent();
     if (!status.isRejected()) {
       return status;
     } else if (isAnothers) {
@@ -149,12 +177,12 @@ record Bank(
       return status.reason().equals(rejection.reason()) ? rejection : status;
     }
     Order veto =
-        client
-            .order(wallet, wallet.address(), new Amount(provider.buys().code(), 1))
+        payer
+            .toItself()
             .withReference(Reference.of(instruction.uetr()))
             .withMemo(new Veto(status.reason(), memos.of(instruction)).memo());
     try {
-      vetoes.submit(veto, it -> it.signedBy(wallet.signer()));
+      outbox.startUnfiled(veto, it -> payer.sign(it, Instant.MAX)).await();
       return status;
     } catch (NoReceiptException.ReferenceInUse lostTheRace) {
       return judgeOr(status, holderOf(instruction.uetr()), instruction);
@@ -176,11 +204,11 @@ record Bank(
   }
 
   private Pairing pairing() {
-    return new Pairing(rejections.folder(), rejections.network(), wallet.address(), memos);
+    return new Pairing(rejections.folder(), rejections.network(), payer.address(), memos);
   }
 
   private Optional<Transfer> holderOf(String uetr) throws IOException {
-    return outbox.find(wallet.address(), Reference.of(uetr));
+    return outbox.find(payer.address(), Reference.of(uetr));
   }
 
   private Status judgeOr(Status otherwise, Optional<Transfer> holder, Instruction instruction)
@@ -194,7 +222,7 @@ record Bank(
 
   private Status judge(Transfer holder, Instruction instruction)
       throws NoReceiptException, InterruptedException {
-    return judge(holder, memo -> memos.isOf(instruction, memo));
+    return judge(holder, memo -> isOf(instruction, memo));
   }
 
   /** The status of a transaction whose UETR this transfer holds. */
@@ -213,42 +241,13 @@ record Bank(
         : UETR_IN_USE;
   }
 
-  private boolean wasRejected(Instruction instruction) {
-    return memos.allOf(instruction).stream().anyMatch(rejections::mayHold);
+  /** A repeat may name the creditor's bank in another way. */
+  private boolean isOf(Instruction instruction, Bytes memo) {
+    return Agent.synonyms(instruction.creditorBic(), banks)
+        .anyMatch(name -> memos.isOf(instruction.withBic(name), memo));
   }
 
-  private List<Leg> legs(Instruction it, Conditions conditions) throws InterruptedException {
-    boolean mayBeOurs = banks.getOrDefault(conditions.debtorBic(), wallet.address()).equals(wallet.address());
-    Part.check(bic.map(conditions.debtorBic()::equals).orElse(mayBeOurs), "DbtrAgt is not this bank");
-    Address creditor = banks.get(Bic.of(it.creditorBic()));
-    Part.check(creditor != null, "no wallet is known for " + it.creditorBic());
-    Amount paid = client.currency(it.currency()).amount(it.amount());
-    boolean isExchange = !it.currency().equals(it.creditorCurrency());
-    Amount bought = isExchange ? provider.quote(paid, it.creditorCurrency()) : paid;
-    Part.check(bought.minorUnits().signum() > 0, "the amount is too small");
-    Currency credited = client.currency(it.creditorCurrency());
-    conditions.checkExchange(it.amount(), credited.decimal(bought.minorUnits()));
-    if (!isExchange) {
-      return List.of(new Leg(wallet.address(), creditor, paid));
-    }
-    return List.of(
-        new Leg(wallet.address(), provider.address(), paid),
-        new Leg(provider.address(), creditor, bought));
-  }
-
-  private Transfer collectSignatures(Instruction it, Conditions conditions, Transfer unsigned) {
-    // The outbox dates an order anew when an earlier one has expired.
-    Duration lifetime = Duration.between(client.now(), unsigned.order().deadline());
-    if (wasRejected(it) || Instant.now().plus(lifetime).isAfter(conditions.latest())) {
-      throw new CancellationException();
-    }
-    Transfer ours = unsigned.signedBy(wallet.signer());
-    System.err.println(it.uetr() + " signed by the bank");
-    if (unsigned.order().action().legs().size() == 1) {
-      return ours;
-    }
-    Transfer complete = Transfer.parse(provider.cosign(ours.toString()));
-    System.err.println(it.uetr() + " signed by the provider");
-    return complete;
+  private boolean wasRejected(List<Bytes> spellings) {
+    return spellings.stream().anyMatch(rejections::mayHold);
   }
 }

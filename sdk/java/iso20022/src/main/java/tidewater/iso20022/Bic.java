@@ -11,12 +11,14 @@ final class Bic {
 
   private Bic() {}
 
-  /** Its one spelling, which has eleven characters. */
+  /** Its one spelling, which has eleven characters. A bank's other names stay as they are. */
   static String of(String bic) {
-    return bic.length() == SHORT_LENGTH ? bic + MAIN_OFFICE : bic;
+    return bic.length() == SHORT_LENGTH && !bic.contains(".") ? bic + MAIN_OFFICE : bic;
   }
 
   static Stream<String> spellings(String bic) {
-    return Stream.of(of(bic), of(bic).replaceFirst("^(.{8})" + MAIN_OFFICE + "$", "$1")).distinct();
+    String full = of(bic);
+    boolean hasTwo = full.length() == SHORT_LENGTH + MAIN_OFFICE.length() && full.endsWith(MAIN_OFFICE);
+    return hasTwo ? Stream.of(full, full.substring(0, SHORT_LENGTH)) : Stream.of(full);
   }
 }

@@ -6,9 +6,8 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.time.DateTimeException;
 import java.time.Instant;
-import java.time.LocalDate;
+import java.time.OffsetDateTime;
 import java.time.OffsetTime;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -16,48 +15,44 @@ import java.util.stream.Stream;
 /**
  * What a transaction demands besides its amount and its parties. It is paid only if all of it holds.
  *
- * @param debtorBic empty if the debtor's bank is named in another way
  * @param credit what the creditor must get, in the creditor's currency
  */
 record Conditions(
-    Instant earliest,
-    Instant latest,
-    String debtorBic,
-    Optional<BigDecimal> credit,
-    Optional<BigDecimal> rate) {
+    Instant earliest, Instant latest, Optional<BigDecimal> credit, Optional<BigDecimal> rate) {
   private static final String DATE = "IntrBkSttlmDt";
   private static final String OFFSET = "(Z|[+-][0-9]{2}:[0-9]{2})";
-  private static final String DEBTOR_BIC = "DbtrAgt/FinInstnId/BICFI";
   private static final int DATE_LENGTH = 10;
 
-  /** Throws IllegalArgumentException if one is malformed, or contradicts the instruction. */
-  static Conditions of(Part it, Instruction instruction) {
-    String bic = it.has(DEBTOR_BIC) ? Bic.of(it.text(DEBTOR_BIC, Bic.PATTERN)) : "";
+  /**
+   * Throws IllegalArgumentException if one is malformed, or contradicts the amount.
+   *
+   * @param instructedPath where the amount is that the customer asked for
+   * @param wanted the creditor's currency
+   */
+  static Conditions of(Part it, String instructedPath, Money paid, String wanted) {
     var rate = Optional.of("XchgRate").filter(it::has).map(path -> it.decimal(path, 10));
     check(rate.filter(value -> value.signum() == 0).isEmpty(), "XchgRate is zero");
-    List<String> dates =
-        Stream.of(it, it.parent().one("GrpHdr"))
-            .filter(part -> part.has(DATE))
-            .map(part -> part.text(DATE, "\\s*[0-9]{4}(-[0-9]{2}){2}" + OFFSET + "?\\s*").strip())
-            .distinct()
-            .toList();
-    check(dates.size() <= 1, DATE + " differs from the header's");
-    if (dates.isEmpty()) {
-      check(!it.has("SttlmTmReq"), "SttlmTmReq needs " + DATE);
-      return new Conditions(Instant.MIN, Instant.MAX, bic, credit(it, instruction), rate);
+    Optional<BigDecimal> credit = Optional.empty();
+    Money instructed = it.has(instructedPath) ? Money.of(it, instructedPath) : paid;
+    String mismatch = instructedPath + " does not come to the amount, by XchgRate and ChrgsInf";
+    if (instructed.currency().equals(paid.currency())) {
+      check(beforeCharges(it, paid).anyMatch(sum -> sum.compareTo(instructed.value()) == 0), mismatch);
+    } else if (instructed.currency().equals(wanted)) {
+      credit = Optional.of(instructed.value());
+    } else {
+      // The debtor's bank has made this exchange already, and the rate is that one's.
+      check(rate.isPresent() && wasExchanged(it, instructed, rate.get(), paid), mismatch);
+      rate = Optional.empty();
     }
     try {
-      var day = LocalDate.parse(dates.get(0).substring(0, DATE_LENGTH));
-      String offset = dates.get(0).substring(DATE_LENGTH);
-      Instant start = day.atStartOfDay(ZoneOffset.of(offset.isEmpty() ? "Z" : offset)).toInstant();
-      return new Conditions(
-          times(it, day, "FrTm").findAny().orElse(start),
-          times(it, day, "TillTm", "RjctTm").min(Instant::compareTo).orElse(Instant.MAX),
-          bic,
-          credit(it, instruction),
-          rate);
+      Optional<OffsetDateTime> day = day(it);
+      check(day.isPresent() || !it.has("SttlmTmReq"), "SttlmTmReq needs " + DATE);
+      Instant start = day.map(OffsetDateTime::toInstant).orElse(Instant.MIN);
+      var ends = Stream.concat(times(it, day, "TillTm", "RjctTm"), expiries(it));
+      Instant latest = ends.min(Instant::compareTo).orElse(Instant.MAX);
+      return new Conditions(times(it, day, "FrTm").findAny().orElse(start), latest, credit, rate);
     } catch (DateTimeException error) {
-      throw new IllegalArgumentException("the date or a time of settlement does not exist");
+      throw new IllegalArgumentException("a time of settlement does not exist");
     }
   }
 
@@ -65,43 +60,73 @@ record Conditions(
   void checkExchange(BigDecimal paid, BigDecimal bought) {
     String instead = ": the creditor would get " + bought.toPlainString();
     check(credit.orElse(bought).compareTo(bought) == 0, "InstdAmt cannot be met" + instead);
-    // The standard does not say which currency is the unit.
-    boolean isAtRate =
-        rate.stream()
-            .flatMap(it -> Stream.of(paid.multiply(it), paid.divide(it, MathContext.DECIMAL128)))
-            .anyMatch(it -> it.subtract(bought).abs().compareTo(bought.ulp()) < 0);
-    check(rate.isEmpty() || isAtRate, "XchgRate cannot be met" + instead);
+    check(rate.isEmpty() || buys(paid, rate.get(), bought), "XchgRate cannot be met" + instead);
   }
 
-  private static Stream<Instant> times(Part it, LocalDate day, String... names) {
+  /** The start of the day of settlement, which the transaction or the header may give. */
+  private static Optional<OffsetDateTime> day(Part transaction) {
+    var parts = Stream.of(transaction, transaction.header()).filter(part -> part.has(DATE));
+    List<OffsetDateTime> days = parts.map(part -> day(part, DATE)).distinct().toList();
+    check(days.size() <= 1, DATE + " differs from the header's");
+    return days.stream().findAny();
+  }
+
+  static OffsetDateTime day(Part it, String path) {
+    String date = it.text(path, "\\s*[0-9]{4}(-[0-9]{2}){2}" + OFFSET + "?\\s*").strip();
+    String offset = date.length() > DATE_LENGTH ? date.substring(DATE_LENGTH) : "Z";
+    try {
+      return OffsetDateTime.parse(date.substring(0, DATE_LENGTH) + "T00:00" + offset);
+    } catch (DateTimeException error) {
+      throw new IllegalArgumentException(path + " is no date");
+    }
+  }
+
+  static Optional<Instant> moment(Part it, String path) {
+    try {
+      return it.optional(path, "(?s).*").map(time -> OffsetDateTime.parse(time.strip()).toInstant());
+    } catch (DateTimeException error) {
+      throw new IllegalArgumentException(path + " is no time with an offset");
+    }
+  }
+
+  private static Stream<Instant> times(Part it, Optional<OffsetDateTime> day, String... names) {
     return Stream.of(names)
-        .map(name -> "SttlmTmReq/" + name)
-        .filter(it::has)
-        .map(path -> it.text(path, "\\s*[0-9:.]{8,18}" + OFFSET + "\\s*").strip())
-        .map(time -> OffsetTime.parse(time).atDate(day).toInstant());
+        .flatMap(name -> it.optional("SttlmTmReq/" + name, "\\s*[0-9:.]{8,18}" + OFFSET + "\\s*").stream())
+        .map(time -> OffsetTime.parse(time.strip()).atDate(day.orElseThrow().toLocalDate()).toInstant());
   }
 
-  private static Optional<BigDecimal> credit(Part it, Instruction instruction) {
-    if (!it.has("InstdAmt")) {
-      return Optional.empty();
-    }
-    BigDecimal instructed = it.decimal("InstdAmt", 5);
-    String currency = it.one("InstdAmt").currency();
-    if (!currency.equals(instruction.currency())) {
-      check(currency.equals(instruction.creditorCurrency()), "InstdAmt is in a third currency");
-      return Optional.of(instructed);
-    }
-    BigDecimal charges =
+  private static Stream<Instant> expiries(Part it) {
+    return Stream.of(moment(it.header(), "XpryDtTm"), moment(it, "AddtlDtTm/XpryDtTm"))
+        .flatMap(Optional::stream);
+  }
+
+  /** The standard does not say which currency is the unit. */
+  private static boolean buys(BigDecimal paid, BigDecimal rate, BigDecimal bought) {
+    return Stream.of(paid.multiply(rate), paid.divide(rate, MathContext.DECIMAL128))
+        .anyMatch(it -> it.subtract(bought).abs().compareTo(bought.ulp()) < 0);
+  }
+
+  private static boolean wasExchanged(Part it, Money instructed, BigDecimal rate, Money paid) {
+    int digits = paid.usualDigits();
+    BigDecimal net = instructed.value().add(charges(it, instructed.currency()));
+    return beforeCharges(it, paid)
+        .map(sum -> sum.setScale(Math.max(sum.scale(), digits)))
+        .anyMatch(sum -> buys(instructed.value(), rate, sum) || buys(net, rate, sum));
+  }
+
+  /** The charges may be settled apart from it. */
+  private static Stream<BigDecimal> beforeCharges(Part it, Money paid) {
+    return Stream.of(paid.value(), paid.value().subtract(charges(it, paid.currency())));
+  }
+
+  /** The debtor's charges come on top, and any others have been taken off. */
+  private static BigDecimal charges(Part it, String currency) {
+    BigDecimal sum =
         it.all("ChrgsInf").stream()
-            .filter(charge -> charge.one("Amt").currency().equals(currency))
-            .map(charge -> charge.decimal("Amt", 5))
+            .map(charge -> Money.of(charge, "Amt"))
+            .filter(charge -> charge.currency().equals(currency))
+            .map(Money::value)
             .reduce(BigDecimal.ZERO, BigDecimal::add);
-    // The debtor's charges come on top, and any others have been taken off.
-    BigDecimal added = it.one("ChrgBr").text().equals("DEBT") ? charges : charges.negate();
-    BigDecimal difference = instruction.amount().subtract(instructed);
-    check(
-        difference.signum() == 0 || difference.compareTo(added) == 0,
-        "InstdAmt and ChrgsInf do not come to IntrBkSttlmAmt");
-    return Optional.empty();
+    return it.optional("ChrgBr", "[A-Z]{4}").equals(Optional.of("DEBT")) ? sum : sum.negate();
   }
 }

@@ -6,13 +6,16 @@ import java.math.BigDecimal;
 import java.text.Normalizer;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import tidewater.Bytes;
 
 /**
  * What the gateway needs from one transaction of a pacs.008.
  *
- * @param uetr in its one spelling: small letters, and no white space
+ * @param uetr in its one spelling: small letters, and no white space. Or its {@link #standIn}.
+ * @param creditorBic or the first of its other {@link Agent#names}
  * @param people the names and the account numbers, which must stay off the ledger
  * @param purpose what is paid, and for whom: the end-to-end id, and then the {@link #details}
  */
@@ -25,45 +28,69 @@ record Instruction(
     List<String> people,
     List<String> purpose) {
   static final String UETR = "[0-9a-f]{8}-[0-9a-f]{4}-4[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}";
-  static final String END_TO_END_ID = "(?s).{1,35}";
+  /** A UETR, or what stands in for one. */
+  static final String REFERENCE = UETR.replace("-4", "-[48]");
+  static final String ID = "(?s).{1,35}";
 
   private static final Pattern ANY_UUID = Pattern.compile("(\\p{XDigit}-?){31}\\p{XDigit}");
+  private static final Pattern GROUPS = Pattern.compile("(.{8})(.{4})(.{4})(.{4})");
   private static final String NAME = "(?s).{1,140}";
   private static final String IBAN = "[A-Z]{2}[0-9]{2}[a-zA-Z0-9]{1,30}";
-  private static final String CURRENCY = "[A-Z]{3}";
 
   /** Throws IllegalArgumentException if a field is missing, is there twice, or is malformed. */
   static Instruction of(Part it) {
     Fields.check(it);
-    String endToEndId = it.text("PmtId/EndToEndId", END_TO_END_ID);
+    String endToEndId = it.text("PmtId/EndToEndId", ID);
     it.text("ChrgBr", "DEBT|CRED|SHAR|SLEV");
-    it.one("DbtrAgt/FinInstnId");
-    String uetr = spelling(it.text("PmtId/UETR", "(?s).*"));
-    check(uetr.matches(UETR), "PmtId/UETR is not a UUID of version 4");
-    String currency = it.one("IntrBkSttlmAmt").currency();
-    check(currency.matches(CURRENCY), "IntrBkSttlmAmt/@Ccy is malformed");
+    Agent.of(it, "DbtrAgt");
+    var uetr = it.optional("PmtId/UETR", "(?s).*").map(Instruction::spelling);
+    check(uetr.isEmpty() || Part.matches(uetr.get(), UETR), "PmtId/UETR is not a UUID of version 4");
+    var reference = uetr.or(() -> standIn(it, "PmtId/TxId", "PmtId/EndToEndId"));
+    check(reference.isPresent(), "it needs a UETR, a TxId or an EndToEndId, to be paid only once");
+    Money amount = Money.of(it, "IntrBkSttlmAmt");
     return new Instruction(
-        uetr,
-        it.decimal("IntrBkSttlmAmt", 5),
-        currency,
-        it.text("CdtrAgt/FinInstnId/BICFI", Bic.PATTERN),
-        it.text("CdtrAcct/Ccy", CURRENCY),
-        List.of(
-            it.text("Dbtr/Nm", NAME),
-            number(it, "DbtrAcct/Id/"),
-            it.text("Cdtr/Nm", NAME),
-            number(it, "CdtrAcct/Id/")),
-        Stream.concat(Stream.of(endToEndId), details(it)).toList());
+        reference.get(),
+        amount.value(),
+        amount.currency(),
+        Agent.of(it, "CdtrAgt").name(),
+        it.optional("CdtrAcct/Ccy", Money.CURRENCY).orElse(amount.currency()),
+        List.of(name(it, "Dbtr"), number(it, "DbtrAcct"), name(it, "Cdtr"), number(it, "CdtrAcct")),
+        Stream.concat(Stream.of(endToEndId + dateOf(it)), details(it)).toList());
+  }
+
+  /**
+   * The reference of a payment without a UETR: a UUID of version 8, from the first of these ids that
+   * is given. It has no salt, so that the creditor's bank can find the payment too.
+   */
+  static Optional<String> standIn(Part it, String... paths) {
+    return Stream.of(paths)
+        .flatMap(path -> it.optional(path, ID).stream())
+        .map(Instruction::composed)
+        .filter(id -> !id.isEmpty() && !id.equalsIgnoreCase("NOTPROVIDED"))
+        .findFirst()
+        .map(id -> Bytes.fromText("pacs.008 " + id).sha256().toString())
+        .map(hash -> hash.replaceFirst("(.{8})(.{4}).(.{3}).(.{3})(.{12}).*", "$1-$2-8$3-8$4-$5"));
   }
 
   /** Every UUID that a transaction gives as its UETR, however malformed the rest may be. */
   static List<String> uetrsOf(Part transaction) {
+    if (!transaction.has("PmtId/UETR")) {
+      try {
+        return standIn(transaction, "PmtId/TxId", "PmtId/EndToEndId").stream().toList();
+      } catch (IllegalArgumentException namesNoPayment) {
+        return List.of();
+      }
+    }
     return transaction.all("PmtId/UETR").stream()
         .flatMap(it -> ANY_UUID.matcher(it.text()).results())
         .map(it -> spelling(it.group()).replace("-", ""))
-        .map(it -> it.replaceFirst("(.{8})(.{4})(.{4})(.{4})", "$1-$2-$3-$4-"))
+        .map(it -> GROUPS.matcher(it).replaceFirst("$1-$2-$3-$4-"))
         .distinct()
         .toList();
+  }
+
+  Money money() {
+    return new Money(amount, currency);
   }
 
   /** With the purpose, what makes two transactions with one UETR the same payment. */
@@ -79,13 +106,13 @@ record Instruction(
         Stream.of(
             amounts.stream().map(Part::number),
             amounts.stream().map(Part::currency),
-            texts(it, "CdtrAgt/FinInstnId/BICFI"),
+            creditorBanks(it),
             texts(it, "CdtrAcct/Ccy"),
             texts(it, "Dbtr/Nm"),
             texts(it, "DbtrAcct/Id/IBAN", "DbtrAcct/Id/Othr/Id"),
             texts(it, "Cdtr/Nm"),
             texts(it, "CdtrAcct/Id/IBAN", "CdtrAcct/Id/Othr/Id"),
-            texts(it, "PmtId/EndToEndId"));
+            texts(it, "PmtId/EndToEndId").map(id -> id + dateOf(it)));
     return Stream.concat(terms, details(it).map(Stream::of))
         .map(values -> values.filter(value -> !value.isBlank()).toList())
         .toList();
@@ -107,7 +134,7 @@ record Instruction(
   /** Composed, without white space around it, and in capitals if it has the form of an IBAN. */
   static String normalized(String term) {
     String text = composed(term);
-    return text.matches(IBAN) ? text.toUpperCase(Locale.ROOT) : text;
+    return Part.matches(text, IBAN) ? text.toUpperCase(Locale.ROOT) : text;
   }
 
   private static String composed(String term) {
@@ -134,15 +161,41 @@ record Instruction(
     return String.join("\n", texts(it, paths).toList());
   }
 
-  private static Stream<String> texts(Part it, String... paths) {
+  static Stream<String> texts(Part it, String... paths) {
     return Stream.of(paths).flatMap(path -> it.all(path).stream()).map(Part::text);
   }
 
-  private static String spelling(String uetr) {
+  static String spelling(String uetr) {
     return uetr.strip().toLowerCase(Locale.ROOT);
   }
 
-  private static String number(Part it, String id) {
+  private static Stream<String> creditorBanks(Part it) {
+    try {
+      return Stream.of(Agent.of(it, "CdtrAgt").name());
+    } catch (IllegalArgumentException malformed) {
+      return texts(it, "CdtrAgt/FinInstnId/BICFI", "CdtrAgt/FinInstnId/BIC");
+    }
+  }
+
+  /** Only a UETR is unique for ever. Another id may come again with next month's rent. */
+  private static String dateOf(Part it) {
+    var dates = Stream.concat(texts(it, "IntrBkSttlmDt"), texts(it.header(), "IntrBkSttlmDt"));
+    return it.has("PmtId/UETR") ? "" : "\n" + dates.findFirst().orElse("").strip();
+  }
+
+  /** A party without a name goes by its id, or by its account alone. */
+  private static String name(Part it, String role) {
+    check(!it.one(role).children().isEmpty(), role + " is empty");
+    return it.optional(role + "/Nm", NAME).orElseGet(() -> party(it, role + "/"));
+  }
+
+  private static String number(Part it, String account) {
+    String id = account + "/Id/";
+    if (!it.has(account)) {
+      return "";
+    } else if (!it.has(account + "/Id")) {
+      return it.text(account + "/Prxy/Id", "(?s).{1,2048}");
+    }
     check(it.has(id + "IBAN") != it.has(id + "Othr"), id + " must hold either IBAN or Othr");
     return it.has(id + "IBAN")
         ? it.text(id + "IBAN", IBAN)

@@ -20,12 +20,20 @@ import tidewater.Order;
  * only salted hashes: one of all the terms, and a short one of each term and purpose. With those, an
  * invalid transaction can be compared in the terms that it does give.
  */
-record Memo(String salt) {
+final class Memo {
   private static final int HASH_BYTES = 32;
   private static final int TAG_BYTES = 4;
   private static final int BIC_PLACE = 2;
   /** The sizes of memos with 0, 8, 10 and 13 short hashes. Each begins like the one before. */
   private static final List<Integer> SIZES = List.of(32, 64, 72, 84);
+
+  private final ThreadLocal<Mac> macs;
+
+  /** Throws IllegalArgumentException if the salt is empty. */
+  Memo(String salt) {
+    Part.check(!salt.isEmpty(), "the setting salt is empty");
+    macs = ThreadLocal.withInitial(() -> mac(salt));
+  }
 
   Bytes of(Instruction it) {
     return asSpelt(it.normalized());
@@ -35,6 +43,7 @@ record Memo(String salt) {
   List<Bytes> allOf(Instruction it) {
     return Stream.of(it.normalized(), it)
         .flatMap(spelt -> Bic.spellings(it.creditorBic()).map(spelt::withBic))
+        .distinct()
         .map(spelt -> asSpelt(spelt).toArray())
         .flatMap(memo -> SIZES.stream().map(size -> Arrays.copyOf(memo, size)))
         .map(Bytes::of)
@@ -61,7 +70,7 @@ record Memo(String salt) {
   static boolean showsASalt(Order order) {
     int size = order.memo().size();
     return order.action() instanceof Action.Pay
-        && order.reference().toString().matches(Instruction.UETR)
+        && Part.matches(order.reference().toString(), Instruction.REFERENCE)
         && size > HASH_BYTES
         && SIZES.contains(size);
   }
@@ -110,11 +119,15 @@ record Memo(String salt) {
   }
 
   private byte[] hash(String uetr, List<String> terms) {
+    // XML cannot hold the character that separates the fields here.
+    return macs.get().doFinal((uetr + "\0" + String.join("\0", terms)).getBytes(UTF_8));
+  }
+
+  private static Mac mac(String salt) {
     try {
       var mac = Mac.getInstance("HmacSHA256");
       mac.init(new SecretKeySpec(salt.getBytes(UTF_8), mac.getAlgorithm()));
-      // XML cannot hold the character that separates the fields here.
-      return mac.doFinal((uetr + "\0" + String.join("\0", terms)).getBytes(UTF_8));
+      return mac;
     } catch (GeneralSecurityException error) {
       throw new AssertionError("every Java has HMAC-SHA256", error);
     }

@@ -3,44 +3,78 @@ package tidewater.iso20022;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
-import org.w3c.dom.Element;
-import org.w3c.dom.Node;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 
 /**
- * An element of a pacs.008, read strictly. Prowide's parser validates nothing: of two amounts it
- * takes the second. Here whatever breaks the schema in a field that is read is an
+ * An element of a message, read strictly. Whatever breaks the schema in a field that is read is an
  * IllegalArgumentException. Paths are names with "/" between them, all in its own namespace.
  */
-record Part(Element element) {
+final class Part {
   private static final int MAX_DIGITS = 18;
   private static final String DECIMAL = "\\s*\\+?([0-9]{1,40}(\\.[0-9]{0,40})?|\\.[0-9]{1,40})\\s*";
+  private static final Map<String, Pattern> PATTERNS = new ConcurrentHashMap<>();
+
+  private final Part parent;
+  private final String namespace;
+  private final String name;
+  private final String currency;
+  private final List<Part> children = new ArrayList<>(0);
+  private String text;
+
+  Part(Part parent, String namespace, String name, String currency) {
+    this.parent = parent;
+    this.namespace = namespace;
+    this.name = name;
+    this.currency = currency;
+  }
+
+  /** For {@link Xml}: completes it, adds it to its parent, and gives that. */
+  Part end(String ownText) {
+    text = ownText.isBlank() && !children.isEmpty() ? "" : ownText;
+    parent.children.add(this);
+    return parent;
+  }
 
   String name() {
-    return element.getLocalName();
+    return name;
   }
 
   String namespace() {
-    return String.valueOf(element.getNamespaceURI());
+    return namespace;
   }
 
-  Part parent() {
-    return new Part((Element) element.getParentNode());
+  /** For a transaction, its message's GrpHdr. */
+  Part header() {
+    return parent.children.get(0);
   }
 
   /** That of an amount. */
   String currency() {
-    return element.getAttribute("Ccy");
+    return currency;
   }
 
   List<Part> all(String path) {
-    String[] names = path.split("/", 2);
     var found = new ArrayList<Part>();
-    for (Part child : children()) {
-      if (names[0].equals(child.name()) && namespace().equals(child.namespace())) {
-        found.addAll(names.length == 1 ? List.of(child) : child.all(names[1]));
+    collect(path, 0, found);
+    return found;
+  }
+
+  private void collect(String path, int from, List<Part> found) {
+    int slash = path.indexOf('/', from);
+    int length = (slash < 0 ? path.length() : slash) - from;
+    for (Part child : children) {
+      boolean isNamed = child.name.length() == length && path.startsWith(child.name, from);
+      if (!isNamed || !namespace.equals(child.namespace)) {
+        continue;
+      } else if (slash < 0) {
+        found.add(child);
+      } else {
+        child.collect(path, slash + 1, found);
       }
     }
-    return found;
   }
 
   boolean has(String path) {
@@ -61,22 +95,22 @@ record Part(Element element) {
   String text(String path, String pattern) {
     Part part = one(path);
     String text = part.text();
-    check(part.children().isEmpty() && text.matches(pattern), path + " is malformed");
+    check(part.children().isEmpty() && matches(text, pattern), path + " is malformed");
     return text;
+  }
+
+  Optional<String> optional(String path, String pattern) {
+    return has(path) ? Optional.of(text(path, pattern)) : Optional.empty();
   }
 
   /** Its own text, without that of any elements in it. */
   String text() {
-    var text = new StringBuilder();
-    for (Node node = element.getFirstChild(); node != null; node = node.getNextSibling()) {
-      text.append(node.getNodeType() == Node.TEXT_NODE ? node.getNodeValue() : "");
-    }
-    return text.toString();
+    return text;
   }
 
   /** Its text, in one spelling if that is a decimal. */
   String number() {
-    return text().matches(DECIMAL) ? valueOf(text()).toPlainString() : text();
+    return matches(text, DECIMAL) ? valueOf(text()).toPlainString() : text();
   }
 
   BigDecimal decimal(String path, int fractionDigits) {
@@ -92,13 +126,18 @@ record Part(Element element) {
   void checkSequence(List<String> names) {
     int place = 0;
     for (Part child : children()) {
-      String name = child.name();
-      check(
-          names.contains(name) && namespace().equals(child.namespace()),
-          name + " in " + name() + " is not supported");
-      check(names.indexOf(name) >= place, name + " is out of place in " + name());
-      place = names.indexOf(name);
+      if (!names.contains(child.name) || !namespace.equals(child.namespace)) {
+        throw new IllegalArgumentException(child.name + " in " + name + " is not supported");
+      } else if (names.indexOf(child.name) < place) {
+        throw new IllegalArgumentException(child.name + " is out of place in " + name);
+      }
+      place = names.indexOf(child.name);
     }
+  }
+
+  /** The pattern is a constant, and is compiled only once. */
+  static boolean matches(String text, String pattern) {
+    return PATTERNS.computeIfAbsent(pattern, Pattern::compile).matcher(text).matches();
   }
 
   static void check(boolean holds, String otherwise) {
@@ -112,12 +151,6 @@ record Part(Element element) {
   }
 
   List<Part> children() {
-    var children = new ArrayList<Part>();
-    for (Node node = element.getFirstChild(); node != null; node = node.getNextSibling()) {
-      if (node instanceof Element child) {
-        children.add(new Part(child));
-      }
-    }
     return children;
   }
 }

@@ -1,0 +1,87 @@
+package tidewater.iso20022;
+
+import java.io.PrintStream;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
+import java.util.Optional;
+import tidewater.Address;
+import tidewater.Client;
+import tidewater.Currency;
+import tidewater.Order;
+import tidewater.Receipt;
+import tidewater.Reference;
+import tidewater.Statement;
+
+/** One day of an account as a camt.053, from a statement that is proven complete. */
+record DayStatement(Statement statement, OffsetDateTime start, Instant end) {
+  private static final int MAX_ACCOUNT_ID = 34;
+
+  /** Throws IllegalArgumentException if the day has not begun, or no camt.053 can show it. */
+  static DayStatement read(Client client, Address wallet, String currency, LocalDate day, ZoneId zone)
+      throws InterruptedException {
+    OffsetDateTime start = day.atStartOfDay(zone).toOffsetDateTime();
+    Instant end = day.plusDays(1).atStartOfDay(zone).toInstant();
+    Currency rules = client.currency(currency);
+    Part.check(rules.exponent() <= Money.FRACTION_DIGITS, currency + " has too many digits for ISO 20022");
+    Part.check(!rules.issuer().equals(wallet), "an issuer has no balance in its own currency");
+    return new DayStatement(client.statement(wallet, currency, start.toInstant(), end), start, end);
+  }
+
+  /** Gives false if it could not be written. */
+  boolean print(PrintStream stream) {
+    String currency = statement.currency().code();
+    String address = statement.wallet().toString();
+    String period = address + currency + statement.since() + statement.until();
+    var out = new Output(stream, "camt.053.001.08", "BkToCstmrStmt").begin("Stmt");
+    out.put("Id", Reference.of(period).bytes());
+    out.begin("FrToDt").put("FrDtTm", statement.since());
+    out.put("ToDtTm", statement.until().minus(1, ChronoUnit.MICROS)).end();
+    out.begin("Acct").put("Id/Othr/Id", address.substring(0, MAX_ACCOUNT_ID));
+    out.put("Ccy", currency).put("Prxy/Id", address).end();
+    balance(out, "OPBD", statement.opening());
+    balance(out, statement.until().equals(end) ? "CLBD" : "ITBD", statement.closing());
+    for (Statement.Line line : statement.lines()) {
+      // It would look like a payment under the UETR that it rejects.
+      if (Veto.of(line.record().transfer().order()).isEmpty()) {
+        entry(out, line);
+      }
+    }
+    return out.finish();
+  }
+
+  private void balance(Output out, String type, BigDecimal amount) {
+    out.begin("Bal").put("Tp/CdOrPrtry/Cd", type).putAmount(amount, statement.currency().code());
+    out.put("Dt/Dt", start.toLocalDate()).end();
+  }
+
+  private void entry(Output out, Statement.Line line) {
+    Receipt receipt = line.record().receipt();
+    Order order = line.record().transfer().order();
+    Optional<Return.Note> returned = Return.Note.of(order);
+    boolean isDebit = line.amount().signum() < 0;
+    out.begin("Ntry").putAmount(line.amount(), statement.currency().code());
+    out.put("Sts/Cd", "BOOK").put("BookgDt/DtTm", receipt.date()).put("ValDt/Dt", start.toLocalDate());
+    out.put("AcctSvcrRef", receipt.position());
+    // A return belongs to the family of the payment that it undoes: issued or received.
+    out.begin("BkTxCd").begin("Domn").put("Cd", "PMNT").begin("Fmly");
+    out.put("Cd", isDebit == returned.isEmpty() ? "ICDT" : "RCDT");
+    out.put("SubFmlyCd", returned.isEmpty() ? "OTHR" : "RRTN").end().end().end();
+    out.begin("NtryDtls").begin("TxDtls");
+    Reference reference = returned.map(Return.Note::original).orElse(order.reference());
+    if (Part.matches(reference.toString(), Instruction.UETR)) {
+      out.put("Refs/UETR", reference);
+    } else {
+      boolean isText = Part.matches(reference.toString(), Instruction.ID);
+      out.put("Refs/ClrSysRef", isText ? reference : reference.bytes());
+    }
+    String other = line.counterparty().toString();
+    out.begin("RltdPties").begin(isDebit ? "CdtrAcct" : "DbtrAcct");
+    out.put("Id/Othr/Id", other.substring(0, MAX_ACCOUNT_ID)).put("Prxy/Id", other).end().end();
+    returned.ifPresent(it -> out.put("RtrInf/Rsn/Cd", it.reason()));
+    out.end().end().put("AddtlNtryInf", "transfer " + receipt.id()).end();
+  }
+}

@@ -1,0 +1,84 @@
+package tidewater.iso20022;
+
+import static tidewater.iso20022.Part.check;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import tidewater.Bytes;
+import tidewater.Order;
+import tidewater.Reference;
+
+/**
+ * One transaction of a pacs.004: money that this bank has received, and gives back.
+ *
+ * @param id tells the returns of one payment apart. It is empty if the message gives none.
+ * @param original the reference of the payment that is returned
+ * @param since that payment is not older than this
+ * @param payers what the message says of the bank that made it
+ * @param payees the same for the bank that received it
+ */
+record Return(
+    Part transaction,
+    String id,
+    Reference original,
+    Money amount,
+    String reason,
+    Instant since,
+    List<Money> originalAmounts,
+    List<Agent> payers,
+    List<Agent> payees) {
+  /** How far back to search for a payment whose date is not given. */
+  private static final Duration USUAL_AGE = Duration.ofDays(35);
+
+  /** Throws IllegalArgumentException if a field is missing, refused or malformed. */
+  static Return of(Part it) {
+    Fields.check(it);
+    var uetr = it.optional("OrgnlUETR", "(?i)\\s*" + Instruction.UETR + "\\s*").map(String::strip);
+    var original = uetr.or(() -> Instruction.standIn(it, "OrgnlTxId", "OrgnlEndToEndId"));
+    check(original.isPresent(), "a return needs OrgnlUETR, OrgnlTxId or OrgnlEndToEndId");
+    // The date may be of any time zone.
+    var since =
+        given(it, "OrgnlIntrBkSttlmDt", "OrgnlTxRef/IntrBkSttlmDt")
+            .map(path -> Conditions.day(it, path).toInstant().minus(Duration.ofDays(1)));
+    var reasons = it.all("RtrRsnInf/Rsn/Cd").stream().map(Part::text);
+    return new Return(
+        it,
+        it.optional("RtrId", Instruction.ID).orElse("").strip(),
+        Reference.of(original.get()),
+        Money.of(it, "RtrdIntrBkSttlmAmt"),
+        reasons.filter(code -> code.matches("[A-Z0-9]{4}")).findFirst().orElse(Status.NARRATIVE),
+        since.min(Instant::compareTo).orElse(Instant.now().minus(USUAL_AGE)),
+        given(it, "OrgnlIntrBkSttlmAmt", "OrgnlTxRef/IntrBkSttlmAmt").map(at -> Money.of(it, at)).toList(),
+        given(it, "OrgnlTxRef/DbtrAgt", "RtrChain/CdtrAgt").map(at -> Agent.of(it, at)).toList(),
+        given(it, "OrgnlTxRef/CdtrAgt", "RtrChain/DbtrAgt").map(at -> Agent.of(it, at)).toList());
+  }
+
+  Note note() {
+    return new Note(original, reason, Bytes.fromText(original + " " + id).sha256());
+  }
+
+  private static Stream<String> given(Part it, String... paths) {
+    return Stream.of(paths).filter(it::has);
+  }
+
+  /** A return's memo. It has no salt, so that the other bank can read it. */
+  record Note(Reference original, String reason, Bytes idHash) {
+    private static final Pattern MEMO =
+        Pattern.compile("RTRN ([0-9a-f-]{36}) ([A-Z0-9]{4}) ([0-9a-f]{64})");
+
+    static Optional<Note> of(Order order) {
+      return Optional.of(MEMO.matcher(order.memo().toText()))
+          .filter(Matcher::matches)
+          .map(it -> new Note(Reference.of(it.group(1)), it.group(2), Bytes.fromHex(it.group(3))));
+    }
+
+    Bytes memo() {
+      return Bytes.fromText("RTRN " + original + " " + reason + " " + idHash);
+    }
+  }
+}

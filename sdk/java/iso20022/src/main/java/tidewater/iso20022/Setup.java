@@ -1,0 +1,119 @@
+package tidewater.iso20022;
+
+import static tidewater.iso20022.Part.check;
+
+import java.io.IOException;
+import java.io.StringReader;
+import java.math.BigDecimal;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Properties;
+import tidewater.Address;
+import tidewater.Bytes;
+import tidewater.Client;
+import tidewater.Endpoint;
+import tidewater.Epochs;
+import tidewater.Genesis;
+import tidewater.Options;
+import tidewater.Outbox;
+import tidewater.Wallet;
+
+/** The gateway's settings. One that is missing or cannot be read is an IllegalArgumentException. */
+record Setup(Properties settings) {
+  private static final String BANK_PREFIX = "bank.";
+  private static final String COUNT = "0*[1-9][0-9]{0,8}";
+
+  static Setup read(Path file) throws IOException {
+    var settings = new Properties();
+    // Some editors put a byte order mark in front.
+    settings.load(new StringReader(Files.readString(file).replaceFirst("^\ufeff", "")));
+    return new Setup(settings);
+  }
+
+  Bank bank() throws IOException, InterruptedException {
+    var genesis = Genesis.load(Path.of(get("genesis")));
+    var client = new Client(new Epochs(genesis), Options.DEFAULT.withEndpoints(ownValidator(genesis)));
+    var wallet = Wallet.load(Path.of(get("key")));
+    client.readAs(wallet);
+    if (settings.containsKey("pass")) {
+      client.showPass(get("pass"));
+    }
+    Path folder = Path.of(get("outbox"));
+    Bytes network = client.genesis().network();
+    var bic = Optional.of("bic").filter(settings::containsKey);
+    return new Bank(
+        client,
+        new Outbox(client, folder),
+        new Rejections(folder, network),
+        new Payer(client, wallet, provider(client)),
+        bic.map(name -> Bic.of(get(name, Agent.NAME, "BANKUS33XXX"))),
+        banks(),
+        new Memo(get("salt")));
+  }
+
+  Batch batch() {
+    boolean isSet = settings.containsKey("at_once");
+    return new Batch(isSet ? Integer.parseInt(get("at_once", COUNT, "100")) : Batch.DEFAULT_AT_ONCE);
+  }
+
+  private List<Endpoint> ownValidator(Genesis genesis) {
+    if (!hasAny("validator.")) {
+      return List.of();
+    }
+    var url = URI.create(get("validator.url"));
+    var founder = genesis.endpoints().stream().filter(it -> url.equals(it.url())).findAny();
+    boolean isFounder = founder.isPresent() && !settings.containsKey("validator.member");
+    Address member = isFounder ? founder.get().member() : Address.parse(get("validator.member"));
+    return List.of(new Endpoint(member, url, get("validator.token"), null));
+  }
+
+  private Optional<Provider> provider(Client client) throws IOException, InterruptedException {
+    if (!hasAny("provider.")) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Provider(
+            Wallet.load(Path.of(get("provider.key"))),
+            client.currency(get("provider.buys")),
+            client.currency(get("provider.sells")),
+            new BigDecimal(get("provider.rate", "[0-9]*\\.?[0-9]+", "17.05")),
+            Duration.ofSeconds(Long.parseLong(get("provider.quote_seconds", COUNT, "15"))),
+            client::now));
+  }
+
+  private Map<String, Address> banks() throws IOException {
+    var banks = new HashMap<String, Address>();
+    for (String name : settings.stringPropertyNames()) {
+      if (name.startsWith(BANK_PREFIX)) {
+        String value = get(name);
+        boolean isFile = Files.exists(Path.of(value));
+        Address address = isFile ? Wallet.load(Path.of(value)).address() : Address.parse(value);
+        String bank = Bic.of(name.substring(BANK_PREFIX.length()));
+        check(bank.matches(Agent.NAME), "the setting " + name + " does not end in a BIC, or in SCHEME.ID");
+        check(banks.computeIfAbsent(bank, it -> address).equals(address), "they give two wallets for " + bank);
+      }
+    }
+    return banks;
+  }
+
+  private boolean hasAny(String prefix) {
+    return settings.stringPropertyNames().stream().anyMatch(it -> it.startsWith(prefix));
+  }
+
+  private String get(String name) {
+    check(settings.containsKey(name), "the setting " + name + " is missing");
+    return settings.getProperty(name).strip();
+  }
+
+  private String get(String name, String pattern, String example) {
+    String value = get(name);
+    check(value.matches(pattern), "the setting " + name + " is " + value + ", and must be written like " + example);
+    return value;
+  }
+}
