@@ -10,7 +10,12 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** An outbox's orders on disk (docs/formats.md). What this has stored outlasts a power cut. */
 final class OrderFiles {
@@ -56,35 +61,77 @@ final class OrderFiles {
       if (copies.containsKey(transfer.id())) {
         Files.createLink(path, copies.get(transfer.id()));
       } else if (!Files.exists(path)) {
-        write(path, transfer);
+        Path scratch = write(List.of(transfer));
+        try {
+          Files.createLink(path, scratch);
+        } finally {
+          Files.delete(scratch);
+        }
       }
     } catch (FileAlreadyExistsException earlier) {
       // Its writer may have died before the sync below.
     }
     syncFolder();
-    Transfer stored = read(path);
+    Transfer stored = read(path, transfer.order().reference());
     copies.put(stored.id(), path);
     return stored;
   }
 
-  static Transfer read(Path path) throws IOException {
+  /**
+   * Stores first attempts with distinct references, as links to one file. Gives those that got all
+   * their names. The rest are left as a kill would leave them.
+   */
+  Set<Transfer> storeTogether(Map<Transfer, List<Address>> wallets) throws IOException {
+    var stored = new HashSet<>(wallets.keySet());
+    int most = wallets.values().stream().mapToInt(List::size).max().orElse(0);
+    Path scratch = write(stored);
     try {
-      return Transfer.parse(Files.readString(path));
+      for (int rank = 0; rank < most; rank++) {
+        for (Transfer transfer : List.copyOf(stored)) {
+          List<Address> own = wallets.get(transfer);
+          try {
+            if (rank < own.size()) {
+              Files.createLink(path(own.get(rank), transfer.order().reference(), 0), scratch);
+            }
+          } catch (FileAlreadyExistsException earlier) {
+            stored.remove(transfer);
+          }
+        }
+        syncFolder();
+      }
+    } finally {
+      Files.delete(scratch);
+    }
+    return stored;
+  }
+
+  static Transfer read(Path path, Reference reference) throws IOException {
+    String digits = reference.bytes().toString();
+    try {
+      return Files.readString(path)
+          .lines()
+          .filter(line -> line.contains(digits))
+          .map(Transfer::parse)
+          .filter(it -> it.order().reference().equals(reference))
+          .findFirst()
+          .orElseThrow(() -> new IllegalArgumentException("it has no order with that reference"));
     } catch (IllegalArgumentException error) {
       throw new IOException(path + " is damaged: " + error.getMessage());
     }
   }
 
-  private void write(Path path, Transfer transfer) throws IOException {
+  private Path write(Collection<Transfer> transfers) throws IOException {
     if (!Files.isDirectory(folder)) {
       areParentsSynced = false;
       Files.createDirectories(folder);
     }
+    String text = transfers.stream().map(it -> it + "\n").collect(Collectors.joining());
     Path scratch = Files.createTempFile(folder, ".tmp", "");
     try {
-      Files.createLink(path, Files.writeString(scratch, transfer + "\n", WRITE, SYNC));
-    } finally {
+      return Files.writeString(scratch, text, WRITE, SYNC);
+    } catch (IOException error) {
       Files.delete(scratch);
+      throw error;
     }
   }
 

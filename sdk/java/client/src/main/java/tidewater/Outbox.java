@@ -5,8 +5,10 @@ import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -65,8 +67,13 @@ public final class Outbox {
     Receipt await() throws NoReceiptException, IOException, InterruptedException;
   }
 
+  /** It notes which attempts have {@code expired}, since each proof takes f+1 signature checks. */
   private record Request(
-      Order order, UnaryOperator<Transfer> sign, Duration lifetime, boolean isFiled) {}
+      Order order,
+      UnaryOperator<Transfer> sign,
+      Duration lifetime,
+      boolean isFiled,
+      Set<TransferId> expired) {}
 
   public Outbox(Client client, Path folder) {
     this.client = client;
@@ -84,20 +91,70 @@ public final class Outbox {
    */
   public Receipt submit(Order order, UnaryOperator<Transfer> sign)
       throws NoReceiptException, IOException, InterruptedException {
-    return start(order, sign).await();
+    return attempt(request(order, sign, true), true).await();
   }
 
   /**
-   * As {@link #submit}, but it returns once the order is on disk and has been sent. Threads that
-   * call it at once share the disk's syncs.
+   * For thousands of payments a second, from a few threads with a group each.
+   *
+   * <p>Its orders share one file and its syncs. Only this SDK reads such a file: the others give an
+   * error for those references, and pay nothing.
    */
-  public Started start(Order order, UnaryOperator<Transfer> sign)
-      throws NoReceiptException, IOException, InterruptedException {
-    return attempt(request(order, sign, true), true);
+  public final class Group {
+    private final List<Request> requests = new ArrayList<>();
+    private final List<Started> started = new ArrayList<>();
+
+    /** As {@link Outbox#submit}, but nothing happens until {@link #start}. */
+    public Started add(Order order, UnaryOperator<Transfer> sign) throws NoReceiptException {
+      int index = requests.size();
+      requests.add(request(order, sign, true));
+      return () -> {
+        if (index >= started.size()) {
+          throw new IllegalStateException("its group has not been started");
+        }
+        return started.get(index).await();
+      };
+    }
+
+    /** Stores, signs and sends the new orders. A repeat is taken up when it is awaited. */
+    public void start() throws IOException, InterruptedException {
+      var dated = new ArrayList<Transfer>();
+      var wallets = new HashMap<Transfer, List<Address>>();
+      var references = new HashSet<Reference>();
+      for (Request request : requests.subList(started.size(), requests.size())) {
+        Transfer fresh = date(request.order, request.lifetime);
+        dated.add(fresh);
+        if (references.add(fresh.order().reference())) {
+          wallets.put(fresh, List.copyOf(walletsOf(fresh.order())));
+        }
+      }
+      Set<Transfer> stored = wallets.isEmpty() ? Set.of() : files.storeTogether(wallets);
+      boolean isWell = true;
+      for (Transfer fresh : dated) {
+        Request request = requests.get(started.size());
+        try {
+          started.add(
+              isWell && stored.contains(fresh)
+                  ? attempt(request, fresh, new Held(fresh, Optional.empty()), true)
+                  : () -> attempt(request, true).await());
+        } catch (NoReceiptException | IOException | RuntimeException failure) {
+          // Or each of the rest would wait out a dead network in its turn.
+          isWell = !(failure instanceof NoReceiptException.Unknown);
+          started.add(
+              () -> {
+                throw failure;
+              });
+        }
+      }
+    }
+  }
+
+  public Group group() {
+    return new Group();
   }
 
   /**
-   * As {@link #start}, but past this folder's orders, as a rival with an empty folder would. The
+   * Sends a payment past this folder's orders, as a rival with an empty folder would. The
    * ledger alone decides who has the reference. So a rejection leaves it free, and a payment holds
    * it for only 35 days.
    */
@@ -120,15 +177,20 @@ public final class Outbox {
       throw new NoReceiptException.Refused(order.signedBy().id(), "wrong_network");
     }
     order.signers().forEach(client::readFor);
-    return new Request(order, sign, lifetimeOf(order), isFiled);
+    return new Request(order, sign, lifetimeOf(order), isFiled, new HashSet<>());
   }
 
   private Started attempt(Request request, boolean mayRenew)
       throws NoReceiptException, IOException, InterruptedException {
+    Transfer fresh = date(request.order, request.lifetime);
+    Held filed = request.isFiled ? file(fresh, request.expired) : new Held(fresh, Optional.empty());
+    return attempt(request, fresh, filed, mayRenew);
+  }
+
+  private Started attempt(Request request, Transfer fresh, Held filed, boolean mayRenew)
+      throws NoReceiptException, IOException, InterruptedException {
     Order order = request.order;
     Duration patience = request.lifetime.plus(client.resolveTimeout());
-    Transfer fresh = date(order, request.lifetime);
-    Held filed = request.isFiled ? file(fresh) : new Held(fresh, Optional.empty());
     long beganNanos = System.nanoTime();
     Held held = check(order, filed, patience);
     if (held.receipt.isPresent()) {
@@ -152,6 +214,7 @@ public final class Outbox {
         if (wasFresh && !(wasDelayed && mayRenew)) {
           throw neverTookEffect;
         }
+        request.expired.add(stored.id());
         return attempt(request, mayRenew && !wasFresh).await();
       }
     };
@@ -180,12 +243,13 @@ public final class Outbox {
    * The order that holds the reference in this folder. All writers go through the wallets in the same
    * order. So an order that is found under one is under the earlier ones too, and can be taken up.
    */
-  private Held file(Transfer fresh) throws IOException, InterruptedException {
+  private Held file(Transfer fresh, Set<TransferId> expired)
+      throws IOException, InterruptedException {
     var held = new Held(fresh, Optional.empty());
     var copies = new HashMap<TransferId, Path>();
     for (Address wallet : walletsOf(fresh.order())) {
       if (held.receipt.isEmpty() && held.isSame(fresh.order())) {
-        held = fileUnder(wallet, held.transfer, copies);
+        held = fileUnder(wallet, held.transfer, copies, expired);
       }
     }
     return held;
@@ -272,7 +336,9 @@ public final class Outbox {
       throw new InterruptedIOException();
     }
     Path path = files.path(wallet, reference, files.latestAttempt(wallet, reference));
-    return OrderFiles.exists(path) ? Optional.of(OrderFiles.read(path)) : Optional.empty();
+    return OrderFiles.exists(path)
+        ? Optional.of(OrderFiles.read(path, reference))
+        : Optional.empty();
   }
 
   /** Those for which the order uses up its reference: the debited ones, and the first signer. */
@@ -283,7 +349,8 @@ public final class Outbox {
     return wallets;
   }
 
-  private Held fileUnder(Address wallet, Transfer wanted, Map<TransferId, Path> copies)
+  private Held fileUnder(
+      Address wallet, Transfer wanted, Map<TransferId, Path> copies, Set<TransferId> expired)
       throws IOException, InterruptedException {
     Reference reference = wanted.order().reference();
     for (int attempt = files.latestAttempt(wallet, reference); ; attempt++) {
@@ -291,6 +358,9 @@ public final class Outbox {
       // A repeat within a second makes the very same order, which may have its outcome.
       boolean isRepeat = OrderFiles.exists(path);
       Transfer stored = files.storeIfAbsent(path, wanted, copies);
+      if (expired.contains(stored.id()) && !stored.id().equals(wanted.id())) {
+        continue;
+      }
       try {
         boolean isOurs = stored.id().equals(wanted.id()) && !isRepeat;
         Optional<LogRecord> settled = isOurs ? Optional.empty() : client.lookup(stored.id());
@@ -298,7 +368,7 @@ public final class Outbox {
       } catch (UnavailableException tooFewAnswers) {
         return new Held(stored, Optional.empty());
       } catch (NoReceiptException.Expired neverTookEffect) {
-        // The next attempt takes its place.
+        expired.add(stored.id()); // The next attempt takes its place.
       }
     }
   }

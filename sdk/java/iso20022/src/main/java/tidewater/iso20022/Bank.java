@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -52,13 +51,13 @@ record Bank(
     } catch (IOException error) {
       return Collections.nCopies(transactions.size(), Status.of(error));
     }
-    Function<Part, Settlement.Start> start = it -> () -> start(it);
-    List<Status> statuses = batch.settle(transactions, Instruction::uetrsOf, start);
+    Batch.Starter<Part> start = this::start;
+    List<Status> statuses = batch.settle(outbox, transactions, Instruction::uetrsOf, start);
     // A later transaction may have paid the UETR of an invalid one.
     var invalid = IntStream.range(0, statuses.size()).filter(it -> statuses.get(it).isInvalid());
     List<Integer> places = transactions.size() > 1 ? invalid.boxed().toList() : List.of();
     List<Part> again = places.stream().map(transactions::get).toList();
-    var answers = batch.settle(again, Instruction::uetrsOf, start).iterator();
+    var answers = batch.settle(outbox, again, Instruction::uetrsOf, start).iterator();
     places.forEach(place -> statuses.set(place, answers.next()));
     return statuses;
   }
@@ -74,7 +73,7 @@ record Bank(
         || listed.map(payer.address()::equals).orElse(bic.isEmpty());
   }
 
-  private Settlement start(Part transaction)
+  private Settlement start(Part transaction, Outbox.Group group)
       throws NoReceiptException, IOException, InterruptedException {
     Instruction it;
     Conditions conditions;
@@ -82,9 +81,9 @@ record Bank(
       it = Instruction.of(transaction);
       conditions = Conditions.of(transaction, "InstdAmt", it.money(), it.creditorCurrency());
     } catch (IllegalArgumentException error) {
-      return Settlement.ended(refuse(transaction, error.getMessage()));
+      return () -> refuse(transaction, error.getMessage());
     }
-    Settlement payment = Settlement.of(() -> pay(transaction, it, conditions));
+    Settlement payment = Settlement.of(() -> pay(transaction, it, conditions, group));
     return () -> {
       Status status;
       try {
@@ -117,7 +116,8 @@ record Bank(
   }
 
   /** A rejection that this gives is not final yet. */
-  private Settlement pay(Part transaction, Instruction instruction, Conditions conditions)
+  private Settlement pay(
+      Part transaction, Instruction instruction, Conditions conditions, Outbox.Group group)
       throws NoReceiptException, IOException, InterruptedException {
     List<Bytes> spellings = memos.allOf(instruction);
     boolean wasRejected = wasRejected(spellings);
@@ -126,7 +126,7 @@ record Bank(
       return Settlement.ended(TOO_LATE);
     } else if (now.isBefore(conditions.earliest()) && !wasRejected) {
       var early = Status.pending("it is not due until " + conditions.earliest() + "; give it again then");
-      return Settlement.ended(judgeOr(early, holderOf(instruction.uetr()), instruction));
+      return () -> judgeOr(early, holderOf(instruction.uetr()), instruction);
     }
     Agent debtor = Agent.of(transaction, "DbtrAgt");
     List<Leg> legs;
@@ -155,7 +155,7 @@ record Bank(
           }
           return payer.sign(unsigned, conditions.latest());
         };
-    Outbox.Started started = outbox.start(order, sign);
+    Outbox.Started started = group.add(order, sign);
     return () -> Status.of(started.await());
   }
 

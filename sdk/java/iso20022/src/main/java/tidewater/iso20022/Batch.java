@@ -1,17 +1,23 @@
 package tidewater.iso20022;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import tidewater.NoReceiptException;
+import tidewater.Outbox;
+import tidewater.UnavailableException;
 
 /**
  * Settles many transactions at once. A transaction has no thread while it waits its turn for a
@@ -20,11 +26,51 @@ import java.util.function.Function;
  * @param atOnce how many may be under way. With 1, each ends before the next begins.
  */
 record Batch(int atOnce) {
-  /** Two seconds at full speed: one for the receipt, and one in the client's queue. */
+  /** Room for a second in the client's queue and one for the receipt, at 4,000 a second. */
   static final int DEFAULT_AT_ONCE = 8192;
 
-  /** So many share one sync of the disk. */
-  private static final int THREADS = 256;
+  /** So many share a file of the outbox, and its syncs. */
+  private static final int GROUP_SIZE = 64;
+  /** More would only queue for the folder, and leave more orders to expire after a kill. */
+  private static final int STARTERS = 6;
+  /** These also ask about repeats and make vetoes, within a credential's 256 open calls. */
+  private static final int WAITERS = 64;
+
+  interface Starter<T> {
+    Settlement start(T item, Outbox.Group group)
+        throws NoReceiptException, IOException, InterruptedException;
+  }
+
+  /** Without it, every few transactions would wait out a dead network anew, for hours in all. */
+  private static final class Breaker {
+    private static final Status GAVE_UP = Status.pending("the network does not answer");
+
+    private final AtomicInteger failuresInARow = new AtomicInteger();
+
+    <T> Starter<T> guard(Starter<T> starter) {
+      return (item, group) -> isOpen() ? Settlement.ended(GAVE_UP) : starter.start(item, group);
+    }
+
+    Settlement guard(Settlement settlement) {
+      return () -> isOpen() ? GAVE_UP : count(settlement);
+    }
+
+    private Status count(Settlement settlement)
+        throws NoReceiptException, IOException, InterruptedException {
+      try {
+        Status status = settlement.await();
+        failuresInARow.set(0);
+        return status;
+      } catch (NoReceiptException.Unknown | UnavailableException failure) {
+        failuresInARow.incrementAndGet();
+        throw failure;
+      }
+    }
+
+    private boolean isOpen() {
+      return failuresInARow.get() >= WAITERS;
+    }
+  }
 
   /** How long the first of {@code count} may wait to share a request: 0.2 ms for each, up to 1,000. */
   Duration linger(int count) {
@@ -32,7 +78,7 @@ record Batch(int atOnce) {
   }
 
   /** Those with the same key are settled one after another, in their order. */
-  <T> List<Status> settle(List<T> items, Function<T, ?> key, Function<T, Settlement.Start> start)
+  <T> List<Status> settle(Outbox outbox, List<T> items, Function<T, ?> key, Starter<T> starter)
       throws InterruptedException {
     var rounds = new ArrayList<List<Integer>>();
     var counts = new HashMap<Object, Integer>();
@@ -45,30 +91,28 @@ record Batch(int atOnce) {
     }
     var statuses = new Status[items.size()];
     for (List<Integer> round : rounds) {
-      var ended = settle(round.stream().map(items::get).map(start).toList()).iterator();
+      var ended = settle(outbox, round.stream().map(items::get).toList(), starter).iterator();
       round.forEach(index -> statuses[index] = ended.next());
     }
     return Arrays.asList(statuses);
   }
 
-  private List<Status> settle(List<Settlement.Start> starts) throws InterruptedException {
-    ExecutorService starters = Executors.newFixedThreadPool(Math.min(atOnce, THREADS));
-    ExecutorService waiters = Executors.newFixedThreadPool(Math.min(atOnce, THREADS));
+  private <T> List<Status> settle(Outbox outbox, List<T> items, Starter<T> starter)
+      throws InterruptedException {
+    ExecutorService starters = Executors.newFixedThreadPool(STARTERS);
+    ExecutorService waiters = Executors.newFixedThreadPool(WAITERS);
     var room = new Semaphore(atOnce);
+    var breaker = new Breaker();
     var endings = new ArrayList<Future<Status>>();
+    int size = Math.min(atOnce, GROUP_SIZE);
     try {
-      for (Settlement.Start start : starts) {
-        room.acquire();
-        Future<Settlement> started = starters.submit(() -> Settlement.of(start));
-        Callable<Status> ending =
-            () -> {
-              try {
-                return started.get().status();
-              } finally {
-                room.release();
-              }
-            };
-        endings.add(waiters.submit(ending));
+      for (int from = 0; from < items.size(); from += size) {
+        List<T> group = items.subList(from, Math.min(from + size, items.size()));
+        room.acquire(group.size());
+        Future<List<Settlement>> started = starters.submit(() -> start(outbox, group, breaker.guard(starter)));
+        for (int place : IntStream.range(0, group.size()).toArray()) {
+          endings.add(waiters.submit(() -> await(started, place, room, breaker)));
+        }
       }
       var statuses = new ArrayList<Status>();
       for (Future<Status> ending : endings) {
@@ -80,6 +124,31 @@ record Batch(int atOnce) {
     } finally {
       starters.shutdownNow();
       waiters.shutdownNow();
+    }
+  }
+
+  private static <T> List<Settlement> start(Outbox outbox, List<T> items, Starter<T> starter)
+      throws InterruptedException {
+    Outbox.Group group = outbox.group();
+    var settlements = new ArrayList<Settlement>();
+    for (T item : items) {
+      settlements.add(Settlement.of(() -> starter.start(item, group)));
+    }
+    try {
+      group.start();
+      return settlements;
+    } catch (IOException error) {
+      return Collections.nCopies(items.size(), Settlement.ended(Status.of(error)));
+    }
+  }
+
+  private static Status await(
+      Future<List<Settlement>> started, int place, Semaphore room, Breaker breaker)
+      throws ExecutionException, InterruptedException {
+    try {
+      return breaker.guard(started.get().get(place)).status();
+    } finally {
+      room.release();
     }
   }
 }

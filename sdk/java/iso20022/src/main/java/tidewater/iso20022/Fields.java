@@ -47,10 +47,10 @@ final class Fields {
               FinInstnId: BIC BICFI ClrSysMmbId LEI Nm PstlAdr Othr;
               DbtrAcct: Id Tp Ccy Nm Prxy;
               CdtrAcct: Id Tp Ccy Nm Prxy;
-              Dbtr: Nm PstlAdr Id CtryOfRes CtctDtls Pty Agt;
-              Cdtr: Nm PstlAdr Id CtryOfRes CtctDtls Pty Agt;
-              UltmtDbtr: Nm PstlAdr Id CtryOfRes CtctDtls Pty Agt;
-              UltmtCdtr: Nm PstlAdr Id CtryOfRes CtctDtls Pty Agt;
+              Dbtr: Nm PstlAdr Id CtryOfRes CtctDtls;
+              Cdtr: Nm PstlAdr Id CtryOfRes CtctDtls;
+              UltmtDbtr: Nm PstlAdr Id CtryOfRes CtctDtls;
+              UltmtCdtr: Nm PstlAdr Id CtryOfRes CtctDtls;
               RmtInf: Ustrd Strd"""
                   .split(";\\s*"))
           .map(rule -> List.of(rule.split(":?\\s+")))
@@ -71,7 +71,10 @@ final class Fields {
     List<String> names = childrenOf(part.name());
     if (names != null) {
       part.checkSequence(names);
-      part.children().forEach(Fields::check);
+      // The parties of a return have another form, and only inform.
+      if (!part.name().equals("RtrChain")) {
+        part.children().forEach(Fields::check);
+      }
     }
   }
 }

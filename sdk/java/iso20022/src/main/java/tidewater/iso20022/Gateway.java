@@ -1,6 +1,8 @@
 package tidewater.iso20022;
 
 import java.io.IOException;
+import java.io.PrintStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.DateTimeException;
 import java.time.LocalDate;
@@ -29,42 +31,64 @@ public final class Gateway {
     T read() throws IOException, InterruptedException;
   }
 
-  private Gateway() {}
+  private static final class BadInput extends RuntimeException {
+    BadInput(String message) {
+      super(message);
+    }
+  }
+
+  private final Path base;
+  private final PrintStream out;
+  private final PrintStream err;
+
+  /** Paths start from {@code base}. */
+  Gateway(Path base, PrintStream out, PrintStream err) {
+    this.base = base;
+    this.out = out;
+    this.err = err;
+  }
 
   public static void main(String[] arguments) throws InterruptedException {
-    List<String> words = List.of(arguments);
+    System.exit(new Gateway(Path.of(""), System.out, System.err).run(List.of(arguments)));
+  }
+
+  /** Gives the exit code. */
+  int run(List<String> words) throws InterruptedException {
     boolean isStatement = words.indexOf("--statement") == 1;
-    if (!(isStatement ? List.of(4, 5) : List.of(2)).contains(words.size())) {
-      System.err.println(USAGE);
-      System.exit(EXIT_USAGE);
-    }
     try {
+      if (!(isStatement ? List.of(4, 5) : List.of(2)).contains(words.size())) {
+        throw new BadInput(USAGE);
+      }
       String unusable = "the settings in " + words.get(0) + " cannot be used";
-      Setup setup = orExit(unusable, () -> Setup.read(Path.of(words.get(0))));
-      Batch batch = orExit(unusable, setup::batch);
-      Bank bank = orExit(unusable, setup::bank);
-      boolean isDone =
-          isStatement
-              ? statement(bank, words.subList(2, words.size()))
-              : settle(bank, batch, Path.of(words.get(1)));
-      System.exit(isDone ? 0 : EXIT_PENDING);
-    } catch (TidewaterException error) {
-      System.err.println(error.getMessage());
-      System.exit(EXIT_PENDING);
+      Setup setup = orComplain(unusable, () -> Setup.read(base, base.resolve(words.get(0))));
+      Batch batch = orComplain(unusable, setup::batch);
+      Bank bank = orComplain(unusable, () -> setup.bank(err));
+      try {
+        boolean isDone =
+            isStatement
+                ? statement(bank, words.subList(2, words.size()))
+                : settle(bank, batch, base.resolve(words.get(1)));
+        return isDone ? 0 : EXIT_PENDING;
+      } finally {
+        bank.client().close();
+      }
+    } catch (BadInput | TidewaterException error) {
+      err.println(error.getMessage());
+      return error instanceof BadInput ? EXIT_USAGE : EXIT_PENDING;
     }
   }
 
   /** A report that could not be written, as on a full disk, must be asked for again too. */
-  private static boolean settle(Bank bank, Batch batch, Path file) throws InterruptedException {
+  private boolean settle(Bank bank, Batch batch, Path file) throws InterruptedException {
     String unusable = file + " is not a pacs.008 or pacs.004 that can be paid";
-    Message message = orExit(unusable, () -> Message.read(file));
+    Message message = orComplain(unusable, () -> Message.read(file));
     List<Part> transactions = message.transactions();
     bank.client().linger(batch.linger(transactions.size()));
     List<Status> statuses =
         message.isReturn()
-            ? Returns.settle(bank, batch, orExit(unusable, message::returns))
+            ? Returns.settle(bank, batch, orComplain(unusable, message::returns))
             : bank.settle(batch, transactions);
-    var report = new Output(System.out, "pacs.002.001.10", "FIToFIPmtStsRpt");
+    var report = new Output(out, "pacs.002.001.10", "FIToFIPmtStsRpt");
     report.begin("OrgnlGrpInfAndSts").put("OrgnlMsgId", message.id());
     report.put("OrgnlMsgNmId", message.kind()).end();
     var log = new StringBuilder();
@@ -73,17 +97,17 @@ public final class Gateway {
       log.append(status.code() + " " + status.detail() + "\n");
       status.print(report, transactions.get(index));
     }
-    System.err.print(log);
+    err.print(log);
     boolean isWritten = report.finish();
     try {
       bank.outbox().saveDebits();
     } catch (IOException | TidewaterException error) {
-      System.err.println("the next run will take longer to begin: " + error.getMessage());
+      err.println("the next run will take longer to begin: " + error.getMessage());
     }
     return isWritten && statuses.stream().noneMatch(Status::isPending);
   }
 
-  private static boolean statement(Bank bank, List<String> words) throws InterruptedException {
+  private boolean statement(Bank bank, List<String> words) throws InterruptedException {
     Input<DayStatement> day =
         () ->
             DayStatement.read(
@@ -92,16 +116,14 @@ public final class Gateway {
                 words.get(0),
                 LocalDate.parse(words.get(1)),
                 words.size() > 2 ? ZoneId.of(words.get(2)) : ZoneOffset.UTC);
-    return orExit("there is no such statement", day).print(System.out);
+    return orComplain("there is no such statement", day).print(out);
   }
 
-  private static <T> T orExit(String complaint, Input<T> input) throws InterruptedException {
+  private static <T> T orComplain(String complaint, Input<T> input) throws InterruptedException {
     try {
       return input.read();
-    } catch (IllegalArgumentException | DateTimeException | IOException error) {
-      System.err.println(complaint + ": " + (error instanceof IOException ? error : error.getMessage()));
-      System.exit(EXIT_USAGE);
-      throw new AssertionError("it has exited", error);
+    } catch (IllegalArgumentException | DateTimeException | UncheckedIOException | IOException error) {
+      throw new BadInput(complaint + ": " + (error instanceof IOException ? error : error.getMessage()));
     }
   }
 }

@@ -63,7 +63,7 @@ record Pairing(Path folder, Bytes network, Address wallet, Memo memos) {
       for (Path path : paths) {
         Order order;
         try {
-          order = Transfer.parse(new String(Files.readAllBytes(path))).order();
+          order = Transfer.parse(new String(Files.readAllBytes(path)).split("\n", 2)[0]).order();
         } catch (IllegalArgumentException damaged) {
           continue; // That holds up only its own UETR.
         }

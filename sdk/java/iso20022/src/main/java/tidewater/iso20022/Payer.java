@@ -1,5 +1,6 @@
 package tidewater.iso20022;
 
+import java.io.PrintStream;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
@@ -33,14 +34,16 @@ final class Payer {
   private final Client client;
   private final Wallet wallet;
   private final Optional<Provider> provider;
+  private final PrintStream log;
   /** Who signs for each route. To ask takes several round trips, so one answer serves a message. */
   private final Map<List<Leg>, Future<Order>> drafts = new ConcurrentHashMap<>();
   private String heldCurrency;
 
-  Payer(Client client, Wallet wallet, Optional<Provider> provider) {
+  Payer(Client client, Wallet wallet, Optional<Provider> provider, PrintStream log) {
     this.client = client;
     this.wallet = wallet;
     this.provider = provider;
+    this.log = log;
   }
 
   Address address() {
@@ -87,12 +90,12 @@ final class Payer {
       throw new CancellationException("its time is running out");
     }
     Transfer ours = unsigned.signedBy(wallet.signer());
-    System.err.println(unsigned.order().reference() + " signed by the bank");
+    log.println(unsigned.order().reference() + " signed by the bank");
     if (unsigned.order().action().legs().size() == 1) {
       return ours;
     }
     Transfer complete = Transfer.parse(provider.orElseThrow().cosign(ours.toString()));
-    System.err.println(unsigned.order().reference() + " signed by the provider");
+    log.println(unsigned.order().reference() + " signed by the provider");
     return complete;
   }
 
@@ -117,7 +120,6 @@ final class Payer {
     try {
       return shared.get();
     } catch (ExecutionException failure) {
-      drafts.remove(route, shared);
       if (failure.getCause() instanceof RuntimeException cause) {
         throw cause;
       }

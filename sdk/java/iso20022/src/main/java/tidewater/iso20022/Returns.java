@@ -68,7 +68,7 @@ final class Returns {
     } catch (TidewaterException error) {
       return Collections.nCopies(all.size(), Status.pending(error.getMessage()));
     }
-    return batch.settle(all, Return::original, it -> () -> returns.start(it));
+    return batch.settle(bank.outbox(), all, Return::original, (it, group) -> returns.start(it));
   }
 
   /** A statement that shows a payment also shows all its returns so far, however old they are. */

@@ -42,6 +42,7 @@ interface Settlement {
     } catch (NoReceiptException
         | TidewaterException
         | UncheckedIOException
+        | IllegalArgumentException
         | CancellationException
         | Provider.Declined doubt) {
       // A provider that declines holds our signature, and can still submit. If a payment expires,

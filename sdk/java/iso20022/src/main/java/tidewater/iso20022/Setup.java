@@ -3,6 +3,7 @@ package tidewater.iso20022;
 import static tidewater.iso20022.Part.check;
 
 import java.io.IOException;
+import java.io.PrintStream;
 import java.io.StringReader;
 import java.math.BigDecimal;
 import java.net.URI;
@@ -25,33 +26,34 @@ import tidewater.Outbox;
 import tidewater.Wallet;
 
 /** The gateway's settings. One that is missing or cannot be read is an IllegalArgumentException. */
-record Setup(Properties settings) {
+record Setup(Properties settings, Path base) {
   private static final String BANK_PREFIX = "bank.";
   private static final String COUNT = "0*[1-9][0-9]{0,8}";
 
-  static Setup read(Path file) throws IOException {
+  /** Their paths start from {@code base}. */
+  static Setup read(Path base, Path file) throws IOException {
     var settings = new Properties();
     // Some editors put a byte order mark in front.
     settings.load(new StringReader(Files.readString(file).replaceFirst("^\ufeff", "")));
-    return new Setup(settings);
+    return new Setup(settings, base);
   }
 
-  Bank bank() throws IOException, InterruptedException {
-    var genesis = Genesis.load(Path.of(get("genesis")));
+  Bank bank(PrintStream log) throws IOException, InterruptedException {
+    var genesis = Genesis.load(base.resolve(get("genesis")));
     var client = new Client(new Epochs(genesis), Options.DEFAULT.withEndpoints(ownValidator(genesis)));
-    var wallet = Wallet.load(Path.of(get("key")));
+    var wallet = Wallet.load(base.resolve(get("key")));
     client.readAs(wallet);
     if (settings.containsKey("pass")) {
       client.showPass(get("pass"));
     }
-    Path folder = Path.of(get("outbox"));
+    Path folder = base.resolve(get("outbox"));
     Bytes network = client.genesis().network();
     var bic = Optional.of("bic").filter(settings::containsKey);
     return new Bank(
         client,
         new Outbox(client, folder),
         new Rejections(folder, network),
-        new Payer(client, wallet, provider(client)),
+        new Payer(client, wallet, provider(client), log),
         bic.map(name -> Bic.of(get(name, Agent.NAME, "BANKUS33XXX"))),
         banks(),
         new Memo(get("salt")));
@@ -79,7 +81,7 @@ record Setup(Properties settings) {
     }
     return Optional.of(
         new Provider(
-            Wallet.load(Path.of(get("provider.key"))),
+            Wallet.load(base.resolve(get("provider.key"))),
             client.currency(get("provider.buys")),
             client.currency(get("provider.sells")),
             new BigDecimal(get("provider.rate", "[0-9]*\\.?[0-9]+", "17.05")),
@@ -92,8 +94,8 @@ record Setup(Properties settings) {
     for (String name : settings.stringPropertyNames()) {
       if (name.startsWith(BANK_PREFIX)) {
         String value = get(name);
-        boolean isFile = Files.exists(Path.of(value));
-        Address address = isFile ? Wallet.load(Path.of(value)).address() : Address.parse(value);
+        boolean isFile = Files.exists(base.resolve(value));
+        Address address = isFile ? Wallet.load(base.resolve(value)).address() : Address.parse(value);
         String bank = Bic.of(name.substring(BANK_PREFIX.length()));
         check(bank.matches(Agent.NAME), "the setting " + name + " does not end in a BIC, or in SCHEME.ID");
         check(banks.computeIfAbsent(bank, it -> address).equals(address), "they give two wallets for " + bank);

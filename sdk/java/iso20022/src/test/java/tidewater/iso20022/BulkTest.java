@@ -1,0 +1,46 @@
+package tidewater.iso20022;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class BulkTest extends GatewayFixture {
+  /** So the orders that a kill leaves behind are still alive when the copies meet them. */
+  private static final String LONG_QUOTES = "\nprovider.quote_seconds = 55";
+
+  @Test
+  void eachOfThousandsIsPaidOnceAcrossKillsALostOutboxAndSeveralCopies() throws Exception {
+    var uetrs = Stream.generate(() -> UUID.randomUUID().toString()).limit(3000).toList();
+    var transactions = new ArrayList<String>();
+    for (String uetr : uetrs) {
+      transactions.add(transaction(uetr).replace("25.00", "2.00"));
+    }
+    long before = balance(alice, "USD");
+    for (String settings : List.of("17.10\noutbox = lost", "17.05")) {
+      Process gateway = start(settings + LONG_QUOTES, transactions);
+      var signed = gateway.errorReader().lines().filter(it -> it.endsWith("by the provider"));
+      assertEquals(1100, signed.limit(1100).count(), "it ended too soon");
+      assertEquals(KILLED, gateway.destroyForcibly().waitFor());
+    }
+    var copies = new ArrayList<Callable<List<String>>>();
+    for (String settings : List.of("17.05", "17.05", "17.20\noutbox = rival")) {
+      String output = "out-" + copies.size();
+      copies.add(() -> run(settings + LONG_QUOTES, output, "in.xml"));
+    }
+    for (List<String> statuses : together(copies)) {
+      assertTrue(statuses.stream().noneMatch(it -> it.startsWith("RJCT")));
+    }
+    assertEquals(Collections.nCopies(uetrs.size(), "ACSC NARR"), run("17.05" + LONG_QUOTES, transactions));
+
+    var paid = pesos().lines().stream().map(it -> it.record().transfer().order().reference());
+    assertEquals(uetrs.stream().sorted().toList(), paid.map(Object::toString).sorted().toList());
+    assertEquals(before - 2_00L * uetrs.size(), balance(alice, "USD"));
+  }
+}

@@ -1,0 +1,112 @@
+package tidewater.iso20022;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import com.prowidesoftware.swift.model.mx.MxPacs00200110;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import tidewater.Localnet;
+import tidewater.NetworkTest;
+import tidewater.Statement;
+
+/** Runs the gateway on a real network. */
+abstract class GatewayFixture extends NetworkTest {
+  static final Path EXAMPLE = Localnet.ROOT.resolve("sdk/java/iso20022");
+  static final String UETR = "8a562c67-ca16-48ba-b074-65581be6f011";
+  static final String BIC = "BANKMXMMXXX";
+  static final int KILLED = 128 + 9;
+
+  static String sample() throws Exception {
+    return Files.readString(EXAMPLE.resolve("pacs.008.xml"));
+  }
+
+  static String transaction(String uetr) throws Exception {
+    String xml = sample().replace(UETR, uetr);
+    return xml.substring(xml.indexOf("<CdtTrfTxInf>"), xml.indexOf("</FIToFICstmrCdtTrf>"));
+  }
+
+  static String message(List<String> transactions) throws Exception {
+    String message = sample().replace(transaction(UETR), String.join("", transactions));
+    return message.replace("<NbOfTxs>1<", "<NbOfTxs>" + transactions.size() + "<");
+  }
+
+  static String another() throws Exception {
+    return transaction(UUID.randomUUID().toString());
+  }
+
+  Process start(String rate, List<String> transactions) throws Exception {
+    return start(rate, message(transactions));
+  }
+
+  Process start(String rate, String message) throws Exception {
+    Files.writeString(folder.resolve("in.xml"), message);
+    return launch(rate, "out.xml", "in.xml");
+  }
+
+  /** More settings may follow the {@code rate}, each on a line of its own. */
+  private String settings(String rate, String output) throws Exception {
+    String settings = Files.readString(EXAMPLE.resolve("gateway.properties"));
+    // As some editors save it, with a byte order mark before the first key.
+    settings = "\ufeff" + settings.substring(settings.indexOf("genesis ="));
+    Files.writeString(folder.resolve(output + ".settings"), settings.replace("17.05", rate));
+    return output + ".settings";
+  }
+
+  Process launch(String rate, String output, String... arguments) throws Exception {
+    String java = ProcessHandle.current().info().command().orElseThrow();
+    String classes = System.getProperty("java.class.path");
+    var command = new ArrayList<>(List.of(java, "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"));
+    command.addAll(List.of("-cp", classes, Gateway.class.getName(), settings(rate, output)));
+    command.addAll(List.of(arguments));
+    return new ProcessBuilder(command)
+        .directory(folder.toFile())
+        .redirectOutput(folder.resolve(output).toFile())
+        .start();
+  }
+
+  /** Each transaction's status and reason, from the pacs.002. */
+  List<String> run(String rate, List<String> transactions) throws Exception {
+    return run(rate, message(transactions));
+  }
+
+  List<String> run(String rate, String message) throws Exception {
+    Files.writeString(folder.resolve("in.xml"), message);
+    return run(rate, "out.xml", "in.xml");
+  }
+
+  /** In this process, whose code is compiled already. Runs share nothing but the disk. */
+  List<String> run(String rate, String output, String input) throws Exception {
+    var log = new ByteArrayOutputStream();
+    try (var out = new PrintStream(folder.resolve(output).toFile())) {
+      int code = new Gateway(folder, out, new PrintStream(log)).run(List.of(settings(rate, output), input));
+      assertEquals(log.toString().contains("PDNG") ? Gateway.EXIT_PENDING : 0, code, log::toString);
+    }
+    var report = MxPacs00200110.parse(Files.readString(folder.resolve(output)));
+    return report.getFIToFIPmtStsRpt().getTxInfAndSts().stream()
+        .map(it -> it.getTxSts() + " " + it.getStsRsnInf().get(0).getRsn().getCd())
+        .toList();
+  }
+
+  static <T> List<T> together(List<Callable<T>> tasks) throws Exception {
+    var threads = Executors.newCachedThreadPool();
+    var results = new ArrayList<T>();
+    for (Future<T> result : threads.invokeAll(tasks)) {
+      results.add(result.get());
+    }
+    threads.shutdown();
+    return results;
+  }
+
+  Statement pesos() throws Exception {
+    return client.statement(network.wallet("maria").address(), "MXN", Instant.EPOCH, Instant.MAX);
+  }
+}

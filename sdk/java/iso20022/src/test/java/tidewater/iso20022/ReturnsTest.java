@@ -1,0 +1,117 @@
+package tidewater.iso20022;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.prowidesoftware.swift.model.mx.MxCamt05300108;
+import java.nio.file.Files;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tidewater.Amount;
+import tidewater.Order;
+import tidewater.Reference;
+import tidewater.Wallet;
+
+/** Bob's bank gives back what Alice's has paid. */
+class ReturnsTest extends GatewayFixture {
+  private static final String BOBS =
+      """
+      0.05
+      bic = BANKMXMMXXX
+      key = localnet/wallets/bob.key
+      outbox = bobs
+      provider.buys = MXN
+      provider.sells = USD
+      bank.BANKUS33 = localnet/wallets/alice.key""";
+  private static final String TO_BOB = "17.05\nbank.BANKMXMMXXX = localnet/wallets/bob.key";
+
+  /** Each part is an id and an amount. */
+  private static String returns(String... parts) throws Exception {
+    String xml = Files.readString(EXAMPLE.resolve("pacs.004.xml"));
+    String one = xml.substring(xml.indexOf("<TxInf>"), xml.indexOf("</PmtRtr>"));
+    String all =
+        Stream.of(parts)
+            .map(it -> one.replace("RETURN-1", it.split(" ")[0]).replace("100.00", it.split(" ")[1]))
+            .collect(Collectors.joining());
+    return xml.replace(one, all).replace("<NbOfTxs>1", "<NbOfTxs>" + parts.length);
+  }
+
+  private void pay(Wallet from, Wallet to, Amount amount) throws Exception {
+    Order order = client.order(from, to.address(), amount).withReference(Reference.of(UETR));
+    assertTrue(client.submit(order.signedBy(from.signer())).isApplied());
+  }
+
+  @Test
+  void returnsAreCappedAtTheOriginalAndShowInTheStatement() throws Exception {
+    assertEquals(List.of("PDNG NARR"), run(BOBS, returns("a 400")));
+    var payments = List.of(transaction(UETR), another().replace("BANKMXMM", "NOBANKXX"));
+    assertEquals(List.of("ACSC NARR", "RJCT NARR"), run(TO_BOB, payments));
+    // A stranger's payment under the same UETR raises no cap.
+    pay(network.wallet("provider"), bob, new Amount("MXN", 1000_00));
+    String message = returns("a 400", "a 400.00", "a 20", "b 26.26", "c 20");
+    assertEquals(List.of("ACSC NARR", "ACSC NARR", "RJCT AM05", "RJCT AM09", "ACSC NARR"), run(BOBS, message));
+    assertEquals(
+        List.of("RJCT AM09", "ACSC NARR", "ACSC NARR", "RJCT AM09"),
+        run(BOBS + "\noutbox = new\nsalt = new", returns("d 6.26", "c 20", "e 6.25", "f 0.20")));
+    assertEquals(1000_00, balance(bob, "MXN"));
+
+    // It is about noon there, so the day holds all of this test.
+    var zone = ZoneOffset.ofHours(12 - OffsetDateTime.now(ZoneOffset.UTC).getHour());
+    String day = LocalDate.now(zone).toString();
+    assertEquals(0, launch("1", "day.xml", "--statement", "USD", day, zone.toString()).waitFor());
+    var report = MxCamt05300108.parse(Files.readString(folder.resolve("day.xml")));
+    var statement = report.getBkToCstmrStmt().getStmt().get(0);
+    var rows = new ArrayList<String>();
+    statement.getBal().forEach(it -> rows.add(it.getTp().getCdOrPrtry().getCd() + " " + it.getAmt().getValue()));
+    for (var entry : statement.getNtry()) {
+      var details = entry.getNtryDtls().get(0).getTxDtls().get(0);
+      String reason = details.getRtrInf() == null ? "" : " " + details.getRtrInf().getRsn().getCd();
+      rows.add(entry.getCdtDbtInd() + " " + entry.getAmt().getValue() + " " + details.getRefs().getUETR() + reason);
+    }
+    var expected = new ArrayList<>(List.of("OPBD 1000000.00", "ITBD 999971.31", "DBIT 25.00 null"));
+    expected.add("DBIT 25.00 " + UETR);
+    Stream.of("20.00", "1.00", "0.31").forEach(it -> expected.add("CRDT " + it + " " + UETR + " AC04"));
+    assertEquals(expected, rows);
+  }
+
+  @Test
+  void copiesWithOutboxesOfTheirOwnKeepToOneCap() throws Exception {
+    pay(alice, bob, cents(10_00));
+    var copies = new ArrayList<Callable<List<String>>>();
+    for (String name : List.of("x", "y")) {
+      var parts = IntStream.range(0, 8).mapToObj(it -> (it == 0 ? "shared" : name + it) + " 1");
+      Files.writeString(folder.resolve(name), returns(parts.toArray(String[]::new)).replace("MXN", "USD"));
+      String output = name + ".xml";
+      copies.add(() -> run(BOBS + "\noutbox = of-" + name, output, name));
+    }
+    var statuses = together(copies).stream().flatMap(List::stream).toList();
+    assertEquals(11, Collections.frequency(statuses, "ACSC NARR"), "both report the shared one");
+    assertEquals(5, Collections.frequency(statuses, "RJCT AM09"));
+    assertEquals(BOBS_BALANCE, balance(bob, "USD"));
+  }
+
+  @Test
+  void aReturnThatCannotBePaidYetStaysOwed() throws Exception {
+    pay(alice, bob, cents(100_00));
+    pay(bob, network.wallet("carol"), cents(BOBS_BALANCE + 50_00));
+    String message = returns("a 90", "b 10").replace("MXN", "USD");
+    String later = "<IntrBkSttlmDt>2999-01-01</IntrBkSttlmDt><SttlmInf>";
+    assertEquals(List.of("PDNG NARR", "PDNG NARR"), run(BOBS, message.replace("<SttlmInf>", later)));
+    String unread = message.replace("<RtrRsnInf>", "<CompstnAmt Ccy='USD'>1</CompstnAmt><RtrRsnInf>");
+    assertEquals(Gateway.EXIT_USAGE, start(BOBS, unread).waitFor());
+    assertEquals(50_00, balance(bob, "USD"));
+    assertEquals(List.of("PDNG NARR", "ACSC NARR"), run(BOBS, message));
+    pay(network.wallet("carol"), bob, cents(100_00));
+    assertEquals(List.of("ACSC NARR", "ACSC NARR"), run(BOBS, message));
+    assertEquals(50_00, balance(bob, "USD"));
+  }
+}
