@@ -8,10 +8,12 @@ import static org.junit.jupiter.api.Assertions.fail;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 
@@ -145,5 +147,38 @@ class OutboxTest extends NetworkTest {
     Executable arrival = () -> assertTrue(client.submit(inFlight.get()).isApplied());
     assertEquals(inFlight.get().id(), pay("new", "R", cents(7), signingAfter(arrival)).id());
     assertEquals(BOBS_BALANCE + 7, balance(bob, "USD"));
+  }
+
+  @Test
+  void aGroupPaysEachReferenceOnceAndSavesItsDebits() throws Exception {
+    Path path = folder.resolve("outbox");
+    var outbox = new Outbox(client, path);
+    UnaryOperator<Transfer> sign = it -> it.signedBy(alice.signer());
+    List<Order> orders = Stream.generate(() -> aliceToBob(1).order()).limit(150).toList();
+    Outbox.Group group = outbox.group();
+    var started = new ArrayList<Outbox.Started>();
+    for (Order order : orders) {
+      started.add(group.add(order, sign));
+    }
+    Outbox.Started repeat = group.add(orders.get(7), sign);
+    Order other = aliceToBob(2).order().withReference(orders.get(8).reference());
+    Outbox.Started conflict = group.add(other, NEVER);
+    group.start();
+    assertEquals(started.get(7).await().id(), repeat.await().id());
+    assertThrows(NoReceiptException.ReferenceInUse.class, conflict::await);
+    for (Outbox.Started each : started) {
+      assertTrue(each.await().isApplied());
+    }
+    outbox.saveDebits();
+    String name = network.genesis.network() + "-" + alice.address() + "-paid";
+    String paid = Files.readString(path.resolve(name));
+    assertTrue(orders.stream().allMatch(it -> paid.contains(it.reference().bytes().toString())));
+
+    // A rival's debit has no receipt here, so the count shows that the statement must be read.
+    assertTrue(outbox.submit(aliceToBob(1).order(), sign).isApplied());
+    Receipt rivals = pay("rival", "INV-1", cents(1), sign);
+    assertEquals(rivals.id(), outbox.find(alice.address(), Reference.of("INV-1")).orElseThrow().id());
+    assertEquals(started.get(9).await().id(), new Outbox(client, path).submit(orders.get(9), NEVER).id());
+    assertEquals(BOBS_BALANCE + 152, balance(bob, "USD"));
   }
 }
