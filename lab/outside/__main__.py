@@ -49,6 +49,7 @@ MUST_BE_SEEN = [
     "newest statement pages",
     "old disks that said that they forgot",
     *(f"effects of lies to SDKs in {it}" for it in LIES),
+    *(f"effects of false pages for the {sdk} SDK" for sdk in COMMANDS),
     *(
         f"{sdk} SDK, {whom}: {status}"
         for sdk in COMMANDS

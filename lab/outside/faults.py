@@ -7,7 +7,7 @@ import shutil
 import signal
 
 from formats import address
-from impostor import Impostor
+from impostor import LIES, Impostor
 from judge import compact
 from network import ADMIN
 from record import now
@@ -219,8 +219,19 @@ class Faults:
         for node in self.clients.liars:
             liars.append({"member": members[node]["governance_key"], "url": impostor.url(node)})
         await asyncio.gather(*(it.question_liars(liars, rounds=8) for it in self.clients.banks))
+        await self.lie_only_in_statements(impostor, liars)
         self.record("effects", counts=impostor.told)
         await impostor.runner.cleanup()
+
+    async def lie_only_in_statements(self, impostor, liars):
+        """A statement begins with a balance, and an SDK asks no page of whoever lied about that."""
+        self.network.strike([], [])
+        impostor.lies = {"statement": LIES["statement"]}
+        for bank in self.clients.banks:
+            impostor.false_answers = 0
+            await bank.ask_for_statements(liars, count=12)
+            impostor.told[f"false pages for the {bank.sdk} SDK"] = impostor.false_answers
+        self.network.strike(["lie-to-clients"], self.clients.liars)
 
     async def propose(self, name, command, signers):
         await self.network.must(f"governance {command} --out {name}.json")

@@ -68,6 +68,7 @@ class Impostor:
     def __init__(self, network):
         self.network, self.first_answers, self.told = network, {}, Counter()
         self.random, self.runner = random.Random(0), web.ServerRunner(web.Server(self.serve))
+        self.lies, self.false_answers = LIES, 0
 
     async def start(self):
         await self.runner.setup()
@@ -82,10 +83,11 @@ class Impostor:
         event = await self.network.call(int(node), f"/{path}", sent, timeout_s=10)
         kind = "lookup" if "/transfers/" in request.path else request.path.rsplit("/", 1)[1]
         body = event["body"]
-        if event["status"] == 200 and kind in LIES:
+        if event["status"] == 200 and kind in self.lies:
             first = self.first_answers.setdefault(kind, body)
             if lie := self.random.choice([None, *LIES[kind]]):
                 body = lie(body, first)
+                self.false_answers += body != event["body"]
                 self.told[f"lies to SDKs in {kind}"] += 1
         if isinstance(body, str):
             return web.Response(text=body, status=event["status"], content_type="application/json")

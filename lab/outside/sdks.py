@@ -46,6 +46,11 @@ class Bank:
             for _ in range(rounds):
                 await self.ask_everything(liars)
 
+    async def ask_for_statements(self, liars, count):
+        async with self.turn:
+            for wallet in self.clients.orders.unfunded[12:][:count]:
+                await self.ask(liars, "statement", address(wallet))
+
     async def ask_everything(self, liars):
         """Both banks use the same references and one outbox, so they are rivals too."""
         clients, orders, choice = self.clients, self.clients.orders, self.clients.random.choice
