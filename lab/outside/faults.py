@@ -339,13 +339,17 @@ class Faults:
         last_deadline = max(it["deadline"] for it in self.clients.sent)
         await asyncio.sleep((last_deadline - now()) / 1e6 + 1)
         audit = asyncio.create_task(self.network.command("audit --validator 0", kill_after_s=90))
-        await asyncio.gather(*map(self.read_all_from, self.everyone))
+        logs = await asyncio.gather(*map(self.read_all_from, self.everyone))
+        # This blocks for seconds, which would count against any call that was still open.
+        self.record("log", entries=logs[0])
+        for node, log in zip(self.everyone, logs, strict=True):
+            digest = hashlib.sha256(repr(log).encode()).hexdigest()
+            self.record("digest", node=node, length=len(log), digest=digest)
         code, output, errors = await audit
         self.record("audit", code=code, output=output + errors)
 
     async def read_all_from(self, node):
-        """One log goes into the record whole, and the others as a hash."""
-        call, log, digest, began = self.network.call, [], hashlib.sha256(), now()
+        call, log, began = self.network.call, [], now()
         while True:
             page = await call(node, f"/v1/log?from={len(log)}&limit=1024", timeout_s=30)
             if page["status"] != 200:
@@ -358,17 +362,13 @@ class Faults:
             if not page["body"]["records"]:
                 break
             log += map(compact, page["body"]["records"])
-        for entry in log:
-            digest.update(repr(entry).encode())
-        self.record("digest", node=node, length=len(log), digest=digest.hexdigest())
-        if node == self.everyone[0]:
-            self.record("log", entries=log)
         self.record("handovers", **await call(node, "/v1/handovers", timeout_s=30))
         self.record("evidence", **await call(node, "/evidence", door=ADMIN, timeout_s=30))
         self.record_saved_evidence(node)
         random, sent = self.clients.random, self.clients.sent
         for number in random.sample(range(len(sent)), 60):
             await self.clients.look_up(node, number, is_due=True)
+        return log
 
     def record_saved_evidence(self, node):
         """`/evidence` shows only the present epoch's. The data folder has the earlier ones too."""
