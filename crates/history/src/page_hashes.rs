@@ -27,13 +27,16 @@ type Nodes = [[u8; blake3::OUT_LEN]; LANES];
 /// The hash of each whole page in `bytes`.
 pub(crate) fn of(bytes: &[u8]) -> impl Iterator<Item = Digest> {
     let platform = Platform::detect();
-    bytes.as_chunks::<PAGE>().0.chunks(LANES).flat_map(move |pages| {
+    // Fewer than four would be hashed a kB at a time, while one page alone fills four lanes.
+    let (together, alone) = bytes.as_chunks::<PAGE>().0.as_chunks::<4>();
+    let together = together.as_flattened().chunks(LANES).flat_map(move |pages| {
         let count = pages.len();
         let [first, second, third, fourth] = [0, 1, 2, 3].map(|at| leaves(platform, pages, at));
         let left = join(platform, &first[..count], &second, PARENT);
         let right = join(platform, &third[..count], &fourth, PARENT);
         join(platform, &left[..count], &right, PARENT | ROOT).into_iter().take(count).map(Digest)
-    })
+    });
+    together.chain(alone.iter().map(|page| Digest::blake3(page)))
 }
 
 fn leaves(platform: Platform, pages: &[[u8; PAGE]], at: usize) -> Nodes {

@@ -107,9 +107,10 @@ impl Selection {
             }
         }
         let skipped = self.spot.offset % GROUP_ENTRIES;
+        let ids = known.map_or_else(|| Transfer::ids(&transfers), |_| Vec::new());
         let id = |index: usize| match known {
             Some(entries) => entries[self.spot.offset - skipped + index].id,
-            None => transfers[index].id(),
+            None => ids[index],
         };
         let group = |(start, lines): (usize, &[Line])| {
             let first_position = self.spot.position - skipped as u64 + start as u64;
@@ -157,6 +158,14 @@ impl Run {
     pub fn transfer(&self, index: usize) -> Transfer {
         let bytes = self.transfers[self.skipped + index].bytes().to_vec();
         Transfer::parse(bytes.into()).expect("it was a transfer before")
+    }
+
+    /// All of them. A few share each copy, since allocating costs more than copying.
+    pub fn transfers(&self) -> impl Iterator<Item = Transfer> {
+        self.transfers[self.skipped..][..self.count].chunks(GROUP_ENTRIES).flat_map(|few| {
+            let mut copy = Vec::from_iter(few.iter().map(|it| &it.bytes()[..])).concat().into();
+            few.iter().map(move |_| Transfer::split_from(&mut copy).expect("it was one before"))
+        })
     }
 
     /// What became of a transfer, with its links to earlier movements.
