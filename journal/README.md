@@ -148,6 +148,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [A review of references that pay once, of passes, and of the connector](review-of-references-and-passes.md)
 - [A review of the late fixes](review-of-the-late-fixes.md)
 - [A review of compact rows, rolling checkpoints and joining](review-of-state.md)
+- [A review of signposts, audits in parts, refills and turns](review-of-old-history.md)
 - [Which height a client should trust](recent-balances.md)
 - [Whole addresses, in place of a search by prefix](whole-addresses.md)
 - [When the SDK sends a transfer again](sdk-failover.md)
