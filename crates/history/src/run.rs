@@ -160,14 +160,6 @@ impl Run {
         Transfer::parse(bytes.into()).expect("it was a transfer before")
     }
 
-    /// All of them. A few share each copy, since allocating costs more than copying.
-    pub fn transfers(&self) -> impl Iterator<Item = Transfer> {
-        self.transfers[self.skipped..][..self.count].chunks(GROUP_ENTRIES).flat_map(|few| {
-            let mut copy = Vec::from_iter(few.iter().map(|it| &it.bytes()[..])).concat().into();
-            few.iter().map(move |_| Transfer::split_from(&mut copy).expect("it was one before"))
-        })
-    }
-
     /// What became of a transfer, with its links to earlier movements.
     pub fn line(&self, index: usize) -> &Line {
         &self.lines[self.skipped + index]

@@ -113,11 +113,11 @@ impl Reader {
 
     pub(super) fn proven(&self, run: &Run, reading: Reading) -> Result<Vec<Entry>, ReadError> {
         let results = self.proof(run.results(), reading == Reading::Onwards)?;
-        let entry = |(index, transfer)| Entry {
-            transfer,
+        let entry = |index| Entry {
+            transfer: run.transfer(index),
             receipt: Receipt { inclusion: run.inclusion(index), results: results.clone() },
         };
-        Ok(run.transfers().enumerate().map(entry).collect())
+        Ok((0..run.count()).map(entry).collect())
     }
 
     pub(super) fn unproven(
@@ -127,9 +127,12 @@ impl Reader {
     ) -> Result<Vec<UnprovenEntry>, ReadError> {
         let results = *run.results();
         self.check_provable(&results, reading == Reading::Onwards)?;
-        let entry =
-            |(index, transfer)| UnprovenEntry { transfer, entry: run.entry(index), results };
-        Ok(run.transfers().enumerate().map(entry).collect())
+        let entry = |index| UnprovenEntry {
+            transfer: run.transfer(index),
+            entry: run.entry(index),
+            results,
+        };
+        Ok((0..run.count()).map(entry).collect())
     }
 
     /// Up to `limit` transfers that moved the wallet's money, going back in time from `cursor`,
