@@ -33,12 +33,15 @@ One stream, three runs in turn, on a busy machine:
 |---|---|---|---|---|
 | 0ee91255 | 396, 430, 399 | 2.2, 2.1, 2.2 | 318, 294, 325 | 424, 481, 490 |
 | before this review | 349, 343, 344 | 2.5, 2.6, 2.4 | 281, 261, 281 | 335, 343, 364 |
-| the same, in a later series | 375, 344, 358 | 2.3, 2.5, 2.4 | 269, 238, 259 | 319, 356, 360 |
-| now, in that series | 424, 478, 519 | 2.0, 1.8, 1.8 | 310, 283, 335 | 319, 265, 303 |
+| second series: before | 378, 340, 419 | 2.1, 2.3, 1.9 | 252, 232, 303 | 364, 386, 374 |
+| **now:** ids hashed sixteen at once, and a lone page in four lanes | 417, 388, 391 | 2.0, 2.1, 2.2 | 277, 246, 294 | 324, 323, 300 |
+| third series: before | 375, 344, 358 | 2.3, 2.5, 2.4 | 269, 238, 259 | 319, 356, 360 |
+| the same two changes, and 32 transfers share one copy | 424, 478, 519 | 2.0, 1.8, 1.8 | 310, 283, 335 | 319, 265, 303 |
 
-Ids are now hashed sixteen at once, 32 transfers share one copy, and a lone page is hashed in four lanes. We did not measure those apart.
+The hashing saves a seventh of a receipt, and is within the noise for a follower. We did not measure its two halves apart.
+Shared copies gain about a fifth, but a test demands that no transfer of a page keeps other bytes alive. We took them out again; the log of `run.rs` has them.
 
-**Both targets are still missed.** A stream reads a page and then sends it, at two thirds and one third of its CPU. Overlapping them should give about 800,000, but would double a slow follower's memory.
+**Both targets are still missed.** A stream reads a page and then sends it, at two thirds and one third of its CPU. Overlapping them should give about 650,000, but would double a slow follower's memory.
 Two fifths of a receipt's time are the API's own thread, which alone is over the target's 100 µs here.
 
 ## Left open
