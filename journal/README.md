@@ -137,6 +137,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [Who may read what](passes.md)
 - [The connector's feed](connector-feed.md)
 - [Paying through the connector, and from a file](connector-paying.md)
+- [A review of paying through the connector, and of `pay-file`](review-of-the-connector.md)
 - [Charging work to whoever asked for it](charging-for-work.md)
 - [Two processes with one key](two-processes-one-key.md)
 - [A Java SDK in plain Java](java-sdk.md)

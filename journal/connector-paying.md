@@ -47,6 +47,8 @@ Of 67 variants of a small file, 47 gave the same total, and the rest were refuse
 
 ## Limits
 
+[The review](review-of-the-connector.md) has since lifted both.
+
 A file of 100,000 rows misses its 15 s when every round trip takes 0.8 s: 16.4, 16.5 and 16.7 s. At 0.5 s it took 11.6 s, once. The likely cause is the validator's HTTP/2 window of 2 MiB,
 through which 22 MB of orders need eleven round trips. We did not try a larger one, or several streams.
 

@@ -21,7 +21,8 @@ pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A host that lost power closes no connection; only a ping finds that out.
 const PING_INTERVAL: Duration = Duration::from_secs(2);
 const PING_TIMEOUT: Duration = Duration::from_secs(20);
-const WINDOW_BYTES: u32 = 4 << 20;
+/// One call leaves a quarter of it to the others.
+const WINDOW_BYTES: u32 = 8 << 20;
 /// A validator may reach a height or an epoch a moment after others, or ask us to slow down.
 const RETRIES: usize = 10;
 
@@ -227,8 +228,8 @@ impl Address {
         let mut endpoint = transport::Endpoint::from_shared(url.to_owned())?
             .http2_keep_alive_interval(PING_INTERVAL)
             .keep_alive_timeout(PING_TIMEOUT)
-            .initial_stream_window_size(WINDOW_BYTES)
-            .initial_connection_window_size(2 * WINDOW_BYTES);
+            .initial_stream_window_size(WINDOW_BYTES / 4 * 3)
+            .initial_connection_window_size(WINDOW_BYTES);
         if endpoint.uri().scheme_str() == Some("https") {
             let tls = ClientTlsConfig::new().timeout(CONNECT_TIMEOUT);
             endpoint = endpoint.tls_config(match &self.authority {

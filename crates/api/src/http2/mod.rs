@@ -36,8 +36,8 @@ const PING_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_STREAMS: u32 = 128;
 /// Those that are open, and those that have just been cancelled or reset.
 const MAX_REMEMBERED_STREAMS: usize = 4 * MAX_STREAMS as usize;
-/// Enough for 40,000 average transfers a second over a 100 ms round trip.
-const WINDOW_BYTES: u32 = 2 << 20;
+/// Enough for 15,000 orders a second over a round trip of 0.8 s. One call leaves an eighth to the others.
+const WINDOW_BYTES: u32 = 4 << 20;
 
 pub(crate) async fn serve(
     stream: impl AsyncRead + AsyncWrite + Unpin,
@@ -47,8 +47,8 @@ pub(crate) async fn serve(
     let mut requests = Builder::new()
         .max_header_list_size(MAX_READ_BYTES as u32)
         .max_concurrent_streams(MAX_STREAMS)
-        .initial_window_size(WINDOW_BYTES)
-        .initial_connection_window_size(2 * WINDOW_BYTES)
+        .initial_window_size(WINDOW_BYTES / 8 * 7)
+        .initial_connection_window_size(WINDOW_BYTES)
         .handshake::<_, Bytes>(stream)
         .await?;
     let pings = requests.ping_pong().expect("it is taken only here");
