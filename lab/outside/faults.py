@@ -343,7 +343,7 @@ class Faults:
         # This blocks for seconds, which would count against any call that was still open.
         self.record("log", entries=logs[0])
         for node, log in zip(self.everyone, logs, strict=True):
-            digest = hashlib.sha256(repr(log).encode()).hexdigest()
+            digest = hashlib.sha256("".join(map(repr, log)).encode()).hexdigest()
             self.record("digest", node=node, length=len(log), digest=digest)
         code, output, errors = await audit
         self.record("audit", code=code, output=output + errors)
