@@ -7,7 +7,8 @@ use std::sync::{Arc, LazyLock, OnceLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{self, byte_string};
+use crate::codec::{self, Copying, byte_string};
+use crate::statements::Outline;
 use crate::time::dated;
 use crate::{
     BatchHeader, Bundle, BundleCertificate, Certificate, Certified, Committee, Digest, Height,
@@ -119,7 +120,7 @@ pub struct Block {
 enum Proofs {
     /// Only before version 3.
     Certificates(Box<[Certificate]>),
-    /// It is decoded when it is needed, since a liar can make that take far more memory.
+    /// It is decoded when it is needed, since a liar can make that take far more memory and time.
     Body { bytes: Box<[u8]>, surcharge_bytes: u32, decoded: OnceLock<Box<BlockBody>> },
 }
 
@@ -142,12 +143,21 @@ impl Block {
             return Self::new(header, Vec::new());
         }
         let stated = body.statements.sheets.iter().flat_map(|sheet| &sheet.ordered);
-        let bundled = body.bundles.iter().flat_map(Bundled::batches);
+        let (mut bytes, surcharge_bytes) = (Vec::new(), body.statements.surcharge_bytes());
+        codec::encode_into(&body, &mut bytes);
+        Self::with_encoded_body(header, bytes, &body.bundles, stated, surcharge_bytes as u32)
+    }
+
+    fn with_encoded_body<'a>(
+        header: BlockHeader,
+        bytes: Vec<u8>,
+        bundles: &'a [Bundled],
+        stated: impl IntoIterator<Item = &'a BatchHeader>,
+        surcharge_bytes: u32,
+    ) -> Self {
+        let bundled = bundles.iter().flat_map(Bundled::batches);
         let mut batches: Box<[_]> = bundled.chain(stated).copied().collect();
         batches.sort_by_key(|header| header.not_before);
-        let mut bytes = Vec::new();
-        codec::encode_into(&body, &mut bytes);
-        let surcharge_bytes = body.statements.surcharge_bytes() as u32;
         let proofs =
             Proofs::Body { bytes: bytes.into(), surcharge_bytes, decoded: OnceLock::new() };
         let proofs = Some(proofs.into());
@@ -191,7 +201,7 @@ impl Block {
         let Some(Proofs::Body { bytes, decoded, .. }) = self.proofs.as_deref() else {
             return &EMPTY_BODY;
         };
-        decoded.get_or_init(|| codec::decode(bytes).expect("it was encoded here"))
+        decoded.get_or_init(|| codec::decode(bytes).expect("it was written or outlined here"))
     }
 
     fn encoded_body(&self) -> Option<&[u8]> {
@@ -211,12 +221,13 @@ impl Block {
 
     /// Whether it keeps to the limits on a block's size.
     pub fn fits(&self, committee: &Committee) -> bool {
-        let BlockBody { bundles, statements } = self.body();
+        let Some(mut bytes) = self.encoded_body() else {
+            return self.batches.len() <= committee.parameters().block_capacity(committee.size());
+        };
         let is_short = |it: &Bundled| it.certificate.statement.batches.len() <= Bundle::MAX_BATCHES;
-        self.certificates().len() <= committee.parameters().block_capacity(committee.size())
-            && bundles.len() <= committee.size()
-            && bundles.iter().all(is_short)
-            && statements.fit(committee)
+        codec::read_list(&mut bytes)
+            .is_ok_and(|bundles| bundles.len() <= committee.size() && bundles.iter().all(is_short))
+            && Statements::fit_as_encoded(bytes, committee)
     }
 
     /// Checks that a quorum has vouched for each of its batches (P2).
@@ -302,13 +313,20 @@ impl BorshDeserialize for Block {
             return Ok(Self::new(header, codec::read_list(&mut start.chain(reader))?));
         }
         // Every block was once a proposal.
-        let reader = &mut reader.take(Lane::Control.max_message_bytes() as u64);
-        let body = BlockBody::deserialize_reader(reader)?;
+        let reader = &mut Copying {
+            reader,
+            copy: Vec::new(),
+            most_bytes: Lane::Control.max_message_bytes(),
+        };
+        let bundles: Vec<Bundled> = codec::read_list(reader)?;
+        let outline = Outline::deserialize_reader(reader)?;
         // A block that proves nothing is written as an empty one.
-        if body.bundles.is_empty() && body.statements.signatures.is_empty() {
+        if bundles.is_empty() && outline.signatures.is_empty() {
             return Err(codec::second_encoding());
         }
-        Ok(Self::with_body(header, body))
+        let (bytes, surcharge_bytes) =
+            (std::mem::take(&mut reader.copy), outline.surcharge_bytes() as u32);
+        Ok(Self::with_encoded_body(header, bytes, &bundles, &outline.ordered, surcharge_bytes))
     }
 }
 

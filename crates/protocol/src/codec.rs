@@ -75,6 +75,29 @@ pub(crate) fn read_items<T>(
     Ok(list)
 }
 
+/// Keeps what is read through it, and fails beyond `most_bytes`.
+pub(crate) struct Copying<'a, R> {
+    pub reader: &'a mut R,
+    pub copy: Vec<u8>,
+    pub most_bytes: usize,
+}
+
+impl<R: Read> Read for Copying<'_, R> {
+    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        self.read_exact(bytes).map(|()| bytes.len())
+    }
+
+    #[inline(always)]
+    fn read_exact(&mut self, bytes: &mut [u8]) -> io::Result<()> {
+        if bytes.len() > self.most_bytes - self.copy.len() {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        self.reader.read_exact(bytes)?;
+        self.copy.extend_from_slice(bytes);
+        Ok(())
+    }
+}
+
 /// Like [`read_bytes`], for text.
 pub fn read_text(reader: &mut impl Read) -> io::Result<String> {
     String::from_utf8(read_bytes(reader)?).map_err(invalid)

@@ -119,6 +119,27 @@ pub struct Statements {
     pub sheets: Vec<Sheet>,
 }
 
+/// What is known of [`Statements`] before anyone asks who has signed which row. Working that out
+/// takes many times as long, and any peer can send us blocks.
+#[derive(Default)]
+pub(crate) struct Outline {
+    pub signatures: Vec<Ed25519Signature>,
+    /// Those of all sheets.
+    pub ordered: Vec<BatchHeader>,
+    sheet_count: usize,
+    row_count: usize,
+    /// In any one sheet.
+    most_batches: usize,
+    /// In the rows of any one sheet.
+    most_signers: usize,
+}
+
+impl Outline {
+    pub fn surcharge_bytes(&self) -> usize {
+        (self.sheet_count + self.row_count) * Statements::BYTES_PER_PART
+    }
+}
+
 /// All signers' rows for one author. Most are alike, so each batch and each row is written once.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Sheet {
@@ -195,14 +216,15 @@ impl Statements {
 
     /// Whether they keep to their limits, and so are quick to check.
     pub fn fit(&self, committee: &Committee) -> bool {
-        let fits = |sheet: &Sheet| {
-            sheet.ordered.len() + sheet.others.len() <= Sheet::MAX_BATCHES
-                && sheet.rows.iter().map(|(signers, _)| signers.len()).sum::<usize>()
-                    <= committee.size()
-        };
-        self.sheets.len() <= committee.size()
-            && self.size() <= Self::max_bytes(committee)
-            && self.sheets.iter().all(fits)
+        Self::fit_as_encoded(&codec::encode(self), committee)
+    }
+
+    pub(crate) fn fit_as_encoded(bytes: &[u8], committee: &Committee) -> bool {
+        codec::decode::<Outline>(bytes).is_ok_and(|outline| {
+            outline.sheet_count.max(outline.most_signers) <= committee.size()
+                && outline.most_batches <= Sheet::MAX_BATCHES
+                && bytes.len() + outline.surcharge_bytes() <= Self::max_bytes(committee)
+        })
     }
 
     /// Checks that a quorum, with f+1 of its checkers, has vouched for each ordered batch.

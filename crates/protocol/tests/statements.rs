@@ -1,7 +1,8 @@
 //! The bytes of a block's statements.
 
 use tidewater_protocol::{
-    Digest, Ed25519Signature, Sheet, SheetRow, SignerSet, Statements, ValidatorIndex, codec,
+    Block, BlockBody, BlockDigest, BlockHeader, Digest, Ed25519Signature, Height, Round, Sheet,
+    SheetRow, SignerSet, Statements, ValidatorIndex, codec,
 };
 use tidewater_testkit::{START, TestNetwork};
 
@@ -34,18 +35,42 @@ fn example() -> Statements {
     }
 }
 
+fn block_of(statements: Statements) -> Block {
+    let header = BlockHeader {
+        round: Round(1),
+        height: Height(1),
+        parent: BlockDigest([1; 32]),
+        timestamp: START,
+        date: None,
+        proposer: ValidatorIndex(0),
+        successor: None,
+        draw: 0,
+    };
+    Block::with_body(header, BlockBody { bundles: Vec::new(), statements })
+}
+
 #[test]
 fn statements_have_one_encoding() {
     let bytes = codec::encode(&example());
     assert_eq!(codec::decode::<Statements>(&bytes).unwrap(), example());
+    let block = codec::encode(&block_of(example()));
+    let head = block.strip_suffix(&bytes[..]).unwrap();
     for place in 0..bytes.len() {
         assert!(codec::decode::<Statements>(&bytes[..place]).is_err());
         let (before, byte, after) = (&bytes[..place], bytes[place], &bytes[place + 1..]);
         let longer_number = [before, &[byte | 0x80, 0], after].concat();
         let changed = (0..=u8::MAX).map(|other| [before, &[other], after].concat());
         for other in changed.chain([longer_number]) {
-            if let Ok(statements) = codec::decode::<Statements>(&other) {
+            // A block is read without decoding its rows, and must come out the same.
+            let read = codec::decode::<Block>(&[head, &other].concat());
+            let statements = codec::decode::<Statements>(&other);
+            assert_eq!(read.is_ok(), statements.as_ref().is_ok_and(|it| !it.signatures.is_empty()));
+            if let Ok(statements) = statements {
                 assert_eq!(codec::encode(&statements), other);
+                let facts = |it: Block| (it.digest(), it.batches().to_vec(), it.weight());
+                assert!(
+                    read.into_iter().all(|it| facts(it) == facts(block_of(statements.clone())))
+                );
             }
         }
     }
@@ -66,6 +91,13 @@ fn statements_over_their_size_do_not_fit() {
     let committee = TestNetwork::new(100).committee;
     assert!(scattered(67, 33).fit(&committee));
     assert!(!scattered(100, 50).fit(&committee));
+    for (extra, fits) in [(0, true), (1, false)] {
+        let mut long = example();
+        long.sheets[0].others = vec![Digest::default(); Sheet::MAX_BATCHES - 1 + extra];
+        for statements in [long, scattered(100 + extra as u16, 2), scattered(1, 100 + extra)] {
+            assert_eq!(block_of(statements).fits(&committee), fits);
+        }
+    }
 }
 
 #[test]

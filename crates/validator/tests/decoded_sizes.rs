@@ -8,7 +8,7 @@ use tidewater_dissemination::{self as dissemination, Parcel};
 use tidewater_ordering::{self as ordering, SyncInfo, Timeout, TimeoutCertificate};
 use tidewater_protocol::{
     Basis, Block, BlockBody, BlockResults, Certified, Commit, Digest, Ed25519Signature, Height,
-    Position, Sheet, Statements, ValidatorIndex, codec,
+    Position, Sheet, SheetRow, Statements, ValidatorIndex, codec,
 };
 use tidewater_testkit::{START, TestNetwork};
 use tidewater_validator::{
@@ -20,6 +20,7 @@ const MIN_CHARGE_BYTES: usize = 4_096;
 
 thread_local! {
     static HELD_BYTES: Cell<isize> = const { Cell::new(0) };
+    static ALLOCATIONS: Cell<usize> = const { Cell::new(0) };
 }
 
 /// Counts what each thread holds, rounded up to the sizes of the program's own allocator.
@@ -38,6 +39,7 @@ fn rounded(layout: Layout) -> isize {
 unsafe impl GlobalAlloc for Counting {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         HELD_BYTES.set(HELD_BYTES.get() + rounded(layout));
+        ALLOCATIONS.set(ALLOCATIONS.get() + 1);
         // SAFETY: the caller keeps the same contract.
         unsafe { System.alloc(layout) }
     }
@@ -133,4 +135,24 @@ fn no_message_takes_more_memory_than_the_plan_counts_for_its_bytes() {
         }
     }
     assert_eq!(too_large, []);
+}
+
+/// Any peer may send these, and decoding their rows would take a link's thread 50 ns for each byte.
+#[test]
+fn a_hollow_block_is_read_and_measured_without_decoding_its_rows() {
+    let network = TestNetwork::new(100);
+    let everyone = (0..100).map(ValidatorIndex);
+    let rows = everyone.clone().map(|it| ([it].into_iter().collect(), SheetRow::Open(1))).collect();
+    let statements = Statements {
+        signers: everyone.collect(),
+        signatures: vec![Ed25519Signature([0; 64])],
+        sheets: vec![Sheet { rows, ..Sheet::default() }; 80],
+    };
+    let header = *network.block(network.committee.root(), START, &[]).header();
+    let bytes =
+        codec::encode(&Block::with_body(header, BlockBody { statements, bundles: Vec::new() }));
+    let before = ALLOCATIONS.get();
+    assert!(codec::decode::<Block>(&bytes).unwrap().fits(&network.committee));
+    let count = ALLOCATIONS.get() - before;
+    assert!(count < 40, "{count} allocations");
 }

@@ -9,8 +9,8 @@ use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Row, Sheet, SheetRow, Statements};
-use crate::{SignerSet, ValidatorIndex, codec};
+use super::{Outline, Row, Sheet, SheetRow, Statements};
+use crate::{BatchHeader, Digest, SignerSet, ValidatorIndex, codec};
 
 #[derive(Debug, thiserror::Error)]
 #[error("more sheets and rows than any block may have")]
@@ -30,10 +30,36 @@ impl BorshDeserialize for Statements {
         let signers = SignerSet::deserialize_reader(reader)?;
         let signatures = codec::read_list(reader)?;
         let everyone = Vec::from_iter(signers.iter());
-        let mut room = Self::MAX_BYTES / Self::BYTES_PER_PART;
-        let count = read_part_count(&mut room, reader)?;
-        let sheets = codec::read_items(count, || read_sheet(everyone.clone(), &mut room, reader))?;
+        let mut sheets = SheetReader::new(reader, &signers);
+        let sheets = codec::read_items(sheets.part_count()?, || {
+            let mut left = everyone.clone();
+            let (ordered, others) = sheets.batches()?;
+            let rows = sheets.rows(|bitmap, row| {
+                let mut bits =
+                    bitmap.iter().flat_map(|byte| (0..8).map(move |bit| byte >> bit & 1));
+                (left.extract_if(.., |_| bits.next() == Some(1)).collect(), row)
+            })?;
+            Ok(Sheet { ordered, others, rows })
+        })?;
         Ok(Self { signers, signatures, sheets })
+    }
+}
+
+/// It takes the same bytes as [`Statements`] do.
+impl BorshDeserialize for Outline {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let signers = SignerSet::deserialize_reader(reader)?;
+        let mut outline = Self { signatures: codec::read_list(reader)?, ..Self::default() };
+        let mut sheets = SheetReader::new(reader, &signers);
+        outline.sheet_count = sheets.part_count()?;
+        for _ in 0..outline.sheet_count {
+            let (ordered, others) = sheets.batches()?;
+            outline.most_batches = outline.most_batches.max(ordered.len() + others.len());
+            outline.ordered.extend(ordered);
+            outline.row_count += sheets.rows(|_, _| ())?.len();
+            outline.most_signers = outline.most_signers.max(sheets.taken_count);
+        }
+        Ok(outline)
     }
 }
 
@@ -81,27 +107,61 @@ fn write_sheet(
     writer.write_all(&rows)
 }
 
-fn read_sheet(
-    mut left: Vec<ValidatorIndex>,
-    room: &mut usize,
-    reader: &mut impl Read,
-) -> io::Result<Sheet> {
-    let (ordered, others) = (read_items(reader)?, read_items(reader)?);
-    let mut bitmap = Vec::new();
-    let rows = codec::read_items(read_part_count(room, reader)?, || {
-        bitmap.resize(left.len().div_ceil(8), 0);
-        reader.read_exact(&mut bitmap)?;
-        let mut bits = bitmap.iter().flat_map(|byte| (0..8).map(move |bit| byte >> bit & 1 == 1));
-        let signers: SignerSet = left.extract_if(.., |_| bits.next() == Some(true)).collect();
-        if signers.is_empty() || bits.any(|is_set| is_set) {
-            return Err(codec::second_encoding());
+/// Refuses all that is malformed. For that it needs only to count signers, which is quick.
+struct SheetReader<'a, R> {
+    reader: &'a mut R,
+    signer_count: usize,
+    /// How many of them have a row in the latest sheet.
+    taken_count: usize,
+    /// How many more sheets and rows there may be.
+    room: usize,
+    bitmap: Vec<u8>,
+}
+
+impl<'a, R: Read> SheetReader<'a, R> {
+    fn new(reader: &'a mut R, signers: &SignerSet) -> Self {
+        let (signer_count, room) =
+            (signers.len(), Statements::MAX_BYTES / Statements::BYTES_PER_PART);
+        Self {
+            reader,
+            signer_count,
+            taken_count: 0,
+            room,
+            bitmap: vec![0; signer_count.div_ceil(8)],
         }
-        match read_number(reader)? {
-            0 => Ok((signers, SheetRow::Folded(BorshDeserialize::deserialize_reader(reader)?))),
-            bits => Ok((signers, SheetRow::Open(bits))),
-        }
-    })?;
-    Ok(Sheet { ordered, others, rows })
+    }
+
+    /// Sheets and rows take far more memory than bytes, so they are counted before they are read.
+    fn part_count(&mut self) -> io::Result<usize> {
+        let count = read_number(self.reader)?.try_into().map_err(codec::invalid)?;
+        self.room = self.room.checked_sub(count).ok_or_else(|| codec::invalid(TooManyRows))?;
+        Ok(count)
+    }
+
+    fn batches(&mut self) -> io::Result<(Vec<BatchHeader>, Vec<Digest>)> {
+        Ok((read_items(self.reader)?, read_items(self.reader)?))
+    }
+
+    /// `keep` is shown each row, and a bit for each signer that had none yet.
+    fn rows<T>(&mut self, mut keep: impl FnMut(&[u8], SheetRow) -> T) -> io::Result<Vec<T>> {
+        self.taken_count = 0;
+        codec::read_items(self.part_count()?, || {
+            let left_count = self.signer_count - self.taken_count;
+            let bitmap = &mut self.bitmap[..left_count.div_ceil(8)];
+            self.reader.read_exact(bitmap)?;
+            let count: usize = bitmap.iter().map(|byte| byte.count_ones() as usize).sum();
+            let padding = bitmap.get(left_count / 8).map_or(0, |last| last >> (left_count % 8));
+            if count == 0 || padding != 0 {
+                return Err(codec::second_encoding());
+            }
+            self.taken_count += count;
+            let row = match read_number(self.reader)? {
+                0 => SheetRow::Folded(BorshDeserialize::deserialize_reader(self.reader)?),
+                bits => SheetRow::Open(bits),
+            };
+            Ok(keep(bitmap, row))
+        })
+    }
 }
 
 fn write_items(items: &[impl BorshSerialize], writer: &mut impl Write) -> io::Result<()> {
@@ -112,13 +172,6 @@ fn write_items(items: &[impl BorshSerialize], writer: &mut impl Write) -> io::Re
 fn read_items<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<Vec<T>> {
     let count = read_number(reader)?.try_into().map_err(codec::invalid)?;
     codec::read_items(count, || T::deserialize_reader(reader))
-}
-
-/// Sheets and rows take far more memory than bytes, so they are counted before they are read.
-fn read_part_count(room: &mut usize, reader: &mut impl Read) -> io::Result<usize> {
-    let count = read_number(reader)?.try_into().map_err(codec::invalid)?;
-    *room = room.checked_sub(count).ok_or_else(|| codec::invalid(TooManyRows))?;
-    Ok(count)
 }
 
 /// Unsigned LEB128.
