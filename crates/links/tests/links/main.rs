@@ -177,6 +177,22 @@ fn only_a_few_outsize_repairs_are_delivered_at_once_and_smaller_ones_pass_them()
 }
 
 #[test]
+fn liars_that_hold_every_place_for_outsize_repairs_cannot_overtake_an_honest_one() {
+    const PLACES: usize = tidewater_links::MAX_OUTSIZE_REPAIRS;
+    let mut configs = configs::<{ PLACES + 2 }>();
+    configs[0].roster.limits[Lane::Repair as usize].intake_bytes = 10_000;
+    let [receiver, honest, liars @ ..] = connect(configs);
+    assert!((0..3).all(|_| liars.iter().all(|it| it.send(0, Lane::Repair, &[0; 10_001]))));
+    let deliveries = &receiver.mailbox.deliveries;
+    wait_until("the places are taken", || deliveries.lock().len() == PLACES);
+    assert!(honest.send(0, Lane::Repair, &[0; 10_001]));
+    wait_until("it has arrived", || receiver.lane(1, Lane::Repair).received_bytes > 10_000);
+    deliveries.lock().pop();
+    wait_until("the place is taken again", || deliveries.lock().len() == PLACES);
+    assert_eq!(deliveries.lock()[PLACES - 1].from, ValidatorIndex(1));
+}
+
+#[test]
 fn an_oversized_frame_ends_the_connection_unread() {
     let mut configs = configs();
     configs[1].roster.limits[Lane::Repair as usize].frame_bytes = 100;

@@ -44,6 +44,29 @@ fn l11_liars_that_push_late_and_claim_to_be_slow_stretch_no_wait() {
 }
 
 #[test]
+fn l11_with_one_slow_signer_or_author_liars_stretch_it_that_far_and_no_further() {
+    for (slow_author, slow_signer) in [(Some(4), None), (None, Some(4))] {
+        let mut network = Network::local(7);
+        vouch(&mut network, |author, signer| {
+            let is_slow = Some(author) == slow_author || Some(signer) == slow_signer;
+            ms(if author.max(signer) >= 5 { 900 } else { 300 * u64::from(is_slow) })
+        });
+        let delay = network.machine(0).quorum_delay();
+        assert!((ms(290)..ms(310)).contains(&delay), "{delay:?}");
+    }
+}
+
+#[test]
+fn l11_steps_of_clocks_leave_no_lasting_delay() {
+    let mut network = Network::local(7);
+    for lag in [0, 900, 0].map(ms) {
+        (4..7).for_each(|it| network.node_mut(it).clock_lag = lag);
+        vouch(&mut network, |_, _| ms(0));
+        assert!((0..7).all(|it| network.machine(it).quorum_delay() < ms(10)));
+    }
+}
+
+#[test]
 fn l11_a_slow_signer_is_ranked_last_and_passes_the_lead_on() {
     let mut network = Network::local(7);
     let (slow, failed_rounds) = (network.leader(), network.failed_rounds());

@@ -74,6 +74,22 @@ fn f11_liars_that_serve_all_but_one_transfer_cannot_keep_it_among_themselves() {
     }
 }
 
+/// A refusal then causes no hedging. These liars hold the fewest, so they are the first to be asked.
+#[test]
+fn f11_nor_can_they_by_refusing_it_in_a_lasting_overload() {
+    for seed in 0..4 {
+        let mut world = World::new(100, seed);
+        world.conduct.fill(Conduct::Carries(15));
+        world.conduct[..33].fill(Conduct::CarriesAllButTargets(10));
+        for _ in 0..40_000 {
+            world.pour(3_000 + world.endings.len() - world.submitted_at_ms.len(), 1);
+        }
+        assert!(world.dispatcher.balancer.overloaded_for > Duration::from_secs(30));
+        world.drain();
+        assert!(world.latency_ms(1.0, 0) < 12_000, "{}", world.latency_ms(1.0, 0));
+    }
+}
+
 #[test]
 fn f4_a_liar_that_is_ever_busy_does_not_cap_what_a_large_client_sends_to_the_honest() {
     let mut world = World::new(4, 0);

@@ -45,6 +45,8 @@ pub enum Conduct {
     TricklesEveryMs(u64),
     /// Serves all but one transfer in fifty, the same for every liar, which it refuses or drops.
     Targets(Option<Refusal>),
+    /// Calls itself busy for those transfers, and [carries](Self::Carries) the others.
+    CarriesAllButTargets(u64),
 }
 
 enum Event {
@@ -285,10 +287,16 @@ impl World {
             Conduct::Targets(Some(why)) => {
                 return self.after(ROUND_TRIP_MS, Event::Refusal(slot, id, why));
             }
-            Conduct::Carries(per_s) => match self.join_queue(slot, per_s) {
-                Ok(held_ms) => Some(held_ms),
-                Err(why) => return self.after(ROUND_TRIP_MS, Event::Refusal(slot, id, why)),
-            },
+            Conduct::CarriesAllButTargets(_) if Self::is_targeted(id.0[0].into()) => {
+                let why = Refusal::busy(Duration::ZERO);
+                return self.after(ROUND_TRIP_MS, Event::Refusal(slot, id, why));
+            }
+            Conduct::Carries(per_s) | Conduct::CarriesAllButTargets(per_s) => {
+                match self.join_queue(slot, per_s) {
+                    Ok(held_ms) => Some(held_ms),
+                    Err(why) => return self.after(ROUND_TRIP_MS, Event::Refusal(slot, id, why)),
+                }
+            }
             Conduct::Censors(percent) if self.rng.random_range(0..100) < percent => None,
             Conduct::Honest | Conduct::Censors(_) => Some(0),
             Conduct::DragsMs(held_ms) => Some(held_ms),
