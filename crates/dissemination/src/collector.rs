@@ -58,9 +58,13 @@ impl Collector {
         Self { last: None, sent_at: None, reviewed_at: None, liars: Bans::new(LIARS_BAN) }
     }
 
-    /// The earliest time for the next [`Self::review`].
-    pub fn review_at(&self, limits: &Limits) -> Uptime {
-        self.reviewed_at.map_or(Uptime(0), |at| at + limits.late_after())
+    /// The earliest time for the next [`Self::review`]. A quorum that has signed has shown its true
+    /// delay, so the one that it has told gains silent checkers nothing.
+    pub fn review_at(&self, limits: &Limits, committee: &Committee) -> Uptime {
+        let lost_at = self.last.as_ref().map_or(Uptime::NEVER, |it| it.checkers_lost_at(committee));
+        self.reviewed_at.map_or(Uptime(0), |at| {
+            lost_at.clamp(at + limits.late_with(Duration::ZERO), at + limits.late_after())
+        })
     }
 
     /// A batch has been proposed, so the next bundle may have room for another.
@@ -151,7 +155,7 @@ impl Attempt {
         let has_expired = batches.iter().any(|header| header.expiry < step.clocks.ledger);
         if has_expired || !oldest.iter().any(is_named) {
             Need::Bundle
-        } else if self.has_lost_checkers(step.now, committee) {
+        } else if self.checkers_lost_at(committee) <= step.now {
             Need::Checkers
         } else {
             Need::Shares
@@ -160,9 +164,12 @@ impl Attempt {
 
     /// Checkers get as long again as the quorum took. Under overload that is long, so no more
     /// checks are asked for then. Liars cannot lengthen it, since a quorum needs none of them.
-    fn has_lost_checkers(&self, now: Uptime, committee: &Committee) -> bool {
-        self.quorum_at.is_some_and(|at| at + at.since(self.sealed_at) <= now)
-            && self.tally.signers().len() >= committee.quorum()
-            && !self.tally.is_full(committee)
+    fn checkers_lost_at(&self, committee: &Committee) -> Uptime {
+        let is_short = |_: &Uptime| {
+            self.progress != Progress::Certified
+                && self.tally.signers().len() >= committee.quorum()
+                && !self.tally.is_full(committee)
+        };
+        self.quorum_at.filter(is_short).map_or(Uptime::NEVER, |at| at + at.since(self.sealed_at))
     }
 }

@@ -185,7 +185,11 @@ impl Limits {
     /// needs three one-way trips, and waits up to a block interval for statements and one for a block.
     /// Bundles would only slow a busy quorum further, so that gets twice the delay that it last had.
     pub fn late_after(&self) -> Duration {
-        (3 * (self.quorum_round_trip / 2 + self.block_interval) + 2 * self.quorum_delay)
+        self.late_with(self.quorum_delay)
+    }
+
+    pub fn late_with(&self, quorum_delay: Duration) -> Duration {
+        (3 * (self.quorum_round_trip / 2 + self.block_interval) + 2 * quorum_delay)
             .clamp(LEAST_LATE_AFTER, LONGEST_LATE_AFTER)
     }
 

@@ -39,3 +39,18 @@ impl Aim {
         };
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn d3_a_leader_that_drags_moves_the_aim_by_half_a_tick_and_not_for_good() {
+        let [guess, tick] = [200, 80].map(Duration::from_millis);
+        let mut aim = Aim { guess: Some(guess), ..Aim::default() };
+        (0..1_000).for_each(|_| aim.proposed(10 * guess, tick));
+        assert_eq!(aim.lead(tick), Some(guess + tick / 2));
+        (0..STEPS / 2).for_each(|_| aim.proposed(guess, tick));
+        assert_eq!(aim.lead(tick), Some(guess));
+    }
+}

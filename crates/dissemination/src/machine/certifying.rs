@@ -25,7 +25,10 @@ impl Dissemination {
     }
 
     pub(super) fn chase_at(&self) -> Uptime {
-        self.author.batches.late_at(&self.limits).max(self.collector.review_at(&self.limits))
+        self.author
+            .batches
+            .late_at(&self.limits)
+            .max(self.collector.review_at(&self.limits, &self.committee))
     }
 
     pub(super) fn chase_late_batches(&mut self, step: &mut Step) {

@@ -211,6 +211,21 @@ fn d8_checkers_that_fall_silent_once_named_are_replaced_and_nothing_is_sent_twic
     }
 }
 
+#[test]
+fn d8_silent_checkers_do_not_gain_a_stretched_wait_twice() {
+    let mut cluster = Cluster::new(10);
+    cluster.submit_one(0);
+    cluster.run(ms(200));
+    cluster.input(0, |machine, _, _| machine.set_quorum_delay(ms(1_000)));
+    cluster.has_statements = false;
+    cluster.submit_one(0);
+    let checkers = checkers_of(&cluster, cluster.batches_by(0).last().unwrap());
+    cluster.lose(move |sent| checkers[1..].contains(&sent.from));
+    cluster.run(ms(2_800));
+    assert_eq!(cluster.nodes[0].log.len(), 2);
+    assert_ne!(cluster.bundles[0].statement.excused, Excused::ALL);
+}
+
 /// Overload would feed itself if it made authors ask for more checks.
 #[test]
 fn d8_checkers_that_only_queue_are_not_taken_to_be_gone() {
