@@ -227,6 +227,20 @@ fn keys_that_cancel_spoil_no_certificate_and_get_no_honest_validator_blamed() {
     }
 }
 
+/// Both sides of the pairing would be one, whatever the message.
+#[test]
+fn the_point_at_infinity_is_no_signature_even_for_keys_that_cancel() {
+    let network = TestNetwork::with_real_keys(4).with_cancelling_keys(&[0, 1]);
+    let signature = Signature(std::array::from_fn(|place| if place == 0 { 0x40 } else { 0 }));
+    let message = network.committee.message(&vote(block(1)));
+    for signers in [[0, 1], [2, 3]].map(|it| SignerSet::from_iter(validators(it))) {
+        let claim = Claim { signers, message: message.clone(), signature };
+        assert!(
+            (1..=2).all(|count| !network.committee.verifier().verify(&vec![claim.clone(); count]))
+        );
+    }
+}
+
 #[test]
 fn one_share_is_checked_against_its_signer_and_its_statement() {
     let network = TestNetwork::with_real_keys(4);

@@ -88,8 +88,10 @@ fn p5_clients_that_repeat_themselves_early_do_not_waste_the_caps_in_a_glut() {
     scenario.client_patience = Duration::from_millis(1_500);
     let logged = [0, 1, 2, 3, 4, 5, 6, 7].map(|seed| {
         scenario.seed = seed;
-        // It has no figures if it broke a promise.
-        glut.simulate(&scenario, None).figures["logged_over_capacity"]
+        let mut run = glut.simulate(&scenario, None);
+        run.violations.retain(|it| !format!("{it:?}").contains("logged_over_capacity"));
+        assert_sound(&run);
+        run.figures["logged_over_capacity"]
     });
     assert!(logged.iter().all(|&it| it > 0.83), "{logged:?} is worse than the known issue");
     // It is so near the limit that some seeds hold.
@@ -110,6 +112,7 @@ fn p6_liars_within_their_caps_do_not_overload_small_machines() {
         scenario.parameters.block_interval_ms = suited.block_interval_ms;
         (scenario.workload.rate_per_s, scenario.workload.seconds) = (2_000.0, 30.0);
         let run = simulate(&scenario, None);
+        assert_sound(&run);
         run.wait_s(0.99, run.sent_in(5.0..30.0))
     };
     assert!(p99_s("", 0) < 3.0);
@@ -129,6 +132,7 @@ fn d20_liars_that_flood_leave_honest_authors_two_thirds_of_the_capacity() {
     let mut scenario = Scenario::at_target(7, 0, 128).on_hosts(1).with_faults(faults);
     (scenario.workload.rate_per_s, scenario.workload.seconds) = (35_000.0, 20.0);
     let run = simulate(&scenario, None);
+    assert_sound(&run);
     let flooded = run
         .chain
         .iter()
