@@ -84,6 +84,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [Credit, from the executor back to the client](credit.md)
 - [Goodput under overload](goodput.md)
 - [A review of flow control](review-of-flow-control.md)
+- [A review of the cheaper checks, signers' delays and goodput](review-of-speed-and-goodput.md)
 - [History read too much, and most when a validator was late](history-off-the-hot-path.md)
 - [Cheaper passes over a byte of history, but no fewer](passes-over-a-byte.md)
 - [Small machines: the window, junk, and no CPU to spare](small-machines.md) (replaced by credit)

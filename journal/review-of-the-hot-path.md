@@ -53,4 +53,4 @@ They keep their attacks and limits, but for these:
 - An author of full batches is not slowed by its backlog. Above about 30,000 transfers a second from one author, a leader that drags can still build one, up to the author's window. We only computed that.
 - Beyond about 800 validators, a block with a bundle of every author outgrows a control message. We only computed that too.
 - We did not run the campaign for P6's odds again.
-- The compact form of statements came during the review. It has one encoding, and its memory is bounded. But an empty sheet is three bytes and a row is two, so a flood of hollow blocks costs a link's thread more for each byte than before. We did not measure that.
+- The compact form of statements came during the review. It has one encoding, and its memory is bounded. But an empty sheet is three bytes and a row is two, so a flood of hollow blocks costs a link's thread more for each byte than before. That was [measured and mended later](review-of-speed-and-goodput.md).

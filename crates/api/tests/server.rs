@@ -377,6 +377,25 @@ async fn leave_strangers_no_cpu(readers: &Readers) {
 }
 
 #[tokio::test]
+async fn a_stranger_cannot_skip_its_turn_by_opening_a_connection_for_each_refused_call() {
+    let (address, _, readers) = serve(config()).await;
+    leave_strangers_no_cpu(&readers).await;
+    let flood = async |connections, calls_on_each| {
+        for _ in 0..connections {
+            let mut socket = TcpStream::connect(address).await.unwrap();
+            for _ in 0..calls_on_each {
+                assert_eq!(call(&mut socket, "POST /v1/transfers", "?").await, 400);
+            }
+        }
+    };
+    assert!(tokio::time::timeout(A_WHILE, flood(1, 10)).await.is_err());
+    tidewater_testkit::expect_failure_async("ports-37", "none has waited", async {
+        assert!(tokio::time::timeout(HANG, flood(10, 1)).await.is_err(), "none has waited");
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_lower_limit_closes_the_connections_that_no_longer_fit() {
     let server = Server::bind(config(), Readers::new(1.0)).await.unwrap();
     let (address, max_connections) = (server.local_addr(), server.max_connections());
