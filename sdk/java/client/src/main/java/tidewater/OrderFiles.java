@@ -89,11 +89,7 @@ final class OrderFiles {
       for (int rank = 0; rank < most; rank++) {
         for (Transfer transfer : List.copyOf(stored)) {
           List<Address> own = wallets.get(transfer);
-          try {
-            if (rank < own.size()) {
-              Files.createLink(path(own.get(rank), transfer.order().reference(), 0), scratch);
-            }
-          } catch (FileAlreadyExistsException earlier) {
+          if (rank < own.size() && !linkFirst(own.get(rank), transfer.order().reference(), scratch)) {
             stored.remove(transfer);
           }
         }
@@ -103,6 +99,18 @@ final class OrderFiles {
       Files.delete(scratch);
     }
     return stored;
+  }
+
+  private boolean linkFirst(Address wallet, Reference reference, Path file) throws IOException {
+    if (latestAttempt(wallet, reference) > 0) {
+      return false;
+    }
+    try {
+      Files.createLink(path(wallet, reference, 0), file);
+      return true;
+    } catch (FileAlreadyExistsException earlier) {
+      return false;
+    }
   }
 
   static Transfer read(Path path, Reference reference) throws IOException {

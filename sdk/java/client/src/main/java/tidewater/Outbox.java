@@ -129,13 +129,14 @@ public final class Outbox {
         }
       }
       Set<Transfer> stored = wallets.isEmpty() ? Set.of() : files.storeTogether(wallets);
+      long filedNanos = System.nanoTime();
       boolean isWell = true;
       for (Transfer fresh : dated) {
         Request request = requests.get(started.size());
         try {
           started.add(
               isWell && stored.contains(fresh)
-                  ? attempt(request, fresh, new Held(fresh, Optional.empty()), true)
+                  ? attempt(request, fresh, new Held(fresh, Optional.empty()), filedNanos, true)
                   : () -> attempt(request, true).await());
         } catch (NoReceiptException | IOException | RuntimeException failure) {
           // Or each of the rest would wait out a dead network in its turn.
@@ -184,20 +185,20 @@ public final class Outbox {
       throws NoReceiptException, IOException, InterruptedException {
     Transfer fresh = date(request.order, request.lifetime);
     Held filed = request.isFiled ? file(fresh, request.expired) : new Held(fresh, Optional.empty());
-    return attempt(request, fresh, filed, mayRenew);
+    return attempt(request, fresh, filed, System.nanoTime(), mayRenew);
   }
 
-  private Started attempt(Request request, Transfer fresh, Held filed, boolean mayRenew)
+  private Started attempt(
+      Request request, Transfer fresh, Held filed, long filedNanos, boolean mayRenew)
       throws NoReceiptException, IOException, InterruptedException {
     Order order = request.order;
     Duration patience = request.lifetime.plus(client.resolveTimeout());
-    long beganNanos = System.nanoTime();
     Held held = check(order, filed, patience);
     if (held.receipt.isPresent()) {
       return held.receipt::get;
     }
     // A first reading of a long statement can use up an order's time.
-    long readingMs = Duration.ofNanos(System.nanoTime() - beganNanos).toMillis();
+    long readingMs = Duration.ofNanos(System.nanoTime() - filedNanos).toMillis();
     boolean wasDelayed = readingMs > Math.max(request.lifetime.toMillis() / 2, 1000);
     Transfer stored = held.transfer;
     // A stored order that has a replaced key, or leaves out a payer, must run out unsigned.

@@ -147,10 +147,11 @@ record Bank(
       return Settlement.ended(Status.pending(why));
     }
     Reference reference = Reference.of(instruction.uetr());
-    Order order = payer.order(legs, reference, memos.of(instruction), conditions.latest());
+    Bytes memo = memos.of(instruction);
+    Order order = payer.order(legs, reference, memo, conditions.latest());
     UnaryOperator<Transfer> sign =
         unsigned -> {
-          if (wasRejected(spellings)) {
+          if (rejections.mayHold(memo)) {
             throw new CancellationException(WAS_REJECTED);
           }
           return payer.sign(unsigned, conditions.latest());

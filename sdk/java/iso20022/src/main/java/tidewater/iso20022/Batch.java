@@ -1,6 +1,7 @@
 package tidewater.iso20022;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,7 +44,7 @@ record Batch(int atOnce) {
 
   /** Without it, every few transactions would wait out a dead network anew, for hours in all. */
   private static final class Breaker {
-    private static final Status GAVE_UP = Status.pending("the network does not answer");
+    private static final Status GAVE_UP = Status.pending("the network or the signer does not answer");
 
     private final AtomicInteger failuresInARow = new AtomicInteger();
 
@@ -61,7 +62,7 @@ record Batch(int atOnce) {
         Status status = settlement.await();
         failuresInARow.set(0);
         return status;
-      } catch (NoReceiptException.Unknown | UnavailableException failure) {
+      } catch (NoReceiptException.Unknown | UnavailableException | UncheckedIOException failure) {
         failuresInARow.incrementAndGet();
         throw failure;
       }
@@ -116,11 +117,9 @@ record Batch(int atOnce) {
       }
       var statuses = new ArrayList<Status>();
       for (Future<Status> ending : endings) {
-        statuses.add(ending.get());
+        statuses.add(resultOf(ending));
       }
       return statuses;
-    } catch (ExecutionException bug) {
-      throw new IllegalStateException(bug.getCause());
     } finally {
       starters.shutdownNow();
       waiters.shutdownNow();
@@ -142,11 +141,20 @@ record Batch(int atOnce) {
     }
   }
 
+  /** For a task whose only checked exception is InterruptedException. */
+  static <T> T resultOf(Future<T> task) throws InterruptedException {
+    try {
+      return task.get();
+    } catch (ExecutionException failure) {
+      throw failure.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(failure);
+    }
+  }
+
   private static Status await(
       Future<List<Settlement>> started, int place, Semaphore room, Breaker breaker)
-      throws ExecutionException, InterruptedException {
+      throws InterruptedException {
     try {
-      return breaker.guard(started.get().get(place)).status();
+      return breaker.guard(resultOf(started).get(place)).status();
     } finally {
       room.release();
     }

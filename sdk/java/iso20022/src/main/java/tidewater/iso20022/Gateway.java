@@ -9,6 +9,7 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import tidewater.TidewaterException;
 
 /**
@@ -59,6 +60,11 @@ public final class Gateway {
       if (!(isStatement ? List.of(4, 5) : List.of(2)).contains(words.size())) {
         throw new BadInput(USAGE);
       }
+      // A large message is read while the client makes its first calls.
+      var message = new FutureTask<>(() -> read(base.resolve(words.get(1))));
+      if (!isStatement) {
+        new Thread(message).start();
+      }
       String unusable = "the settings in " + words.get(0) + " cannot be used";
       Setup setup = orComplain(unusable, () -> Setup.read(base, base.resolve(words.get(0))));
       Batch batch = orComplain(unusable, setup::batch);
@@ -67,7 +73,7 @@ public final class Gateway {
         boolean isDone =
             isStatement
                 ? statement(bank, words.subList(2, words.size()))
-                : settle(bank, batch, base.resolve(words.get(1)));
+                : settle(bank, batch, Batch.resultOf(message));
         return isDone ? 0 : EXIT_PENDING;
       } finally {
         bank.client().close();
@@ -78,15 +84,17 @@ public final class Gateway {
     }
   }
 
+  private static Message read(Path file) throws InterruptedException {
+    return orComplain(file + " is not a pacs.008 or pacs.004 that can be paid", () -> Message.read(file));
+  }
+
   /** A report that could not be written, as on a full disk, must be asked for again too. */
-  private boolean settle(Bank bank, Batch batch, Path file) throws InterruptedException {
-    String unusable = file + " is not a pacs.008 or pacs.004 that can be paid";
-    Message message = orComplain(unusable, () -> Message.read(file));
+  private boolean settle(Bank bank, Batch batch, Message message) throws InterruptedException {
     List<Part> transactions = message.transactions();
     bank.client().linger(batch.linger(transactions.size()));
     List<Status> statuses =
         message.isReturn()
-            ? Returns.settle(bank, batch, orComplain(unusable, message::returns))
+            ? Returns.settle(bank, batch, orComplain("the returns cannot be paid", message::returns))
             : bank.settle(batch, transactions);
     var report = new Output(out, "pacs.002.001.10", "FIToFIPmtStsRpt");
     report.begin("OrgnlGrpInfAndSts").put("OrgnlMsgId", message.id());

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import tidewater.Action;
@@ -117,14 +116,7 @@ final class Payer {
     if (shared == own) {
       own.run();
     }
-    try {
-      return shared.get();
-    } catch (ExecutionException failure) {
-      if (failure.getCause() instanceof RuntimeException cause) {
-        throw cause;
-      }
-      throw new InterruptedException();
-    }
+    return Batch.resultOf(shared);
   }
 
   private static Leg withoutAmount(Leg leg) {

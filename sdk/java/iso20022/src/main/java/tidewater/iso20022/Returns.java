@@ -20,6 +20,7 @@ import java.util.stream.Collectors;
 import tidewater.Action;
 import tidewater.Address;
 import tidewater.Amount;
+import tidewater.Bytes;
 import tidewater.Client;
 import tidewater.Currency;
 import tidewater.Leg;
@@ -106,11 +107,12 @@ final class Returns {
     Currency currency = client.currency(it.amount().currency());
     Amount amount = currency.amount(it.amount().value());
     BigInteger left = last(original).amount().minorUnits();
+    Optional<Bytes> idHash = Optional.of(it.note().idHash());
     int number = 0;
     for (; returned.containsKey(reference(original, number)); number++) {
       Paid earlier = returned.get(reference(original, number));
       Amount paid = first(earlier.order()).amount();
-      if (Return.Note.of(earlier.order()).filter(note -> note.idHash().equals(it.note().idHash())).isPresent()) {
+      if (Return.Note.of(earlier.order()).map(Return.Note::idHash).equals(idHash)) {
         return Settlement.ended(
             paid.equals(amount)
                 ? Status.settled(earlier.id())
@@ -166,20 +168,22 @@ final class Returns {
   private Order originalOf(Return it) throws InterruptedException {
     var found = new ArrayList<Order>();
     for (Order order : credits.getOrDefault(it.original(), List.of())) {
-      Address payer = first(order).from();
-      Money received = Money.of(client, last(order).amount());
-      if (bank.banks().containsValue(payer)
-          && received.currency().equals(it.amount().currency())
-          && List.of(received, Money.of(client, first(order).amount())).containsAll(it.originalAmounts())
-          && it.payers().stream().allMatch(agent -> agent.wallet(bank.banks()::get).equals(Optional.of(payer)))) {
+      if (bank.banks().containsValue(first(order).from()) && matches(it, order)) {
         found.add(order);
       }
     }
-    check(
-        !found.isEmpty(),
-        "no bank in the settings has paid this in " + it.amount().currency() + " since " + it.since().truncatedTo(ChronoUnit.SECONDS));
+    String searched = it.amount().currency() + " since " + it.since().truncatedTo(ChronoUnit.SECONDS);
+    check(!found.isEmpty(), "no bank in the settings has paid this in " + searched);
     check(found.size() == 1, "several payments match; name the bank in OrgnlTxRef/DbtrAgt");
     return found.get(0);
+  }
+
+  private boolean matches(Return it, Order order) throws InterruptedException {
+    Optional<Address> payer = Optional.of(first(order).from());
+    Money received = Money.of(client, last(order).amount());
+    return received.currency().equals(it.amount().currency())
+        && List.of(received, Money.of(client, first(order).amount())).containsAll(it.originalAmounts())
+        && it.payers().stream().allMatch(agent -> agent.wallet(bank.banks()::get).equals(payer));
   }
 
   private static Reference reference(Order original, int number) {

@@ -3,19 +3,26 @@ package tidewater.iso20022;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.ResourceLock;
+import tidewater.Outbox;
 
 class BulkTest extends GatewayFixture {
   /** So the orders that a kill leaves behind are still alive when the copies meet them. */
   private static final String LONG_QUOTES = "\nprovider.quote_seconds = 55";
 
   @Test
+  @ResourceLock(CORES)
   void eachOfThousandsIsPaidOnceAcrossKillsALostOutboxAndSeveralCopies() throws Exception {
     var uetrs = Stream.generate(() -> UUID.randomUUID().toString()).limit(3000).toList();
     var transactions = new ArrayList<String>();
@@ -42,5 +49,19 @@ class BulkTest extends GatewayFixture {
     var paid = pesos().lines().stream().map(it -> it.record().transfer().order().reference());
     assertEquals(uetrs.stream().sorted().toList(), paid.map(Object::toString).sorted().toList());
     assertEquals(before - 2_00L * uetrs.size(), balance(alice, "USD"));
+  }
+
+  @Test
+  void aSignerThatHasDiedIsNotAskedForEveryTransaction() throws Exception {
+    var calls = new AtomicInteger();
+    Batch.Starter<Integer> failing =
+        (item, group) -> {
+          calls.incrementAndGet();
+          throw new UncheckedIOException(new IOException("the signer failed"));
+        };
+    List<Integer> items = IntStream.range(0, 10_000).boxed().toList();
+    var statuses = new Batch(128).settle(new Outbox(client, folder), items, it -> it, failing);
+    assertEquals(items.size(), statuses.stream().filter(Status::isPending).count());
+    assertTrue(calls.get() <= 256, calls + " calls");
   }
 }

@@ -2,6 +2,7 @@ package tidewater.iso20022;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.prowidesoftware.swift.model.mx.AbstractMX;
 import com.prowidesoftware.swift.model.mx.MxPacs00200110;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
@@ -14,6 +15,7 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.regex.Pattern;
 import tidewater.Localnet;
 import tidewater.NetworkTest;
 import tidewater.Statement;
@@ -23,6 +25,8 @@ abstract class GatewayFixture extends NetworkTest {
   static final Path EXAMPLE = Localnet.ROOT.resolve("sdk/java/iso20022");
   static final String UETR = "8a562c67-ca16-48ba-b074-65581be6f011";
   static final String BIC = "BANKMXMMXXX";
+  /** A lock that keeps a test that loads them all from one whose orders live only seconds. */
+  static final String CORES = "cores";
   static final int KILLED = 128 + 9;
 
   static String sample() throws Exception {
@@ -91,9 +95,18 @@ abstract class GatewayFixture extends NetworkTest {
       assertEquals(log.toString().contains("PDNG") ? Gateway.EXIT_PENDING : 0, code, log::toString);
     }
     var report = MxPacs00200110.parse(Files.readString(folder.resolve(output)));
+    assertSameElements(report, output);
     return report.getFIToFIPmtStsRpt().getTxInfAndSts().stream()
         .map(it -> it.getTxSts() + " " + it.getStsRsnInf().get(0).getRsn().getCd())
         .toList();
+  }
+
+  /** Prowide's classes come from the schemas. They drop an unknown element, and sort the others. */
+  void assertSameElements(AbstractMX parsed, String output) throws Exception {
+    var names = Pattern.compile("</(?:\\w+:)?(\\w+)>");
+    assertEquals(
+        names.matcher(parsed.message()).results().map(it -> it.group(1)).toList(),
+        names.matcher(Files.readString(folder.resolve(output))).results().map(it -> it.group(1)).toList());
   }
 
   static <T> List<T> together(List<Callable<T>> tasks) throws Exception {

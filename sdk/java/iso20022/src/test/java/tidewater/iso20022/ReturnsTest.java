@@ -69,6 +69,7 @@ class ReturnsTest extends GatewayFixture {
     String day = LocalDate.now(zone).toString();
     assertEquals(0, launch("1", "day.xml", "--statement", "USD", day, zone.toString()).waitFor());
     var report = MxCamt05300108.parse(Files.readString(folder.resolve("day.xml")));
+    assertSameElements(report, "day.xml");
     var statement = report.getBkToCstmrStmt().getStmt().get(0);
     var rows = new ArrayList<String>();
     statement.getBal().forEach(it -> rows.add(it.getTp().getCdOrPrtry().getCd() + " " + it.getAmt().getValue()));
