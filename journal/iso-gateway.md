@@ -14,7 +14,7 @@ The connector pays 20,000 a second, so it looked like the short way. We read wha
 - `java -jar gateway.jar SETTINGS FILE` would need a second program, a token and a database.
 - The rules for rejections, vetoes and memos, which are most of the code, would stay in Java.
 
-The Java outbox took about 250 more lines. Every command and setting stays, and every Java user gains.
+The Java SDK grew by 316 lines. Every command and setting stays, and every Java user gains.
 
 ## What each step gave
 
