@@ -44,7 +44,8 @@ fn a_spoiled_page_is_noticed_and_spoils_only_what_lies_below_it() {
         bytes[(spoiled * PAGE_BYTES + 4_095 - spoiled) as usize] ^= 1;
         let pages = Pages::new(id, bytes);
         assert!(matches!(pages.check(), Err(Error::Damaged { .. })), "page {spoiled}");
-        assert!(pages.parts().next().unwrap().is_err());
+        let twice = Vec::from_iter(pages.parts().chain(pages.parts()));
+        assert!(twice.len() >= 2 && twice.iter().all(Result::is_err), "page {spoiled}");
         assert_eq!(pages.read(0..1).is_err(), [0, 300, 302].contains(&spoiled), "page {spoiled}");
     }
 }
