@@ -309,6 +309,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [ports-35: liars could have the honest validators keep one of their own from reconnecting](ports-35-calls-pointed-at-an-honest-validator.md)
 - [ports-36: liars' host names could keep every validator from looking up the honest ones](ports-36-host-names-that-never-resolve.md)
 - [ports-37: a new connection's bad submission waits for no turn](ports-37-a-connection-for-each-call.md)
+- [ports-38: under a flood of one client's look-ups, almost none was answered](ports-38-look-ups-collapsed.md)
 - [promises-6: strangers' pages kept a client with a token out of a validator that was short of CPU](promises-6-strangers-pages-keep-a-token-out.md)
 - [promises-7: the admin port is no longer read-only](promises-7-admin-port-takes-a-turn.md)
 

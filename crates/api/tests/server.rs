@@ -25,7 +25,7 @@ use tidewater_protocol::{
 use tidewater_rpc::proto::tidewater_client::TidewaterClient;
 use tidewater_rpc::proto::{FollowLogRequest, SubmitRequest};
 use tidewater_rpc::{Reason, Refusal, Replies, Subject};
-use tidewater_scheduler::{Party, Readers};
+use tidewater_scheduler::{Party, Readers, Stage};
 use tidewater_testkit::{TestNetwork, claim_ports};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
@@ -373,7 +373,7 @@ async fn without_room_a_stream_hears_busy_for_each_transfer_and_none_is_submitte
 /// Takes every core, and uses up the strangers' floor for hours.
 async fn leave_strangers_no_cpu(readers: &Readers) {
     readers.set_taken_cores(CORES);
-    readers.turn(Party::Stranger(0)).await.end(1_000 * HANG);
+    readers.turn(Party::Stranger(0), Stage::Answer).await.end(1_000 * HANG);
 }
 
 #[tokio::test]

@@ -19,6 +19,7 @@ mod priority;
 mod readers;
 mod schedule;
 mod turns;
+mod waiting;
 
 use std::time::Duration;
 
@@ -27,6 +28,7 @@ pub use priority::{Priority, thread_cpu_time};
 pub use readers::{Readers, Turn};
 pub use schedule::{Rank, Schedule, Shift};
 pub use turns::Turns;
+pub use waiting::Stage;
 
 /// A floor saves up for this long, so that a little work of any rank never waits for a higher one.
 const FLOOR_BURST: Duration = Duration::from_millis(100);

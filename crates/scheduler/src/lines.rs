@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use tidewater_protocol::RateLimiter;
 
-use crate::{FLOOR_BURST, Turns};
+use crate::FLOOR_BURST;
+use crate::waiting::Waiting;
 
 /// Clients' reads are sure of one of this many parts of the cores. Each kind of peers' reads gets
 /// as much.
@@ -44,7 +45,7 @@ pub(crate) struct Grant {
 }
 
 struct Line<Waiter> {
-    waiting: Turns<Party, Waiter>,
+    waiting: Waiting<Waiter>,
     floor: RateLimiter<Instant>,
     /// Its latest grant. The line whose latest is the oldest goes next.
     serial: u64,
@@ -69,9 +70,9 @@ impl<Waiter> Lines<Waiter> {
         Self { cores, taken_cores: 0, lines, running, ceiling, serial: 0 }
     }
 
-    pub fn waiting_of(&mut self, party: Party) -> &mut Turns<Party, Waiter> {
+    pub fn waiting_of(&mut self, party: Party) -> &mut Waiting<Waiter> {
         let floor = RateLimiter::of_time(FLOOR_BURST);
-        let new = || Line { waiting: Turns::default(), floor, serial: 0 };
+        let new = || Line { waiting: Waiting::new(), floor, serial: 0 };
         &mut self.lines.entry(party.line()).or_insert_with(new).waiting
     }
 
@@ -139,6 +140,7 @@ impl<Waiter> Lines<Waiter> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Stage;
 
     const MILLISECOND: Duration = Duration::from_millis(1);
 
@@ -147,7 +149,7 @@ mod tests {
         let (start, mut used) = (Instant::now(), vec![0.0; readers.len()]);
         let mut ends = Vec::<(Instant, Grant, usize)>::new();
         let ask = |lines: &mut Lines<usize>, reader: usize| {
-            lines.waiting_of(readers[reader].0).push(readers[reader].0, reader);
+            lines.waiting_of(readers[reader].0).push(readers[reader].0, Stage::Answer, reader);
         };
         (0..readers.len()).for_each(|reader| ask(&mut lines, reader));
         for now in (0..1_000_000).map(|step| start + step * MILLISECOND / 10) {
@@ -209,18 +211,18 @@ mod tests {
     fn a_flood_holds_back_only_its_own_client() {
         let (mut lines, now, [greedy, modest]) =
             (busy(1.0), Instant::now(), [1, 2].map(Party::Credential));
-        (0..10_000).for_each(|_| lines.waiting_of(greedy).push(greedy, 0));
+        (0..10_000).for_each(|_| lines.waiting_of(greedy).push(greedy, Stage::Answer, 0));
         while let Some((grant, _)) = lines.begin(now) {
             lines.end(now, grant, MILLISECOND);
         }
-        lines.waiting_of(modest).push(modest, 1);
+        lines.waiting_of(modest).push(modest, Stage::Answer, 1);
         assert_eq!(lines.begin(now).map(|(_, reader)| reader), Some(1));
     }
 
     #[test]
     fn a_read_that_hangs_gives_up_its_core_after_a_slice() {
         let (mut lines, now, party) = (Lines::new(1.0), Instant::now(), Party::Stranger(1));
-        (0..2).for_each(|read| lines.waiting_of(party).push(party, read));
+        (0..2).for_each(|read| lines.waiting_of(party).push(party, Stage::Answer, read));
         let begun = [now, now, now + SLICE].map(|now| lines.begin(now).map(|(_, read)| read));
         assert_eq!(begun, [Some(0), None, Some(1)]);
     }

@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
 
-use crate::Party;
 use crate::lines::{Grant, Lines, SLICE};
+use crate::{Party, Stage};
 
 type Waiter = oneshot::Sender<Turn>;
 
@@ -46,13 +46,13 @@ impl Readers {
     }
 
     /// Takes a place in the party's line at once. Dropping the future gives it up.
-    pub fn turn(&self, party: Party) -> impl Future<Output = Turn> + Send + use<> {
+    pub fn turn(&self, party: Party, stage: Stage) -> impl Future<Output = Turn> + Send + use<> {
         let ((waiter, receiver), mut lines) = (oneshot::channel(), self.0.lines.lock());
-        lines.waiting_of(party).push(party, waiter);
+        lines.waiting_of(party).push(party, stage, waiter);
         if self.hand_out(lines) {
             self.0.waiting.notify_one();
         }
-        let place = Place { readers: self.clone(), party, receiver: Some(receiver) };
+        let place = Place { readers: self.clone(), party, stage, receiver: Some(receiver) };
         place.turn()
     }
 
@@ -84,6 +84,7 @@ impl Readers {
 struct Place {
     readers: Readers,
     party: Party,
+    stage: Stage,
     /// `None` once its turn has come.
     receiver: Option<oneshot::Receiver<Turn>>,
 }
@@ -102,7 +103,9 @@ impl Drop for Place {
         let Some(mut receiver) = self.receiver.take() else { return };
         receiver.close();
         let mut lines = self.readers.0.lines.lock();
-        lines.waiting_of(self.party).retain_of(self.party, |waiter| !waiter.is_closed());
+        lines
+            .waiting_of(self.party)
+            .retain_of(self.party, self.stage, |waiter| !waiter.is_closed());
         // A turn that has just come takes the lock when it is dropped.
         drop(lines);
     }
@@ -144,14 +147,14 @@ mod tests {
     async fn exhausted() -> Readers {
         let readers = Readers::new(1.0);
         readers.set_taken_cores(1);
-        readers.turn(BANK).await.end(Duration::from_secs(1_000));
+        readers.turn(BANK, Stage::Answer).await.end(Duration::from_secs(1_000));
         readers
     }
 
     #[tokio::test]
     async fn a_read_above_its_floor_begins_once_a_core_is_idle() {
         let readers = exhausted().await;
-        let mut turn = std::pin::pin!(readers.turn(BANK));
+        let mut turn = std::pin::pin!(readers.turn(BANK, Stage::Answer));
         assert!(tokio::time::timeout(2 * SLICE, &mut turn).await.is_err());
         readers.set_taken_cores(0);
         assert!(tokio::time::timeout(HANG, turn).await.is_ok());
@@ -160,16 +163,16 @@ mod tests {
     #[tokio::test]
     async fn reads_that_are_cancelled_leave_the_line() {
         let readers = exhausted().await;
-        (0..100).for_each(|_| drop(readers.turn(BANK)));
+        (0..100).for_each(|_| drop(readers.turn(BANK, Stage::Answer)));
         assert!(readers.0.lines.lock().is_empty());
     }
 
     #[tokio::test]
     async fn a_turn_that_nobody_comes_for_holds_up_no_other_for_long() {
         let readers = Readers::new(1.0);
-        let _forgotten = readers.turn(BANK);
+        let _forgotten = readers.turn(BANK, Stage::Answer);
         tokio::select! {
-            turn = tokio::time::timeout(HANG, readers.turn(BANK)) => assert!(turn.is_ok()),
+            turn = tokio::time::timeout(HANG, readers.turn(BANK, Stage::Answer)) => assert!(turn.is_ok()),
             never = readers.keep_time() => match never {},
         }
     }

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::BoxFuture;
-use tidewater_scheduler::{Party, Readers, Turn, thread_cpu_time};
-use tokio::sync::OwnedSemaphorePermit;
+use tidewater_scheduler::{Party, Readers, Stage, Turn, thread_cpu_time};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{Account, CREDENTIAL_READ_THREADS};
 use crate::{ClientId, Limits, Unavailable};
@@ -19,6 +19,10 @@ const TIME_PER_READ: Duration = Duration::from_millis(1);
 pub(crate) const CALL_CPU: Duration = Duration::from_micros(100);
 /// The longest that a credential's payments wait because its other work was turned away.
 const LONGEST_PAYERS_PAUSE: Duration = Duration::from_millis(500);
+/// The longest wait in a long line. A call passes up to three lines, and must still be wanted at the end.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
+/// A client with no more calls waiting is never refused for their wait, since it has no backlog to shed.
+const SHORT_LINE: usize = 64;
 
 /// Ends when a connection or a stream may be read again.
 pub(crate) type Pause = BoxFuture<'static, ()>;
@@ -64,7 +68,7 @@ impl Caller {
         let mut permits = Vec::new();
         for (places, threads) in semaphores {
             permits.push(places.try_acquire_owned().map_err(|_| Unavailable::Busy)?);
-            permits.push(threads.acquire_owned().await.map_err(|_| Unavailable::Busy)?);
+            permits.push(self.thread(threads).await?);
         }
         self.run(permits, work).await
     }
@@ -79,19 +83,47 @@ impl Caller {
             self.0.quotas().iter().map(|quota| quota.write_threads.clone()).collect();
         let mut permits = Vec::new();
         for threads in semaphores {
-            permits.push(threads.acquire_owned().await.map_err(|_| Unavailable::Busy)?);
+            permits.push(self.thread(threads).await?);
         }
         self.run(permits, work).await
     }
 
-    pub(super) fn turn(&self) -> impl Future<Output = Turn> + use<> {
+    /// Waits for the turn in which a call begins.
+    pub(super) async fn begin(&self) -> Result<(), Unavailable> {
+        self.in_time(self.turn(Stage::Call)).await.map(|turn| turn.end(CALL_CPU))
+    }
+
+    async fn thread(&self, threads: Arc<Semaphore>) -> Result<OwnedSemaphorePermit, Unavailable> {
+        self.in_time(threads.acquire_owned()).await?.map_err(|_| Unavailable::Busy)
+    }
+
+    /// Leaves a line that is long and slow. Otherwise the line grows until the wait is the client's
+    /// timeout, and each call is served just as its client gives up.
+    async fn in_time<T>(&self, line: impl Future<Output = T>) -> Result<T, Unavailable> {
+        let overdue = async {
+            let waiting = self.0.waiting.clone();
+            loop {
+                tokio::time::sleep(LONGEST_WAIT).await;
+                if Arc::strong_count(&waiting) - 1 > SHORT_LINE {
+                    return Unavailable::Busy;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            served = line => Ok(served),
+            busy = overdue => Err(busy),
+        }
+    }
+
+    fn turn(&self, stage: Stage) -> impl Future<Output = Turn> + use<> {
         let party = if self.has_credential() { Party::Credential } else { Party::Stranger };
-        self.0.readers.turn(party(self.0.id.0))
+        self.0.readers.turn(party(self.0.id.0), stage)
     }
 
     /// Pays for work that was turned away. Its client asks again, so refusing alone saves nothing.
     pub(crate) fn pause(&self, cpu: Duration, carries_payments: bool) -> Pause {
-        let turn = self.turn();
+        let turn = self.turn(Stage::Refusal);
         let paid = async move { turn.await.end(cpu) };
         match carries_payments && self.has_credential() {
             true => Box::pin(async { _ = tokio::time::timeout(LONGEST_PAYERS_PAUSE, paid).await }),
@@ -104,7 +136,7 @@ impl Caller {
         permits: Vec<OwnedSemaphorePermit>,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Unavailable> {
-        let (account, turn) = (self.0.clone(), self.turn().await);
+        let (account, turn) = (self.0.clone(), self.turn(Stage::Answer).await);
         let running = tokio::task::spawn_blocking(move || {
             let (_until_done, started, cpu_before) = (permits, Instant::now(), thread_cpu_time());
             let outcome = work();
@@ -124,7 +156,54 @@ impl Caller {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
+    use futures_util::future::join_all;
+
     use super::*;
+
+    /// No core is idle, and its floor is used up for hours.
+    async fn starved() -> Caller {
+        let caller = Caller::local();
+        caller.0.readers.set_taken_cores(CREDENTIAL_READ_THREADS);
+        caller.turn(Stage::Answer).await.end(Duration::from_secs(10_000));
+        caller
+    }
+
+    #[tokio::test]
+    async fn a_read_does_not_wait_behind_its_clients_new_and_refused_calls() {
+        let caller = starved().await;
+        let mut calls = Vec::from_iter((0..20).map(|_| caller.begin().boxed()));
+        assert!(calls.iter_mut().all(|call| call.now_or_never().is_none()));
+        let _pauses = Vec::from_iter((0..20).map(|_| caller.pause(CALL_CPU, false)));
+        let mut read = caller.read(|| ()).boxed();
+        assert!((&mut read).now_or_never().is_none());
+
+        // Nobody keeps time, so only four turns are handed out.
+        caller.0.readers.set_taken_cores(0);
+        assert_eq!(tokio::time::timeout(Duration::from_secs(30), read).await, Ok(Ok(())));
+    }
+
+    #[tokio::test]
+    async fn a_long_line_is_told_busy_and_a_short_one_waits_on() {
+        async fn refused(call: impl AsyncFn(&Caller) -> Result<(), Unavailable>) -> usize {
+            let caller = starved().await;
+            let mut calls = Vec::from_iter((0..100).map(|_| call(&caller).boxed_local()));
+            assert!(calls.iter_mut().all(|call| call.now_or_never().is_none()));
+            tokio::time::sleep(2 * LONGEST_WAIT).await;
+            let answers = calls.iter_mut().filter_map(|call| call.now_or_never());
+            answers.inspect(|answer| assert_eq!(*answer, Err(Unavailable::Busy))).count()
+        }
+        let counts = join_all([
+            refused(async |it| it.begin().await).boxed_local(),
+            refused(async |it| it.read(|| ()).await).boxed_local(),
+            refused(async |it| it.write(|| ()).await).boxed_local(),
+        ]);
+        // Those that have a thread keep it.
+        assert_eq!(
+            tokio::task::unconstrained(counts).await,
+            [0, 4, 2].map(|threads| 100 - SHORT_LINE - threads)
+        );
+    }
 
     #[test]
     fn a_read_that_a_stop_cancels_is_not_blamed_on_the_disk() {

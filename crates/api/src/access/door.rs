@@ -18,7 +18,7 @@ use hyper::body::{Body as _, Frame};
 use tower::ServiceExt;
 
 use super::pacing::paced;
-use super::{CALL_CPU, Call, Gate, Holding};
+use super::{Call, Gate, Holding};
 use crate::connections::Connection;
 use crate::error::CallError;
 use crate::permission::{Openness, Permission};
@@ -51,10 +51,8 @@ impl Door {
     pub fn admit(&self, connection: &Connection, head: &Parts) -> Result<Arc<Call>, Box<Response>> {
         let call = self.begin_call(connection, head);
         connection.charge_request();
-        call.inspect_err(|_| connection.charge_refusal()).map_err(|error| match is_grpc(head) {
-            true => Box::new(tonic::Status::from(error).into_http()),
-            false => Box::new(error.into_response()),
-        })
+        call.inspect_err(|_| connection.charge_refusal())
+            .map_err(|error| refusal(head, error).into())
     }
 
     fn begin_call(&self, connection: &Connection, head: &Parts) -> Result<Arc<Call>, CallError> {
@@ -85,8 +83,10 @@ impl Door {
         call.overhead_paid().await;
         call.charge_overhead(1.0);
         let mut unserved = Unserved(Some(connection));
-        if !is_submission(&head) {
-            call.caller().turn().await.end(CALL_CPU);
+        if !is_submission(&head)
+            && let Err(busy) = call.caller().begin().await
+        {
+            return refusal(&head, busy.into()).map(|body| counted(body, call, Kept::Nothing));
         }
         let permission = Permission::shown_in(&head.headers, self.openness);
         head.extensions.insert(Service::new(self.backend.clone(), call.clone(), permission));
@@ -110,6 +110,13 @@ struct Unserved<'a>(Option<&'a Connection>);
 impl Drop for Unserved<'_> {
     fn drop(&mut self) {
         self.0.inspect(|connection| connection.charge_refusal());
+    }
+}
+
+fn refusal(head: &Parts, error: CallError) -> Response {
+    match is_grpc(head) {
+        true => tonic::Status::from(error).into_http(),
+        false => error.into_response(),
     }
 }
 

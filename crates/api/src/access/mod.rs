@@ -138,6 +138,8 @@ pub(crate) struct Account {
     shared: Option<Arc<Mutex<Quota>>>,
     readers: Readers,
     sure_calls: Arc<Semaphore>,
+    /// Each call that waits in a line holds a clone.
+    waiting: Arc<()>,
     /// Ends a stranger's calls and connections, when another needs what it holds.
     pub eviction: Arc<Notify>,
 }
@@ -161,6 +163,7 @@ impl Account {
             shared,
             readers: readers.clone(),
             sure_calls: Arc::new(Semaphore::new(SURE_CALLS)),
+            waiting: Arc::default(),
             eviction: Arc::default(),
         })
     }
