@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidewater_protocol::{
-    BatchHeader, Committee, Now, Recipients, Timestamp, Uptime, ValidatorIndex,
+    BatchHeader, Committee, Now, Recipients, SignerSet, Timestamp, Uptime, ValidatorIndex,
 };
 
 use crate::delay::{Delays, reached_by};
@@ -199,9 +199,18 @@ impl Peers {
         }
     }
 
-    /// L11: our own delay, or that of f+1 peers if it is longer. No leader can stretch it.
-    pub fn quorum_delay(&self, now: Uptime) -> Duration {
-        self.peers_delay(now).max(self.own_delay).unwrap_or_default()
+    /// L11: the longest delay in the quickest quorum that we are part of. The dead and the `banned`
+    /// are in none, so with a third gone it is that of the slowest who is left.
+    pub fn quorum_delay(&self, banned: &SignerSet, now: Uptime) -> Duration {
+        let can_vouch = |peer| self.live(peer, now).is_some() && !banned.contains(peer);
+        let heard = (0..).map(ValidatorIndex).zip(&self.heard).filter(|it| can_vouch(it.0));
+        let mut delays: Vec<_> = heard.map(|(_, it)| it.delay).chain([None]).collect();
+        delays.sort_unstable();
+        delays.get(self.quorum - 1).copied().flatten().max(self.own_delay).unwrap_or_default()
+    }
+
+    pub fn excess_delay(&self) -> Duration {
+        self.excess_delay
     }
 
     fn peers_delay(&self, now: Uptime) -> Option<Duration> {

@@ -33,9 +33,8 @@ impl Checkers {
     pub fn answered(&mut self, step: &Step, committee: &Committee, signers: &SignerSet) {
         let mut prompt = signers.clone();
         prompt.remove(step.limits.me);
-        // With a bare quorum every batch waits for the very slowest, so those check none.
-        let slowest_count = (committee.one_honest() / NEEDED_FOR_EACH_SPARE).max(1);
-        let quick_count = committee.quorum().min(self.ranking.len().saturating_sub(slowest_count));
+        let quick_count =
+            committee.quorum().min(self.ranking.len().saturating_sub(slowest_count(committee)));
         for &slow in self.ranking.iter().skip(quick_count).rev() {
             // One more than is named, so that the leader can be spared.
             if prompt.len() > named_peers(committee) + 1 {
@@ -92,14 +91,17 @@ impl Checkers {
         let spare = committee.quorum() - committee.one_honest();
         let places = committee.size().div_ceil(Excused::PLACES);
         let is_other = |peer: &ValidatorIndex| Some(*peer) != self.leader;
-        let (live, absent): (Vec<_>, Vec<_>) = step
+        let (mut live, absent): (Vec<_>, Vec<_>) = step
             .limits
             .peers()
             .filter(is_other)
             .partition(|&peer| presence.is_live(step.now, peer));
         let leader = self.leader.filter(|&leader| leader != step.limits.me);
+        let slowest = self.ranking.iter().rev().copied().filter(|peer| live.contains(peer));
+        let slowest: Vec<_> = slowest.take(slowest_count(committee)).collect();
+        live.retain(|peer| !slowest.contains(peer));
         let others = self.in_turn(&live, step).chain(self.in_turn(&absent, step));
-        Excused::only(leader.into_iter().chain(others).take(spare / places))
+        Excused::only(leader.into_iter().chain(slowest).chain(others).take(spare / places))
     }
 
     /// Neighbouring authors and consecutive batches begin far apart.
@@ -113,6 +115,11 @@ impl Checkers {
         let (before, after) = validators.split_at(turn % validators.len().max(1));
         after.iter().chain(before).copied()
     }
+}
+
+/// With a bare quorum every batch waits for the very slowest, so this many of them check none.
+pub(crate) fn slowest_count(committee: &Committee) -> usize {
+    (committee.one_honest() / NEEDED_FOR_EACH_SPARE).max(1)
 }
 
 /// How many checkers an author names beside itself.

@@ -17,6 +17,7 @@ use tidewater_protocol::{
 
 use self::allowance::Allowance;
 use self::checkers::Checkers;
+pub(crate) use self::checkers::slowest_count;
 use self::hand_off::HandOff;
 use self::helping::Helping;
 use self::own_batches::OwnBatches;
@@ -46,6 +47,8 @@ pub(crate) struct Author {
     pub checkers: Checkers,
     /// What we hold uncommitted of our own. That includes batches which we have given up.
     pub held: Usage,
+    /// Until when we hand off all that we can, because the quorum waits for us (D16).
+    pub slow_until: Uptime,
     queue: FairQueue<Source, Pending>,
     helping: Helping,
     /// What is in the queue or in an unexecuted batch of ours. Never iterated.
@@ -69,6 +72,7 @@ impl Author {
             allowance: Allowance::new(now.uptime, limits),
             checkers: Checkers::default(),
             held: Usage::default(),
+            slow_until: Uptime(0),
             queue: FairQueue::new(limits.config.queue_bytes),
             helping: Helping::new(limits),
             in_flight: HashSet::new(),

@@ -172,6 +172,9 @@ impl Author {
     /// seal within a step. When everyone is as busy as we are, the latter has nowhere to go.
     fn excess_bytes(&self, step: &Step) -> u64 {
         let limits = &step.limits;
+        if step.now < self.slow_until {
+            return self.clients_bytes();
+        }
         let mut kept_bytes = self.allowance.payload_bytes(limits);
         if self.allowance.is_busier_than_others() {
             let soon = step.clocks.ledger + 2 * limits.batch_interval;

@@ -53,7 +53,8 @@ impl Capacity {
 
     /// What each author may have unexecuted. Any room at all is room for one transfer.
     pub fn window_bytes(&self, limits: &Limits) -> u64 {
-        ((self.bytes_per_s * limits.horizon.as_secs_f64()) as u64 / limits.size as u64).max(1)
+        ((self.bytes_per_s * limits.horizon.as_secs_f64()) as u64 / limits.live_authors as u64)
+            .max(1)
     }
 
     pub fn next_wake(&self, limits: &Limits) -> Uptime {

@@ -177,6 +177,26 @@ fn d8_a_slow_member_of_a_bare_quorum_is_excused() {
 }
 
 #[test]
+fn d8_an_author_that_has_found_liars_still_excuses_the_slowest() {
+    let mut cluster = Cluster::new(10);
+    cluster.connect_all();
+    let ways = [0, 1, 2, 3, 5, 6, 4, 9].map(|it| (ms(0), ValidatorIndex(it)));
+    cluster.input(0, |machine, now, out| {
+        machine.set_beat(now, now.uptime, &ways);
+        (7..10).for_each(|liar| machine.on_liar(now, ValidatorIndex(liar), out));
+    });
+    for _ in 0..20 {
+        cluster.submit_one(0);
+        cluster.run(ms(100));
+    }
+    for batch in cluster.batches_by(0) {
+        let checkers = checkers_of(&cluster, &batch);
+        assert!(checkers.len() == 7 && !checkers.contains(&4), "{checkers:?}");
+    }
+    assert_eq!(cluster.nodes[0].log.len(), 20);
+}
+
+#[test]
 fn d8_a_cautious_author_wastes_no_excuse_on_the_dead() {
     let mut cluster = Cluster::new(10);
     cluster.submit_one(0);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use tidewater_dissemination::{Message, Parcel};
-use tidewater_protocol::{Parameters, TransferId};
+use tidewater_protocol::{Parameters, TransferId, ValidatorIndex};
 
 use crate::certifying::forged;
 use crate::cluster::{Admission, Cluster, Disk, ms};
@@ -46,6 +46,32 @@ fn d16_an_even_load_takes_no_extra_hop_even_with_a_third_down() {
     cluster.sent.clear();
     offer_load(&mut cluster, &[0, 1, 2, 3, 4], 3);
     assert_eq!(cluster.sent_of("hand-off").count(), 0);
+}
+
+#[test]
+fn d16_a_bare_quorum_shares_the_whole_capacity_and_its_slow_member_authors_little() {
+    let [(whole_window, whole_authored), (bare_window, bare_authored)] = [7, 5].map(|live| {
+        let mut cluster = Cluster::new(7);
+        cluster.lose(move |sent| sent.from >= live || sent.to >= live);
+        for turn in 0..40 {
+            cluster.input(0, |machine, now, _| {
+                (1..live).for_each(|peer| machine.on_heard(now.uptime, ValidatorIndex(peer)));
+                machine.set_excess_delay(now.uptime, ms(200));
+            });
+            if turn >= 20 {
+                cluster.submit_one(0);
+            }
+            cluster.run(ms(200));
+        }
+        assert_eq!(cluster.nodes[0].log.len(), 20);
+        let mut grants = cluster.sent.iter().filter_map(|sent| match sent.message {
+            Message::Grant(grant) if sent.from == 0 => Some(grant.window_bytes),
+            _ => None,
+        });
+        (grants.next_back().unwrap(), cluster.batches_by(0).len())
+    });
+    assert_eq!((whole_authored, bare_authored), (20, 0));
+    assert!((7 * whole_window).abs_diff(5 * bare_window) < 7);
 }
 
 #[test]

@@ -31,6 +31,18 @@ fn l11_a_quick_author_learns_that_every_quorum_is_slow_whatever_the_clocks_say()
 }
 
 #[test]
+fn l11_one_slow_signer_counts_only_once_no_quorum_can_do_without_it() {
+    let mut network = Network::local(7);
+    let lateness = |_, signer| ms(if signer == 4 { 300 } else { 0 });
+    vouch(&mut network, lateness);
+    assert!(network.machine(0).quorum_delay() < ms(10));
+    (5..7).for_each(|it| network.crash(it));
+    vouch(&mut network, lateness);
+    let delay = network.machine(0).quorum_delay();
+    assert!((ms(290)..ms(310)).contains(&delay), "{delay:?}");
+}
+
+#[test]
 fn l11_liars_that_push_late_and_claim_to_be_slow_stretch_no_wait() {
     let mut network = Network::local(7);
     network.meddle(|letter| {
