@@ -13,6 +13,7 @@ pub(crate) struct Presence {
     round_trips: Vec<Option<Duration>>,
     live_validators: usize,
     recount_at: Uptime,
+    live_last_period: usize,
 }
 
 impl Presence {
@@ -22,6 +23,7 @@ impl Presence {
             round_trips: vec![None; committee_size],
             live_validators: committee_size,
             recount_at: Uptime(0),
+            live_last_period: committee_size,
         }
     }
 
@@ -59,5 +61,12 @@ impl Presence {
             self.live_validators = live.max(self.live_until.len() * 2 / 3 + 1);
         }
         self.live_validators
+    }
+
+    /// Among how many the capacity is shared (D4). It takes two periods to lower that, since we may
+    /// not have heard everyone in our first.
+    pub fn end_period(&mut self, now: Uptime) -> usize {
+        let live = self.live_validators(now);
+        std::mem::replace(&mut self.live_last_period, live).max(live)
     }
 }
