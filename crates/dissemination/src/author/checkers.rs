@@ -98,7 +98,13 @@ impl Checkers {
             .partition(|&peer| presence.is_live(step.now, peer));
         let leader = self.leader.filter(|&leader| leader != step.limits.me);
         let slowest = self.ranking.iter().rev().copied().filter(|peer| live.contains(peer));
-        let slowest: Vec<_> = slowest.take(slowest_count(committee)).collect();
+        // Excusing the slowest saves nothing either, unless the quorum needs them.
+        let count = if is_bare_quorum(1 + leader.iter().len() + live.len(), committee) {
+            slowest_count(committee)
+        } else {
+            0
+        };
+        let slowest: Vec<_> = slowest.take(count).collect();
         live.retain(|peer| !slowest.contains(peer));
         let others = self.in_turn(&live, step).chain(self.in_turn(&absent, step));
         Excused::only(leader.into_iter().chain(slowest).chain(others).take(spare / places))
@@ -118,8 +124,13 @@ impl Checkers {
 }
 
 /// With a bare quorum every batch waits for the very slowest, so this many of them check none.
-pub(crate) fn slowest_count(committee: &Committee) -> usize {
+fn slowest_count(committee: &Committee) -> usize {
     (committee.one_honest() / NEEDED_FOR_EACH_SPARE).max(1)
+}
+
+/// Whether so few members are alive that a quorum needs some of the very slowest.
+pub(crate) fn is_bare_quorum(live_count: usize, committee: &Committee) -> bool {
+    live_count < committee.quorum() + slowest_count(committee)
 }
 
 /// How many checkers an author names beside itself.
