@@ -13,7 +13,7 @@ pub(crate) struct Presence {
     round_trips: Vec<Option<Duration>>,
     live_validators: usize,
     recount_at: Uptime,
-    live_last_period: usize,
+    has_heard_a_period: bool,
 }
 
 impl Presence {
@@ -23,7 +23,7 @@ impl Presence {
             round_trips: vec![None; committee_size],
             live_validators: committee_size,
             recount_at: Uptime(0),
-            live_last_period: committee_size,
+            has_heard_a_period: false,
         }
     }
 
@@ -63,10 +63,9 @@ impl Presence {
         self.live_validators
     }
 
-    /// Among how many the capacity is shared (D4). It takes two periods to lower that, since we may
-    /// not have heard everyone in our first.
+    /// Among how many the capacity is shared (D4). We may not have heard everyone in our first period.
     pub fn end_period(&mut self, now: Uptime) -> usize {
-        let live = self.live_validators(now);
-        std::mem::replace(&mut self.live_last_period, live).max(live)
+        let is_first = !std::mem::replace(&mut self.has_heard_a_period, true);
+        if is_first { self.live_until.len() } else { self.live_validators(now) }
     }
 }

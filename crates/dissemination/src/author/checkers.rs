@@ -60,6 +60,13 @@ impl Checkers {
         self.is_cautious(now) && batches.iter().any(excuses_many)
     }
 
+    /// Whether so few members are left that a quorum needs some of the very slowest. Those that
+    /// ordering has banned may look alive, but are not ranked.
+    pub fn is_bare_quorum(&self, live_count: usize, committee: &Committee) -> bool {
+        let bare = committee.quorum()..committee.quorum() + slowest_count(committee);
+        live_count < bare.end || bare.contains(&self.ranking.len())
+    }
+
     fn is_cautious(&self, now: Uptime) -> bool {
         now < self.cautious_until
     }
@@ -99,7 +106,7 @@ impl Checkers {
         let leader = self.leader.filter(|&leader| leader != step.limits.me);
         let slowest = self.ranking.iter().rev().copied().filter(|peer| live.contains(peer));
         // Excusing the slowest saves nothing either, unless the quorum needs them.
-        let count = if is_bare_quorum(1 + leader.iter().len() + live.len(), committee) {
+        let count = if self.is_bare_quorum(1 + leader.iter().len() + live.len(), committee) {
             slowest_count(committee)
         } else {
             0
@@ -126,11 +133,6 @@ impl Checkers {
 /// With a bare quorum every batch waits for the very slowest, so this many of them check none.
 fn slowest_count(committee: &Committee) -> usize {
     (committee.one_honest() / NEEDED_FOR_EACH_SPARE).max(1)
-}
-
-/// Whether so few members are alive that a quorum needs some of the very slowest.
-pub(crate) fn is_bare_quorum(live_count: usize, committee: &Committee) -> bool {
-    live_count < committee.quorum() + slowest_count(committee)
 }
 
 /// How many checkers an author names beside itself.

@@ -17,7 +17,6 @@ use tidewater_protocol::{
 
 use self::allowance::Allowance;
 use self::checkers::Checkers;
-pub(crate) use self::checkers::is_bare_quorum;
 use self::hand_off::HandOff;
 use self::helping::Helping;
 use self::own_batches::OwnBatches;

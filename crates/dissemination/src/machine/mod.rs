@@ -18,7 +18,7 @@ use tidewater_protocol::{
 
 use self::granting::Waits;
 use crate::action::Step;
-use crate::author::{Author, is_bare_quorum};
+use crate::author::Author;
 use crate::collector::Collector;
 use crate::fetch::{Fetcher, Server};
 use crate::flow::{Capacity, Granter, Grants};
@@ -301,7 +301,8 @@ impl Dissemination {
     /// Says how much longer than our peers we take to vouch for a batch. If the quorum can hardly do
     /// without us, everyone waits for that, so we then leave the authoring to others (D16).
     pub fn set_excess_delay(&mut self, now: Uptime, excess: Duration) {
-        let is_needed = is_bare_quorum(self.limits.live_authors, &self.committee);
+        let live_count = self.presence.live_validators(now);
+        let is_needed = self.author.checkers.is_bare_quorum(live_count, &self.committee);
         if is_needed && excess > self.limits.patience() / 2 {
             self.author.slow_until = now + self.limits.timely_within();
         }

@@ -157,6 +157,7 @@ impl Stater {
             view.peers.ways_to_leader(usual_delay, view.now).chain([(round_trip / 2, view.me)]);
         let and_back = |(way, signer)| (way + spare(tick) + round_trip / 2, signer);
         let mut ways: Vec<_> = ways.map(and_back).collect();
+        ways.retain(|&(_, signer)| !view.suspects.banned().contains(signer));
         ways.sort_unstable();
         (self.beat, ways)
     }
