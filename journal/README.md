@@ -32,6 +32,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [The first target, as measured at 25dc094](the-first-target.md)
 - [Slow hosts: snapshots, priorities and the leader](slow-hosts.md)
 - [Signers say how slow they are](slow-signers.md)
+- [The slowest members of a bare quorum](a-bare-quorum.md)
 - [Should a vote stand for a share?](the-vote-as-the-share.md)
 - [What the fixes for the outside review cost together](cost-of-the-fixes.md)
 - [Version 3 on 100 hosts: four times slower, and then level](version-3-on-hosts.md)
