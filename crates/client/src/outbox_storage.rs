@@ -178,6 +178,17 @@ fn write_if_absent(path: &Path, transfer: &Transfer) -> io::Result<Transfer> {
         return Err(failure.error);
     }
     sync_name(&path)?;
-    let bytes = hex::decode(fs::read_to_string(&path)?.trim()).map_err(io::Error::other)?;
-    Transfer::parse(bytes.into()).map_err(io::Error::other)
+    read_order(&path, transfer.reference())
+}
+
+/// Several orders may share a file, with a line for each.
+fn read_order(path: &Path, reference: Reference) -> io::Result<Transfer> {
+    for line in fs::read_to_string(path)?.split_whitespace() {
+        let bytes = hex::decode(line).map_err(io::Error::other)?;
+        let order = Transfer::parse(bytes.into()).map_err(io::Error::other)?;
+        if order.reference() == reference {
+            return Ok(order);
+        }
+    }
+    Err(io::Error::other(format!("{} has no order with its reference", path.display())))
 }

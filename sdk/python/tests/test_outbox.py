@@ -38,6 +38,25 @@ def never(_: Transfer) -> Transfer:
     pytest.fail("a second order is signed")
 
 
+def test_orders_that_share_a_file_are_taken_up_here_and_by_the_command(localnet: Localnet) -> None:
+    client, folder = localnet.client(), localnet.folder / "shared"
+    crash = mock.Mock(side_effect=InterruptedError)
+    for name in "ABC":
+        with pytest.raises(InterruptedError):
+            Outbox(client, folder).submit(invoice(localnet, name, 7, 55), crash)
+    stored = [call.args[0] for call in crash.call_args_list]
+    # As a Java group leaves them, after a copy that has not kept its links.
+    for path in folder.glob("*.0"):
+        path.write_text("".join(f"{transfer}\n" for transfer in stored))
+
+    order = invoice(localnet, "B", 7)
+    paid = Outbox(client, folder).submit(order, lambda it: it.signed_by(localnet.alice))
+    assert paid.id == stored[1].id
+    send = "send --from localnet/wallets/alice.key --amount 0.07 --reference C --outbox shared"
+    localnet.run(*send.split(), "--to", localnet.bob.address)
+    assert client.resolve(stored[2].id).applied
+
+
 def test_a_reference_is_paid_once_after_its_outbox_is_restored_or_lost(localnet: Localnet) -> None:
     client, folder, order = localnet.client(), localnet.folder, invoice(localnet, "INV-42", 7, 50)
     shutil.copytree(folder / "localnet/outbox", folder / "backup")

@@ -193,7 +193,11 @@ class Outbox:
                 os.fsync(descriptor)
             finally:
                 os.close(descriptor)
-        return Transfer.parse(path.read_text())
+        # Several orders may share a file, with a line for each.
+        for stored in map(Transfer.parse, path.read_text().split()):
+            if stored.order.reference == transfer.order.reference:
+                return stored
+        raise ValueError(f"{path} has no order with its reference")
 
 
 def _wallets_of(order: Order) -> list[str]:
