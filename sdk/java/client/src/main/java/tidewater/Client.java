@@ -32,7 +32,7 @@ public final class Client implements AutoCloseable {
   private final Epochs epochs;
   private final InstantSource clock;
   private final Roster roster;
-  private final Reads reads;
+  final Reads reads;
   private final Pipeline pipeline;
 
   /** With every member, in a random order that spreads clients out. */

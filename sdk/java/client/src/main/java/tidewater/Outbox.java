@@ -97,8 +97,7 @@ public final class Outbox {
   /**
    * For thousands of payments a second, from a few threads with a group each.
    *
-   * <p>Its orders share one file and its syncs. Only this SDK reads such a file: the others give an
-   * error for those references, and pay nothing.
+   * <p>Its orders share one file and its syncs.
    */
   public final class Group {
     private final List<Request> requests = new ArrayList<>();
@@ -183,9 +182,18 @@ public final class Outbox {
 
   private Started attempt(Request request, boolean mayRenew)
       throws NoReceiptException, IOException, InterruptedException {
-    Transfer fresh = date(request.order, request.lifetime);
-    Held filed = request.isFiled ? file(fresh, request.expired) : new Held(fresh, Optional.empty());
-    return attempt(request, fresh, filed, System.nanoTime(), mayRenew);
+    while (true) {
+      Transfer fresh = date(request.order, request.lifetime);
+      Held filed;
+      try {
+        filed = request.isFiled ? file(fresh, request.expired) : new Held(fresh, Optional.empty());
+      } catch (NoReceiptException.Expired neverTookEffect) {
+        // The proof may have taken longer than an order lives, so the next is dated after it.
+        request.expired.add(neverTookEffect.id());
+        continue;
+      }
+      return attempt(request, fresh, filed, System.nanoTime(), mayRenew);
+    }
   }
 
   private Started attempt(
@@ -245,7 +253,7 @@ public final class Outbox {
    * order. So an order that is found under one is under the earlier ones too, and can be taken up.
    */
   private Held file(Transfer fresh, Set<TransferId> expired)
-      throws IOException, InterruptedException {
+      throws NoReceiptException.Expired, IOException, InterruptedException {
     var held = new Held(fresh, Optional.empty());
     var copies = new HashMap<TransferId, Path>();
     for (Address wallet : walletsOf(fresh.order())) {
@@ -350,9 +358,10 @@ public final class Outbox {
     return wallets;
   }
 
+  /** Throws if it proves an attempt expired that is not yet among the {@code expired}. */
   private Held fileUnder(
       Address wallet, Transfer wanted, Map<TransferId, Path> copies, Set<TransferId> expired)
-      throws IOException, InterruptedException {
+      throws NoReceiptException.Expired, IOException, InterruptedException {
     Reference reference = wanted.order().reference();
     for (int attempt = files.latestAttempt(wallet, reference); ; attempt++) {
       Path path = files.path(wallet, reference, attempt);
@@ -369,7 +378,9 @@ public final class Outbox {
       } catch (UnavailableException tooFewAnswers) {
         return new Held(stored, Optional.empty());
       } catch (NoReceiptException.Expired neverTookEffect) {
-        expired.add(stored.id()); // The next attempt takes its place.
+        if (!expired.contains(stored.id())) {
+          throw neverTookEffect;
+        }
       }
     }
   }

@@ -11,6 +11,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
 /** Reads that fail over, and that gather f+1 signatures where one validator's word is not enough. */
@@ -23,6 +25,9 @@ final class Reads {
   private static final long POLL_MS = 200;
   private static final Duration MAX_AGE = Duration.ofSeconds(20);
   private static final SecureRandom RANDOM = new SecureRandom();
+
+  /** Thousands may expire at once, and their proofs must leave new orders time to get receipts. */
+  final Semaphore expiryChecks = new Semaphore(Runtime.getRuntime().availableProcessors(), true);
 
   private final Roster roster;
   final Duration resolveTimeout;
@@ -77,8 +82,11 @@ final class Reads {
   private Found find(TransferId id) throws InterruptedException {
     return roster.inNewestEpoch(
         committee -> {
-          try (var words = roster.canvass(1, connection -> askAbout(id, connection))) {
+          var isOver = new AtomicBoolean();
+          try (var words = roster.canvass(1, connection -> askAbout(id, connection, isOver))) {
             return find(id, words, committee);
+          } finally {
+            isOver.set(true);
           }
         });
   }
@@ -288,7 +296,8 @@ final class Reads {
     }
   }
 
-  private Word askAbout(TransferId id, Connection connection) throws InterruptedException {
+  private Word askAbout(TransferId id, Connection connection, AtomicBoolean isOver)
+      throws InterruptedException {
     JsonNode answer = connection.get("transfers/" + id);
     Address member = connection.member();
     switch (Json.text(answer.path("status"))) {
@@ -297,8 +306,15 @@ final class Reads {
       case "behind":
         throw new UnavailableException(connection.endpoint + " is behind");
       case "expired":
-        Bytes share = roster.share(connection, expiredStatement(id), answer.path("share"));
-        return new Word(member, null, share);
+        JsonNode share = answer.path("share");
+        roster.reach(connection, Json.epoch(share)); // Or a liar could hold a turn while it stalls.
+        expiryChecks.acquire();
+        try {
+          Bytes checked = isOver.get() ? null : roster.share(connection, expiredStatement(id), share);
+          return new Word(member, null, checked);
+        } finally {
+          expiryChecks.release();
+        }
       default:
         LogRecord record = roster.record(connection, answer);
         InvalidProofException.unless(

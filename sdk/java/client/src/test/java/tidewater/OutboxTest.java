@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -110,6 +111,27 @@ class OutboxTest extends NetworkTest {
           };
       assertThrows(CancellationException.class, () -> new Outbox(client, folder).submit(order, stop));
     }
+  }
+
+  /** Otherwise each run of a large batch would only leave another expired order behind. */
+  @Test
+  void aSlowProofOfExpiryTakesNothingOffTheNextOrdersLife() throws Exception {
+    var outbox = new Outbox(client, folder.resolve("outbox"));
+    UnaryOperator<Transfer> sign = it -> it.signedBy(alice.signer());
+    Order late = aliceToBob(1).order().withDeadline(client.now().minusSeconds(5));
+    assertThrows(NoReceiptException.Expired.class, () -> outbox.submit(late, sign));
+
+    int turns = client.reads.expiryChecks.drainPermits();
+    Order repeat = late.withDeadline(client.now().plusSeconds(50));
+    var payment = new FutureTask<>(() -> outbox.submit(repeat, sign));
+    new Thread(payment).start();
+    while (!client.reads.expiryChecks.hasQueuedThreads() && !payment.isDone()) {
+      Thread.sleep(10);
+    }
+    Thread.sleep(2000);
+    client.reads.expiryChecks.release(turns);
+    assertTrue(payment.get().id().deadline().isAfter(repeat.deadline().plusSeconds(1)));
+    assertEquals(BOBS_BALANCE + 1, balance(bob, "USD"));
   }
 
   @Test

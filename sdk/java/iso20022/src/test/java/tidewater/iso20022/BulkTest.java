@@ -18,9 +18,6 @@ import org.junit.jupiter.api.parallel.ResourceLock;
 import tidewater.Outbox;
 
 class BulkTest extends GatewayFixture {
-  /** So the orders that a kill leaves behind are still alive when the copies meet them. */
-  private static final String LONG_QUOTES = "\nprovider.quote_seconds = 55";
-
   @Test
   @ResourceLock(CORES)
   void eachOfThousandsIsPaidOnceAcrossKillsALostOutboxAndSeveralCopies() throws Exception {
@@ -31,7 +28,7 @@ class BulkTest extends GatewayFixture {
     }
     long before = balance(alice, "USD");
     for (String settings : List.of("17.10\noutbox = lost", "17.05")) {
-      Process gateway = start(settings + LONG_QUOTES, transactions);
+      Process gateway = start(settings, transactions);
       var signed = gateway.errorReader().lines().filter(it -> it.endsWith("by the provider"));
       assertEquals(1100, signed.limit(1100).count(), "it ended too soon");
       assertEquals(KILLED, gateway.destroyForcibly().waitFor());
@@ -39,12 +36,12 @@ class BulkTest extends GatewayFixture {
     var copies = new ArrayList<Callable<List<String>>>();
     for (String settings : List.of("17.05", "17.05", "17.20\noutbox = rival")) {
       String output = "out-" + copies.size();
-      copies.add(() -> run(settings + LONG_QUOTES, output, "in.xml"));
+      copies.add(() -> run(settings, output, "in.xml"));
     }
     for (List<String> statuses : together(copies)) {
       assertTrue(statuses.stream().noneMatch(it -> it.startsWith("RJCT")));
     }
-    assertEquals(Collections.nCopies(uetrs.size(), "ACSC NARR"), run("17.05" + LONG_QUOTES, transactions));
+    assertEquals(Collections.nCopies(uetrs.size(), "ACSC NARR"), run("17.05", transactions));
 
     var paid = pesos().lines().stream().map(it -> it.record().transfer().order().reference());
     assertEquals(uetrs.stream().sorted().toList(), paid.map(Object::toString).sorted().toList());
