@@ -177,13 +177,15 @@ record Bank(
       // A veto has kept only the code of the reason.
       return status.reason().equals(rejection.reason()) ? rejection : status;
     }
-    Order veto =
-        payer
-            .toItself()
-            .withReference(Reference.of(instruction.uetr()))
-            .withMemo(new Veto(status.reason(), memos.of(instruction)).memo());
+    Bytes memo = new Veto(status.reason(), memos.of(instruction)).memo();
     try {
-      outbox.startUnfiled(veto, it -> payer.sign(it, Instant.MAX)).await();
+      // This message may have spent all of the first.
+      for (String currency : payer.heldCurrencies()) {
+        Order veto = payer.toItself(currency).withReference(Reference.of(instruction.uetr())).withMemo(memo);
+        if (outbox.startUnfiled(veto, it -> payer.sign(it, Instant.MAX)).await().isApplied()) {
+          break;
+        }
+      }
       return status;
     } catch (NoReceiptException.ReferenceInUse lostTheRace) {
       return judgeOr(status, holderOf(instruction.uetr()), instruction);

@@ -4,7 +4,7 @@ import java.io.PrintStream;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +36,7 @@ final class Payer {
   private final PrintStream log;
   /** Who signs for each route. To ask takes several round trips, so one answer serves a message. */
   private final Map<List<Leg>, Future<Order>> drafts = new ConcurrentHashMap<>();
-  private String heldCurrency;
+  private List<String> heldCurrencies;
 
   Payer(Client client, Wallet wallet, Optional<Provider> provider, PrintStream log) {
     this.client = client;
@@ -76,9 +76,9 @@ final class Payer {
     return new Order(draft.network(), reference, deadline, memo, draft.signers(), new Action.Pay(legs));
   }
 
-  /** The least payment to itself, in the currency of which it has the most to spend. */
-  Order toItself() throws InterruptedException {
-    return client.order(wallet, address(), new Amount(heldCurrency(), 1));
+  /** The least payment to itself. */
+  Order toItself(String currency) {
+    return client.order(wallet, address(), new Amount(currency, 1));
   }
 
   /** Throws CancellationException if the order could take effect after {@code latest}. */
@@ -98,15 +98,18 @@ final class Payer {
     return complete;
   }
 
-  private synchronized String heldCurrency() throws InterruptedException {
-    if (heldCurrency == null) {
+  /** Those that it could spend when first asked, the largest sum first. There is at least one. */
+  synchronized List<String> heldCurrencies() throws InterruptedException {
+    if (heldCurrencies == null) {
       var spendable = new HashMap<String, BigInteger>();
       for (Currency it : client.currencies()) {
         spendable.put(it.code(), client.balance(address(), it.code()).minorUnits().subtract(it.reserve()));
       }
-      heldCurrency = Collections.max(spendable.entrySet(), Map.Entry.comparingByValue()).getKey();
+      long count = spendable.values().stream().filter(it -> it.signum() > 0).count();
+      Comparator<String> bySum = Comparator.comparing(spendable::get);
+      heldCurrencies = spendable.keySet().stream().sorted(bySum.reversed()).limit(Math.max(count, 1)).toList();
     }
-    return heldCurrency;
+    return heldCurrencies;
   }
 
   private Order draft(List<Leg> legs) throws InterruptedException {

@@ -1,6 +1,7 @@
 package tidewater.iso20022;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.prowidesoftware.swift.model.mx.AbstractMX;
 import com.prowidesoftware.swift.model.mx.MxPacs00200110;
@@ -16,9 +17,13 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.regex.Pattern;
+import tidewater.Amount;
 import tidewater.Localnet;
 import tidewater.NetworkTest;
+import tidewater.Order;
+import tidewater.Reference;
 import tidewater.Statement;
+import tidewater.Wallet;
 
 /** Runs the gateway on a real network. */
 abstract class GatewayFixture extends NetworkTest {
@@ -117,6 +122,12 @@ abstract class GatewayFixture extends NetworkTest {
     }
     threads.shutdown();
     return results;
+  }
+
+  /** Under the sample's UETR, and through no gateway. */
+  void pay(Wallet from, Wallet to, Amount amount) throws Exception {
+    Order order = client.order(from, to.address(), amount).withReference(Reference.of(UETR));
+    assertTrue(client.submit(order.signedBy(from.signer())).isApplied());
   }
 
   Statement pesos() throws Exception {

@@ -17,9 +17,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tidewater.Amount;
-import tidewater.Order;
-import tidewater.Reference;
-import tidewater.Wallet;
 
 /** Bob's bank gives back what Alice's has paid. */
 class ReturnsTest extends GatewayFixture {
@@ -43,11 +40,6 @@ class ReturnsTest extends GatewayFixture {
             .map(it -> one.replace("RETURN-1", it.split(" ")[0]).replace("100.00", it.split(" ")[1]))
             .collect(Collectors.joining());
     return xml.replace(one, all).replace("<NbOfTxs>1", "<NbOfTxs>" + parts.length);
-  }
-
-  private void pay(Wallet from, Wallet to, Amount amount) throws Exception {
-    Order order = client.order(from, to.address(), amount).withReference(Reference.of(UETR));
-    assertTrue(client.submit(order.signedBy(from.signer())).isApplied());
   }
 
   @Test
