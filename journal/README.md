@@ -144,6 +144,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [Two processes with one key](two-processes-one-key.md)
 - [A Java SDK in plain Java](java-sdk.md)
 - [The ISO 20022 gateway: from 7 a second to over 2,000](iso-gateway.md)
+- [A review of the ISO 20022 gateway and of Java's grouped outbox](review-of-the-gateway.md)
 - [Paying each reference once](outbox.md), extended by the next entry
 - [A reference pays once, even without its outbox](references-pay-once.md)
 - [Outside signers, holds and proofs, from the user's side](holds-for-users.md)

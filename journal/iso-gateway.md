@@ -43,7 +43,7 @@ One transaction took 1.5 to 2.8 s before, and takes 1.3 to 1.5 s. The last step 
 What is left: two signatures and one check of Ed25519 are 35% of the Java samples, and BLS is 16%. The JIT compiler is busy for the whole run.
 
 **Still slow: expired orders.** Each needs f+1 signatures on "expired". A message of 10,000 took 6 s, but 29 s after a kill and a pause.
-The first form of the bulk test, with three cold copies and quotes of 15 s, had not ended after three minutes. The outbox checked each proof up to three times, and now does so once. The test now uses quotes of 55 s and warm code.
+The first form of the bulk test, with three cold copies and quotes of 15 s, had not ended after three minutes. The outbox checked each proof up to three times, and now does so once. The test then got quotes of 55 s and warm code, which hid a fault that [the review](review-of-the-gateway.md) mended.
 Checking many such signatures in one pairing would mend the rest. We did not measure it with 100 validators, where it is 34 signatures and not 2.
 
 ## Returns
