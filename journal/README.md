@@ -36,6 +36,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [Should a vote stand for a share?](the-vote-as-the-share.md)
 - [What the fixes for the outside review cost together](cost-of-the-fixes.md)
 - [Version 3 on 100 hosts: four times slower, and then level](version-3-on-hosts.md)
+- [The ceiling on hosts: half of each was the tunnel's](ceiling-on-hosts.md)
 - [What chunks, early archiving and the signer cost together](cost-of-losing-nothing.md)
 - [Trying what an operator is given](running-it-for-real.md)
 - [Where a newcomer stumbled in the documents](a-newcomer-reads-the-docs.md)
@@ -128,6 +129,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [A review of time, seals and kept handovers](review-of-time-and-seals.md)
 - [Testing handovers](testing-handovers.md)
 - [Upgrading by replay](upgrade-by-replay.md)
+- [Running two protocol versions](two-live-versions.md)
 - [A review of the upgrade](review-of-upgrade.md)
 
 ## Links and clients
