@@ -54,3 +54,20 @@ So most of the step to 300,000 comes from the hosts, and not from our code: 0ee9
 In the uneven run the worst bank, whose host had lost 4.4 cores, had a p99 of 2.8 s.
 
 The simulator had given 1.25 s for a third down, with 31 hosts. We had never run a fault on hosts since statements and credit came.
+
+## After the fixes for a bare quorum
+
+The validators are those of 214f4f3a, with [those fixes](a-bare-quorum.md). These are other hosts of the same kind, and less crowded: a tenth lost about two cores or more. So part of the gain may be theirs.
+
+| load | p50 / p99 ms | cores | peak MiB |
+|---|--:|--:|--:|
+| 150,000, for 90 s | 587 / 770 | 1.15 | 1,613 |
+| 300,000, for 40 s | 626 / 974 | 1.76 | 2,893 |
+| 150,000, a third forge and withhold | 871 / 1,233 | 1.41 | 1,427 |
+| 150,000, a third killed | 979 / 3,424 | | 1,375 |
+| 150,000, all keys change | 604 / 2,533 | 1.23 | 1,520 |
+
+Both faults begin in second 1, and the figures leave out the first five. Those seconds had a p99 of up to 5.1 s with liars and 7.7 s with a third killed. The latter settled at 1.2 s ten seconds after the kill.
+The change of keys stopped receipts for 1.6 s, and its worst second had a p99 of 3.1 s. For the next 13 s the p99 was 0.95 s, and we do not know why.
+
+A host's 24 GB of free disk would not hold 90 s at 300,000. Bursts, real power losses, slow lying leaders and lost packets were not run.

@@ -58,3 +58,5 @@ The failed rounds are [campaign-30](campaign-30-rounds-that-cannot-be-won.md). T
 
 **The median of 18 s in `handovers-crashes` is no regression.** It was [22 s at 25dc094](../../results/faults/100-validators.md#runs-that-held), long before epochs-66. That run has 200 processes, and restarts them all.
 Its report at 525f7c8 shows next to no idle core from 10 to 53 s but for the outage, so the backlog cannot be worked off until the load ends. We did not repeat it.
+
+At 94aebc34, overload alone left 10.2 s without a receipt, in [one of three runs](../a-billion-on-one-machine.md). The generator was about a whole deadline late. We do not know the cause, and that run has no marked test of its own.
