@@ -52,3 +52,10 @@ pub use message::{BundleShare, Grant, Message, Parcel};
 /// Tells one client from another, so that each gets its fair turn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientId(pub u64);
+
+pub(crate) fn sw(name: char) -> usize {
+    static ALL: std::sync::LazyLock<Vec<usize>> = std::sync::LazyLock::new(|| {
+        ('A'..='Z').map(|it| std::env::var(format!("X{it}")).map_or(0, |it| it.parse().unwrap())).collect()
+    });
+    ALL[name as usize - 'A' as usize]
+}

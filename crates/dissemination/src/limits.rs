@@ -47,6 +47,8 @@ pub(crate) struct Limits {
     /// Beyond the committee, if this validator only follows it.
     pub me: ValidatorIndex,
     pub size: usize,
+    /// How many members are alive and not known to lie. It is at least a quorum.
+    pub authors: usize,
     pub rate_bytes_per_s: u64,
     pub max_batch_bytes: u64,
     pub window_bytes: u64,
@@ -75,6 +77,7 @@ impl Limits {
             epoch: committee.epoch(),
             me,
             size: committee.size(),
+            authors: committee.size(),
             rate_bytes_per_s: parameters.author_rate_bytes_per_s,
             max_batch_bytes: parameters.max_batch_bytes.into(),
             window_bytes: parameters.author_window_bytes,

@@ -62,3 +62,10 @@ pub use sync_info::{Reach, SyncInfo};
 pub use ticket::Ticket;
 pub use timeout::{Timeout, TimeoutCertificate};
 pub use unsigned::Unsigned;
+
+pub(crate) fn sw(name: char) -> usize {
+    static ALL: std::sync::LazyLock<Vec<usize>> = std::sync::LazyLock::new(|| {
+        ('A'..='Z').map(|it| std::env::var(format!("X{it}")).map_or(0, |it| it.parse().unwrap())).collect()
+    });
+    ALL[name as usize - 'A' as usize]
+}

@@ -200,7 +200,15 @@ impl Peers {
     }
 
     /// L11: our own delay, or that of f+1 peers if it is longer. No leader can stretch it.
-    pub fn quorum_delay(&self, now: Uptime) -> Duration {
+    pub fn excess(&self) -> Duration { self.excess_delay }
+    pub fn quorum_delay(&self, banned: &tidewater_protocol::SignerSet, now: Uptime) -> Duration {
+        if crate::sw('B') > 0 {
+            let heard = (0..).map(ValidatorIndex).zip(&self.heard);
+            let live = heard.filter(|&(peer, _)| self.live(peer, now).is_some() && !banned.contains(peer));
+            let mut delays: Vec<_> = live.map(|(_, it)| it.delay).chain([None]).collect();
+            delays.sort_unstable();
+            return delays.get(self.quorum - 1).copied().flatten().max(self.own_delay).unwrap_or_default();
+        }
         self.peers_delay(now).max(self.own_delay).unwrap_or_default()
     }
 

@@ -92,13 +92,16 @@ impl Checkers {
         let spare = committee.quorum() - committee.one_honest();
         let places = committee.size().div_ceil(Excused::PLACES);
         let is_other = |peer: &ValidatorIndex| Some(*peer) != self.leader;
-        let (live, absent): (Vec<_>, Vec<_>) = step
+        let (mut live, absent): (Vec<_>, Vec<_>) = step
             .limits
             .peers()
             .filter(is_other)
             .partition(|&peer| presence.is_live(step.now, peer));
         let leader = self.leader.filter(|&leader| leader != step.limits.me);
-        let others = self.in_turn(&live, step).chain(self.in_turn(&absent, step));
+        let slowest = self.ranking.iter().rev().copied().filter(|peer| live.contains(peer));
+        let slowest: Vec<_> = slowest.take(crate::sw('A') * (committee.one_honest() / NEEDED_FOR_EACH_SPARE).max(1)).collect();
+        live.retain(|peer| !slowest.contains(peer));
+        let others = slowest.into_iter().chain(self.in_turn(&live, step)).chain(self.in_turn(&absent, step));
         Excused::only(leader.into_iter().chain(others).take(spare / places))
     }
 

@@ -46,6 +46,8 @@ pub(crate) struct Author {
     pub checkers: Checkers,
     /// What we hold uncommitted of our own. That includes batches which we have given up.
     pub held: Usage,
+    /// Until when we count as much slower than our peers.
+    pub slow_until: Uptime,
     queue: FairQueue<Source, Pending>,
     helping: Helping,
     /// What is in the queue or in an unexecuted batch of ours. Never iterated.
@@ -69,6 +71,7 @@ impl Author {
             allowance: Allowance::new(now.uptime, limits),
             checkers: Checkers::default(),
             held: Usage::default(),
+            slow_until: Uptime(0),
             queue: FairQueue::new(limits.config.queue_bytes),
             helping: Helping::new(limits),
             in_flight: HashSet::new(),

@@ -50,7 +50,7 @@ impl Author {
         let (usual, per_bundle) = (limits.batch_interval, Bundle::MAX_BATCHES as u32);
         let beyond = self.batches.unordered_count().saturating_sub(per_bundle);
         let each = (usual * beyond).min(limits.late_after() / per_bundle).max(usual);
-        (usual + each * beyond).max(limits.spacing_for_quota())
+        (usual + each * beyond).max(limits.spacing_for_quota()).max((limits.quorum_delay * crate::sw('G') as u32).min(2 * usual))
     }
 
     /// Hands off what is more than our share, and seals a batch if one is due.
@@ -172,6 +172,9 @@ impl Author {
     /// seal within a step. When everyone is as busy as we are, the latter has nowhere to go.
     fn excess_bytes(&self, step: &Step) -> u64 {
         let limits = &step.limits;
+        if step.now < self.slow_until {
+            return self.clients_bytes();
+        }
         let mut kept_bytes = self.allowance.payload_bytes(limits);
         if self.allowance.is_busier_than_others() {
             let soon = step.clocks.ledger + 2 * limits.batch_interval;

@@ -53,7 +53,7 @@ impl Capacity {
 
     /// What each author may have unexecuted. Any room at all is room for one transfer.
     pub fn window_bytes(&self, limits: &Limits) -> u64 {
-        ((self.bytes_per_s * limits.horizon.as_secs_f64()) as u64 / limits.size as u64).max(1)
+        ((self.bytes_per_s * limits.horizon.as_secs_f64()) as u64 / if crate::sw('E') > 0 { limits.authors } else { limits.size } as u64).max(1)
     }
 
     pub fn next_wake(&self, limits: &Limits) -> Uptime {

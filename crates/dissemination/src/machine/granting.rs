@@ -54,6 +54,7 @@ impl Dissemination {
             self.waits.calm_from = step.now + step.limits.period();
         }
         if self.capacity.end_period(step.now, &step.limits) {
+            self.limits.authors = self.presence.live_validators(step.now);
             self.intake.forget_lateness(step);
             self.send_grants(step, 0);
             step.limits.peers().for_each(|author| self.pause_if_far_ahead(step, author));

@@ -298,6 +298,16 @@ impl Dissemination {
         self.limits.quorum_delay = delay;
     }
 
+    /// Says how much longer than our peers we take to vouch for a batch (D16).
+    pub fn set_excess_delay(&mut self, now: Uptime, excess: Duration) {
+        if crate::sw('C') > 0 && excess > Duration::from_millis(crate::sw('C') as u64) {
+            self.author.slow_until = now + self.limits.timely_within();
+        }
+        if crate::sw('T') > 0 && now.0 % 1_000_000 < 150_000 {
+            eprintln!("T {} me {} excess {} qd {} cap {} win {} fl {} q {}", now.0/1_000_000, self.limits.me.0, excess.as_millis(), self.limits.quorum_delay.as_millis(), self.capacity.bytes_per_s(), self.author.grants.window_bytes(), self.author.in_flight_bytes(), self.author.queued_bytes());
+        }
+    }
+
     /// Says when the last block came, and how soon a block could come that holds each signer's word
     /// on a new batch of ours, quickest first (D3, D8).
     pub fn set_beat(&mut self, now: Now, block_at: Uptime, ways: &[(Duration, ValidatorIndex)]) {

@@ -158,7 +158,12 @@ impl Ordering {
 
     /// How long a quorum takes to vouch for a batch, beyond the time on the wire (L11).
     pub fn quorum_delay(&self) -> Duration {
-        self.view.peers.quorum_delay(self.view.now)
+        self.view.peers.quorum_delay(self.view.suspects.banned(), self.view.now)
+    }
+
+    /// By how much our own delay is over twice that of f+1 peers (L11).
+    pub fn excess_delay(&self) -> Duration {
+        self.view.peers.excess()
     }
 
     /// When leaders were lately deposed, for the next epoch's [`Restored`] (L3).

@@ -171,6 +171,7 @@ impl Validator {
             self.dissemination.set_quorum_round_trip(own);
         }
         self.dissemination.set_quorum_delay(ordering.quorum_delay());
+        self.dissemination.set_excess_delay(self.now.uptime, ordering.excess_delay());
         let (block_at, ways) = ordering.sealing_beat();
         self.dissemination.set_beat(self.now, block_at, &ways);
         self.dissemination.set_round_trips(|peer| ordering.round_trip_to(peer));
