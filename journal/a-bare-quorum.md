@@ -68,3 +68,5 @@ The target, a p99 of 1.2 s, is missed. Two calm runs are exactly as before. With
 
 The first seconds of a fault leave a backlog, and a slow host has little to spare for it. Until it has drained, receipts come in waves of about 3 s.
 On real hosts a tenth of what a validator sent was batches and parts of history for liars, who had fallen behind. We did not try to cut that.
+
+Commit 4d04a996 has the switches for these trials.
