@@ -158,6 +158,8 @@ fn the_api_answers_for_each_key_even_after_the_database_is_lost() {
     let _localnet = folder.localnet(1);
     let (connector, bob) =
         (Connector::start(&folder, &format!("--key {ALICE}")), folder.wallet(BOB).id());
+    // Or else the first payment of `localnet`, which is to Bob, might be filed too.
+    eventually("it has caught up", || connector.call("status", None).1["next_position"] == 1);
     connector.call("watched", Some(json!({ "wallets": [bob] })));
     let body = |amount| json!({ "to": format!("{bob}:007-84"), "amount": amount, "currency": "USD", "memo": "rent" });
     let uetr = "97ed4827-7b6f-4491-a06f-b548d5a7512d";
@@ -272,6 +274,7 @@ fn a_hold_ends_once_and_each_of_its_movements_is_filed() {
         Connector::start(&folder, &format!("--key {ALICE} --database sqlite:{name}?mode=rwc"))
     };
     let (connector, alice, bob) = (start("first"), folder.wallet(ALICE), folder.wallet(BOB).id());
+    eventually("it has caught up", || connector.call("status", None).1["next_position"] != 0);
     connector.call("watched", Some(json!({ "wallets": [alice.id(), bob] })));
     let place = |key| {
         let hold = json!({ "payment": { "to": format!("{bob}:007-84"), "amount": "10", "currency": "USD" }, "expires_in": "30d" });
