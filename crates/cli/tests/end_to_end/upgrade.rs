@@ -189,20 +189,34 @@ fn localnet_upgrades_a_network_that_was_upgraded_before() {
     assert!(files(&home(&folder, 0, "data/before-upgrade")) == first_files);
 }
 
-/// Validator 3 has only its archive. The audits replay every cut of both versions.
 #[test]
 fn a_network_of_version_3_runs_unchanged_and_an_amendment_raises_its_version() {
     let (_turn, folder) = (take_turn(6920), unpack("48063309-localnet"));
-    fs::remove_dir_all(home(&folder, 3, "data")).unwrap();
+    run_and_raise_version(&folder, 6920);
+}
+
+#[test]
+fn a_network_of_version_4_does_too_and_keeps_its_hold_and_its_policy() {
+    let (_turn, folder) = (take_turn(6940), unpack("a4ad8b87-localnet"));
+    let _nodes = run_and_raise_version(&folder, 6940);
+    folder.run(&format!("--json release {} --key {ALICE}", folder.read("hold"))).json(0);
+    let pay = format!("--json send --from a.key --to {MARIA} --amount 1");
+    assert_ne!(folder.run(&pay).code, 0);
+    folder.run(&format!("{pay} --with b.key")).json(0);
+}
+
+/// Validator 3 has only its archive. The audits replay every cut of both versions.
+fn run_and_raise_version(folder: &Folder, first_port: usize) -> [Process; 4] {
+    fs::remove_dir_all(home(folder, 3, "data")).unwrap();
     let start_all = || {
-        let nodes = [0, 1, 2, 3].map(|member| start(&folder, member));
+        let nodes = [0, 1, 2, 3].map(|member| start(folder, member));
         for page in ["ready", "whole"] {
-            (0..4).for_each(|member| wait_for_at(6920, page, member));
+            (0..4).for_each(|member| wait_for_at(first_port, page, member));
         }
         nodes
     };
     let nodes = start_all();
-    folder.run("--json governance draft --raise-version 4 --out version.json").json(0);
+    folder.run("--json governance draft --raise-version 5 --out version.json").json(0);
     for member in 0..3 {
         let key = format!("--key localnet/validator-{member}/governance.key");
         folder
@@ -213,9 +227,10 @@ fn a_network_of_version_3_runs_unchanged_and_an_amendment_raises_its_version() {
     folder.run("--json governance wait version.json").json(0);
     drop(nodes);
 
-    let _nodes = start_all();
-    renew_receipts(&folder);
-    assert_carries_on(&folder);
+    let nodes = start_all();
+    renew_receipts(folder);
+    assert_carries_on(folder);
+    nodes
 }
 
 #[test]
