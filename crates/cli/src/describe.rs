@@ -65,6 +65,9 @@ pub fn action(committee: &Committee, transfer: &Transfer) -> Vec<String> {
             GovernanceEntry::GoWithout(_) => "an order to go without some members".into(),
             GovernanceEntry::ChangeKeys(_) => "a member's new keys or addresses".into(),
             GovernanceEntry::Ready(it) => format!("a validator is ready for {}", it.subject),
+            GovernanceEntry::Keeps(it) => {
+                format!("a validator keeps its pieces of {} cuts", it.cut_count)
+            }
         },
         Err(_) => "something that this version does not know".into(),
     }]

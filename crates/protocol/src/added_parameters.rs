@@ -17,6 +17,8 @@ use crate::codec;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(into = "&str", try_from = "String")]
 pub enum AddedParameter {
+    /// A chunk is coded once it is so old (K2). Unless it is set, none ever is. From version 5.
+    CodeAfterMs,
     /// A cut ends when its blocks and their batches have so many bytes.
     CutBytes,
     /// A cut ends when so much block time has passed since its first block.
@@ -31,12 +33,19 @@ pub enum AddedParameter {
 
 impl AddedParameter {
     /// Every one.
-    pub const ALL: [Self; 5] =
-        [Self::CutBytes, Self::CutIntervalMs, Self::CutWeight, Self::MaxHolds, Self::MaxSettings];
+    pub const ALL: [Self; 6] = [
+        Self::CodeAfterMs,
+        Self::CutBytes,
+        Self::CutIntervalMs,
+        Self::CutWeight,
+        Self::MaxHolds,
+        Self::MaxSettings,
+    ];
 
     /// Its name in JSON and in bytes.
     pub fn name(self) -> &'static str {
         match self {
+            Self::CodeAfterMs => "code_after_ms",
             Self::CutBytes => "cut_bytes",
             Self::CutIntervalMs => "cut_interval_ms",
             Self::CutWeight => "cut_weight",
@@ -54,6 +63,8 @@ impl AddedParameter {
     /// validators plan their memory and their disks for the largest cut.
     pub(crate) fn workable(self) -> RangeInclusive<u64> {
         match self {
+            // Up to a century, which stops all further coding.
+            Self::CodeAfterMs => 10_000..=36_500 * 86_400_000,
             Self::CutBytes => 16 << 20..=256 << 20,
             // That leaves two of the ten minutes for copying the chunk to the archive.
             Self::CutIntervalMs => 10_000..=480_000,

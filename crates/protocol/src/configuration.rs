@@ -90,6 +90,8 @@ impl Configuration {
         let ed25519_keys = members.clone().flat_map(|it| [it.link_key.0, it.governance_key.0]);
         let broken_rule = if self.version < FIRST_VERSION {
             format!("the version must be at least {FIRST_VERSION}")
+        } else if self.codes_history() && !self.knows_coding() {
+            "code_after_ms needs protocol version 5".into()
         } else if !(1..=Committee::MAX_SIZE).contains(&members.len()) {
             format!("there must be from 1 to {} validators", Committee::MAX_SIZE)
         } else if !distinct(members.clone().map(|it| it.public_key)) || !distinct(ed25519_keys) {

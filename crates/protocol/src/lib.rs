@@ -22,6 +22,7 @@ mod block;
 mod bundle;
 mod claim;
 pub mod codec;
+mod coding;
 mod committee;
 mod configuration;
 mod cut;
@@ -69,6 +70,7 @@ pub use block::{
     CommitError, CommitVote, QuorumCertificate, Rank, Vote,
 };
 pub use bundle::{Bundle, BundleCertificate, BundleDigest};
+pub use coding::{Coding, Duty, Keep, KeptPieces, PIECE_COUNT, PIECES_NEEDED, PieceSet};
 pub use committee::Committee;
 pub use configuration::{Configuration, FIRST_LIVE_VERSION, FIRST_VERSION, NEWEST_VERSION};
 pub use cut::{CertifiedSeal, Cut, CutMeter, CutRanges, Seal, SealVote};

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use tidewater_protocol::{
     Amendment, Applicant, Approval, Approved, Change, CurrencyRules, Document, Ed25519Signature,
-    GoWithout, Governance, GovernanceEntry, KeyChange, LinkKey, Member, PublicKey, Ready, Signer,
-    Timestamp, Transfer, ValidatorIndex,
+    GoWithout, Governance, GovernanceEntry, KeptPieces, KeyChange, LinkKey, Member, PublicKey,
+    Ready, Signer, Timestamp, Transfer, ValidatorIndex,
 };
 
 use crate::{START, TestNetwork, stand_in};
@@ -125,6 +125,12 @@ impl TestNetwork {
     pub fn declaration(&self, member: &Member, ready: Ready, deadline: Timestamp) -> Transfer {
         let (number, generation) = self.identify(member);
         self.carry(link_key_number(number, generation), GovernanceEntry::Ready(ready), deadline)
+    }
+
+    /// The same for a declaration of pieces.
+    pub fn keeps(&self, member: &Member, kept: KeptPieces, deadline: Timestamp) -> Transfer {
+        let (number, generation) = self.identify(member);
+        self.carry(link_key_number(number, generation), GovernanceEntry::Keeps(kept), deadline)
     }
 
     /// Every declaration that is due from the members and from those who are invited, as if all

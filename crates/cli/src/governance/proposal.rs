@@ -35,7 +35,9 @@ impl Proposal {
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         let proposal: Self = files::read_json(path, "a proposal")?;
         let name = path.display();
-        ensure!(!matches!(proposal.entry, GovernanceEntry::Ready(_)), "{name} is not a proposal");
+        let is_declaration =
+            matches!(proposal.entry, GovernanceEntry::Ready(_) | GovernanceEntry::Keeps(_));
+        ensure!(!is_declaration, "{name} is not a proposal");
         proposal.check_proofs().with_context(|| format!("{name} cannot be used"))?;
         Ok(proposal)
     }

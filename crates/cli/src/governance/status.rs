@@ -23,6 +23,7 @@ impl Status {
         if parts.len() == 1 {
             parts.push("Nothing is pending.".into());
         }
+        parts.extend(coded_history(&governance));
         output.show(&governance, parts.join("\n\n"))?;
         Ok(Ending::Success)
     }
@@ -51,6 +52,17 @@ fn in_force(governance: &Governance, epochs: &Epochs) -> String {
         current.validators.len(),
         current.quorum(),
     )
+}
+
+fn coded_history(governance: &Governance) -> Option<String> {
+    let mut lines = vec![format!("The first {} cuts are coded.", governance.coding()?.coded())];
+    for (label, members) in [
+        ("Without their pieces", Vec::from_iter(governance.lacking_pieces())),
+        ("Without their next pieces", governance.lacking_next_pieces().collect()),
+    ] {
+        lines.extend((!members.is_empty()).then(|| format!("{label}: {}", list(members))));
+    }
+    Some(lines.join("\n"))
 }
 
 fn amendment(governance: &Governance, pending: &PendingAmendment) -> String {
@@ -83,7 +95,7 @@ fn key_changes(governance: &Governance, now: Timestamp) -> impl Iterator<Item = 
         if governance.is_held_back(change) {
             format!(
                 "{lines}\nIt is ready, and waits until a quorum of the other members can stay with \
-                 the whole history."
+                 the whole history, and any pieces of it."
             )
         } else if change.is_ready() {
             format!("{lines}\nIt is ready, and takes effect at {}.", output::date(due_at))

@@ -68,7 +68,7 @@ impl Proposal {
                 GovernanceEntry::Amend(it) => governance.check_changes(&it.document),
                 GovernanceEntry::GoWithout(it) => governance.check_go_without(&it.document),
                 GovernanceEntry::ChangeKeys(it) => governance.check_key_change(&it.document),
-                GovernanceEntry::Ready(_) => Ok(()),
+                GovernanceEntry::Ready(_) | GovernanceEntry::Keeps(_) => Ok(()),
             }?;
         }
         verdict
@@ -226,7 +226,7 @@ fn has_taken_effect(proposal: &Proposal, governance: &Governance) -> anyhow::Res
             let is_pending = governance.pending_key_changes().any(|it| it.hash == hash);
             (now == Some(member), now.is_some() && (is_ahead || is_pending))
         }
-        GovernanceEntry::Ready(_) => (false, false),
+        GovernanceEntry::Ready(_) | GovernanceEntry::Keeps(_) => (false, false),
     };
     if !is_in_force && !is_open {
         bail!("it has lapsed, or a later proposal has followed it; see `governance status`");

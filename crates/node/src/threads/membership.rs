@@ -1,4 +1,4 @@
-//! The thread that acts on pending changes: it lets guests in, and declares this validator ready.
+//! The thread that acts on pending changes: it lets guests in, and makes this validator's declarations.
 
 use std::time::Duration;
 
@@ -21,9 +21,11 @@ pub(crate) fn tend_membership(parts: &Parts) -> Result<(), Stop> {
         parts.mailboxes.rest(INTERVAL)?;
         parts.update_roster().map_err(Stop::Failed)?;
         let (seat, reader, now) = (parts.seat(), &parts.queries.reader, parts.clock.now().uptime);
-        if declare_at <= now && parts.queries.is_caught_up() && declare(parts, &reader.governance())
-        {
-            declare_at = now + DECLARATION_GAP;
+        if declare_at <= now && parts.queries.is_caught_up() {
+            let governance = reader.governance();
+            if declare(parts, &governance) | declare_pieces(parts, &governance) {
+                declare_at = now + DECLARATION_GAP;
+            }
         }
         parts.erase_retired_keys(&seat);
         let has_new_block = reader.head().height > seat.committee.root().height;
@@ -66,15 +68,29 @@ fn declare(parts: &Parts, governance: &Governance) -> bool {
              {least_mib} or more, and restart it"
         );
     }
-    let longest = governance.configuration().parameters.max_deadline_ahead() / 2;
-    let deadline = parts.clock.now().ledger + DECLARATION_LIFETIME.min(longest);
     for &(link_key, ready) in &due {
         tracing::info!(change = %ready.subject, is_whole, "declaring this validator ready");
         let keys = keyring.iter().find(|it| it.link_key() == link_key).expect("it is one of ours");
-        let key = keys.declaring_key();
-        let order = GovernanceEntry::Ready(ready).order(governance.network(), key.id(), deadline);
-        let signed = order.unsigned().and_then(|unsigned| key.cosign(&unsigned));
-        parts.mailboxes.tell_core(Input::Declare(signed.expect("a declaration is well formed")));
+        submit(parts, governance, keys, GovernanceEntry::Ready(ready));
     }
     was_any_due
+}
+
+/// Tells the log which pieces we keep, under each of our keys for which it knows otherwise (K3).
+fn declare_pieces(parts: &Parts, governance: &Governance) -> bool {
+    let kept = governance.coding().and_then(|_| parts.queries.reader.kept_pieces());
+    let Some(kept) = kept else { return false };
+    let mut due = parts.identity.keyring.scan();
+    due.retain(|keys| governance.is_news(keys.link_key(), kept));
+    due.iter().for_each(|keys| submit(parts, governance, keys, GovernanceEntry::Keeps(kept)));
+    !due.is_empty()
+}
+
+fn submit(parts: &Parts, governance: &Governance, keys: &ValidatorKeys, entry: GovernanceEntry) {
+    let longest = governance.configuration().parameters.max_deadline_ahead() / 2;
+    let deadline = parts.clock.now().ledger + DECLARATION_LIFETIME.min(longest);
+    let key = keys.declaring_key();
+    let order = entry.order(governance.network(), key.id(), deadline);
+    let signed = order.unsigned().and_then(|unsigned| key.cosign(&unsigned));
+    parts.mailboxes.tell_core(Input::Declare(signed.expect("a declaration is well formed")));
 }

@@ -1,17 +1,19 @@
 //! Putting together what several validators say of the state, when some of them may lie.
 
 use super::state::Governance;
+use crate::Member;
 
 impl Governance {
     /// What at least `threshold` of the answers say alike.
     ///
-    /// A member can replace its pending key change in every block, so that no two validators ever
-    /// give quite the same answer. Each member's change is therefore compared by itself, and is left
-    /// out if too few agree on it.
+    /// A member can replace its pending key change or its declaration of pieces in every block, so
+    /// that no two validators ever give quite the same answer. Each of those is therefore compared by
+    /// itself, and is left out if too few agree on it.
     pub fn agreed(answers: &[Self], threshold: usize) -> Option<Self> {
         let without_key_changes = |answer: &Self| {
             let mut rest = answer.clone();
             (rest.key_changes, rest.key_change_counts) = Default::default();
+            rest.coding.iter_mut().for_each(|it| it.kept.clear());
             rest
         };
         let rests: Vec<_> = answers.iter().map(without_key_changes).collect();
@@ -27,13 +29,23 @@ impl Governance {
                 agreed.key_changes.extend(change.clone().map(|change| (key, change)));
             }
         }
+        let entries = agreed.configuration.validators.iter().chain(agreed.invited());
+        let kept = entries.filter_map(|&Member { link_key, .. }| {
+            let of = |answer: &Self| answer.coding()?.kept.get(&link_key).copied();
+            let all: Vec<_> = alike.iter().filter_map(|(answer, _)| of(answer)).collect();
+            vouched(&all, threshold).next().map(|&it| (link_key, it))
+        });
+        let kept = kept.collect();
+        if let Some(coding) = &mut agreed.coding {
+            coding.kept = kept;
+        }
         Some(agreed)
     }
 
     /// Greater for a later state.
     fn progress(&self) -> impl Ord + use<> {
         let declarations = self.amendment.as_ref().map_or(usize::MAX, |it| it.ready.len());
-        (self.epoch(), self.amendment_count, declarations)
+        (self.epoch(), self.amendment_count, declarations, self.coding().map(|it| it.coded()))
     }
 }
 

@@ -190,6 +190,11 @@ impl Change {
                 if states_limit(&next.parameters) && !states_limit(parameters) {
                     return Err(unworkable("max_new_accounts is missing"));
                 }
+                if next.codes_history()
+                    && !parameters.added.contains_key(&AddedParameter::CodeAfterMs)
+                {
+                    return Err(unworkable("code_after_ms is missing: coded history stays coded"));
+                }
                 check_rooms(parameters, &next.parameters)?;
                 next.parameters = parameters.clone();
             }

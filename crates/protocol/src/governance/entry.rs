@@ -1,4 +1,4 @@
-//! The four kinds of governance entry, and all that can be checked of them without state (G1).
+//! The five kinds of governance entry, and all that can be checked of them without state (G1).
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use super::amendment::{Amendment, Change};
 use super::proof::{Applicant, Approval, Approved, Document, KeyProof};
 use crate::{
-    Action, Digest, NetworkId, Order, PublicKey, Reference, Signatory, Timestamp, TransferError,
-    codec,
+    Action, AddedParameter, Digest, KeptPieces, NetworkId, Order, PublicKey, Reference, Signatory,
+    Timestamp, TransferError, codec,
 };
 
 /// Checking a BLS proof of possession takes about as long as checking this many transfers.
@@ -29,6 +29,8 @@ pub enum GovernanceEntry {
     ChangeKeys(Approved<KeyChange>),
     /// Signed, as a transfer, by a validator's link key.
     Ready(Ready),
+    /// Likewise. From version 5.
+    Keeps(KeptPieces),
 }
 
 /// "The pending amendment need not wait for these members."
@@ -77,7 +79,7 @@ pub struct Ready {
 }
 
 impl GovernanceEntry {
-    /// The order that carries it into the log. `submitter` signs that order. For [`Self::Ready`] it
+    /// The order that carries it into the log. `submitter` signs that order. For a declaration it
     /// is the validator's link key. For the others any key will do, and it needs no wallet.
     pub fn order(self, network: NetworkId, submitter: PublicKey, deadline: Timestamp) -> Order {
         Order {
@@ -96,27 +98,27 @@ impl GovernanceEntry {
             Self::Amend(it) => &it.approvals,
             Self::GoWithout(it) => &it.approvals,
             Self::ChangeKeys(it) => &it.approvals,
-            Self::Ready(_) => &[],
+            Self::Ready(_) | Self::Keeps(_) => &[],
         }
     }
 
-    /// Adds a governance key's signature, unchecked. A declaration of readiness has none.
+    /// Adds a governance key's signature, unchecked. A declaration has none.
     pub fn add_approval(&mut self, approval: Approval) {
         match self {
             Self::Amend(it) => it.add(approval),
             Self::GoWithout(it) => it.add(approval),
             Self::ChangeKeys(it) => it.add(approval),
-            Self::Ready(_) => {}
+            Self::Ready(_) | Self::Keeps(_) => {}
         }
     }
 
-    /// What governance keys sign. For a declaration of readiness that is nothing.
+    /// What governance keys sign. For a declaration that is nothing.
     pub fn message(&self, network: NetworkId) -> Vec<u8> {
         match self {
             Self::Amend(it) => it.document.message(network),
             Self::GoWithout(it) => it.document.message(network),
             Self::ChangeKeys(it) => it.document.message(network),
-            Self::Ready(_) => Vec::new(),
+            Self::Ready(_) | Self::Keeps(_) => Vec::new(),
         }
     }
 
@@ -126,7 +128,7 @@ impl GovernanceEntry {
             Self::Amend(it) => it.proofs(network),
             Self::GoWithout(it) => it.proofs(network),
             Self::ChangeKeys(it) => it.proofs(network),
-            Self::Ready(_) => Vec::new(),
+            Self::Ready(_) | Self::Keeps(_) => Vec::new(),
         };
         for change in self.changes() {
             if let Change::AddCurrency { rules, consent: Some(signature) } = change {
@@ -165,19 +167,23 @@ impl GovernanceEntry {
 
     /// Whether every build that can run this epoch decodes it.
     pub(crate) fn is_known_to(&self, configuration: &crate::Configuration) -> bool {
-        let limits_holds = |change: &Change| {
-            let Change::SetParameters(parameters) = change else { return false };
-            parameters.added.contains_key(&crate::AddedParameter::MaxHolds)
+        let sets = |parameter| {
+            self.changes().iter().any(|change| {
+                let Change::SetParameters(parameters) = change else { return false };
+                parameters.added.contains_key(&parameter)
+            })
         };
+        let is_about_coding = matches!(self, Self::Keeps(_)) || sets(AddedParameter::CodeAfterMs);
         (configuration.is_early() || !self.is_early())
-            && (configuration.has_holds() || !self.changes().iter().any(limits_holds))
+            && (configuration.has_holds() || !sets(AddedParameter::MaxHolds))
+            && (configuration.knows_coding() || !is_about_coding)
     }
 
     pub(crate) fn is_early(&self) -> bool {
         match self {
             Self::Amend(it) => it.early_bytes.is_some(),
             Self::ChangeKeys(it) => it.early_bytes.is_some(),
-            Self::GoWithout(_) | Self::Ready(_) => false,
+            Self::GoWithout(_) | Self::Ready(_) | Self::Keeps(_) => false,
         }
     }
 
@@ -189,7 +195,7 @@ impl GovernanceEntry {
         match self {
             Self::Amend(it) => Box::new(it.document.applicants()),
             Self::ChangeKeys(it) => Box::new(std::iter::once(&it.document.applicant)),
-            Self::GoWithout(_) | Self::Ready(_) => Box::new(std::iter::empty()),
+            Self::GoWithout(_) | Self::Ready(_) | Self::Keeps(_) => Box::new(std::iter::empty()),
         }
     }
 }

@@ -55,6 +55,7 @@ impl Governance {
                 self.check_key_change(document)
             }
             GovernanceEntry::Ready(ready) => self.declaration(submitter, ready).map(drop),
+            GovernanceEntry::Keeps(kept) => self.check_kept(submitter.into(), *kept).map(drop),
         }
     }
 
@@ -93,6 +94,11 @@ impl Governance {
     /// Says why the network could not take these changes, whoever signed them (G5, G6).
     pub fn check_changes(&self, amendment: &Amendment) -> Result<(), GovernanceError> {
         let next = amendment.applied_to(&self.configuration)?;
+        if next.codes_history() && !self.configuration.knows_coding() {
+            return Err(unworkable(
+                "code_after_ms needs protocol version 5; raise the version first",
+            ));
+        }
         let mut taken: BTreeSet<_> =
             self.key_changes.values().flat_map(|it| fingerprints(&it.member)).collect();
         for (name, key) in amendment.changes.iter().flat_map(new_keys) {

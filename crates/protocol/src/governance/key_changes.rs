@@ -81,7 +81,8 @@ impl Governance {
     }
 
     /// The changes that are ready, oldest first, without the moves that would leave less than a
-    /// quorum that stays with the whole history, other than those of f faulty members (G13).
+    /// quorum that stays with the whole history, or less than a quorum with its pieces, other
+    /// than those of f faulty members (G13, K5).
     pub(super) fn possible_key_changes(&self) -> Vec<&PendingKeyChange> {
         let mut ready: Vec<_> = self.key_changes.values().filter(|it| it.is_ready()).collect();
         ready.sort_by_key(|it| it.ready_since);
@@ -90,6 +91,7 @@ impl Governance {
         let needed = if size == 2 { 1 } else { self.configuration.quorum() };
         let mut staying = size - self.refilling.len();
         let mut faulty = self.refilling.values().filter(|&&is_faulty| is_faulty).count();
+        let mut keepers = None;
         ready.retain(|change| {
             if change.is_in_place {
                 return true;
@@ -99,9 +101,15 @@ impl Governance {
             let with_it = faulty + usize::from(change.is_stolen_or_lost && refill != Some(true));
             // In a committee that has just grown, f may be more than all who have the history.
             let is_rescue = change.is_stolen_or_lost && with_it <= self.configuration.max_faulty();
-            let is_possible = left >= needed || (is_rescue && left > 0);
+            let keepers = keepers.get_or_insert_with(|| size - self.lacking_pieces().count());
+            let present = self.configuration.member(change.member.governance_key);
+            let brings_pieces = self.has_pieces(&change.member);
+            let keeping = *keepers + usize::from(brings_pieces)
+                - usize::from(present.is_some_and(|it| self.has_pieces(it)));
+            let spares_pieces = brings_pieces || keeping >= self.configuration.quorum();
+            let is_possible = (left >= needed && spares_pieces) || (is_rescue && left > 0);
             if is_possible {
-                (staying, faulty) = (left, with_it);
+                (staying, faulty, *keepers) = (left, with_it, keeping);
             }
             is_possible
         });

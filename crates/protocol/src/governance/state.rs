@@ -1,6 +1,7 @@
 //! What is in force, what is pending, and when an epoch ends.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Read, Write};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,12 +13,12 @@ use super::error::GovernanceError;
 use super::judge::Declaration;
 use super::key_changes::PendingKeyChange;
 use crate::{
-    BlockResults, Committee, Configuration, Digest, Epoch, Handover, LinkKey, Member, NetworkId,
-    PublicKey, Timestamp,
+    BlockResults, Coding, Committee, Configuration, Digest, Epoch, Handover, LinkKey, Member,
+    NetworkId, PublicKey, Timestamp,
 };
 
 /// The network's constitution as the log leaves it. Only the ledger changes it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 pub struct Governance {
     pub(super) network: NetworkId,
     epoch: Epoch,
@@ -39,6 +40,40 @@ pub struct Governance {
     /// The [`fingerprints`] of all keys that any epoch has had.
     #[serde(skip)]
     pub(super) used_keys: BTreeSet<Digest>,
+    /// It is there if the configuration codes history, and otherwise takes no bytes.
+    #[borsh(serialize_with = "write_if_any")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) coding: Option<Coding>,
+}
+
+fn write_if_any(coding: &Option<Coding>, writer: &mut impl Write) -> io::Result<()> {
+    coding.iter().try_for_each(|it| BorshSerialize::serialize(it, writer))
+}
+
+impl BorshDeserialize for Governance {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        fn read<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<T> {
+            T::deserialize_reader(reader)
+        }
+        let rest = Self {
+            network: read(reader)?,
+            epoch: read(reader)?,
+            configuration: read(reader)?,
+            root: read(reader)?,
+            amendment_count: read(reader)?,
+            previous: read(reader)?,
+            amendment: read(reader)?,
+            key_changes: read(reader)?,
+            key_change_counts: read(reader)?,
+            keys_changed_at: read(reader)?,
+            lasts_until: read(reader)?,
+            refilling: read(reader)?,
+            used_keys: read(reader)?,
+            coding: None,
+        };
+        let coding = rest.configuration.codes_history().then(|| read(reader)).transpose()?;
+        Ok(Self { coding, ..rest })
+    }
 }
 
 /// An amendment that has been accepted, and has not yet taken effect.
@@ -71,6 +106,7 @@ impl Governance {
             network: committee.network(),
             epoch: committee.epoch(),
             used_keys: configuration.validators.iter().flat_map(fingerprints).collect(),
+            coding: Coding::after(None, &[], &configuration),
             configuration,
             root: None,
             amendment_count: 0,
@@ -158,7 +194,7 @@ impl Governance {
         applicants.map(|it| &it.member).chain(self.key_changes.values().map(|it| &it.member))
     }
 
-    /// Whether any validator may have something to declare.
+    /// Whether any validator may have to declare itself ready.
     pub fn awaits_declarations(&self) -> bool {
         self.amendment.is_some() || !self.key_changes.is_empty() || !self.refilling.is_empty()
     }
@@ -186,7 +222,7 @@ impl Governance {
         pending.next.validators.iter().filter(|it| is_awaited(it.governance_key)).cloned().collect()
     }
 
-    /// Why the pending amendment cannot take effect yet, in words (G10).
+    /// Why the pending amendment cannot take effect yet, in words (G10, K5).
     pub fn obstacle(&self) -> Option<String> {
         let pending @ PendingAmendment { next, .. } = self.amendment.as_ref()?;
         let whole = pending.ready.iter().filter(|(_, is_whole)| **is_whole).map(|(key, _)| *key);
@@ -203,7 +239,10 @@ impl Governance {
         } else if whole <= faulty {
             Some(format!("{whole} members have the whole history, and {} must", faulty + 1))
         } else {
-            None
+            let keepers = next.validators.len() - self.lacking_next_pieces().count();
+            let quorum = next.quorum();
+            (keepers < quorum)
+                .then(|| format!("{keepers} members have their next pieces, and {quorum} must"))
         }
     }
 
@@ -230,6 +269,8 @@ impl Governance {
                 let amendment = approved.document.clone();
                 let next = amendment.applied_to(&self.configuration)?;
                 self.amendment_count += 1;
+                // K5 counts only on what is declared from now on: pieces may have been lost since.
+                self.coding.iter_mut().for_each(|it| it.kept.clear());
                 self.amendment = (!amendment.changes.is_empty()).then(|| PendingAmendment {
                     hash: approved.hash(self.network),
                     amendment,
@@ -266,7 +307,12 @@ impl Governance {
             GovernanceEntry::Ready(ready) => {
                 self.record(self.declaration(submitter, ready)?, ready.is_history_whole, now);
             }
+            &GovernanceEntry::Keeps(kept) => {
+                self.record_kept(submitter.into(), self.check_kept(submitter.into(), kept)?, now);
+                return Ok(());
+            }
         }
+        self.forget_strangers_pieces();
         Ok(())
     }
 
@@ -318,6 +364,8 @@ impl Governance {
             if limit < former {
                 self.lasts_until = last.timestamp + (2 * former - limit);
             }
+            self.coding =
+                Coding::after(self.coding.take(), &self.configuration.validators, &pending.next);
             (self.configuration, self.previous) = (pending.next, pending.hash);
             changes = pending.amendment.changes;
         }
@@ -330,6 +378,7 @@ impl Governance {
             let next = pending.amendment.applied_to(&self.configuration);
             pending.next = next.expect("key changes leave all that an amendment refers to");
         }
+        self.forget_strangers_pieces();
         (self.epoch, self.root) = (self.epoch.next(), Some(last));
         changes
     }

@@ -31,6 +31,9 @@ impl GovernanceEntry {
                 lines
             }
             Self::Ready(it) => vec![format!("A validator is ready for {}.", it.subject)],
+            Self::Keeps(it) => {
+                vec![format!("A validator keeps its pieces of {} cuts.", it.cut_count)]
+            }
         }
     }
 }

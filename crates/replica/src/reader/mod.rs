@@ -104,6 +104,11 @@ impl Reader {
         self.shared.ledger.read().governance().clone()
     }
 
+    /// The pieces of coded history that it has synced and read back, once that is known (K3).
+    pub fn kept_pieces(&self) -> Option<tidewater_protocol::KeptPieces> {
+        None
+    }
+
     /// The last executed block. Its `next_position` is the length of the log.
     pub fn head(&self) -> BlockResults {
         *self.shared.ledger.read().head()

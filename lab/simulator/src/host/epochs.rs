@@ -112,7 +112,9 @@ impl Seat {
         world: &Surroundings<'_>,
     ) -> Vec<Input> {
         let governance = reader.governance();
-        if !governance.awaits_declarations() || now.uptime < self.declared_at + DECLARATION_INTERVAL
+        let kept = governance.coding().and_then(|_| reader.kept_pieces());
+        if !(governance.awaits_declarations() || kept.is_some())
+            || now.uptime < self.declared_at + DECLARATION_INTERVAL
         {
             return Vec::new();
         }
@@ -121,6 +123,10 @@ impl Seat {
         let own: Vec<_> = entries.filter(|it| number_of(it) == self.id.validator).collect();
         let deadline = now.ledger + DECLARATION_LIFETIME;
         let due = world.keys.declarations_of(&own, &governance, is_history_whole(), deadline);
-        due.into_iter().map(Input::Declare).collect()
+        let pieces = own.iter().filter_map(|member| {
+            let kept = kept.filter(|&it| governance.is_news(member.link_key, it))?;
+            Some(world.keys.keeps(member, kept, deadline))
+        });
+        due.into_iter().chain(pieces).map(Input::Declare).collect()
     }
 }
