@@ -20,18 +20,25 @@ use tidewater_rpc::LogRecord;
 
 use crate::reads::Start;
 use crate::waits::POLL_INTERVAL;
-use crate::{Checkpoint, Client, Cursors, OutboxError, OutboxStorage, ReadError, Stretch};
+use crate::{Checkpoint, Client, Cursors, Outbox, OutboxError, OutboxStorage, ReadError, Stretch};
 
-/// How long a debit is remembered.
-const HORIZON: Duration = Duration::from_secs(35 * 24 * 3600);
-
-/// Which reading will do.
+/// Which reading of a wallet's debits will do.
 #[derive(Clone, Copy)]
-pub(crate) enum Need {
+pub enum Need {
     /// One after which every claim holds until this deadline.
     Until(Timestamp),
     /// One that began after this moment.
     After(Instant),
+}
+
+impl Need {
+    /// Whether a reading will do that began then, and serves deadlines until then.
+    pub fn is_met_by(self, began: Instant, serves_until: Timestamp) -> bool {
+        match self {
+            Self::Until(deadline) => deadline <= serves_until,
+            Self::After(moment) => moment <= began,
+        }
+    }
 }
 
 pub(crate) struct Debits {
@@ -53,11 +60,14 @@ struct Payer {
 type Debit = (Reference, TransferId);
 
 /// One look at all of a wallet's accounts.
-struct Reading {
+pub struct Reading {
     began: Instant,
+    /// The ledger's time up to which it has every debit.
+    pub through: Timestamp,
     /// The latest deadline that it serves.
-    serves_until: Timestamp,
-    counts: Vec<DebitCount>,
+    pub serves_until: Timestamp,
+    /// One for each currency.
+    pub counts: Vec<DebitCount>,
 }
 
 impl Debits {
@@ -73,8 +83,37 @@ impl Debits {
             for leg in transfer.legs() {
                 let Some(payer) = wallets.get(&leg.from) else { continue };
                 let (entry, height) = (receipt.entry(), receipt.results.statement.height);
-                let debit = transfer.is_paid_by(leg.from).then(|| (transfer.reference(), entry.id));
+                let debit = self.debit_in(transfer, leg.from);
                 payer.witnessed.lock().insert((leg.currency, height, entry.position), debit);
+            }
+        }
+    }
+
+    /// The end of a hold uses up a reference only if the wallet's own outbox has made it.
+    fn debit_in(&self, transfer: &Transfer, wallet: WalletId) -> Option<Debit> {
+        let is_own_ending = transfer.resolves()
+            && transfer.deadline().payer_count().is_some()
+            && transfer.signers().any(|it| self.storage.share_references(wallet, it.wallet));
+        (transfer.is_paid_by(wallet) || is_own_ending)
+            .then(|| (transfer.reference(), transfer.id()))
+    }
+
+    fn payer(&self, wallet: WalletId) -> Arc<Payer> {
+        let payer = self.wallets.read().get(&wallet).cloned();
+        payer.unwrap_or_else(|| self.wallets.write().entry(wallet).or_default().clone())
+    }
+
+    /// Stores the wallet's debits up to the present. It keeps asking for `patience`.
+    pub async fn read_all(
+        &self,
+        wallet: WalletId,
+        patience: Duration,
+    ) -> Result<Arc<Reading>, OutboxError> {
+        let (began, payer) = (Instant::now(), self.payer(wallet));
+        loop {
+            match self.meet(wallet, &payer, Need::After(began)).await {
+                Err(error) => pause_after(error, began.elapsed() < patience).await?,
+                reading => return reading,
             }
         }
     }
@@ -97,10 +136,7 @@ impl Debits {
         need: Need,
         patience: Duration,
     ) -> Result<Option<TransferId>, OutboxError> {
-        let began = Instant::now();
-        let payer = self.wallets.read().get(&wallet).cloned();
-        let payer =
-            payer.unwrap_or_else(|| self.wallets.write().entry(wallet).or_default().clone());
+        let (began, payer) = (Instant::now(), self.payer(wallet));
         loop {
             let reading = match payer.reading_for(need) {
                 Some(reading) => Ok(reading),
@@ -117,10 +153,7 @@ impl Debits {
                 },
                 Err(error) => error,
             };
-            if !matches!(error, OutboxError::Unchecked(_)) || began.elapsed() >= patience {
-                return Err(error);
-            }
-            tokio::time::sleep(POLL_INTERVAL).await;
+            pause_after(error, began.elapsed() < patience).await?;
         }
     }
 
@@ -158,7 +191,8 @@ impl Debits {
             // A new epoch may have another currency, or shorter claims.
             if self.client.network().committee().epoch() == committee.epoch() {
                 let serves_until = oldest + committee.parameters().claim_lifetime();
-                *payer.last_reading.lock() = Some(Reading { began, serves_until, counts }.into());
+                *payer.last_reading.lock() =
+                    Some(Reading { began, through: oldest, serves_until, counts }.into());
                 return payer.reading_for(need).ok_or_else(too_early);
             }
         }
@@ -179,9 +213,7 @@ impl Debits {
             return Ok((end, None));
         }
         let start = cursor.map_or(Start::Since(horizon(closing.timestamp)), Start::After);
-        let debit = |LogRecord { transfer, .. }| {
-            Transfer::is_paid_by(&transfer, wallet).then(|| (transfer.reference(), transfer.id()))
-        };
+        let debit = |LogRecord { transfer, .. }| self.debit_in(&transfer, wallet);
         // Some receipts may still be on their way.
         let witnessing = async {
             loop {
@@ -202,10 +234,7 @@ impl Debits {
 
 impl Payer {
     fn reading_for(&self, need: Need) -> Option<Arc<Reading>> {
-        self.last_reading.lock().clone().filter(|it| match need {
-            Need::Until(deadline) => deadline <= it.serves_until,
-            Need::After(moment) => moment <= it.began,
-        })
+        self.last_reading.lock().clone().filter(|it| need.is_met_by(it.began, it.serves_until))
     }
 
     /// An account's debits between two of its debit counts, if every one has been witnessed.
@@ -230,9 +259,18 @@ impl Reading {
     }
 }
 
+/// Gives the error back, unless another try may help and there is time for one.
+async fn pause_after(error: OutboxError, is_in_time: bool) -> Result<(), OutboxError> {
+    if !matches!(error, OutboxError::Unchecked(_)) || !is_in_time {
+        return Err(error);
+    }
+    tokio::time::sleep(POLL_INTERVAL).await;
+    Ok(())
+}
+
 /// Wrong clocks can leave the ledger's time far ahead, and yesterday's payments must not age by that.
 fn horizon(ledger_time: Timestamp) -> Timestamp {
-    ledger_time.min(SystemTime::now().into()) - HORIZON
+    ledger_time.min(SystemTime::now().into()) - Outbox::HORIZON
 }
 
 /// The ledger's time has yet to come near enough to a deadline, or the storage to catch up.
@@ -270,6 +308,6 @@ mod tests {
     #[test]
     fn a_ledger_whose_time_is_far_ahead_ages_no_payment() {
         let now = Timestamp::from(SystemTime::now());
-        assert!(horizon(now + 10 * HORIZON) < now - HORIZON / 2);
+        assert!(horizon(now + 10 * Outbox::HORIZON) < now - Outbox::HORIZON / 2);
     }
 }

@@ -60,6 +60,7 @@ mod waits;
 
 pub use client::Client;
 pub use config::{ClientConfig, Endpoint};
+pub use debits::{Need, Reading as DebitReading};
 pub use durable::sync_name;
 pub use error::{ConfigError, Failure, ReadError, SubmitError};
 pub use full_id::FullId;

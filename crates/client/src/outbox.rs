@@ -18,7 +18,7 @@ use tidewater_protocol::{
     TransferId, Verified, WalletId,
 };
 
-use crate::debits::{Debits, Need};
+use crate::debits::{Debits, Need, Reading};
 use crate::holds::hold_ended_by;
 use crate::outbox_storage::Folder;
 use crate::{Client, LogRecord, OutboxStorage, ReadError, Resolution, SubmitError};
@@ -96,6 +96,9 @@ impl From<ReadError> for OutboxError {
 }
 
 impl Outbox {
+    /// How far back an outbox that is new, or was restored, knows what has been paid.
+    pub const HORIZON: Duration = Duration::from_hours(35 * 24);
+
     /// The folder is made when it is first needed. Without it, only the references that were paid
     /// in the last 35 days are known, and no rejected ones.
     pub fn new(client: Client, folder: impl Into<PathBuf>) -> Self {
@@ -130,6 +133,11 @@ impl Outbox {
     ) -> Result<Option<TransferId>, OutboxError> {
         let patience = self.client.directory().config.read_timeout;
         self.debits.find(wallet, reference, Need::After(moment), patience).await
+    }
+
+    /// Stores all of the wallet's debits, up to the present.
+    pub async fn read_debits(&self, wallet: WalletId) -> Result<Arc<Reading>, OutboxError> {
+        self.debits.read_all(wallet, self.client.directory().config.read_timeout).await
     }
 
     /// Whether one order is a repeat of the other, if they have the same reference.
@@ -236,7 +244,14 @@ impl Outbox {
             }
         }
         let patience = lifetime + self.client.directory().config.resolve_timeout;
-        for wallet in self.payers_among(wanted.legs().filter(|_| !wanted.resolves())) {
+        let own_signers =
+            wanted.signers().map(|it| it.wallet).filter(|&it| self.client.acts_for(it));
+        let wallets = if wanted.resolves() {
+            own_signers.collect()
+        } else {
+            self.payers_among(wanted.legs())
+        };
+        for wallet in wallets {
             let finding = self.debits.find(wallet, wanted.reference(), need, patience);
             if let Some(id) = finding.await? {
                 let Resolution::Settled(transfer, receipt) =
@@ -244,7 +259,10 @@ impl Outbox {
                 else {
                     return Err(ReadError::Unconfirmed.into());
                 };
-                return Ok(Some(Stored::Settled(transfer, receipt)));
+                // The ledger ends a hold once, and a second desk must hear that it came too late.
+                let is_rival =
+                    wanted.resolves() && hold_ended_by(&transfer) == hold_ended_by(wanted);
+                return Ok((!is_rival).then_some(Stored::Settled(transfer, receipt)));
             }
         }
         Ok(None)

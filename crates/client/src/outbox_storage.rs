@@ -44,6 +44,11 @@ pub trait OutboxStorage: Send + Sync {
         order: &Transfer,
     ) -> Result<Option<(u32, Transfer)>, OutboxError>;
 
+    /// Whether a reference that one of these wallets has used is used up for the other too.
+    fn share_references(&self, one: WalletId, other: WalletId) -> bool {
+        one == other
+    }
+
     /// How far the wallet's debits are stored.
     async fn cursors(&self, wallet: WalletId) -> Result<Cursors, OutboxError>;
 

@@ -4,7 +4,8 @@ use futures_util::{FutureExt, TryFutureExt};
 use sqlx::any::{AnyArguments, AnyPoolOptions, AnyRow};
 use sqlx::query::Query;
 use sqlx::{
-    Any, AnyConnection, AnyPool, AssertSqlSafe, Executor, Transaction, query, query_scalar, raw_sql,
+    Any, AnyConnection, AnyPool, AssertSqlSafe, Executor, Row, Transaction, query, query_scalar,
+    raw_sql,
 };
 use tidewater_protocol::{NetworkId, Position};
 
@@ -92,6 +93,10 @@ impl Store {
         };
         self.writers.begin_with(text).await
     }
+}
+
+pub(crate) fn bytes_in<const N: usize>(row: &AnyRow, column: usize) -> sqlx::Result<[u8; N]> {
+    row.try_get::<&[u8], _>(column)?.try_into().map_err(sqlx::Error::decode)
 }
 
 type Statement = Query<'static, Any, AnyArguments>;

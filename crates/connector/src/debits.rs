@@ -2,13 +2,14 @@
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::sync::Arc;
 
-use sqlx::{AnyConnection, Row, query, query_as};
-use tidewater_client::{Checkpoint, Cursors, Stretch};
-use tidewater_protocol::{Height, Reference, TransferId, WalletId};
+use sqlx::{AnyConnection, query, query_as, query_scalar};
+use tidewater_client::{Checkpoint, Cursors, DebitReading, Stretch};
+use tidewater_protocol::{DebitCount, Digest, Height, Reference, Timestamp, TransferId, WalletId};
 
 use crate::Store;
-use crate::database::for_rows;
+use crate::database::{bytes_in, for_rows};
 
 pub(crate) type Found = (Option<TransferId>, Cursors);
 
@@ -33,17 +34,57 @@ pub(crate) async fn find(
             place.insert(cursors(&mut reader, wallet).await?);
         }
     }
+    let paid = paid_among(&mut reader, &Vec::from_iter(all.iter().map(|it| it.1))).await?;
+    Ok(all.iter().map(|(wallet, it)| (paid.get(it).copied(), stored[wallet].clone())).collect())
+}
+
+/// The same for the set of wallets with this name. Its cursor is a time.
+pub(crate) async fn find_surveyed(
+    store: Store,
+    name: Digest,
+    all: Vec<Reference>,
+) -> sqlx::Result<Vec<(Option<TransferId>, Option<Timestamp>)>> {
+    let mut reader = store.readers.acquire().await?;
+    let select =
+        query_scalar("SELECT height FROM cursors WHERE wallet = $1").bind(name.to_string());
+    let through = select.fetch_optional(&mut *reader).await?.map(i64::cast_unsigned).map(Timestamp);
+    let paid = paid_among(&mut reader, &all).await?;
+    Ok(all.iter().map(|it| (paid.get(it).copied(), through)).collect())
+}
+
+async fn paid_among(
+    reader: &mut AnyConnection,
+    all: &[Reference],
+) -> sqlx::Result<HashMap<Reference, TransferId>> {
     let select =
         "SELECT reference, id FROM other_debits WHERE reference IN (ROWS) GROUP BY reference";
-    let mut paid = HashMap::<Vec<u8>, _>::new();
-    for row in for_rows(&mut reader, select, &all, 1, |to, it| to.bind(it.1.0.to_vec())).await? {
-        let id = row.try_get::<&[u8], _>(1)?.try_into().map_err(sqlx::Error::decode)?;
-        paid.insert(row.try_get(0)?, TransferId(id));
+    let rows = for_rows(reader, select, all, 1, |to, it| to.bind(it.0.to_vec())).await?;
+    rows.iter().map(|it| Ok((Reference(bytes_in(it, 0)?), TransferId(bytes_in(it, 1)?)))).collect()
+}
+
+/// Moves the cursor of a set of wallets, unless the database has lost some of what was read. Says whether it did.
+pub(crate) async fn note_survey(
+    store: &Store,
+    name: Digest,
+    through: Timestamp,
+    readings: &[Arc<DebitReading>],
+) -> sqlx::Result<bool> {
+    let mut change = store.begin_unsynced().await?;
+    let insert = query(
+        "INSERT INTO cursors VALUES ($1, '', $2, 0) ON CONFLICT (wallet, currency) \
+         DO UPDATE SET height = $2 WHERE cursors.height < $2",
+    );
+    insert.bind(name.to_string()).bind(through.0.cast_signed()).execute(&mut *change).await?;
+    let select = query_as("SELECT wallet || currency, debit_count FROM cursors");
+    let stored = HashMap::<String, i64>::from_iter(select.fetch_all(&mut *change).await?);
+    let is_stored = |DebitCount(it): &DebitCount| {
+        let count = stored.get(&format!("{}{}", it.wallet, it.currency)).unwrap_or(&0);
+        it.count <= count.cast_unsigned()
+    };
+    match readings.iter().all(|it| it.counts.iter().all(is_stored)) {
+        true => change.commit().await.map(|()| true),
+        false => change.rollback().await.map(|()| false),
     }
-    Ok(all
-        .iter()
-        .map(|(wallet, it)| (paid.get(&it.0[..]).copied(), stored[wallet].clone()))
-        .collect())
 }
 
 pub(crate) async fn add(store: &Store, wallet: WalletId, stretch: Stretch) -> sqlx::Result<()> {

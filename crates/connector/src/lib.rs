@@ -16,6 +16,7 @@ mod payer;
 mod payment;
 mod spellings;
 mod store;
+mod survey;
 mod webhook;
 
 use std::sync::Arc;
@@ -30,6 +31,7 @@ pub use database::{Store, StoreError};
 pub use payee::Payee;
 pub use payer::{Instruction, Payer};
 pub use payment::{Payment, Status};
+pub use spellings::{Spellings, Unspelled};
 pub use webhook::{Webhook, WebhookError};
 
 /// The pause before the database or a webhook is tried again.

@@ -8,10 +8,10 @@ use sqlx::{AnyConnection, Row, query};
 use tidewater_client::{Cursors, Outbox, OutboxError, OutboxStorage, Stretch};
 use tidewater_protocol::{Order, Position, Receipt, Reference, Timestamp, Transfer, WalletId};
 
-use crate::Store;
 use crate::database::for_rows;
 use crate::debits::{self, Found};
 use crate::grouped::Grouped;
+use crate::{Payment, Store};
 
 /// The bytes of a reference.
 type Name = Vec<u8>;
@@ -39,10 +39,18 @@ impl Applied {
     pub fn is_of(&self, order: &Order) -> Result<bool, OutboxError> {
         Ok(Outbox::is_repeat(&self.transfer, &order.unsigned()?))
     }
+
+    /// What a later order with its reference is told.
+    pub fn answer(&self, order: &Order) -> Result<Payment, OutboxError> {
+        let id = self.transfer.id();
+        let payment = self.is_of(order)?.then(|| Payment::applied(id, self.position, self.date));
+        payment.ok_or(OutboxError::ReferenceInUse(id))
+    }
 }
 
 pub(crate) struct Orders {
     store: Store,
+    wallets: HashSet<WalletId>,
     filing: Grouped<(Name, Attempt), Option<Attempt>>,
     finding: Grouped<Name, Option<Applied>>,
     noting: Grouped<Option<Note>, ()>,
@@ -50,10 +58,11 @@ pub(crate) struct Orders {
 }
 
 impl Orders {
-    pub fn new(store: Store) -> Self {
+    pub fn new(store: Store, wallets: HashSet<WalletId>) -> Self {
         let [filer, finder, noter, reader] = [(); 4].map(|()| store.clone());
         Self {
             store,
+            wallets,
             filing: Grouped::new(move |orders| file(filer.clone(), orders)),
             finding: Grouped::new(move |names| find_applied(finder.clone(), names)),
             noting: Grouped::new(move |rows| note_applied(noter.clone(), rows)),
@@ -93,6 +102,10 @@ impl OutboxStorage for Orders {
         order: &Transfer,
     ) -> Result<Option<Attempt>, OutboxError> {
         self.filing.ask((order.reference().0.into(), (attempt, order.clone()))).await
+    }
+
+    fn share_references(&self, one: WalletId, other: WalletId) -> bool {
+        self.wallets.contains(&one) && self.wallets.contains(&other)
     }
 
     async fn cursors(&self, wallet: WalletId) -> Result<Cursors, OutboxError> {
@@ -186,7 +199,7 @@ fn transfer_in(row: &AnyRow) -> sqlx::Result<Transfer> {
     Transfer::parse(row.try_get::<Vec<u8>, _>("transfer")?.into()).map_err(sqlx::Error::decode)
 }
 
-fn failure(error: sqlx::Error) -> OutboxError {
+pub(crate) fn failure(error: sqlx::Error) -> OutboxError {
     OutboxError::Database(error.to_string())
 }
 

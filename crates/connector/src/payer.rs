@@ -4,17 +4,18 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
-use futures_util::future::try_join_all;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use tidewater_client::{
-    Client, Outbox, OutboxError, ReadError, Resolution, SignError, Signer, SubmitError,
+    Client, Need, Outbox, OutboxError, ReadError, Resolution, SignError, Signer, SubmitError,
 };
 use tidewater_protocol::{
-    Action, Order, Outcome, Receipt, Reference, Rejection, Signatory, Transfer, Verified, WalletId,
+    Action, Digest, NetworkId, Order, Outcome, Receipt, Reference, Rejection, Signatory, Transfer,
+    TransferId, Verified, WalletId, WalletKey,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::orders::{Applied, Orders};
+use crate::survey::Surveyor;
 use crate::{Payment, RETRY_DELAY, Status, Store};
 
 /// The most orders under way. At 0.8 s for a receipt, that allows 40,000 a second.
@@ -23,8 +24,6 @@ const MAX_OPEN: usize = 32_768;
 const MAX_UNSIGNED: usize = 4096;
 /// The same with an outside signer, which may take a second for each, one after another.
 const MAX_UNSIGNED_OUTSIDE: usize = 16;
-/// The most transfers that a review asks the validators for at once.
-const MAX_LOOKUPS: usize = 512;
 /// How often the debits that have been seen are stored. The rest are read again after a kill.
 const CATCH_UP_INTERVAL: Duration = Duration::from_secs(1);
 /// How long that may take at the end. What others have paid meanwhile can be long to read.
@@ -49,6 +48,9 @@ pub struct Payer {
     pub(crate) outbox: Outbox,
     orders: Arc<Orders>,
     wallets: BTreeMap<WalletId, Arc<Keys>>,
+    /// Signs each payment too, if there are several wallets (E32).
+    group_key: Option<Signer>,
+    surveyor: Arc<Surveyor>,
     open: Arc<Semaphore>,
 }
 
@@ -66,9 +68,16 @@ enum Failure {
     Outbox(#[from] OutboxError),
     #[error("{0}")]
     Signer(String),
+    #[error("a connector with several wallets pays only from protocol version 5 on")]
+    NoGroupKeys,
+    #[error("transfer {0} has paid this reference")]
+    Paid(TransferId),
 }
 
 impl Payer {
+    /// The most transfers that a review asks the validators for at once.
+    pub const MAX_LOOKUPS: usize = 512;
+
     /// Every key that is given for a wallet signs each of its orders.
     pub fn new(
         client: Client,
@@ -80,12 +89,18 @@ impl Payer {
             client.read_with(wallet, &signer)?;
             grouped.entry(wallet).or_default().insert(signer.id(), signer);
         }
+        let all = Vec::from_iter(grouped.keys().copied());
+        let first = grouped.values().flat_map(BTreeMap::values).min_by_key(|it| it.is_outside());
+        let network = client.network().committee().network();
+        let group_key =
+            first.filter(|_| all.len() > 1).map(|it| group_key(it, network)).transpose()?;
         let wallets =
             grouped.into_iter().map(|(wallet, it)| (wallet, Keys::new(it.into_values().collect())));
-        let orders = Arc::new(Orders::new(store));
+        let orders = Arc::new(Orders::new(store.clone(), all.iter().copied().collect()));
         let outbox = Outbox::with_storage(client.clone(), orders.clone());
-        let open = Semaphore::new(MAX_OPEN).into();
-        let payer = Arc::new(Self { client, outbox, orders, wallets: wallets.collect(), open });
+        let surveyor = Surveyor::new(outbox.clone(), store, all);
+        let (wallets, open) = (wallets.collect(), Semaphore::new(MAX_OPEN).into());
+        let payer = Arc::new(Self { client, outbox, orders, wallets, group_key, surveyor, open });
         tokio::spawn(keep_caught_up(Arc::downgrade(&payer)));
         Ok(payer)
     }
@@ -124,19 +139,26 @@ impl Payer {
         unsigned: Option<OwnedSemaphorePermit>,
     ) -> Result<Payment, Failure> {
         let applied = self.orders.applied(reference).await?;
-        let order = self.order(&instruction).await;
-        if let Some(note @ Applied { transfer, position, date }) = &applied {
-            return match note.is_of(&order)? {
-                true => Ok(Payment::applied(transfer.id(), *position, *date)),
-                false => Err(OutboxError::ReferenceInUse(transfer.id()).into()),
-            };
+        let mut order = self.order(&instruction).await;
+        if let Some(applied) = applied {
+            return Ok(applied.answer(&order)?);
         }
-        // An order that is stored holds its reference until it has expired, even an invalid one.
+        let others = self.group_key.as_ref().map(|_| self.surveyor.clone());
+        if let Some(others) = &others {
+            // A survey must not use up the order's time.
+            others.prepare(Need::Until(order.deadline)).await?;
+            order = self.order(&instruction).await;
+        }
         let committee = self.client.network().committee();
-        order
-            .action
-            .check(&order.signers, order.deadline, &committee)
-            .map_err(OutboxError::from)?;
+        let pays = matches!(order.action, Action::Pay { .. } | Action::Hold { .. });
+        let group_key = self.group_key.clone().filter(|_| pays);
+        if group_key.is_some() && !committee.configuration().has_group_keys() {
+            return Err(Failure::NoGroupKeys);
+        }
+        order.signers.extend(group_key.iter().map(|it| Signatory::first_key_of(it.id())));
+        // An order that is stored holds its reference until it has expired, even an invalid one.
+        let validity = order.action.check(&order.signers, order.deadline.claiming(1), &committee);
+        validity.map_err(OutboxError::from)?;
         let (keys, unsigned) = (self.wallets[&wallet].clone(), Mutex::new(unsigned));
         let signed = Arc::new(OnceLock::new());
         let signing = signed.clone();
@@ -144,14 +166,42 @@ impl Payer {
             signing.get_or_init(|| transfer.id());
             let place = unsigned.lock().expect("nothing panics with it").take();
             let (keys, transfer) = (keys.clone(), transfer.clone());
-            async move { keys.sign(transfer).await.inspect(|_| drop(place)) }.boxed()
+            let (others, group_key) = (others.clone(), group_key.clone());
+            let signing = async move {
+                if let Some(others) = others
+                    && let Some(id) =
+                        others.paid(reference, Need::Until(transfer.deadline())).await?
+                {
+                    return Err(Failure::Paid(id));
+                }
+                let transfer = keys.sign(transfer).await.inspect(|_| drop(place))?;
+                cosign(group_key.as_slice(), transfer).map_err(Failure::Signer)
+            };
+            signing.boxed()
         };
-        let (transfer, result) = match self.outbox.submit(&order, sign).await? {
-            (transfer, Ok(receipt)) => {
+        let (transfer, result) = match self.outbox.submit(&order, sign).await {
+            Ok((transfer, Ok(receipt))) => {
                 self.or_earlier_ending(transfer, receipt).await.map(|it| (it.0, Ok(it.1)))?
             }
-            open => open,
+            Err(Failure::Paid(id)) => return Ok(self.fetch(id).await?.answer(&order)?),
+            // The order that is in the way may itself have been refused, and never signed.
+            Err(in_use @ Failure::Outbox(OutboxError::ReferenceInUse(_))) if !pays => {
+                let paid = self.surveyor.paid(reference, Need::After(Instant::now())).await?;
+                return Ok(self.fetch(paid.ok_or(in_use)?).await?.answer(&order)?);
+            }
+            open => open?,
         };
+        // "Rejected" tells the caller to pay anew, so it must hold for every wallet. The ledger has just
+        // said so, if it found the keys right and the group's claim free.
+        if let Ok(Outcome::Rejected { reason, .. }) = result.as_ref().map(|it| it.entry().outcome)
+            && let is_doubtful =
+                matches!(reason, Rejection::DuplicateReference | Rejection::WrongKey)
+            && (is_doubtful || !pays || signed.get().is_none())
+            && self.group_key.is_some()
+            && let Some(id) = self.surveyor.paid(reference, Need::After(Instant::now())).await?
+        {
+            return Ok(self.fetch(id).await?.answer(&order)?);
+        }
         let payment = Payment::of(transfer.id(), &result);
         if let (Status::Applied, Ok(receipt)) = (payment.status, result) {
             let is_filed = signed.get() == payment.id.as_ref();
@@ -190,8 +240,8 @@ impl Payer {
         if let Some(it) = self.orders.applied(reference).await? {
             return Ok(Some(Payment::applied(it.transfer.id(), it.position, it.date)));
         }
-        let paid = self.wallets.keys().map(|&it| self.outbox.paid(it, reference, Instant::now()));
-        let (id, resolution) = match try_join_all(paid).await?.into_iter().flatten().next() {
+        let paid = self.surveyor.paid(reference, Need::After(Instant::now())).await?;
+        let (id, resolution) = match paid {
             Some(id) => (id, self.client.lookup(id).await?),
             None => match self.orders.latest(reference).await? {
                 Some(order) => (order.id(), self.client.lookup(&order).await?),
@@ -214,21 +264,14 @@ impl Payer {
         &self,
         all: impl Iterator<Item = &Instruction>,
     ) -> Result<Vec<Status>, OutboxError> {
-        let (now, lookups) = (Instant::now(), Semaphore::new(MAX_LOOKUPS));
+        let (now, lookups) = (Instant::now(), Semaphore::new(Self::MAX_LOOKUPS));
         let status = async |instruction @ &Instruction { wallet, reference, .. }| {
             let mut applied = self.orders.applied(reference).await?;
             if applied.is_none()
                 && let Some(id) = self.outbox.paid(wallet, reference, now).await?
             {
                 let _turn = lookups.acquire().await;
-                let Resolution::Settled(transfer, receipt) =
-                    Box::pin(self.client.lookup(id)).await?
-                else {
-                    return Err(OutboxError::from(ReadError::Unconfirmed));
-                };
-                self.orders
-                    .note(applied.insert(Applied::new(transfer, &receipt)).clone(), false)
-                    .await;
+                applied = Some(self.fetch(id).await?);
             }
             Ok(match applied {
                 Some(it) if it.is_of(&self.order(instruction).await)? => Status::Applied,
@@ -237,6 +280,16 @@ impl Payer {
             })
         };
         stream::iter(all).map(&status).buffered(MAX_UNSIGNED).try_collect().await
+    }
+
+    /// Gets and notes a transfer that is on a statement.
+    async fn fetch(&self, id: TransferId) -> Result<Applied, OutboxError> {
+        let Resolution::Settled(transfer, receipt) = Box::pin(self.client.lookup(id)).await? else {
+            return Err(ReadError::Unconfirmed.into());
+        };
+        let applied = Applied::new(transfer, &receipt);
+        self.orders.note(applied.clone(), false).await;
+        Ok(applied)
     }
 
     async fn order(&self, Instruction { wallet, reference, action, memo }: &Instruction) -> Order {
@@ -253,6 +306,12 @@ impl Payer {
         _ = self.orders.flush().await;
         _ = tokio::time::timeout(FINISH_TIMEOUT, self.outbox.catch_up()).await;
     }
+}
+
+/// Ed25519 always gives the same signature, so every copy with this key gets the same, and stores nothing.
+fn group_key(key: &Signer, network: NetworkId) -> Result<Signer, SignError> {
+    let secret = key.signature(format!("tidewater group key {network}").as_bytes())?;
+    Ok(WalletKey::from_seed(&Digest::sha256(&secret).0).into())
 }
 
 async fn keep_caught_up(payer: Weak<Payer>) {
@@ -273,24 +332,23 @@ impl Keys {
 
     async fn sign(self: Arc<Self>, transfer: Transfer) -> Result<Transfer, Failure> {
         if !self.signers.iter().any(Signer::is_outside) {
-            return self.cosign(transfer).map_err(Failure::Signer);
+            return cosign(&self.signers, transfer).map_err(Failure::Signer);
         }
         let signing = tokio::task::spawn_blocking(move || {
             let mut last_failure = self.last_failure.lock().expect("nothing panics with it");
             match last_failure.clone() {
                 Some((at, why)) if at.elapsed() < RETRY_DELAY => Err(why),
-                _ => self
-                    .cosign(transfer)
+                _ => cosign(&self.signers, transfer)
                     .inspect_err(|why| *last_failure = Some((Instant::now(), why.clone()))),
             }
         });
         signing.await.unwrap_or_else(|error| Err(error.to_string())).map_err(Failure::Signer)
     }
+}
 
-    fn cosign(&self, transfer: Transfer) -> Result<Transfer, String> {
-        let signed = self.signers.iter().try_fold(transfer, |it, signer| signer.cosign(&it));
-        signed.map_err(|error| error.to_string())
-    }
+fn cosign(signers: &[Signer], transfer: Transfer) -> Result<Transfer, String> {
+    let signed = signers.iter().try_fold(transfer, |it, signer| signer.cosign(&it));
+    signed.map_err(|error| error.to_string())
 }
 
 impl From<Failure> for Payment {
@@ -298,7 +356,9 @@ impl From<Failure> for Payment {
         // An earlier call may have paid it, whatever has stopped this one.
         let (status, id) = match failure {
             Failure::Outbox(OutboxError::ReferenceInUse(id)) => (Status::Conflict, Some(id)),
-            Failure::Outbox(OutboxError::Invalid(_)) => (Status::Refused, None),
+            Failure::Outbox(OutboxError::Invalid(_)) | Failure::NoGroupKeys => {
+                (Status::Refused, None)
+            }
             _ => (Status::Pending, None),
         };
         Self::without_receipt(status, id, failure)

@@ -36,6 +36,7 @@ CREATE TABLE IF NOT EXISTS orders (
 );
 
 -- Every debit of an account up to its cursor is among the applied orders, or else in `other_debits`.
+-- A row without a currency says the same of a whole set of wallets, up to the ledger's time in `height`.
 CREATE TABLE IF NOT EXISTS cursors (
     wallet TEXT NOT NULL,
     currency TEXT NOT NULL,
@@ -51,3 +52,7 @@ CREATE TABLE IF NOT EXISTS applied (id BYTEA PRIMARY KEY, position BIGINT NOT NU
 
 -- How the files that were paid spelled their references.
 CREATE TABLE IF NOT EXISTS spellings (name BYTEA PRIMARY KEY, reference TEXT NOT NULL);
+-- The other debits whose spellings are there too.
+CREATE TABLE IF NOT EXISTS spelled (id BYTEA PRIMARY KEY);
+-- Those whose references were too long for the ledger to show, each with the hash of its leg.
+CREATE TABLE IF NOT EXISTS doubts (id BYTEA PRIMARY KEY, leg BYTEA NOT NULL);

@@ -184,7 +184,7 @@ impl Action {
         match *self {
             Self::Pay { ref legs } => {
                 check_legs(legs, committee)?;
-                check_parties(legs, signers, committee)
+                check_parties(legs, signers, deadline, committee)
             }
             Self::Change { wallet, currency, ref setting, .. } => {
                 rules_of(currency, committee)?;
@@ -201,7 +201,7 @@ impl Action {
             Self::Hold { ref terms } if terms.expiry > deadline + HoldTerms::MAX_LIFE => {
                 Err(TransferError::Malformed("a hold lasts 30 days at most"))
             }
-            Self::Hold { ref terms } => check_parties(&terms.legs, signers, committee),
+            Self::Hold { ref terms } => check_parties(&terms.legs, signers, deadline, committee),
             Self::Settle { ref terms, ref amounts, secret, .. } => {
                 terms.check_settlement(amounts, secret)?;
                 check_sole_party(terms.resolver, signers, committee)
@@ -221,12 +221,18 @@ fn check_legs(legs: &[Leg], committee: &Committee) -> Result<(), TransferError> 
     legs.iter().try_for_each(|leg| leg.check(committee))
 }
 
-/// Every debited wallet must sign, and any credited one may.
+/// Every debited wallet must sign, and any credited one may. So may a group key, if the payment claims.
 fn check_parties(
     legs: &[Leg],
-    signers: &[Signatory],
+    mut signers: &[Signatory],
+    deadline: Timestamp,
     committee: &Committee,
 ) -> Result<(), TransferError> {
+    let may_have_group =
+        committee.configuration().has_group_keys() && deadline.payer_count().is_some();
+    if may_have_group && Signatory::group_key(signers, legs).is_some() {
+        signers = &signers[..signers.len() - 1];
+    }
     let is_party = |wallet| legs.iter().any(|leg| leg.from == wallet || leg.to == wallet);
     check_signers(legs.iter().map(|leg| leg.from), is_party, signers, committee)
 }

@@ -7,7 +7,9 @@
 use std::ops::Deref;
 use std::time::Duration;
 
-use crate::{Action, Configuration, Governance, Leg, Parameters, Timestamp, Transfer, WalletId};
+use crate::{
+    Action, Configuration, Governance, Leg, Parameters, Signatory, Timestamp, Transfer, WalletId,
+};
 
 const SECOND_MICROSECONDS: u64 = 1_000_000;
 /// A clock of milliseconds never gives this fraction, nor does rounding to the end of a second.
@@ -19,6 +21,8 @@ const CLAIM_MARGIN: Duration = Duration::from_secs(30);
 const CLAIMS_VERSION: u32 = 2;
 /// The first in which a claim can name its payers.
 const NAMED_PAYERS_VERSION: u32 = 3;
+/// The first with group keys.
+const GROUP_KEYS_VERSION: u32 = 5;
 
 impl Timestamp {
     /// The latest deadline up to this time with which a payment claims its reference for its first
@@ -79,7 +83,21 @@ impl Leg {
     }
 }
 
+impl Signatory {
+    /// A payment's last signer, if it is the first key of a wallet that is in no leg. It claims the
+    /// reference too, so that wallets which share such a *group key* pay each reference once among them (E32).
+    pub fn group_key(signers: &[Self], legs: &[Leg]) -> Option<WalletId> {
+        let &Self { wallet, key } = signers.last()?;
+        (wallet == key && legs.iter().all(|leg| leg.from != key && leg.to != key)).then_some(key)
+    }
+}
+
 impl Configuration {
+    /// Whether a payment may have a group key.
+    pub fn has_group_keys(&self) -> bool {
+        self.version >= GROUP_KEYS_VERSION
+    }
+
     /// Whether a claim can name its payers. Before, such a payment was one like any other.
     pub fn has_named_payers(&self) -> bool {
         self.version >= NAMED_PAYERS_VERSION

@@ -107,3 +107,24 @@ def test_two_approvers_hold_and_settle_a_reference_once(localnet, monkeypatch):
     assert client.settings(bank.address, "USD").policy is None
     assert client.submit(signed(client, localnet.wallet("issuer"), bank, 700)).applied
     assert client.supply("USD").amount == supply.amount + 700
+
+
+def test_a_payment_and_the_end_of_a_hold_share_no_reference_in_any_folder(localnet):
+    client, alice, bob = localnet.client(), localnet.wallet("alice"), localnet.wallet("bob")
+    client.read_as(alice)
+
+    def submit(folder, name, order):
+        outbox = Outbox(client, localnet.folder / folder)
+        order = replace(order, reference=reference(name))
+        return outbox.submit(order, lambda it: it.signed_by(alice)).outcome
+
+    leg = Leg(alice.address, bob.address, "USD", 1000)
+    hold = client.hold(HoldTerms((leg,), alice.address, client.now_us() + HOUR_US)).signed_by(alice)
+    assert client.submit(hold).applied
+    assert submit("a", "PAID", client.draft([leg])) is Outcome.APPLIED
+    with pytest.raises(ReferenceInUse):
+        submit("b", "PAID", client.settle(alice, hold))
+    assert submit("c", "END", client.settle(alice, hold)) is Outcome.APPLIED
+    assert submit("d", "END", client.release(alice, hold)) is Outcome.NO_HOLD
+    with pytest.raises(ReferenceInUse):
+        submit("e", "END", client.draft([leg]))

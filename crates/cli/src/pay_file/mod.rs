@@ -3,6 +3,7 @@
 
 mod dates;
 mod numbers;
+mod other_payments;
 mod respelling;
 mod sheet;
 
@@ -45,6 +46,9 @@ pub struct PayFile {
     /// Check the file and the balance, show the total, and pay nothing.
     #[arg(long)]
     dry_run: bool,
+    /// Pay rows that were refused because an earlier payment's long reference could not be compared with theirs.
+    #[arg(long)]
+    new: bool,
     #[command(flatten)]
     layout: Layout,
     #[command(flatten)]
@@ -72,9 +76,15 @@ impl PayFile {
         output.say(format_args!("rows     {}\ntotal    {}", rows.len(), sums.join(", ")))?;
 
         let store = self.store(&committee, wallet).await?;
-        let spellings = respelling::check(&rows, &store).await.with_context(refusal)?;
         let payer = Payer::new(client.clone(), store.clone(), keys)?;
-        let paid_before = review(&rows, &payer, &client, wallet).await.with_context(refusal)?;
+        let (statuses, cover) =
+            review(&rows, &payer, &client, wallet).await.with_context(refusal)?;
+        let parts = [Status::Applied, Status::Pending]
+            .map(|it| Vec::from_iter(having(&rows, &statuses, it)));
+        let paid_before = parts[0].len();
+        other_payments::learn(parts, self.new, &store, &client).await.with_context(refusal)?;
+        let spellings = respelling::check(&rows, &store).await.with_context(refusal)?;
+        cover.with_context(refusal)?;
         output.say(format_args!("to pay   {}", rows.len() - paid_before))?;
         let mut summary = json!({ "rows": rows.len(), "total": total, "paid_before": paid_before });
         let Some(results) = self.results.filter(|_| !self.dry_run) else {
@@ -88,7 +98,10 @@ impl PayFile {
         if results.is_file() || !results.exists() || results.is_dir() {
             files::replace(&results, RESULTS_HEADER, is_results)?;
         }
-        store.keep_spellings(&spellings).await?;
+        if !store.keep_spellings(&spellings).await? {
+            // Another run has come in between.
+            respelling::check(&rows, &store).await.with_context(refusal)?;
+        }
         let payments = pay(&rows, &payer).await?;
         let finishing = tokio::spawn(async move { payer.finish().await });
         files::replace(&results, &table(&rows, &payments, &committee)?, is_results)
@@ -126,14 +139,14 @@ impl PayFile {
     }
 }
 
-/// Gives the number of rows that are paid already. A rejection would use up a row's reference, so
-/// it fails if the money does not cover the others.
+/// Says which rows are paid already, and whether the money covers the others. That matters because
+/// a rejection would use up a row's reference.
 async fn review(
     rows: &[Row],
     payer: &Payer,
     client: &Client,
     wallet: WalletId,
-) -> anyhow::Result<usize> {
+) -> anyhow::Result<(Vec<Status>, anyhow::Result<()>)> {
     let check = || payer.review(rows.iter().map(|it| &it.instruction)).err_into::<anyhow::Error>();
     let balances =
         try_join_all(totals(rows)?.into_keys().map(|it| client.confirmed_balance(wallet, it)));
@@ -156,7 +169,8 @@ async fn review(
     let fault =
         |row: &Row| (row.line, format!("{} has been paid with other contents", row.reference));
     report(having(rows, &statuses, Status::Conflict).map(fault).collect())?;
-    cover(&statuses).map(|()| having(rows, &statuses, Status::Applied).count())
+    let cover = cover(&statuses);
+    Ok((statuses, cover))
 }
 
 fn having<'a>(

@@ -1,11 +1,12 @@
 //! A spreadsheet takes a reference such as `000123` or `1-2` for a number or a date, and saves it as
 //! `123` or `2-Jan`. That is another reference, and would be paid again.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
+use std::sync::LazyLock;
 use std::time::SystemTime;
 
-use tidewater_connector::Store;
-use tidewater_protocol::{Digest, codec};
+use tidewater_connector::{Spellings, Store};
+use tidewater_protocol::{Digest, Leg, codec};
 
 use super::numbers::{Mark, are_digits};
 use super::sheet::Row;
@@ -13,6 +14,10 @@ use super::{dates, report};
 
 /// A spreadsheet keeps this many digits of a number, and writes zeros for the rest.
 const KEPT_DIGITS: usize = 15;
+
+static YEAR: LazyLock<u32> = LazyLock::new(|| {
+    humantime::format_rfc3339(SystemTime::now()).to_string()[..4].parse().expect("it is a year")
+});
 
 /// Whether it is like `1.23457E+11`.
 pub fn is_rounded(reference: &str) -> bool {
@@ -51,18 +56,32 @@ fn is_respelling(old: &str, new: &str, value: &String) -> bool {
     old != new && (numbers_in(new).contains(value) || !dates::are_of_one_series(old, new))
 }
 
+/// Whether a spreadsheet could have made this reference of another.
+pub fn could_be_one(reference: &str) -> bool {
+    !Values::of(reference, *YEAR).earlier.is_empty()
+}
+
+/// A paid reference, under each name by which a respelling of it would be looked up.
+pub fn names(leg: Leg, reference: &str) -> impl Iterator<Item = (Digest, String)> {
+    let values = Values::of(reference, *YEAR).later.into_iter();
+    values.map(move |value| (name_of(leg, &value), reference.into()))
+}
+
+fn name_of(leg: Leg, value: &str) -> Digest {
+    Digest::sha256(&codec::encode(&(leg, value)))
+}
+
 /// Fails if a row repeats the payee and the amount of one that was seen before, and its reference is
 /// the same value in another spelling. Otherwise it gives the spellings to keep before paying.
-pub async fn check(rows: &[Row], store: &Store) -> anyhow::Result<Vec<(Digest, String)>> {
-    let year = humantime::format_rfc3339(SystemTime::now()).to_string()[..4].parse()?;
+pub async fn check(rows: &[Row], store: &Store) -> anyhow::Result<Spellings> {
+    let year = *YEAR;
     let present: HashSet<_> = rows.iter().map(|it| &it.reference).collect();
     let rows = rows.iter().map(|it| (it, Values::of(&it.reference, year)));
     let rows: Vec<_> = rows.filter(|it| !it.1.earlier.is_empty()).collect();
-    let name = |row: &Row, value: &str| Digest::sha256(&codec::encode(&(row.leg, value)));
+    let name = |row: &Row, value: &str| name_of(row.leg, value);
     let names = rows.iter().flat_map(|(row, values)| values.earlier.iter().map(|it| name(row, it)));
-    let names = Vec::from_iter(names);
-    let stored = names.iter().zip(store.spellings(&names).await?);
-    let mut seen: HashMap<_, _> = stored.filter_map(|(name, it)| Some((*name, it?))).collect();
+    let mut seen = store.spellings(&Vec::from_iter(names)).await?;
+    let stored: HashSet<_> = seen.keys().copied().collect();
 
     // The file's own rows count as seen, so that one which has passed once passes again.
     let own = rows.iter().map(|(row, values)| (row, &values.own));
@@ -83,9 +102,9 @@ pub async fn check(rows: &[Row], store: &Store) -> anyhow::Result<Vec<(Digest, S
         Some((*line, format!("the reference {reference} was {old} before: {advice}")))
     });
     report(faults.collect())?;
-    let mut all = Vec::from_iter(seen);
-    all.sort_by_key(|it| it.0.0);
-    Ok(all)
+    let mut named = Vec::from_iter(seen.into_iter().filter(|it| !stored.contains(&it.0)));
+    named.sort_by_key(|it| it.0.0);
+    Ok(Spellings { named, ..Default::default() })
 }
 
 fn numbers_in(reference: &str) -> Vec<String> {

@@ -193,6 +193,61 @@ fn the_api_answers_for_each_key_even_after_the_database_is_lost() {
 }
 
 #[test]
+fn a_key_takes_effect_once_among_all_wallets_whichever_database_gets_it() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let start = |name: &str| {
+        let options = format!("--key {ALICE} --key {CAROL} --database sqlite:{name}?mode=rwc");
+        Connector::start(&folder, &options)
+    };
+    let [alice, bob, carol] = [ALICE, BOB, CAROL].map(|it| folder.wallet(it).id());
+    let payment = |from| json!({ "from": from, "to": bob, "amount": "2", "currency": "USD" });
+    let hold = |from| json!({ "payment": payment(from), "expires_in": "1h", "resolver": carol });
+    let first = start("first");
+    let paid = first.order("payments", "PAID", payment(alice));
+    let [ended, open] = ["ENDED", "OPEN"].map(|key| {
+        format!("holds/{}/settle", first.order("holds", key, hold(alice)).1["id"].as_str().unwrap())
+    });
+    let settled = first.order(&ended, "END", json!({}));
+    assert_eq!([&paid.1["status"], &settled.1["status"]], ["applied"; 2]);
+    folder
+        .run(&format!("--json send --from {ALICE} --to {BOB} --amount 2 --reference SENT"))
+        .json(0);
+
+    let repeats = [
+        ("payments", "PAID", payment(carol)),
+        ("payments", "SENT", payment(carol)),
+        ("holds", "OPEN", hold(carol)),
+        ("payments", "END", payment(carol)),
+        (&open, "END", json!({})),
+        (&open, "PAID", json!({})),
+    ];
+    for (index, (path, key, body)) in repeats.into_iter().enumerate() {
+        let new = start(&format!("new-{index}"));
+        assert_eq!(new.order(path, key, body).0, 409, "{path} {key}");
+        assert_eq!(new.order("payments", "PAID", payment(alice)), paid);
+        assert_eq!(new.order(&ended, "END", json!({})), settled);
+    }
+
+    // Both have read the statements by now, so only the ledger can decide between them.
+    let second = start("second");
+    assert_eq!(second.order("payments", "WARM", payment(carol)).1["status"], "applied");
+    let statuses = |connector: &Connector, from| {
+        let items = (0..50)
+            .map(|it| json!({ "reference": format!("RACE-{it}"), "payment": payment(from) }));
+        let answers = connector.call("payments/batch", Some(items.collect())).1;
+        Vec::from_iter(answers.as_array().unwrap().iter().map(|it| it["status"].clone()))
+    };
+    let (one, other) = std::thread::scope(|scope| {
+        let one = scope.spawn(|| statuses(&first, alice));
+        (statuses(&second, carol), one.join().unwrap())
+    });
+    for pair in one.into_iter().zip(other).map(<[_; 2]>::from) {
+        assert!(pair == ["applied", "conflict"] || pair == ["conflict", "applied"], "{pair:?}");
+    }
+}
+
+#[test]
 fn a_readers_cursor_skips_no_credit_when_the_database_is_lost() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
@@ -350,6 +405,7 @@ fn a_database_that_goes_back_under_a_running_connector_costs_no_credit_and_no_se
     assert_eq!(pay("B", alice, "2").0, 503);
     restore("--exit-on-error");
     watch(bob);
+    assert_eq!(pay("A", carol, "1").0, 409);
     assert_eq!(pay("A", alice, "1"), paid);
     assert_eq!(pay("B", alice, "2").1["status"], "applied");
     eventually("it has followed again", || is_at(3));

@@ -69,6 +69,38 @@ fn each_row_is_paid_once_across_kills_a_spreadsheet_and_a_lost_outbox() {
 }
 
 #[test]
+fn a_respelled_reference_is_refused_without_the_outbox_too() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let before = balance(&folder);
+    let run = |references: &str, options: &str| {
+        let rows: String = references.split(' ').map(|it| format!("@,0.01,{it}\n")).collect();
+        pay(&folder, &format!("to,amount,reference\n{rows}"), options)
+    };
+    assert_eq!(run("FIRST", "--outbox restored").json(0)["applied"], 1);
+    let original = "000123 1-2 12345678901234567";
+    assert_eq!(run(original, "").json(0)["applied"], 3);
+    let send = format!("--json send --from {ALICE} --to {BOB} --amount 0.01 --reference 007");
+    folder.run(&send).json(0);
+
+    for (outbox, next) in [("--outbox lost", "124"), ("--outbox restored", "125")] {
+        for _ in 0..2 {
+            run("A 12345678901234500", outbox)
+                .assert_fails_with("may have become 12345678901234500");
+        }
+        let sure = format!("{outbox} --new");
+        run("A 123", &sure).assert_fails_with("row 3: the reference 123 was 000123");
+        run("2-Jan", &sure).assert_fails_with("2-Jan was 1-2");
+        assert_eq!(run(next, &format!("{sure} --dry-run")).json(0)["paid_before"], 0);
+        assert_eq!(run(original, &format!("{outbox} --dry-run")).json(0)["paid_before"], 3);
+        run("12345678901234500", &sure).assert_fails_with("was 12345678901234567");
+        assert_eq!(run(next, outbox).json(0)["applied"], 1);
+    }
+    run("7", "").assert_fails_with("7 was 007");
+    assert_eq!(balance(&folder), before + 7);
+}
+
+#[test]
 fn it_reads_what_spreadsheets_save_and_names_the_row_that_it_refuses() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);

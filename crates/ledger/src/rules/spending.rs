@@ -60,7 +60,7 @@ impl Entry<'_> {
     }
 
     /// The claims that a payment or a hold makes, unless it meets one. `guarded` is its first leg from a
-    /// wallet with a policy. There is at most one for each debited wallet, as the memory plan counts.
+    /// wallet with a policy. There is at most one for each signature, as the memory plan counts.
     fn check_claims(
         &self,
         request: &Request,
@@ -74,6 +74,16 @@ impl Entry<'_> {
             let claim = claim_of(leg);
             if is_claimed(&claim) {
                 return Err((index, Rejection::DuplicateReference));
+            }
+            claims.push(claim);
+        }
+        if let Some(key) = Signatory::group_key(request.signers, legs)
+            && request.claims
+            && self.governance.configuration().has_group_keys()
+        {
+            let claim = fingerprint("group", &(key, request.reference));
+            if is_claimed(&claim) {
+                return Err((0, Rejection::DuplicateReference));
             }
             claims.push(claim);
         }

@@ -20,7 +20,7 @@ from ._history import History
 from .client import Client
 from .errors import Unavailable
 from .proofs import DebitCount, Record
-from .transfer import deadline_s, payers_of
+from .transfer import deadline_s, uses_reference_of
 
 # How long a debit is remembered.
 _HORIZON_US = 35 * 86_400 * 10**6
@@ -156,7 +156,7 @@ class Debits:
 
     def _debit(self, record: Record) -> bytes | None:
         order = record.transfer.order
-        is_debit = self._wallet in payers_of(record.transfer)
+        is_debit = uses_reference_of(self._wallet, record.transfer)
         return order.reference + record.transfer.id if is_debit else None
 
     def _load(self) -> None:

@@ -158,14 +158,18 @@ class Outbox:
         return held
 
     def _find_paid(self, wanted: Order, need: Need, patience_s: float) -> _Held | None:
-        # A hold owns its reference. Every desk would give that, and get the first desk's receipt.
-        if isinstance(wanted.action, Settle | Release):
-            hold = self._fetch(wanted.action.hold)
-            return hold if hold.transfer.order.reference == wanted.reference else None
-        for wallet in sorted(self._payers(wanted)):
+        wallets = self._payers(wanted)
+        if ended := _hold_ended_by(wanted):
+            # A hold owns its reference. Every desk would give that, and get the first's receipt.
+            if (hold := self._fetch(ended)).transfer.order.reference == wanted.reference:
+                return hold
+            wallets = {wanted.signers[0].wallet} & self._client._own_wallets
+        for wallet in sorted(wallets):
             debits = self._debits.setdefault(wallet, Debits(self._client, self._folder, wallet))
             if id := debits.find(wanted.reference, need, patience_s):
-                return self._fetch(id)
+                paid = self._fetch(id)
+                # The ledger ends a hold once, and a second desk must hear that it came too late.
+                return None if ended and _hold_ended_by(paid.transfer.order) == ended else paid
         return None
 
     def _fetch(self, id: bytes) -> _Held:
@@ -198,6 +202,10 @@ class Outbox:
             if stored.order.reference == transfer.order.reference:
                 return stored
         raise ValueError(f"{path} has no order with its reference")
+
+
+def _hold_ended_by(order: Order) -> bytes | None:
+    return order.action.hold if isinstance(order.action, Settle | Release) else None
 
 
 def _wallets_of(order: Order) -> list[str]:

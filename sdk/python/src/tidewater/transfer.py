@@ -215,6 +215,15 @@ def payers_of(transfer: Transfer) -> set[str]:
     return set(named) if len(named) == count > 0 else debited
 
 
+def uses_reference_of(wallet: str, transfer: Transfer) -> bool:
+    """The end of a hold does so only if the wallet's own outbox has made it."""
+    order = transfer.order
+    if debited_by(order):
+        return wallet in payers_of(transfer)
+    is_outboxes = not_claiming(order.deadline_us) != order.deadline_us
+    return is_outboxes and order.signers[0].wallet == wallet
+
+
 def reference(text: str) -> bytes:
     """A reference from a UETR, an invoice number or any other text."""
     if not text:

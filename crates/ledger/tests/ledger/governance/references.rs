@@ -40,6 +40,31 @@ fn e22_a_claim_holds_for_each_debited_wallet_until_its_end() {
     assert_eq!([it.claim(&[0], 7), it.claim(&[0], 7)], [Err(DuplicateReference), Ok(())]);
 }
 
+#[test]
+fn e32_a_group_key_claims_a_reference_for_all_wallets_that_sign_with_it() {
+    let payment = |it: &Council, from, group, deadline| {
+        let (signers, legs) =
+            ([(from, from), group], vec![it.network.leg(from, 9, Currency::USD, 1)]);
+        let draft = it.network.draft(&signers, Action::Pay { legs });
+        it.network.cosign(&signers, &Order { reference: Reference([7; 16]), deadline, ..draft })
+    };
+    let (mut it, old) = (Council::of(4), Council::of_version(4));
+    let deadline = it.deadline().claiming(1);
+    for (council, group, deadline, is_valid) in [
+        (&it, (500, 500), deadline, true),
+        (&old, (500, 500), deadline, false),
+        (&it, (500, 500), deadline.not_claiming(), false),
+        (&it, (1, 500), deadline, false),
+    ] {
+        let transfer = payment(council, 0, group, deadline);
+        assert_eq!(transfer.check_fields(&council.network.committee).is_ok(), is_valid);
+    }
+    let outcomes = [(0, 500), (1, 500), (1, 2)]
+        .map(|(from, key)| it.execute(payment(&it, from, (key, key), deadline)));
+    assert_eq!(outcomes, [Ok(()), Err(DuplicateReference), Ok(())]);
+    assert_eq!(it.claim(&[2], 7), Ok(()), "a first key that was replaced has no say in its wallet");
+}
+
 /// A wallet that its outbox names as the payer, if any, and legs of the form `(from, to)`.
 type Shape<'a> = (Option<u64>, &'a [(u64, u64)]);
 

@@ -265,7 +265,7 @@ final class Debits {
 
   private Optional<Debit> debit(Transfer transfer) {
     Order order = transfer.order();
-    return Layout.payersOf(order).contains(wallet)
+    return Layout.usesReferenceOf(wallet, order)
         ? Optional.of(new Debit(order.reference(), transfer.id().bytes()))
         : Optional.empty();
   }

@@ -60,6 +60,14 @@ final class Layout {
     return count > 0 && named.size() == count ? named : debited;
   }
 
+  /** The end of a hold does so only if the wallet's own outbox has made it. */
+  static boolean usesReferenceOf(Address wallet, Order order) {
+    boolean isOutboxes = !notClaiming(order.deadline()).equals(order.deadline());
+    return order.action() instanceof Action.Ending
+        ? isOutboxes && order.signers().get(0).wallet().equals(wallet)
+        : payersOf(order).contains(wallet);
+  }
+
   /** The wallets that a payment or a hold debits. The end of a hold is no new payment. */
   static List<Address> debitedBy(Order order) {
     List<Leg> legs = order.action() instanceof Action.Ending ? List.of() : order.action().legs();

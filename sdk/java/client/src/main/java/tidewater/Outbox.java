@@ -59,6 +59,12 @@ public final class Outbox {
       }
       return order.action().equals(action) && order.memo().equals(wanted.memo());
     }
+
+    boolean endsSameHold(Order wanted) {
+      return transfer.order().action() instanceof Action.Ending one
+          && wanted.action() instanceof Action.Ending other
+          && one.hold().bytes().equals(other.hold().bytes());
+    }
   }
 
   /** A payment that is under way. */
@@ -283,12 +289,17 @@ public final class Outbox {
 
   private Optional<Held> findPaid(Order wanted, Held filed, Duration patience)
       throws IOException, InterruptedException {
-    // A hold owns its reference. Every desk would give that one, and get the first desk's receipt.
+    List<Address> wallets = payers(wanted);
     if (wanted.action() instanceof Action.Ending ending) {
-      return Optional.of(fetch(ending.hold().bytes()))
-          .filter(hold -> hold.transfer.order().reference().equals(wanted.reference()));
+      // A hold owns its reference. Every desk would give that one, and get the first desk's receipt.
+      Held hold = fetch(ending.hold().bytes());
+      if (hold.transfer.order().reference().equals(wanted.reference())) {
+        return Optional.of(hold);
+      }
+      Address signer = wanted.signers().get(0).wallet();
+      wallets = client.actsFor(signer) ? List.of(signer) : List.of();
     }
-    for (Address wallet : payers(wanted)) {
+    for (Address wallet : wallets) {
       Debits known = debitsOf(wallet);
       // "Rejected" tells the caller to pay anew, so it must hold for every folder.
       Optional<Bytes> id =
@@ -296,7 +307,8 @@ public final class Outbox {
               ? known.findNow(wanted.reference(), patience)
               : known.findFor(wanted.reference(), filed.transfer.order().deadline(), patience);
       if (id.isPresent()) {
-        return Optional.of(fetch(id.get()));
+        // The ledger ends a hold once, and a second desk must hear that it came too late.
+        return Optional.of(fetch(id.get())).filter(paid -> !paid.endsSameHold(wanted));
       }
     }
     return Optional.empty();

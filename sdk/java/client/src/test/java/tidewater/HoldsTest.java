@@ -106,6 +106,27 @@ class HoldsTest extends NetworkTest {
     assertEquals(700, client.supply("USD").minorUnits().subtract(before).intValue());
   }
 
+  @Test
+  void aPaymentAndTheEndOfAHoldShareNoReferenceInAnyFolder() throws Exception {
+    client.payAs(alice.address());
+    var legs = List.of(new Leg(alice.address(), bob.address(), cents(1000)));
+    Instant expiry = client.now().plusSeconds(lifeSeconds);
+    var terms = new HoldTerms(legs, alice.address(), expiry, Optional.empty());
+    Transfer hold = sign(client.hold(terms).signedBy());
+    assertTrue(client.submit(hold).isApplied());
+    var inUse = NoReceiptException.ReferenceInUse.class;
+    assertEquals(APPLIED, outcome("a", "PAID", client.draft(legs)));
+    assertThrows(inUse, () -> outcome("b", "PAID", client.settle(alice, hold)));
+    assertEquals(APPLIED, outcome("c", "END", client.settle(alice, hold)));
+    assertEquals(Outcome.NO_HOLD, outcome("d", "END", client.release(alice, hold)));
+    assertThrows(inUse, () -> outcome("e", "END", client.draft(legs)));
+  }
+
+  private Outcome outcome(String outbox, String reference, Order order) throws Exception {
+    Order named = order.withReference(Reference.of(reference));
+    return new Outbox(client, folder.resolve(outbox)).submit(named, this::sign).outcome();
+  }
+
   private TransferId place(String outbox, Wallet one, Wallet other) throws Exception {
     var legs = List.of(dollars, new Leg(provider.address(), bank, new Amount("MXN", 17_000)));
     Instant expiry = client.now().plusSeconds(lifeSeconds);

@@ -1,0 +1,106 @@
+//! What any of a connector's wallets has paid, even if the database is new or has been restored.
+//!
+//! One survey of all the wallets serves as long as an outbox's reading of one does: what is paid after
+//! it, the group key has claimed (E32). So a payment costs the same however many wallets there are.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Instant;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tidewater_client::{Need, Outbox, OutboxError, ReadError};
+use tidewater_protocol::{Digest, Reference, Timestamp, TransferId, WalletId, codec};
+
+use crate::grouped::Grouped;
+use crate::orders::failure;
+use crate::{Store, debits};
+
+/// The most wallets that are read at once.
+const MAX_READINGS: usize = 64;
+
+pub(crate) struct Surveyor {
+    outbox: Outbox,
+    store: Store,
+    wallets: Vec<WalletId>,
+    /// Stands for these wallets in the database, which copies with other wallets may share.
+    name: Digest,
+    finding: Grouped<Reference, (Option<TransferId>, Option<Timestamp>)>,
+    last: Mutex<Option<Survey>>,
+    /// When a survey last failed. Held during the next.
+    last_failure: tokio::sync::Mutex<Option<Instant>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Survey {
+    began: Instant,
+    /// The ledger's time up to which it has stored every debit.
+    through: Timestamp,
+    serves_until: Timestamp,
+}
+
+impl Surveyor {
+    pub fn new(outbox: Outbox, store: Store, wallets: Vec<WalletId>) -> Arc<Self> {
+        let (name, reader) = (Digest::sha256(&codec::encode(&wallets)), store.clone());
+        let finding = Grouped::new(move |all| debits::find_surveyed(reader.clone(), name, all));
+        let (last, last_failure) = Default::default();
+        Self { outbox, store, wallets, name, finding, last, last_failure }.into()
+    }
+
+    /// The transfer that has paid the reference. It may leave out one that is among the stored orders.
+    pub async fn paid(
+        &self,
+        reference: Reference,
+        need: Need,
+    ) -> Result<Option<TransferId>, OutboxError> {
+        loop {
+            let survey = self.meet(need).await?;
+            match self.finding.ask(reference).await? {
+                // The database has gone back since.
+                (None, stored) if stored < Some(survey.through) => {
+                    self.last().take_if(|it| *it == survey);
+                }
+                (id, _) => return Ok(id),
+            }
+        }
+    }
+
+    /// Makes the survey that [`Self::paid`] would wait for.
+    pub async fn prepare(&self, need: Need) -> Result<(), OutboxError> {
+        self.meet(need).await.map(drop)
+    }
+
+    async fn meet(&self, need: Need) -> Result<Survey, OutboxError> {
+        let known = || self.last().filter(|it| need.is_met_by(it.began, it.serves_until));
+        if let Some(survey) = known() {
+            return Ok(survey);
+        }
+        let asked = Instant::now();
+        let mut last_failure = self.last_failure.lock().await;
+        // A first survey of long statements is out of date when it ends, but makes the next one quick.
+        for _ in 0..2 {
+            // Those who have waited for one survey share its failure too.
+            if known().is_none() && *last_failure < Some(asked) {
+                let survey = Box::pin(self.survey()).await;
+                *self.last() = Some(survey.inspect_err(|_| *last_failure = Some(Instant::now()))?);
+            }
+        }
+        known().ok_or_else(|| {
+            *last_failure = last_failure.filter(|&it| it >= asked).or(Some(Instant::now()));
+            ReadError::Unconfirmed.into()
+        })
+    }
+
+    async fn survey(&self) -> Result<Survey, OutboxError> {
+        let began = Instant::now();
+        let readings = stream::iter(self.wallets.clone()).map(|it| self.outbox.read_debits(it));
+        let readings: Vec<_> = readings.buffer_unordered(MAX_READINGS).try_collect().await?;
+        let through = readings.iter().map(|it| it.through).min().unwrap_or_default();
+        let serves_until = readings.iter().map(|it| it.serves_until).min().unwrap_or_default();
+        let is_stored = debits::note_survey(&self.store, self.name, through, &readings).await;
+        let survey = is_stored.map_err(failure)?.then_some(Survey { began, through, serves_until });
+        survey.ok_or(ReadError::Unconfirmed.into())
+    }
+
+    fn last(&self) -> MutexGuard<'_, Option<Survey>> {
+        self.last.lock().expect("nothing panics with it")
+    }
+}
