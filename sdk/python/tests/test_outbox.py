@@ -256,3 +256,20 @@ def test_a_strangers_credits_add_nothing_to_an_outboxs_work(localnet: Localnet) 
         outbox = Outbox(client, localnet.folder / "outbox")
         assert outbox.submit(invoice(localnet, "R", 1), lambda it: it.signed_by(alice)).applied
     assert verified.call_count < 100, "it reads every credit"
+
+
+def test_a_slow_proof_of_expiry_takes_nothing_off_the_next_orders_life(localnet: Localnet) -> None:
+    client, proven_us = localnet.client(), []
+    outbox, lookup = Outbox(client, localnet.folder / "outbox"), client.lookup
+    with pytest.raises(InterruptedError):
+        outbox.submit(invoice(localnet, "R", 1, -5), mock.Mock(side_effect=InterruptedError))
+
+    def slowly(id: bytes) -> object:
+        time.sleep(3)
+        proven_us.append(client.now_us())
+        return lookup(id)
+
+    sign = mock.Mock(side_effect=lambda it: it.signed_by(localnet.alice))
+    with mock.patch.object(client, "lookup", slowly):
+        assert outbox.submit(invoice(localnet, "R", 1, 90), sign).applied
+    assert sign.call_args.args[0].order.deadline_us > proven_us[0] + 58 * 10**6

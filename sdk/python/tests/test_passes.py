@@ -1,5 +1,6 @@
 """Reads on a network whose validators want passes."""
 
+import threading
 import time
 from unittest.mock import Mock
 
@@ -81,3 +82,13 @@ def test_a_pass_is_renewed_twice_a_day_and_sooner_once_it_has_expired(localnet, 
         expiry_s, _ = passes._newest(signer.key)
         tries.append(signer.sign.call_count)
     assert tries == [1, 2, 2, 3, 3, 4, 4] and expiry_s > start_s + 100 * 3600
+
+    is_back = threading.Event()
+    signer.sign.side_effect = lambda _: is_back.wait() and bytes(64)
+    monkeypatch.setattr(_passes, "_RENEWAL_WAIT_S", 0)
+    for hours in 200, 201:
+        monkeypatch.setattr(_passes, "time", Mock(time=Mock(return_value=start_s + hours * 3600)))
+        assert passes._newest(signer.key)[0] == expiry_s, "a signer that hangs stops no read"
+    is_back.set()
+    passes._renewals[signer.key].join()
+    assert passes._newest(signer.key)[0] > expiry_s and signer.sign.call_count == 5

@@ -12,6 +12,7 @@ from test_one_liar import Reply, server, truth
 
 from tidewater import Client, Endpoint, Receipt, Transfer, _window
 from tidewater._pressure import Pressure
+from tidewater._submission import Submission
 
 
 def test_a_busy_validator_is_left_alone_and_the_caller_waits(localnet: Localnet) -> None:
@@ -42,6 +43,23 @@ def test_a_busy_validator_is_left_alone_and_the_caller_waits(localnet: Localnet)
         assert [type(it) for it in results.result()] == [Receipt] * 20
     assert taken <= 7
     assert calls[4] - calls[0] >= 2
+
+
+def test_a_transfer_is_sent_no_more_once_enough_call_it_too_late(localnet: Localnet) -> None:
+    calls: list[bytes] = []
+
+    def answer(path: str, body: bytes) -> Reply:
+        if not body:
+            return truth(localnet.genesis.urls[0], path)
+        calls.append(body)
+        refused = {"status": "refused", "refusal": {"reason": "deadline_passed"}}
+        return 200, [json.dumps({"answers": [refused]}).encode()]
+
+    with server(answer) as url:
+        only = [Endpoint(localnet.genesis.members[0], url)]
+        client = Client(localnet.genesis, only, only_listed=True)
+        transfer = signed(client, localnet.alice, localnet.bob, 1)
+        assert (Submission([transfer], client._accounts).run(), len(calls)) == ({}, 1)
 
 
 def test_repeats_wait_once_their_budget_is_spent() -> None:

@@ -2,7 +2,7 @@
 
 import secrets
 import time
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
 from itertools import islice
@@ -73,24 +73,29 @@ class Accounts:
     def _confirm(self, path: str, height: int, more: str, read: Callable[[Json], S]) -> S:
         path += f"height={height}{more}&signed=true"
 
-        def signed(connection: Connection) -> S:
+        def signed(connection: Connection) -> tuple[S, str, bytes]:
             answer = connection.call_patiently(path)
             value = read(answer)
             # Whoever is on the path can play back an older answer, with its true signature.
             if value.height != height:
                 raise InvalidProof("the answer is for another height")
-            self.roster.share(connection, value.statement(), answer["share"])
-            return value
+            share = self.roster.share(connection, value.statement(), answer["share"])
+            return value, connection.member, share
 
         def agreed(committee: Committee) -> S:
-            votes: Counter[S] = Counter()
+            shares: dict[S, dict[str, bytes]] = defaultdict(dict)
             answers = self.roster.canvass(signed, committee.one_honest)
             while True:
-                votes[value := next(answers)] += 1
-                if votes[value] == committee.one_honest:
+                value, member, share = next(answers)
+                shares[value][member] = share
+                if len(shares[value]) == committee.one_honest:
+                    self._note(value, shares[value])
                     return value
 
         return self.roster.in_newest_epoch(agreed)
+
+    def _note(self, value: object, shares: dict[str, bytes]) -> None:
+        """Takes each confirmed answer, with its signatures by member."""
 
     def closing_height(self, currency: str, until_us: int) -> int:
         """A height from which on f+1 validators know no block that is dated before `until_us`."""

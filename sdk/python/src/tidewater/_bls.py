@@ -1,6 +1,6 @@
 """BLS12-381 with signatures in G1 and proofs of possession."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from py_arkworks_bls12381 import GT, G1Point, G2Point
 
@@ -14,6 +14,12 @@ def public_key(data: bytes) -> G2Point:
     if key == G2Point.identity():
         raise ValueError("the public key is zero")
     return key
+
+
+def aggregate(signatures: Iterable[bytes]) -> bytes:
+    """The sum of signatures that have been verified."""
+    points = map(G1Point.from_xy_bytes_be, signatures)
+    return bytes(sum(points, G1Point.identity()).to_xy_bytes_be())
 
 
 def verify(keys: Sequence[G2Point], message: bytes, signature: bytes, suite: bytes) -> bool:

@@ -13,6 +13,7 @@ from ._pace import Race
 from .endpoint import Connection
 from .errors import InvalidProof, Unavailable
 from .proofs import Balance, DebitCount, Receipt, Record
+from .statement import proven_until_us
 
 T = TypeVar("T")
 A = TypeVar("A")
@@ -45,6 +46,13 @@ class History(Generic[T]):
         self._accounts, self._closing, self._keep = accounts, closing, keep
         self._account = closing.wallet, closing.currency
         self._first_page = ""
+
+    def period(self, since_us: int, until_us: int) -> tuple[int, Balance, list[T]]:
+        """How far it is proven, a balance from after that, and all from `since_us` up to that."""
+        if since_us > (end_us := min(until_us, proven_until_us(self._closing))):
+            raise ValueError("the period begins after its end, or in the future")
+        closing = self.end_at(until_us) if end_us == until_us else self._closing
+        return end_us, closing, self.since(since_us)
 
     def end_at(self, until_us: int) -> Balance:
         """Leaves out what is dated later, if that saves any reading. Gives the closing balance."""

@@ -19,6 +19,8 @@ _LIFETIME_S = 2 * 24 * 3600
 _RENEWAL_S = 12 * 3600
 # The same once it has expired, when every read fails.
 _LATE_RENEWAL_S = 60
+# How long reads wait for a renewal. A signer may hang.
+_RENEWAL_WAIT_S = 5
 _PASS = re.compile("(?:00|01(?P<wallet>[0-9a-f]{64}))(?P<expiry>[0-9a-f]{16})[0-9a-f]{192}")
 _LEDGER = "ledger"
 
@@ -29,6 +31,7 @@ class Passes:
         self._signers: dict[str, Signer] = {}
         self._tried_s: dict[str, float] = {}
         self._renewing = threading.Lock()
+        self._renewals: dict[str, threading.Thread] = {}
         # By wallet: the expiry in seconds, and the pass.
         self._held: dict[str, tuple[float, str]] = {}
 
@@ -45,7 +48,7 @@ class Passes:
         """It signs at once, so that a signer's failure reaches the caller, and is not retried."""
         is_known = wallet in self._signers and self._signers[wallet].key == signer.key
         if not is_known or self._held[wallet][0] < time.time():
-            self._sign(wallet, signer)
+            self._held[wallet], self._tried_s[wallet] = self._sign(wallet, signer), time.time()
         self._signers[wallet] = signer
 
     def has_one_for(self, wallet: str) -> bool:
@@ -71,16 +74,24 @@ class Passes:
     def _newest(self, scope: str) -> tuple[float, str] | None:
         with self._renewing:
             held, signer = self._held.get(scope), self._signers.get(scope)
-            pause_s = _LATE_RENEWAL_S if held and held[0] < time.time() else _RENEWAL_S
+            is_hung = scope in self._renewals and self._renewals[scope].is_alive()
+            is_late = held and held[0] < time.time() and not is_hung
+            pause_s = _LATE_RENEWAL_S if is_late else _RENEWAL_S
             if signer and time.time() > self._tried_s[scope] + pause_s:
-                self._tried_s[scope] = time.time()
-                with suppress(Exception):  # The old one lasts for several more tries.
-                    self._sign(scope, signer)
+                renewal = threading.Thread(target=self._renew, args=[scope, signer], daemon=True)
+                self._tried_s[scope], self._renewals[scope] = time.time(), renewal
+                renewal.start()
+                renewal.join(_RENEWAL_WAIT_S)
         return self._held.get(scope)
 
-    def _sign(self, wallet: str, signer: Signer) -> None:
+    def _renew(self, wallet: str, signer: Signer) -> None:
+        with suppress(Exception):  # The old one lasts for several more tries.
+            signed = self._sign(wallet, signer)
+            if self._signers[wallet].key == signer.key:
+                self._held[wallet] = signed
+
+    def _sign(self, wallet: str, signer: Signer) -> tuple[float, str]:
         expiry_s = int(time.time()) + _LIFETIME_S
         terms = b"\x01" + address_bytes(wallet) + uint(expiry_s * 1_000_000, 8)
         signature = signer.sign(b"\x11G" + self._epochs.genesis.network + b"\x40" + terms)
-        self._held[wallet] = expiry_s, (terms + address_bytes(signer.key) + signature).hex()
-        self._tried_s[wallet] = time.time()
+        return expiry_s, (terms + address_bytes(signer.key) + signature).hex()

@@ -170,7 +170,10 @@ class Submission:
                 self._roster.clock.hint(deadline_s(id))
             is_member = member in self._committee.urls and not self._is_outdated()
             reason = refusal["reason"]
-            if is_member and not call.may_be_detour and reason not in _ABOUT_TIMING:
+            is_members_word = is_member and not call.may_be_detour
+            if is_members_word and reason == "deadline_passed" and self._agree(id, reason, member):
+                self._open.pop(id, None)  # Only their signatures can say that it has expired.
+            elif is_members_word and reason not in _ABOUT_TIMING:
                 if not _REASON.fullmatch(reason):
                     raise InvalidProof("the reason is no name")
                 self._object(transfer, Refused(id, reason), member)
@@ -180,8 +183,11 @@ class Submission:
     def _object(self, transfer: Transfer, refused: Refused, member: str) -> None:
         """Refusals are not signed. One that makes the caller sign anew must be seen to be true."""
         faults = permanent_faults(transfer.order, self._committee.network)
-        if refused.reason in faults or not refused.is_permanent:
-            objectors = self._objectors[transfer.id, refused.reason]
-            objectors.add(member)
-            if len(objectors) >= self._enough_objectors:
-                self._results[transfer.id] = refused
+        may_be_true = refused.reason in faults or not refused.is_permanent
+        if may_be_true and self._agree(transfer.id, refused.reason, member):
+            self._results[transfer.id] = refused
+
+    def _agree(self, id: bytes, reason: str, member: str) -> bool:
+        """Whether enough have given this reason, now that `member` has."""
+        self._objectors[id, reason].add(member)
+        return len(self._objectors[id, reason]) >= self._enough_objectors

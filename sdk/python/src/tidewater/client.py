@@ -13,6 +13,7 @@ from ._address import canonical
 from ._codec import untrusted
 from ._history import History
 from ._pace import Pace
+from ._proving import Prover
 from ._roster import Roster
 from ._sent_ids import SentIds
 from ._submission import Submission
@@ -50,7 +51,7 @@ from .errors import (
 )
 from .genesis import Genesis
 from .proofs import Balance, HoldStatus, Receipt, Record, Settings, Supply, expired_statement
-from .statement import FOREVER_US, Statement, microseconds, proven_until_us
+from .statement import FOREVER_US, Statement, microseconds
 from .transfer import Order, Party, Signer, Transfer, TransferId, deadline_s, not_claiming
 
 _POLL_S = 0.2
@@ -307,15 +308,36 @@ class Client:
         until: datetime | None = None,
     ) -> Statement:
         """Every movement from `since` to just before `until` or now, proven complete."""
-        latest = self.balance(wallet, currency)
-        since_us = microseconds(since) if since else 0
-        until_us = microseconds(until) if until else FOREVER_US
-        if since_us > (end_us := min(until_us, proven_until_us(latest))):
-            raise ValueError("the period begins after its end, or in the future")
-        history = History(self._accounts, latest, _whole)
-        closing = history.end_at(until_us) if end_us == until_us else latest
-        of = partial(Statement.of, self.currency(currency), closing, history.since(since_us))
+        since_us, until_us = _period(since, until)
+        history = History(self._accounts, self.balance(wallet, currency), _whole)
+        end_us, closing, records = history.period(since_us, until_us)
+        of = partial(Statement.of, self.currency(currency), closing, records)
         return replace(of(since_us, end_us), post_dated=of(end_us, until_us).lines)
+
+    def balance_at(self, wallet: str, currency: str, at: datetime) -> int:
+        """The balance just before that moment, apart from any holds, proven as a statement is."""
+        return self.statement(wallet, currency, at, at).closing
+
+    def prove_statement(
+        self,
+        wallet: str,
+        currency: str,
+        since: datetime | None = None,
+        until: datetime | None = None,
+    ) -> str:
+        """A file's text for `tidewater verify`. For a balance at a moment, begin and end there."""
+        period = _period(since, until)
+        return Prover.write(self._roster, lambda it: it.statement(wallet, currency, *period))
+
+    def prove_balance(self, wallet: str, currency: str, at: datetime | None = None) -> str:
+        """The same for a balance and what is on hold. It lists every movement since `at`."""
+        at_us = microseconds(at) if at else None
+        return Prover.write(self._roster, lambda it: it.balance(wallet, currency, at_us))
+
+    def prove_supply(self, currency: str, at: datetime | None = None) -> str:
+        """The same for what is in circulation, or was just before `at`."""
+        at_us = microseconds(at) if at else None
+        return Prover.write(self._roster, lambda it: it.supply(currency, at_us))
 
     def follow_wallet(
         self, wallet: str, currency: str, after: Balance | None = None
@@ -472,6 +494,10 @@ def _noting(denials: list[Denied]) -> Iterator[None]:
         denials.append(denial)
     except TidewaterError:
         pass
+
+
+def _period(since: datetime | None, until: datetime | None) -> tuple[int, int]:
+    return microseconds(since) if since else 0, microseconds(until) if until else FOREVER_US
 
 
 def _party_of(signer: Signer) -> Party:

@@ -77,9 +77,15 @@ class Outbox:
         left_us = order.deadline_us - self._client.now_us()
         lifetime_us = min(left_us, int(self._client.epochs.newest.max_deadline_ahead_s * 1e6))
         patience_s, may_renew = lifetime_us / 1e6 + self._client._resolve_timeout_s, True
+        expired: set[bytes] = set()
         while True:
             fresh = self._date(order, lifetime_us)
-            filed, began = self._file(fresh), time.monotonic()
+            try:
+                filed, began = self._file(fresh, expired), time.monotonic()
+            except Expired as proof:
+                # The proof may have taken longer than an order lives, so date the next after it.
+                expired.add(proof.id)
+                continue
             stored, receipt = self._check(fresh.order, filed, patience_s)
             if receipt:
                 return receipt
@@ -112,7 +118,7 @@ class Outbox:
         debited = debited_by(order)
         return debited & self._client._own_wallets or debited
 
-    def _file(self, fresh: Transfer) -> _Held:
+    def _file(self, fresh: Transfer, expired: set[bytes]) -> _Held:
         """The order that holds the reference in this folder.
 
         All writers go through the wallets in the same order. So an order that is found under one is
@@ -121,10 +127,11 @@ class Outbox:
         held = _Held(fresh)
         for wallet in _wallets_of(fresh.order):
             if not held.receipt and held.is_same(fresh.order):
-                held = self._file_under(wallet, held.transfer)
+                held = self._file_under(wallet, held.transfer, expired)
         return held
 
-    def _file_under(self, wallet: str, wanted: Transfer) -> _Held:
+    def _file_under(self, wallet: str, wanted: Transfer, expired: set[bytes]) -> _Held:
+        """Raises if it proves an attempt expired that is not yet among the `expired`."""
         order, attempt = wanted.order, 0
         name = f"{order.network.hex()}-{wallet}-{order.reference.hex()}"
         while (self._folder / f"{name}.{attempt + 1}").exists():
@@ -135,13 +142,14 @@ class Outbox:
             stored = self._store_if_absent(path, wanted)
             if stored.id == wanted.id and not is_repeat:
                 return _Held(stored)
+            if stored.id in expired:
+                attempt += 1
+                continue
             try:
                 settled = self._client.lookup(stored.id)
                 return _Held(stored, settled.receipt if settled else None)
             except Unavailable:
                 return _Held(stored)
-            except Expired:
-                attempt += 1
 
     def _check(self, wanted: Order, held: _Held, patience_s: float) -> _Held:
         """Puts in the place of what this folder holds any transfer that has paid the reference."""

@@ -1,6 +1,7 @@
 package tidewater;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigInteger;
 import java.time.Instant;
 
@@ -32,6 +33,13 @@ public record Balance(
         Json.number(answer.path("height")),
         Json.time(answer.path("timestamp")),
         Json.date(answer));
+  }
+
+  ObjectNode toJson() {
+    var json = Json.MAPPER.createObjectNode().put("wallet", wallet.toString());
+    json.put("currency", currency).put("amount", minorUnits.toString()).put("count", count);
+    json.put("height", height).put("timestamp", Micros.of(time));
+    return date.equals(time) ? json : json.put("date", Micros.of(date));
   }
 
   Bytes statement() {

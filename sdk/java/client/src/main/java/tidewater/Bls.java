@@ -1,6 +1,8 @@
 package tidewater;
 
 import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import org.bouncycastle.crypto.bls.BLS12_381G1;
 import org.bouncycastle.crypto.bls.BLS12_381G2;
@@ -50,6 +52,13 @@ final class Bls {
     ECPoint[] left = {point, hashed.negate()};
     BLS12_381G2Point[] right = {BLS12_381G2.getGenerator(), joint};
     return BLS12_381Pairing.multiPair(left, right).equals(Fp12Element.ONE);
+  }
+
+  /** The sum of signatures that have been verified. */
+  static Bytes aggregate(Collection<Bytes> signatures) {
+    var points = signatures.stream().map(it -> CURVE.createPoint(coordinate(it, 0), coordinate(it, 1)));
+    byte[] tagged = points.reduce(CURVE.getInfinity(), ECPoint::add).getEncoded(false);
+    return new Bytes(Arrays.copyOfRange(tagged, 1, tagged.length));
   }
 
   private static BigInteger coordinate(Bytes point, int index) {

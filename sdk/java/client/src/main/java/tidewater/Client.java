@@ -1,5 +1,6 @@
 package tidewater;
 
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -345,18 +346,34 @@ public final class Client implements AutoCloseable {
   /** The period begins at {@code since}, and ends just before {@code until} or now. */
   public Statement statement(Address wallet, String currency, Instant since, Instant until)
       throws InterruptedException {
-    Balance latest = balance(wallet, currency);
-    Instant proven = Statement.provenUntil(latest, clock);
-    Instant end = until.isBefore(proven) ? until : proven;
-    if (since.isAfter(end)) {
-      throw new IllegalArgumentException("the period begins after its end, or in the future");
-    }
-    History<LogRecord> history = history(latest);
-    Balance closing = end.equals(until) ? history.endAt(until) : latest;
-    List<LogRecord> records = history.since(since);
+    var period = history(balance(wallet, currency)).period(since, until, clock);
     Currency rules = currency(currency);
-    return Statement.of(rules, closing, records, since, end)
-        .withPostDated(Statement.of(rules, closing, records, end, until).lines());
+    var later = Statement.of(rules, period.closing(), period.kept(), period.end(), until);
+    return Statement.of(rules, period.closing(), period.kept(), since, period.end())
+        .withPostDated(later.lines());
+  }
+
+  /** The balance just before that moment, apart from any holds, proven as a statement is. */
+  public BigDecimal balanceAt(Address wallet, String currency, Instant at)
+      throws InterruptedException {
+    return statement(wallet, currency, at, at).closing();
+  }
+
+  /** A file's text for {@code tidewater verify}. For a balance at a moment, begin and end there. */
+  public String proveStatement(Address wallet, String currency, Instant since, Instant until)
+      throws InterruptedException {
+    return Prover.write(roster, reads, clock, it -> it.statement(wallet, currency, since, until));
+  }
+
+  /** The same for a balance and what is on hold. It lists every movement since {@code at}. */
+  public String proveBalance(Address wallet, String currency, Optional<Instant> at)
+      throws InterruptedException {
+    return Prover.write(roster, reads, clock, it -> it.balance(wallet, currency, at));
+  }
+
+  /** The same for what is in circulation, or was just before {@code at}. */
+  public String proveSupply(String currency, Optional<Instant> at) throws InterruptedException {
+    return Prover.write(roster, reads, clock, it -> it.supply(currency, at));
   }
 
   /**

@@ -4,6 +4,7 @@ import static tidewater.InvalidProofException.unless;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -27,6 +28,9 @@ final class History<T> {
   /** Whether the reading and both its counts are of debits alone. */
   private final boolean debits;
   private final Function<LogRecord, Optional<T>> keep;
+
+  /** How far a period is proven, a balance from after that, and all from its start up to that. */
+  record Period<T>(Instant end, Balance closing, List<T> kept) {}
 
   private final class Walk {
     /** Newest first. */
@@ -56,6 +60,15 @@ final class History<T> {
     this.closing = closing;
     this.debits = debits;
     this.keep = keep;
+  }
+
+  Period<T> period(Instant since, Instant until, InstantSource clock) throws InterruptedException {
+    Instant proven = Statement.provenUntil(closing, clock);
+    Instant end = until.isBefore(proven) ? until : proven;
+    if (since.isAfter(end)) {
+      throw new IllegalArgumentException("the period begins after its end, or in the future");
+    }
+    return new Period<>(end, end.equals(until) ? endAt(until) : closing, since(since));
   }
 
   /** Leaves out what is dated later, if that saves any reading. Gives the closing balance. */

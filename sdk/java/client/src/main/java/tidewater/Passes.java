@@ -26,6 +26,9 @@ final class Passes {
   /** The same once it has expired, when every read fails. */
   private static final Duration LATE_RENEWAL = Duration.ofMinutes(1);
 
+  /** How long reads wait for a renewal. A signer may hang. */
+  private static final long RENEWAL_WAIT_MS = 5000;
+
   private static final Pattern PASS =
       Pattern.compile("(?:00|01(\\p{XDigit}{64}))(\\p{XDigit}{16})\\p{XDigit}{192}");
   private static final int DOCUMENT_TAG = 0x4711;
@@ -42,6 +45,7 @@ final class Passes {
   private final Epochs epochs;
   private final InstantSource clock;
   private final Map<String, Held> byScope = new ConcurrentHashMap<>();
+  private final Set<String> renewing = ConcurrentHashMap.newKeySet();
 
   /** The wallets that the caller has called its own. They are an outbox's payers. */
   final Set<Address> own = ConcurrentHashMap.newKeySet();
@@ -82,7 +86,7 @@ final class Passes {
   String covering(String path) {
     String expired = null;
     for (String scope : scopesOf(path.split("[/?]"))) {
-      Held held = byScope.computeIfPresent(scope, (same, old) -> renewed(old));
+      Held held = newest(scope);
       if (held != null && held.expiry.isAfter(clock.instant())) {
         return held.text;
       }
@@ -103,15 +107,35 @@ final class Passes {
     return scopes;
   }
 
-  private Held renewed(Held old) {
-    Duration pause = old.expiry.isBefore(clock.instant()) ? LATE_RENEWAL : RENEWAL;
-    if (old.wallet == null || old.tried.plus(pause).isAfter(clock.instant())) {
+  private synchronized Held newest(String scope) {
+    Held old = byScope.get(scope);
+    if (old == null || old.wallet == null) {
       return old;
     }
+    boolean isLate = old.expiry.isBefore(clock.instant()) && !renewing.contains(scope);
+    var tried = new Held(old.text, old.expiry, old.wallet, clock.instant());
+    boolean isDue = !old.tried.plus(isLate ? LATE_RENEWAL : RENEWAL).isAfter(tried.tried);
+    if (isDue && byScope.replace(scope, old, tried)) {
+      renewing.add(scope);
+      var renewal = new Thread(() -> renew(scope, tried));
+      renewal.setDaemon(true);
+      renewal.start();
+      try {
+        renewal.join(RENEWAL_WAIT_MS);
+      } catch (InterruptedException interrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
+    return byScope.get(scope);
+  }
+
+  private void renew(String scope, Held old) {
     try {
-      return signed(old.wallet);
-    } catch (RuntimeException theOldOneLastsForSeveralMoreTries) {
-      return new Held(old.text, old.expiry, old.wallet, clock.instant());
+      byScope.replace(scope, old, signed(old.wallet));
+    } catch (RuntimeException failure) {
+      // The old one lasts for several more tries.
+    } finally {
+      renewing.remove(scope);
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** Reads that fail over, and that gather f+1 signatures where one validator's word is not enough. */
@@ -31,6 +32,10 @@ final class Reads {
 
   private final Roster roster;
   final Duration resolveTimeout;
+  /** Takes each confirmed answer, with its signatures by member. */
+  private final BiConsumer<Object, Map<Address, Bytes>> confirmed;
+
+  private record Vote<T>(T value, Address member, Bytes signature) {}
 
   /** One member's verified record, or its signature on "expired", or neither for "pending". */
   private record Word(Address member, LogRecord record, Bytes expired) {}
@@ -39,6 +44,11 @@ final class Reads {
   private record Found(LogRecord record, NoReceiptException.Expired expired) {}
 
   Reads(Roster roster, Duration resolveTimeout) {
+    this(roster, resolveTimeout, (answer, signatures) -> {});
+  }
+
+  Reads(Roster roster, Duration resolveTimeout, BiConsumer<Object, Map<Address, Bytes>> confirmed) {
+    this.confirmed = confirmed;
     this.roster = roster;
     this.resolveTimeout = resolveTimeout;
   }
@@ -241,12 +251,13 @@ final class Reads {
   long closingHeight(String currency, Instant until) throws InterruptedException {
     long microseconds = ChronoUnit.MICROS.between(Instant.EPOCH, until.plusNanos(999));
     String path = account(Passes.NOBODY, currency) + "balance?until=" + microseconds;
-    Roster.Question<Long> question =
+    Roster.Question<Vote<Long>> question =
         connection -> {
           if (connection.isDetour()) {
             throw new UnavailableException("anybody may answer at a former URL");
           }
-          return Json.number(connection.getPatiently(path).path("height"));
+          long height = Json.number(connection.getPatiently(path).path("height"));
+          return new Vote<>(height, connection.member(), null);
         };
     return roster.inNewestEpoch(committee -> agreed(question, committee));
   }
@@ -270,27 +281,30 @@ final class Reads {
   private <T> T confirm(
       String path, long height, Function<JsonNode, T> read, Function<T, Bytes> statement)
       throws InterruptedException {
-    Roster.Question<T> question =
+    Roster.Question<Vote<T>> question =
         connection -> {
           JsonNode answer = connection.getPatiently(path + "&signed=true");
           // Whoever is on the path can play back an older answer, with its true signature.
           InvalidProofException.unless(
               Json.number(answer.path("height")) == height, "the answer is for another height");
           T value = read.apply(answer);
-          roster.share(connection, statement.apply(value), answer.path("share"));
-          return value;
+          Bytes signature = roster.share(connection, statement.apply(value), answer.path("share"));
+          return new Vote<>(value, connection.member(), signature);
         };
     return roster.inNewestEpoch(committee -> agreed(question, committee));
   }
 
-  private <T> T agreed(Roster.Question<T> question, Committee committee)
+  private <T> T agreed(Roster.Question<Vote<T>> question, Committee committee)
       throws InterruptedException {
-    Map<T, Integer> votes = new HashMap<>();
+    Map<T, Map<Address, Bytes>> votes = new HashMap<>();
     try (var answers = roster.canvass(committee.oneHonest(), question)) {
       while (true) {
-        T value = answers.next();
-        if (votes.merge(value, 1, Integer::sum) == committee.oneHonest()) {
-          return value;
+        Vote<T> vote = answers.next();
+        Map<Address, Bytes> signatures = votes.computeIfAbsent(vote.value, it -> new HashMap<>());
+        signatures.put(vote.member, vote.signature);
+        if (signatures.size() == committee.oneHonest()) {
+          confirmed.accept(vote.value, signatures);
+          return vote.value;
         }
       }
     }

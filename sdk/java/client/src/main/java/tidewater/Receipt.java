@@ -135,9 +135,7 @@ public final class Receipt {
 
   /** The proof with its handovers, to store or to show to anyone who has genesis. */
   public String toJson() {
-    var proof = Json.MAPPER.createObjectNode();
-    proof.set("inclusion", inclusion);
-    proof.set("results", results);
+    ObjectNode proof = withoutHandovers();
     // It must verify with these alone, even if its signers have handed over just now.
     int end = Anchor.isUnderHandover(results) ? chain.handovers().size() : epoch();
     proof.putArray("handovers").addAll(chain.handovers().subList(0, end));
@@ -147,6 +145,11 @@ public final class Receipt {
   @Override
   public String toString() {
     return outcome + " at position " + position;
+  }
+
+  ObjectNode withoutHandovers() {
+    ObjectNode proof = Json.MAPPER.createObjectNode().set("inclusion", inclusion);
+    return proof.set("results", results);
   }
 
   Bytes leaf() {

@@ -1,6 +1,7 @@
 package tidewater;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -70,6 +71,26 @@ public record Settings(
   /** The signing key, or the first of the policy up to its threshold. */
   List<Address> enoughKeys() {
     return policy.map(it -> it.keys().subList(0, it.threshold())).orElse(List.of(signingKey));
+  }
+
+  ObjectNode toJson() {
+    var json = Json.MAPPER.createObjectNode().put("wallet", wallet.toString());
+    json.put("currency", currency).put("signing_key", signingKey.toString());
+    json.put("recovery_key", recoveryKey.map(Address::toString).orElse(null));
+    json.put("consent", requiresConsent).put("sequence", sequence);
+    json.put("recovery_sequence", recoverySequence).put("locked", locked.toString());
+    json.put("frozen", isFrozen).put("freeze_sequence", freezeSequence);
+    json.put("height", height).put("timestamp", Micros.of(time));
+    policy.ifPresent(it -> writePolicy(it, json.putObject("policy")));
+    return json.put("held", held.toString()).put("spent_today", spentToday.toString());
+  }
+
+  private static void writePolicy(Setting.Policy policy, ObjectNode json) {
+    policy.keys().stream().map(Address::toString).forEach(json.putArray("keys")::add);
+    var limits = json.put("threshold", policy.threshold()).putArray("daily_limits");
+    for (Amount it : policy.dailyLimits()) {
+      limits.addObject().put("currency", it.currency()).put("amount", it.minorUnits().toString());
+    }
   }
 
   Bytes statement() {

@@ -66,6 +66,8 @@ final class Submission {
   private final List<Item> items;
   private final Map<Objection, Set<Address>> objectors = new HashMap<>();
   private final List<Proven> proven = new ArrayList<>();
+  /** They are sent no more, but only signatures can say that they have expired. */
+  private final Set<Item> tooLate = new HashSet<>();
   /** Each call puts one item here, however late. */
   private final BlockingQueue<Ended> ended = new LinkedBlockingQueue<>();
 
@@ -115,7 +117,7 @@ final class Submission {
 
   private void dropEnded() {
     Instant now = roster.clock.estimate();
-    open = open.stream().filter(item -> isOpen(item, now)).toList();
+    open = open.stream().filter(item -> isOpen(item, now) && !tooLate.contains(item)).toList();
   }
 
   private boolean isOutdated() {
@@ -218,17 +220,26 @@ final class Submission {
       roster.pressure.stayAway(call.connection, refusal.path("retry_after_ms").asLong());
       if (Json.text(refusal.path("reason")).equals("deadline_passed")) {
         roster.clock.hint(id.deadline());
+        if (agree(new Objection(item, "deadline_passed"), call)) {
+          tooLate.add(item);
+        }
       }
-    } else if (!call.mayBeDetour
-        && !isOutdated()
-        && committee.urlOf(call.connection.member()) != null) {
+    } else {
       var objection = new Objection(item, Json.text(refusal.path("reason")));
-      InvalidProofException.unless(objection.reason.matches(REASON), "the reason is no name");
-      Set<Address> validators = objectors.computeIfAbsent(objection, it -> new HashSet<>());
-      validators.add(call.connection.member());
-      if (validators.size() >= enoughObjectors) {
+      if (agree(objection, call)) {
         item.ending.completeExceptionally(new NoReceiptException.Refused(id, objection.reason));
       }
     }
+  }
+
+  /** Whether enough members have made this objection, now that the called validator has. */
+  private boolean agree(Objection objection, Call call) {
+    if (call.mayBeDetour || isOutdated() || committee.urlOf(call.connection.member()) == null) {
+      return false;
+    }
+    InvalidProofException.unless(objection.reason.matches(REASON), "the reason is no name");
+    Set<Address> validators = objectors.computeIfAbsent(objection, it -> new HashSet<>());
+    validators.add(call.connection.member());
+    return validators.size() >= enoughObjectors;
   }
 }

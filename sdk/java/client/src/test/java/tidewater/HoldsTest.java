@@ -7,7 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tidewater.Outcome.APPLIED;
 import static tidewater.Outcome.APPROVAL_REQUIRED;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.file.Files;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -104,6 +107,36 @@ class HoldsTest extends NetworkTest {
     Wallet issuer = network.wallet("issuer");
     client.submit(client.order(issuer, bank, cents(700)).signedBy(issuer.signer()));
     assertEquals(700, client.supply("USD").minorUnits().subtract(before).intValue());
+  }
+
+  @Test
+  void theCommandVerifiesEachKindOfProof() throws Exception {
+    var terms = new HoldTerms(List.of(dollars), bank, client.now().plusSeconds(lifeSeconds));
+    Instant at = client.submit(sign(client.hold(terms).signedBy())).date().plusNanos(1);
+    String balance = client.currency("USD").decimal(client.balance(bank, "USD").minorUnits()).toString();
+    BigDecimal supply = client.currency("USD").decimal(client.supply("USD").minorUnits());
+    Wallet issuer = network.wallet("issuer");
+    client.submit(client.order(issuer, bank, cents(100)).signedBy(issuer.signer()));
+    assertEquals(APPLIED, outcome(client.hold(terms)));
+
+    assertEquals(balance, client.balanceAt(bank, "USD", at).toString());
+    assertEquals(balance, verify(client.proveStatement(bank, "USD", at, at)).get("balance").asText());
+    JsonNode then = verify(client.proveBalance(bank, "USD", Optional.of(at)));
+    assertEquals(List.of(balance, "10.00"), List.of(then.get("balance").asText(), then.get("held").asText()));
+    assertEquals("20.00", verify(client.proveBalance(bank, "USD", Optional.empty())).get("held").asText());
+    assertEquals(supply.toString(), verify(client.proveSupply("USD", Optional.of(at))).get("supply").asText());
+    JsonNode now = verify(client.proveSupply("USD", Optional.empty()));
+    assertEquals(supply.add(BigDecimal.ONE).toString(), now.get("supply").asText());
+    for (Instant since : List.of(Instant.EPOCH, at)) {
+      assertEquals(
+          Json.MAPPER.readTree(client.statement(bank, "USD", since, Instant.MAX).toJson()).get("lines"),
+          verify(client.proveStatement(bank, "USD", since, Instant.MAX)).get("lines"));
+    }
+  }
+
+  private JsonNode verify(String proof) throws Exception {
+    String file = Files.writeString(folder.resolve("proof.json"), proof).toString();
+    return Json.MAPPER.readTree(network.run("--json", "verify", file));
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,15 +38,18 @@ class PassesTest {
             if (tries.size() == 2 || tries.size() == 3) {
               throw new IllegalStateException("it is down");
             }
+            if (tries.size() == 5) {
+              new Semaphore(0).acquireUninterruptibly();
+            }
             return new byte[64];
           }
         };
     passes.add(new Wallet(failsTwice));
-    for (int now : List.of(40_000, 50_000, 60_000, 200_000, 200_030, 200_100, 210_000)) {
+    for (int now : List.of(40_000, 50_000, 60_000, 200_000, 200_030, 200_100, 210_000, 900_000, 901_000)) {
       seconds.set(now);
       passes.covering("wallets/" + key + "/USD/balance");
     }
-    assertEquals(List.of(0, 50_000, 200_000, 200_100), tries);
+    assertEquals(List.of(0, 50_000, 200_000, 200_100, 900_000), tries, "the last one hangs");
   }
 
   @Test

@@ -3,6 +3,7 @@ package tidewater;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpServer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -67,6 +69,25 @@ class PressureTest extends NetworkTest {
       assertTrue(callsMs.get(2 * Pipeline.GROUPS_AT_ONCE) - callsMs.get(0) >= 2000);
     } finally {
       server.stop(0);
+    }
+  }
+
+  @Test
+  void aTransferIsSentNoMoreOnceEnoughCallItTooLate() throws Exception {
+    Endpoint real = network.genesis.endpoints().get(0);
+    BiConsumer<String, ObjectNode> tooLate =
+        (path, said) -> {
+          if (path.equals("transfers")) {
+            said.putArray("answers").addObject().putObject("refusal").put("reason", "deadline_passed");
+          }
+        };
+    try (var liar = new Liar(real, tooLate)) {
+      var endpoints = List.of(new Endpoint(real.member(), liar.url()));
+      var only = new Options(endpoints, true, List.of(), null, Duration.ofSeconds(30));
+      try (var paying = new Client(Epochs.open(network.genesis, null, null), only)) {
+        assertTrue(paying.submit(aliceToBob(1)).isApplied());
+      }
+      assertEquals(1, liar.lies.get());
     }
   }
 

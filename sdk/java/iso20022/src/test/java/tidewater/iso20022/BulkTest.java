@@ -15,12 +15,16 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.ResourceLock;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidewater.Outbox;
 
 class BulkTest extends GatewayFixture {
-  @Test
+  /** The orders that a kill leaves behind may have expired, or are alive when the copies meet them. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\nprovider.quote_seconds = 55"})
   @ResourceLock(CORES)
-  void eachOfThousandsIsPaidOnceAcrossKillsALostOutboxAndSeveralCopies() throws Exception {
+  void eachOfThousandsIsPaidOnceAcrossKillsALostOutboxAndSeveralCopies(String quotes) throws Exception {
     var uetrs = Stream.generate(() -> UUID.randomUUID().toString()).limit(3000).toList();
     var transactions = new ArrayList<String>();
     for (String uetr : uetrs) {
@@ -28,7 +32,7 @@ class BulkTest extends GatewayFixture {
     }
     long before = balance(alice, "USD");
     for (String settings : List.of("17.10\noutbox = lost", "17.05")) {
-      Process gateway = start(settings, transactions);
+      Process gateway = start(settings + quotes, transactions);
       var signed = gateway.errorReader().lines().filter(it -> it.endsWith("by the provider"));
       assertEquals(1100, signed.limit(1100).count(), "it ended too soon");
       assertEquals(KILLED, gateway.destroyForcibly().waitFor());
@@ -36,12 +40,12 @@ class BulkTest extends GatewayFixture {
     var copies = new ArrayList<Callable<List<String>>>();
     for (String settings : List.of("17.05", "17.05", "17.20\noutbox = rival")) {
       String output = "out-" + copies.size();
-      copies.add(() -> run(settings, output, "in.xml"));
+      copies.add(() -> run(settings + quotes, output, "in.xml"));
     }
     for (List<String> statuses : together(copies)) {
       assertTrue(statuses.stream().noneMatch(it -> it.startsWith("RJCT")));
     }
-    assertEquals(Collections.nCopies(uetrs.size(), "ACSC NARR"), run("17.05", transactions));
+    assertEquals(Collections.nCopies(uetrs.size(), "ACSC NARR"), run("17.05" + quotes, transactions));
 
     var paid = pesos().lines().stream().map(it -> it.record().transfer().order().reference());
     assertEquals(uetrs.stream().sorted().toList(), paid.map(Object::toString).sorted().toList());
