@@ -118,7 +118,8 @@ class Order:
 
     def signed_by(self, *signers: Signer) -> "Transfer":
         """With the signatures of these keys. Any others can be added to the result later."""
-        is_plain = len(self.legs) == 1 and self.signers == _first_key_of(self.legs[0])
+        pays_one = isinstance(self.action, Pay) and len(self.legs) == 1
+        is_plain = pays_one and self.signers == _first_key_of(self.legs[0])
         return self._unsigned(is_plain).signed_by(*signers)
 
     def _unsigned(self, is_plain: bool) -> "Transfer":

@@ -24,7 +24,7 @@ final class Layout {
 
   /** In the shorter layout where that will do, and with zeros in place of the signatures. */
   static Bytes encode(Order order) {
-    List<Leg> legs = order.action().legs();
+    List<Leg> legs = order.action() instanceof Action.Pay pay ? pay.legs() : List.of();
     boolean isPlain = legs.size() == 1 && order.signers().equals(firstKeyOf(legs.get(0)));
     return finish(isPlain ? plain(order, legs.get(0)) : general(order), order);
   }
