@@ -1,11 +1,29 @@
 # epochs-70: a signer believes a thief of `validator.key` (open)
 
-**How it showed.** In [the review of the signer](../review-of-the-signer.md). Whoever has the live `validator.key`, and reaches the signer, can have the voting key erased, or a false statement signed.
+**How it showed.** In [the review of the signer](../review-of-the-signer.md). Whoever had the live `validator.key`, and reached the signer, could have the voting key erased, or a false statement signed.
+The first is mended.
 
-**Cause.** The signer knows no chain. It checks a handover against the committee that the request names, and signs any statement of its network that is no pledge.
+## Erasing
 
-**Cost.** That member counts as one of the f until it replaces its keys. The thief cannot read the voting key.
+**Cause.** The signer checked a handover against the committee that the same request named.
 
-**Why it is open.** Sending the whole chain would not help, since the thief can found another network with the same key. To check results, a signer would have to execute blocks.
+**Fix.** The validator shows genesis and then each handover, and the signer verifies them as a client does. It keeps one committee in memory, and stores nothing new.
 
-**Tests.** `no_key_is_erased_on_the_word_of_an_invented_committee` and `no_height_is_attested_that_the_network_has_not_reached`.
+We had thought that this would not help, since a thief can found another network with the same public keys, and retire them there. So the signer must know which network is its own:
+
+| it erases only for | why not |
+|---|---|
+| the network in which the key first voted, and it serves no other | One start with a wrong genesis would cost a founder its keys. |
+| a network, if its mark lists no other | After a rehearsal with the same keys, no retired key would ever be erased. |
+| **the first network that this process has served** | Chosen. A thief must be the first to call after a restart of the signer. A network that is founded again needs one restart, and the log says so. |
+
+**Tests.** `no_key_is_erased_on_the_word_of_an_invented_committee` has lost its mark, and `nor_for_a_handover_of_another_network_with_the_same_keys` is new.
+
+## False statements
+
+**Still open.** The signer signs any statement of its network that is no pledge. That member counts as one of the f until it replaces its keys. The thief cannot read the voting key.
+
+A restored image of the validator must be served, and has nothing that a thief of that image lacks. So the signer cannot tell them apart. To judge what they say, it would have to execute blocks.
+It could bound a height by its mark, but the thief raises the mark first. That would pass the test and protect nothing, so we did not build it.
+
+**Test.** `no_height_is_attested_that_the_network_has_not_reached`, which is expected to fail.

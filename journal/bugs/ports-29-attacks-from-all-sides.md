@@ -81,3 +81,4 @@ By reading, a call that waits holds its place and at most 32 KiB of digests. The
 
 **What we tried.** We let a newcomer turn out whoever holds more than it holds so far. Its page then got room. But it was now the one with the most, so the next small request of any attacker turned it out, with its connections.
 That is worse than a refusal. A fix must spare what has been held only briefly, or give each connection room for a page of its own, which would add gigabytes to the bound on memory. We built neither.
+To turn out whoever has held the most for the longest would spare a page, but would pick the streams of honest followers first.

@@ -8,4 +8,7 @@
 
 **Why it stays.** Nobody knows whose a connection is until its first request has been read. To accept more slowly would keep out clients with a token too, as in [ports-17](ports-17-handshakes-behind-one-address.md).
 
+Two simpler rules lost, on paper. To hold back the refusal until its turn would pass the test, but an attacker does not wait for answers.
+To make each connection's first submission wait for a turn would put an honest stranger's failover behind every flood of look-ups, and accepting would still be free.
+
 **Test.** `a_stranger_cannot_skip_its_turn_by_opening_a_connection_for_each_refused_call`, which is expected to fail.

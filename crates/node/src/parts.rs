@@ -109,7 +109,7 @@ impl Parts {
         {
             tracing::error!(%error, "cannot erase a retired voting key; destroy that file");
         }
-        self.signer.erase_retired(seat);
+        self.signer.erase_retired(seat, &self.identity.genesis);
     }
 
     /// Who holds the whole history. A peer that is out of reach does not count, whatever it said.

@@ -6,8 +6,8 @@ use std::sync::mpsc::sync_channel;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use tidewater_protocol::{EpochShare, LinkKey, Share, Statement};
-use tidewater_signer::{Link, Queue, Reply, Request, Status};
+use tidewater_protocol::{Epoch, EpochShare, Genesis, LinkKey, Share, Statement};
+use tidewater_signer::{Link, Queue, Reply, Request, Status, Step};
 use tidewater_validator::{Contact, Input, Unsigned};
 
 use crate::NodeError;
@@ -24,6 +24,8 @@ pub(crate) struct Standing {
     /// The link keys for which it has a voting key.
     pub(crate) voters: Vec<LinkKey>,
     own_key: LinkKey,
+    /// The epoch up to which it has been shown the handovers, on the present connection.
+    shown: Option<Epoch>,
 }
 
 pub(crate) struct Signer {
@@ -46,6 +48,7 @@ impl Signer {
             problem: None,
             voters: Vec::new(),
             own_key: seat.keys.link_key(),
+            shown: None,
         }));
         let (custody, known, core) = (Arc::new(custody), standing.clone(), mailboxes.clone());
         let observe = move |news: Result<&Status, &io::Error>| {
@@ -107,11 +110,17 @@ impl Signer {
     }
 
     /// Has the keys erased that handovers have retired. It blocks.
-    pub(crate) fn erase_retired(&self, seat: &Seat) {
-        for retirement in
-            self.standing().voters.into_iter().filter_map(|key| seat.retirement_of(key))
-        {
-            self.ask(seat, Queue::Votes, Request::Erase(retirement.into()));
+    pub(crate) fn erase_retired(&self, seat: &Seat, genesis: &Genesis) {
+        let (standing, epoch) = (self.standing(), Some(seat.committee.epoch()));
+        if standing.shown == epoch || !standing.voters.iter().any(|&key| seat.has_retired(key)) {
+            return;
+        }
+        self.standing.lock().shown = epoch;
+        let handovers = seat.epochs.handovers_after(Epoch(0)).iter();
+        let later = handovers.map(|it| Step::Handover(Box::new((**it).clone())));
+        let mut steps = [Step::Genesis(genesis.to_json())].into_iter().chain(later);
+        if !steps.all(|step| self.ask(seat, Queue::Reads, Request::Follow(step)).is_some()) {
+            self.standing.lock().shown = None;
         }
     }
 
@@ -133,6 +142,7 @@ impl Standing {
                 (Contact::Away(status.mark), Some("a handover has retired these keys".into()))
             }
             Err(error) => {
+                self.shown = None;
                 let is_own_doing = error.kind() == io::ErrorKind::Interrupted;
                 let contact = self.contact.mark().map_or(Contact::Unheard, |&it| Contact::Away(it));
                 (contact, (!is_own_doing).then(|| error.to_string()))

@@ -216,12 +216,6 @@ impl Parameters {
         self.batch_interval() / 2
     }
 
-    /// How much of an author's time a transfer of this size takes, at the rate cap.
-    pub fn time_to_author(&self, size_bytes: usize) -> Duration {
-        let counted_bytes = CAP_BYTES_PER_TRANSFER.max(size_bytes as u64);
-        Duration::from_nanos(counted_bytes * 1_000_000_000 / self.author_rate_bytes_per_s)
-    }
-
     /// See [`Self::batch_interval_ms`].
     pub fn batch_interval(&self) -> Duration {
         Duration::from_millis(self.batch_interval_ms.into())

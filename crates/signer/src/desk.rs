@@ -6,20 +6,22 @@ use std::path::Path;
 use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::{LinkKey, NetworkId, ValidatorIndex, ValidatorKey};
 
+use crate::retirement::Retirements;
 use crate::wire::binds_nothing;
-use crate::{Keys, Marks, Reply, Request, Status};
+use crate::{Keys, Marks, Reply, Request, Status, Step};
 
 /// A signer without its connections.
 pub struct Desk {
     pub(crate) keys: RwLock<Keys>,
     /// Held from a check until its sync.
     pub(crate) marks: Mutex<Marks>,
+    retirements: Retirements,
 }
 
 impl Desk {
     /// A signer with these keys and their marks.
     pub fn new(keys: Keys, marks: Marks) -> Self {
-        Self { keys: keys.into(), marks: marks.into() }
+        Self { keys: keys.into(), marks: marks.into(), retirements: Retirements::default() }
     }
 
     /// The signer of a folder. If that runs already, the error is [`io::ErrorKind::ResourceBusy`].
@@ -40,17 +42,20 @@ impl Desk {
         let mut replies = Vec::new();
         for run in requests.chunk_by(|one, next| is_for_mark(one) && is_for_mark(next)) {
             let key = self.keys.read().voting_key(caller);
+            if key.is_some() {
+                self.retirements.note_call_in(network);
+            }
             match (&run[0], key) {
                 (Request::Status | Request::Enter(_), key) => {
                     replies.extend(self.enter(key, network, run)?);
                 }
                 (Request::Sign(messages), key) => replies.push(sign(key, network, messages)),
-                (Request::Erase(retirement), key) => {
-                    // A retired link key may have leaked, and its thief could make up a committee.
+                (Request::Follow(step), key) => {
+                    // A retired link key may have leaked, with enough others to forge a chain.
                     if key.is_some() {
-                        self.erase(&retirement.keys(network));
+                        self.follow(step);
                     }
-                    replies.extend(self.enter(key, network, &[Request::Status])?);
+                    replies.push(Reply::Signatures(Vec::new()));
                 }
                 (_, None) => return Err(io::Error::other("a handover has retired these keys")),
                 (Request::Prove(message), Some(key)) => {
@@ -99,12 +104,16 @@ impl Desk {
     }
 
     /// A failure would close the connection, and cost the votes of the next key.
-    fn erase(&self, retired: &[LinkKey]) {
+    fn follow(&self, step: &Step) {
+        let retired = match self.retirements.follow(step) {
+            Ok(retired) => retired,
+            Err(reason) => return tracing::error!(%reason, "the signer refuses to erase a key"),
+        };
         let mut keys = self.keys.write();
         if !keys.voters().iter().any(|it| retired.contains(it)) {
-            return tracing::warn!("refused to erase: no handover has retired a key that is here");
+            return;
         }
-        match keys.erase(retired) {
+        match keys.erase(&retired) {
             Ok(()) => tracing::info!("erased a retired voting key"),
             Err(error) => {
                 tracing::error!(%error, "cannot erase a retired voting key; mend that, and restart");

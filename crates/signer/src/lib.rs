@@ -13,7 +13,8 @@
 //! - Other statements bind nothing. They need no sync, and have connections and threads of their
 //!   own, so that no vote waits behind them.
 //! - Only the holder of a validator's link key is served, and only with that validator's voting key.
-//! - No request lowers a mark that is not lost, or erases a key without a certified handover.
+//! - No request lowers a mark that is not lost, or erases a key without the handovers from genesis
+//!   to the one that has retired it.
 //!
 //! It guards against a validator that is old, and not against one that lies. Its own files must
 //! never be restored, or used by two signers.
@@ -33,6 +34,6 @@ pub use files::check_private;
 pub use keys::Keys;
 pub use link::{Caller, Link, Queue, call_once};
 pub use marks::Marks;
-pub use retirement::Retirement;
+pub use retirement::Step;
 pub use server::Server;
 pub use wire::{Reply, Request, Status, take_frame};

@@ -27,13 +27,13 @@ const MAX_WAITING: usize = 2_048;
 /// Each has a connection of its own, so that none waits behind another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Queue {
-    /// All that concerns the mark or the keys.
+    /// All that concerns the mark.
     Votes,
     /// Proposals, results and whatever else every waiting transfer depends on.
     Blocks,
     /// Shares for batches.
     Batches,
-    /// Answers to readers, of which there can be any number.
+    /// Answers to readers, of which there can be any number, and whatever else can wait.
     Reads,
 }
 

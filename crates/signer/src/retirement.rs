@@ -1,38 +1,62 @@
-//! The proof that a voting key is needed no more. An erasure cannot be undone, so no mistake of a
-//! validator must be enough for one.
+//! The proof that a voting key is needed no more: every handover from genesis to the one that took
+//! its seat. An erasure cannot be undone, so no validator's word is enough for one.
+
+use std::error::Error;
+use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
 use tidewater_protocol::{
-    CertifiedHandover, Claim, Configuration, Epoch, LinkKey, Member, NetworkId, ProductionVerifier,
-    Statement, Verifier,
+    CertifiedHandover, Committee, Epochs, Genesis, LinkKey, NetworkId, codec,
 };
 
-/// A handover, and the committee that signed it.
+/// One step of that proof. They come one by one, so a chain of any length takes little memory.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Retirement {
-    /// The configuration of the epoch that has ended.
-    pub ended: Configuration,
-    /// What ended it.
-    pub handover: CertifiedHandover,
+pub enum Step {
+    /// The text of a genesis file, with which the proof begins anew.
+    Genesis(#[borsh(deserialize_with = "codec::read_text")] String),
+    /// The next handover.
+    Handover(Box<CertifiedHandover>),
 }
 
-impl Retirement {
-    /// The link keys that a quorum of their own committee has left out of the next one.
-    pub(crate) fn keys(&self, network: NetworkId) -> Vec<LinkKey> {
-        let (next, is_certified) =
-            (&self.handover.statement.configuration.validators, self.is_certified(network));
-        let is_retired =
-            |it: &&Member| is_certified && next.iter().all(|kept| kept.link_key != it.link_key);
-        self.ended.validators.iter().filter(is_retired).map(|it| it.link_key).collect()
+/// How far the proof has come.
+#[derive(Default)]
+pub(crate) struct Retirements {
+    /// The first that this process has served. Anybody can found another with the same public keys,
+    /// and retire them there.
+    network: OnceLock<NetworkId>,
+    committee: Mutex<Option<Arc<Committee>>>,
+}
+
+impl Retirements {
+    pub(crate) fn note_call_in(&self, network: NetworkId) {
+        self.network.get_or_init(|| network);
     }
 
-    fn is_certified(&self, network: NetworkId) -> bool {
-        let CertifiedHandover { statement, signers, signature } = &self.handover;
-        let message = statement.message(network, Epoch(statement.epoch.0.saturating_sub(1)));
-        let claim = Claim { signers: signers.clone(), message, signature: *signature };
-        // The network has checked their proofs of possession, which differ for later keys.
-        let verifier =
-            ProductionVerifier::new(&[]).and_then(|it| it.for_members(&self.ended.validators));
-        verifier.is_ok_and(|it| it.verify(&[claim])) && signers.len() >= self.ended.quorum()
+    /// Verifies a step, and returns the link keys that lose their seats by it.
+    pub(crate) fn follow(&self, step: &Step) -> Result<Vec<LinkKey>, Box<dyn Error>> {
+        let mut committee = self.committee.lock();
+        let next = match step {
+            Step::Genesis(text) => self.founders(&Genesis::from_json(text)?)?,
+            Step::Handover(handover) => {
+                let mut epochs = Epochs::new(committee.clone().ok_or("genesis must come first")?);
+                epochs.extend((**handover).clone())?;
+                epochs.newest().clone()
+            }
+        };
+        let kept = link_keys(&next);
+        let former = committee.replace(next).as_deref().map(link_keys).unwrap_or_default();
+        Ok(former.into_iter().filter(|key| !kept.contains(key)).collect())
     }
+
+    fn founders(&self, genesis: &Genesis) -> Result<Arc<Committee>, Box<dyn Error>> {
+        if self.network.get() != Some(&genesis.network()) {
+            return Err("it has served another network first; if that has ended, restart it".into());
+        }
+        Ok(genesis.committee()?)
+    }
+}
+
+fn link_keys(committee: &Committee) -> Vec<LinkKey> {
+    committee.configuration().validators.iter().map(|member| member.link_key).collect()
 }

@@ -13,12 +13,12 @@ use tidewater_protocol::{Epoch, Kind, LinkKey, NetworkId, Signature, ValidatorPu
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::timeout;
 
-use crate::Retirement;
+use crate::Step;
 
 pub(crate) const PURPOSE: [u8; 32] = *b"tidewater signer link, version 1";
 /// Either end gives a connection up that has been silent for so long.
 const LONGEST_SILENCE: Duration = Duration::from_secs(5);
-/// Room for two of the largest handovers.
+/// Room for the largest handover or genesis.
 const MAX_FRAME_BYTES: usize = 3 << 20;
 /// The most statements in one request.
 const MAX_STATEMENTS: u32 = 4_096;
@@ -36,8 +36,8 @@ pub enum Request {
     AddKey(LinkKey),
     /// Prove possession of the voting key, over these bytes.
     Prove(#[borsh(deserialize_with = "codec::read_bytes")] Vec<u8>),
-    /// Erase the voting keys that this handover has retired.
-    Erase(Box<Retirement>),
+    /// Erase the voting keys that this step proves to be retired.
+    Follow(Step),
     /// The operator has decided to end this loss of the mark, and to go on from this handover.
     AcceptLoss(u64, Anchor),
 }

@@ -6,15 +6,35 @@ use std::net::TcpStream;
 use tempfile::TempDir;
 use tidewater_ordering::{Entry, Mark, Ticket, Timeout};
 use tidewater_protocol::{
-    CommitVote, Epoch, Height, LatestHeight, LinkKey, Rank, Round, Vote, WalletKey,
+    CertifiedHandover, CommitVote, Epoch, Height, LatestHeight, LinkKey, Rank, Round, Vote,
+    WalletKey,
 };
-use tidewater_signer::{Caller, Keys, Marks, Reply, Request, Retirement, Server, call_once};
+use tidewater_signer::{Caller, Keys, Marks, Reply, Request, Server, Step, call_once};
 use tidewater_testkit::{TestNetwork, expect_failure};
 
 const OWN: u8 = 1;
 
 fn link_key(seed: u8) -> LinkKey {
     WalletKey::from_seed(&[seed; 32]).id().into()
+}
+
+/// A network whose first two members have the link keys 1 and 2.
+fn found(name: &str) -> TestNetwork {
+    let mut network = TestNetwork::with_real_keys(4);
+    network.genesis.name = name.into();
+    for seed in [OWN, 2] {
+        network.genesis.validators[usize::from(seed) - 1].link_key = link_key(seed);
+    }
+    network.committee = network.genesis.committee().unwrap();
+    network
+}
+
+/// The first handover, in which only the member with this link key leaves.
+fn retirement(network: &TestNetwork, seed: u8) -> CertifiedHandover {
+    network.hand_over(&network.committee, 1, &[], |handover| {
+        handover.configuration = network.genesis.configuration();
+        handover.configuration.validators.retain(|it| it.link_key != link_key(seed));
+    })
 }
 
 struct Signer {
@@ -30,7 +50,7 @@ impl Signer {
         keys.add(link_key(OWN), Some([0xab; 32])).unwrap();
         keys.create(&home).and_then(|()| Marks::create(&home, &keys)).unwrap();
         let server = Server::open(&home, "127.0.0.1:0".parse().unwrap()).unwrap();
-        Self { server, network: TestNetwork::with_real_keys(4), folder }
+        Self { server, network: found("real"), folder }
     }
 
     fn caller(&self, seed: u8) -> Caller {
@@ -49,13 +69,14 @@ impl Signer {
         !self.ask(seed, Request::Sign(vec![message])).unwrap().into_signatures().is_empty()
     }
 
-    /// A certified handover, before which the first member had this link key.
-    fn retirement(&self, seed: u8) -> Box<Retirement> {
-        let committee = &self.network.committee;
-        let mut ended = committee.configuration().clone();
-        ended.validators[0].link_key = link_key(seed);
-        let handover = self.network.hand_over(committee, 1, &[1, 2, 3], |_| {});
-        Retirement { ended, handover }.into()
+    fn show(&self, caller: u8, network: &TestNetwork, handover: CertifiedHandover) {
+        for step in [Step::Genesis(network.genesis.to_json()), Step::Handover(handover.into())] {
+            self.ask(caller, Request::Follow(step)).unwrap();
+        }
+    }
+
+    fn retire(&self, caller: u8, seed: u8) {
+        self.show(caller, &self.network, retirement(&self.network, seed));
     }
 
     fn mark_after(&self, request: Request) -> Mark {
@@ -111,11 +132,12 @@ fn s10_no_pledge_is_signed_past_the_mark_and_nothing_for_another_network() {
 fn a_retired_link_key_can_only_read_the_mark() {
     let signer = Signer::start();
     signer.ask(OWN, Request::AddKey(link_key(2))).unwrap();
-    let before = signer.ask(2, Request::Erase(signer.retirement(OWN))).unwrap();
+    signer.retire(2, OWN);
+    let before = signer.ask(2, Request::Status).unwrap();
     let file = std::fs::read_to_string(signer.folder.path().join("signer").join(Keys::FILE));
     assert!(!file.unwrap().contains("abababab"));
 
-    signer.ask(OWN, Request::Erase(signer.retirement(2))).unwrap();
+    signer.retire(OWN, 2);
     assert!(signer.signs(2, signer.ticket()) && !signer.signs(OWN, signer.ticket()));
     let entry = Entry { epoch: Epoch(9), ..Entry::default() };
     assert_eq!(signer.ask(OWN, Request::Enter(entry.into())).unwrap(), before);
@@ -128,7 +150,7 @@ fn a_key_file_that_cannot_be_rewritten_does_not_stop_the_next_key() {
     let signer = Signer::start();
     signer.ask(OWN, Request::AddKey(link_key(2))).unwrap();
     std::fs::create_dir(signer.folder.path().join("signer/signer.key.new")).unwrap();
-    signer.ask(2, Request::Erase(signer.retirement(OWN))).unwrap();
+    signer.retire(2, OWN);
     assert!(signer.signs(2, signer.ticket()) && !signer.signs(OWN, signer.ticket()));
     assert!(signer.ask(2, Request::AddKey(link_key(3))).is_err(), "a restart would lose that key");
 }
@@ -136,20 +158,15 @@ fn a_key_file_that_cannot_be_rewritten_does_not_stop_the_next_key() {
 #[test]
 fn no_key_is_erased_unless_a_quorum_has_retired_it() {
     let signer = Signer::start();
-    let [mut altered, mut of_two, mut kept] = [(); 3].map(|()| signer.retirement(OWN));
-    altered.handover.statement.configuration.validators.pop();
-    of_two.handover = signer.network.signed_in(
-        &signer.network.committee,
-        of_two.handover.statement.clone(),
-        0..2,
-    );
-    kept.handover.statement.configuration = kept.ended.clone();
-    kept.handover = signer.network.certify(kept.handover.statement.clone()).into_inner();
-    for retirement in [altered, of_two, kept, signer.retirement(2)] {
-        signer.ask(OWN, Request::Erase(retirement)).unwrap();
+    let network = &signer.network;
+    let mut altered = retirement(network, OWN);
+    let of_two = network.signed_in(&network.committee, altered.statement.clone(), 0..2);
+    altered.statement.configuration.validators.pop();
+    for handover in [altered, of_two, retirement(network, 9), retirement(network, 2)] {
+        signer.show(OWN, network, handover);
         assert!(signer.signs(OWN, signer.ticket()));
     }
-    signer.ask(OWN, Request::Erase(signer.retirement(OWN))).unwrap();
+    signer.retire(OWN, OWN);
     assert!(!signer.signs(OWN, signer.ticket()));
 }
 
@@ -171,18 +188,28 @@ fn s10_a_validator_resets_no_mark_that_the_signers_operator_has_not_given_up() {
 
 #[test]
 fn no_key_is_erased_on_the_word_of_an_invented_committee() {
-    expect_failure("epochs-70", "the voting key is gone", || {
-        let signer = Signer::start();
-        let (network, real) = (&signer.network, &signer.network.committee);
-        let strangers = network.hand_over(real, 1, &[4, 5, 6, 7], |_| {}).statement;
-        let invented = real.after(&strangers).unwrap();
-        let handover = network.hand_over(&invented, 2, &[4, 5, 6], |_| {});
-        let mut ended = strangers.configuration;
-        ended.validators[3].link_key = link_key(OWN);
-        assert!(signer.signs(OWN, signer.ticket()));
-        signer.ask(OWN, Request::Erase(Retirement { ended, handover }.into())).unwrap();
-        assert!(signer.signs(OWN, signer.ticket()), "the voting key is gone");
-    });
+    let signer = Signer::start();
+    let (network, real) = (&signer.network, &signer.network.committee);
+    let mut strangers = network.hand_over(real, 1, &[4, 5, 6, 7], |_| {}).statement;
+    strangers.configuration.validators[3].link_key = link_key(OWN);
+    let invented = real.after(&strangers).unwrap();
+    let handover = network.hand_over(&invented, 2, &[4, 5, 6], |_| {});
+    assert!(signer.signs(OWN, signer.ticket()));
+    signer.show(OWN, network, network.certify_in(&invented, strangers));
+    signer.ask(OWN, Request::Follow(Step::Handover(handover.into()))).unwrap();
+    assert!(signer.signs(OWN, signer.ticket()), "the voting key is gone");
+}
+
+#[test]
+fn nor_for_a_handover_of_another_network_with_the_same_keys() {
+    let (mut signer, other) = (Signer::start(), found("invented"));
+    assert!(signer.signs(OWN, signer.ticket()));
+    let real = std::mem::replace(&mut signer.network, other);
+    signer.retire(OWN, OWN);
+    signer.network = real;
+    assert!(signer.signs(OWN, signer.ticket()), "the voting key is gone");
+    signer.retire(OWN, OWN);
+    assert!(!signer.signs(OWN, signer.ticket()), "the thief has kept a retired key alive");
 }
 
 #[test]

@@ -314,13 +314,6 @@ pub struct Restored {
 }
 
 impl Restored {
-    /// Whether a validator has voted or followed the log on this disk.
-    pub fn has_history(&self) -> bool {
-        !self.voting_records.is_empty()
-            || self.executed_height > Height(0)
-            || self.blocks().next().is_some()
-    }
-
     /// The blocks of [`Self::ended`] and of [`Self::commits`], oldest first.
     pub fn blocks(&self) -> impl Iterator<Item = &Arc<Block>> {
         self.ended.iter().chain(self.commits.iter().flat_map(|commit| &commit.blocks))

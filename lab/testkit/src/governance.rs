@@ -46,7 +46,9 @@ impl TestNetwork {
         let number = member.name.strip_prefix("bank-").and_then(|it| it.parse().ok());
         let number = number.expect("test members are named by number");
         let has_key = |&generation: &u16| self.keys.link_key(number, generation) == member.link_key;
-        (number, (0..GENERATIONS).find(has_key).expect("the testkit made its keys"))
+        let votes = |&it: &u16| self.keys.member(number, it).public_key == member.public_key;
+        let generation = (0..GENERATIONS).find(has_key).or_else(|| (0..GENERATIONS).find(votes));
+        (number, generation.expect("the testkit made one of its keys"))
     }
 
     /// `document`, signed by the wallet keys with these numbers.

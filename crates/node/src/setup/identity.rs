@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tidewater_protocol::{
     Committee, Configuration, Epoch, Epochs, Genesis, LinkKey, ValidatorIndex,
 };
-use tidewater_signer::{Caller, Retirement};
+use tidewater_signer::Caller;
 
 use super::OpeningFile;
 use super::files::{FileError, InFile, parse_file};
@@ -78,19 +78,13 @@ impl Seat {
         self.me
     }
 
+    /// Whether a handover has taken this key's seat. No later one gives it back (G6).
     pub(crate) fn has_retired(&self, key: LinkKey) -> bool {
-        self.retirement_of(key).is_some()
-    }
-
-    /// The handover that took this key's seat, if one did. No later one gives it back (G6).
-    pub(crate) fn retirement_of(&self, key: LinkKey) -> Option<Retirement> {
         let names = |it: &Configuration| it.validators.iter().any(|member| member.link_key == key);
         let handovers = self.epochs.handovers_after(Epoch(0));
         let later = handovers.iter().map(|it| &it.statement.configuration);
-        let ended = [self.epochs.first().configuration()].into_iter().chain(later).zip(handovers);
-        (!names(self.committee.configuration())).then_some(())?;
-        let (ended, handover) = ended.filter(|(it, _)| names(it)).last()?;
-        Some(Retirement { ended: ended.clone(), handover: (**handover).clone() })
+        !names(self.committee.configuration())
+            && later.chain([self.epochs.first().configuration()]).any(names)
     }
 
     pub(crate) fn is_member(&self) -> bool {

@@ -87,15 +87,24 @@ fn s8_no_local_mark_hides_a_restore() {
     let of_the_backup = read_mark();
     accept_loss(&config, testnet.genesis.hash()).unwrap();
     testnet.start_the_rest();
+    testnet.stop(0);
+    let (after_a_stop, stopped) = (read_mark(), testnet.folder.path().join("stopped"));
+    copy_folder(&config.data, &stopped);
+    accept_loss(&config, testnet.genesis.hash()).unwrap();
+    testnet.start_the_rest();
     testnet.pay(0, &testnet.transfer()).unwrap();
 
-    for (mark, has_folder) in
-        [(before_a_crash, true), (of_the_backup, true), (of_the_founding, false)]
-    {
+    for (mark, folder) in [
+        (before_a_crash, Some(&backup)),
+        (of_the_backup, Some(&backup)),
+        (after_a_stop, Some(&stopped)),
+        (of_the_founding.clone(), Some(&stopped)),
+        (of_the_founding, None),
+    ] {
         testnet.nodes[0] = None;
         fs::remove_dir_all(&config.data).unwrap();
-        if has_folder {
-            copy_folder(&backup, &config.data);
+        if let Some(folder) = folder {
+            copy_folder(folder, &config.data);
         }
         fs::write(config.mark_path(), mark).unwrap();
         testnet.start(0, Hooks::default());

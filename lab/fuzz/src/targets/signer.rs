@@ -3,7 +3,7 @@
 
 use tidewater_ordering::{Anchor, Entry, Ground, Pledge, Timeout};
 use tidewater_protocol::{CommitVote, Expired, Kind, LinkKey, Rank, Round, Vote, codec};
-use tidewater_signer::{Desk, Keys, Marks, Reply, Request, Retirement, take_frame};
+use tidewater_signer::{Desk, Keys, Marks, Reply, Request, Step, take_frame};
 use tidewater_testkit::START;
 
 use super::proofs::NETWORK;
@@ -29,18 +29,18 @@ pub fn examples() -> Vec<Vec<u8>> {
     let entries =
         pledges.map(|it| Request::Enter(Entry { pledge: Some(it), ..Entry::default() }.into()));
     let handover = NETWORK.hand_over(committee, 1, &[1], |_| {});
-    let retirement = Retirement { ended: committee.configuration().clone(), handover };
     let others = [
         Request::Status,
         Request::Sign(vec![committee.message(&Expired { id: NETWORK.transfer(0, 1, 1).id() })]),
         Request::Sign(vec![committee.message(&block.vote())]),
         Request::AddKey(LinkKey([2; 32])),
         Request::Prove(vec![7; 9]),
-        Request::Erase(retirement.into()),
         Request::AcceptLoss(7, Anchor::default()),
+        Request::Follow(Step::Genesis(NETWORK.genesis.to_json())),
+        Request::Follow(Step::Handover(handover.into())),
     ];
     let mut frames = Vec::from_iter(entries.iter().chain(&others).map(frame));
-    frames.push(frames[..6].concat());
+    frames.extend([frames[..6].concat(), frames[6..].concat()]);
     frames
 }
 
