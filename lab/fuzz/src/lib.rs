@@ -6,6 +6,7 @@
 
 mod cluster;
 mod mutation;
+mod running;
 mod targets;
 
 pub use mutation::mutate;

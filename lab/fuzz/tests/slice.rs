@@ -84,3 +84,28 @@ fn signer() {
 fn chunk() {
     fuzz("chunk", 20_000);
 }
+
+#[test]
+fn orders() {
+    fuzz("orders", 2_000);
+}
+
+#[test]
+fn archive() {
+    fuzz("archive", 5_000);
+}
+
+#[test]
+fn checkpoint() {
+    fuzz("checkpoint", 1_000);
+}
+
+#[test]
+fn connector() {
+    fuzz("connector", 200);
+}
+
+#[test]
+fn figures() {
+    fuzz("figures", 2_000);
+}

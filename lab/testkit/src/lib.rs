@@ -17,7 +17,7 @@ mod treasurers;
 
 pub use expected_failure::{expect_failure, expect_failure_async};
 pub use false_lengths::largest_buffer_for_a_false_length;
-pub use network::{OPENING_BALANCE, START, START_UPTIME, TestNetwork};
+pub use network::{OPENING_BALANCE, START, START_UPTIME, TestNetwork, wallet_key};
 pub use ports::claim_ports;
 pub use s3::S3Server;
 pub use treasurers::{Outlook, Treasurers};

@@ -108,7 +108,8 @@ impl Keys {
     }
 }
 
-fn wallet_key(number: u64) -> WalletKey {
+/// The real key of the wallet with this number.
+pub fn wallet_key(number: u64) -> WalletKey {
     WalletKey::from_seed(&Digest::of("test wallet", &number).0)
 }
 

@@ -1,13 +1,17 @@
 //! What is fuzzed. Each module says what must hold for it.
 
+mod archive;
+mod checkpoint;
 mod chunk;
 mod client_port;
+mod connector;
 mod disk;
 mod documents;
+mod figures;
 mod grpc;
 mod orders;
 mod peer;
-mod proofs;
+pub(crate) mod proofs;
 mod signatures;
 mod signer;
 
@@ -23,7 +27,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 10] = [
+pub const TARGETS: [Target; 14] = [
     Target { name: "peer", examples: peer::examples, run: peer::run },
     Target { name: "proofs", examples: proofs::examples, run: proofs::run },
     Target { name: "signatures", examples: signatures::examples, run: signatures::run },
@@ -34,4 +38,8 @@ pub const TARGETS: [Target; 10] = [
     Target { name: "disk", examples: disk::examples, run: disk::run },
     Target { name: "chunk", examples: chunk::examples, run: chunk::run },
     Target { name: "signer", examples: signer::examples, run: signer::run },
+    Target { name: "archive", examples: archive::examples, run: archive::run },
+    Target { name: "checkpoint", examples: checkpoint::examples, run: checkpoint::run },
+    Target { name: "connector", examples: connector::examples, run: connector::run },
+    Target { name: "figures", examples: figures::examples, run: figures::run },
 ];

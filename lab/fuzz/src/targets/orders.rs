@@ -12,9 +12,9 @@ use tidewater_ledger::{Instruction, Ledger};
 use tidewater_protocol::{Currency, Height, Position, Transfer, codec};
 use tidewater_testkit::{Outlook, START, TestNetwork, Treasurers, stand_in};
 
-static NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| TestNetwork::new(4));
+pub(super) static NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| TestNetwork::new(4));
 
-fn genesis_ledger() -> Ledger {
+pub(super) fn genesis_ledger() -> Ledger {
     Ledger::new(&NETWORK.committee, &NETWORK.opening_balances)
 }
 
