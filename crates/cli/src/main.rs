@@ -104,7 +104,7 @@ enum Command {
     AcceptLoss(node::AcceptLoss),
     /// Tell a stopped validator that its archive is lost for good, so that it starts a new one.
     ReplaceArchive(replace_archive::ReplaceArchive),
-    /// Convert a data folder of protocol version 1, beside its old files.
+    /// Convert a data folder of protocol version 1 or 2, beside its old files.
     ///
     /// Run it as often as you like, while the old validator runs. Once the members have passed the
     /// amendment to version 5, run it with --declare-ready. `tidewater node` converts the rest.

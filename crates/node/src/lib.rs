@@ -32,6 +32,7 @@ mod ports;
 mod process;
 mod queries;
 mod queues;
+mod readiness;
 mod roster;
 mod setup;
 mod signer;

@@ -166,7 +166,7 @@ fn every_alert_watches_real_series_and_a_lost_peer_raises_one() {
 }
 
 #[test]
-fn the_guide_explains_exactly_the_metrics_and_alerts_that_there_are() {
+fn the_guide_names_exactly_the_metrics_that_there_are_and_each_alert_says_what_to_do() {
     let testnet = Testnet::running(2);
     make_traffic(&testnet);
     let (page, guide) = (testnet.admin(0, "/metrics").1, read("docs/monitoring.md"));
@@ -176,8 +176,8 @@ fn the_guide_explains_exactly_the_metrics_and_alerts_that_there_are() {
 
     let alerts = read("deploy/alerts.yml");
     assert_eq!(&metrics_in(&alerts) - &served, BTreeSet::new());
-    for alert in alerts.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")) {
-        assert!(guide.contains(alert), "{alert}");
+    for alert in alerts.split("- alert: ").skip(1) {
+        assert!(alert.contains("description: "), "{alert}");
     }
 }
 

@@ -1,5 +1,6 @@
 //! `tidewater governance status`.
 
+use anyhow::Context;
 use clap::Args;
 use tidewater_protocol::{Epochs, Governance, Member, PendingAmendment, Timestamp};
 
@@ -16,7 +17,8 @@ pub struct Status {
 impl Status {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
         let client = self.connection.client().await?;
-        let governance = client.governance().await?;
+        let governance =
+            client.governance().await.with_context(|| known(&client.network().epochs()))?;
         let mut parts = vec![in_force(&governance, &client.network().epochs())];
         parts.extend(governance.pending_amendment().map(|it| amendment(&governance, it)));
         parts.extend(key_changes(&governance, client.now().await));
@@ -27,6 +29,13 @@ impl Status {
         output.show(&governance, parts.join("\n\n"))?;
         Ok(Ending::Success)
     }
+}
+
+/// Operators must compare this hash just when the network stands still.
+fn known(epochs: &Epochs) -> String {
+    let newest = epochs.newest();
+    let (epoch, hash) = (newest.epoch(), epochs.hashes().last().unwrap_or(newest.genesis_hash()));
+    format!("cannot confirm the newest epoch that is known here ({epoch}, with the hash {hash})")
 }
 
 fn in_force(governance: &Governance, epochs: &Epochs) -> String {

@@ -12,15 +12,14 @@ use axum::routing::get;
 use axum::{Json, Router};
 use prometheus_client::registry::Registry;
 use tidewater_api::{Backend, NodeStatus};
-use tidewater_validator::{Evidence, Input, LONGEST_ATTEMPT, Readiness, TIME_TO_STOP};
+use tidewater_validator::{Evidence, Input, LONGEST_ATTEMPT, TIME_TO_STOP};
 
 pub(crate) use self::server::start;
 use crate::backend::NodeBackend;
-use crate::console;
 use crate::metrics::Readings;
 use crate::parts::Parts;
 use crate::setup::FileError;
-use crate::threads::TooOld;
+use crate::{console, readiness};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -65,40 +64,12 @@ async fn health(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str) {
     }
 }
 
-/// Succeeds while clients should be sent here. Tools that replace one machine after another wait
-/// for this, so it must fail until a wiped validator is a copy of the history again.
+/// Succeeds while clients should be sent here.
 async fn ready(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
-    let parts = &admin.parts;
-    if let Some(too_old) = TooOld::for_epoch(&parts.seat().committee, parts.newest_version) {
-        return (StatusCode::SERVICE_UNAVAILABLE, format!("too old: {too_old}\n"));
+    match readiness::obstacle(&admin.parts) {
+        Some(obstacle) => (StatusCode::SERVICE_UNAVAILABLE, obstacle + "\n"),
+        None => (StatusCode::OK, "ready\n".into()),
     }
-    if let Some(fault) = parts.clock.fault() {
-        return (StatusCode::SERVICE_UNAVAILABLE, format!("clock: {fault}\n"));
-    }
-    let signer = parts.signer.standing();
-    let is_needed = || !parts.seat().has_retired(parts.seat().keys.link_key());
-    if let Some(problem) = signer.problem.filter(|_| is_needed()) {
-        return (StatusCode::SERVICE_UNAVAILABLE, format!("signer: {problem}\n"));
-    }
-    let readiness = admin.parts.queries.progress.borrow().status.readiness;
-    let has_forgotten = admin.parts.queries.progress.borrow().status.ordering.has_forgotten;
-    let obstacle = match readiness {
-        _ if admin.is_stuck() => "stuck\n",
-        _ if has_forgotten && signer.contact.loss().is_some() => {
-            "forgot: its mark is lost, so it waits for a quorum of the other members\n"
-        }
-        _ if has_forgotten && signer.contact.is_present() => {
-            "forgot: its data folder is behind its mark, so it waits for peers\n"
-        }
-        Readiness::Starting => "starting\n",
-        Readiness::Behind => "behind\n",
-        Readiness::DiskFull => "disk full\n",
-        Readiness::Ready if !admin.parts.queries.is_caught_up() => "behind\n",
-        Readiness::Ready if !admin.parts.seat().is_member() => "following\n",
-        Readiness::Ready if admin.parts.queries.reader.is_refilling() => "refilling\n",
-        Readiness::Ready => return (StatusCode::OK, "ready\n".into()),
-    };
-    (StatusCode::SERVICE_UNAVAILABLE, obstacle.into())
 }
 
 /// Succeeds while this validator is a complete copy of the log. A ready one may not be.

@@ -4,13 +4,13 @@ use std::collections::VecDeque;
 
 use serde::Serialize;
 use tidewater_protocol::{Currency, Height, Position, Round, Timestamp, ValidatorIndex};
-use tidewater_validator::Readiness;
 
 use super::governance;
 use super::traffic::Traffic;
 use super::validators::{self, Row};
 use crate::metrics::BlockSummary;
 use crate::parts::Parts;
+use crate::readiness;
 use crate::setup::Seat;
 
 #[derive(Serialize)]
@@ -18,8 +18,7 @@ pub(super) struct Overview<'a> {
     network: &'a str,
     me: ValidatorIndex,
     now: Timestamp,
-    readiness: Readiness,
-    is_stuck: bool,
+    obstacle: Option<String>,
     refill_blocks: u64,
     quorum: usize,
     round: Round,
@@ -54,18 +53,14 @@ impl Room {
 
 impl<'a> Overview<'a> {
     pub(super) fn of(parts: &'a Parts, seat: &'a Seat) -> Self {
-        let (status, is_stuck) = {
-            let progress = parts.queries.progress.borrow();
-            (progress.status.clone(), progress.is_stuck())
-        };
+        let status = parts.queries.progress.borrow().status.clone();
         let mut past = parts.metrics.recent.past();
         let traffic = Traffic::of(past.seconds.make_contiguous());
         Self {
             network: &parts.identity.genesis.name,
             me: seat.me(),
             now: parts.clock.now().ledger,
-            readiness: status.readiness,
-            is_stuck,
+            obstacle: readiness::obstacle(parts),
             refill_blocks: status.history.refill_blocks,
             quorum: seat.committee.quorum(),
             round: status.ordering.round,

@@ -44,6 +44,9 @@ fn wait_for_absence(testnet: &Testnet, index: usize) {
     wait_until("it misses its signer", || testnet.admin(index, "/ready").1.starts_with("signer: "));
     assert_eq!((testnet.admin(index, "/ready").0, testnet.admin(index, "/health").0), (503, 200));
     assert_eq!(testnet.metric(index, "tidewater_signer_up"), Some(0.0));
+    wait_until("its console says so", || {
+        testnet.admin(index, "/console/overview").1.contains(r#""obstacle":"signer: "#)
+    });
 }
 
 fn pay(testnet: &Testnet, index: usize) {

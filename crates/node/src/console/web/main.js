@@ -11,12 +11,18 @@ import { isSound, showValidators } from "./validators.js";
 const REFRESH_MS = 1000;
 const PATIENCE_MS = 4000;
 
+// By what `/ready` says before its colon.
 const STATES = {
   ready: ["good", "Ready"],
   starting: ["warning", "Starting"],
   behind: ["warning", "Behind"],
-  guest: ["warning", "Not a member"],
-  disk_full: ["bad", "Disk full"],
+  refilling: ["warning", "Refilling"],
+  following: ["warning", "Not a member"],
+  forgot: ["warning", "Rejoining"],
+  signer: ["bad", "Signer away"],
+  clock: ["bad", "Wrong clock"],
+  "too old": ["bad", "Needs an upgrade"],
+  "disk full": ["bad", "Disk full"],
   stuck: ["bad", "Stuck"],
 };
 
@@ -25,13 +31,15 @@ function showState(tone, text) {
   fill("#state", text);
 }
 
-function showHeader({ network, validators, me, readiness, is_stuck, now }) {
+function showHeader({ network, validators, me, obstacle, now }) {
   // A newcomer that is not yet seated, and a member that has left, have no entry.
   const { name, region } = validators[me] ?? { name: "Guest", region: "no vote" };
   document.title = `${name} · Tidewater`;
   fill("#identity", element("b", {}, foreign(name)), " · ", foreign(region), " · ", foreign(network));
   fill("#clock", `${format.time(now)} UTC`);
-  showState(...STATES[is_stuck ? "stuck" : validators[me] ? readiness : "guest"]);
+  const [tone, text] = STATES[obstacle?.split(":")[0] ?? "ready"] ?? ["bad", obstacle];
+  showState(...(validators[me] || tone === "bad" ? [tone, text] : STATES.following));
+  document.querySelector("#state").title = obstacle ?? "";
 }
 
 function figure(id, label, value, note, tone = "") {

@@ -1,0 +1,42 @@
+//! Why clients should not be sent here. `/ready` and the console say the same.
+
+use tidewater_validator::Readiness;
+
+use crate::parts::Parts;
+use crate::threads::TooOld;
+
+/// Tools that replace one machine after another wait until there is none, so a wiped validator has
+/// one until it is a copy of the history again.
+pub(crate) fn obstacle(parts: &Parts) -> Option<String> {
+    let (seat, signer) = (parts.seat(), parts.signer.standing());
+    if let Some(too_old) = TooOld::for_epoch(&seat.committee, parts.newest_version) {
+        return Some(format!("too old: {too_old}"));
+    }
+    if let Some(fault) = parts.clock.fault() {
+        return Some(format!("clock: {fault}"));
+    }
+    if let Some(problem) = signer.problem.filter(|_| !seat.has_retired(seat.keys.link_key())) {
+        return Some(format!("signer: {problem}"));
+    }
+    let progress = parts.queries.progress.borrow();
+    let (readiness, is_stuck) = (progress.status.readiness, progress.is_stuck());
+    let has_forgotten = progress.status.ordering.has_forgotten;
+    drop(progress);
+    let obstacle = match readiness {
+        _ if is_stuck => "stuck",
+        _ if has_forgotten && signer.contact.loss().is_some() => {
+            "forgot: its mark is lost, so it waits for a quorum of the other members"
+        }
+        _ if has_forgotten && signer.contact.is_present() => {
+            "forgot: its data folder is behind its mark, so it waits for peers"
+        }
+        Readiness::Starting => "starting",
+        Readiness::Behind => "behind",
+        Readiness::DiskFull => "disk full",
+        Readiness::Ready if !parts.queries.is_caught_up() => "behind",
+        Readiness::Ready if !seat.is_member() => "following",
+        Readiness::Ready if parts.queries.reader.is_refilling() => "refilling",
+        Readiness::Ready => return None,
+    };
+    Some(obstacle.into())
+}
