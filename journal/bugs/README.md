@@ -184,6 +184,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [clients-88: with another wallet and another salt, the gateway paid again](clients-88-another-wallet-and-another-salt.md)
 - [clients-89: a flood of credits stalls an outbox](clients-89-credits-stall-an-outbox.md)
 - [clients-90: a customer that looks like a provider](clients-90-a-customer-that-looks-like-a-provider.md)
+- [clients-95: a verified statement closed with a later balance](clients-95-a-proof-ahead-of-the-verifiers-clock.md)
 
 ## Storage
 

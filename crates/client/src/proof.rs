@@ -184,7 +184,7 @@ impl Proof {
                 check_signed(&signed, closing.height, epochs)?;
                 let records = movements.verify(&closing, &period, epochs)?;
                 let rules = rules_of(closing.currency, epochs)?;
-                Ok(Proven::Statement(AccountStatement::new(rules, closing, &records, period)))
+                Ok(Proven::Statement(AccountStatement::closed(rules, closing, &records, period)))
             }
             Claim::Supply { closing: signed, movements } => {
                 let Supply(closing @ Balance { currency, .. }) = signed.statement;

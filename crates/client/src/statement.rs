@@ -109,6 +109,18 @@ impl AccountStatement {
         Self { wallet, rules, period, opening, closing: balance, lines, post_dated: Vec::new() }
     }
 
+    /// The same, but that what is dated after the proven period is set apart as `post_dated`.
+    pub(crate) fn closed(
+        rules: CurrencyRules,
+        latest: Balance,
+        records: &[LogRecord],
+        asked: Range<Timestamp>,
+    ) -> Self {
+        let end = asked.end.min(proven_until(&latest).max(asked.start));
+        let of = |period| Self::new(rules, latest, records, period);
+        Self { post_dated: of(end..asked.end).lines, ..of(asked.start..end) }
+    }
+
     /// One of its amounts as people read it, such as `-25.00`.
     pub fn decimal(&self, amount: i128) -> String {
         let size = u64::try_from(amount.unsigned_abs()).unwrap_or(u64::MAX);

@@ -97,10 +97,8 @@ impl Client {
         let StatementEvidence { closing, records, .. } =
             self.evidence(wallet, currency, since, until).await?;
         let (since, until) = (since.unwrap_or(Timestamp(0)), until.unwrap_or(Timestamp::NEVER));
-        let end = until.min(proven_until(&closing.statement));
         let rules = self.currency(currency).await?;
-        let of = |period| AccountStatement::new(rules, closing.statement, &records, period);
-        Ok(AccountStatement { post_dated: of(end..until).lines, ..of(since..end) })
+        Ok(AccountStatement::closed(rules, closing.statement, &records, since..until))
     }
 
     /// An account's balance just before `time`, proven as a statement is.

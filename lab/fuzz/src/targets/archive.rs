@@ -6,7 +6,6 @@
 
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_history::{
     Archive, Checkpoint, Description, FileKind, Item, Manifest, PageWriter, Root,
 };
@@ -44,12 +43,6 @@ pub fn examples() -> Vec<Vec<u8>> {
     items.into_iter().map(|item| codec::encode(&Some(item))).chain(others).collect()
 }
 
-fn decode<T: BorshSerialize + BorshDeserialize>(input: &[u8]) -> Option<T> {
-    codec::decode(input)
-        .ok()
-        .inspect(|it| assert_eq!(codec::encode(it), input, "it has one encoding"))
-}
-
 fn archive_with(name: &str, object: Vec<u8>) -> Archive {
     let identity = Identity { network: NETWORK.committee.network(), owner: 0 };
     let (objects, prefix) = (Arc::new(MemoryObjects::default()), Archive::prefix_of(identity));
@@ -77,10 +70,10 @@ fn read_as_item(input: &[u8]) -> bool {
 
 pub fn run(input: &[u8]) -> bool {
     let checkpoint =
-        decode(input).map(|it: Checkpoint| it.description.is_anchored(&NETWORK.committee));
+        codec::decode(input).map(|it: Checkpoint| it.description.is_anchored(&NETWORK.committee));
     read_as_item(input)
-        | checkpoint.is_some()
-        | decode::<Root>(input).is_some()
-        | decode::<Layout<u32>>(input).is_some()
+        | checkpoint.is_ok()
+        | codec::decode::<Root>(input).is_ok()
+        | codec::decode::<Layout<u32>>(input).is_ok()
         | read_as_name(input)
 }

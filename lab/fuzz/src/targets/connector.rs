@@ -13,18 +13,18 @@ use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 
 use super::proofs::NETWORK;
-use crate::running::{RUNNING, attempt};
+use crate::running::{RUNNING, Running, attempt};
 
 const TOKEN: &str = "the fuzzer's token";
 
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().expect("threads can start"));
-static ADDRESS: LazyLock<SocketAddr> = LazyLock::new(|| RUNTIME.block_on(start()));
+static ADDRESS: LazyLock<SocketAddr> = LazyLock::new(|| RUNTIME.block_on(start(&RUNNING)));
 
-async fn start() -> SocketAddr {
-    let (genesis, key) = (&RUNNING.genesis, wallet_key(2));
+async fn start(validator: &Running) -> SocketAddr {
+    let (genesis, key) = (&validator.genesis, wallet_key(2));
     let network = Network::of(genesis.committee().expect("it is sound"));
     let client = Client::new(network, ClientConfig::of(genesis)).expect("it is sound");
-    let url = format!("sqlite:{}/connector.db?mode=rwc", RUNNING.folder.path().display());
+    let url = format!("sqlite:{}/connector.db?mode=rwc", validator.folder.path().display());
     let store = Store::open(&url, genesis.network(), Position(0)).await.expect("there is room");
     let payer = Payer::new(client, store.clone(), vec![(key.id(), key.into())]).expect("it signs");
     let port = TcpListener::bind("127.0.0.1:0").await.expect("a free port");

@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{
     Action, Basis, Batch, BlockResults, BundleCertificate, Certificate, CertifiedHandover,
     CertifiedSeal, Commit, Currency, CutNumber, Digest, Epoch, Epochs, Height, Inclusion, LogEntry,
-    MerkleTree, Outcome, Pass, Position, Receipt, Scope, Seal, Statements, Transfer, WalletKey,
-    codec,
+    MerkleTree, Outcome, Pass, Position, Receipt, Scope, Seal, Statements, Timestamp, Transfer,
+    WalletKey, codec,
 };
 use tidewater_testkit::{START, TestNetwork};
 
@@ -32,6 +32,10 @@ enum Proof {
 
 /// A transfer, and the receipt for it as the second of three entries.
 pub(super) fn settled() -> (Transfer, Receipt) {
+    settled_at(START)
+}
+
+pub(super) fn settled_at(timestamp: Timestamp) -> (Transfer, Receipt) {
     let transfers = [1, 2, 3].map(|amount| NETWORK.transfer(0, 1, amount));
     let entry = |index: usize| LogEntry {
         id: transfers[index].id(),
@@ -42,7 +46,7 @@ pub(super) fn settled() -> (Transfer, Receipt) {
     let results = BlockResults {
         height: Height(1),
         block: NETWORK.committee.root().digest,
-        timestamp: START,
+        timestamp,
         date: None,
         first_position: Position(0),
         entry_count: 3,
