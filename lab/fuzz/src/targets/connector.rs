@@ -47,7 +47,7 @@ pub fn examples() -> Vec<Vec<u8>> {
         format!("POST /v1/watched\n\n{{\"wallets\":[\"{to}\"]}}"),
         format!("GET /v1/receipts/{id}"),
         "GET /v1/payments?reference=INV-1".into(),
-        "GET /v1/movements?after=9223372036854775807&limit=5&reference=INV-1".into(),
+        "GET /v1/movements?after=9223372036854775807&reference=INV-1".into(),
     ];
     calls.map(String::into_bytes).into()
 }
@@ -64,6 +64,5 @@ fn request(input: &[u8]) -> Vec<u8> {
 }
 
 pub fn run(input: &[u8]) -> bool {
-    !attempt(*ADDRESS, &request(input), &request(b"GET /v1/movements?limit=1"))
-        .starts_with("HTTP/1.1 4")
+    !attempt(*ADDRESS, &request(input), &request(b"GET /v1/status")).starts_with("HTTP/1.1 4")
 }
