@@ -39,14 +39,18 @@ class Network:
     def home(self, member: int) -> Path:
         return self.folder / f"validator-{member}"
 
+    def process(self, member: int) -> Path:
+        return Path("/proc", (self.home(member) / "pid").read_text().split()[0])
+
     def configure(self, member: int, **settings: object) -> None:
         path = self.home(member) / "node.toml"
         for name, value in settings.items():
             path.write_text(re.sub(f"(?m)^{name} = .*", f"{name} = {value}", path.read_text()))
 
     def use_store(self, member: int) -> None:
-        (self.home(member) / "s3.key").write_text("tester\nnot-a-secret\n")
-        endpoint = f'"http://127.0.0.1:{STORE_PORT}"\ncredentials = "s3.key"'
+        key, endpoint = self.home(member) / "s3.key", f'"http://127.0.0.1:{STORE_PORT}"'
+        endpoint += "" if key.exists() else '\ncredentials = "s3.key"'
+        key.write_text("tester\nnot-a-secret\n")
         self.configure(member, location=f'"s3://bucket/{member}"', endpoint=endpoint)
 
     def metrics(self, member: int) -> dict[str, float]:

@@ -43,6 +43,8 @@ enum Command {
     Stop(steps::Stop),
     Leaders(steps::Leaders),
     #[command(hide = true)]
+    Read(steps::Read),
+    #[command(hide = true)]
     Validator(helpers::Validator),
     #[command(hide = true)]
     Relay(helpers::Relay),
@@ -78,6 +80,7 @@ fn run(command: Command) -> Result<Verdict> {
         Command::Load(load) => block_on(load.run())?,
         Command::Stop(stop) => block_on(stop.run())?,
         Command::Leaders(leaders) => block_on(leaders.run())?,
+        Command::Read(read) => block_on(read.run())?,
         Command::Validator(validator) => validator.run()?,
         Command::Relay(relay) => relay.run()?,
     }

@@ -186,6 +186,25 @@ impl Leaders {
     }
 }
 
+/// For scripts/old-reads: read old history, and print how many records came in how many seconds
+#[derive(Args)]
+pub struct Read {
+    #[arg(long)]
+    dir: PathBuf,
+    kind: String,
+    #[arg(long, default_value_t = u64::MAX)]
+    most: u64,
+}
+
+impl Read {
+    pub async fn run(self) -> Result<()> {
+        let layout = Layout::open(&self.dir)?;
+        let (count, seconds) = tidewater_bench::read_old(&layout, &self.kind, self.most).await?;
+        println!("[{count}, {seconds}]");
+        Ok(())
+    }
+}
+
 fn launcher() -> Result<Launcher> {
     Ok(Launcher { program: std::env::current_exe()?, tethered: false, validator_cpus: None })
 }
