@@ -133,11 +133,19 @@ impl Remote for Counting {
 }
 
 #[test]
-fn an_old_receipt_takes_a_few_small_reads_of_a_large_chunk() {
+fn an_old_receipt_takes_a_few_small_reads_of_a_large_chunk_among_32_million() {
     let sample = Sample::of(&[&[1_900, 1_900][..]; 32], 350);
     let archive = Arc::new(Counting(sample.bytes, Mutex::default()));
-    let history = History::open(Shelf::new(Arc::new(MemoryDisk::new(0)), 0), Some(archive.clone()));
-    let entry = sample.blocks[3].1.entries().nth(2_000).unwrap();
+    let disk = MemoryDisk::new(0);
+    let history = History::open(Shelf::new(Arc::new(disk.clone()), 0), Some(archive.clone()));
+    let (entry, table) = (sample.blocks[3].1.entries().nth(2_000).unwrap(), history.table());
+    crate::table::mock_ten_years_from(sample.cut, &history);
+    let before_bytes = disk.read_bytes();
+    let cut = table.by_time(Bucket::at(entry.id.deadline()).end()).unwrap().unwrap();
+    assert_eq!([Some(cut), table.by_position(entry.position).unwrap()], [Some(sample.cut); 2]);
+    table.results_path(Default::default(), cut.number, table.newest().unwrap().number).unwrap();
+    let table_bytes = disk.read_bytes() - before_bytes;
+    assert!(table.count() > 32_000_000 && table_bytes < 400_000, "{table_bytes}");
     let read = |chunk: &Chunk| {
         let position = chunk.find_id(Bucket::at(entry.id.deadline()), &fingerprint(&entry.id))?;
         let run = chunk.run(position.unwrap(), 1)?;

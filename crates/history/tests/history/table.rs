@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
-use tidewater_history::{Caching, Error, History, Place, Shelf, Table};
+use tidewater_history::{
+    Caching, Error, FileId, FileKind, History, PageWriter, Pages, Place, Shelf, Table,
+};
 use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::{
-    Cut, CutNumber, CutRanges, Digest, Height, MerklePath, Position, Timestamp,
+    Cut, CutNumber, CutRanges, Digest, Height, MerklePath, Position, Timestamp, codec,
 };
 
 use crate::chunks::Sample;
@@ -21,6 +23,28 @@ fn cuts() -> impl Fn(u64) -> Cut {
         cut.results = Digest::blake3(&number.to_le_bytes());
         cut
     }
+}
+
+/// Gives the table 31 × 2^20 cuts. Only the sheets that lead to the first exist, so no other is read.
+pub fn mock_ten_years_from(first: Cut, history: &History) {
+    let cut = |number| Cut { number: CutNumber(number), ..first };
+    let save = |rows: Vec<u8>| {
+        let (file, bytes) = PageWriter::whole(FileKind::Sheet, first.number, rows);
+        history.shelf().copy_from(&Pages::new(file, bytes)).unwrap();
+        file
+    };
+    let rows = |count: u64, cuts_each: u64, real: FileId| {
+        Vec::from_iter((1..=count).map(|row| {
+            let end =
+                (row * cuts_each - 1, first.last_height, first.next_position, first.last_timestamp);
+            let hash = if row == 1 { real.hash } else { Digest::default() };
+            (1u8, FileId { hash, ..real }, end, [hash; 2])
+        }))
+    };
+    let lowest = save(codec::encode(&Vec::from_iter((0..1_024).map(|it| (0u8, cut(it))))));
+    let middle = save(codec::encode(&rows(1_024, 1_024, lowest)));
+    let tail = (Some(cut((31 << 20) - 1)), vec![vec![], vec![], rows(31, 1 << 20, middle)]);
+    history.table().adopt(&codec::decode(&codec::encode(&tail)).unwrap()).unwrap();
 }
 
 fn shelf(disk: &MemoryDisk) -> Shelf {
