@@ -7,6 +7,7 @@
 //! A checkpoint names its files by their hashes, and they name every other file. So any single
 //! peer's answer can be checked.
 
+mod allowance;
 mod joiner;
 mod parts;
 mod reviews;
@@ -21,6 +22,7 @@ pub use tidewater_history::{Description, Manifest, Offer};
 use tidewater_history::{Excerpt, Part, Peers};
 use tidewater_protocol::{Committee, Height, Uptime, codec};
 
+pub(crate) use allowance::Drawn;
 pub(crate) use joiner::Joiner;
 pub(crate) use parts::PartFetcher;
 pub(crate) use server::Server;

@@ -26,6 +26,8 @@ const MAX_WANTED: usize = 256;
 type Lane = (ValidatorIndex, usize);
 
 pub(crate) struct PartFetcher {
+    me: ValidatorIndex,
+    most_faulty: usize,
     lane_count: usize,
     picker: PeerPicker,
     wanted: BTreeMap<Part, Want>,
@@ -54,6 +56,8 @@ impl PartFetcher {
     pub fn new(committee: &Committee, me: ValidatorIndex) -> Self {
         let (wanted, owed, shunned_until, checking) = Default::default();
         Self {
+            me,
+            most_faulty: committee.one_honest() - 1,
             lane_count: lane_count(committee),
             picker: PeerPicker::new(committee.size(), me),
             wanted,
@@ -152,10 +156,21 @@ impl PartFetcher {
         *rested_at = (from + waited * REST_FACTOR).max(*rested_at).min(now + TIMEOUT * REST_FACTOR);
     }
 
+    /// Up to f peers that are far slower than the next are not asked first, even while all others are
+    /// busy. In a small committee they would otherwise always have a part, and set the pace.
+    fn longest_fair_rest(&self, now: Uptime) -> Uptime {
+        let peers = (0..).map(ValidatorIndex).zip(&self.rested_at);
+        let peers = peers.filter(|(it, _)| *it != self.me && !self.shunned_until.contains_key(it));
+        let mut rests = Vec::from_iter(peers.map(|(_, at)| at.since(now)));
+        rests.sort_unstable();
+        let next = rests.into_iter().nth_back(self.most_faulty);
+        next.map_or(Uptime::NEVER, |rest| now + rest * 4 + MEMORY)
+    }
+
     fn ask(&mut self, now: Uptime, actions: &mut Vec<Action>) {
         self.wanted.retain(|_, want| now < want.until);
         self.shunned_until.retain(|_, until| now < *until);
-        let mut full_lanes = BTreeSet::new();
+        let (mut full_lanes, longest_fair_rest) = (BTreeSet::new(), self.longest_fair_rest(now));
         let mut due = self.wanted.iter_mut().filter(|(_, want)| want.ask_at <= now);
         while let Some((&part, want)) =
             if self.is_largests_turn { due.next_back() } else { due.next() }
@@ -169,7 +184,9 @@ impl PartFetcher {
                     self.owed.contains_key(&(peer, lane)) || self.checking.contains(&(peer, lane));
                 let is_useless =
                     self.shunned_until.contains_key(&peer) || want.lacking.contains(peer);
-                (!is_busy && !is_useless).then_some(now.max(self.rested_at[peer.as_usize()]))
+                let rested_at = self.rested_at[peer.as_usize()];
+                let is_slow = want.lacking.is_empty() && rested_at > longest_fair_rest;
+                (!is_busy && !is_useless && !is_slow).then_some(now.max(rested_at))
             };
             match self.picker.pick(now, is_free) {
                 Some(peer) => {
@@ -291,15 +308,16 @@ mod tests {
     /// One late part holds up the window, so liars who take turns could keep it shut all the time.
     #[test]
     fn w10_liars_that_stall_in_turn_leave_a_refill_most_of_its_speed() {
-        let fetched = |delay_trips: u32| {
-            let mut fetcher = PartFetcher::new(&TestNetwork::new(100).committee, ValidatorIndex(0));
+        let fetched = |size: u16, delay_trips: u32| {
+            let mut fetcher =
+                PartFetcher::new(&TestNetwork::new(size.into()).committee, ValidatorIndex(0));
             let (mut window, mut late, mut actions) = (BTreeSet::new(), None, Vec::new());
             let mut end = 0;
             let part = |number| Part { offset: number << 20, ..part(0) };
             for trip in 0..3_000 {
                 let now = START_UPTIME + Duration::from_millis(100) * trip;
                 let mut owed = Vec::from_iter(fetcher.owed.iter().map(|(lane, it)| (lane.0, it.0)));
-                let of_a_liar = owed.iter().filter(|it| it.0.0 <= 33).min_by_key(|it| it.1);
+                let of_a_liar = owed.iter().filter(|it| it.0.0 <= size / 3).min_by_key(|it| it.1);
                 late = late.or(of_a_liar.map(|&it| (it, trip + delay_trips - 1)));
                 late.take_if(|(_, due)| *due == trip);
                 owed.retain(|it| late.is_none_or(|(late, _)| late != *it));
@@ -308,15 +326,19 @@ mod tests {
                     fetcher.on_checked(now, peer, (part, true), &mut actions);
                     window.remove(&(part.offset >> 20));
                 }
-                let next_end = window.first().unwrap_or(&end) + 16;
+                let next_end = window.first().unwrap_or(&end) + if size == 4 { 56 } else { 16 };
                 window.extend(std::mem::replace(&mut end, next_end)..next_end);
                 window.iter().for_each(|&it| fetcher.on_missing(now, part(it), &mut actions));
                 actions.clear();
             }
             end
         };
-        let [prompt, slow, slowest] = [1, 7, 14].map(fetched);
-        assert!(slow.min(slowest) > prompt * 3 / 4, "{slow} and {slowest} of {prompt}");
+        for size in [4, 100] {
+            let [prompt, slow, slowest] = [1, 7, 14].map(|trips| fetched(size, trips));
+            // Among four, a third of the lanes are the liar's own.
+            let least = if size == 4 { prompt * 3 / 5 } else { prompt * 3 / 4 };
+            assert!(slow.min(slowest) > least, "{slow} and {slowest} of {prompt}");
+        }
     }
 
     #[test]

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use tidewater_history::{Excerpt, Part};
 use tidewater_protocol::{Committee, Uptime, ValidatorIndex, codec};
 
+use super::allowance::{Allowance, Drawn};
 use super::{HistoryMessage, HistoryReply, HistoryRequest, lane_count};
 use crate::request_limiter::RequestLimiter;
 use crate::{Action, Read};
@@ -20,10 +21,11 @@ pub(crate) struct Server {
     lanes: Vec<RequestLimiter<Part>>,
     /// When each lane's read began. The pause counts from then, so a distant archive lowers no rate.
     reading_since: BTreeMap<(ValidatorIndex, usize), Uptime>,
+    pub allowance: Allowance,
 }
 
 impl Server {
-    pub fn new(committee: &Committee) -> Self {
+    pub fn new(committee: &Committee, drawn: Drawn) -> Self {
         let rate = TOTAL_BYTES_PER_S / committee.size() as f64;
         let count = lane_count(committee);
         let lanes = (0..count).map(|_| RequestLimiter::with_rate(rate / count as f64)).collect();
@@ -31,6 +33,7 @@ impl Server {
             limiter: RequestLimiter::with_rate(rate / count as f64),
             lanes,
             reading_since: BTreeMap::new(),
+            allowance: Allowance::new(committee, rate, drawn),
         }
     }
 
@@ -64,8 +67,17 @@ impl Server {
     ) {
         let lane = part.lane() % self.lanes.len();
         if let Some(part) = self.lanes[lane].enter(peer, part) {
-            self.reading_since.insert((peer, lane), now);
+            self.read(now, peer, part, actions);
+        }
+    }
+
+    /// A refusal is paced like any answer, and has the peer ask another at once.
+    fn read(&mut self, now: Uptime, peer: ValidatorIndex, part: Part, actions: &mut Vec<Action>) {
+        if self.allowance.allows(now, peer, part.size_bytes.into()) {
+            self.reading_since.insert((peer, part.lane() % self.lanes.len()), now);
             actions.push(Action::Read(Read::Part { peer, part }));
+        } else {
+            self.on_part_loaded(now, peer, (part, None), actions);
         }
     }
 
@@ -79,14 +91,14 @@ impl Server {
         let lane = part.lane() % self.lanes.len();
         let began = self.reading_since.remove(&(peer, lane)).unwrap_or(now);
         self.lanes[lane].leave(began, peer, codec::encoded_size(&excerpt));
+        excerpt.iter().for_each(|it| self.allowance.spend(now, peer, it.0.len() as u64));
         actions.push(Action::send_to(peer, HistoryMessage::Part(part, excerpt)));
     }
 
     pub fn tick(&mut self, now: Uptime, actions: &mut Vec<Action>) {
-        for (lane, limiter) in self.lanes.iter_mut().enumerate() {
-            while let Some((peer, part)) = limiter.next_due(now) {
-                self.reading_since.insert((peer, lane), now);
-                actions.push(Action::Read(Read::Part { peer, part }));
+        for lane in 0..self.lanes.len() {
+            while let Some((peer, part)) = self.lanes[lane].next_due(now) {
+                self.read(now, peer, part, actions);
             }
         }
         while let Some((peer, request)) = self.limiter.next_due(now) {
@@ -96,5 +108,55 @@ impl Server {
 
     pub fn next_wake(&self) -> Uptime {
         self.lanes.iter().map(RequestLimiter::next_wake).fold(self.limiter.next_wake(), Ord::min)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+    use std::time::Duration;
+
+    use tidewater_history::{FileId, FileKind};
+    use tidewater_testkit::TestNetwork;
+
+    use super::*;
+
+    /// How many MiB a second these peers get together, if they never stop asking.
+    fn draw(server: &mut Server, peers: Range<u16>, seconds: Range<u64>) -> u64 {
+        let (kind, (number, hash)) = (FileKind::Chunk, Default::default());
+        let part = Part::of(FileId { kind, number, hash, size_bytes: 1 << 20 }, 0, 1 << 20);
+        let mut count = 0;
+        for time_ms in (seconds.start * 1_000..seconds.end * 1_000).step_by(200) {
+            let now = Uptime(0) + Duration::from_millis(time_ms);
+            server.tick(now, &mut Vec::new());
+            for peer in peers.clone().map(ValidatorIndex) {
+                let mut actions = Vec::new();
+                server.on_part_wanted(now, peer, part, &mut actions);
+                if matches!(actions[..], [Action::Read(_)]) {
+                    let excerpt = Some(Excerpt(vec![0; 1 << 20]));
+                    server.on_part_loaded(now, peer, (part, excerpt), &mut actions);
+                    count += 1;
+                }
+            }
+        }
+        count / (seconds.end - seconds.start)
+    }
+
+    #[test]
+    fn c4_liars_soon_draw_little_even_after_a_handover_and_a_joiner_among_them_is_not_slowed() {
+        let committee = TestNetwork::new(100).committee;
+        let mut server = Server::new(&committee, Drawn::new());
+        assert_eq!(draw(&mut server, 0..33, 0..600), 33 * 5);
+        draw(&mut server, 0..33, 600..900);
+        assert_eq!(draw(&mut server, 0..33, 900..1_200), 11);
+
+        let mut server = Server::new(&committee, server.allowance.drawn(&committee));
+        assert_eq!(draw(&mut server, 0..34, 1_200..1_800), 11 + 5);
+    }
+
+    #[test]
+    fn c4_two_peers_refill_at_their_full_rate_for_ever() {
+        let mut server = Server::new(&TestNetwork::new(100).committee, Drawn::new());
+        assert_eq!(draw(&mut server, 0..2, 0..3_600), 2 * 5);
     }
 }

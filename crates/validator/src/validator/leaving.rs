@@ -80,6 +80,7 @@ impl Validator {
             vitals: self.vitals.clone(),
             refill_blocks: self.wholeness.refill_blocks(),
             turn: self.wholeness.turn.clone(),
+            drawn: self.history_server.allowance.drawn(&self.committee),
             least_lag: self.joiner.least_lag,
             deposed_at: self.ordering.iter().flat_map(|it| it.deposed_at()).collect(),
             incumbent: self.incumbent(),
