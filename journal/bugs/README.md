@@ -256,8 +256,8 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [storage-70: a gap below a snapshot that loaded again was forgotten](storage-70-a-gap-below-a-snapshot-that-loads-again.md)
 - [storage-71: a check that waited for a snapshot could never end](storage-71-a-check-that-waits-for-a-snapshot.md)
 - [storage-72: a check waits for batches, which wait for the check (open)](storage-72-a-check-that-waits-for-batches.md)
-- [storage-80: a chunk that is lost everywhere is not made again (open)](storage-80-a-chunk-lost-everywhere.md)
-- [storage-81: a wipe of all just after a handover halts the network (open)](storage-81-all-wiped-after-a-handover.md)
+- [storage-80: a chunk that is lost everywhere was not made again](storage-80-a-chunk-lost-everywhere.md)
+- [storage-81: a wipe of all just after a handover halted the network](storage-81-all-wiped-after-a-handover.md)
 
 ## Clocks and outages
 

@@ -72,7 +72,8 @@ pub enum NodeError {
     /// [`accept_loss`](crate::accept_loss) would revive an epoch that has ended.
     #[error(
         "the data folder is in epoch {0}, but this validator has signed in a later one. Set \
-         trusted_handovers to a file that holds every handover"
+         trusted_handovers to a file that holds every handover. If no member has the blocks that \
+         lead there, see `A lost handover` in the archive's guide"
     )]
     EndedEpoch(Epoch),
     /// [`accept_loss`](crate::accept_loss) lacks the consent of the signer's operator.

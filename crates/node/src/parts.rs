@@ -100,6 +100,10 @@ impl Parts {
         if seat.committee.configuration().is_former() {
             return;
         }
+        // Until then, a loss of all data folders would take a member back to the epoch before (A5).
+        if seat.is_member() && self.archiving.archiver.archived_epoch() < seat.committee.epoch() {
+            return;
+        }
         // A chain that the mark does not vouch for may be forged.
         if !self.signer.standing().contact.anchor().is_some_and(|it| it.is_in(&seat.epochs)) {
             return;

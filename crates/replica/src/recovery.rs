@@ -15,6 +15,7 @@ use tidewater_validator::Restored;
 
 use crate::checkpoint::{self, Checkpoints, LoadError, State};
 use crate::doubts::Doubts;
+use crate::repair::{reads_back, way_to_remake};
 use crate::restoring::{restore, take_votes};
 use crate::shared::{Shared, unless_fatal};
 use crate::uncut::Uncut;
@@ -68,9 +69,7 @@ impl Replica {
         let longest = longest_replay_bytes
             .filter(|_| epochs.newest().size() > 1 && !Doubts::must_replay(&store));
         let prefers_peers = |from| longest.is_some_and(|it| replay::is_long(&history, from, it));
-        let load = || -> Result<_, Error> {
-            let (checkpoints, state) =
-                newest_state(&store, &history, epochs.newest(), &prefers_peers)?;
+        let begin = |(checkpoints, state): (_, Option<State>)| -> Result<_, Error> {
             let genesis = || Ok(State::at_genesis(opening.ledger(&founders)?));
             let State { ledger, tail, recent, anchor, own_past, files } =
                 state.map_or_else(genesis, Ok::<_, Error>)?;
@@ -82,6 +81,18 @@ impl Replica {
             let cutter = Cutter::new(shared.clone(), tail, recent, files);
             Ok((shared, executor, cutter, anchor))
         };
+        let load = || begin(newest_state(&store, &history, epochs.newest(), &prefers_peers)?);
+        for id in Doubts::load(&store, &history).lost() {
+            let checkpoints = Checkpoints::read(&store)?;
+            let way = way_to_remake(&store, &history, &checkpoints, id);
+            let Some((cut, start)) = way.filter(|_| !reads_back(&history, id)) else { continue };
+            let load =
+                |it: Arc<_>| checkpoint::load(&history, store.options(), &it, epochs.newest());
+            if let Ok(state) = checkpoints.at(start).map(load).transpose() {
+                let (shared, mut executor, mut cutter, _) = begin((checkpoints, state))?;
+                replay::run(&shared, &mut executor, &mut cutter, cut.last_height)?;
+            }
+        }
         let (mut shared, mut executor, mut cutter, mut anchor) = load()?;
         if let Some(anchor) = &anchor {
             unless_fatal(store_if_lacking(&store, anchor))?;
@@ -103,22 +114,10 @@ impl Replica {
             }
         }
 
-        let (head, recent) = (shared.head(), cutter.recent());
-        let Uncommitted { headers: unexecuted_batches, is_complete } =
-            unless_fatal(store.uncommitted_batches(recent, head.timestamp))?.unwrap_or_default();
-        let commit = anchor.map(|Commit { blocks, proof }| {
-            let later = blocks.into_iter().filter(|block| block.height() > head.height);
-            Verified::assume(Commit {
-                blocks: recent.iter().cloned().chain(later).collect(),
-                proof,
-            })
-        });
-        let restored = restore(&shared, commit)?;
+        let restored = restored_at(&shared, &cutter, anchor)?;
         Ok(Self {
             restored: Restored {
                 voting_records,
-                unexecuted_batches,
-                is_partial: restored.is_partial || !is_complete,
                 // Our own checkpoints are never ahead of our table.
                 has_just_joined: history.table().count() > known_cuts,
                 ..restored
@@ -131,6 +130,22 @@ impl Replica {
             keeper: Keeper::new(shared, unreplayed),
         })
     }
+}
+
+fn restored_at(
+    shared: &Shared,
+    cutter: &Cutter,
+    anchor: Option<Commit>,
+) -> Result<Restored, Error> {
+    let (head, recent) = (shared.head(), cutter.recent());
+    let Uncommitted { headers: unexecuted_batches, is_complete } =
+        unless_fatal(shared.store.uncommitted_batches(recent, head.timestamp))?.unwrap_or_default();
+    let commit = anchor.map(|Commit { blocks, proof }| {
+        let later = blocks.into_iter().filter(|block| block.height() > head.height);
+        Verified::assume(Commit { blocks: recent.iter().cloned().chain(later).collect(), proof })
+    });
+    let restored = restore(shared, commit)?;
+    Ok(Restored { unexecuted_batches, is_partial: restored.is_partial || !is_complete, ..restored })
 }
 
 fn share(

@@ -45,7 +45,11 @@ pub(crate) fn run(
         let cut = shared.found(shared.history.table().by_height(height));
         if let Some(cut) = cut.filter(|cut| cut.first_height == height) {
             fetched.into_iter().try_for_each(|id| shared.history.shelf().remove(id))?;
-            fetched = fetch(&shared.history, FileId::chunk(&cut))?;
+            let is_in_log = [height, cut.last_height].map(|it| shared.is_in_log(it).ok());
+            fetched = match is_in_log {
+                [Some(true), Some(true)] => None,
+                _ => fetch(&shared.history, FileId::chunk(&cut))?,
+            };
         }
         let execution = shared.block(height).ok().map(|block| executor.execute(block));
         let is_done = matches!(execution.transpose()?, Some(Some(Execution::Done(_))));

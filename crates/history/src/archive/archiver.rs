@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_protocol::{CutNumber, Epoch};
+use tidewater_protocol::{CertifiedSeal, CutNumber, Epoch, Height};
 use tidewater_storage::{Error, Store};
 
 use super::copying::{Copier, Failure};
@@ -47,7 +47,8 @@ enum Task {
     /// All groups below this one.
     OldTables(u64),
     Seal,
-    Ending,
+    /// It was planned when the write log reached this epoch.
+    Ending(Epoch),
     Chunk(FileId),
     Checkpoint,
     Delete(FileId),
@@ -83,6 +84,8 @@ struct Plan {
     chunks: BTreeSet<FileId>,
     epoch: Epoch,
     groups: u64,
+    /// The newest epoch whose handover is known to be in the archive.
+    archived_epoch: Epoch,
     /// It starts from the ledger's hour, so that restarts do not begin the table's turns anew.
     reviews: u64,
     /// What the listings since then have shown.
@@ -115,7 +118,7 @@ impl Archiver {
     /// block and the last vote (A1). Step it while it [is behind](Self::is_behind).
     pub fn for_a_stop(archive: Arc<Archive>, history: Arc<History>, store: Store) -> Self {
         let archiver = Self { is_stopping: true, ..Self::new(archive, history, store, u64::MAX) };
-        archiver.plan.lock().add(Task::Ending);
+        archiver.plan.lock().add(Task::Ending(archiver.copier.store.epoch()));
         archiver
     }
 
@@ -126,6 +129,7 @@ impl Archiver {
         let mut plan = self.plan.lock();
         plan.tasks.remove(&task);
         match (&outcome, task) {
+            (Ok(_), Task::Handover(epoch)) => plan.archived_epoch = plan.archived_epoch.max(epoch),
             (Ok(_), _) => {}
             (Err(Failure::Unreadable(_)), Task::Delete(id)) => {
                 // What else was stored at that time may be gone too, as under a mount point.
@@ -155,6 +159,11 @@ impl Archiver {
             || plan.tasks.keys().any(|task| task.is_needed())
     }
 
+    /// The newest epoch that a rebuild is known to reach.
+    pub fn archived_epoch(&self) -> Epoch {
+        self.plan.lock().archived_epoch
+    }
+
     /// Tasks that have never failed come first, and the others take turns.
     fn claim(&self, now: Duration) -> Result<Option<Task>, Error> {
         let mut plan = self.plan.lock();
@@ -176,10 +185,6 @@ impl Archiver {
         if now >= plan.review_at {
             plan.review(now);
         }
-        (plan.epoch.0 + 1..=store.epoch().0).for_each(|epoch| {
-            plan.add(Task::Handover(Epoch(epoch)));
-            plan.epoch = Epoch(epoch);
-        });
         // Before the chunks, so that none that it covers is missed.
         let known = plan.seal.as_ref().map(|it| it.0);
         let seal = store.newest_seal().filter(|it| Some(it.statement.seal.cut) > known);
@@ -204,14 +209,35 @@ impl Archiver {
         }
         if now >= *plan.advanced_at.get_or_insert(now) + LONGEST_WAIT {
             plan.advanced_at = Some(now);
-            plan.add(Task::Ending);
+            plan.add(Task::Ending(plan.epoch));
         }
         if let Some(seal) = seal.filter(|_| !plan.tasks.contains_key(&Task::Seal)) {
             plan.seal = Some((seal.statement.seal.cut, seal_items(store, history.table(), seal)?));
             plan.advanced_at = Some(now);
             plan.add(Task::Seal);
         }
+        if plan.epoch < store.epoch() {
+            self.survey_handovers(plan);
+        }
         Ok(())
+    }
+
+    /// A5: a rebuild could not go on from a handover without the blocks that lead to it.
+    fn survey_handovers(&self, plan: &mut Plan) {
+        let Copier { history, store, .. } = &self.copier;
+        let chunked = history.table().newest().map_or(Height(0), |cut| cut.last_height);
+        for handover in store.handovers().iter().skip(plan.epoch.0 as usize) {
+            let last = handover.statement.last.height;
+            let is_in_ending = |height| self.is_stopping && store.holds_block(Height(height));
+            if !(chunked.next().0..=last.0).all(is_in_ending) {
+                break;
+            }
+            if plan.sealed().map(|it| it.statement.seal.height) < Some(last) && !self.is_stopping {
+                plan.add(Task::Ending(handover.statement.epoch));
+            }
+            plan.epoch = handover.statement.epoch;
+            plan.add(Task::Handover(plan.epoch));
+        }
     }
 
     fn survey_chunks(&self, plan: &mut Plan) -> Result<(), Error> {
@@ -269,7 +295,7 @@ impl Archiver {
                 let number = self.plan.lock().checkpoint.expect("it came with its task");
                 history.table().get(number)?.iter().try_for_each(|cut| copier.checkpoint(cut))?;
             }
-            Task::Ending => copier.ending(self.is_stopping)?,
+            Task::Ending(_) => copier.ending(self.is_stopping)?,
         }
         Ok(Work::Other)
     }
@@ -313,15 +339,22 @@ impl Plan {
         [Task::Chunk(id), Task::OldChunk(id)].iter().any(|task| self.tasks.contains_key(task))
     }
 
-    /// A seal is written after all that a rebuild from it needs.
+    fn sealed(&self) -> Option<&CertifiedSeal> {
+        if let Item::Seal(seal) = self.seal.as_ref()?.1.first()? { Some(seal) } else { None }
+    }
+
+    /// A seal or a handover is written after all that a rebuild from it needs.
     fn allows(&self, task: Task) -> bool {
-        let comes_first = |it: &Task| match it {
-            Task::Handover(_) | Task::Table(_) | Task::OldTables(_) => true,
-            Task::Chunk(id) => self.seal.as_ref().is_some_and(|seal| id.number <= seal.0),
+        let is_under_seal = |epoch| self.sealed().is_some_and(|it| epoch <= it.statement.epoch);
+        let comes_first = |it: &Task| match (*it, task) {
+            (Task::Table(_) | Task::OldTables(_), _) => true,
+            (Task::Chunk(id), _) => self.seal.as_ref().is_some_and(|seal| id.number <= seal.0),
+            (Task::Handover(epoch), Task::Seal) => is_under_seal(epoch),
+            (Task::Seal | Task::Ending(_), Task::Handover(epoch)) => !is_under_seal(epoch),
             _ => false,
         };
         match task {
-            Task::Seal => !self.tasks.keys().any(comes_first),
+            Task::Seal | Task::Handover(_) => !self.tasks.keys().any(comes_first),
             Task::Delete(id) => !self.is_copying(id),
             _ => true,
         }

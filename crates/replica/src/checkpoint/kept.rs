@@ -11,7 +11,7 @@ use tidewater_storage::{Error, Store};
 
 use super::Files;
 use crate::doubts::Cause;
-use crate::repair::reads_back;
+use crate::repair::{reads_back, way_to_remake};
 use crate::shared::{Shared, unless_fatal};
 
 /// While there is room, a checkpoint stays for this long in block time. A joiner needs a few seconds
@@ -151,12 +151,17 @@ impl Shared {
         let Self { store, history, checkpoints, .. } = self;
         let (is_short, next_cut) = (store.is_short_of_space(), self.uncut.read().next_cut);
         if let Some(first) = self.first_checkpoint_to_keep(is_full, is_short)? {
+            let mut doubted = self.doubts.files().into_iter().filter(|_| !is_short);
+            let to_remake_from = doubted
+                .find_map(|id| way_to_remake(store, history, checkpoints, id))
+                .map(|way| way.1);
+            let stays = |height: Height| height >= first || Some(height) == to_remake_from;
             let _changing = checkpoints.changing.lock();
-            for height in store.checkpoints()?.into_iter().filter(|&height| height < first) {
+            for height in store.checkpoints()?.into_iter().filter(|&height| !stays(height)) {
                 store.remove_checkpoint(height)?;
             }
             let mut state = checkpoints.state.lock();
-            state.saved.retain(|&height, _| height >= first);
+            state.saved.retain(|&height, _| stays(height));
             state.name_files();
         }
 

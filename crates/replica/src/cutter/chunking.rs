@@ -73,7 +73,14 @@ impl Chunking {
 
     /// After an error that is not fatal, the next step goes on from the same place.
     pub fn step(&mut self, shared: &Shared) -> Result<Step<Cut>, Error> {
-        if let Some(known) = shared.found(shared.history.table().get(self.number)) {
+        let is_to_remake = |id: FileId| {
+            shared.doubts.lost().contains(&id)
+                && (self.draft.is_some()
+                    || shared.store.require_room_for_bulk(id.size_bytes).is_ok())
+                && !shared.store.is_full()
+        };
+        let known = shared.found(shared.history.table().get(self.number));
+        if let Some(known) = known.filter(|it| !is_to_remake(FileId::chunk(it))) {
             return self.compare_with(known, &shared.uncut.read());
         }
         while self.unwritten.is_empty()

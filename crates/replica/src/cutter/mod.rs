@@ -2,7 +2,7 @@
 //!
 //! None is skipped. A full disk or a lost batch makes the cutter wait where it is, and after a
 //! restart execution brings the same cut due again. A cut that the table has already is only
-//! compared.
+//! compared, unless its chunk is lost.
 
 mod chunker;
 mod chunking;

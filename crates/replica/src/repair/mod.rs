@@ -7,6 +7,7 @@
 mod check;
 mod download;
 mod recent;
+mod remake;
 mod review;
 mod room;
 mod scrub;
@@ -23,6 +24,8 @@ pub(crate) use self::check::reads_back;
 use self::check::{Depth, Verdict, check, home_of};
 use self::download::{Download, Progress};
 pub(crate) use self::recent::RecentBlocks;
+use self::remake::Remaker;
+pub(crate) use self::remake::way_to_remake;
 use self::review::Reviewer;
 use self::room::Room;
 pub use self::scrub::Scrubber;
@@ -54,12 +57,14 @@ pub struct Repairer {
     delivered: (usize, Duration),
     room: Room,
     target: Target,
+    remaker: Remaker,
 }
 
 impl Repairer {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
         let (reviewer, downloads, retry_at, delivered, room, target) = Default::default();
-        Self { shared, reviewer, downloads, retry_at, delivered, room, target }
+        let remaker = Remaker::new(&shared);
+        Self { shared, reviewer, downloads, retry_at, delivered, room, target, remaker }
     }
 
     /// Does one step. Call it about ten times a second, and again at once while it returns `true`.
@@ -147,7 +152,13 @@ impl Repairer {
             let id = self.downloads[index].file();
             let is_state = id.kind == FileKind::State;
             let (spare_parts, download) = (self.spare_parts(is_state), &mut self.downloads[index]);
-            match unless_fatal(download.step(history, spare_parts, now))? {
+            let progress = unless_fatal(download.step(history, spare_parts, now))?;
+            match progress {
+                Some(Progress::Idle(_)) => self.remaker.on_idle(&self.shared, id, now)?,
+                Some(Progress::Done) => self.remaker.on_progress(),
+                _ => {}
+            }
+            match progress {
                 Some(Progress::Done) if reads_back(history, id) => {
                     history.archive().iter().filter(|_| !is_state).for_each(|it| it.doubt(id));
                     doubts.dispel(id);

@@ -14,7 +14,7 @@ use tidewater_protocol::{
 };
 use tidewater_replica::{Entry, Error, Replica, UnprovenEntry};
 use tidewater_storage::{Disk, Identity, Options, Store};
-use tidewater_testkit::{TestNetwork, expect_failure};
+use tidewater_testkit::TestNetwork;
 use tidewater_validator::{Carryover, Missing, VotingRecord, Write};
 
 use crate::history::{BLOCKS, History};
@@ -444,20 +444,36 @@ fn a3_a_stop_between_a_handover_and_its_seal_leaves_every_block_and_batch_to_any
 /// No mark goes back to an ended epoch (S7), so the network can only go on from its last block.
 #[test]
 fn a3_a_crash_between_a_handover_and_its_seal_leaves_an_archive_that_reaches_the_handover() {
-    expect_failure("storage-81", "the archive ends before the handover", || {
-        let history = history();
-        let mut rig = Rig::archiving(&history, Arc::default());
-        rig.run_sealed_to(LAST.0 - 1);
-        let (mut rig, handover) = execute_the_last(rig);
-        (0..3).for_each(|_| rig.tend());
-        enter(&mut rig, &handover);
-        (0..3).for_each(|_| rig.tend());
+    let history = history();
+    let mut rig = Rig::archiving(&history, Arc::default());
+    rig.run_sealed_to(LAST.0 - 1);
+    let (mut rig, handover) = execute_the_last(rig);
+    (0..3).for_each(|_| rig.tend());
+    enter(&mut rig, &handover);
+    (0..3).for_each(|_| rig.tend());
 
+    let (store, sealed) = rebuilt(&rig, None);
+    assert!(store.root_height() == LAST && sealed > Height(0));
+    let is_reached = (sealed.0 + 1..=LAST.0).all(|it| store.holds_block(Height(it)));
+    assert!(is_reached, "the archive ends before the handover");
+}
+
+#[test]
+fn a5_no_step_of_the_archiver_leaves_a_handover_without_its_blocks() {
+    let history = history();
+    let mut rig = Rig::archiving(&history, Arc::default());
+    rig.run_to(LAST.0 - 1);
+    rig.seal();
+    let (mut rig, handover) = execute_the_last(rig);
+    enter(&mut rig, &handover);
+    let has_handover = |second| {
+        rig.archiver.as_ref().unwrap().step(Duration::from_secs(second)).unwrap();
+        rig.keep();
         let (store, sealed) = rebuilt(&rig, None);
-        assert!(store.root_height() == LAST && sealed > Height(0));
-        let is_reached = (sealed.0 + 1..=LAST.0).all(|it| store.holds_block(Height(it)));
-        assert!(is_reached, "the archive ends before the handover");
-    });
+        assert!((sealed.0 + 1..=store.root_height().0).all(|it| store.holds_block(Height(it))));
+        store.root_height() == LAST
+    };
+    assert!((0..50).any(has_handover));
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::{Batch, Height, ValidatorIndex};
 use tidewater_storage::{Disk, Options};
-use tidewater_testkit::{START, expect_failure};
+use tidewater_testkit::START;
 use tidewater_validator::{Loaded, Read, Write};
 
 use crate::history::{BLOCKS, History};
@@ -62,16 +62,40 @@ fn without_its_first_chunk(history: &History) -> Rig<'_> {
 
 #[test]
 fn w10_a_chunk_that_everyone_has_lost_is_made_again_from_the_log() {
-    expect_failure("storage-80", "its history is unreadable: Behind", || {
-        let history = History::new();
-        let [mut rig, peer] = [(); 2].map(|()| without_its_first_chunk(&history));
-        (0..90).for_each(|_| _ = rig.supply(&peer));
-        for block in &history.blocks[..rig.cuts()[0].last_height.0 as usize] {
-            assert!(rig.store.holds_block(block.height()));
-            assert!(history.batches_of(block).iter().all(|it| rig.store.holds_batch(it.digest())));
-        }
-        rig.reader().results_at(Height(1)).expect("its history is unreadable");
-    });
+    let history = History::new();
+    let [mut rig, peer] = [(); 2].map(|()| without_its_first_chunk(&history));
+    (0..90).for_each(|_| _ = rig.supply(&peer));
+    assert!(rig.is_restartable);
+    let mut rig = rig.after_power_loss(0);
+    for block in &history.blocks[..rig.cuts()[0].last_height.0 as usize] {
+        assert!(rig.store.holds_block(block.height()));
+        assert!(history.batches_of(block).iter().all(|it| rig.store.holds_batch(it.digest())));
+    }
+    rig.reader().results_at(Height(1)).expect("its history is unreadable");
+    rig.mend(&peer);
+    assert!(!rig.is_restartable);
+    rig.assert_stands_alone();
+}
+
+#[test]
+fn w17_the_checkpoint_before_a_lost_chunk_stays_until_that_is_made_again() {
+    let history = History::new();
+    let (mut rig, nobody) = (Rig::archiving(&history, Arc::default()), Rig::at(&history, 0));
+    let peer = Rig::at(&history, BLOCKS);
+    let last = peer.cuts()[3].last_height;
+    rig.run_sealed_to(last.0 - 1);
+    assert!(rig.store_block(last) && first_block(&rig) > Height(1));
+    rig.execute_and_certify(last);
+    while rig.replica.cutter.step().unwrap() {}
+    rig.disk.remove(&rig.chunk_name(3)).unwrap();
+    rig.run_sealed_to(BLOCKS);
+    (0..90).for_each(|_| _ = rig.supply(&nobody));
+    assert!(rig.is_restartable && rig.older_checkpoint() > last);
+
+    let mut rig = rig.after_power_loss(0);
+    rig.mend(&nobody);
+    assert_eq!(rig.cuts(), peer.cuts());
+    rig.assert_stands_alone();
 }
 
 #[test]

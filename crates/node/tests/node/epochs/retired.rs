@@ -6,6 +6,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
 
+use tidewater_node::{NodeConfig, NodeError, accept_loss};
 use tidewater_protocol::{Epoch, Handover, Tally, ValidatorKey, codec};
 use tidewater_testkit::TestNetwork;
 
@@ -13,6 +14,7 @@ use super::operators::{Operators, Payers};
 use super::{assert_votes, other_skew};
 use crate::forgetting::BEHIND_MARK;
 use crate::harness::wait_until;
+use crate::rebuilding::stop_and_wipe_all;
 
 /// Every 32 bytes that a file under `folder` spells in hexadecimal, as key files do.
 fn gather_seeds(folder: &Path, seeds: &mut BTreeSet<[u8; 32]>, files: &mut Vec<Vec<u8>>) {
@@ -71,6 +73,42 @@ fn all_files_of_retired_machines_hold_no_key_to_forge_a_receipt_or_a_handover() 
         operators.testnet.wait_for_readiness(node, "ready");
         operators.read_back(node, 4, &paid);
     }
+}
+
+#[test]
+fn a5_a_network_that_loses_every_folder_and_a_handover_goes_on_from_the_epoch_before() {
+    let mut operators = Operators::found([1; 4]);
+    let testnet = &mut operators.testnet;
+    let archived = testnet.transfer();
+    let receipt = testnet.pay(0, &archived).unwrap();
+    stop_and_wipe_all(testnet);
+    (0..4).for_each(|node| operators.start(node, 1));
+    operators.testnet.start_the_rest();
+    let configs = operators.testnet.configs.clone();
+    let away = |config: &NodeConfig| format!("{}-away", config.archive.location);
+    configs.iter().for_each(|it| fs::rename(&it.archive.location, away(it)).unwrap());
+    // Without these two first keys, the founders would have no quorum.
+    for node in 1..=2 {
+        operators.change_keys(node);
+        operators.wait_for_epoch(node as u32);
+    }
+    Payers::start(&operators, 0).finish(&operators);
+
+    let testnet = &mut operators.testnet;
+    stop_and_wipe_all(testnet);
+    for (node, config) in configs.iter().enumerate() {
+        fs::rename(away(config), &config.archive.location).unwrap();
+        let accept = || accept_loss(config, testnet.genesis.hash());
+        assert!(matches!(accept(), Err(NodeError::EndedEpoch(Epoch(0)))) || node > 0);
+        fs::remove_file(testnet.mark_path(node)).unwrap();
+        accept().unwrap();
+    }
+    (0..4).for_each(|node| operators.start(node, 1));
+    operators.testnet.start_the_rest();
+    operators.amend(vec![other_skew(&operators)]);
+    operators.wait_for_epoch(1);
+    assert_votes(&mut operators, 1, 3, 1);
+    operators.read_back(1, 1, &[(archived, receipt)]);
 }
 
 #[test]

@@ -1,0 +1,78 @@
+//! Making a chunk again from the write log, when nobody has a copy (W17).
+//!
+//! That takes the state before its cut, and memory has no room for a second ledger. So the validator
+//! starts again, and executes that cut before it loads its newest checkpoint.
+
+use std::time::Duration;
+
+use tidewater_history::{FileId, History};
+use tidewater_protocol::{Cut, Digest, Height};
+use tidewater_storage::{Error, Store};
+
+use super::GIVE_WAY_AFTER;
+use crate::checkpoint::Checkpoints;
+use crate::doubts::Cause;
+use crate::shared::{Shared, unless_fatal};
+
+/// A start loads about so much state in [`GIVE_WAY_AFTER`], with time to spare.
+const STATE_BYTES_PER_TURN: u64 = 4 << 30;
+
+pub(super) struct Remaker {
+    /// What the start could not make.
+    tried: Vec<FileId>,
+    /// Since when files are being fetched, and none has been completed.
+    quiet_since: Option<Duration>,
+}
+
+impl Remaker {
+    pub fn new(shared: &Shared) -> Self {
+        Self { tried: shared.doubts.lost(), quiet_since: None }
+    }
+
+    pub fn on_progress(&mut self) {
+        self.quiet_since = None;
+    }
+
+    /// Has the validator start again, if that would bring this file and peers have had their time.
+    pub fn on_idle(&mut self, shared: &Shared, id: FileId, now: Duration) -> Result<(), Error> {
+        let quiet = now - *self.quiet_since.get_or_insert(now);
+        if quiet < GIVE_WAY_AFTER || self.tried.contains(&id) || quiet < patience(shared) {
+            return Ok(());
+        }
+        if way_to_remake(&shared.store, &shared.history, &shared.checkpoints, id).is_some() {
+            shared.doubts.raise(&shared.history, id, Cause::FailedCheck);
+            if unless_fatal(shared.doubts.save(&shared.store))?.is_some() {
+                tracing::warn!(file = id.name(), "starting again, to make a lost chunk");
+                self.tried.push(id);
+                *shared.restart_below.lock() = Height(u64::MAX);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Each member draws a turn, so that few start again at once. The first supplies the others.
+fn patience(shared: &Shared) -> Duration {
+    let lot = Digest::of("turn to remake", &shared.store.options().secret).0.as_chunks().0[0];
+    let turn = u32::from_le_bytes(lot) % shared.epochs.read().newest().size() as u32;
+    let newest = shared.checkpoints.up_to(Height(u64::MAX)).into_iter().next();
+    let state_bytes: u64 = newest.iter().flat_map(|it| it.files()).map(|it| it.size_bytes).sum();
+    GIVE_WAY_AFTER * (1 + turn * (1 + (state_bytes / STATE_BYTES_PER_TURN) as u32))
+}
+
+/// A chunk's cut, and the height of a state from which the write log leads through that cut.
+pub(crate) fn way_to_remake(
+    store: &Store,
+    history: &History,
+    checkpoints: &Checkpoints,
+    id: FileId,
+) -> Option<(Cut, Height)> {
+    let cut = history.table().get(id.number).ok()?.filter(|cut| FileId::chunk(cut) == id)?;
+    let start = checkpoints.up_to(cut.first_height - 1).first().map_or(Height(0), |it| it.height());
+    let is_in_log = |height| {
+        let block = store.block(Height(height)).ok().flatten();
+        block.is_some_and(|it| it.batches().iter().all(|it| store.holds_batch(it.digest())))
+    };
+    let mut heights = [cut.last_height.0].into_iter().chain(start.next().0..cut.last_height.0);
+    heights.all(is_in_log).then_some((cut, start))
+}
