@@ -12,6 +12,9 @@ const WINDOWS_1252: &str = "€\u{81}‚ƒ„…†‡ˆ‰Š‹Œ\u{8d}Ž\u{8f}
 const CZECH_AND_SLOVAK: &str = "ÉÍÓÔÚÝŠŽšž";
 
 impl Reference {
+    /// Why [`Self::from_text`] refuses a text, for people.
+    pub const FAULTS: &str = "it is empty, has a space at one end or a lost, misread or invisible character, or is not in NFC";
+
     /// From a UETR, an invoice number or any other text. `None` if the text is empty, or looks
     /// just like another: a second spelling of a reference would be paid again.
     pub fn from_text(text: &str) -> Option<Self> {

@@ -109,3 +109,8 @@ fn connector() {
 fn figures() {
     fuzz("figures", 2_000);
 }
+
+#[test]
+fn sheet() {
+    fuzz("sheet", 5_000);
+}

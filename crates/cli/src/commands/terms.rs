@@ -14,7 +14,6 @@ use crate::output;
 
 /// After this long without an answer, the user is told what is going on.
 const QUIET_WAIT: Duration = Duration::from_secs(3);
-pub const BAD_REFERENCE: &str = "it is empty, has a space at one end or a lost, misread or invisible character, or is not in NFC";
 
 #[derive(Args, Default)]
 pub struct OutboxFolder {
@@ -39,7 +38,7 @@ pub struct Terms {
     /// same command again after any doubt. Without the outbox that paid it, that holds for 35 days
     /// [default: a random one].
     #[arg(long, value_name = "TEXT")]
-    #[arg(value_parser = |text: &str| Reference::from_text(text).ok_or(BAD_REFERENCE))]
+    #[arg(value_parser = |text: &str| Reference::from_text(text).ok_or(Reference::FAULTS))]
     pub reference: Option<Reference>,
     #[command(flatten)]
     folder: OutboxFolder,

@@ -1,11 +1,7 @@
 //! `tidewater pay-file`. Nothing is paid until the whole file has been checked, and each reference is
 //! paid at most once, however often the command is killed and run again.
 
-mod dates;
-mod numbers;
 mod other_payments;
-mod respelling;
-mod sheet;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -22,16 +18,14 @@ use serde_json::json;
 use tidewater_client::Client;
 use tidewater_connector::{Payer, Payment, Status, Store};
 use tidewater_protocol::{Balance, Committee, Currency, Position, WalletId};
+use tidewater_sheet::{Layout, Row, report, respelling};
 
-use self::sheet::{Layout, Row};
 use crate::commands::terms::{self, OutboxFolder};
 use crate::connection::Connection;
 use crate::output::{Ending, Output};
 use crate::{files, wallet_file};
 
 const RESULTS_HEADER: &str = "row,reference,to,amount,currency,status,reason,id,position,time\n";
-/// The most faulty rows that an error lists.
-const FAULTS_SHOWN: usize = 20;
 
 #[derive(Args)]
 pub struct PayFile {
@@ -237,13 +231,4 @@ fn decimals(committee: &Committee, totals: BTreeMap<Currency, u64>) -> BTreeMap<
     rules
         .filter_map(|it| Some((it.currency, it.format_amount(*totals.get(&it.currency)?))))
         .collect()
-}
-
-/// Fails if there is a fault. Each comes with its row's number.
-fn report(faults: Vec<(usize, String)>) -> anyhow::Result<()> {
-    let shown = faults.iter().take(FAULTS_SHOWN).map(|(line, why)| format!("row {line}: {why}"));
-    let rest =
-        (faults.len() > FAULTS_SHOWN).then(|| format!("and {} more", faults.len() - FAULTS_SHOWN));
-    ensure!(faults.is_empty(), "{}", Vec::from_iter(shown.chain(rest)).join("\n"));
-    Ok(())
 }

@@ -8,9 +8,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_client::{Client, Outbox, Resolution};
 use tidewater_connector::{Payer, Spellings, Store, Unspelled};
 use tidewater_protocol::{Digest, Leg, Reference, Timestamp, TransferId, codec};
-
-use super::sheet::Row;
-use super::{report, respelling};
+use tidewater_sheet::{Row, report, respelling};
 
 /// Keeps their spellings for [`respelling::check`]. Of a reference of over 16 bytes the ledger has only
 /// a hash. Unless a file has shown its text, a row that could be a respelling of it is refused, or

@@ -12,6 +12,7 @@ mod grpc;
 mod orders;
 mod peer;
 pub(crate) mod proofs;
+mod sheet;
 mod signatures;
 mod signer;
 
@@ -27,7 +28,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 14] = [
+pub const TARGETS: [Target; 15] = [
     Target { name: "peer", examples: peer::examples, run: peer::run },
     Target { name: "proofs", examples: proofs::examples, run: proofs::run },
     Target { name: "signatures", examples: signatures::examples, run: signatures::run },
@@ -42,4 +43,5 @@ pub const TARGETS: [Target; 14] = [
     Target { name: "checkpoint", examples: checkpoint::examples, run: checkpoint::run },
     Target { name: "connector", examples: connector::examples, run: connector::run },
     Target { name: "figures", examples: figures::examples, run: figures::run },
+    Target { name: "sheet", examples: sheet::examples, run: sheet::run },
 ];

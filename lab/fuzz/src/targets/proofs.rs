@@ -108,7 +108,10 @@ pub fn run(input: &[u8]) -> bool {
             it.statement.check_limits(committee).is_ok() & it.check(committee).is_ok()
         }
         Proof::Statements(it) => {
-            it.sheets.len() == 1 && it.fit(committee) && it.check(committee).is_ok()
+            // A sheet that orders nothing claims nothing, so anybody can add one.
+            matches!(&it.sheets[..], [sheet] if !sheet.ordered.is_empty())
+                && it.fit(committee)
+                && it.check(committee).is_ok()
         }
         Proof::Seal(seal) => seal.check(committee).is_ok(),
         Proof::Handover(it) => Epochs::new(committee.clone()).extend(it).is_ok(),

@@ -12,12 +12,13 @@ use tidewater_protocol::{
 
 use super::numbers::{Amounts, Mark, are_digits};
 use super::{report, respelling};
-use crate::commands::terms::BAD_REFERENCE;
 
 /// The first three are required.
 const COLUMNS: [&str; 5] = ["to", "amount", "reference", "currency", "memo"];
 
-#[derive(Args)]
+/// How to read a file, as the command's options say.
+#[derive(Args, Default)]
+#[command(about = None, long_about = None)]
 pub struct Layout {
     /// The currency, if the file has no such column [default: USD].
     #[arg(long)]
@@ -30,12 +31,17 @@ pub struct Layout {
     ignore: Vec<String>,
 }
 
+/// One payment.
 pub struct Row {
+    /// The number of its first line, from 1.
     pub line: usize,
-    /// These two as the file has them.
+    /// The payee, as the file has it.
     pub to: String,
+    /// The reference, as the file has it.
     pub reference: String,
+    /// What it moves.
     pub leg: Leg,
+    /// What to give the payer.
     pub instruction: Instruction,
 }
 
@@ -47,6 +53,7 @@ struct Header {
 }
 
 impl Layout {
+    /// All the payments in the file, or else its faults.
     pub fn read(
         &self,
         bytes: &[u8],
@@ -135,7 +142,7 @@ impl Layout {
             .parse_amount(&amounts.read(amount)?)
             .with_context(|| format!("{amount} is not an amount of {currency}"))?;
         let reference = Reference::from_text(name)
-            .with_context(|| format!("{name:?} is no reference: {BAD_REFERENCE}"))?;
+            .with_context(|| format!("{name:?} is no reference: {}", Reference::FAULTS))?;
         ensure!(
             !respelling::is_rounded(name),
             "a spreadsheet has rounded the reference to {name}; format that column as text"
