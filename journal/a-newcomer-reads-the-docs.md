@@ -27,7 +27,7 @@ That was in epoch 0, with plain transfers. The case of an ended epoch was read f
 The coined words stay in the code, the metrics and the names of faults, so the glossary explains them. Renaming `door` would break dashboards, and a page that
 used other words than the code would be harder to follow into the source.
 
-[Ordering](../docs/ordering.md), [dissemination](../docs/dissemination.md) and [failover](../docs/failover.md) are exact, but dense. I needed the
+[Ordering](../docs/ordering.md), [dissemination](../docs/dissemination.md) and [failover](../sdk/README.md#failover-and-backpressure) are exact, but dense. I needed the
 architecture's picture before I could read them. A bank does not need them to pay or to run a validator.
 
 ## A second newcomer

@@ -3,7 +3,7 @@
 **Problem.** A Rust pipeline took 128,000 transfers whatever the validators said, so in an overload they expired in the client. Java and Python had bounded queues, but each group of transfers
 met "busy" alone: it went through every validator at once, and the next group did the same. The Rust client also guessed a validator's room from genesis, and had 96 tuning numbers.
 
-**Decision.** [Failover](../docs/failover.md) has the rules. Validators now say "busy" at once and forward for large banks, so the meter, `sheddable`, the preference for near validators and the careful growth of windows went.
+**Decision.** [Failover](../sdk/README.md#failover-and-backpressure) has the rules. Validators now say "busy" at once and forward for large banks, so the meter, `sheddable`, the preference for near validators and the careful growth of windows went.
 The caller waits while 4,096 transfers have found no room, or the backlog has lasted a second: at 50 a second, 4,096 would outlast every deadline. Java and Python remember "busy" for the whole client, and pay for each repeated call from one budget.
 
 ## What each change did

@@ -3,7 +3,7 @@
 **Problem.** Only the outbox's folder knew what was paid. We restored it from a backup, and then used a copy of genesis in another folder. `INV-42` was paid three times, without a warning.
 
 **Decision.** The ledger is asked in two ways. An outbox reads its wallets' proven statements before it signs, which covers the past. The ledger keeps each paid reference for 90 s, which covers
-what was paid since that reading (E22). [Formats](../docs/formats.md#the-outbox) has the rules.
+what was paid since that reading (E22). [Formats](../sdk/README.md#the-outbox) has the rules.
 
 ## Options
 

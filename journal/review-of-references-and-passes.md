@@ -15,7 +15,7 @@ The review read the code of [references](references-pay-once.md), [passes](passe
 | `send --reference` took 178 to 249 ms in a loop. It verified a page of 100 receipts to find the one that was new. | It asks for as many as the counts differ by. Runs of 50 took 162, 85 and 76 ms each, against 73 and 64 ms without a reference. The first includes a first reading of 2,000 credits. |
 | The room for claims made a validator refuse a `memory_mib` that was enough before. | It starts without that room, and logs what it needs. Its bound can then be passed, but only if claiming payments come near the rate caps. |
 | Without `bic`, the gateway paid for any bank. | It pays for the first only, and never for one that is listed with another wallet. To demand the setting would stop every existing gateway. A first message for an unlisted bank is still paid. |
-| A flood of credits stalls an outbox. | Open: [clients-89](bugs/clients-89-credits-stall-an-outbox.md). |
+| A flood of credits stalls an outbox. | Mended later: [clients-89](bugs/clients-89-credits-stall-an-outbox.md). |
 
 **Found sound by reading.** A statement's cursor and a balance's `next` cannot reach another account's records, also for the public all-zero wallet. The connector's compare-and-set files nothing twice.
 

@@ -9,7 +9,7 @@ It read the fixes from 83d780dd to 07653120, and compared the tests that they ch
 | A retired link key could erase the present voting key. The test of that had lost its case. | Mended in 9dc13ec6, and the case is back. |
 | E22: a customer A that is credited too may be no payer, as in `A→P1, P2→A` or `P→A, A→P`. A lost or rival outbox that repeats the reference through another provider then debits A twice. The gateway makes neither shape. | Mended, as below. |
 | `Shared::is_in_log` takes a failed read for a missing block. With a full disk and a lost chunk, one passing error lets the last local copy of a cut be trimmed. | Reproduced, and mended: only an absent block counts. |
-| A checkpoint that finds no room removes the older of two, even if the newer is damaged. A start must then replay from the chunks. | Open at 07653120. The newer should be read first. |
+| A checkpoint that finds no room removes the older of two, even if the newer is damaged. A start must then replay from the chunks. | Mended later: the newer is read back first. |
 
 E22's payers now include the first leg's sender, and every debited wallet if all are credited. In `A→P, P→A` the provider therefore owns the reference too, and the tests of shared references pay a third wallet.
 No rule can ignore the order: `A→P1, P2→A` is `P→B, A→P` with other names. So a provider that is listed first is a payer, and the A of `P2→A, A→P1`, which is `A→P, P→B`, still is not.

@@ -26,7 +26,7 @@ Two tests of the old mark file had gone without a successor, and are back: the p
 
 ## What remains
 
-- The signer takes its validator's word for who the committee was, and for results. Sending it the whole chain would not stop a thief of `validator.key`, who can found another network with the same key.
+- The signer takes its validator's word for who the committee was, and for results. Sending it the whole chain would not stop a thief of `validator.key`, who can found another network with the same key. Erasing was [mended later](bugs/epochs-70-a-signer-believes-a-thief.md).
 - An upgraded validator that skips `signer set-up` is unguarded against twins, memory images, and an image from between `accept-loss` and its next start. Nothing on one machine can mend that.
 - A wiped validator needs `trusted_handovers` if the chain to its mark's handover exceeds one greeting, about 8 MB.
 - For a while the simulator read the mark in no time, so that polls kept their timing there. That hid a failure, and [was undone](bugs/ordering-12-stretched-patience.md). With a round trip of 0.5 ms, seeds took other courses, and two tests failed. In `leaders_that_stretch_the_patience_drag_only_for_a_while`

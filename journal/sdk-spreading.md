@@ -1,6 +1,6 @@
 # A large bank spreads its transfers, and the SDK loses some rules
 
-The rules as they are now: [docs/failover.md](../docs/failover.md). Before is the dispatcher of ba834d8.
+The rules as they are now: [docs/failover.md](../sdk/README.md#failover-and-backpressure). Before is the dispatcher of ba834d8.
 
 ## The problem
 

@@ -176,7 +176,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [clients-80: UTF-8 that was read as Latin-1 made a second reference](clients-80-a-reference-read-as-latin-1.md)
 - [clients-81: the command's own advice could ask another network](clients-81-advice-that-asked-another-network.md)
 - [clients-82: liars' host names could take all of the Rust SDK's blocking threads](clients-82-host-names-that-hang.md)
-- [clients-83, ports-37: every one of a host name's addresses was called](clients-83-names-with-thousands-of-addresses.md)
+- [clients-83, ports-39: every one of a host name's addresses was called](clients-83-names-with-thousands-of-addresses.md)
 - [clients-84: with another wallet in its settings, the gateway paid again](clients-84-another-wallet.md)
 - [clients-85: Java's watchdog did not end a call that had yet to connect](clients-85-java-and-silent-addresses.md)
 - [clients-86: a race for a salt locked a wallet out of the gateway](clients-86-a-race-for-a-salt.md)

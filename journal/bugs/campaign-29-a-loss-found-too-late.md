@@ -36,6 +36,6 @@ and not at all with less than the needed time, which the stall had raised to abo
 We ran the model with and without F14, with ten kinds of trouble, `via` included, 4 to 100 validators and deadlines of 3 to 15 s, 20 seeds each. Every transfer ended once. Under a mild overload the late ones and the repeats rose by about 2% at most.
 But the cost above is too low for short deadlines. With 3 to 8 s, slow honest validators and quick liars that drop some transfers, a last call often goes to a liar.
 Repeats then rose by up to 70%, and the late transfers by up to 11% among 16 validators, while among 100 they fell by up to 43%. With 15 s the repeats rose by under 1%. A last call can also count as a setback, and then goes to several validators (F11).
-The Python and Java SDKs do not wait longer because receipts were slow. But they give a validator up to 8 s however near the deadline is, which [the API's page](../../docs/failover.md) now says.
+The Python and Java SDKs do not wait longer because receipts were slow. But they give a validator up to 8 s however near the deadline is, which [the API's page](../../sdk/README.md#failover-and-backpressure) now says.
 
 **Later runs.** With 16 validators on two vCPUs, [the overload's goodput](../../results/faults/16-validators-cbbf6b0.md#the-overload-before-and-after-the-last-fixes) was 80 to 113% of capacity before the fixes of campaign-29 and limits-53, and 55 to 97% with both, in three runs each. We do not know whether they are the cause.

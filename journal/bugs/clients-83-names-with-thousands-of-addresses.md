@@ -1,9 +1,9 @@
-# clients-83, ports-37: every one of a host name's addresses was called
+# clients-83, ports-39: every one of a host name's addresses was called
 
 **How it showed.** By reading, in the review of [ports-36](ports-36-host-names-that-never-resolve.md). A liar's host name can have about 4,000 addresses.
 
 - **clients-83.** The Python SDK gave each 2 s. If all are silent, one call keeps its thread for two hours. Every refresh adds one for each liar, a follower that has chosen the liar stands still, and the program cannot end meanwhile.
-- **ports-37.** If all refuse at once, as those of loopback do, a validator's dialler makes 4,000 calls on the lane's own thread, several times a second for each liar. We did not measure what that does to the lane.
+- **ports-39.** If all refuse at once, as those of loopback do, a validator's dialler makes 4,000 calls on the lane's own thread, several times a second for each liar. We did not measure what that does to the lane.
 
 **Fix.** Only the first few addresses of each version of IP are called: 4 in Python, and 8 by the links. The Rust SDK divides one timeout among the addresses, which we have only read. Java had the fault too: [clients-85](clients-85-java-and-silent-addresses.md).
 

@@ -16,7 +16,7 @@ If some have this wallet or this salt, one must have both. Otherwise every trans
 Another wallet with another salt is another bank, as a new outbox would be. Rejections do not show their salt, so an outbox that has lost both files and holds no order of this bank takes any.
 
 **Review.** Two gateways that start at once could lock a wallet out: [clients-86](clients-86-a-race-for-a-salt.md). By reading, nothing is paid or rejected before both files are there, and the first order or rejection syncs their names.
-The two limits are in the gateway's README, and we left them. A reference [belongs to a wallet](../../docs/formats.md#the-outbox), so another bank may pay the same UETR, and nothing tells that from a bank that has changed both settings.
+The two limits are in the gateway's README, and we left them. A reference [belongs to a wallet](../../sdk/README.md#the-outbox), so another bank may pay the same UETR, and nothing tells that from a bank that has changed both settings.
 And an outbox protects only while [it is kept](../../docs/guide.md#after-a-timeout): one that has lost files may have lost its rejections too.
 
 **Since then** an outbox serves one bank, and one file names its wallet and its salt: see [clients-88](clients-88-another-wallet-and-another-salt.md).

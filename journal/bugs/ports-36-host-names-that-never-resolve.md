@@ -22,4 +22,4 @@ To count by the place in the roster would not do: two liars could move an honest
 
 **Cost.** A member that corrects its address waits until the last lookup of the wrong one has ended. A lookup that is slow by chance holds up the greetings to that member.
 
-**Review.** A liar cannot take an honest member's turn: a key change keeps its member's name, and only a quorum admits a new one. We found siblings: [clients-82](clients-82-host-names-that-hang.md), and [clients-83 and ports-37](clients-83-names-with-thousands-of-addresses.md).
+**Review.** A liar cannot take an honest member's turn: a key change keeps its member's name, and only a quorum admits a new one. We found siblings: [clients-82](clients-82-host-names-that-hang.md), and [clients-83 and ports-39](clients-83-names-with-thousands-of-addresses.md).

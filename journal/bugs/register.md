@@ -815,7 +815,7 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
 - **Symptom:** running `send --reference` again made a second payment, and every start of `localnet` paid Bob again.
 - **Cause:** each run signed a new deadline, and so a new transfer. Nothing remembered the reference.
 - **Found by:** trying the network as a remittance firm would.
-- **Fix:** an [outbox](../../docs/formats.md#the-outbox) stores the order before it is signed. `a_reference_is_paid_once_by_rivals_and_after_a_kill`,
+- **Fix:** an [outbox](../../sdk/README.md#the-outbox) stores the order before it is signed. `a_reference_is_paid_once_by_rivals_and_after_a_kill`,
   `ctrl_c_leaves_no_process_and_the_next_start_has_the_ledger_and_pays_nobody`.
 
 ## The command's errors misled new users

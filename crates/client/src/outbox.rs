@@ -5,7 +5,7 @@
 //! takes its place only when f+1 validators have signed that it expired. What other folders have
 //! paid is on the wallets' statements, which are read before anything is signed. What they pay after
 //! that, the ledger lets nobody pay again (E22). Threads and processes may share a folder, also with
-//! the other SDKs and the command line (docs/formats.md).
+//! the other SDKs and the command line (sdk/README.md).
 
 use std::collections::BTreeSet;
 use std::io;

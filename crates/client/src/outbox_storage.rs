@@ -70,7 +70,7 @@ pub trait OutboxStorage: Send + Sync {
     ) -> Result<(), OutboxError>;
 }
 
-/// The layout that all SDKs share (docs/formats.md).
+/// The layout that all SDKs share (sdk/README.md).
 pub(crate) struct Folder {
     path: PathBuf,
     network: NetworkId,

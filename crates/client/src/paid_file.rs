@@ -1,4 +1,4 @@
-//! The file in which an outbox's folder keeps a wallet's debits (docs/formats.md). It is read whole.
+//! The file in which an outbox's folder keeps a wallet's debits (sdk/README.md). It is read whole.
 
 use std::collections::{BTreeMap, HashMap};
 

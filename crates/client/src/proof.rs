@@ -16,7 +16,7 @@ use tidewater_rpc::LogRecord;
 use crate::statement::proven_until;
 use crate::{AccountStatement, Client, ReadError, StatementEvidence};
 
-/// What [`Proof::verify`] checks. As JSON, it is the file of docs/formats.md.
+/// What [`Proof::verify`] checks. As JSON, it is the file of sdk/README.md.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Proof(Claim);
 

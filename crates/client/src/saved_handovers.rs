@@ -1,4 +1,4 @@
-//! The chain of handovers as a file. All SDKs and the command line share the form (docs/formats.md).
+//! The chain of handovers as a file. All SDKs and the command line share the form (sdk/README.md).
 
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};

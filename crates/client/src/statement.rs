@@ -1,4 +1,4 @@
-//! A statement of account, and its JSON and CSV forms (docs/formats.md).
+//! A statement of account, and its JSON and CSV forms (sdk/README.md).
 
 use std::ops::Range;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};

@@ -1,4 +1,4 @@
-//! A transfer's reference, as people write and read it (docs/formats.md).
+//! A transfer's reference, as people write and read it (sdk/README.md).
 
 use icu_normalizer::ComposingNormalizerBorrowed;
 
@@ -61,7 +61,7 @@ fn is_misread(text: &str) -> bool {
 }
 
 /// Control characters, marks that are not drawn, and all white space but the plain space. The list is
-/// fixed (docs/formats.md), since each language has its own idea of white space. It includes U+FFFD,
+/// fixed (sdk/README.md), since each language has its own idea of white space. It includes U+FFFD,
 /// which stands for a character that was lost in decoding.
 fn is_invisible(character: char) -> bool {
     matches!(

@@ -1,4 +1,4 @@
-"""Files that `tidewater verify` checks offline (docs/formats.md). They hold what was signed."""
+"""Files that `tidewater verify` checks offline (sdk/README.md). They hold what was signed."""
 
 import json
 from collections.abc import Callable, Iterable

@@ -43,7 +43,7 @@ class Forgery(TidewaterError):
         advice = "tell the members, and start again from a trusted handover, with a new file"
         super().__init__(f"two valid handovers begin epoch {evidence['epoch']}: {advice}")
         self.evidence = evidence
-        """Both chains, as JSON (docs/formats.md)."""
+        """Both chains, as JSON (sdk/README.md)."""
 
 
 class HandoversNotSaved(TidewaterError):

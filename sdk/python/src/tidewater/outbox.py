@@ -4,7 +4,7 @@ An order is on disk before anyone signs it, and a repeat takes that order up aga
 its place only when f+1 validators have signed that it expired. What other folders have paid is on
 the wallets' statements, which are read before anything is signed. What they pay after that, the
 ledger lets nobody pay again (E22). Threads and processes may share a folder, also with the other
-SDKs and the command line (docs/formats.md).
+SDKs and the command line (sdk/README.md).
 """
 
 import os

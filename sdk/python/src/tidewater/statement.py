@@ -1,4 +1,4 @@
-"""A statement of account, and its JSON and CSV forms (docs/formats.md)."""
+"""A statement of account, and its JSON and CSV forms (sdk/README.md)."""
 
 import csv
 import io

@@ -14,7 +14,7 @@ public final class ForgeryException extends TidewaterException {
     this.evidence = evidence;
   }
 
-  /** Both chains, as JSON (docs/formats.md). */
+  /** Both chains, as JSON (sdk/README.md). */
   public String evidence() {
     return evidence.toString();
   }

@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** An outbox's orders on disk (docs/formats.md). What this has stored outlasts a power cut. */
+/** An outbox's orders on disk (sdk/README.md). What this has stored outlasts a power cut. */
 final class OrderFiles {
   private final Path folder;
   private final Bytes network;

@@ -31,7 +31,7 @@ import java.util.function.UnaryOperator;
  * Client#readAs} or {@link Client#payAs}. If there is none, every debited wallet is a payer.
  *
  * <p>Keep one for all your payments, which then share its readings. Threads and processes may share
- * a folder, also with the other SDKs and the command line (docs/formats.md).
+ * a folder, also with the other SDKs and the command line (sdk/README.md).
  */
 public final class Outbox {
   /** By how much a repeat's expiry may be off. It is more than any order's lifetime. */

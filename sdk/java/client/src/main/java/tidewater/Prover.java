@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Makes one file that {@code tidewater verify} checks offline (docs/formats.md). */
+/** Makes one file that {@code tidewater verify} checks offline (sdk/README.md). */
 final class Prover {
   private final Roster roster;
   private final Reads reads;

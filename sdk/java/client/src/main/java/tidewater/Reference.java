@@ -25,7 +25,7 @@ public record Reference(Bytes bytes) {
     bytes.sized(SIZE);
   }
 
-  /** From a UETR, an invoice number or any other text, by the rule in docs/formats.md. */
+  /** From a UETR, an invoice number or any other text, by the rule in sdk/README.md. */
   public static Reference of(String text) {
     if (text.isEmpty()) {
       throw new IllegalArgumentException("a reference cannot be empty");

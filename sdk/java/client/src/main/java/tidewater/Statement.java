@@ -123,7 +123,7 @@ public record Statement(
     return sides;
   }
 
-  /** In the form of docs/formats.md. */
+  /** In the form of sdk/README.md. */
   public String toJson() {
     var json = Json.MAPPER.createObjectNode();
     json.put("wallet", wallet.toString()).put("currency", currency.code());
@@ -146,7 +146,7 @@ public record Statement(
     }
   }
 
-  /** In the form of docs/formats.md: the first and the last row hold the two balances. */
+  /** In the form of sdk/README.md: the first and the last row hold the two balances. */
   public String toCsv() {
     var rows = new ArrayList<>(List.of(COLUMNS, balanceRow(since, opening, "opening balance")));
     lines.forEach(line -> rows.add(line.cells()));
