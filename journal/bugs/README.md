@@ -258,6 +258,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [storage-72: a check waits for batches, which wait for the check (open)](storage-72-a-check-that-waits-for-batches.md)
 - [storage-80: a chunk that is lost everywhere was not made again](storage-80-a-chunk-lost-everywhere.md)
 - [storage-81: a wipe of all just after a handover halted the network](storage-81-all-wiped-after-a-handover.md)
+- [storage-82: a file of state that nobody has (mended in part)](storage-82-a-file-of-state-that-nobody-has.md)
 
 ## Clocks and outages
 

@@ -115,3 +115,10 @@ fn p6_no_transfer_waits_long_behind_a_backlog_that_a_small_quota_cannot_clear() 
         assert_eq!(simulate(&scenario, None).violations, [], "with luck {luck}");
     }
 }
+
+/// In these, all lost a slice of a table that never changed, or one lost a file that its peers had dropped.
+#[test]
+fn w10_a_file_of_state_that_nobody_has_keeps_nobody_from_being_whole() {
+    let seeds = [20_001_419, 20_002_190, 20_002_502];
+    passing(3, |index| Scenario::wide(4, seeds[index as usize]));
+}

@@ -146,14 +146,17 @@ impl<F: Clone> Writing<F> {
 }
 
 impl<F: PartialEq> Layout<F> {
-    /// Makes a file again from a ledger that has come at least this far, if it is one of keys.
-    /// No later checkpoint would replace it.
+    /// Makes a file of keys or a slice again, from a ledger that has come at least this far. A slice
+    /// is the same only if its rows have not changed, but then no later checkpoint may replace it.
     pub fn remake(&self, name: &F, ledger: &Ledger) -> Option<Vec<u8>> {
-        let (Content::Keys(rows), _) = self.files.iter().find(|it| it.1 == *name)? else {
-            return None;
-        };
         let mut bytes = Vec::new();
-        write_keys(ledger, rows.clone(), &mut bytes);
+        match self.files.iter().find(|it| it.1 == *name)?.0.clone() {
+            Content::Keys(rows) => write_keys(ledger, rows, &mut bytes),
+            Content::Slice { table, rows, .. } => {
+                write_rows(ledger, ledger.head().height, (table, rows.collect()), false, &mut bytes)
+            }
+            _ => return None,
+        }
         Some(bytes)
     }
 }

@@ -182,6 +182,26 @@ impl Shared {
         })
     }
 
+    /// Removes the older checkpoints that need a file which nobody supplies, if the newest is sound.
+    /// Peers have dropped theirs, and in an idle network the next cut is minutes away.
+    pub fn do_without(&self, file: FileId) -> Result<(), Error> {
+        let own = self.checkpoints.up_to(self.executed_height());
+        let [newest, older @ ..] = &own[..] else { return Ok(()) };
+        let is_sound = self.newest_sound_checkpoint() == Some(newest.height());
+        for damaged in older.iter().filter(|it| is_sound && it.files().contains(&file)) {
+            if self.checkpoint_reads_back(newest)? {
+                let _changing = self.checkpoints.changing.lock();
+                let mut state = self.checkpoints.state.lock();
+                if state.saved.remove(&damaged.height()).is_some() {
+                    state.name_files();
+                    drop(state);
+                    self.store.remove_checkpoint(damaged.height())?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// One at a greater height than execution did not load, and must not push out those that would.
     fn first_checkpoint_to_keep(
         &self,

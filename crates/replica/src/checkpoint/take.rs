@@ -106,16 +106,19 @@ impl Taking {
     }
 }
 
-/// Makes a lost file of keys again from memory, if `id` is one.
-pub(crate) fn remake_keys(shared: &Shared, files: &Files, id: FileId) -> Result<(), Error> {
-    let Some(contents) = files.ledger.remake(&id, &shared.ledger.read()) else { return Ok(()) };
-    let mut file = NewFile::of(id.number, contents);
+/// Makes a lost file again from memory, and says whether memory still has what it held.
+pub(crate) fn remake(shared: &Shared, files: &Files, id: FileId) -> Result<bool, Error> {
+    let contents = files.ledger.remake(&id, &shared.ledger.read());
+    let Some(mut file) = contents.map(|it| NewFile::of(id.number, it)).filter(|it| it.id == id)
+    else {
+        return Ok(false);
+    };
     for _ in 0..=file.pages.len() / STEP_BYTES {
         if file.step(shared)? {
             break;
         }
     }
-    Ok(())
+    Ok(true)
 }
 
 /// A file on its way to the shelf.

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_history::{Checkpoint, Description, FileKind, Manifest, Tail};
+use tidewater_history::{Checkpoint, Description, FileId, FileKind, Manifest, Tail};
 use tidewater_ledger::Capture;
 use tidewater_protocol::{Block, Cut, CutNumber, Height, Seal};
 use tidewater_storage::Error;
@@ -38,6 +38,8 @@ pub struct Cutter {
     pruned_for: Option<Height>,
     /// Whether the last finished cut has yet to be [taken](Self::take_seal).
     has_new_cut: bool,
+    /// Lost files of state that memory cannot give again.
+    changed: Vec<FileId>,
 }
 
 /// What the next checkpoint builds on.
@@ -77,6 +79,7 @@ impl Cutter {
             taking,
             pruned_for,
             has_new_cut: false,
+            changed: Vec::new(),
         }
     }
 
@@ -192,9 +195,15 @@ impl Cutter {
         let Some(files) = self.base.files().filter(|_| self.taking.is_none()) else {
             return Ok(());
         };
-        let mut lost =
-            self.shared.doubts.lost().into_iter().filter(|it| it.kind == FileKind::State);
-        lost.try_for_each(|file| checkpoint::remake_keys(&self.shared, files, file))
+        let lost = self.shared.doubts.lost();
+        self.changed.retain(|it| lost.contains(it));
+        let is_due = |it: &FileId| it.kind == FileKind::State && !self.changed.contains(it);
+        if let Some(file) = lost.into_iter().find(is_due)
+            && !checkpoint::remake(&self.shared, files, file)?
+        {
+            self.changed.push(file);
+        }
+        Ok(())
     }
 
     fn recent_at(&self, DueCut { last, lifetime, .. }: &DueCut) -> Vec<Arc<Block>> {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tidewater_history::{FileId, History};
+use tidewater_history::{FileId, FileKind, History};
 use tidewater_protocol::{Cut, Digest, Height};
 use tidewater_storage::{Error, Store};
 
@@ -33,13 +33,21 @@ impl Remaker {
         self.quiet_since = None;
     }
 
-    /// Has the validator start again, if that would bring this file and peers have had their time.
+    /// Once peers have had their time, does without this file, or starts again if that would bring it.
     pub fn on_idle(&mut self, shared: &Shared, id: FileId, now: Duration) -> Result<(), Error> {
         let quiet = now - *self.quiet_since.get_or_insert(now);
+        if quiet >= GIVE_WAY_AFTER / 2 && id.kind == FileKind::State {
+            return unless_fatal(shared.do_without(id)).map(drop);
+        }
         if quiet < GIVE_WAY_AFTER || self.tried.contains(&id) || quiet < patience(shared) {
             return Ok(());
         }
-        if way_to_remake(&shared.store, &shared.history, &shared.checkpoints, id).is_some() {
+        // Otherwise the state in memory may be the only one.
+        let newest =
+            shared.checkpoints.up_to(shared.executed_height()).first().map(|it| it.height());
+        if newest == shared.newest_sound_checkpoint()
+            && way_to_remake(&shared.store, &shared.history, &shared.checkpoints, id).is_some()
+        {
             shared.doubts.raise(&shared.history, id, Cause::FailedCheck);
             if unless_fatal(shared.doubts.save(&shared.store))?.is_some() {
                 tracing::warn!(file = id.name(), "starting again, to make a lost chunk");

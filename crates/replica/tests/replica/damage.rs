@@ -66,14 +66,41 @@ fn spoil_state(rig: &Rig, is_keys: bool) -> String {
 fn w10_a_running_validator_mends_its_checkpoint_from_a_peer_and_its_keys_from_memory() {
     let history = History::new();
     let peer = Rig::aged(&history);
-    for is_keys in [true, false] {
+    // Keys, a slice that has not changed, and the root, which memory cannot give.
+    for is_keys in [Some(true), Some(false), None] {
         let mut rig = Rig::aged(&history);
-        let name = spoil_state(&rig, is_keys);
-        assert_eq!(rig.stays(), is_keys, "{name}");
+        let name = is_keys.map(|it| spoil_state(&rig, it)).unwrap_or_else(|| {
+            let root = checkpoint_at(&rig, Height(119)).manifest.files.pop().unwrap().name();
+            rig.disk.tamper(&root, |bytes| bytes[9] ^= 1).map(|()| root).unwrap()
+        });
+        assert_eq!(rig.stays(), is_keys.is_some(), "{name}");
         rig.mend(&peer);
         rig.objects().faults.lock().is_unreachable = true;
         assert_eq!(rig.after_power_loss(0).reader().head().height, Height(119));
     }
+}
+
+/// As in the simulator's wide seed 20004161.
+#[test]
+fn w10_a_changed_file_of_state_that_all_have_lost_keeps_nobody_from_being_whole() {
+    tidewater_testkit::expect_failure("storage-82", "it does not get whole", || {
+        let history = History::new();
+        let mut rig = Rig::aged(&history);
+        rig.files("state-").iter().for_each(|it| rig.disk.tamper(it, |it| it[9] ^= 1).unwrap());
+        assert!(!rig.stays());
+        rig.mend(&Rig::at(&history, 0));
+    });
+}
+
+#[test]
+fn w10_an_older_checkpoint_whose_file_nobody_has_is_given_up() {
+    let history = History::new();
+    let mut rig = Rig::aged(&history);
+    let root = checkpoint_at(&rig, rig.older_checkpoint()).manifest.files.pop().unwrap();
+    rig.disk.tamper(&root.name(), |bytes| bytes[9] ^= 1).unwrap();
+    assert!(!rig.stays());
+    rig.mend(&Rig::at(&history, 0));
+    rig.assert_stands_alone();
 }
 
 #[test]
