@@ -42,6 +42,8 @@ tests:
         values: 0+60x41
       - series: tidewater_repairs_total
         values: 0x20 1+1x20
+      - series: tidewater_coding_failures_total
+        values: 0x20 30+30x20
       - series: tidewater_archive_failures_total
         values: 0x20 30+30x20
       - series: tidewater_stage_seconds_count{stage="fetch"}
@@ -95,6 +97,7 @@ tests:
           - { labels: '{alertname="TidewaterDiskSlow"}', value: 1 }
           - { labels: '{alertname="TidewaterDiskDamage"}', value: 1 }
           - { labels: '{alertname="TidewaterArchiveFailing"}', value: 1 }
+          - { labels: '{alertname="TidewaterCodingFailing"}', value: 1 }
           - { labels: '{alertname="TidewaterSlowReceipts"}', value: 1 }
           - { labels: '{alertname="TidewaterRefusing"}', value: 1 }
           - { labels: '{alertname="TidewaterShortOfCpu"}', value: 1 }

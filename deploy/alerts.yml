@@ -142,6 +142,16 @@ groups:
             The log has the store's own error. Check its mount and marker (docs/archive.md) or its address,
             its credentials and its quota. Chunks wait in the data folder meanwhile.
 
+      - alert: TidewaterCodingFailing
+        expr: increase(tidewater_coding_failures_total[10m]) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The archive does not take pieces of old history, or does not let copies be deleted."
+          description: >-
+            The log has the store's own error. Check the marker, and that a bucket allows DeleteObject
+            (docs/archive.md). The copies stay meanwhile.
+
       - alert: TidewaterSlowReceipts
         expr: |
           sum without (stage) (

@@ -148,6 +148,16 @@ impl Objects for Bucket {
         })
     }
 
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let (client, path) = self.locate(name);
+        self.caller.call(LISTING_TIMEOUT, async move {
+            match client.delete(&path).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(()),
+                outcome => Ok(outcome?),
+            }
+        })
+    }
+
     /// A bucket has no mount point.
     fn pin(self: Arc<Self>) -> io::Result<Arc<dyn Objects>> {
         Ok(self)

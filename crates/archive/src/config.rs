@@ -1,5 +1,6 @@
 //! The `[archive]` table of a node's configuration.
 
+use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
@@ -32,6 +33,9 @@ pub struct ArchiveConfig {
     pub segment_kib: u32,
     /// How many segments' worth of the newest chunks stay in the data folder.
     pub local_segments: u64,
+    /// A checkpoint is archived whenever history has grown by this many times its size. More saves
+    /// space, and makes a rebuild from the archive take longer.
+    pub history_per_checkpoint: NonZeroU64,
 }
 
 /// A setting that cannot work.
@@ -62,6 +66,8 @@ impl Default for ArchiveConfig {
             credentials: None,
             segment_kib: (Options::default().segment_bytes >> 10) as u32,
             local_segments: 1024,
+            history_per_checkpoint: NonZeroU64::new(Options::default().history_per_checkpoint)
+                .expect("the default is not zero"),
         }
     }
 }
@@ -77,7 +83,11 @@ impl ArchiveConfig {
 
     /// Options for a store whose segments are as set here.
     pub fn store_options(&self) -> Options {
-        Options { segment_bytes: u64::from(self.segment_kib) << 10, ..Options::default() }
+        Options {
+            segment_bytes: u64::from(self.segment_kib) << 10,
+            history_per_checkpoint: self.history_per_checkpoint.get(),
+            ..Options::default()
+        }
     }
 
     /// How much of the newest history stays in the data folder.

@@ -119,6 +119,16 @@ impl Objects for Folder {
         self.caller.call(LISTING_TIMEOUT, list)
     }
 
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let remove = self.enter(name, |root, name| {
+            match rustix::fs::unlinkat(&root, name, AtFlags::empty()) {
+                Err(Errno::NOENT) => Ok(()),
+                outcome => Ok(outcome?),
+            }
+        });
+        self.caller.call(LISTING_TIMEOUT, remove)
+    }
+
     fn pin(self: Arc<Self>) -> io::Result<Arc<dyn Objects>> {
         let path = self.path.clone();
         // The operator who made the folder has not synced the names that lead to it.

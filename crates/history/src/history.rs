@@ -1,5 +1,5 @@
-//! The one way to read a chunk: from the shelf, or else from the archive. Clients, peers, auditors
-//! and the scrub all use it, and whatever fails is noted for repair.
+//! The one way to read a chunk: from the shelf, from the archive, or from the members' pieces. Clients,
+//! peers, auditors and the scrub all use it, and whatever fails is noted for repair.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -10,12 +10,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lru::LruCache;
 use parking_lot::Mutex;
-use tidewater_protocol::CutNumber;
+use tidewater_protocol::{CutNumber, Duty, PieceSet};
 use tidewater_storage::disk::Caching;
 use tidewater_storage::{Error, Store};
 
+use crate::pieces::{Gatherer, Reach, Slice, SliceRequest};
 use crate::read_ahead::ReadAhead;
-use crate::{Chunk, Description, Excerpt, FileId, FileKind, Pages, Peers, Shelf, Table};
+use crate::{
+    Archive, Chunk, Description, Excerpt, FileId, FileKind, Pages, Peers, Shelf, Table, at_once,
+};
 
 /// Each remembers up to 512 kB of its hashes and indexes.
 const OPEN_CHUNKS: NonZeroUsize = NonZeroUsize::new(32).unwrap();
@@ -38,6 +41,11 @@ pub trait Remote: Send + Sync {
         Ok(None)
     }
 
+    /// The archive itself, which also keeps pieces.
+    fn as_archive(&self) -> Option<&Archive> {
+        None
+    }
+
     /// Whether this is the place that its operator has marked, and not a bare mount point.
     fn is_marked(&self) -> bool {
         true
@@ -54,6 +62,18 @@ pub enum Place {
     Shelf,
     /// In the archive.
     Archive,
+    /// In pieces, spread over the members.
+    Pieces,
+}
+
+/// How far history is coded.
+#[derive(Clone, Copy, Default)]
+struct Coded {
+    duty: Duty,
+    /// No copy is needed of the chunks below this.
+    spare_below: u64,
+    /// The pieces that the archive may hold. Those of earlier deals are among them.
+    served: PieceSet,
 }
 
 /// All history up to the last cut, for use on any thread.
@@ -62,6 +82,8 @@ pub struct History {
     table: Table,
     archive: Option<Arc<dyn Remote>>,
     peers: Arc<Peers>,
+    gatherer: Arc<Gatherer>,
+    coded: Mutex<Coded>,
     /// By file, place, and whether it reads ahead.
     open: Mutex<LruCache<(FileId, Place, bool), Arc<Chunk>>>,
     ahead: Arc<ReadAhead>,
@@ -74,8 +96,8 @@ impl History {
     /// Opens the history on `shelf`. The archive is not asked for anything yet.
     pub fn open(shelf: Shelf, archive: Option<Arc<dyn Remote>>) -> Self {
         let (table, open) = (Table::open(shelf.clone()), LruCache::sparse(OPEN_CHUNKS).into());
-        let (peers, ahead, failures, archiving) = Default::default();
-        Self { shelf, table, archive, peers, open, ahead, failures, archiving }
+        let (peers, gatherer, coded, ahead, failures, archiving) = Default::default();
+        Self { shelf, table, archive, peers, gatherer, coded, open, ahead, failures, archiving }
     }
 
     /// The same in a store's folder. A cut may go as far into the disk's reserve as commits, because
@@ -105,33 +127,66 @@ impl History {
         &self.peers
     }
 
+    /// What is on its way from the members' pieces.
+    pub fn gatherer(&self) -> &Arc<Gatherer> {
+        &self.gatherer
+    }
+
+    /// Says how far history is coded, and below which cut this validator needs no copies.
+    pub fn set_duty(&self, duty: Duty, spare_below: u64) {
+        let mut coded = self.coded.lock();
+        *coded = Coded { duty, spare_below, served: coded.served | duty.pieces };
+    }
+
+    /// Says that the archive holds these pieces of some chunks.
+    pub fn serve_pieces(&self, pieces: PieceSet) {
+        let mut coded = self.coded.lock();
+        coded.served = coded.served | pieces;
+    }
+
+    /// Whether it is a chunk of which a quorum has declared its pieces.
+    pub fn is_coded(&self, id: FileId) -> bool {
+        id.kind == FileKind::Chunk && id.number.0 < self.coded.lock().duty.coded
+    }
+
+    /// Whether it is a coded chunk of which this validator needs no copy.
+    pub fn is_spare(&self, id: FileId) -> bool {
+        id.kind == FileKind::Chunk && id.number.0 < self.coded.lock().spare_below
+    }
+
     /// Runs `read` on the peers' copies of a chunk, for a client. Nothing is stored (W16).
     pub fn borrow<T>(
         &self,
         id: FileId,
         read: impl Fn(&Chunk) -> Result<T, Error>,
     ) -> Result<T, Error> {
+        if self.is_spare(id) {
+            return Err(Error::Unavailable(format!("peers have only pieces of {}", id.name())));
+        }
         let peers = self.peers.clone();
         read(&Chunk::open(Pages::new(id, move |range| peers.read(id, range)))?)
     }
 
     /// One copy of a file. `None` if there is no such place.
     pub fn pages(&self, id: FileId, place: Place, caching: Caching) -> Option<Pages> {
-        if place == Place::Shelf {
-            return Some(self.shelf.pages(id, caching));
-        }
-        let archive = self.archive.clone()?;
-        Some(Pages::new(id, move |range| archive.read(id, range, caching)))
+        Some(match place {
+            Place::Shelf => self.shelf.pages(id, caching),
+            Place::Archive => {
+                let archive = self.archive.clone()?;
+                Pages::new(id, move |range| archive.read(id, range, caching))
+            }
+            Place::Pieces => self.gatherer.pages(id, Reach::Near),
+        })
     }
 
-    /// Runs `read` on the local copy of a chunk, and if that fails, on the archive's.
+    /// Runs `read` on the local copy of a chunk, and if that fails, on the archive's or on its pieces.
     pub fn read<T>(
         &self,
         id: FileId,
         caching: Caching,
         read: impl Fn(&Chunk) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        self.at_either_place(id, |place| read(&*self.chunk((id, place, false), caching)?))
+        self.at_any_place(id, |place| read(&*self.chunk((id, place, false), caching)?))
     }
 
     /// The same for one who will want the next block or batch too.
@@ -141,8 +196,25 @@ impl History {
         caching: Caching,
         read: impl Fn(&Chunk) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        let open = |place| self.chunk((id, place, place == Place::Archive), caching);
-        self.at_either_place(id, |place| read(&*open(place)?)).inspect_err(|_| self.ahead.forget())
+        let open = |place| self.chunk((id, place, place != Place::Shelf), caching);
+        self.at_any_place(id, |place| read(&*open(place)?)).inspect_err(|_| self.ahead.forget())
+    }
+
+    fn at_any_place<T>(
+        &self,
+        id: FileId,
+        attempt: impl Fn(Place) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        // Each look for a copy that has gone would cost a request.
+        let is_open = |ahead| self.open.lock().contains(&(id, Place::Pieces, ahead));
+        if self.is_spare(id) && (is_open(false) || is_open(true)) {
+            return attempt(Place::Pieces)
+                .or_else(|error| self.at_either_place(id, attempt).or(Err(error)));
+        }
+        match self.at_either_place(id, &attempt) {
+            Err(_) if self.is_coded(id) => attempt(Place::Pieces),
+            own => own,
+        }
     }
 
     fn at_either_place<T>(
@@ -171,6 +243,7 @@ impl History {
         }
         let ahead = if may_cache { self.ahead.clone() } else { Arc::default() };
         let pages = match self.archive.clone().filter(|_| reads_ahead) {
+            _ if reads_ahead && place == Place::Pieces => self.gatherer.pages(id, Reach::Ahead),
             Some(archive) => Pages::new(id, move |range| ahead.read(&*archive, id, range, caching)),
             None => self.pages(id, place, caching).expect("only a place that exists is tried"),
         };
@@ -202,14 +275,46 @@ impl History {
         if id.kind != FileKind::Chunk {
             return self.shelf.pages(id, Caching::Allowed).excerpt(range);
         }
-        let is_known = self.table.get(id.number)?.is_some_and(|cut| FileId::chunk(&cut) == id);
-        if !is_known || range.is_empty() || range.end > id.size_bytes {
+        if !self.is_known(id)? || range.is_empty() || range.end > id.size_bytes {
             return Err(Error::Unavailable(format!("history has no such part of {}", id.name())));
         }
-        self.read(id, Caching::Allowed, |chunk| chunk.pages().excerpt(range.clone()))
+        // A peer can gather pieces as well as we can.
+        let open = |place| self.chunk((id, place, false), Caching::Allowed);
+        self.at_either_place(id, |place| open(place)?.pages().excerpt(range.clone()))
+    }
+
+    /// What this validator has of the pieces that a peer asks for.
+    pub fn slices(&self, request: SliceRequest) -> Vec<Slice> {
+        let (Coded { duty, served, .. }, stripe) = (*self.coded.lock(), request.stripe);
+        let exists = !stripe.range().is_empty() && self.is_known(stripe.chunk).unwrap_or(false);
+        let archive = self.archive().and_then(Remote::as_archive);
+        let Some(archive) = archive.filter(|_| exists) else { return Vec::new() };
+        let read = |&piece: &u8| {
+            let slice = archive.slice(stripe, piece, Caching::Allowed).ok();
+            if slice.is_none() && duty.pieces.contains(piece) && self.is_coded(stripe.chunk) {
+                self.note(stripe.chunk, Place::Pieces);
+            }
+            Ok(slice)
+        };
+        let (mut left, mut slices) =
+            (request.pieces.iter().filter(|&it| served.contains(it)), Vec::new());
+        loop {
+            let pieces = Vec::from_iter(left.by_ref().take(request.most_slices() - slices.len()));
+            if pieces.is_empty() {
+                return slices;
+            }
+            slices.extend(at_once(&pieces, read).into_iter().flatten().flatten());
+        }
+    }
+
+    fn is_known(&self, id: FileId) -> Result<bool, Error> {
+        Ok(self.table.get(id.number)?.is_some_and(|cut| FileId::chunk(&cut) == id))
     }
 
     pub(crate) fn note(&self, id: FileId, place: Place) {
+        if place != Place::Pieces && self.is_spare(id) {
+            return;
+        }
         self.archive.iter().filter(|_| place == Place::Archive).for_each(|it| it.doubt(id));
         let mut failures = self.failures.lock();
         if failures.len() < MAX_FAILURES {

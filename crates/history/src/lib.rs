@@ -22,6 +22,7 @@ mod history;
 mod page_hashes;
 mod pages;
 mod peers;
+pub mod pieces;
 mod read_ahead;
 mod record;
 mod run;

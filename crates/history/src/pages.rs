@@ -38,6 +38,14 @@ const STEP_BYTES: u64 = 4 << 20;
 pub trait Source: Send + Sync {
     /// The bytes in `range`, or fewer if the file ends first.
     fn read(&self, range: Range<u64>) -> io::Result<Bytes>;
+
+    /// Hears that `range` will be read once its hashes have been, so it may fetch both at once.
+    fn expect(&self, _range: Range<u64>) {}
+
+    /// Hears that the `page` which it gave for `offset` is wrong, and says whether to read again.
+    fn reject(&self, _offset: u64, _page: &[u8]) -> bool {
+        false
+    }
 }
 
 impl<B: Into<Bytes>, F: Fn(Range<u64>) -> io::Result<B> + Send + Sync> Source for F {
@@ -263,12 +271,21 @@ impl Pages {
         if is_small && let Some(bytes) = self.recall(span) {
             return Ok(bytes.into());
         }
-        let parents = span.parents().map(|it| self.read_span(it)).transpose()?;
         let start = span.first * PAGE_BYTES;
+        self.source.expect(start..span.end * PAGE_BYTES);
+        let parents = span.parents().map(|it| self.read_span(it)).transpose()?;
         let read = self.source.read(start..span.end * PAGE_BYTES);
         let mut bytes = read.map_err(|error| Error::reading(&self.id.name(), start, &error))?;
         bytes.truncate(span.size_bytes());
-        span.check(&bytes, &parents.unwrap_or_default())?;
+        match span.check(&bytes, &parents.unwrap_or_default()) {
+            Err(Error::Damaged { offset, .. })
+                if let Some(page) = bytes.chunks(PAGE).nth((offset - start) as usize / PAGE)
+                    && self.source.reject(offset, page) =>
+            {
+                return self.read_span(span);
+            }
+            checked => checked?,
+        }
         if is_small {
             let mut checked = self.checked.lock();
             for (number, page) in (span.first..).zip(bytes.chunks(PAGE)) {

@@ -164,13 +164,10 @@ fn recover(
     /// About four million transfers. A join from peers is quicker than a longer replay.
     const LONGEST_REPLAY_BYTES: u64 = 2 << 30;
     let (history, founders) = (archiving.history.clone(), identity.founders.clone());
-    Ok(Replica::open_among_peers(
-        store.clone(),
-        history,
-        founders,
-        opening,
-        Some(LONGEST_REPLAY_BYTES),
-    )?)
+    let longest = Some(LONGEST_REPLAY_BYTES);
+    let replica = Replica::open_among_peers(store.clone(), history, founders, opening, longest)?;
+    replica.reader.set_link_keys(identity.keyring.scan().iter().map(|it| it.link_key()).collect());
+    Ok(replica)
 }
 
 fn log_start(config: &NodeConfig, parts: &Parts) {
@@ -234,6 +231,9 @@ fn spawn_disk_threads(
     for scrubber in (0..readers).map(|_| keeper.scrubber(readers)) {
         group.spawn_at(Priority::Upkeep, "scrub", |parts| threads::scrub(parts, scrubber))?;
     }
+    let coder = keeper.coder();
+    group.spawn_at(Priority::Upkeep, "code", |parts| threads::code(parts, coder))?;
+    group.spawn("gather", threads::gather)?;
     let tally = keeper.tally();
     group.spawn("tally", |parts| threads::tally(parts, tally))?;
     group.spawn_at(Priority::Upkeep, "keeper", |parts| threads::keep(parts, keeper))?;

@@ -180,6 +180,17 @@ impl Doubts {
             .collect()
     }
 
+    /// The first cut against whose chunk or pieces anything speaks. `None` while a review is owed.
+    pub fn first_unsound_cut(&self) -> Option<u64> {
+        let state = self.0.lock();
+        let mut unsound = state
+            .files
+            .iter()
+            .filter(|(id, it)| id.kind == FileKind::Chunk && it.gravest != Cause::Unread);
+        (state.met.urgent == state.demanded.urgent)
+            .then(|| unsound.next().map_or(u64::MAX, |it| it.0.number.0))
+    }
+
     pub fn has_room(&self) -> bool {
         self.0.lock().files.len() < ENOUGH_DOUBTS
     }

@@ -9,7 +9,7 @@ use tidewater_validator::Missing;
 use crate::repair::RecentBlocks;
 use crate::shared::{Shared, unless_fatal};
 use crate::trimmer::Trimmer;
-use crate::{Repairer, Scrubber, Tally};
+use crate::{Coder, Repairer, Scrubber, Tally};
 
 /// Does background work in short steps. It never waits for the archive.
 pub struct Keeper {
@@ -27,6 +27,7 @@ impl Keeper {
 
     /// Does one step. Call it about ten times a second, and again at once while it returns `true`.
     pub fn step(&mut self) -> Result<bool, Error> {
+        self.shared.follow_duty();
         let mended = self.recent.step(&self.shared)?;
         unless_fatal(self.shared.store.maintain())?;
         *self.shared.mended_damage.lock() = mended;
@@ -48,6 +49,11 @@ impl Keeper {
     /// The repair loop. There must be one, on a thread of its own.
     pub fn repairer(&self) -> Repairer {
         Repairer::new(self.shared.clone())
+    }
+
+    /// The worker that codes old history. There must be one, on a thread of its own.
+    pub fn coder(&self) -> Coder {
+        Coder::new(self.shared.clone())
     }
 
     /// One of the scrub's `readers`.

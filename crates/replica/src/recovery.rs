@@ -115,6 +115,7 @@ impl Replica {
         }
 
         let restored = restored_at(&shared, &cutter, anchor)?;
+        shared.follow_duty();
         Ok(Self {
             restored: Restored {
                 voting_records,
@@ -169,6 +170,7 @@ fn share(
         turn: Default::default(),
         fresh: Default::default(),
         doubts: Doubts::load(store, history),
+        coding: Default::default(),
         mended_damage: Default::default(),
         own_past: Default::default(),
         checkpoints,

@@ -12,6 +12,7 @@ use tidewater_storage::{Error, Store};
 use tidewater_validator::Missing;
 
 use crate::checkpoint::Checkpoints;
+use crate::coding::Coding;
 use crate::doubts::Doubts;
 use crate::fresh::FreshBlocks;
 use crate::uncut::Uncut;
@@ -49,6 +50,7 @@ pub(crate) struct Shared {
 
     // The keeper's and the repairer's.
     pub doubts: Doubts,
+    pub coding: Coding,
     /// The store's count of damage when the write log was last seen to lack nothing, unless it does.
     pub mended_damage: Mutex<Option<u64>>,
     /// The last block that was executed here before a join, until it is known to be the network's.

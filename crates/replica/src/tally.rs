@@ -57,6 +57,7 @@ impl Tally {
         let is_log_lacking = *mended_damage.lock() != Some(store.damage_count());
         let is_unsure = is_log_lacking || own_past.lock().is_some() || is_overdue(&self.shared);
         doubts.collect(history);
-        doubts.lacking_blocks().max(is_unsure.into())
+        let uncoded_cuts = self.shared.uncoded_cuts();
+        doubts.lacking_blocks().max(is_unsure.into()).max(uncoded_cuts)
     }
 }

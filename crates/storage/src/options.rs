@@ -16,6 +16,8 @@ pub struct Options {
     pub reserve_bytes: u64,
     /// How many of the newest segments stay while there is room, although chunks hold their blocks.
     pub kept_segments: usize,
+    /// A checkpoint is archived whenever history has grown by this many times its size.
+    pub history_per_checkpoint: u64,
     /// The scrub reads all history at least once in this time (W15).
     pub max_scrub_age: Duration,
     /// How many threads a start reads with. With one, it reads in a fixed order.
@@ -32,6 +34,7 @@ impl Default for Options {
             cache_bytes: 128 << 20,
             reserve_bytes: 256 << 20,
             kept_segments: 4,
+            history_per_checkpoint: 50,
             max_scrub_age: Duration::from_secs(30 * 24 * 3_600),
             start_threads: 1,
             secret: [0; 32],

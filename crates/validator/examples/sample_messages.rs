@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use tidewater_dissemination::{self as dissemination, BundleShare, Parcel};
+use tidewater_history::pieces::{Slice, SliceRequest, Stripe};
 use tidewater_history::{Excerpt, FileId, FileKind, Part};
 use tidewater_ordering::{
     self as ordering, DoubleProposal, Fetch, Pong, Proposal, SyncInfo, Timeout, TimeoutCertificate,
@@ -148,12 +149,17 @@ impl Story {
         let (number, hash) = (CutNumber(1), Digest::blake3(b"chunk"));
         let part =
             Part::of(FileId { kind: FileKind::Chunk, number, hash, size_bytes: 4096 }, 0, 4096);
+        let stripe = Stripe { chunk: part.file, level: 0, index: 0 };
+        let request = SliceRequest { stripe, pieces: [3, 99].into_iter().collect() };
+        let slice = Slice { piece: 3, root: hash, path: vec![5; 32], pages: vec![7; 8] };
         let turn = [
             HistoryMessage::PartWanted(part),
             HistoryMessage::Part(part, Some(Excerpt(vec![7; 8]))),
             HistoryMessage::TurnWanted { attempt: START_UPTIME, first: START_UPTIME },
             HistoryMessage::Reviewing(START_UPTIME),
             HistoryMessage::Staying(START_UPTIME),
+            HistoryMessage::SlicesWanted(request),
+            HistoryMessage::Slices(request, vec![slice]),
         ];
         messages.chain([HistoryMessage::Whole(true)]).chain(turn).map(Message::History).collect()
     }

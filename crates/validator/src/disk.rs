@@ -6,6 +6,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use tidewater_history::pieces::{Slice, SliceRequest};
 use tidewater_history::{Excerpt, Part};
 use tidewater_protocol::{
     Batch, BatchDigest, BatchHeader, Block, BlockDigest, BlockResults, CertifiedHandover,
@@ -128,6 +129,22 @@ pub enum Read {
         /// What came.
         excerpt: Excerpt,
     },
+    /// Rows of pieces, for a peer or for this validator's own readers.
+    Slices {
+        /// Who asked.
+        peer: ValidatorIndex,
+        /// For what.
+        request: SliceRequest,
+    },
+    /// Rows of pieces that have come. They are checked, and decoded once there are enough.
+    Gathered {
+        /// Who sent them.
+        peer: ValidatorIndex,
+        /// What was asked for.
+        request: SliceRequest,
+        /// What came.
+        slices: Vec<Slice>,
+    },
 }
 
 /// The answer to a [`Read`], without whatever was absent or damaged.
@@ -194,6 +211,17 @@ pub enum Loaded {
         /// Whether it matches its hash.
         is_sound: bool,
     },
+    /// Answers [`Read::Slices`].
+    Slices {
+        /// Who asked.
+        peer: ValidatorIndex,
+        /// For what.
+        request: SliceRequest,
+        /// What was found.
+        slices: Vec<Slice>,
+    },
+    /// Answers [`Read::Gathered`].
+    Gathered,
 }
 
 /// A stretch of this validator's own log.
@@ -265,6 +293,8 @@ pub struct Executed {
 pub enum Missing {
     /// A part of a file. This is said again for as long as it is wanted.
     Part(Part),
+    /// Rows of a member's pieces. This is said once for each request.
+    Slices(ValidatorIndex, SliceRequest),
     /// A committed batch.
     Batch(BatchHeader),
     /// The commit that holds the block at this height.

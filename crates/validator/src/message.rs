@@ -48,7 +48,9 @@ impl Message {
             Self::Dissemination(message) => message.lane(),
             Self::Ordering(message) => message.lane(),
             Self::CatchUp(CatchUpMessage::Reply(_) | CatchUpMessage::Ancestors(_))
-            | Self::History(HistoryMessage::Reply(_) | HistoryMessage::Part(..)) => Lane::Repair,
+            | Self::History(
+                HistoryMessage::Reply(_) | HistoryMessage::Part(..) | HistoryMessage::Slices(..),
+            ) => Lane::Repair,
             Self::CatchUp(CatchUpMessage::Request(_) | CatchUpMessage::AncestorsRequest(_))
             | Self::Handover(_)
             | Self::ReadIndex(_)
@@ -102,7 +104,9 @@ impl Message {
             }
             Self::CatchUp(CatchUpMessage::Request(_) | CatchUpMessage::AncestorsRequest(_))
             | Self::History(HistoryMessage::Request(_)) => Some(Lane::Repair.max_message_bytes()),
-            Self::History(HistoryMessage::PartWanted(_)) => Some(2 * Part::MAX_BYTES as usize),
+            Self::History(HistoryMessage::PartWanted(_) | HistoryMessage::SlicesWanted(_)) => {
+                Some(2 * Part::MAX_BYTES as usize)
+            }
             _ => None,
         }
     }
@@ -134,6 +138,8 @@ impl Message {
             Self::History(HistoryMessage::Reviewing(_)) => "reviewing",
             Self::History(HistoryMessage::PartWanted(_)) => "part-wanted",
             Self::History(HistoryMessage::Part(..)) => "part",
+            Self::History(HistoryMessage::SlicesWanted(_)) => "slices-wanted",
+            Self::History(HistoryMessage::Slices(..)) => "slices",
             Self::History(HistoryMessage::Staying(_)) => "staying",
             Self::History(HistoryMessage::Reply(_)) => "snapshot",
         }

@@ -126,6 +126,12 @@ impl MemoryObjects {
         self.reach(is_mounted)?.get(name).map(part).ok_or(io::ErrorKind::NotFound.into())
     }
 
+    fn delete(&self, is_mounted: bool, name: &str) -> io::Result<()> {
+        self.reach(is_mounted)?.remove(name);
+        self.cached.lock().remove(name);
+        Ok(())
+    }
+
     fn page(&self, is_mounted: bool, folder: &str, after: &str) -> io::Result<Vec<Listed>> {
         self.requests.lock().lists += 1;
         let objects = self.reach(is_mounted)?;
@@ -154,6 +160,10 @@ impl Objects for MemoryObjects {
         self.page(self.is_mounted(), folder, after)
     }
 
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.delete(self.is_mounted(), name)
+    }
+
     fn pin(self: Arc<Self>) -> io::Result<Arc<dyn Objects>> {
         if self.is_mounted() {
             Ok(Arc::new(Pinned(self)))
@@ -180,6 +190,10 @@ impl Objects for Pinned {
 
     fn list(&self, folder: &str, after: &str) -> io::Result<Vec<Listed>> {
         self.0.page(true, folder, after)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.delete(true, name)
     }
 
     fn pin(self: Arc<Self>) -> io::Result<Arc<dyn Objects>> {

@@ -54,6 +54,11 @@ pub struct Audit {
     #[arg(long, value_name = "LOCATION", conflicts_with_all = ["data", "config"])]
     #[arg(conflicts_with_all = REMOTE)]
     archive: Option<String>,
+    /// Other members' archives, for coded history: each place that holds any. Together they must
+    /// have 20 pieces of each coded chunk.
+    #[arg(long, value_name = "LOCATION", num_args = 1.., conflicts_with = "data")]
+    #[arg(conflicts_with_all = REMOTE)]
+    pieces: Vec<String>,
     /// The opening balances that genesis names. By default, the file beside genesis.
     #[arg(long, value_name = "FILE")]
     opening_balances: Option<PathBuf>,
@@ -81,6 +86,7 @@ impl Audit {
         ensure!(from <= last, "--from is after the last block to audit, which is {last}");
         let has_archive = self.config.is_some() || self.archive.is_some();
         ensure!(self.from.is_none() || has_archive, "--from needs --archive or --config");
+        ensure!(self.pieces.is_empty() || has_archive, "--pieces needs --archive or --config");
         let kept = source.kept().or_else(|error| self.from.map_or(Ok(Vec::new()), |_| Err(error)));
         let kept = kept.map_err(anyhow::Error::from_boxed).context(INCOMPLETE)?;
         let start = kept.iter().rfind(|it| it.cut.last_height < from);
@@ -118,7 +124,8 @@ impl Audit {
                 "{} is of another network than --genesis",
                 path.display()
             );
-            let folder = open_folder(&config.data, &genesis, Some(&config.archive))?;
+            let folder =
+                open_folder(&config.data, &genesis, Some((&config.archive, &self.pieces)))?;
             return Ok((genesis, config.opening_balances, folder));
         }
         let beside_genesis =
@@ -131,7 +138,9 @@ impl Audit {
         }
         if let Some(location) = &self.archive {
             let genesis = self.connection.chain.genesis.read()?;
-            let history = ArchivedHistory::open(find_archive(location, genesis.network())?);
+            let archive = find_archive(location, genesis.network())?;
+            let history =
+                ArchivedHistory::open(with_pieces(archive, &self.pieces, genesis.network())?);
             return Ok((genesis, opening_path, Box::new(history.context(INCOMPLETE)?)));
         }
         let runtime = Runtime::new()?;
@@ -154,29 +163,51 @@ fn default_parts(kept: &[Kept]) -> u64 {
 }
 
 /// `location` is a validator's own folder, or the one above it.
-fn find_archive(location: &str, network: NetworkId) -> anyhow::Result<Archive> {
+fn find_archives(
+    location: &str,
+    network: NetworkId,
+) -> anyhow::Result<(Vec<String>, Vec<Archive>)> {
     let path = location.trim_end_matches('/');
     let (above, last) = path.rsplit_once('/').unwrap_or((".", path));
     let is_own = last.starts_with(&format!("{network}-"));
     let root = if is_own { format!("{above}/") } else { location.into() };
     let objects = ArchiveConfig { location: root, ..ArchiveConfig::default() }.objects()?;
     let found = Archive::find(&objects, network)?.into_iter().filter(|it| !is_own || it.0 == last);
-    let (names, mut archives): (Vec<_>, Vec<_>) = found.unzip();
+    let (names, archives): (Vec<_>, Vec<_>) = found.unzip();
+    ensure!(!names.is_empty(), "{location} holds no archive of network {network}");
+    Ok((names, archives))
+}
+
+fn with_pieces(
+    archive: Archive,
+    locations: &[String],
+    network: NetworkId,
+) -> anyhow::Result<Archive> {
+    let mut others = Vec::new();
+    for location in locations {
+        others.extend(find_archives(location, network)?.1);
+    }
+    archive.with_pieces_of(others).context(INCOMPLETE)
+}
+
+fn find_archive(location: &str, network: NetworkId) -> anyhow::Result<Archive> {
+    let (names, mut archives) = find_archives(location, network)?;
     ensure!(
         names.len() < 2,
         "{location} holds several archives, so add one of: {}",
         names.join(", ")
     );
-    archives.pop().with_context(|| format!("{location} holds no archive of network {network}"))
+    Ok(archives.remove(0))
 }
 
 fn open_folder(
     path: &Path,
     genesis: &Genesis,
-    archive: Option<&ArchiveConfig>,
+    archive: Option<(&ArchiveConfig, &[String])>,
 ) -> anyhow::Result<Box<dyn Source>> {
     ensure!(path.is_dir(), "there is no folder {}", path.display());
     let folder = Folder::open_to_read(path)?;
+    let (archive, pieces) = archive.unzip();
     let objects = archive.map(ArchiveConfig::objects).transpose()?;
     if let Some(old) = OldFolder::open(path)? {
         // The index stays open after its name is gone.
@@ -190,7 +221,8 @@ fn open_folder(
     let store =
         Store::open(Arc::new(folder), identity, Options { cache_bytes: 0, ..Options::default() })?;
     let archive = objects.map(|it| Archive::new(it, identity, Default::default()));
-    Ok(Box::new(DataFolder::new(store, archive)))
+    let archive = archive.map(|it| with_pieces(it, pieces.unwrap_or_default(), genesis.network()));
+    Ok(Box::new(DataFolder::new(store, archive.transpose()?)))
 }
 
 fn report(

@@ -23,7 +23,7 @@ use crate::sdk::preferring_first;
 const BOBS_BALANCE: u64 = 100_002_500;
 
 /// Has these members sign an amendment, and waits until it is in force.
-fn amend(folder: &Folder, name: &str, changes: &str, signers: &[String]) {
+pub fn amend(folder: &Folder, name: &str, changes: &str, signers: &[String]) {
     let run = |command: &str| folder.run(&format!("--json governance {command}")).json(0);
     run(&format!("draft {changes} --out {name}"));
     let sign = |member: &String| {
@@ -40,7 +40,7 @@ fn founders() -> Vec<String> {
 }
 
 /// Starts a newcomer's validator, and gives its client URL.
-fn apply(folder: &Folder, name: &str, port: u16) -> (Process, String) {
+pub fn apply(folder: &Folder, name: &str, port: u16) -> (Process, String) {
     let (home, url) = (format!("localnet/{name}"), format!("http://127.0.0.1:{port}"));
     let present = folder.run("--json governance status").json(0);
     let seed = present["configuration"]["validators"][3]["peer_address"].as_str().unwrap();
@@ -54,6 +54,8 @@ fn apply(folder: &Folder, name: &str, port: u16) -> (Process, String) {
     let path = format!("{home}/node.toml");
     let settings = folder.read(&path).replace(":7400", &format!(":{port}"));
     let settings = settings + "\n[signer]\nfolder = \"signer\"\n";
+    let settings = settings.replace("needs_marker = true", "needs_marker = false");
+    let settings = settings.replace("history_per_checkpoint = 50", "history_per_checkpoint = 1");
     folder.write(&path, settings.replace(":7402", &format!(":{}", port + 2)));
     (folder.node(&path), url)
 }

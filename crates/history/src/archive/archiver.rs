@@ -248,7 +248,8 @@ impl Archiver {
             // A chunk is on the shelf a moment before it is in the table.
             let Ok(Some(cut)) = history.table().get(file.number) else { continue };
             let id = FileId::chunk(&cut);
-            if id.hash != file.hash {
+            // The coder drops a spare copy, once its pieces are archived.
+            if id.hash != file.hash || history.is_spare(id) {
                 continue;
             }
             if !plan.chunks.contains(&id) && !plan.is_copying(id) {

@@ -12,9 +12,6 @@ use super::{Archive, CHECKPOINTS, ENDINGS, GROUP_CUTS, Item, file_name, numbered
 use crate::sums::Sums;
 use crate::{Checkpoint, Chunk, FileId, FileKind, History, Pages, Place};
 
-/// A checkpoint is kept whenever history has grown by this many times its size. That costs 2%.
-const HISTORY_PER_CHECKPOINT: u64 = 50;
-
 /// Why an object is not in the archive.
 pub(super) enum Failure {
     /// It could not be stored.
@@ -93,7 +90,8 @@ impl Copier {
         };
         let last = self.archive.checkpoints()?.next().transpose()?;
         let size_bytes: u64 = saved.files().iter().map(|file| file.size_bytes).sum();
-        let mut wanted_bytes = size_bytes.saturating_mul(HISTORY_PER_CHECKPOINT);
+        let mut wanted_bytes =
+            size_bytes.saturating_mul(self.store.options().history_per_checkpoint);
         for number in last.map_or(0, |(last, _)| last.0.saturating_add(1))..=cut.number.0 {
             let row = self.history.table().get(CutNumber(number))?;
             wanted_bytes = wanted_bytes.saturating_sub(row.map_or(0, |it| it.chunk_size_bytes));

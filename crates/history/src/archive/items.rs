@@ -6,6 +6,7 @@
 
 use std::io::{self, BufReader, Read};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -76,7 +77,7 @@ impl Archive {
             let body = codec::encode(&item?);
             Ok([codec::encode(&chain.add(&body)), body].concat().into())
         });
-        self.put(name, frames)
+        self.put(name, frames).inspect(|()| _ = self.stored_count.fetch_add(1, Ordering::Release))
     }
 
     /// Stores an object, or returns the first of `parts` that is an error.

@@ -8,6 +8,8 @@ mod archiver;
 mod copying;
 mod ending;
 mod items;
+mod pieces;
+mod pool;
 mod signpost_list;
 mod signposts;
 
@@ -15,6 +17,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -24,6 +27,7 @@ use tidewater_storage::{Error, FORMAT, Identity};
 
 pub use self::archiver::{Archiver, Work};
 pub use self::items::{Item, Items};
+use self::pool::Pool;
 pub use self::signposts::Signposts;
 use crate::{Description, FileId, FileKind, Pages, Remote};
 
@@ -46,6 +50,9 @@ pub struct Archive {
     secret: [u8; 32],
     /// Chunks that a reader could not read here.
     doubts: Mutex<BTreeSet<FileId>>,
+    stored_count: AtomicU64,
+    /// Only an auditor's has one.
+    pool: Option<Arc<Pool>>,
 }
 
 impl Archive {
@@ -57,7 +64,21 @@ impl Archive {
 
     /// The archive of the validator with this identity and storage secret.
     pub fn new(objects: Arc<dyn Objects>, identity: Identity, secret: [u8; 32]) -> Self {
-        Self { objects, prefix: Self::prefix_of(identity) + "/", secret, doubts: Mutex::default() }
+        Self::under(objects, Self::prefix_of(identity) + "/", secret)
+    }
+
+    fn under(objects: Arc<dyn Objects>, prefix: String, secret: [u8; 32]) -> Self {
+        let (doubts, stored_count, pool) = Default::default();
+        Self { objects, prefix, secret, doubts, stored_count, pool }
+    }
+
+    fn on(&self, objects: Arc<dyn Objects>) -> Self {
+        Self::under(objects, self.prefix.clone(), self.secret)
+    }
+
+    /// It rises whenever a seal, a checkpoint or another list of items has been stored through this handle.
+    pub fn stored_count(&self) -> u64 {
+        self.stored_count.load(Ordering::Acquire)
     }
 
     /// For an auditor: the archives of `network` in `objects`, each with the name of its folder.
@@ -65,12 +86,7 @@ impl Archive {
         objects: &Arc<dyn Objects>,
         network: NetworkId,
     ) -> Result<Vec<(String, Self)>, Error> {
-        let under = |prefix| Self {
-            objects: objects.clone(),
-            prefix,
-            secret: [0; 32],
-            doubts: Mutex::default(),
-        };
+        let under = |prefix| Self::under(objects.clone(), prefix, [0; 32]);
         let names = under(String::new()).list("")?.into_iter().map(|it| it.name);
         let ours = names.filter(|name| name.starts_with(&format!("{network}-")));
         Ok(ours.filter_map(|name| Some((name.strip_suffix('/')?.into(), under(name)))).collect())
@@ -91,6 +107,10 @@ impl Archive {
 
     /// The archived copy of a chunk, or of a file of state.
     pub fn pages(&self, id: FileId, caching: Caching) -> Pages {
+        let pool = self.pool.as_ref().filter(|_| id.kind == FileKind::Chunk);
+        if let Some(pooled) = pool.and_then(|it| it.pages(id)) {
+            return pooled;
+        }
         let (objects, name) = (self.objects.clone(), self.locate(&file_name(id)));
         Pages::new(id, move |range| objects.get(&name, range, caching))
     }
@@ -174,12 +194,7 @@ impl Archive {
 
     fn pinned(&self) -> Result<Self, Error> {
         let objects = self.objects.clone().pin().map_err(|error| failed("rely on", "", &error))?;
-        Ok(Self {
-            objects,
-            prefix: self.prefix.clone(),
-            secret: self.secret,
-            doubts: Mutex::default(),
-        })
+        Ok(self.on(objects))
     }
 
     fn list(&self, folder: &str) -> Result<Vec<Listed>, Error> {
@@ -231,6 +246,10 @@ impl Remote for Archive {
             }
         }
         Ok(None)
+    }
+
+    fn as_archive(&self) -> Option<&Archive> {
+        Some(self)
     }
 
     fn is_marked(&self) -> bool {

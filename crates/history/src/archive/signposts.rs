@@ -15,6 +15,7 @@ use tidewater_storage::disk::Caching;
 
 use super::Archive;
 use super::signpost_list::{Header, List, Signpost};
+use crate::pieces::Reach;
 use crate::{Chunk, FileId, History, Place, at_once};
 
 /// So many lists are merged into one of the next level.
@@ -78,7 +79,7 @@ fn each<T: Sync, R: Send>(
 ) -> Result<Vec<R>, Error> {
     match place {
         Place::Shelf => items.iter().map(read).collect(),
-        Place::Archive => at_once(items, read),
+        Place::Archive | Place::Pieces => at_once(items, read),
     }
 }
 
@@ -178,6 +179,9 @@ impl Signposts {
         // Through the cache, the kernel would read far beyond each sample.
         let (pages, place) = match shelf.has(id) {
             true => (shelf.pages(id, Caching::Bypassed), Place::Shelf),
+            false if self.history.is_coded(id) => {
+                (self.history.gatherer().pages(id, Reach::Near), Place::Pieces)
+            }
             false => (self.archive.pages(id, Caching::Bypassed), Place::Archive),
         };
         Ok((cut, Chunk::open(pages)?, place))

@@ -18,8 +18,8 @@ use tidewater_testkit::{START, TestNetwork};
 /// A first cut, and what it was made from.
 pub struct Sample {
     pub cut: Cut,
-    bytes: Vec<u8>,
-    blocks: Vec<(BlockRecord, ExecutedBlock, Vec<Batch>)>,
+    pub bytes: Vec<u8>,
+    pub blocks: Vec<(BlockRecord, ExecutedBlock, Vec<Batch>)>,
 }
 
 impl Sample {

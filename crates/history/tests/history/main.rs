@@ -3,5 +3,6 @@
 mod archiver;
 mod chunks;
 mod pages;
+mod pieces;
 mod table;
 mod vectors;

@@ -20,6 +20,8 @@ pub(super) struct Overview<'a> {
     now: Timestamp,
     obstacle: Option<String>,
     refill_blocks: u64,
+    coded_cuts: u64,
+    dealt_pieces: usize,
     quorum: usize,
     round: Round,
     leader: Option<ValidatorIndex>,
@@ -54,6 +56,7 @@ impl Room {
 impl<'a> Overview<'a> {
     pub(super) fn of(parts: &'a Parts, seat: &'a Seat) -> Self {
         let status = parts.queries.progress.borrow().status.clone();
+        let duty = parts.queries.reader.duty();
         let mut past = parts.metrics.recent.past();
         let traffic = Traffic::of(past.seconds.make_contiguous());
         Self {
@@ -62,6 +65,8 @@ impl<'a> Overview<'a> {
             now: parts.clock.now().ledger,
             obstacle: readiness::obstacle(parts),
             refill_blocks: status.history.refill_blocks,
+            coded_cuts: duty.coded,
+            dealt_pieces: duty.pieces.len(),
             quorum: seat.committee.quorum(),
             round: status.ordering.round,
             leader: status.ordering.leader,

@@ -34,13 +34,15 @@ impl Allowance {
 pub(crate) enum Line {
     /// This validator's own batches and blocks, and the parts that it has asked for.
     Own,
+    /// The pieces that this validator has asked for. Decoding them takes a while.
+    Gathered,
     /// Batches, for which a peer's execution may be waiting.
     Batches(ValidatorIndex),
     /// Blocks, results and chunks.
     History(ValidatorIndex),
     /// Checkpoints. Their files roll away, so a joiner must not wait behind its own reads of the archive.
     State(ValidatorIndex),
-    /// One lane's parts of full size. Their bytes are limited, and so is the number of requests behind them.
+    /// One lane's parts of full size, or its pieces. Their bytes are limited, and so is the number of requests behind them.
     Bulk(ValidatorIndex, usize),
 }
 
@@ -48,6 +50,8 @@ impl Line {
     fn of(read: &Read) -> Self {
         match *read {
             Read::StoredBatch(_) | Read::OwnLog(_) | Read::Delivered { .. } => Self::Own,
+            Read::Gathered { .. } => Self::Gathered,
+            Read::Slices { peer, request } => Self::Bulk(peer, Part::LANES + request.lane()),
             Read::Batches { peer, .. } => Self::Batches(peer),
             Read::History { peer, .. } => Self::State(peer),
             Read::Part { peer, part } if u64::from(part.size_bytes) == Part::MAX_BYTES => {
@@ -110,7 +114,7 @@ impl Reads {
         allowance: Allowance,
     ) -> Duration {
         let (common, cpu_line) = match line {
-            Line::Own => return Duration::ZERO,
+            Line::Own | Line::Gathered => return Duration::ZERO,
             Line::Batches(_) => (&mut self.common_cpu[0], line),
             Line::History(peer) | Line::State(peer) | Line::Bulk(peer, _) => {
                 (&mut self.common_cpu[1], Line::History(peer))

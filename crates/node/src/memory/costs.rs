@@ -44,6 +44,8 @@ const UNFINISHED_CUTS: u64 = 5;
 const CHECKPOINT_BYTES: u64 = 104 * MIB;
 /// What is read ahead of history for peers, and a merge of its signposts.
 const READ_AHEAD_BYTES: u64 = 41 * MIB;
+/// Pieces that the coder and repair are making, rows on their way from peers, and decoded pages.
+const CODING_BYTES: u64 = 512 << 20;
 
 /// TLS, and the write in progress.
 const LINK_BYTES: u64 = MIB / 4;
@@ -68,7 +70,13 @@ pub(super) fn by_part(sizes: &Sizes, needs: &Needs, guests: u64) -> [(&'static s
         ("batches", batches_bytes(sizes, configuration)),
         ("peers", peers_bytes(sizes, configuration) + guests * guest_bytes(sizes)),
         ("clients", clients_bytes(sizes, config)),
-        ("archive", archive_bytes() + CHECKPOINT_BYTES + READ_AHEAD_BYTES),
+        (
+            "archive",
+            archive_bytes()
+                + CHECKPOINT_BYTES
+                + READ_AHEAD_BYTES
+                + CODING_BYTES * u64::from(configuration.codes_history()),
+        ),
     ]
 }
 

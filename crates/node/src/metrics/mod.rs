@@ -29,6 +29,8 @@ pub(crate) struct Metrics {
     pub(crate) repairs: Counter,
     pub(crate) archived_segments: Counter,
     pub(crate) archive_failures: Counter,
+    pub(crate) dropped_chunks: Counter,
+    pub(crate) coding_failures: Counter,
     pub(crate) sent: Traffic,
     pub(crate) received: Traffic,
     pub(crate) recent: Recent,
@@ -79,6 +81,8 @@ impl Default for Metrics {
             repairs: Counter::default(),
             archived_segments: Counter::default(),
             archive_failures: Counter::default(),
+            dropped_chunks: Counter::default(),
+            coding_failures: Counter::default(),
             sent: Traffic::default(),
             received: Traffic::default(),
             recent: Recent::default(),
@@ -123,6 +127,8 @@ impl Metrics {
             "repairs", self.repairs, "Times that something on the disk was damaged or missing";
             "archived_segments", self.archived_segments, "Chunks copied to the archive";
             "archive_failures", self.archive_failures, "Failed tries at storing or checking an object there";
+            "dropped_chunks", self.dropped_chunks, "Coded chunks whose copies were deleted";
+            "coding_failures", self.coding_failures, "Failed tries at storing pieces or deleting a copy";
         }
         // A series that began at its first refusals would hide them from `rate`, and so from alerts.
         self.refused.get_or_create(&[("reason", "busy")]).inc_by(0);

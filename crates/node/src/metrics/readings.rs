@@ -91,6 +91,18 @@ impl Readings {
         let history = self.0.history();
         page.gauge("history_whole", "1 while every block is held here.", history.is_whole)?;
         page.gauge("refill_blocks", "Old blocks to fetch or check.", history.refill_blocks as f64)?;
+        let (reader, duty) = (&self.0.queries.reader, self.0.queries.reader.duty());
+        page.gauge("cuts", "Cuts so far.", reader.history().table().count() as f64)?;
+        page.gauge(
+            "coded_cuts",
+            "Cuts of which a quorum has declared its pieces.",
+            duty.coded as f64,
+        )?;
+        page.gauge(
+            "dealt_pieces",
+            "Pieces of each coded chunk to keep here.",
+            duty.pieces.len() as f64,
+        )?;
         page.gauge(
             "whole_members",
             "Members that hold every block.",

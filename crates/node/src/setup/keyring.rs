@@ -41,6 +41,11 @@ impl Keyring {
         &self.first
     }
 
+    /// Of the keys that the last scan knew.
+    pub(crate) fn link_keys(&self) -> Vec<LinkKey> {
+        self.seen.lock().keys.iter().map(ValidatorKeys::link_key).collect()
+    }
+
     /// Reads the files again, and returns all keys that were ever in them, oldest first.
     pub(crate) fn scan(&self) -> Vec<ValidatorKeys> {
         let mut seen = self.seen.lock();

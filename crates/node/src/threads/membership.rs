@@ -27,6 +27,7 @@ pub(crate) fn tend_membership(parts: &Parts) -> Result<(), Stop> {
                 declare_at = now + DECLARATION_GAP;
             }
         }
+        reader.set_link_keys(parts.identity.keyring.link_keys());
         parts.erase_retired_keys(&seat);
         let has_new_block = reader.head().height > seat.committee.root().height;
         if was_member && !seat.is_member() && has_new_block {

@@ -12,6 +12,7 @@
 //! ```
 
 mod archive;
+mod coding;
 mod core;
 mod disk;
 mod gathering;
@@ -23,6 +24,7 @@ mod too_old;
 mod workers;
 
 pub(crate) use self::archive::{archive, put_up_signposts};
+pub(crate) use self::coding::{code, gather};
 pub(crate) use self::core::{Core, Machines};
 pub(crate) use self::disk::{
     chunk, cut, execute, keep, persist_votes, prepare, repair, scrub, tally, write_log,

@@ -5,6 +5,7 @@
 
 mod auditors;
 mod balances;
+mod coding;
 mod dates;
 mod debits;
 mod entries;
@@ -102,11 +103,6 @@ impl Reader {
     /// What is in force and what is pending, after the last executed block.
     pub fn governance(&self) -> Arc<Governance> {
         self.shared.ledger.read().governance().clone()
-    }
-
-    /// The pieces of coded history that it has synced and read back, once that is known (K3).
-    pub fn kept_pieces(&self) -> Option<tidewater_protocol::KeptPieces> {
-        None
     }
 
     /// The last executed block. Its `next_position` is the length of the log.

@@ -49,6 +49,13 @@ impl Reader {
                 let is_sound = self.shared.history.peers().deliver(part, excerpt);
                 Loaded::Delivered { peer, part, is_sound }
             }
+            Read::Slices { peer, request } => {
+                Loaded::Slices { peer, request, slices: self.shared.history.slices(request) }
+            }
+            Read::Gathered { peer, request, slices } => {
+                self.shared.history.gatherer().deliver(peer, request, slices);
+                Loaded::Gathered
+            }
             Read::History { peer, request } => Loaded::History { peer, reply: self.past(request) },
         }
     }

@@ -1,7 +1,10 @@
-//! Judging one copy of a file.
+//! Judging one copy of a file, or a chunk's pieces.
 
 use tidewater_history::{Caching, Chunk, FileId, FileKind, GROUP_CUTS, History, Place};
+use tidewater_protocol::{Digest, PieceSet};
 use tidewater_storage::Error;
+
+use crate::shared::Shared;
 
 #[derive(Clone, Copy)]
 pub(super) enum Depth {
@@ -45,4 +48,36 @@ pub(super) fn check(history: &History, id: FileId, place: Place, depth: Depth) -
 /// Whether the local copy of a file gives back every byte.
 pub(crate) fn reads_back(history: &History, id: FileId) -> bool {
     check(history, id, Place::Shelf, Depth::Full) == Verdict::Sound
+}
+
+/// Reads the pieces that this validator should have of a chunk. A probe reads in only one.
+pub(super) fn check_pieces(shared: &Shared, id: FileId, depth: Depth) -> Verdict {
+    let pieces = Vec::from_iter(shared.pieces_due(id).iter());
+    let Some(archive) = shared.archive().filter(|_| !pieces.is_empty()) else {
+        return Verdict::Sound;
+    };
+    let read = match depth {
+        Depth::Probe(choice) => {
+            archive.probe_piece(id, pieces[choice as usize % pieces.len()], choice).map(drop)
+        }
+        Depth::Full => pieces.iter().try_for_each(|&it| archive.check_piece(id, it).map(drop)),
+    };
+    match read {
+        Ok(()) => Verdict::Sound,
+        Err(Error::Unavailable(_)) if archive.piece_numbers().is_err() => Verdict::Outage,
+        Err(_) => Verdict::Lacking,
+    }
+}
+
+/// Makes sure of these pieces, and gives their root. `None` if that takes a copy, and none here is sound.
+pub(crate) fn keep_pieces(
+    shared: &Shared,
+    id: FileId,
+    pieces: PieceSet,
+) -> Result<Option<Digest>, Error> {
+    let archive = shared.archive().ok_or(Error::Unavailable("pieces need an archive".into()))?;
+    // In an outage all would seem lost.
+    archive.piece_numbers()?;
+    let copy = shared.history.pages(id, home_of(&shared.history, id), Caching::Bypassed);
+    archive.keep_pieces(&copy.expect("both places exist"), pieces)
 }

@@ -2,12 +2,15 @@
 //!
 //! Each part comes from the first source that has it intact: the shelf's own damaged copy, the
 //! archive, or any peer. So a file is mended even if no single copy of it is whole. An archive has
-//! hardly any of the present state, so for that the peers come first.
+//! hardly any of the present state, so for that the peers come first. A coded chunk comes from the
+//! members' pieces. If nothing comes for a while, both pieces and copies are sought: this validator may be
+//! wrong about what is coded.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidewater_history::pieces::Reach;
 use tidewater_history::{Caching, Draft, FileId, FileKind, History, PAGE_BYTES, Part, Place};
 use tidewater_storage::Error;
 
@@ -29,6 +32,8 @@ pub(super) struct Download {
     split_at: Duration,
     /// An archive that has failed may take long to fail again.
     archive_rests_until: Duration,
+    /// Whether nothing has come for a while, at some time.
+    has_stalled: bool,
 }
 
 struct Slot {
@@ -54,8 +59,17 @@ impl Slot {
 
 impl Download {
     pub fn new(file: FileId, now: Duration) -> Self {
-        let (draft, window, end, archive_rests_until) = Default::default();
-        Self { file, draft, window, end, advanced_at: now, split_at: now, archive_rests_until }
+        let (draft, window, end, archive_rests_until, has_stalled) = Default::default();
+        Self {
+            file,
+            draft,
+            window,
+            end,
+            advanced_at: now,
+            split_at: now,
+            archive_rests_until,
+            has_stalled,
+        }
     }
 
     pub fn file(&self) -> FileId {
@@ -115,10 +129,15 @@ impl Download {
             .map(|it| history.pages(self.file, it, Caching::Bypassed));
         let archive = archive.filter(|_| self.file.kind != FileKind::Sheet);
         let head_start = if self.file.kind == FileKind::State { RETRY } else { Duration::ZERO };
+        self.has_stalled |= self.advanced_at + RETRY <= now;
+        let is_coded = history.is_coded(self.file);
+        let pieces = (is_coded || (self.has_stalled && self.file.kind == FileKind::Chunk))
+            .then(|| history.gatherer().pages(self.file, Reach::Whole));
         let mut has_any = false;
         for slot in self.window.iter_mut().filter(|it| it.bytes.is_none()) {
             let Slot { part, bytes, seek_at, since } = slot;
-            *bytes = history.peers().take(*part);
+            *bytes =
+                history.peers().take(*part).or_else(|| pieces.as_ref()?.read(part.range()).ok());
             if bytes.is_none() && *seek_at <= now {
                 *seek_at = now + REMINDER_INTERVAL;
                 let archives_turn = *since.get_or_insert(now) + head_start;
@@ -139,7 +158,7 @@ impl Download {
                         };
                     read.ok()
                 });
-                if bytes.is_none() {
+                if bytes.is_none() && (!is_coded || self.has_stalled) {
                     history.peers().want(*part);
                 }
             }

@@ -2,7 +2,8 @@
 //!
 //! [Reviews](review), the [`Scrubber`] and failed reads put files in [doubt](crate::doubts). The loop reads
 //! each again. If neither the shelf nor the archive has a sound copy, it [fetches](download) one to
-//! the shelf, and the archiver takes it from there. History is whole when no doubt is left.
+//! the shelf, and the archiver takes it from there. Lost pieces are made from such a copy. History is
+//! whole when no doubt is left.
 
 mod check;
 mod download;
@@ -17,11 +18,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_history::{FileId, FileKind, Part, Peers};
+use tidewater_history::{FileId, FileKind, Part, Peers, Place};
+use tidewater_protocol::PieceSet;
 use tidewater_storage::Error;
 
-pub(crate) use self::check::reads_back;
 use self::check::{Depth, Verdict, check, home_of};
+pub(crate) use self::check::{keep_pieces, reads_back};
 use self::download::{Download, Progress};
 pub(crate) use self::recent::RecentBlocks;
 use self::remake::Remaker;
@@ -35,7 +37,7 @@ use crate::doubts::Cause;
 use crate::shared::{Shared, unless_fatal};
 
 /// The rest before anything that has failed is tried again.
-const RETRY: Duration = Duration::from_secs(2);
+pub(crate) const RETRY: Duration = Duration::from_secs(2);
 /// The most parts that are asked for or held, of all history together, unless more have come within
 /// `WINDOW_TIME`. So a fast link is filled, and a slow one has no long queue.
 const WINDOW_PARTS: usize = 16;
@@ -122,8 +124,13 @@ impl Repairer {
         };
         let Some((id, doubt)) = doubts.most_urgent(is_due) else { return false };
         let depth = if doubt.is_merely(Cause::Unlisted) { Depth::Probe(0) } else { Depth::Full };
-        match check(history, id, home_of(history, id), depth) {
-            Verdict::Sound => doubts.dispel_if_still(id, doubt),
+        let pieces = self.shared.pieces_due(id);
+        let copy = (!history.is_spare(id)).then(|| check(history, id, home_of(history, id), depth));
+        match copy
+            .filter(|it| *it != Verdict::Sound)
+            .unwrap_or_else(|| self.mend_pieces(id, pieces))
+        {
+            Verdict::Sound => self.shared.settle(id, pieces, || doubts.dispel_if_still(id, doubt)),
             // Clients can make any number of reads fail then. A review stands for them all.
             Verdict::Outage if doubt.is_merely(Cause::FailedRead) => {
                 doubts.demand_review();
@@ -144,6 +151,36 @@ impl Repairer {
         true
     }
 
+    /// Makes those of a chunk's pieces that are lacking, if there is a copy to make them from.
+    fn mend_pieces(&self, id: FileId, pieces: PieceSet) -> Verdict {
+        let Shared { history, doubts, .. } = &*self.shared;
+        let Some(archive) = self.shared.archive().filter(|_| !pieces.is_empty()) else {
+            return Verdict::Sound;
+        };
+        match keep_pieces(&self.shared, id, pieces) {
+            Ok(Some(_)) => {
+                if history.is_spare(id) && history.shelf().has(id) {
+                    // If this fails, the next sweep finds the copy.
+                    _ = archive.drop_copies(
+                        id,
+                        &self.shared.duty(),
+                        history.shelf(),
+                        &[Place::Shelf],
+                    );
+                }
+                Verdict::Sound
+            }
+            Ok(None) => Verdict::Lacking,
+            Err(error) => {
+                tracing::debug!(%error, file = id.name(), "cannot store pieces");
+                if let Error::Damaged { .. } = error {
+                    doubts.raise(history, id, Cause::FailedCheck);
+                }
+                Verdict::Outage
+            }
+        }
+    }
+
     fn advance_downloads(&mut self, now: Duration) -> Result<bool, Error> {
         let Shared { history, doubts, .. } = &*self.shared;
         let are_others_waiting = doubts.files().len() > self.downloads.len();
@@ -161,7 +198,7 @@ impl Repairer {
             match progress {
                 Some(Progress::Done) if reads_back(history, id) => {
                     history.archive().iter().filter(|_| !is_state).for_each(|it| it.doubt(id));
-                    doubts.dispel(id);
+                    self.shared.settle(id, PieceSet::default(), || doubts.dispel(id));
                 }
                 Some(Progress::Idle(time)) if time < GIVE_WAY_AFTER || !are_others_waiting => {
                     index += 1;

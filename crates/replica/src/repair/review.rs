@@ -13,7 +13,7 @@ use tidewater_protocol::{Cut, CutNumber};
 use tidewater_storage::Error;
 
 use super::RETRY;
-use super::check::{Depth, Verdict, check, home_of, reads_back};
+use super::check::{Depth, Verdict, check, check_pieces, home_of, reads_back};
 use crate::doubts::{Cause, Demands};
 use crate::shared::{Shared, unless_fatal};
 
@@ -140,6 +140,7 @@ impl Review {
             }
             Stage::State(_) => {
                 unless_fatal(store.mend_handovers())?;
+                shared.find_base().inspect_err(|_| doubts.on_outage())?;
                 let is_due =
                     |it: &FileId| self.groups.binary_search(&(it.number.0 / GROUP_CUTS)).is_ok();
                 for sheet in history.table().sheets().into_iter().filter(is_due) {
@@ -220,8 +221,8 @@ fn next_turn(files: &BTreeSet<FileId>, last_read: Option<FileId>) -> Vec<FileId>
     due
 }
 
-/// Puts a group's unlisted chunks in doubt, and returns its cuts. The archive is
-/// asked only if the shelf lacks any.
+/// Puts those of a group's chunks in doubt whose copy or pieces are unlisted, and returns its cuts. The
+/// archive is asked for copies only if the shelf lacks any.
 fn list_group(
     shared: &Shared,
     group: u64,
@@ -231,11 +232,20 @@ fn list_group(
     let Shared { history, doubts, .. } = shared;
     let numbers = group * GROUP_CUTS..cut_count.min((group + 1) * GROUP_CUTS);
     let cuts = numbers.map(|number| cut(shared, number)).collect::<Result<Vec<_>, _>>()?;
+    let chunks = cuts.iter().map(FileId::chunk);
     let mut lacking =
-        Vec::from_iter(cuts.iter().map(FileId::chunk).filter(|it| !local.contains(it)));
+        Vec::from_iter(chunks.clone().filter(|it| !local.contains(it) && !history.is_spare(*it)));
     if let Some(archive) = history.archive().filter(|_| !lacking.is_empty()) {
         let archived = archive.list(group).inspect_err(|_| doubts.on_outage())?;
         lacking.retain(|id| !archived.contains(id) || history.shelf().has(*id));
+    }
+    let coded = Vec::from_iter(chunks.filter(|&it| !shared.pieces_due(it).is_empty()));
+    if let Some(archive) = shared.archive() {
+        lacking.extend(
+            archive
+                .without_pieces(&coded, shared.duty().pieces)
+                .inspect_err(|_| doubts.on_outage())?,
+        );
     }
     lacking.into_iter().for_each(|id| doubts.raise(history, id, Cause::Unlisted));
     Ok(cuts)
@@ -249,7 +259,9 @@ pub(super) fn read(shared: &Shared, number: u64, depth: Depth) -> Result<FileId,
         return Ok(id);
     }
     let place = home_of(history, id);
-    match check(history, id, place, depth) {
+    let copy = (!history.is_spare(id)).then(|| check(history, id, place, depth));
+    let unsound = copy.filter(|it| *it != Verdict::Sound && !history.is_spare(id));
+    match unsound.unwrap_or_else(|| check_pieces(shared, id, depth)) {
         Verdict::Outage => {
             doubts.on_outage();
             return Err(Error::Unavailable("the archive is out of reach".into()));

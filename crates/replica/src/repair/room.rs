@@ -37,9 +37,12 @@ impl Room {
         while self.unarchived_bytes > most_bytes {
             let is_settled = |id: &&FileId| !doubts.contains(**id);
             let Some(&fetched) = self.unarchived.iter().find(is_settled) else { return false };
-            if !archive.is_marked()
-                || check(history, fetched, Place::Archive, Depth::Probe(0)) != Verdict::Sound
-            {
+            let is_dropped = history.is_spare(fetched) && !history.shelf().has(fetched);
+            let is_archived = || {
+                archive.is_marked()
+                    && check(history, fetched, Place::Archive, Depth::Probe(0)) == Verdict::Sound
+            };
+            if !is_dropped && !is_archived() {
                 return false;
             }
             self.release(fetched);

@@ -68,7 +68,11 @@ impl Slices {
         let mut places = vec![home_of(history, id), Place::Archive];
         places.dedup();
         let copies = places.into_iter().filter_map(|it| history.pages(id, it, Caching::Bypassed));
-        (id.size_bytes > SLICE_BYTES).then(|| Self { id, copies: copies.collect(), read_bytes: 0 })
+        (id.size_bytes > SLICE_BYTES && shared.pieces_due(id).is_empty()).then(|| Self {
+            id,
+            copies: copies.collect(),
+            read_bytes: 0,
+        })
     }
 
     /// Says whether the next slice of each copy is sound.

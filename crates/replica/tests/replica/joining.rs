@@ -102,6 +102,7 @@ fn a_validator_that_was_long_away_fetches_only_what_it_missed() {
     assert!(rig.asked.iter().all(|missing| match missing {
         Missing::Batch(header) => header.not_before > away_since,
         Missing::Part(part) => rig.cuts()[part.file.number.0 as usize].last_height > Height(33),
+        Missing::Slices(..) => false,
         Missing::Commit(height) => *height > Height(33),
         Missing::Signatures(results) => results.height > Height(33),
     }));

@@ -243,7 +243,7 @@ impl<'a> Rig<'a> {
                 Missing::Commit(height) => {
                     Write::Commit(network.commit(&[self.history.block(height)]))
                 }
-                Missing::Part(_) => unreachable!("the tally tells of those"),
+                Missing::Part(_) | Missing::Slices(..) => unreachable!("others tell of those"),
                 Missing::Signatures(results) => {
                     Write::Results(network.certify(results.vote(Basis::Committed, Epoch(0))))
                 }

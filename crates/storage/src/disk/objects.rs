@@ -29,7 +29,7 @@ pub type Pieces<'a> = &'a mut dyn Iterator<Item = io::Result<Bytes>>;
 
 /// An object store, which is not trusted. Calls may block, but give up when it is out of reach.
 ///
-/// A name is a path with `/` between its parts. Nothing is ever deleted.
+/// A name is a path with `/` between its parts.
 pub trait Objects: Send + Sync {
     /// Stores all of `source` durably, in place of any object of that name.
     ///
@@ -44,6 +44,9 @@ pub trait Objects: Send + Sync {
     /// The next objects and folders right inside `folder` whose names sort after `after`, in order. The listing
     /// has ended when this is empty.
     fn list(&self, folder: &str, after: &str) -> io::Result<Vec<Listed>>;
+
+    /// Deletes an object, if it is there. It may come back after a power loss.
+    fn remove(&self, name: &str) -> io::Result<()>;
 
     /// The store as it is mounted now, whatever is mounted later. It fails unless this is the place
     /// that the operator has marked: a bare mount point takes objects too, and gives them back.

@@ -12,12 +12,14 @@ mod joiner;
 mod parts;
 mod reviews;
 mod server;
+mod slices;
 #[cfg(test)]
 mod tests;
 mod turn;
 mod wholeness;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_history::pieces::{Slice, SliceRequest};
 pub use tidewater_history::{Description, Manifest, Offer};
 use tidewater_history::{Excerpt, Part, Peers};
 use tidewater_protocol::{Committee, Height, Uptime, codec};
@@ -26,6 +28,7 @@ pub(crate) use allowance::Drawn;
 pub(crate) use joiner::Joiner;
 pub(crate) use parts::PartFetcher;
 pub(crate) use server::Server;
+pub(crate) use slices::SliceRelay;
 pub(crate) use turn::Turn;
 pub use turn::{LONGEST_ATTEMPT, TIME_TO_STOP};
 pub use wholeness::HistoryStatus;
@@ -63,6 +66,10 @@ pub enum HistoryMessage {
     PartWanted(Part),
     /// Here it is, or I cannot read it.
     Part(Part, Option<Excerpt>),
+    /// Send me these rows of these pieces.
+    SlicesWanted(SliceRequest),
+    /// Here are those that I have.
+    Slices(SliceRequest, #[borsh(deserialize_with = "codec::read_list")] Vec<Slice>),
 }
 
 /// A question about a validator's past.

@@ -12,7 +12,7 @@ use crate::{Action, Read};
 
 /// What all peers together may have us send. A joiner draws on many peers at once, so state and history
 /// come at about this rate whatever the committee's size.
-const TOTAL_BYTES_PER_S: f64 = 600e6;
+pub(super) const TOTAL_BYTES_PER_S: f64 = 600e6;
 
 #[derive(Debug)]
 pub(crate) struct Server {

@@ -38,6 +38,9 @@ impl Validator {
             Message::History(HistoryMessage::PartWanted(part)) => {
                 self.history_server.on_part_wanted(now, peer, part, actions);
             }
+            Message::History(HistoryMessage::SlicesWanted(request)) => {
+                self.slices.on_wanted(now, peer, request, &self.history_server.allowance, actions);
+            }
             message if self.committee.contains(peer) => {
                 self.on_members(now, peer, message, actions)
             }
@@ -74,13 +77,18 @@ impl Validator {
             HistoryMessage::Part(part, excerpt) => {
                 self.parts.on_answer(now, peer, (part, excerpt), actions);
             }
+            HistoryMessage::Slices(request, slices) => {
+                self.slices.on_answer(peer, (request, slices), actions);
+            }
             HistoryMessage::Whole(is_whole) => self.wholeness.on_claim(now, peer, is_whole),
             HistoryMessage::TurnWanted { attempt, first } => {
                 self.wholeness.on_turn_wanted(now, peer, (attempt, first), actions);
             }
             HistoryMessage::Staying(attempt) => self.wholeness.turn.on_staying(peer, attempt),
             HistoryMessage::Reviewing(attempt) => self.wholeness.turn.on_reviewing(peer, attempt),
-            HistoryMessage::Request(_) | HistoryMessage::PartWanted(_) => {}
+            HistoryMessage::Request(_)
+            | HistoryMessage::PartWanted(_)
+            | HistoryMessage::SlicesWanted(_) => {}
         }
     }
 

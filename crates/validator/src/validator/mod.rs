@@ -44,6 +44,7 @@ pub struct Validator {
     seals: seals::Collector,
     joiner: history::Joiner,
     parts: history::PartFetcher,
+    slices: history::SliceRelay,
     history_server: history::Server,
     wholeness: history::Wholeness,
     vitals: ReadinessTracker,
@@ -97,6 +98,7 @@ impl Machine for Validator {
             .min(self.seals.next_wake())
             .min(self.joiner.next_wake())
             .min(self.parts.next_wake())
+            .min(self.slices.next_wake())
             .min(self.history_server.next_wake())
             .min(self.wholeness.next_wake())
             .min(self.vitals.next_wake())
@@ -319,6 +321,16 @@ impl Validator {
             Loaded::Delivered { peer, part, is_sound } => {
                 self.parts.on_checked(now, peer, (part, is_sound), actions);
             }
+            Loaded::Slices { peer, request, slices } => {
+                self.slices.on_loaded(
+                    now,
+                    peer,
+                    (request, slices),
+                    &mut self.history_server.allowance,
+                    actions,
+                );
+            }
+            Loaded::Gathered => {}
             Loaded::History { peer, reply } => {
                 self.history_server.on_loaded(now, peer, reply, actions);
             }
@@ -355,6 +367,9 @@ impl Validator {
             Missing::Commit(height) if height <= self.committee.root().height => {}
             Missing::Commit(height) => self.catch_up.on_damaged(now, height),
             Missing::Part(part) => self.parts.on_missing(now, part, actions),
+            Missing::Slices(peer, request) => {
+                self.slices.ask(now, peer, request, &self.history_server.allowance, actions)
+            }
             Missing::Signatures(results) => {
                 self.results.sign(now, results, actions);
             }
@@ -380,6 +395,7 @@ impl Validator {
         self.results_server.tick(now, actions);
         self.joiner.tick(self.now, actions);
         self.parts.tick(now, actions);
+        self.slices.tick(now, &self.history_server.allowance, actions);
         self.history_server.tick(now, actions);
     }
 }

@@ -57,6 +57,7 @@ impl Validator {
                 now.uptime,
             ),
             parts: history::PartFetcher::new(&committee, me),
+            slices: history::SliceRelay::new(&committee, me),
             history_server: history::Server::new(&committee, restored.carryover.drawn.clone()),
             results: results::Collector::new(committee.clone(), me, executed.height),
             results_server: results::Server::new(),

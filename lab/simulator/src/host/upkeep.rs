@@ -3,10 +3,12 @@
 
 use std::sync::Arc;
 
+use tidewater_history::pieces::Gatherer;
 use tidewater_history::{Archive, Archiver, Work};
 use tidewater_protocol::Timestamp;
-use tidewater_replica::{Error, Repairer, Replica, Scrubber, Tally};
+use tidewater_replica::{Coder, CodingWork, Error, Repairer, Replica, Scrubber, Tally};
 use tidewater_storage::Store;
+use tidewater_validator::{Input, Missing};
 
 use crate::event::HostId;
 use crate::surroundings::Surroundings;
@@ -18,6 +20,8 @@ pub struct Upkeep {
     pub tally: Tally,
     repairer: Repairer,
     scrubber: Scrubber,
+    coder: Coder,
+    gatherer: Arc<Gatherer>,
     archiver: Option<Archiver>,
     started_at: Timestamp,
 }
@@ -35,9 +39,17 @@ impl Upkeep {
             tally: keeper.tally(),
             repairer: keeper.repairer(),
             scrubber: keeper.scrubber(1),
+            coder: keeper.coder(),
+            gatherer: history.gatherer().clone(),
             archiver: archive.map(|it| Archiver::new(it, history, store.clone(), local_bytes)),
             started_at,
         }
+    }
+
+    /// Whom the validator must ask for pieces.
+    pub fn take_requests(&self, now: Timestamp) -> Vec<Input> {
+        let requests = self.gatherer.take_requests(now.since(self.started_at)).into_iter();
+        requests.map(|(member, request)| Input::Missing(Missing::Slices(member, request))).collect()
     }
 
     pub fn step(&mut self, host: HostId, world: &mut Surroundings<'_>) -> Result<(), Error> {
@@ -51,8 +63,20 @@ impl Upkeep {
                 work => work?,
             };
             world.meter.count("moves to the archive", (work == Work::Deleted).into());
+            let coding = match self.coder.step(now) {
+                Err(error) if !error.is_fatal() => {
+                    world.detail(host, format_args!("cannot code: {error}"));
+                    CodingWork::None
+                }
+                work => work?,
+            };
+            world.meter.count("copies dropped", (coding == CodingWork::Dropped).into());
             let has_scrubbed = world.is_scrubbing && self.scrubber.step(now)?;
-            if !self.repairer.step(now)? && !has_scrubbed && work == Work::None {
+            if !self.repairer.step(now)?
+                && !has_scrubbed
+                && work == Work::None
+                && coding == CodingWork::None
+            {
                 break;
             }
         }

@@ -55,15 +55,16 @@ function committeeFigure({ validators, quorum }) {
   return figure("healthy", "Healthy validators", `${sound} / ${validators.length}`, note, tone);
 }
 
-function historyFigure({ validators, me, quorum, refill_blocks }) {
+function historyFigure({ validators, me, quorum, refill_blocks, coded_cuts, dealt_pieces }) {
   const whole = validators.filter((it) => it.is_whole).length;
   const note =
     !validators[me] ? "of the members"
     : validators[me].is_whole ? "whole here"
     : refill_blocks ? `${format.plural(refill_blocks, "block")} to refill here`
     : "catching up here";
+  const coded = coded_cuts ? `; ${format.plural(coded_cuts, "cut")} coded, ${dealt_pieces} of 100 pieces here` : "";
   const tone = whole < quorum ? "bad" : whole === quorum && whole < validators.length ? "warning" : "";
-  return figure("whole", "Whole histories", `${whole} / ${validators.length}`, note, tone);
+  return figure("whole", "Whole histories", `${whole} / ${validators.length}`, note + coded, tone);
 }
 
 function roomFigure({ fullest_room }) {
