@@ -71,6 +71,7 @@ fn a_folder_and_a_bucket_keep_the_same_contract() {
         a_range_that_runs_past_the_end_is_cut_short(&*store);
         an_object_of_any_size_is_replaced_whole_or_not_at_all(&*store);
         a_listing_has_every_name_and_size_once(&*store);
+        a_removal_takes_only_its_object_and_can_be_repeated(&*store);
     }
 
     let stranger = bucket_at(server.endpoint(), "s3://bucket", "tester\na-wrong-guess\n");
@@ -78,6 +79,12 @@ fn a_folder_and_a_bucket_keep_the_same_contract() {
     assert!(refusal.to_string().contains("SignatureDoesNotMatch"), "{refusal}");
     let mistyped = bucket_at(server.endpoint(), "s3://bukcet", S3Server::CREDENTIALS);
     assert_ne!(mistyped.list("own", "").unwrap_err().kind(), ErrorKind::NotFound);
+}
+
+fn a_removal_takes_only_its_object_and_can_be_repeated(store: &dyn Objects) {
+    ["own/gone/a", "own/gone/ab"].iter().for_each(|name| put(store, name, b"x").unwrap());
+    (0..2).for_each(|_| store.remove("own/gone/a").unwrap());
+    assert_eq!(list_all(store, "own/gone"), [("ab".into(), 1)]);
 }
 
 fn a_range_that_runs_past_the_end_is_cut_short(store: &dyn Objects) {

@@ -24,6 +24,8 @@ pub(crate) struct Coding(Mutex<State>);
 struct State {
     link_keys: Vec<LinkKey>,
     duty: Duty,
+    /// The pending amendment.
+    amendment: Option<Digest>,
     /// The coder's next cut. All pieces of earlier ones are here, unless a doubt or a review is open.
     next: u64,
     /// Of the cuts that the coder has passed, and that are not coded yet.
@@ -61,10 +63,15 @@ impl Shared {
         let Some(coding) = governance.coding() else { return };
         let duty = governance.duty(&state.link_keys, ledger.head().timestamp);
         let deal = (governance.epoch() == epoch).then(|| coding.deal().to_vec());
+        let amendment = governance.pending_amendment().map(|it| it.hash);
         drop(ledger);
         self.history.gatherer().set_deal(&deal.unwrap_or(vec![PieceSet::default(); size]));
         if !state.duty.pieces.covers(duty.pieces) {
             (state.next, state.roots) = (duty.coded, BTreeMap::new());
+            self.doubts.demand_review();
+        }
+        // The next committee will count on our declaration, so that follows a fresh look.
+        if std::mem::replace(&mut state.amendment, amendment) != amendment && amendment.is_some() {
             self.doubts.demand_review();
         }
         state.roots = state.roots.split_off(&duty.coded);
@@ -117,6 +124,7 @@ impl Shared {
 
     /// What this validator may declare. `None` while it does not know.
     pub fn kept_pieces(&self) -> Option<KeptPieces> {
+        self.follow_duty();
         let State { duty, next, roots, .. } = &*self.coding.0.lock();
         self.archive().filter(|_| !duty.pieces.is_empty())?;
         self.doubts.collect(&self.history);

@@ -52,6 +52,7 @@ impl Sweep {
             Ok(CodingWork::Dropped) => self.rest = Duration::ZERO,
             Ok(_) => {}
             Err(_) => {
+                self.due.clear();
                 self.rest = (self.rest * 2).clamp(RETRY, LONGEST_REST);
                 (self.rested_at, self.again_at, self.looked_at) = (now + self.rest, now, None);
             }
@@ -83,7 +84,7 @@ impl Sweep {
         self.due.retain(|it| it.number.0 < spare_below);
         self.listed = self.listed.min(spare_below);
         if let Some(&file) = self.base.1.last().filter(|_| !self.due.is_empty()) {
-            archive.read_back(file).inspect_err(|_| self.due.clear())?;
+            archive.read_back(file)?;
             self.base.1.pop();
             return Ok(CodingWork::Other);
         }

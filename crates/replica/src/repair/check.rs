@@ -1,9 +1,10 @@
 //! Judging one copy of a file, or a chunk's pieces.
 
-use tidewater_history::{Caching, Chunk, FileId, FileKind, GROUP_CUTS, History, Place};
+use tidewater_history::{Caching, Chunk, FileId, FileKind, GROUP_CUTS, History, Pages, Place};
 use tidewater_protocol::{Digest, PieceSet};
 use tidewater_storage::Error;
 
+use crate::doubts::Cause;
 use crate::shared::Shared;
 
 #[derive(Clone, Copy)]
@@ -31,7 +32,7 @@ pub(super) fn home_of(history: &History, id: FileId) -> Place {
 ///
 /// A bad sector or cold storage gives errors as an outage does. But in an outage listings fail too.
 pub(super) fn check(history: &History, id: FileId, place: Place, depth: Depth) -> Verdict {
-    let Some(pages) = history.pages(id, place, Caching::Bypassed) else { return Verdict::Lacking };
+    let Some(pages) = uncached(history, id, place) else { return Verdict::Lacking };
     let read = match depth {
         _ if id.kind != FileKind::Chunk => pages.check(),
         Depth::Probe(choice) => Chunk::open(pages).and_then(|chunk| chunk.probe(choice)),
@@ -78,6 +79,15 @@ pub(crate) fn keep_pieces(
     let archive = shared.archive().ok_or(Error::Unavailable("pieces need an archive".into()))?;
     // In an outage all would seem lost.
     archive.piece_numbers()?;
-    let copy = shared.history.pages(id, home_of(&shared.history, id), Caching::Bypassed);
-    archive.keep_pieces(&copy.expect("both places exist"), pieces)
+    let copy = uncached(&shared.history, id, home_of(&shared.history, id));
+    let kept = archive.keep_pieces(&copy.expect("both places exist"), pieces);
+    if let Err(Error::Damaged { .. }) = kept {
+        // After a restart, a listing would vouch for it.
+        shared.doubts.raise(&shared.history, id, Cause::FailedCheck);
+    }
+    kept
+}
+
+fn uncached(history: &History, id: FileId, place: Place) -> Option<Pages> {
+    history.pages(id, place, Caching::Bypassed)
 }

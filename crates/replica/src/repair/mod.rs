@@ -153,7 +153,7 @@ impl Repairer {
 
     /// Makes those of a chunk's pieces that are lacking, if there is a copy to make them from.
     fn mend_pieces(&self, id: FileId, pieces: PieceSet) -> Verdict {
-        let Shared { history, doubts, .. } = &*self.shared;
+        let history = &self.shared.history;
         let Some(archive) = self.shared.archive().filter(|_| !pieces.is_empty()) else {
             return Verdict::Sound;
         };
@@ -173,9 +173,6 @@ impl Repairer {
             Ok(None) => Verdict::Lacking,
             Err(error) => {
                 tracing::debug!(%error, file = id.name(), "cannot store pieces");
-                if let Error::Damaged { .. } = error {
-                    doubts.raise(history, id, Cause::FailedCheck);
-                }
                 Verdict::Outage
             }
         }
