@@ -51,7 +51,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [epochs-17: the memory plan assumed a lower limit on deadlines while the former one was still honoured](epochs-17-memory-during-the-grace.md)
 - [epochs-20: newcomers that had no mark declared themselves ready, and halted the next epoch](epochs-20-newcomers-without-marks.md)
 - [epochs-21: the mark's file could say too little, or stop a validator on a full disk](epochs-21-the-marks-file.md)
-- [epochs-22: a wiped validator votes before it holds the history (open in part)](epochs-22-votes-before-it-is-whole.md)
+- [epochs-22: a wiped validator votes before it holds the history](epochs-22-votes-before-it-is-whole.md)
 - [epochs-23: a guest could renew its mark in an epoch that had ended](epochs-23-signers-that-answer-again.md)
 - [epochs-24: a validator that had lost its mark said "ready" before it had a new one](epochs-24-ready-without-a-mark.md)
 - [epochs-25: a validator that had forgotten counted its own answer in the read index](epochs-25-own-answer-while-forgotten.md)
@@ -208,7 +208,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [storage-15: a sector that failed only now and then still put zeros in the archive](storage-15-sector-that-fails-now-and-then.md)
 - [storage-16: a damaged `inherited` or `versions` file stopped every start](storage-16-inherited-or-versions-lost.md)
 - [storage-17: damage to the last synced write was dropped without a note](storage-17-last-write-taken-for-torn.md)
-- [storage-18: archived history cannot be read while the object store is down (mended in part)](storage-18-archive-out-of-reach.md)
+- [storage-18: archived history cannot be read while the object store is down](storage-18-archive-out-of-reach.md)
 - [storage-19: an object's name might never be synced, if the process that put it was killed](storage-19-name-of-an-object-not-synced.md)
 - [storage-20: local snapshots could keep every shared one from being taken](storage-20-local-snapshots-displaced-shared-ones.md)
 - [storage-21: after a start with unreadable batches, execution went at two blocks a second](storage-21-own-log-vouched-for-lost-batches.md)
@@ -249,13 +249,13 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [storage-63: a scrub missed a block that was executed and not yet stored](storage-63-executed-before-it-was-stored.md)
 - [storage-64: a scrub missed the execution record of a block that was not yet stored](storage-64-the-record-of-a-block-not-yet-stored.md)
 - [storage-65: one short absence of the archive's mount could lose a segment](storage-65-a-copy-under-the-mount-point.md)
-- [storage-66: looking at a name and storing under it are two steps (mended in part)](storage-66-looking-and-storing-are-two-steps.md)
+- [storage-66: looking at a name and storing under it are two steps](storage-66-looking-and-storing-are-two-steps.md)
 - [storage-67: a validator was whole without a new batch that only its missing archive had](storage-67-a-new-batch-in-a-missing-archive.md)
 - [storage-68: a scrub never ended while the archive kept coming and going](storage-68-a-scrub-that-began-again-and-again.md)
 - [storage-69: a store that gave no new object back was filled with copies](storage-69-a-new-name-for-every-hundred-errors.md)
 - [storage-70: a gap below a snapshot that loaded again was forgotten](storage-70-a-gap-below-a-snapshot-that-loads-again.md)
 - [storage-71: a check that waited for a snapshot could never end](storage-71-a-check-that-waits-for-a-snapshot.md)
-- [storage-72: a check waits for batches, which wait for the check (open)](storage-72-a-check-that-waits-for-batches.md)
+- [storage-72: a check waits for batches, which wait for the check](storage-72-a-check-that-waits-for-batches.md)
 - [storage-80: a chunk that is lost everywhere was not made again](storage-80-a-chunk-lost-everywhere.md)
 - [storage-81: a wipe of all just after a handover halted the network](storage-81-all-wiped-after-a-handover.md)
 - [storage-82: a file of state that nobody has (mended in part)](storage-82-a-file-of-state-that-nobody-has.md)
@@ -271,7 +271,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [outages-7: a handshake could count answers that were meant for an earlier process](outages-7-pongs-of-an-earlier-process.md)
 - [outages-8: a guest on a folder that was over a day old took old blocks for the present](outages-8-guest-on-an-old-folder.md)
 - [outages-9: the answer to the ping on a new link was ignored](outages-9-ping-on-a-new-link.md)
-- [outages-10: while the ledger's time is ahead, a deadline by the true time cannot be met (open)](outages-10-deadlines-by-the-true-time.md)
+- [outages-10: while the ledger's time is ahead, a deadline by the true time cannot be met](outages-10-deadlines-by-the-true-time.md)
 - [outages-11: after an outage of over a day, the network waits for its operators (open)](outages-11-outage-of-over-a-day.md)
 - [outages-12: one liar could keep the ledger's time ahead for good](outages-12-liar-keeps-up-a-lead.md)
 - [outages-13: no validator could join while the ledger's time was ahead](outages-13-no-newcomer-while-ahead.md)
@@ -321,7 +321,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [limits-5: one lost record at the top of a refill stopped it for good](limits-5-refill-stuck-at-a-lost-record.md)
 - [limits-9: a restart of all took over 10 s unless the executor was three times as fast as the load](limits-9-replay-longer-than-promised.md)
 - [limits-10: two operators could both be told that it was safe to wipe](limits-10-two-operators-both-safe.md)
-- [limits-11: a validator was whole although history that nothing had read was damaged (mended in part)](limits-11-whole-on-unread-history.md)
+- [limits-11: a validator was whole although history that nothing had read was damaged](limits-11-whole-on-unread-history.md)
 - [limits-12: on a raw gRPC stream, a sound transfer could get its copy's `bad_signature`](limits-12-bad-signature-of-a-copy.md)
 - [limits-14: `max_deadline_ahead_ms` could never be lowered, so one mistaken amendment raised the memory needed for good](limits-14-deadline-limit-could-not-fall.md)
 - [limits-16, limits-17, limits-18, limits-32: what overload and junk still cost](limits-16-overload.md)

@@ -1,4 +1,4 @@
-# epochs-22: a wiped validator votes before it holds the history (open in part)
+# epochs-22: a wiped validator votes before it holds the history
 
 **How it shows.** A validator should catch up before it votes or answers. A wiped one catches up with the present state, from a snapshot, and fetches the older blocks while it works.
 No vote or answer is wrong. But it is no copy of those blocks yet, and operators who take "ready" for "whole" can wipe the last one. So can any tool that replaces machines by their readiness probe.
@@ -25,3 +25,6 @@ We took it out again. What protects the history is that operators [take turns](l
 Wipes that take turns leave a quorum ready. Validators that join after outages could all be refilling at once, but only until each has fetched what it missed. A restart before the next snapshot reads the end of a refill again. The changed test still requires all that it did, but for the answer of `/ready`.
 
 **The test** that is expected to fail is `a_validator_signs_nothing_in_ordering_until_it_holds_the_whole_history`.
+
+**Since then** [each archive stands alone](../an-archive-that-stands-alone.md), so wipes lose nothing, and that test gave way to `a3_all_are_wiped_in_turn_and_nobody_waits_until_the_last_is_whole`.
+A validator still votes before it is whole, which the README states as a limit.

@@ -1,4 +1,4 @@
-# limits-11: a validator was whole although history that nothing had read was damaged (mended in part)
+# limits-11: a validator was whole although history that nothing had read was damaged
 
 **Seen** by reading. The slow scrub of storage-3 read 8 MiB a second, and a round ended only at the newest block. Above about 15,000 transfers a second it never ended, so old history was never read twice.
 "Whole" did not depend on it at all.
@@ -29,3 +29,5 @@ handovers wait. We have not measured how fast the readers are. A start is whole 
 
 **A second review** ran the rounds with four readers that overtake each other and give up halfway, through power losses, older snapshots and joins.
 No block was last read earlier than they say: `w15_no_block_was_last_read_earlier_than_the_rounds_say`. It fails if a round looks at its last stretch in place of its first.
+
+**Ended** by [a new design](../one-repair-loop.md). Damage after the last read is [an assumption](../../docs/promises.md#what-all-of-them-assume).

@@ -1,4 +1,4 @@
-# storage-18: archived history cannot be read while the object store is down (mended in part)
+# storage-18: archived history cannot be read while the object store is down
 
 **Seen** by reading. The validator answered "behind", although its peers hold the same history. The SDKs then ask another validator.
 
@@ -17,3 +17,5 @@ A full fix is a new request between peers, for an entry with its receipt, which 
 Expected to fail: `p2_nor_does_reading_it_from_peers_need_room_on_the_disk`.
 
 **Cost:** what was read during an outage is stored twice, for good. Reads can go on failing for up to 8 s after the store is back.
+
+**Ended** by [a new design](../one-repair-loop.md).

@@ -1,4 +1,4 @@
-# storage-66: looking at a name and storing under it are two steps (mended in part)
+# storage-66: looking at a name and storing under it are two steps
 
 **How it showed.** In the review of [storage-65](storage-65-a-copy-under-the-mount-point.md), and then in two tests.
 
@@ -61,3 +61,5 @@ So a real loss would fill the disk (W5), and that is likelier than such denials.
 
 **A server whose own mount is away** for just a put and its read-back keeps the copy under its mount point. No fix is possible. Until the local segment goes, it answers every request as a sound server would.
 That holds for any further read too, however late, since its mount can be away for that one as well. It cannot be told from a sound server that loses the object just after our last read, and the loss is found in the same way (limits-11).
+
+**Ended** by [a new design](../one-repair-loop.md). Damage after the last read is [an assumption](../../docs/promises.md#what-all-of-them-assume).
