@@ -114,3 +114,8 @@ fn figures() {
 fn sheet() {
     fuzz("sheet", 5_000);
 }
+
+#[test]
+fn signposts() {
+    fuzz("signposts", 100);
+}

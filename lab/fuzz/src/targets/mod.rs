@@ -15,6 +15,7 @@ pub(crate) mod proofs;
 mod sheet;
 mod signatures;
 mod signer;
+mod signposts;
 
 /// One way into the system.
 #[derive(Clone, Copy)]
@@ -28,7 +29,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 15] = [
+pub const TARGETS: [Target; 16] = [
     Target { name: "peer", examples: peer::examples, run: peer::run },
     Target { name: "proofs", examples: proofs::examples, run: proofs::run },
     Target { name: "signatures", examples: signatures::examples, run: signatures::run },
@@ -44,4 +45,5 @@ pub const TARGETS: [Target; 15] = [
     Target { name: "connector", examples: connector::examples, run: connector::run },
     Target { name: "figures", examples: figures::examples, run: figures::run },
     Target { name: "sheet", examples: sheet::examples, run: sheet::run },
+    Target { name: "signposts", examples: signposts::examples, run: signposts::run },
 ];

@@ -9,10 +9,19 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidewater_checker::{Entry, Log, Record, judge};
 use tidewater_ledger::{Instruction, Ledger};
-use tidewater_protocol::{Currency, Height, Position, Transfer, codec};
+use tidewater_protocol::{
+    AddedParameter, Currency, Digest, Height, KeptPieces, Parameters, PieceSet, Position, Ready,
+    Transfer, codec,
+};
 use tidewater_testkit::{Outlook, START, TestNetwork, Treasurers, stand_in};
 
-pub(super) static NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| TestNetwork::new(4));
+pub(super) static NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| {
+    TestNetwork::with(
+        4,
+        16,
+        Parameters::for_committee_of(4).with(AddedParameter::CodeAfterMs, 10_000),
+    )
+});
 
 pub(super) fn genesis_ledger() -> Ledger {
     Ledger::new(&NETWORK.committee, &NETWORK.opening_balances)
@@ -41,7 +50,13 @@ pub fn examples() -> Vec<Vec<u8>> {
         };
         codec::encode(&Vec::from_iter((0..6).map(order)))
     };
-    (0..12).map(&mut example).chain((0..12).map(with_holds)).collect()
+    let (member, deadline) = (&NETWORK.genesis.validators[0], NETWORK.order(0, 1).deadline);
+    let ready = Ready { subject: Digest::default(), is_history_whole: true };
+    let kept = KeptPieces::new(PieceSet::from_iter(0..100), 1, &[Digest::default()]);
+    let declarations =
+        vec![NETWORK.declaration(member, ready, deadline), NETWORK.keeps(member, kept, deadline)];
+    let orders = (0..12).map(&mut example).chain((0..12).map(with_holds));
+    orders.chain([codec::encode(&declarations)]).collect()
 }
 
 /// Reads every field, and signs in every place.
