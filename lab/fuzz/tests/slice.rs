@@ -119,3 +119,8 @@ fn sheet() {
 fn signposts() {
     fuzz("signposts", 100);
 }
+
+#[test]
+fn pieces() {
+    fuzz("pieces", 5_000);
+}

@@ -11,6 +11,7 @@ mod figures;
 mod grpc;
 mod orders;
 mod peer;
+mod pieces;
 pub(crate) mod proofs;
 mod sheet;
 mod signatures;
@@ -29,7 +30,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 16] = [
+pub const TARGETS: [Target; 17] = [
     Target { name: "peer", examples: peer::examples, run: peer::run },
     Target { name: "proofs", examples: proofs::examples, run: proofs::run },
     Target { name: "signatures", examples: signatures::examples, run: signatures::run },
@@ -46,4 +47,5 @@ pub const TARGETS: [Target; 16] = [
     Target { name: "figures", examples: figures::examples, run: figures::run },
     Target { name: "sheet", examples: sheet::examples, run: sheet::run },
     Target { name: "signposts", examples: signposts::examples, run: signposts::run },
+    Target { name: "pieces", examples: pieces::examples, run: pieces::run },
 ];
