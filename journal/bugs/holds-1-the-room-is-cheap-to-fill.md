@@ -12,4 +12,7 @@
 | A least amount that grows as the room fills | It makes the attack about 12 times as dear, and keeps small remittances out first. |
 | Anyone may release a frozen payer's hold | A short freeze would then cancel what a payee was promised. |
 
-**Test.** `e25_small_holds_to_oneself_do_not_keep_out_a_remittance`, which is expected to fail.
+**Mended in version 5** by a second room of the same size, for holds of 50 reserves a leg. We had overlooked that a least amount keeps out no remittance, since a payer can hold more and settle a part.
+To fill both rooms takes 5,100,000 reserves, which a freeze forfeits. The room for accounts takes 4,000,000. With neither fees nor identities, any bounded room has such a price. The second room adds 20 MiB for each currency.
+
+**Test.** `e25_small_holds_to_oneself_do_not_keep_out_a_remittance`.

@@ -14,6 +14,8 @@ use crate::{Action, Configuration, Digest, Leg, Timestamp, TransferError, Wallet
 
 /// The first version of the protocol that has holds and policies.
 const HOLDS_VERSION: u32 = 4;
+/// The first with a second room, for large holds.
+const LARGE_HOLDS_VERSION: u32 = 5;
 
 byte_string! {
     /// What opens a hold's lock. It is public once a settlement has been sent.
@@ -42,6 +44,9 @@ pub struct HoldTerms {
 }
 
 impl HoldTerms {
+    /// A large hold ties up this many reserves for each leg. Filling the room for those then takes more
+    /// money than filling that for accounts.
+    pub const LARGE_RESERVES: u8 = 50;
     /// How far the expiry may lie after the deadline of the order that places the hold.
     pub const MAX_LIFE: Duration = Duration::from_hours(30 * 24);
 
@@ -123,5 +128,11 @@ impl Configuration {
     /// Whether its version of the protocol has holds and policies.
     pub fn has_holds(&self) -> bool {
         self.version >= HOLDS_VERSION
+    }
+
+    /// The most legs that can be on hold in a currency. Those beyond `max_holds` are for large holds (E25).
+    pub fn most_held_legs(&self) -> u64 {
+        let rooms = if self.version >= LARGE_HOLDS_VERSION { 2 } else { self.has_holds().into() };
+        rooms * self.parameters.get(crate::AddedParameter::MaxHolds)
     }
 }

@@ -42,8 +42,14 @@ impl Entry<'_> {
         let currency = legs[index].currency;
         let alike = |end| legs[..end].iter().filter(|leg| leg.currency == currency);
         let reserve = i128::from(self.accounts.reserve(currency).expect("an account is in it"));
-        let limit = self.governance.configuration().parameters.get(AddedParameter::MaxHolds);
-        if alike(legs.len()).map(|leg| i128::from(leg.amount) - reserve).sum::<i128>() < 0 {
+        let ties_up =
+            |each| alike(legs.len()).map(|leg| i128::from(leg.amount) - each).sum::<i128>() >= 0;
+        let configuration = self.governance.configuration();
+        let limit = match ties_up(reserve * i128::from(HoldTerms::LARGE_RESERVES)) {
+            true => configuration.most_held_legs(),
+            false => configuration.parameters.get(AddedParameter::MaxHolds),
+        };
+        if !ties_up(reserve) {
             Err(Rejection::BelowReserve)
         } else if self.holds.leg_count(currency) + alike(index).count() as u64 >= limit {
             Err(Rejection::TooManyHolds)

@@ -171,7 +171,12 @@ fn e25_small_holds_to_oneself_do_not_keep_out_a_remittance() {
     let parameters = Parameters::for_committee_of(4).with(AddedParameter::MaxHolds, 8);
     let mut books = Books::on(TestNetwork::with(4, 16, parameters));
     books.hold(&[(BOB, BOB)], BOB, &[(BOB, BOB, USD, 100); 8]).unwrap();
-    tidewater_testkit::expect_failure("holds-1", "TooManyHolds", || {
-        books.hold(&[(ALICE, ALICE)], PROVIDER, &[(ALICE, PROVIDER, USD, 5_000)]).unwrap();
-    });
+    books.hold(&[(ALICE, ALICE)], PROVIDER, &[(ALICE, PROVIDER, USD, 5_000)]).unwrap();
+
+    let mut hold = |amount, count| {
+        books
+            .hold(&[(PROVIDER, PROVIDER)], BOB, &vec![(PROVIDER, BOB, USD, amount); count])
+            .map(drop)
+    };
+    assert_eq!([hold(4_999, 1), hold(5_000, 8)], [Err((0, TooManyHolds)), Err((7, TooManyHolds))]);
 }

@@ -85,10 +85,8 @@ fn accounts_bytes(configuration: &Configuration, opening_accounts: u64) -> u64 {
     let currencies = configuration.currencies.len() as u64;
     let accounts = opening_accounts + currencies + configuration.most_new_accounts();
     let settings = 2 * currencies * configuration.parameters.get(AddedParameter::MaxSettings);
-    let holds = currencies * configuration.parameters.get(AddedParameter::MaxHolds);
-    ACCOUNT_BYTES * accounts
-        + SETTINGS_BYTES * settings.min(accounts)
-        + HOLD_BYTES * holds * u64::from(configuration.has_holds())
+    let holds = currencies * configuration.most_held_legs();
+    ACCOUNT_BYTES * accounts + SETTINGS_BYTES * settings.min(accounts) + HOLD_BYTES * holds
 }
 
 /// The most that recent transfers take in any epoch whose ids may live at `now`. A handover frees none.

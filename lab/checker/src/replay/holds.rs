@@ -51,6 +51,9 @@ impl Replay {
             let mean =
                 alike.clone().map(|it| u128::from(it.amount)).sum::<u128>() / alike.count() as u128;
             let reserve = self.rules(leg.currency).expect("it was checked").reserve;
+            let is_large =
+                self.governance.configuration().version >= 5 && mean >= 50 * u128::from(reserve);
+            let limit = if is_large { 2 * limit } else { limit };
             let count = held_legs.entry(leg.currency).or_default();
             *count += 1;
             unless_any(
