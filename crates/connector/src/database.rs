@@ -1,16 +1,41 @@
 //! SQLite or PostgreSQL, with the same SQL. Every value is a parameter, and never part of the text.
 
+use std::io;
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, TryFutureExt};
 use sqlx::any::{AnyArguments, AnyPoolOptions, AnyRow};
 use sqlx::query::Query;
 use sqlx::{
-    Any, AnyConnection, AnyPool, AssertSqlSafe, Executor, Row, Transaction, query, query_scalar,
-    raw_sql,
+    Any, AnyConnection, AnyPool, AssertSqlSafe, Connection, Executor, Row, Transaction, query,
+    query_scalar, raw_sql,
 };
 use tidewater_protocol::{NetworkId, Position};
 
+use crate::RETRY_DELAY;
+
 /// The rows of one statement. Both databases limit its parameters.
 const ROWS_AT_ONCE: usize = 512;
+/// How long a statement may take. A host that has lost power closes no connection.
+const TIMEOUT: Duration = Duration::from_secs(15);
+
+/// A question to the database.
+pub(crate) trait InTime<'a, T>:
+    Future<Output = sqlx::Result<T>> + Sized + Send + 'a
+{
+    /// Its answer, or an error after the timeout. A commit may then have been made all the same.
+    fn in_time(self) -> BoxFuture<'a, sqlx::Result<T>> {
+        self.within(TIMEOUT)
+    }
+
+    fn within(self, time: Duration) -> BoxFuture<'a, sqlx::Result<T>> {
+        let silence = |_| io::Error::new(io::ErrorKind::TimedOut, "it does not answer");
+        Box::pin(async move { tokio::time::timeout(time, self).await.map_err(silence)? })
+    }
+}
+
+impl<'a, T, F: Future<Output = sqlx::Result<T>> + Send + 'a> InTime<'a, T> for F {}
 
 /// Why the database cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -37,12 +62,20 @@ impl Store {
     pub async fn open(url: &str, network: NetworkId, first: Position) -> Result<Self, StoreError> {
         sqlx::any::install_default_drivers();
         let is_sqlite = url.starts_with("sqlite:");
-        let options = match is_sqlite {
-            true => AnyPoolOptions::new().test_before_acquire(false),
-            false => AnyPoolOptions::new().after_connect(|connection, _| {
-                connection.execute(include_str!("postgres.sql")).map_ok(drop).boxed()
-            }),
-        };
+        let mut options = AnyPoolOptions::new().acquire_timeout(TIMEOUT).test_before_acquire(false);
+        if !is_sqlite {
+            options = options
+                .after_connect(|it, _| {
+                    it.execute(include_str!("postgres.sql")).map_ok(drop).boxed()
+                })
+                // The server may have restarted. A connection in steady use is spared that round trip.
+                .before_acquire(|it, age| match age.idle_for < RETRY_DELAY {
+                    true => async { Ok(true) }.boxed(),
+                    false => it.ping().within(RETRY_DELAY).map_ok(|()| true).boxed(),
+                })
+                // A silent connection would keep its place in the pool for ever.
+                .after_release(|it, _| it.ping().in_time().map_ok(|()| true).boxed());
+        }
         let readers = options.clone().connect(url).await?;
         let mut writers = readers.clone();
         if is_sqlite {
@@ -57,6 +90,7 @@ impl Store {
         let mut change =
             writers.begin_with(if is_sqlite { "BEGIN IMMEDIATE" } else { "BEGIN" }).await?;
         if !is_sqlite {
+            raw_sql("SET LOCAL statement_timeout = 0").execute(&mut *change).await?;
             // Two copies may start at once, and `IF NOT EXISTS` does not wait for the other.
             raw_sql("DO 'BEGIN PERFORM pg_advisory_xact_lock(7500); END'")
                 .execute(&mut *change)
@@ -81,6 +115,7 @@ impl Store {
     pub(crate) async fn begin(&self) -> sqlx::Result<Transaction<'static, Any>> {
         self.writers
             .begin_with(if self.is_sqlite { "PRAGMA synchronous = FULL; BEGIN" } else { "BEGIN" })
+            .in_time()
             .await
     }
 
@@ -91,7 +126,7 @@ impl Store {
             true => "PRAGMA synchronous = NORMAL; BEGIN",
             false => "BEGIN; SET LOCAL synchronous_commit = off",
         };
-        self.writers.begin_with(text).await
+        self.writers.begin_with(text).in_time().await
     }
 }
 
@@ -121,7 +156,7 @@ pub(crate) async fn for_rows<T>(
         let tuples: Vec<_> = places.chunks(columns).map(|it| it.join(",")).collect();
         let text = text.replace("ROWS", &format!("({})", tuples.join("),(")));
         let statement = rows[..length].iter().fold(query(AssertSqlSafe(text)), bind);
-        answers.extend(statement.fetch_all(&mut *connection).await?);
+        answers.extend(statement.fetch_all(&mut *connection).in_time().await?);
         rows = &rows[length..];
     }
     Ok(answers)

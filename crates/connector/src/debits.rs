@@ -9,13 +9,13 @@ use tidewater_client::{Checkpoint, Cursors, DebitReading, Stretch};
 use tidewater_protocol::{DebitCount, Digest, Height, Reference, Timestamp, TransferId, WalletId};
 
 use crate::Store;
-use crate::database::{bytes_in, for_rows};
+use crate::database::{InTime, bytes_in, for_rows};
 
 pub(crate) type Found = (Option<TransferId>, Cursors);
 
 pub(crate) async fn cursors(reader: &mut AnyConnection, wallet: WalletId) -> sqlx::Result<Cursors> {
     let select = query_as("SELECT currency, height, debit_count FROM cursors WHERE wallet = $1");
-    let rows = select.bind(wallet.to_string()).fetch_all(reader).await?;
+    let rows = select.bind(wallet.to_string()).fetch_all(reader).in_time().await?;
     let cursor = |(currency, height, count): (String, i64, i64)| {
         let (height, count) = (Height(height.cast_unsigned()), count.cast_unsigned());
         Ok((currency.parse().map_err(sqlx::Error::decode)?, Checkpoint { height, count }))
@@ -47,7 +47,8 @@ pub(crate) async fn find_surveyed(
     let mut reader = store.readers.acquire().await?;
     let select =
         query_scalar("SELECT height FROM cursors WHERE wallet = $1").bind(name.to_string());
-    let through = select.fetch_optional(&mut *reader).await?.map(i64::cast_unsigned).map(Timestamp);
+    let through =
+        select.fetch_optional(&mut *reader).in_time().await?.map(i64::cast_unsigned).map(Timestamp);
     let paid = paid_among(&mut reader, &all).await?;
     Ok(all.iter().map(|it| (paid.get(it).copied(), through)).collect())
 }
@@ -74,16 +75,21 @@ pub(crate) async fn note_survey(
         "INSERT INTO cursors VALUES ($1, '', $2, 0) ON CONFLICT (wallet, currency) \
          DO UPDATE SET height = $2 WHERE cursors.height < $2",
     );
-    insert.bind(name.to_string()).bind(through.0.cast_signed()).execute(&mut *change).await?;
+    insert
+        .bind(name.to_string())
+        .bind(through.0.cast_signed())
+        .execute(&mut *change)
+        .in_time()
+        .await?;
     let select = query_as("SELECT wallet || currency, debit_count FROM cursors");
-    let stored = HashMap::<String, i64>::from_iter(select.fetch_all(&mut *change).await?);
+    let stored = HashMap::<String, i64>::from_iter(select.fetch_all(&mut *change).in_time().await?);
     let is_stored = |DebitCount(it): &DebitCount| {
         let count = stored.get(&format!("{}{}", it.wallet, it.currency)).unwrap_or(&0);
         it.count <= count.cast_unsigned()
     };
     match readings.iter().all(|it| it.counts.iter().all(is_stored)) {
-        true => change.commit().await.map(|()| true),
-        false => change.rollback().await.map(|()| false),
+        true => change.commit().in_time().await.map(|()| true),
+        false => change.rollback().in_time().await.map(|()| false),
     }
 }
 
@@ -96,6 +102,7 @@ pub(crate) async fn add(store: &Store, wallet: WalletId, stretch: Stretch) -> sq
         "INSERT INTO cursors VALUES ($1, $2, 0, 0) ON CONFLICT (wallet, currency) DO NOTHING",
     )
     .execute(&mut *change)
+    .in_time()
     .await?;
     let update = of_account(
         "UPDATE cursors SET height = $3, debit_count = $4 \
@@ -103,17 +110,17 @@ pub(crate) async fn add(store: &Store, wallet: WalletId, stretch: Stretch) -> sq
     );
     let numbers = [end.height.0, end.count, after.0].map(u64::cast_signed);
     let update = numbers.into_iter().fold(update, |to, it| to.bind(it));
-    if update.execute(&mut *change).await?.rows_affected() == 0 {
-        return change.rollback().await;
+    if update.execute(&mut *change).in_time().await?.rows_affected() == 0 {
+        return change.rollback().in_time().await;
     }
     // In one order for all copies, or two could wait for each other.
     debits.sort_by_key(|it| it.0.0);
     let insert = "INSERT INTO other_debits SELECT * FROM (VALUES ROWS) AS debits \
-        WHERE NOT EXISTS (SELECT 1 FROM orders JOIN applied USING (id) WHERE reference = column1) \
+        WHERE (SELECT count((SELECT 1 FROM applied WHERE id = orders.id)) FROM orders WHERE reference = column1) = 0 \
         ON CONFLICT (reference) DO NOTHING";
     for_rows(&mut change, insert, &debits, 2, |to, it| {
         to.bind(it.0.0.to_vec()).bind(it.1.0.to_vec())
     })
     .await?;
-    change.commit().await
+    change.commit().in_time().await
 }

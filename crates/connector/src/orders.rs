@@ -8,7 +8,7 @@ use sqlx::{AnyConnection, Row, query};
 use tidewater_client::{Cursors, Outbox, OutboxError, OutboxStorage, Stretch};
 use tidewater_protocol::{Order, Position, Receipt, Reference, Timestamp, Transfer, WalletId};
 
-use crate::database::for_rows;
+use crate::database::{InTime, for_rows};
 use crate::debits::{self, Found};
 use crate::grouped::Grouped;
 use crate::{Payment, Store};
@@ -88,7 +88,8 @@ impl Orders {
     pub async fn latest(&self, reference: Reference) -> Result<Option<Transfer>, OutboxError> {
         let select =
             query("SELECT transfer FROM orders WHERE reference = $1 ORDER BY attempt DESC LIMIT 1");
-        let row = select.bind(reference.0.to_vec()).fetch_optional(&self.store.readers).await;
+        let row =
+            select.bind(reference.0.to_vec()).fetch_optional(&self.store.readers).in_time().await;
         row.and_then(|it| it.as_ref().map(transfer_in).transpose()).map_err(failure)
     }
 }
@@ -162,14 +163,17 @@ async fn file(store: Store, orders: Vec<(Name, Attempt)>) -> sqlx::Result<Vec<Op
     for row in for_rows(&mut change, select, &names, 1, |to, name| to.bind(name.clone())).await? {
         latest.insert(row.try_get(0)?, (row.try_get::<i64, _>(1)? as u32, transfer_in(&row)?));
     }
-    change.commit().await?;
+    change.commit().in_time().await?;
     let held = |name| latest.get(&name).cloned().ok_or(sqlx::Error::RowNotFound);
     repeats.into_iter().map(|repeat| repeat.map(held).transpose()).collect()
 }
 
 async fn find_applied(store: Store, names: Vec<Name>) -> sqlx::Result<Vec<Option<Applied>>> {
     let (mut reader, mut found) = (store.readers.acquire().await?, HashMap::<Name, _>::new());
-    let select = "SELECT reference, transfer, position, date_us FROM orders JOIN applied USING (id) WHERE reference IN (ROWS)";
+    // No join: while the tables are small, PostgreSQL would plan to begin with all of `applied`.
+    let select = "SELECT reference, transfer, (SELECT position FROM applied WHERE id = orders.id), \
+        (SELECT date_us FROM applied WHERE id = orders.id) \
+        FROM orders WHERE reference IN (ROWS) AND (SELECT 1 FROM applied WHERE id = orders.id) = 1";
     for row in for_rows(&mut reader, select, &names, 1, |to, name| to.bind(name.clone())).await? {
         let number = |column: usize| row.try_get(column).map(i64::cast_unsigned);
         let (position, date) = (Position(number(2)?), Timestamp(number(3)?));
@@ -192,7 +196,7 @@ async fn note_applied(store: Store, notes: Vec<Option<Note>>) -> sqlx::Result<Ve
         to.bind(id.0.to_vec()).bind(it.position.0.cast_signed()).bind(it.date.0.cast_signed())
     });
     inserted.await?;
-    change.commit().await.map(|()| answers)
+    change.commit().in_time().await.map(|()| answers)
 }
 
 fn transfer_in(row: &AnyRow) -> sqlx::Result<Transfer> {

@@ -146,7 +146,7 @@ impl Payer {
         let others = self.group_key.as_ref().map(|_| self.surveyor.clone());
         if let Some(others) = &others {
             // A survey must not use up the order's time.
-            others.prepare(Need::Until(order.deadline)).await?;
+            others.prepare(order.deadline).await?;
             order = self.order(&instruction).await;
         }
         let committee = self.client.network().committee();

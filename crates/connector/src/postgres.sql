@@ -4,3 +4,6 @@ SET enable_seqscan = off;
 SET enable_hashjoin = off;
 SET enable_mergejoin = off;
 SET jit = off;
+-- A copy that is frozen or cut off must not keep its locks from the others.
+SET idle_in_transaction_session_timeout = '10s';
+SET statement_timeout = '15s';

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use sqlx::{Row, query};
 use tidewater_protocol::{Digest, Reference, TransferId};
 
-use crate::database::{bytes_in, for_rows};
+use crate::database::{InTime, bytes_in, for_rows};
 use crate::{Store, StoreError};
 
 /// A debit on the wallet's statement, whose reference's spelling has yet to be kept.
@@ -68,7 +68,7 @@ impl Store {
             to.bind(it.0.0.to_vec()).bind(it.1.0.to_vec())
         })
         .await?;
-        change.commit().await?;
+        change.commit().in_time().await?;
         Ok(are_new)
     }
 }

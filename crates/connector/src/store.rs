@@ -7,8 +7,11 @@ use sqlx::{AssertSqlSafe, query, query_as, query_scalar};
 use tidewater_protocol::{Position, Reference, WalletId};
 
 use crate::Store;
-use crate::database::for_rows;
+use crate::database::{InTime, for_rows};
 use crate::movement::{Entry, Page};
+
+/// The most watched wallets that one statement reads, so that a million fit in its timeout.
+const WALLETS_AT_ONCE: usize = 20_000;
 
 /// How far the feed has come, and with which wallets.
 #[derive(Clone, Copy)]
@@ -30,6 +33,7 @@ impl Store {
         let (position, last_watched): (i64, _) =
             query_as("SELECT next_position, last_watched FROM feed")
                 .fetch_one(&self.readers)
+                .in_time()
                 .await?;
         Ok(Cursor { next_position: Position(position.cast_unsigned()), last_watched })
     }
@@ -42,13 +46,13 @@ impl Store {
             "UPDATE feed SET last_watched = last_watched + $1 RETURNING next_position, last_watched",
         )
         .bind(count + i64::from(rand::random::<u32>()))
-        .fetch_one(&mut *change)
+        .fetch_one(&mut *change).in_time()
         .await?;
         let rows: Vec<_> = (last - count + 1..).zip(wallets.iter().copied()).collect();
         let insert = "INSERT INTO watched VALUES ROWS ON CONFLICT (wallet) DO NOTHING";
         for_rows(&mut change, insert, &rows, 2, |to, it| to.bind(it.0).bind(it.1.to_string()))
             .await?;
-        change.commit().await.map(|()| Position(position.cast_unsigned()))
+        change.commit().in_time().await.map(|()| Position(position.cast_unsigned()))
     }
 
     /// Those whose numbers lie between these two, or are one of them.
@@ -57,12 +61,21 @@ impl Store {
         first: i64,
         last: i64,
     ) -> sqlx::Result<Vec<(i64, WalletId)>> {
-        let select = query_as(
-            "SELECT number, wallet FROM watched WHERE number BETWEEN $1 AND $2 GROUP BY number",
-        );
-        let rows: Vec<(i64, String)> =
-            select.bind(first).bind(last).fetch_all(&self.readers).await?;
-        rows.iter().map(|it| Ok((it.0, it.1.parse().map_err(sqlx::Error::decode)?))).collect()
+        let mut all = Vec::<(i64, WalletId)>::new();
+        loop {
+            let select = query_as(
+                "SELECT number, wallet FROM watched WHERE number BETWEEN $1 AND $2 GROUP BY number ORDER BY number LIMIT $3",
+            );
+            let select = select.bind(all.last().map_or(first, |it| it.0 + 1)).bind(last);
+            let rows: Vec<(i64, String)> =
+                select.bind(WALLETS_AT_ONCE as i64).fetch_all(&self.readers).in_time().await?;
+            for (number, wallet) in &rows {
+                all.push((*number, wallet.parse().map_err(sqlx::Error::decode)?));
+            }
+            if rows.len() < WALLETS_AT_ONCE {
+                return Ok(all);
+            }
+        }
     }
 
     /// Files all movements from `cursor` up to `end`, unless `cursor` is out of date. Says whether it did.
@@ -86,16 +99,17 @@ impl Store {
         .bind(cursor.next_position.0.cast_signed())
         .bind(cursor.last_watched)
         .execute(&mut *change)
+        .in_time()
         .await?;
         if update.rows_affected() == 0 {
-            return change.rollback().await.map(|()| false);
+            return change.rollback().in_time().await.map(|()| false);
         }
         let insert = "INSERT INTO movements VALUES ROWS";
         let inserted = for_rows(&mut change, insert, &rows, 4, |to, (number, texts)| {
             texts.iter().fold(to.bind(*number), |to, text| to.bind(text.clone()))
         });
         inserted.await?;
-        change.commit().await.map(|()| true)
+        change.commit().in_time().await.map(|()| true)
     }
 
     pub(crate) async fn page(&self, filter: Filter, limit: u16) -> sqlx::Result<Page> {
@@ -110,7 +124,7 @@ impl Store {
         );
         let select = query_as(AssertSqlSafe(text)).bind(filter.after).bind(i64::from(limit));
         let select = values.into_iter().fold(select, |select, value| select.bind(value));
-        let rows: Vec<(i64, String)> = select.fetch_all(&self.readers).await?;
+        let rows: Vec<(i64, String)> = select.fetch_all(&self.readers).in_time().await?;
         let movements =
             rows.iter().flat_map(|(_, json)| serde_json::Deserializer::from_str(json).into_iter());
         Ok(Page {
@@ -120,11 +134,11 @@ impl Store {
     }
 
     pub(crate) async fn last_delivered(&self) -> sqlx::Result<i64> {
-        query_scalar("SELECT last_delivered FROM feed").fetch_one(&self.readers).await
+        query_scalar("SELECT last_delivered FROM feed").fetch_one(&self.readers).in_time().await
     }
 
     pub(crate) async fn note_delivered(&self, last: i64) -> sqlx::Result<()> {
         let update = query("UPDATE feed SET last_delivered = $1 WHERE last_delivered < $1");
-        update.bind(last).execute(&self.writers).await.map(drop)
+        update.bind(last).execute(&self.writers).in_time().await.map(drop)
     }
 }

@@ -4,7 +4,7 @@
 //! it, the group key has claimed (E32). So a payment costs the same however many wallets there are.
 
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_client::{Need, Outbox, OutboxError, ReadError};
@@ -16,6 +16,8 @@ use crate::{Store, debits};
 
 /// The most wallets that are read at once.
 const MAX_READINGS: usize = 64;
+/// The next survey begins this long before payments would have to wait for it.
+const HEAD_START: Duration = Duration::from_secs(20);
 
 pub(crate) struct Surveyor {
     outbox: Outbox,
@@ -63,9 +65,14 @@ impl Surveyor {
         }
     }
 
-    /// Makes the survey that [`Self::paid`] would wait for.
-    pub async fn prepare(&self, need: Need) -> Result<(), OutboxError> {
-        self.meet(need).await.map(drop)
+    /// Makes the survey that an order with this deadline needs.
+    pub async fn prepare(self: &Arc<Self>, deadline: Timestamp) -> Result<(), OutboxError> {
+        let (survey, later) = (self.meet(Need::Until(deadline)).await?, deadline + HEAD_START);
+        if survey.serves_until < later && self.last_failure.try_lock().is_ok() {
+            let surveyor = self.clone();
+            tokio::spawn(async move { surveyor.meet(Need::Until(later)).await });
+        }
+        Ok(())
     }
 
     async fn meet(&self, need: Need) -> Result<Survey, OutboxError> {

@@ -235,8 +235,13 @@ fn a_key_takes_effect_once_among_all_wallets_whichever_database_gets_it() {
     let statuses = |connector: &Connector, from| {
         let items = (0..50)
             .map(|it| json!({ "reference": format!("RACE-{it}"), "payment": payment(from) }));
-        let answers = connector.call("payments/batch", Some(items.collect())).1;
-        Vec::from_iter(answers.as_array().unwrap().iter().map(|it| it["status"].clone()))
+        let mut all = Vec::new();
+        eventually("each has its answer", || {
+            let answers = connector.call("payments/batch", Some(items.clone().collect())).1;
+            all = answers.as_array().unwrap().iter().map(|it| it["status"].clone()).collect();
+            !all.contains(&json!("pending"))
+        });
+        all
     };
     let (one, other) = std::thread::scope(|scope| {
         let one = scope.spawn(|| statuses(&first, alice));
@@ -411,6 +416,27 @@ fn a_database_that_goes_back_under_a_running_connector_costs_no_credit_and_no_se
     eventually("it has followed again", || is_at(3));
     assert_eq!(amounts_of(&connector.movements("reference=B")), ["2.00"]);
     assert_eq!(pay("B", carol, "2").0, 409);
+}
+
+/// As when the database's host loses power, and a standby takes its address.
+#[test]
+fn connections_that_fall_silent_are_given_up() {
+    let (folder, postgres) = (Folder::new(), Postgres::start());
+    let _localnet = folder.localnet(1);
+    let connector = Connector::start(&folder, &format!("--from 1 --database {}", postgres.url));
+    connector.call("watched", Some(json!({ "wallets": [folder.wallet(BOB).id()] })));
+    let silent = postgres.backends();
+    // A connection that has just been used is not tried before the next use.
+    (0..silent.len()).for_each(|_| drop(connector.call("status", None)));
+    silent.iter().for_each(|&it| signal("STOP", it));
+    folder.run(&format!("--json send --from {ALICE} --to {BOB} --amount 2")).json(0);
+    let is_filed = || connector.call("movements", None).1["movements"][0]["amount"] == "2.00";
+    let endings = std::thread::scope(|scope| {
+        let readers = silent.iter().map(|_| scope.spawn(|| eventually("it is filed", is_filed)));
+        Vec::from_iter(Vec::from_iter(readers).into_iter().map(|it| it.join().is_ok()))
+    });
+    silent.iter().for_each(|&it| signal("CONT", it));
+    assert!(!endings.is_empty() && !endings.contains(&false));
 }
 
 #[test]

@@ -51,6 +51,14 @@ impl Postgres {
         Self { url: format!("postgres://bank@127.0.0.1:{port}/postgres"), server, folder }
     }
 
+    /// The process of each client's connection.
+    pub fn backends(&self) -> Vec<u64> {
+        let select =
+            "SELECT pid FROM pg_stat_activity WHERE client_port > 0 AND pid <> pg_backend_pid()";
+        let listed = Command::new("psql").args(["-Atc", select, &self.url]).output().unwrap();
+        String::from_utf8(listed.stdout).unwrap().lines().map(|it| it.parse().unwrap()).collect()
+    }
+
     /// Gives what puts the database back as it is now. That takes an option of `pg_restore`.
     pub fn back_up(&self) -> impl Fn(&str) {
         let run = |program: &str, arguments: &[&str]| {
