@@ -1,9 +1,10 @@
 //! The passes that a client shows when it reads.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, sync_channel};
 use std::time::{Duration, SystemTime};
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::{NetworkId, Pass, Scope, Timestamp, WalletId, WalletKey};
 
 use crate::{Client, SignError, Signer};
@@ -14,15 +15,13 @@ const LIFETIME: Duration = Duration::from_hours(48);
 const RENEWAL: Duration = Duration::from_hours(12);
 /// The same once it has expired, when every read fails.
 const LATE_RENEWAL: Duration = Duration::from_mins(1);
+/// How long reads wait for a renewal. A signer may hang.
+const RENEWAL_WAIT: Duration = Duration::from_secs(5);
 
 impl Client {
     /// Shows this pass with every read that it covers, in place of any earlier one of its scope.
     pub fn show_pass(&self, pass: Pass) {
-        self.directory()
-            .passes
-            .sources
-            .write()
-            .insert(pass.scope(), Source { pass, renewal: None });
+        self.directory().passes.sources.lock().insert(pass.scope(), Source { pass, renewal: None });
     }
 
     /// Reads this wallet's data with its own signing key or recovery key, from now on.
@@ -34,8 +33,8 @@ impl Client {
     pub fn read_with(&self, wallet: WalletId, signer: &Signer) -> Result<(), SignError> {
         let (network, now) = (self.network().committee().network(), SystemTime::now().into());
         let pass = sign(network, Scope::Wallet(wallet), signer, now)?;
-        let source = Source { pass, renewal: Some((signer.clone(), now)) };
-        self.directory().passes.sources.write().insert(pass.scope(), source);
+        let source = Source { pass, renewal: Some(Renewal::new(signer.clone(), now)) };
+        self.directory().passes.sources.lock().insert(pass.scope(), source);
         self.pay_as(wallet);
         Ok(())
     }
@@ -57,14 +56,26 @@ impl Client {
 
 #[derive(Default)]
 pub(crate) struct Passes {
-    sources: RwLock<HashMap<Scope, Source>>,
+    sources: Mutex<HashMap<Scope, Source>>,
     own_wallets: RwLock<HashSet<WalletId>>,
 }
 
 struct Source {
     pass: Pass,
-    /// Who signs it anew, and when that was last tried.
-    renewal: Option<(Signer, Timestamp)>,
+    renewal: Option<Renewal>,
+}
+
+struct Renewal {
+    signer: Signer,
+    tried: Timestamp,
+    /// The last try, until it has ended.
+    open: Option<Receiver<Pass>>,
+}
+
+impl Renewal {
+    fn new(signer: Signer, tried: Timestamp) -> Self {
+        Self { signer, tried, open: None }
+    }
 }
 
 impl Passes {
@@ -78,18 +89,22 @@ impl Passes {
     }
 
     fn newest(&self, scope: Scope, network: NetworkId, now: Timestamp) -> Option<Pass> {
-        let mut sources = self.sources.write();
+        let mut sources = self.sources.lock();
         let Source { pass, renewal } = sources.get_mut(&scope)?;
-        let pause = if pass.expiry() < now { LATE_RENEWAL } else { RENEWAL };
-        if let Some((signer, tried)) = renewal
-            && now.since(*tried).max(tried.since(now)) >= pause
-        {
-            *tried = now;
-            match sign(network, scope, signer, now) {
-                Ok(new) => *pass = new,
+        let Some(Renewal { signer, tried, open }) = renewal else { return Some(*pass) };
+        let pause = if pass.expiry() < now && open.is_none() { LATE_RENEWAL } else { RENEWAL };
+        let mut wait = Duration::ZERO;
+        if now.since(*tried).max(tried.since(now)) >= pause {
+            let ((sender, receiver), signer) = (sync_channel(1), signer.clone());
+            std::thread::spawn(move || match sign(network, scope, &signer, now) {
+                Ok(new) => _ = sender.send(new),
                 Err(error) => tracing::warn!(%error, "cannot renew a pass; showing the old one"),
-            }
+            });
+            (*tried, *open, wait) = (now, Some(receiver), RENEWAL_WAIT);
         }
+        open.take_if(|it| {
+            it.recv_timeout(wait).map(|new| *pass = new) != Err(RecvTimeoutError::Timeout)
+        });
         Some(*pass)
     }
 }
@@ -116,18 +131,25 @@ mod tests {
     fn a_pass_is_renewed_twice_a_day_and_sooner_once_it_has_expired() {
         let (key, tries) = (WalletKey::from_seed(&[1; 32]), Arc::new(AtomicU32::new(0)));
         let (network, scope, count) = (NetworkId([0; 16]), Scope::Wallet(key.id()), tries.clone());
+        let (_until_the_end, hanging) = sync_channel::<()>(0);
+        let hanging = Mutex::new(hanging);
         let signer = Signer::new(key.id(), move |message| match count.fetch_add(1, Relaxed) {
             1 | 2 => Err(std::io::Error::other("it is down")),
+            4 => Err(std::io::Error::other(hanging.lock().recv().unwrap_err())),
             _ => Ok(key.signature(message).into()),
         });
         let (passes, pass) = (Passes::default(), sign(network, scope, &signer, Timestamp(0)));
-        let source = Source { pass: pass.unwrap(), renewal: Some((signer, Timestamp(0))) };
-        passes.sources.write().insert(scope, source);
-        let states = [11.0, 13.0, 14.0, 60.0, 60.01, 60.1, 61.0].map(|hours| {
+        let source =
+            Source { pass: pass.unwrap(), renewal: Some(Renewal::new(signer, Timestamp(0))) };
+        passes.sources.lock().insert(scope, source);
+        let states = [11.0, 13.0, 14.0, 60.0, 60.01, 60.1, 61.0, 200.0, 201.0].map(|hours| {
             let now = Timestamp((hours * 3.6e9) as u64);
             (passes.newest(scope, network, now).unwrap().expiry() > now, tries.load(Relaxed))
         });
-        assert_eq!(states.map(|it| it.0), [true, true, true, false, false, true, true]);
-        assert_eq!(states.map(|it| it.1), [1, 2, 2, 3, 3, 4, 4]);
+        assert_eq!(
+            states.map(|it| it.0),
+            [true, true, true, false, false, true, true, false, false]
+        );
+        assert_eq!(states.map(|it| it.1), [1, 2, 2, 3, 3, 4, 4, 5, 5]);
     }
 }
