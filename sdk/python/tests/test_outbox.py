@@ -273,3 +273,35 @@ def test_a_slow_proof_of_expiry_takes_nothing_off_the_next_orders_life(localnet:
     with mock.patch.object(client, "lookup", slowly):
         assert outbox.submit(invoice(localnet, "R", 1, 90), sign).applied
     assert sign.call_args.args[0].order.deadline_us > proven_us[0] + 58 * 10**6
+
+
+def test_many_are_paid_once_across_a_crash_and_with_a_rival(localnet: Localnet) -> None:
+    client, alice, bob = localnet.client(), localnet.alice, localnet.bob.address
+    before = client.balance(bob, "USD").amount
+    amounts = [("0", 1), ("0", 1), ("0", 2), ("big", 10**12), *((f"R{it}", 1) for it in range(200))]
+
+    def pay(folder: str, sign=lambda it: it.signed_by(alice)) -> list:
+        orders = (
+            replace(client.order(alice, bob, "USD", cents), reference=reference(name))
+            for name, cents in amounts
+        )
+        return Outbox(client, localnet.folder / folder).submit_many(orders, sign)
+
+    with pytest.raises(InterruptedError):
+        pay("own", crash := mock.Mock(side_effect=InterruptedError))
+    assert crash.call_count == 1
+    with ThreadPoolExecutor() as threads:
+        runs = list(threads.map(pay, ["own", "own", "rival"]))
+    for first, same, other, big, *rest in runs:
+        assert first.applied and first == same and isinstance(other, ReferenceInUse)
+        assert not big.applied and rest == runs[0][4:] and all(it.applied for it in rest)
+    assert client.balance(bob, "USD").amount == before + 201
+
+    amounts = [(f"S{it}", 1) for it in range(20)]
+    pay("rival")
+    amounts = [(f"T{it}", 1) for it in range(20)]
+    with mock.patch("tidewater._history.History.after", side_effect=AssertionError("it reads")):
+        paid = pay("rival")
+    for order_file in (localnet.folder / "rival").glob("*.0"):
+        order_file.unlink()
+    assert pay("rival", never) == paid

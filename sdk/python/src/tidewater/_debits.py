@@ -1,7 +1,8 @@
 """The references that a wallet has paid, from its proven debits in every currency.
 
 What is paid after a reading is claimed in the ledger (E22). So one reading serves every order whose
-deadline comes before such a claim can end.
+deadline comes before such a claim can end. If the outbox has seen the receipts of as many distinct
+debits as the signed count has grown by, those are all of them, and it reads no statement.
 """
 
 import math
@@ -19,7 +20,7 @@ from ._codec import Reader, sequence, uint
 from ._history import History
 from .client import Client
 from .errors import Unavailable
-from .proofs import DebitCount, Record
+from .proofs import Balance, DebitCount, Record
 from .transfer import deadline_s, uses_reference_of
 
 # How long a debit is remembered.
@@ -29,6 +30,8 @@ _CLAIM_MARGIN_S = 30
 # A file of more lines is written anew, without the debits beyond the horizon.
 _MAX_LINES = 1000
 _RETRY_S = 0.25
+# How often a reading waits for receipts that are on their way, before it does without.
+_MAX_WAITS = 8
 
 
 def _horizon_us(ledger_time_us: int) -> int:
@@ -80,9 +83,23 @@ class Debits:
         self._paid: dict[str, dict[bytes, bytes]] = {}
         self._line_count = 0
         self._cursors: dict[str, tuple[int, int]] = {}
+        # By currency, height and position, the debits seen since the last reading.
+        self._witnessed: dict[tuple[str, int, int], bytes | None] = {}
         self._is_loaded = False
         self._met = Need(deadline_us=-1)
         self._failed_at, self._failure = -math.inf, ""
+
+    def witness(self, applied: Record) -> None:
+        place = applied.receipt.height, applied.receipt.position
+        for leg in applied.transfer.order.legs:
+            if leg.sender == self._wallet:
+                self._witnessed[leg.currency, *place] = self._debit(applied)
+
+    def save_witnessed(self) -> None:
+        """Spares the next process reading them from the statements."""
+        if self._witnessed:
+            with suppress(Unavailable), self._lock:
+                self._catch_up()
 
     def find(self, reference: bytes, need: Need, patience_s: float) -> bytes | None:
         """The id of a transfer by which the wallet has paid the reference."""
@@ -150,9 +167,21 @@ class Debits:
             return closing.timestamp_us, None
         history = History(self._client._accounts, closing, self._debit)
         horizon_us = _horizon_us(closing.timestamp_us)
-        debits = history.after(height, count) if height else history.since(horizon_us)
+        if (debits := self._take_witnessed(height, count, closing)) is None:
+            debits = history.after(height, count) if height else history.since(horizon_us)
         end = closing.height, closing.count
         return closing.timestamp_us, _Stretch(currency, height, end, debits)
+
+    def _take_witnessed(self, height: int, count: int, closing: Balance) -> list[bytes] | None:
+        """The debits between a cursor and `closing`, if every one has been witnessed."""
+        for waits_left in reversed(range(_MAX_WAITS)):
+            ours = [it for it in self._witnessed.copy() if it[0] == closing.currency]
+            new = [it for it in ours if height < it[1] <= closing.height]
+            if (are_all := len(new) == closing.count - count) or not (ours and waits_left):
+                break
+            time.sleep(_RETRY_S)
+        seen = {it: self._witnessed.pop(it) for it in ours if it[1] <= closing.height}
+        return [debit for it in new if (debit := seen[it])] if are_all else None
 
     def _debit(self, record: Record) -> bytes | None:
         order = record.transfer.order

@@ -16,16 +16,19 @@ from ._submission import GROUP_SIZE
 from .transfer import Transfer
 
 T = TypeVar("T")
+R = TypeVar("R")
 
 _GROUPS_AT_ONCE = 8
 # A group that is not full by then is sent as it is.
 _GATHER_S = 0.25
 
 
-def send_all(transfers: Iterable[Transfer], send: Callable[[list[Transfer]], list[T]]) -> list[T]:
+def send_all(
+    transfers: Iterable[T], send: Callable[[list[T]], list[R]], kind: type = Transfer
+) -> list[R]:
     """If the iterable raises, what it gave is sent, and the error gets those `results`."""
-    waiting: Queue[Transfer | None] = Queue(GROUP_SIZE)
-    room, groups = threading.Semaphore(_GROUPS_AT_ONCE), list[Future[list[T]]]()
+    waiting: Queue[T | None] = Queue(GROUP_SIZE)
+    room, groups = threading.Semaphore(_GROUPS_AT_ONCE), list[Future[list[R]]]()
 
     def dispatch() -> None:
         is_last = False
@@ -36,7 +39,7 @@ def send_all(transfers: Iterable[Transfer], send: Callable[[list[Transfer]], lis
                 groups.append(threads.submit(send, group))
                 groups[-1].add_done_callback(lambda _: room.release())
 
-    def finish() -> list[T]:
+    def finish() -> list[R]:
         waiting.put(None)
         dispatcher.result()
         return [result for group in groups for result in group.result()]
@@ -45,7 +48,7 @@ def send_all(transfers: Iterable[Transfer], send: Callable[[list[Transfer]], lis
         dispatcher = threads.submit(dispatch)
         try:
             for transfer in transfers:
-                if not isinstance(transfer, Transfer):
+                if not isinstance(transfer, kind):
                     raise TypeError(f"expected a signed Transfer, not {type(transfer).__name__}")
                 waiting.put(transfer)
         except BaseException as error:
@@ -55,9 +58,9 @@ def send_all(transfers: Iterable[Transfer], send: Callable[[list[Transfer]], lis
         return finish()
 
 
-def _gather(waiting: Queue[Transfer | None]) -> tuple[list[Transfer], bool]:
+def _gather(waiting: Queue[T | None]) -> tuple[list[T], bool]:
     """The next group, and whether it is the last."""
-    group: list[Transfer] = []
+    group: list[T] = []
     transfer, due = waiting.get(), time.monotonic() + _GATHER_S
     with suppress(Empty):
         while transfer is not None:

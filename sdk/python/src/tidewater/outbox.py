@@ -8,25 +8,32 @@ SDKs and the command line (sdk/README.md).
 """
 
 import os
-import tempfile
+import threading
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterable
 from dataclasses import replace
+from itertools import takewhile
 from pathlib import Path
 from typing import NamedTuple
 
 from ._debits import Debits, Need
+from ._order_files import OrderFiles, wallets_of
+from ._window import send_all
 from .actions import Hold, Release, Settle
 from .client import Client
-from .errors import Expired, ReferenceInUse, Refused, Unavailable, UnknownOutcome
-from .proofs import Receipt
+from .errors import Expired, NoReceipt, ReferenceInUse, Refused, Unavailable, UnknownOutcome
+from .proofs import Receipt, Record
 from .transfer import Order, Transfer, claiming, debited_by, payers_of
 
 Sign = Callable[[Transfer], Transfer]
 
 # By how much a repeat's expiry may be off. It is more than any order's lifetime.
 _EXPIRY_SLACK_US = 15 * 60 * 10**6
+
+
+class _Request(NamedTuple):
+    order: Order
+    lifetime_us: int
 
 
 class _Held(NamedTuple):
@@ -56,6 +63,7 @@ class Outbox:
 
     def __init__(self, client: Client, folder: str | os.PathLike[str]) -> None:
         self._client, self._folder = client, Path(folder).absolute()
+        self._files = OrderFiles(self._folder)
         self._debits: dict[str, Debits] = {}
 
     def submit(self, order: Order, sign: Sign) -> Receipt:
@@ -67,6 +75,79 @@ class Outbox:
         Raises as `Client.submit` does, or `ReferenceInUse` if the reference names other contents.
         Raises `Forbidden` if the client may not read a payer's wallet.
         """
+        return self._pay(self._request(order), sign)
+
+    def submit_many(self, orders: Iterable[Order], sign: Sign) -> list[Receipt | NoReceipt]:
+        """Like `submit` for each, but new orders share their syncs, and errors are returned.
+
+        They are paid in any order. Give a generator, since an order's time runs from its making.
+        Once `sign` has raised, it is not called again.
+        """
+        turn, failures = threading.RLock(), list[Exception]()
+
+        def sign_in_turn(transfer: Transfer) -> Transfer:
+            with turn:
+                if not failures:
+                    try:
+                        return sign(transfer)
+                    except Exception as error:
+                        failures.append(error)
+            raise failures[0]
+
+        def pay(group: list[_Request]) -> list[Receipt | NoReceipt]:
+            with turn:
+                if failures:
+                    raise failures[0]
+                signed, ended = self._sign_new(group, sign_in_turn)
+            ended.update(zip(signed, self._send(list(signed.values())), strict=True))
+            return [self._finish(it, ended.get(at), sign_in_turn) for at, it in enumerate(group)]
+
+        requests = map(self._request, takewhile(lambda _: not failures, orders))
+        results = send_all(requests, pay, _Request)
+        for debits in list(self._debits.values()):
+            debits.save_witnessed()
+        return results
+
+    def _sign_new(
+        self, group: list[_Request], sign: Sign
+    ) -> tuple[dict[int, Transfer], dict[int, Receipt | NoReceipt]]:
+        """Signs those that neither this folder nor the statements have, or says why it cannot."""
+        fresh, signed = [self._date(*it) for it in group], dict[int, Transfer]()
+        for at in (new := sorted(self._files.store_together(fresh))):
+            order, patience_s = fresh[at].order, self._client._resolve_timeout_s
+            try:
+                paid = self._find_paid(order, Need(order.deadline_us), patience_s)
+            except Unavailable:
+                return signed, {it: UnknownOutcome(fresh[it].id) for it in new if it >= at}
+            if not paid:
+                signed[at] = _signed(fresh[at], sign)
+        return signed, {}
+
+    def _finish(
+        self, request: _Request, result: Receipt | NoReceipt | None, sign: Sign
+    ) -> Receipt | NoReceipt:
+        """A repeat, a rejection and an expiry go the way of a single order."""
+        is_applied = isinstance(result, Receipt) and result.applied
+        if result and (is_applied or isinstance(result, Refused | UnknownOutcome)):
+            return result
+        try:
+            return self._pay(request, sign)
+        except NoReceipt as error:
+            return error
+
+    def _send(self, signed: list[Transfer]) -> list[Receipt | NoReceipt]:
+        results = self._client._submit(signed) if signed else []
+        for transfer, result in zip(signed, results, strict=True):
+            if isinstance(result, Receipt) and result.applied:
+                for wallet in self._payers(transfer.order):
+                    self._debits_of(wallet).witness(Record(transfer, result))
+        return results
+
+    def _debits_of(self, wallet: str) -> Debits:
+        known = self._debits.get(wallet)
+        return known or self._debits.setdefault(wallet, Debits(self._client, self._folder, wallet))
+
+    def _request(self, order: Order) -> _Request:
         # Only a network's own validators can say what has expired on it.
         if order.network != self._client.genesis.network:
             raise Refused(order.signed_by().id, "wrong_network")
@@ -75,7 +156,11 @@ class Outbox:
         # The order may have been dated by a later time than this client knows (K7), and a stored
         # deadline holds the reference until it has passed.
         left_us = order.deadline_us - self._client.now_us()
-        lifetime_us = min(left_us, int(self._client.epochs.newest.max_deadline_ahead_s * 1e6))
+        longest_us = int(self._client.epochs.newest.max_deadline_ahead_s * 1e6)
+        return _Request(order, min(left_us, longest_us))
+
+    def _pay(self, request: _Request, sign: Sign) -> Receipt:
+        order, lifetime_us = request
         patience_s, may_renew = lifetime_us / 1e6 + self._client._resolve_timeout_s, True
         expired: set[bytes] = set()
         while True:
@@ -95,7 +180,10 @@ class Outbox:
             has_our_keys = set(stored.order.signers) == set(order.signers)
             can_sign = has_our_keys and self._payers(order) <= payers_of(stored)
             try:
-                receipt = self._send(stored, sign) if can_sign else self._client.resolve(stored.id)
+                if can_sign:
+                    receipt = self._client.submit(_signed(stored, sign))
+                else:
+                    receipt = self._client.resolve(stored.id)
             except Expired:
                 if stored.id == fresh.id:
                     if not (was_delayed and may_renew):
@@ -125,21 +213,18 @@ class Outbox:
         under the earlier ones too, and can be taken up.
         """
         held = _Held(fresh)
-        for wallet in _wallets_of(fresh.order):
+        for wallet in wallets_of(fresh.order):
             if not held.receipt and held.is_same(fresh.order):
                 held = self._file_under(wallet, held.transfer, expired)
         return held
 
     def _file_under(self, wallet: str, wanted: Transfer, expired: set[bytes]) -> _Held:
         """Raises if it proves an attempt expired that is not yet among the `expired`."""
-        order, attempt = wanted.order, 0
-        name = f"{order.network.hex()}-{wallet}-{order.reference.hex()}"
-        while (self._folder / f"{name}.{attempt + 1}").exists():
-            attempt += 1
+        attempt = self._files.latest_attempt(wallet, wanted.order)
         while True:
             # A repeat within a second makes the very same order, which may have its outcome.
-            is_repeat = (path := self._folder / f"{name}.{attempt}").exists()
-            stored = self._store_if_absent(path, wanted)
+            is_repeat = (path := Path(self._files.path(wallet, wanted.order, attempt))).exists()
+            stored = self._files.store_if_absent(path, wanted)
             if stored.id == wanted.id and not is_repeat:
                 return _Held(stored)
             if stored.id in expired:
@@ -173,8 +258,7 @@ class Outbox:
                 return hold
             wallets = {wanted.signers[0].wallet} & self._client._own_wallets
         for wallet in sorted(wallets):
-            debits = self._debits.setdefault(wallet, Debits(self._client, self._folder, wallet))
-            if id := debits.find(wanted.reference, need, patience_s):
+            if id := self._debits_of(wallet).find(wanted.reference, need, patience_s):
                 paid = self._fetch(id)
                 # The ledger ends a hold once, and a second desk must hear that it came too late.
                 return None if ended and _hold_ended_by(paid.transfer.order) == ended else paid
@@ -185,37 +269,12 @@ class Outbox:
             raise Unavailable(f"no validator shows the transfer {id.hex()}")
         return _Held(record.transfer, record.receipt)
 
-    def _send(self, stored: Transfer, sign: Sign) -> Receipt:
-        if (signed := sign(stored)).id != stored.id:
-            raise ValueError("a signer returned another order than it was given")
-        return self._client.submit(signed)
 
-    def _store_if_absent(self, path: Path, transfer: Transfer) -> Transfer:
-        """A hard link appears whole or not at all, and never replaces a file: the first wins."""
-        self._folder.mkdir(parents=True, exist_ok=True)
-        with tempfile.NamedTemporaryFile("w", dir=self._folder, prefix=".tmp") as scratch:
-            print(transfer, file=scratch, flush=True)
-            os.fsync(scratch)
-            with suppress(FileExistsError):
-                os.link(scratch.name, path)
-        # Every folder on the way may be new, and an earlier writer may have died before this.
-        for folder in filter(lambda it: os.access(it, os.W_OK), path.parents):
-            descriptor = os.open(folder, os.O_RDONLY)
-            try:
-                os.fsync(descriptor)
-            finally:
-                os.close(descriptor)
-        # Several orders may share a file, with a line for each.
-        for stored in map(Transfer.parse, path.read_text().split()):
-            if stored.order.reference == transfer.order.reference:
-                return stored
-        raise ValueError(f"{path} has no order with its reference")
+def _signed(stored: Transfer, sign: Sign) -> Transfer:
+    if (signed := sign(stored)).id != stored.id:
+        raise ValueError("a signer returned another order than it was given")
+    return signed
 
 
 def _hold_ended_by(order: Order) -> bytes | None:
     return order.action.hold if isinstance(order.action, Settle | Release) else None
-
-
-def _wallets_of(order: Order) -> list[str]:
-    """Those for which the order uses up its reference: the debited ones, and the first signer."""
-    return sorted({order.signers[0].wallet, *debited_by(order)})
