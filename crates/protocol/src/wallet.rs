@@ -15,10 +15,11 @@ impl WalletId {
     pub const NOBODY: Self = Self([0; 32]);
 
     /// Whether this is a point of small order, for which anyone can sign.
+    #[inline]
     pub fn is_weak(&self) -> bool {
-        let mut y = self.0;
-        y[31] &= 0x7f;
-        SMALL_ORDER_Y.contains(&y)
+        let is_spelled = |y: &[u8; 32]| y[4..31] == self.0[4..31] && y[31] == self.0[31] & 0x7f;
+        // The first word tells nearly every key apart.
+        SMALL_ORDER_Y.iter().any(|y| y[..4] == self.0[..4] && is_spelled(y))
     }
 }
 
