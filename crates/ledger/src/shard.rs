@@ -1,50 +1,76 @@
-//! One part of a table's hash index: open addressing with linear probing.
+//! One part of a table's hash index: open addressing, a cache line at a time.
 //!
 //! A general hash table keeps its control bytes apart from its values, which is two cache misses
 //! where a large table can afford one. Here a slot holds both a row's number and 32 bits of its
-//! key's hash, so growing reads no row either.
+//! key's hash, so growing reads no row either. All slots of a line are compared without a branch,
+//! since a wrong guess of the processor's takes as long as the rest of a search.
 
 use crate::prefetch::prefetch;
 
 /// A row's number in its table.
 pub(crate) type RowNumber = u32;
 
+const SLOTS: usize = 8;
+const VACANT: RowNumber = RowNumber::MAX;
+
+/// Its slots are taken from the first on. A row that finds it full goes on to the next.
 #[derive(Clone, Copy)]
-struct Slot {
-    hash: u32,
-    row: RowNumber,
+#[repr(align(64))]
+struct Line {
+    hashes: [u32; SLOTS],
+    rows: [RowNumber; SLOTS],
 }
 
-const VACANT: Slot = Slot { hash: 0, row: RowNumber::MAX };
+impl Line {
+    const EMPTY: Self = Self { hashes: [0; SLOTS], rows: [VACANT; SLOTS] };
+
+    #[inline]
+    fn len(&self) -> usize {
+        self.rows.iter().filter(|&&row| row != VACANT).count()
+    }
+
+    #[inline]
+    fn is_full(&self) -> bool {
+        self.rows[SLOTS - 1] != VACANT
+    }
+
+    #[inline]
+    fn taken(&self) -> impl Iterator<Item = (u32, RowNumber)> {
+        (0..self.len()).map(|slot| (self.hashes[slot], self.rows[slot]))
+    }
+}
 
 #[derive(Clone, Default)]
 pub(crate) struct Shard {
-    /// None, or a power of two of which at most three quarters are taken.
-    slots: Vec<Slot>,
+    /// None, or a power of two. At most three quarters of their slots are taken.
+    lines: Vec<Line>,
     len: usize,
 }
 
 impl Shard {
     pub fn with_capacity(rows: usize) -> Self {
-        let slots = if rows == 0 { 0 } else { (rows * 4).div_ceil(3).next_power_of_two() };
-        Self { slots: vec![VACANT; slots], len: 0 }
+        let lines = if rows == 0 { 0 } else { (rows * 4).div_ceil(3 * SLOTS).next_power_of_two() };
+        Self { lines: vec![Line::EMPTY; lines], len: 0 }
     }
 
-    /// The places where a row with this hash may be, in the order in which they are tried.
+    /// The lines where a row with this hash may be, in the order in which they are tried.
+    #[inline]
     fn places(&self, hash: u32) -> impl Iterator<Item = usize> + use<> {
-        let count = self.slots.len();
+        let count = self.lines.len();
         (0..count).map(move |step| (hash as usize + step) & (count - 1))
     }
 
     /// The first row that was inserted with this hash and that `accept` agrees to.
+    #[inline]
     pub fn find(&self, hash: u32, accept: impl Fn(RowNumber) -> bool) -> Option<RowNumber> {
-        for place in self.places(hash) {
-            let slot = self.slots[place];
-            if slot.row == VACANT.row {
-                break;
+        for line in self.places(hash).map(|place| &self.lines[place]) {
+            if line.hashes.iter().fold(false, |any, &it| any | (it == hash))
+                && let Some((_, row)) = line.taken().find(|&(it, row)| it == hash && accept(row))
+            {
+                return Some(row);
             }
-            if slot.hash == hash && accept(slot.row) {
-                return Some(slot.row);
+            if !line.is_full() {
+                break;
             }
         }
         None
@@ -53,40 +79,70 @@ impl Shard {
     /// Asks for the place where a search for this hash begins.
     #[inline]
     pub fn warm(&self, hash: u32) {
-        self.places(hash).take(1).for_each(|place| prefetch(&self.slots[place]));
+        self.places(hash).take(1).for_each(|place| prefetch(&self.lines[place].hashes[0]));
     }
 
+    #[inline]
     pub fn insert(&mut self, hash: u32, row: RowNumber) {
-        if (self.len + 1) * 4 > self.slots.len() * 3 {
-            let old = std::mem::replace(self, Self::with_capacity(self.len + 1));
-            let taken = old.slots.into_iter().filter(|slot| slot.row != VACANT.row);
-            taken.for_each(|slot| self.occupy(slot));
+        if (self.len + 1) * 4 > self.lines.len() * SLOTS * 3 {
+            self.grow();
         }
-        self.occupy(Slot { hash, row });
+        self.occupy(hash, row);
+    }
+
+    #[cold]
+    fn grow(&mut self) {
+        for line in std::mem::replace(self, Self::with_capacity(self.len + 1)).lines {
+            line.taken().for_each(|(hash, row)| self.occupy(hash, row));
+        }
     }
 
     pub fn remove(&mut self, hash: u32, row: RowNumber) {
-        let mut places = self.places(hash);
-        let place = places.find(|&place| self.slots[place].row == row).expect("it was inserted");
-        self.take(place);
-        // A search stops at a vacant slot, so the rows that follow the gap are placed again.
-        for place in places {
-            if self.slots[place].row == VACANT.row {
+        let len = self.len;
+        // A search stops at a line with room, so all rows up to there are placed again.
+        for place in self.places(hash) {
+            let line = std::mem::replace(&mut self.lines[place], Line::EMPTY);
+            self.len -= line.len();
+            line.taken().filter(|it| it.1 != row).for_each(|(hash, row)| self.occupy(hash, row));
+            if !line.is_full() {
                 break;
             }
-            let slot = self.take(place);
-            self.occupy(slot);
         }
+        assert!(self.len < len, "it was inserted");
     }
 
-    fn take(&mut self, place: usize) -> Slot {
-        self.len -= 1;
-        std::mem::replace(&mut self.slots[place], VACANT)
-    }
-
-    fn occupy(&mut self, slot: Slot) {
-        let place = self.places(slot.hash).find(|&place| self.slots[place].row == VACANT.row);
-        self.slots[place.expect("a shard is never full")] = slot;
+    #[inline]
+    fn occupy(&mut self, hash: u32, row: RowNumber) {
+        let place = self.places(hash).find(|&place| !self.lines[place].is_full());
+        let line = &mut self.lines[place.expect("a shard is never full")];
+        let slot = line.len();
+        (line.hashes[slot], line.rows[slot]) = (hash, row);
         self.len += 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    /// The hashes are few, and lie around the end, so that full lines follow each other and wrap.
+    #[test]
+    fn crowded_rows_are_found_whatever_is_added_or_removed() {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let (mut shard, mut rows) = (Shard::default(), Vec::new());
+        for number in 0..1_000 {
+            let hash = random.random_range(-6..6_i32) as u32;
+            shard.insert(hash, number);
+            rows.push((hash, number));
+            if random.random_ratio(4, 5) {
+                let (hash, row) = rows.swap_remove(random.random_range(0..rows.len()));
+                shard.remove(hash, row);
+                assert_eq!(shard.find(hash, |it| it == row), None);
+            }
+            assert!(rows.iter().all(|&(hash, row)| shard.find(hash, |it| it == row) == Some(row)));
+            assert_eq!(shard.len, rows.len());
+        }
     }
 }
