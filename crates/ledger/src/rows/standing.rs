@@ -44,16 +44,15 @@ impl Default for Trail {
 
 /// What a row holds of a [`Standing`]. Numbers are little-endian.
 #[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
+#[repr(C, packed)]
 pub(crate) struct Packed {
-    balance: [u8; 8],
-    /// Enough for 178 years at 50,000 transfers a second.
-    statement_end: [u8; 6],
-    /// The low bits of the count, and above them those of the debits.
-    low_counts: [u8; 5],
-    /// The credits in a row, or [`BUSY_CREDITS`]. The top two bits are free, to mark an account
-    /// that has holds or a policy in another table.
-    marks: u8,
+    balance: u64,
+    /// The statement's end in 48 bits, enough for 178 years at 50,000 transfers a second. Then come
+    /// the low bits of the count and those of the debits, which go on in `last`.
+    middle: u64,
+    /// Its top byte has the credits in a row, or [`BUSY_CREDITS`]. The top two bits are free, to mark
+    /// an account that has holds or a policy in another table.
+    last: u32,
 }
 
 /// The rest of a busy account's [`Standing`].
@@ -90,34 +89,40 @@ fn unpair<const N: usize>(bytes: [u8; N], bits: u32) -> [u64; 2] {
 impl Packed {
     #[inline]
     pub fn balance(&self) -> u64 {
-        widen(self.balance)
+        u64::from_le(self.balance)
     }
 
     #[inline]
     pub fn set_balance(&mut self, balance: u64) {
-        self.balance = balance.to_le_bytes();
+        self.balance = balance.to_le();
     }
 
     #[inline]
     pub fn statement_end(&self) -> Position {
-        Position(widen(self.statement_end))
+        Position(u64::from_le(self.middle) % (1 << 48))
+    }
+
+    #[inline]
+    fn marks(&self) -> u8 {
+        (u32::from_le(self.last) >> 24) as u8
     }
 
     #[inline]
     pub fn is_busy(&self) -> bool {
-        self.marks == BUSY_CREDITS
+        self.marks() == BUSY_CREDITS
     }
 
     /// It asks for the `rest` only if the account is busy.
     #[inline]
     pub fn unpack(&self, rest: impl FnOnce() -> Busy) -> Standing {
-        let [count, debits] = unpair(self.low_counts, LOW_BITS);
+        let counts = u64::from_le(self.middle) >> 48 | u64::from(u32::from_le(self.last)) << 16;
+        let [count, debits] = [counts, counts >> LOW_BITS].map(|it| it % (1 << LOW_BITS));
         let mut standing = Standing {
             balance: self.balance(),
             statement_end: self.statement_end(),
             count,
             debits,
-            trail: Trail::Credits(self.marks),
+            trail: Trail::Credits(self.marks()),
         };
         if self.is_busy() {
             let rest = rest();
@@ -167,11 +172,12 @@ impl Standing {
                 (BUSY_CREDITS, Some(Busy { high_counts, debits_end: low_bytes(end.0) }))
             }
         };
+        let [count, debits] = [self.count, self.debits].map(|it| it % (1 << LOW_BITS));
+        let counts = count | debits << LOW_BITS;
         let packed = Packed {
-            balance: low_bytes(self.balance),
-            statement_end: low_bytes(self.statement_end.0),
-            low_counts: pair([self.count, self.debits], LOW_BITS),
-            marks,
+            balance: self.balance.to_le(),
+            middle: (self.statement_end.0 | counts << 48).to_le(),
+            last: ((counts >> 16) as u32 | u32::from(marks) << 24).to_le(),
         };
         (packed, rest)
     }
@@ -189,7 +195,7 @@ impl Standing {
         fn take<T: Pod>(bytes: &mut &[u8]) -> Option<T> {
             bytes.split_off(..size_of::<T>()).map(bytemuck::pod_read_unaligned)
         }
-        let packed = take::<Packed>(bytes).filter(|it| it.marks <= BUSY_CREDITS)?;
+        let packed = take::<Packed>(bytes).filter(|it| it.marks() <= BUSY_CREDITS)?;
         let rest = if packed.is_busy() { take(bytes)? } else { Busy::zeroed() };
         Some(packed.unpack(|| rest))
     }
