@@ -42,10 +42,37 @@ impl Instruction {
     /// A batch's instructions, in order.
     pub fn all_of(batch: &Batch) -> Vec<Self> {
         batch.warm();
-        let named = batch.views().zip(batch.ids());
-        let mut all = Vec::from_iter(named.map(|(it, &id)| Self::without_parties(it, id)));
-        Self::hash_parties(&mut all);
-        all
+        Self::of_each(batch.views(), batch.ids())
+    }
+
+    /// All wallets are hashed first and together, so each instruction is written once.
+    fn of_each<'a>(
+        transfers: impl ExactSizeIterator<Item = Transfer<&'a [u8]>> + Clone,
+        ids: &[TransferId],
+    ) -> Vec<Self> {
+        let (mut wallets, mut orders) = (Vec::with_capacity(2 * ids.len()), Vec::new());
+        for transfer in transfers.clone() {
+            match transfer.plain_leg() {
+                Some(leg) => wallets.extend([leg.from, leg.to]),
+                None => {
+                    let legs = orders.push_mut(Body::of_order(transfer)).legs();
+                    wallets.extend(legs.iter().flat_map(|leg| [leg.from, leg.to]));
+                }
+            }
+        }
+        let hashes = Vec::from_iter(WalletHash::of_each(wallets));
+        let (mut pairs, mut orders) = (hashes.as_chunks::<2>().0, orders.into_iter());
+        let mut take = |legs| pairs.split_off(..legs).expect("each leg has a pair");
+        let instruction = |(transfer, &id): (Transfer<&[u8]>, _)| {
+            let reference = transfer.reference();
+            if let Some(leg) = transfer.plain_leg() {
+                let parties = SmallVec::from_buf(take(1)[0]);
+                return Self { id, reference, body: Body::Plain(leg), parties };
+            }
+            let body = orders.next().expect("each order has a body");
+            Self { id, reference, parties: take(body.legs().len()).as_flattened().into(), body }
+        };
+        transfers.zip(ids).map(instruction).collect()
     }
 
     /// The memory that it takes.
@@ -67,29 +94,40 @@ impl Instruction {
     /// Whether it takes a position in a block of this time, unless it is a repeat (E2).
     #[inline]
     pub(crate) fn is_live_at(&self, now: Timestamp) -> bool {
-        now <= self.id.deadline() && !matches!(*self.body.decoded(), Body::Unreadable)
+        let is_plain = matches!(self.body, Body::Plain(_));
+        now <= self.id.deadline() && (is_plain || !matches!(*self.body.decoded(), Body::Unreadable))
     }
 
-    fn hash_parties(all: &mut [Self]) {
-        let wallets = all.iter().flat_map(Self::legs).flat_map(|leg| [leg.from, leg.to]);
-        let mut hashes = WalletHash::of_each(wallets.collect());
-        for instruction in all {
-            let count = 2 * instruction.legs().len();
-            instruction.parties.extend(hashes.by_ref().take(count));
-        }
-    }
-
+    #[inline]
     pub(crate) fn legs(&self) -> &[Leg] {
-        match &self.body {
-            Body::Plain(leg) => std::slice::from_ref(leg),
-            Body::Order { action, .. } if let Action::Pay { legs } = &**action => legs,
-            Body::Order { action, .. } if let Some(terms) = action.terms() => &terms.legs,
-            _ => &[],
-        }
+        self.body.legs()
     }
 }
 
 impl Body {
+    fn of_order(transfer: Transfer<&[u8]>) -> Self {
+        let signers = transfer.signers().collect();
+        if transfer.governs() {
+            return Self::Govern { signers, action: transfer.action_bytes().into() };
+        }
+        transfer.action().map_or(Self::Unreadable, |action| Self::Order {
+            signers,
+            memo: action.terms().map(|_| Digest::sha256(transfer.memo())).unwrap_or_default(),
+            action: action.into(),
+            claims: transfer.claims_reference(),
+        })
+    }
+
+    #[inline]
+    fn legs(&self) -> &[Leg] {
+        match self {
+            Self::Plain(leg) => std::slice::from_ref(leg),
+            Self::Order { action, .. } if let Action::Pay { legs } = &**action => legs,
+            Self::Order { action, .. } if let Some(terms) = action.terms() => &terms.legs,
+            _ => &[],
+        }
+    }
+
     /// The same, with a governance entry decoded.
     #[inline]
     pub fn decoded(&self) -> Cow<'_, Self> {
@@ -106,30 +144,7 @@ impl Body {
 
 impl From<&Transfer> for Instruction {
     fn from(transfer: &Transfer) -> Self {
-        let mut instruction = Self::without_parties(transfer.view(), transfer.id());
-        Self::hash_parties(std::slice::from_mut(&mut instruction));
-        instruction
-    }
-}
-
-impl Instruction {
-    #[inline]
-    fn without_parties(transfer: Transfer<&[u8]>, id: TransferId) -> Self {
-        let order = |action: Action| Body::Order {
-            signers: transfer.signers().collect(),
-            memo: action.terms().map(|_| Digest::sha256(transfer.memo())).unwrap_or_default(),
-            action: action.into(),
-            claims: transfer.claims_reference(),
-        };
-        let body = match transfer.plain_leg() {
-            Some(leg) => Body::Plain(leg),
-            None if transfer.governs() => Body::Govern {
-                signers: transfer.signers().collect(),
-                action: transfer.action_bytes().into(),
-            },
-            None => transfer.action().map_or(Body::Unreadable, order),
-        };
-        Self { id, reference: transfer.reference(), body, parties: SmallVec::new() }
+        Self::of_each(std::iter::once(transfer.view()), &[transfer.id()]).remove(0)
     }
 }
 
