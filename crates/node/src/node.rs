@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, RwLock};
 use tidewater_admission::Admission;
 use tidewater_protocol::Epochs;
-use tidewater_replica::{Cutter, Keeper, LogWriter, Replica, VoteWriter};
+use tidewater_replica::{Cutter, Keeper, LogWriter, Prepared, Replica, VoteWriter};
 use tidewater_scheduler::Priority;
 use tidewater_storage::{Disk, Folder, Options, Store};
 use tidewater_validator::{Contact, Status};
@@ -219,8 +219,10 @@ fn spawn_disk_threads(
 ) -> Result<(), NodeError> {
     group.spawn("votes", |parts| threads::persist_votes(parts, votes))?;
     group.spawn_at(Priority::Bulk, "log", |parts| threads::write_log(parts, writer))?;
-    let (prepared, ready) = std::sync::mpsc::sync_channel(1);
-    group.spawn("prepare", |parts| threads::prepare(parts, prepared))?;
+    let (line, ready) = std::sync::mpsc::sync_channel(Prepared::AT_ONCE - 1);
+    for line in std::iter::repeat_n(Arc::new(Mutex::new(line)), Prepared::AT_ONCE) {
+        group.spawn("prepare", move |parts| threads::prepare(parts, &line))?;
+    }
     group.spawn("executor", |parts| threads::execute(parts, ready))?;
     let chunker = cutter.take_chunker();
     group.spawn_at(Priority::Bulk, "chunker", |parts| threads::chunk(parts, chunker))?;

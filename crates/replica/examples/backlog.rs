@@ -1,17 +1,19 @@
 //! Times a replica that executes a backlog: 4,000,000 stored transfers of 500 bytes between
-//! 4,000,000 wallets. As in a node, one thread prepares blocks, one executes them and one cuts.
+//! 4,000,000 wallets. As in a node, three threads prepare blocks, one executes them and one cuts.
 //!
 //! `cargo run --release -p tidewater-replica --example backlog -- FOLDER`
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::sync_channel;
 use std::time::{Duration, Instant};
 use std::{env, thread};
 
+use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_protocol::{Block, Parameters, TransferOrder};
-use tidewater_replica::{Error, Executor, History, LogWriter, Reader, Replica};
+use tidewater_replica::{Error, Executor, History, LogWriter, Prepared, Reader, Replica};
 use tidewater_storage::{Folder, Identity, Options, Store};
 use tidewater_testkit::{START, TestNetwork};
 use tidewater_validator::{Assignment, Execution, Write};
@@ -59,18 +61,25 @@ fn execute(
     reader: &Reader,
     blocks: &[Arc<Block>],
 ) -> Result<[Duration; 2], Error> {
-    let (prepared, ready) = std::sync::mpsc::sync_channel(1);
-    thread::scope(|scope| {
-        let prepare = |block: &Arc<Block>| reader.prepare(Assignment::Final(block.clone()));
-        named("prepare")
-            .spawn_scoped(scope, move || {
-                blocks.iter().map(prepare).try_for_each(|it| prepared.send(it))
-            })
-            .expect("a thread starts");
+    let (line, ready) = sync_channel(Prepared::AT_ONCE - 1);
+    let line = Mutex::new((line, blocks.iter()));
+    let prepare_next = || {
+        let ((prepared, place), mut line) = (sync_channel(1), line.lock());
+        let block = line.1.next()?.clone();
+        line.0.send(place).ok()?;
+        drop(line);
+        prepared.send(reader.prepare(Assignment::Final(block))).ok()
+    };
+    thread::scope(move |scope| {
+        for _ in 0..Prepared::AT_ONCE {
+            let prepare_all = move || while prepare_next().is_some() {};
+            named("prepare").spawn_scoped(scope, prepare_all).expect("a thread starts");
+        }
         let [mut for_blocks, mut for_cutter] = [Duration::ZERO; 2];
         for block in blocks {
             let asked = Instant::now();
-            let mut work = ready.recv().expect("every block is prepared");
+            let mut work =
+                ready.recv().and_then(|place| place.recv()).expect("every block is prepared");
             for_blocks += asked.elapsed();
             while !matches!(executor.execute(work)?, Some(Execution::Done(_))) {
                 let blocked = Instant::now();
@@ -111,7 +120,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 }
             }
         })?;
-        let (waits, elapsed) = (execute(&mut executor, &reader, &blocks), started.elapsed());
+        let executing =
+            named("executor").spawn_scoped(scope, || execute(&mut executor, &reader, &blocks))?;
+        let (waits, elapsed) = (executing.join().expect("it does not panic"), started.elapsed());
         is_done.store(true, Relaxed);
         let (count, [for_blocks, for_cutter]) = (reader.head().next_position().0 as u32, waits?);
         let [executing, preparing, cutting] =

@@ -1,6 +1,6 @@
 //! The half of executing a block that needs no ledger: finding its batches' instructions. After a
-//! restart, or behind a long backlog, that means reading and hashing them. Another thread can do it
-//! for the next block while the executor is on this one.
+//! restart, or behind a long backlog, that means reading and hashing them. Other threads can do it
+//! for the next blocks while the executor is on this one.
 
 use std::sync::Arc;
 
@@ -23,6 +23,9 @@ pub struct Prepared {
 }
 
 impl Prepared {
+    /// How many blocks may be prepared at a time, with the one that is being executed.
+    pub const AT_ONCE: usize = 3;
+
     pub(crate) fn read(shared: &Shared, assignment: Assignment) -> Self {
         let unread = match &assignment {
             Assignment::Final(block) | Assignment::Tentative(block) => block.batches(),

@@ -10,6 +10,8 @@ use crate::scan::Scan;
 
 /// What one bad sector makes unreadable.
 pub const SECTOR_BYTES: usize = 4096;
+/// So large a record is a batch, which the store caches itself. The kernel's copy would only cost time.
+const LEAST_UNCACHED_BYTES: usize = 64 << 10;
 
 /// An open file of records. Cheap to clone.
 #[derive(Clone)]
@@ -39,7 +41,12 @@ impl RecordFile {
 
     /// The record at `extent`, checked.
     pub fn read(&self, extent: Extent) -> Result<Record, Error> {
-        let bytes = self.read_bytes(extent.offset, extent.size_bytes.into())?;
+        let mut bytes = vec![0; extent.size_bytes as usize];
+        let outcome = match bytes.len() {
+            ..LEAST_UNCACHED_BYTES => self.file.read_at(extent.offset, &mut bytes),
+            _ => self.file.read_at_uncached(extent.offset, &mut bytes),
+        };
+        outcome.map_err(|error| Error::reading(&self.name, extent.offset, &error))?;
         Record::decode(self.seal, extent.offset, bytes)
             .ok_or_else(|| Error::damaged(&self.name, extent.offset))
     }

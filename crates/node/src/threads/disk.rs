@@ -1,8 +1,9 @@
 //! The threads that may wait for the disk. Each function is the main loop of one.
 
-use std::sync::mpsc::{Receiver, SyncSender};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tidewater_protocol::Epoch;
 use tidewater_replica::{
     Chunker, Cutter, Keeper, LogWriter, Prepared, Repairer, Scrubber, Tally, VoteWriter,
@@ -54,18 +55,27 @@ pub(crate) fn write_log(parts: &Parts, mut writer: LogWriter) -> Result<(), Stop
 /// A block on its way from [`prepare`] to [`execute`], and when the core asked for it.
 type Ready = (Epoch, Prepared, Instant);
 
-pub(crate) fn prepare(parts: &Parts, ready: SyncSender<Ready>) -> Result<(), Stop> {
+/// Several threads do this, since a backlog's batches must be read and hashed. Each takes its place in
+/// the executor's `line` together with its block, so blocks stay in order.
+pub(crate) fn prepare(
+    parts: &Parts,
+    line: &Mutex<SyncSender<Receiver<Ready>>>,
+) -> Result<(), Stop> {
     loop {
+        let ((ready, place), line) = (sync_channel(1), line.lock());
+        line.send(place).map_err(|_| Stop::Asked)?;
         let ((epoch, assignment), queued) = parts.mailboxes.executions.pop()?;
+        drop(line);
         let prepared = parts.queries.reader.prepare(assignment);
         ready.send((epoch, prepared, queued)).map_err(|_| Stop::Asked)?;
     }
 }
 
-pub(crate) fn execute(parts: &Parts, ready: Receiver<Ready>) -> Result<(), Stop> {
+pub(crate) fn execute(parts: &Parts, line: Receiver<Receiver<Ready>>) -> Result<(), Stop> {
     let Parts { mailboxes, metrics, .. } = parts;
     loop {
-        let (epoch, block, queued) = ready.recv().map_err(|_| Stop::Asked)?;
+        let (epoch, block, queued) =
+            line.recv().and_then(|place| place.recv()).map_err(|_| Stop::Asked)?;
         let mut executor = parts.executor.lock();
         if epoch == executor.epoch()
             && let Some(execution) =
