@@ -28,25 +28,46 @@ pub struct BatchRecord {
     pub(crate) lines: Vec<u8>,
 }
 
+/// A batch's lines as they are stored.
+#[derive(Clone)]
+pub struct EncodedLines {
+    bytes: Vec<u8>,
+    /// For each group, the number of its last transfer and where its lines end.
+    group_ends: Vec<(u32, u32)>,
+}
+
+impl EncodedLines {
+    /// Encodes a line for each of a batch's transfers.
+    pub fn new(lines: &[Line]) -> Self {
+        let has_entry = |line: &Line| !matches!(line, Line::Skipped);
+        let entry_count = lines.iter().filter(|line| has_entry(line)).count();
+        let mut bytes = Vec::with_capacity(size_of_val(lines) / 4);
+        let (mut group_ends, mut count) = (Vec::new(), 0);
+        for (number, line) in (0..).zip(lines) {
+            codec::encode_into(line, &mut bytes);
+            count += usize::from(has_entry(line));
+            if has_entry(line) && (count % GROUP_ENTRIES == 0 || count == entry_count) {
+                group_ends.push((number, bytes.len() as u32));
+            }
+        }
+        Self { bytes, group_ends }
+    }
+}
+
 impl BatchRecord {
     /// Records a batch, given a line for each of its transfers.
     pub fn new(executed: &ExecutedBatch, lines: &[Line]) -> Self {
-        let (entry_count, roots) =
-            (executed.entries().len(), executed.tree().level(GROUP_ENTRIES.ilog2()));
-        let (mut encoded, mut groups, mut count) = (Vec::new(), Vec::with_capacity(roots.len()), 0);
-        for (number, line) in (0..).zip(lines) {
-            codec::encode_into(line, &mut encoded);
-            if *line == Line::Skipped {
-                continue;
-            }
-            count += 1;
-            if count % GROUP_ENTRIES == 0 || count == entry_count {
-                groups.push((roots[groups.len()], number, encoded.len() as u32));
-            }
-        }
-        encoded.shrink_to_fit();
-        let entry_count = entry_count.try_into().expect("batches are small");
-        Self { tally: Tally { entry_count, root: executed.root() }, groups, lines: encoded }
+        Self::of(executed, &EncodedLines::new(lines))
+    }
+
+    /// The same, from lines that are encoded already.
+    pub fn of(executed: &ExecutedBatch, lines: &EncodedLines) -> Self {
+        let roots = executed.tree().level(GROUP_ENTRIES.ilog2());
+        let groups =
+            roots.iter().zip(&lines.group_ends).map(|(&root, &(last, end))| (root, last, end));
+        let entry_count = executed.entries().len().try_into().expect("batches are small");
+        let tally = Tally { entry_count, root: executed.root() };
+        Self { tally, groups: groups.collect(), lines: lines.bytes.clone() }
     }
 
     /// Where each group ends, in `batch` and in the lines.

@@ -71,6 +71,7 @@ impl Link {
 
 impl Line {
     /// The outcome, if the transfer has a place in the log.
+    #[inline]
     pub fn outcome(&self) -> Option<Outcome> {
         match *self {
             Self::Skipped => None,
@@ -146,6 +147,7 @@ fn flag_bits(has_debits: bool) -> u32 {
 }
 
 impl Link {
+    #[inline]
     fn write(&self, has_debits: bool, writer: &mut impl Write) -> io::Result<()> {
         let Self { gap, opening, debit } = *self;
         let debit_gap = debit.map(|it| it.gap).filter(|&it| it != gap);
@@ -153,9 +155,12 @@ impl Link {
             | debit.map_or(0, |_| HAS_DEBIT)
             | debit_gap.map_or(0, |_| HAS_DEBIT_GAP);
         varint::write(&(gap << flag_bits(has_debits) | flags), writer)?;
-        let (amount, count) = opening.map(|it| (it.amount, it.count)).unzip();
-        let numbers = [amount, count, debit.map(|it| it.count), debit_gap];
-        numbers.iter().flatten().try_for_each(|number| varint::write(number, writer))
+        if let Some(Opening { amount, count }) = opening {
+            varint::write(&amount, writer)?;
+            varint::write(&count, writer)?;
+        }
+        debit.map_or(Ok(()), |debit| varint::write(&debit.count, writer))?;
+        debit_gap.map_or(Ok(()), |gap| varint::write(&gap, writer))
     }
 
     fn read(has_debits: bool, reader: &mut impl Read) -> io::Result<Self> {

@@ -24,11 +24,25 @@ impl ExecutedBatch {
         ids: impl IntoIterator<Item = TransferId>,
         lines: &[Line],
     ) -> Self {
+        Self::of(Self::entries_of(first_position, ids, lines))
+    }
+
+    /// The first half of [`Self::new`], which hashes nothing.
+    pub fn entries_of(
+        first_position: Position,
+        ids: impl IntoIterator<Item = TransferId>,
+        lines: &[Line],
+    ) -> Vec<LogEntry> {
         let mut entries = Vec::with_capacity(lines.len());
         for (id, line) in ids.into_iter().zip(lines) {
             let position = first_position + entries.len() as u64;
             entries.extend(line.outcome().map(|outcome| LogEntry { id, position, outcome }));
         }
+        entries
+    }
+
+    /// The second half.
+    pub fn of(entries: Vec<LogEntry>) -> Self {
         let tree = MerkleTree::new(LogEntry::leaves(&entries));
         Self { entries, tree }
     }

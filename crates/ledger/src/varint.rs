@@ -4,6 +4,7 @@ use std::io::{self, Read, Write};
 
 use tidewater_protocol::codec;
 
+#[inline]
 pub(crate) fn write(number: &u64, writer: &mut impl Write) -> io::Result<()> {
     leb128::write::unsigned(writer, *number).map(drop)
 }

@@ -11,8 +11,8 @@ use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tidewater_history::{BatchRecord, BlockRecord};
-use tidewater_ledger::{ExecutedBatch, ExecutedBlock, Instruction, Line, Sighting};
+use tidewater_history::{BatchRecord, BlockRecord, EncodedLines};
+use tidewater_ledger::{ExecutedBatch, ExecutedBlock, Instruction, Sighting};
 use tidewater_protocol::{
     BatchHeader, Block, BlockResults, Epoch, Handover, Outcome, ValidatorIndex,
 };
@@ -150,10 +150,12 @@ impl Executor {
         let applied = block.batches().iter().enumerate().map_while(|(index, header)| {
             let instructions = (prepared.get(index).map(Cow::from))
                 .or_else(|| shared.instructions(header).map(Cow::from))?;
-            let (first_position, lines) = (position, shared.ledger.write().apply(&instructions));
-            position = position + lines.iter().filter_map(Line::outcome).count() as u64;
-            let ids = instructions.iter().map(|instruction| instruction.id).collect();
-            Some(Applied { first_position, ids, lines })
+            // Lines are large, so they go no further than this core's cache.
+            let lines = shared.ledger.write().apply(&instructions);
+            let ids = instructions.iter().map(|instruction| instruction.id);
+            let entries = ExecutedBatch::entries_of(position, ids, &lines);
+            position = position + entries.len() as u64;
+            Some(Applied { entries, lines: EncodedLines::new(&lines) })
         });
         let (batches, records) = self.recorder.record(applied);
         if batches.len() < block.batches().len() {

@@ -1,4 +1,4 @@
-//! Hashing a batch's results and encoding its lines, which need no ledger. In a large block, another
+//! Hashing a batch's results, which needs no ledger. In a large block, another
 //! thread does that while the executor applies the next batches.
 //!
 //! The executor never waits for that thread, which may be short of a core. At the end of the block
@@ -9,9 +9,9 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use tidewater_history::BatchRecord;
-use tidewater_ledger::{ExecutedBatch, Line};
-use tidewater_protocol::{Position, TransferId};
+use tidewater_history::{BatchRecord, EncodedLines};
+use tidewater_ledger::ExecutedBatch;
+use tidewater_protocol::LogEntry;
 
 /// Fewer transfers take under half a millisecond, which is not worth waking a thread.
 const GROUP_TRANSFERS: usize = 2_000;
@@ -23,15 +23,14 @@ type Group = Vec<Weak<Mutex<Stage>>>;
 
 /// A batch that the ledger has applied.
 pub(crate) struct Applied {
-    pub first_position: Position,
-    pub ids: Vec<TransferId>,
-    pub lines: Vec<Line>,
+    pub entries: Vec<LogEntry>,
+    pub lines: EncodedLines,
 }
 
 impl Applied {
     fn record(&self) -> Recorded {
-        let batch = ExecutedBatch::new(self.first_position, self.ids.iter().copied(), &self.lines);
-        let record = BatchRecord::new(&batch, &self.lines);
+        let batch = ExecutedBatch::of(self.entries.clone());
+        let record = BatchRecord::of(&batch, &self.lines);
         (batch, record)
     }
 }
@@ -63,7 +62,7 @@ impl Recorder {
                 _ = self.groups.get_or_init(start_thread).try_send(group);
                 (offered, transfers) = (stages.len(), 0);
             }
-            transfers += batch.lines.len();
+            transfers += batch.entries.len();
             stages.push(Arc::new(Mutex::new(Stage::Applied(batch.into()))));
         }
         // From the far end, so that the two threads meet only once.
@@ -101,14 +100,18 @@ fn start_thread() -> SyncSender<Group> {
 
 #[cfg(test)]
 mod tests {
+    use tidewater_ledger::Line;
+    use tidewater_protocol::{Position, TransferId};
+
     use super::*;
 
     #[test]
     fn the_results_are_the_same_whether_or_not_the_other_thread_ever_runs() {
-        let batch = |number: u8| Applied {
-            first_position: Position(500 * u64::from(number)),
-            ids: vec![TransferId([number; 32]); 500],
-            lines: vec![Line::Applied(Default::default()); 500],
+        let lines = vec![Line::Applied(Default::default()); 500];
+        let batch = |number: u8| {
+            let (first, ids) = (Position(500 * u64::from(number)), [TransferId([number; 32]); 500]);
+            let entries = ExecutedBatch::entries_of(first, ids, &lines);
+            Applied { entries, lines: EncodedLines::new(&lines) }
         };
         let (sender, _never_read) = sync_channel(QUEUED_GROUPS);
         for recorder in [Recorder::default(), Recorder { groups: sender.into() }] {
