@@ -58,10 +58,11 @@ fn push_points<B: Backend>(
         if !excess.lane(lane).is_zero() {
             return None;
         }
-        let found = Row::new([difference.lane(lane), sum.lane(lane), product.lane(lane)]);
-        let other = Row::new([sum.lane(lane), difference.lane(lane), negated.lane(lane)]);
-        let is_meant = x.is_odd() == (encoding[31] >> 7 == 1);
-        points.push(if is_meant { [found, other] } else { [other, found] });
+        // The sign is random, so it picks a place and not a branch.
+        let found = usize::from(x.is_odd()) ^ usize::from(encoding[31] >> 7);
+        let signs = points.push_mut([Row::ZERO; 2]);
+        signs[found].set([difference.lane(lane), sum.lane(lane), product.lane(lane)]);
+        signs[1 - found].set([sum.lane(lane), difference.lane(lane), negated.lane(lane)]);
     }
     Some(())
 }

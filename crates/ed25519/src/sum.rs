@@ -66,18 +66,12 @@ fn digits(scalar: i128, first_bit: u32, width_bits: u32) -> [i16; MAX_LANES] {
     digits
 }
 
-/// One point's turn in a walk.
-#[derive(Clone, Copy, Default)]
-struct Turn {
-    point: u32,
-    is_negative: bool,
-    magnitude: u16,
-}
-
 /// The order in which each lane takes the points.
 struct Walks {
-    steps: Vec<[Turn; MAX_LANES]>,
-    largest_magnitude: usize,
+    /// Twice each point's number, and one more if it is negated.
+    steps: Vec<[u32; MAX_LANES]>,
+    /// For each magnitude from the largest down to one, how many points have at least that.
+    drops: Vec<[u32; MAX_LANES]>,
 }
 
 impl Walks {
@@ -100,37 +94,43 @@ impl Walks {
         for counts in places.iter_mut().rev() {
             (*counts, before) = (before, from_fn(|lane| before[lane] + counts[lane]));
         }
-        let mut steps = vec![[Turn::default(); MAX_LANES]; scalars.len()];
+        let mut steps = vec![[0; MAX_LANES]; scalars.len()];
         for (point, row) in (0..).zip(&all_digits) {
             for (lane, &digit) in row[..B::LANES].iter().enumerate() {
-                let magnitude = digit.unsigned_abs();
-                let place = &mut places[usize::from(magnitude)][lane];
-                steps[*place as usize][lane] = Turn { point, is_negative: digit < 0, magnitude };
+                let place = &mut places[usize::from(digit.unsigned_abs())][lane];
+                steps[*place as usize][lane] = 2 * point + u32::from(digit < 0);
                 *place += 1;
             }
         }
-        Self { steps, largest_magnitude }
+        places.reverse();
+        places.pop();
+        Self { steps, drops: places }
     }
 
     /// The running sums at each drop of the digit. Points with the digit zero come after the last note.
+    ///
+    /// Drops come at random, so they are picked out of each stretch afterwards: the additions never branch.
     #[inline(always)]
     fn notes<B: Backend>(&self, backend: B, points: &[Signs]) -> Vec<Point<B>> {
-        let mut running = Point::identity(backend);
-        let mut notes = vec![running; self.largest_magnitude];
-        let mut unnoted = [self.largest_magnitude; MAX_LANES];
-        for step in &self.steps {
-            let mut rows = [&points[0][0]; MAX_LANES];
-            for (lane, turn) in step.iter().enumerate().take(B::LANES) {
-                for note in &mut notes[turn.magnitude.into()..unnoted[lane]] {
-                    note.copy_lane(lane, &running, lane);
-                }
-                unnoted[lane] = turn.magnitude.into();
-                rows[lane] = &points[turn.point as usize][usize::from(turn.is_negative)];
+        /// So many sums stay in the nearest cache.
+        const STRETCH: usize = 16;
+        let (points, identity) = (points.as_flattened(), Point::identity(backend));
+        let (mut notes, mut sums) = (vec![identity; self.drops.len()], [identity; STRETCH + 1]);
+        let mut noted = [0; MAX_LANES];
+        for (before, stretch) in (0..).step_by(STRETCH).zip(self.steps.chunks(STRETCH)) {
+            sums[0] = sums[STRETCH];
+            for (place, step) in stretch.iter().enumerate() {
+                let rows = from_fn(|lane| &points[step[lane] as usize]);
+                sums[place + 1] = sums[place].plus_addend(Element::gather(backend, rows));
             }
-            running = running.plus_addend(Element::gather(backend, rows));
-        }
-        for (lane, &count) in unnoted.iter().enumerate().take(B::LANES) {
-            notes[..count].iter_mut().for_each(|note| note.copy_lane(lane, &running, lane));
+            for (lane, noted) in noted.iter_mut().enumerate().take(B::LANES) {
+                while let Some(counts) = self.drops.get(*noted)
+                    && let Some(sum) = sums.get(counts[lane] as usize - before)
+                {
+                    notes[*noted].copy_lane(lane, sum, lane);
+                    *noted += 1;
+                }
+            }
         }
         notes
     }

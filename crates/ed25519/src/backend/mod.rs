@@ -34,10 +34,13 @@ pub(crate) const MAX_LANES: usize = 8;
 pub(crate) struct Row([u64; 16]);
 
 impl Row {
-    pub fn new(numbers: [Number; 3]) -> Self {
-        let mut words = [0; 16];
-        words[..15].copy_from_slice(numbers.map(|number| number.0).as_flattened());
-        Self(words)
+    pub const ZERO: Self = Self([0; _]);
+
+    #[inline(always)]
+    pub fn set(&mut self, numbers: [Number; 3]) {
+        for (limbs, number) in self.0.as_chunks_mut().0.iter_mut().zip(numbers) {
+            *limbs = number.0;
+        }
     }
 }
 

@@ -45,7 +45,9 @@ fn assert_same(found: Number, expected: Number) {
 fn check<B: Backend>(backend: B) {
     for _ in 0..20_000 {
         let numbers = [(); 8].map(|()| [(); 3].map(|()| awkward_number()));
-        let [a, b, c] = Element::gather(backend, numbers.map(Row::new).each_ref());
+        let mut rows = [Row::ZERO; 8];
+        rows.iter_mut().zip(numbers).for_each(|(row, numbers)| row.set(numbers));
+        let [a, b, c] = Element::gather(backend, rows.each_ref());
         let (ab, cc) = (a * b, c.square());
         let four_times = ab + ab + ab + ab;
         let results = [ab, cc, a.wide() - cc, four_times + four_times - cc].map(|it| it.carry());
