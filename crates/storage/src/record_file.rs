@@ -12,6 +12,8 @@ use crate::scan::Scan;
 pub const SECTOR_BYTES: usize = 4096;
 /// So large a record is a batch, which the store caches itself. The kernel's copy would only cost time.
 const LEAST_UNCACHED_BYTES: usize = 64 << 10;
+/// A larger group goes to the kernel in parts. It would need fresh memory just when the log is late.
+const WRITE_BYTES: usize = 4 << 20;
 
 /// An open file of records. Cheap to clone.
 #[derive(Clone)]
@@ -138,7 +140,7 @@ impl RecordWriter {
         self.size_bytes
     }
 
-    /// Appends all of `records` in one write, or on a full disk none of them.
+    /// Appends all of `records`, or on a full disk none of them.
     ///
     /// The write is padded to the disk's alignment, so no later one touches its blocks: a torn
     /// write cannot harm what was synced before it.
@@ -152,15 +154,9 @@ impl RecordWriter {
         records: &[&Record],
         alignment_bytes: usize,
     ) -> Result<Vec<Extent>, Error> {
-        let (bytes, extents) = self.encode(records, alignment_bytes);
-        let RecordFile { name, file, fuse, .. } = &self.file;
-        match fuse.write("append to", name, || file.append(&bytes)) {
-            Ok(()) => {
-                self.size_bytes += bytes.len() as u64;
-                Ok(extents)
-            }
+        match self.write(records, alignment_bytes) {
             Err(Error::Full) => self.file.cut(self.size_bytes).and(Err(Error::Full)),
-            Err(error) => Err(error),
+            outcome => outcome,
         }
     }
 
@@ -170,23 +166,38 @@ impl RecordWriter {
         Ok(())
     }
 
-    /// Lays `records` out as they will lie at the end of the file.
-    fn encode(&self, records: &[&Record], alignment_bytes: usize) -> (Buffer, Vec<Extent>) {
+    fn write(&mut self, records: &[&Record], alignment_bytes: usize) -> Result<Vec<Extent>, Error> {
+        let RecordFile { name, file, fuse, .. } = &self.file;
+        let append = |bytes: &[u8]| fuse.write("append to", name, || file.append(bytes));
         let unpadded: usize = records.iter().map(|record| record.size_bytes()).sum();
         let padded = unpadded.next_multiple_of(alignment_bytes);
-        let mut bytes = Buffer::for_one_write(padded);
-        let mut extents = Vec::with_capacity(records.len());
+        let mut bytes = Buffer::for_one_write(padded.min(WRITE_BYTES));
+        let (mut extents, mut offset) = (Vec::with_capacity(records.len()), self.size_bytes);
         for (index, record) in records.iter().enumerate() {
             let padding_bytes = if index + 1 == records.len() { padded - unpadded } else { 0 };
-            extents.push(self.encode_one(record, padding_bytes, &mut bytes));
+            let whole_bytes = bytes.len() / alignment_bytes * alignment_bytes;
+            if whole_bytes > 0 && bytes.len() + record.size_bytes() > WRITE_BYTES {
+                append(&bytes[..whole_bytes])?;
+                bytes.copy_within(whole_bytes.., 0);
+                bytes.truncate(bytes.len() - whole_bytes);
+            }
+            offset = extents.push_mut(self.encode(record, offset, padding_bytes, &mut bytes)).end();
         }
         bytes.extend_from_slice(&vec![0; padded - unpadded]);
-        (bytes, extents)
+        append(&bytes)?;
+        self.size_bytes += padded as u64;
+        Ok(extents)
     }
 
-    fn encode_one(&self, record: &Record, padding_bytes: usize, bytes: &mut Buffer) -> Extent {
+    /// Adds a record to `bytes`, as it will lie at `offset` of the file.
+    fn encode(
+        &self,
+        record: &Record,
+        offset: u64,
+        padding_bytes: usize,
+        bytes: &mut Buffer,
+    ) -> Extent {
         let (seal, start) = (self.file.seal, bytes.len());
-        let offset = self.size_bytes + start as u64;
         for part in [&[0; HEADER_BYTES], &record.body[..], &record.bulk[..]] {
             bytes.extend_from_slice(part);
         }
