@@ -18,7 +18,7 @@ use crate::heartbeat::Heartbeat;
 use crate::link::{Link, PeerLinks};
 use crate::renewal::Renewal;
 use crate::socket::{Controls, Stream};
-use crate::{Credit, Delivery, Frame, MAX_GUEST_FRAME_BYTES};
+use crate::{Credit, Delivery, Frame, MAX_GUEST_FRAME_BYTES, spare};
 
 /// A shorter frame is all on its way before anyone could stop it.
 const LONG_FRAME_BYTES: usize = 256 << 10;
@@ -212,7 +212,7 @@ impl Connection<'_> {
         sender: Option<(Epoch, ValidatorIndex)>,
         size_bytes: usize,
     ) -> io::Result<Bytes> {
-        let mut message = Vec::with_capacity(size_bytes).limit(size_bytes);
+        let mut message = spare::take(size_bytes).limit(size_bytes);
         let mut opener = sender.filter(|_| size_bytes >= LONG_FRAME_BYTES);
         while message.has_remaining_mut() {
             if reader.read_buf(&mut message).await? == 0 {
@@ -225,7 +225,7 @@ impl Connection<'_> {
                 self.peer.receiver.on_opening(epoch, from, self.lane, opening);
             }
         }
-        Ok(message.into_inner().into())
+        Ok(spare::lend(message.into_inner()))
     }
 
     async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> Result<Infallible, Ended> {

@@ -64,7 +64,10 @@ pub(super) fn by_part(sizes: &Sizes, needs: &Needs, guests: u64) -> [(&'static s
     let Needs { config, configuration, opening_accounts, lingering_bytes } = needs;
     let recent_bytes = recent_transfers_bytes(configuration, Duration::ZERO).max(*lingering_bytes);
     [
-        ("program", PROGRAM_BYTES + Buffer::SPARE_BYTES as u64),
+        (
+            "program",
+            PROGRAM_BYTES + (Buffer::SPARE_BYTES + tidewater_links::SPARE_FRAMES_BYTES) as u64,
+        ),
         ("accounts", accounts_bytes(configuration, *opening_accounts as u64)),
         ("recent_transfers", recent_bytes),
         ("batches", batches_bytes(sizes, configuration)),
