@@ -183,10 +183,11 @@ impl Standing {
     }
 
     /// Appends its 20 bytes, and 13 more if it is busy.
+    #[inline]
     pub fn write(&self, bytes: &mut Vec<u8>) {
         let (packed, rest) = self.pack();
         bytes.extend_from_slice(bytemuck::bytes_of(&packed));
-        bytes.extend_from_slice(rest.as_ref().map_or(&[], bytemuck::bytes_of));
+        rest.inspect(|rest| bytes.extend_from_slice(bytemuck::bytes_of(rest)));
     }
 
     /// Takes one from the front of `bytes`.

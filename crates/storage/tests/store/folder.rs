@@ -143,3 +143,18 @@ fn a_folder_that_is_opened_to_read_is_recovered_in_memory_and_not_changed() {
     drop(store);
     assert!(contents() == before);
 }
+
+#[test]
+fn a_group_that_takes_several_writes_reads_back_whole_after_a_restart() {
+    let folder = folder();
+    let batches = Vec::from_iter((100..120).map(|count| {
+        let order = TransferOrder { memo: vec![0xab; 4_001], ..NETWORK.order(1, 1) };
+        NETWORK.batch(0, START, &vec![NETWORK.sign(0, &order); count])
+    }));
+    let store = open_as(folder.path(), IDENTITY).unwrap();
+    store.write_batches(&batches).unwrap();
+    let has_all = |store: Store| {
+        batches.iter().all(|batch| store.batch(batch.digest()).unwrap().as_ref() == Some(batch))
+    };
+    assert!(has_all(store) && has_all(open_as(folder.path(), IDENTITY).unwrap()));
+}
