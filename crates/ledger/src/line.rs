@@ -154,19 +154,13 @@ impl Link {
         let flags = opening.map_or(0, |_| HAS_OPENING)
             | debit.map_or(0, |_| HAS_DEBIT)
             | debit_gap.map_or(0, |_| HAS_DEBIT_GAP);
-        let (mut bytes, mut length) = ([0; 5 * varint::MAX_BYTES], 0);
-        let mut put = |number: Option<u64>| {
-            let added = varint::put(number.unwrap_or(0), &mut bytes[length..]);
-            length += added * usize::from(number.is_some());
-        };
-        put(Some(gap << flag_bits(has_debits) | flags));
-        put(opening.map(|it| it.amount));
-        put(opening.map(|it| it.count));
-        if let Some(debit) = debit {
-            put(Some(debit.count));
-            put(debit_gap);
+        varint::write(&(gap << flag_bits(has_debits) | flags), writer)?;
+        if let Some(Opening { amount, count }) = opening {
+            varint::write(&amount, writer)?;
+            varint::write(&count, writer)?;
         }
-        writer.write_all(&bytes[..length])
+        debit.map_or(Ok(()), |debit| varint::write(&debit.count, writer))?;
+        debit_gap.map_or(Ok(()), |gap| varint::write(&gap, writer))
     }
 
     fn read(has_debits: bool, reader: &mut impl Read) -> io::Result<Self> {
