@@ -10,8 +10,6 @@ use crate::scan::Scan;
 
 /// What one bad sector makes unreadable.
 pub const SECTOR_BYTES: usize = 4096;
-/// So large a record is a batch, which the store caches itself. The kernel's copy would only cost time.
-const LEAST_UNCACHED_BYTES: usize = 64 << 10;
 /// A larger group goes to the kernel in parts. It would need fresh memory just when the log is late.
 const WRITE_BYTES: usize = 4 << 20;
 
@@ -43,12 +41,7 @@ impl RecordFile {
 
     /// The record at `extent`, checked.
     pub fn read(&self, extent: Extent) -> Result<Record, Error> {
-        let mut bytes = vec![0; extent.size_bytes as usize];
-        let outcome = match bytes.len() {
-            ..LEAST_UNCACHED_BYTES => self.file.read_at(extent.offset, &mut bytes),
-            _ => self.file.read_at_uncached(extent.offset, &mut bytes),
-        };
-        outcome.map_err(|error| Error::reading(&self.name, extent.offset, &error))?;
+        let bytes = self.read_bytes(extent.offset, extent.size_bytes.into())?;
         Record::decode(self.seal, extent.offset, bytes)
             .ok_or_else(|| Error::damaged(&self.name, extent.offset))
     }
