@@ -1,4 +1,4 @@
-//! What the node counts and times as it works. `docs/monitoring.md` explains each metric.
+//! What the node counts and times as it works. `docs/monitoring.md` says how to use them.
 
 mod readings;
 mod recent;
