@@ -17,7 +17,7 @@ use crate::codec;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(into = "&str", try_from = "String")]
 pub enum AddedParameter {
-    /// A chunk is coded once it is so old (K2). Unless it is set, none ever is. From version 5.
+    /// A chunk is coded once it is so old (X2). Unless it is set, none ever is. From version 5.
     CodeAfterMs,
     /// A cut ends when its blocks and their batches have so many bytes.
     CutBytes,

@@ -25,6 +25,8 @@ pub struct ObjectFaults {
     pub is_forgetful: bool,
     /// It refuses to store anything.
     pub is_full: bool,
+    /// So many more objects can be stored or removed, and then none.
+    pub writes_left: Option<u32>,
     /// Objects with this in their name are listed, but give an error, as from a bad sector or cold
     /// storage. The empty text makes it a store without ranged reads.
     pub unreadable: Option<String>,
@@ -54,6 +56,8 @@ pub struct MemoryObjects {
     pub requests: Mutex<ObjectRequests>,
     /// What it holds.
     pub objects: Mutex<Contents>,
+    /// If there is a list, the name of each object that is stored or removed is added.
+    pub written: Mutex<Option<Vec<String>>>,
     /// What lies under the mount point.
     pub hidden: Mutex<Contents>,
     /// What a read gets instead, unless it bypasses the cache.
@@ -84,6 +88,14 @@ impl MemoryObjects {
         Ok(if is_mounted { self.objects.lock() } else { self.hidden.lock() })
     }
 
+    fn begin_write(&self, name: &str) -> io::Result<()> {
+        if let Some(left) = &mut self.faults.lock().writes_left {
+            *left = left.checked_sub(1).ok_or(io::ErrorKind::TimedOut)?;
+        }
+        self.written.lock().iter_mut().for_each(|names| names.push(name.into()));
+        Ok(())
+    }
+
     fn store(&self, is_mounted: bool, name: &str, source: Pieces) -> io::Result<()> {
         self.requests.lock().puts += 1;
         let (faults, mut bytes) = (self.faults.lock().clone(), Vec::new());
@@ -99,6 +111,7 @@ impl MemoryObjects {
             return Err(io::ErrorKind::StorageFull.into());
         }
         if !faults.is_forgetful {
+            self.begin_write(name)?;
             objects.insert(name.into(), bytes);
         }
         Ok(())
@@ -127,6 +140,7 @@ impl MemoryObjects {
     }
 
     fn delete(&self, is_mounted: bool, name: &str) -> io::Result<()> {
+        self.begin_write(name)?;
         self.reach(is_mounted)?.remove(name);
         self.cached.lock().remove(name);
         Ok(())

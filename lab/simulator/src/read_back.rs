@@ -48,9 +48,10 @@ impl ReadBack {
         }
     }
 
-    /// Rises whenever anything more could be read.
-    pub fn progress(&self) -> usize {
-        self.entries.len() + self.blocks_checked + self.lookups.len()
+    /// Rises whenever anything more could be read. Entries beyond the `wanted_length` do not count:
+    /// a network that codes adds declarations for ever.
+    pub fn progress(&self, wanted_length: u64) -> usize {
+        self.entries.len().min(wanted_length as usize) + self.blocks_checked + self.lookups.len()
     }
 
     /// Does the slow part of [`Self::advance`], which needs nothing but this validator, and so may

@@ -11,7 +11,8 @@ use rand_chacha::ChaCha8Rng;
 use tidewater_checker::Promise;
 use tidewater_ordering::Ticket;
 use tidewater_protocol::{
-    Committee, Epoch, Epochs, Lane, Recipients, Signer, Timestamp, ValidatorIndex, codec,
+    Committee, Epoch, Epochs, KeptPieces, Lane, Recipients, Signer, Timestamp, ValidatorIndex,
+    codec,
 };
 use tidewater_scenario::FaultKind::CancelKeys;
 use tidewater_scenario::{FaultKind, Placement};
@@ -26,7 +27,7 @@ use crate::meter::{Meter, payload_bytes, repairs};
 use crate::network::{Dropped, Load, Network};
 use crate::profile::Profile;
 use crate::roster::{Roster, Seated};
-use crate::scenario::{Step, Widening};
+use crate::scenario::{ArchiveFlaw, Step, Widening};
 use crate::watch::Watch;
 
 /// Clients keep their own time until the ledger is this far ahead, which no allowed skew explains.
@@ -85,6 +86,8 @@ pub struct Surroundings<'a> {
     pub origin: Timestamp,
     /// Whether validators run their slow scrub.
     pub is_scrubbing: bool,
+    /// The latest that an honest validator has declared, for liars to copy.
+    pub declared_pieces: Option<KeptPieces>,
     started_count: u32,
     stalled: Vec<Frame>,
     trace: Option<&'a Trace>,
@@ -131,6 +134,7 @@ impl<'a> Surroundings<'a> {
             ambushes: Vec::new(),
             origin: Timestamp::NEVER,
             is_scrubbing: scenario.has(Widening::Scrub),
+            declared_pieces: None,
             started_count: 0,
             stalled: Vec::new(),
             profile: Profile::default(),
@@ -182,6 +186,11 @@ impl<'a> Surroundings<'a> {
     pub fn is_archive_down(&self, validator: ValidatorIndex) -> bool {
         let mut outages = self.scenario.wide.iter().flat_map(|wide| &wide.archive_outages);
         outages.any(|(who, seconds)| who.contains(&validator.0) && self.is_within(seconds))
+    }
+
+    pub fn archive_flaw(&self, validator: ValidatorIndex) -> Option<ArchiveFlaw> {
+        let (flaw, seconds) = self.scenario.wide.as_ref()?.archive_flaws.get(&validator.0)?;
+        self.is_within(seconds).then_some(*flaw)
     }
 
     /// The numbers of all validators: the founders, and the newcomers even before they come.

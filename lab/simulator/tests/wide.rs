@@ -1,6 +1,6 @@
 //! A slice of the campaign's wide seeds.
 
-use tidewater_protocol::Parameters;
+use tidewater_protocol::{AddedParameter, Parameters};
 use tidewater_scenario::FaultPlan;
 use tidewater_simulator::{Scenario, Summary, Trace, Widening, run_seeds, simulate};
 use tidewater_testkit::TestNetwork;
@@ -26,6 +26,32 @@ fn e14_checkpoints_and_joins_outlast_power_losses_full_disks_and_liars() {
         ["struck while writing a checkpoint", "struck while joining", "joins from a checkpoint"]
     {
         assert!(summary.reached.contains_key(deed), "{:?}", summary.reached);
+    }
+}
+
+#[test]
+fn no_chunk_of_coded_history_is_ever_lost() {
+    use Widening::*;
+    let mixes = [
+        [Turns, SuddenPowerLoss, FullDisks],
+        [Handovers, ManyChanges, Shrink],
+        [Handovers, Moves, LateLosses],
+    ];
+    let summary = passing(6, |seed| {
+        let mut scenario = Scenario::coded_with(4, seed, mixes[seed as usize % 3].into());
+        // Every chunk is dear to code, and every block to read back.
+        scenario.parameters = scenario.parameters.with(AddedParameter::CutWeight, 500_000);
+        scenario.workload.rate_per_s = 2.0;
+        scenario
+    });
+    for deed in [
+        "copies dropped",
+        "pieces wanted",
+        "pieces feigned",
+        "handovers of coded history",
+        "losses of power between objects",
+    ] {
+        assert!(summary.reached.contains_key(deed), "{deed}: {:?}", summary.reached);
     }
 }
 

@@ -1,4 +1,4 @@
-//! This validator's own pieces of chunks. None is ever deleted (K6).
+//! This validator's own pieces of chunks. None is ever deleted (X6).
 
 use std::collections::BTreeSet;
 use std::io;

@@ -77,7 +77,7 @@ fn declare(parts: &Parts, governance: &Governance) -> bool {
     was_any_due
 }
 
-/// Tells the log which pieces we keep, under each of our keys for which it knows otherwise (K3).
+/// Tells the log which pieces we keep, under each of our keys for which it knows otherwise (X3).
 fn declare_pieces(parts: &Parts, governance: &Governance) -> bool {
     let kept = governance.coding().and_then(|_| parts.queries.reader.kept_pieces());
     let Some(kept) = kept else { return false };

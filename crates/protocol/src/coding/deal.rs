@@ -1,4 +1,4 @@
-//! K1: the pieces are dealt evenly, and members keep what they can of the deal before.
+//! X1: the pieces are dealt evenly, and members keep what they can of the deal before.
 
 use super::{PIECE_COUNT, PieceSet};
 
@@ -63,7 +63,7 @@ mod tests {
     }
 
     #[test]
-    fn k1_the_honest_members_of_a_quorum_have_a_piece_to_spare_at_every_size() {
+    fn x1_the_honest_members_of_a_quorum_have_a_piece_to_spare_at_every_size() {
         let fewest = |size| fewest_honest_pieces(&deal(&vec![PieceSet::default(); size]));
         assert_eq!((1..=Committee::MAX_SIZE).map(fewest).min(), Some(PIECES_NEEDED + 1));
         assert_eq!([4, 16, 100].map(fewest), [50, 36, 34]);
@@ -71,7 +71,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn k1_any_change_leaves_an_even_deal(
+        fn x1_any_change_leaves_an_even_deal(
             changes in prop::collection::vec((any::<u128>(), 1..200usize), 1..5),
         ) {
             let mut dealt = Vec::new();

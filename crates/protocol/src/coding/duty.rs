@@ -8,7 +8,7 @@ use crate::{Cut, CutNumber, Timestamp};
 pub enum Keep {
     /// Its pieces: a quorum has declared theirs.
     Pieces,
-    /// The copy, and the pieces that it makes of it: the chunk is in the next step (K2).
+    /// The copy, and the pieces that it makes of it: the chunk is in the next step (X2).
     Both,
     /// The copy.
     Copy,
@@ -16,7 +16,7 @@ pub enum Keep {
 
 /// What one validator must keep of each chunk. The default is that of a network that does not code.
 ///
-/// It is safe to act on that of any final block, however old: no duty lets a piece go (K6).
+/// It is safe to act on that of any final block, however old: no duty lets a piece go (X6).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Duty {
     /// Its pieces in this committee, and in the next if an amendment is pending.
@@ -50,7 +50,7 @@ impl Duty {
         if due_by.is_some_and(|time| cut.last_timestamp <= time) { Keep::Both } else { Keep::Copy }
     }
 
-    /// K4: whether the copy of a chunk may be deleted, just after these pieces of it were read back.
+    /// X4: whether the copy of a chunk may be deleted, just after these pieces of it were read back.
     /// A validator that is dealt nothing keeps what it has.
     pub fn may_drop_copy(&self, cut: CutNumber, read_back: PieceSet) -> bool {
         cut.0 < self.coded && !self.pieces.is_empty() && read_back.covers(self.pieces)

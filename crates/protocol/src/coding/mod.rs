@@ -4,7 +4,7 @@
 //! honest members of any quorum are dealt that many. So the log only has to keep one thing true:
 //! a quorum of the committee in force has declared its pieces of every coded chunk.
 //!
-//! [`Duty`] is all that a validator needs to know. The rules are K1 to K6 in `docs/coding.md`.
+//! [`Duty`] is all that a validator needs to know. The rules are X1 to X6 in `docs/coding.md`.
 
 mod deal;
 mod duty;
@@ -17,5 +17,5 @@ pub use state::{Coding, KeptPieces};
 
 /// The pieces of every chunk, whatever the committee's size. So nothing is ever coded anew.
 pub const PIECE_COUNT: usize = 100;
-/// So many pieces rebuild a chunk. The honest members of a quorum have 21 at least (K1).
+/// So many pieces rebuild a chunk. The honest members of a quorum have 21 at least (X1).
 pub const PIECES_NEEDED: usize = 20;

@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// After a step, the next waits for this share of the age. Slow members catch up meanwhile, so that
-/// a move finds a quorum with all its pieces (K5).
+/// a move finds a quorum with all its pieces (X5).
 const STEPS_IN_AN_AGE: u32 = 8;
 /// It waits no longer than this, so that steps outrun the fastest traffic.
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
@@ -149,7 +149,7 @@ impl Governance {
         self.dealt().filter(|&(it, pieces)| !self.keeps(it, pieces)).map(|(it, _)| it)
     }
 
-    /// The same for the next committee and its deal, if an amendment is pending (K5).
+    /// The same for the next committee and its deal, if an amendment is pending (X5).
     pub fn lacking_next_pieces(&self) -> impl Iterator<Item = &Member> {
         self.dealt_next().filter(|&(it, pieces)| !self.keeps(it, pieces)).map(|(it, _)| it)
     }
@@ -164,7 +164,7 @@ impl Governance {
         self.check_kept(link_key, kept).is_ok()
     }
 
-    /// What the log remembers of a declaration, if that is news (K3). One that falls short of the
+    /// What the log remembers of a declaration, if that is news (X3). One that falls short of the
     /// coded cuts takes the former back, so a member that has lost pieces is not counted on.
     pub(crate) fn check_kept(
         &self,
@@ -188,7 +188,7 @@ impl Governance {
         entries.any(|it| it.link_key == link_key)
     }
 
-    /// K3: records what [`Self::check_kept`] has returned, and takes the step if a quorum agrees.
+    /// X3: records what [`Self::check_kept`] has returned, and takes the step if a quorum agrees.
     pub(crate) fn record_kept(&mut self, key: LinkKey, kept: Option<KeptPieces>, now: Timestamp) {
         let dealt: Vec<_> = self.dealt().map(|(it, pieces)| (it.link_key, pieces)).collect();
         let quorum = self.configuration().quorum();

@@ -82,7 +82,7 @@ impl Governance {
 
     /// The changes that are ready, oldest first, without the moves that would leave less than a
     /// quorum that stays with the whole history, or less than a quorum with its pieces, other
-    /// than those of f faulty members (G13, K5).
+    /// than those of f faulty members (G13, X5).
     pub(super) fn possible_key_changes(&self) -> Vec<&PendingKeyChange> {
         let mut ready: Vec<_> = self.key_changes.values().filter(|it| it.is_ready()).collect();
         ready.sort_by_key(|it| it.ready_since);

@@ -222,7 +222,7 @@ impl Governance {
         pending.next.validators.iter().filter(|it| is_awaited(it.governance_key)).cloned().collect()
     }
 
-    /// Why the pending amendment cannot take effect yet, in words (G10, K5).
+    /// Why the pending amendment cannot take effect yet, in words (G10, X5).
     pub fn obstacle(&self) -> Option<String> {
         let pending @ PendingAmendment { next, .. } = self.amendment.as_ref()?;
         let whole = pending.ready.iter().filter(|(_, is_whole)| **is_whole).map(|(key, _)| *key);
@@ -269,7 +269,7 @@ impl Governance {
                 let amendment = approved.document.clone();
                 let next = amendment.applied_to(&self.configuration)?;
                 self.amendment_count += 1;
-                // K5 counts only on what is declared from now on: pieces may have been lost since.
+                // X5 counts only on what is declared from now on: pieces may have been lost since.
                 self.coding.iter_mut().for_each(|it| it.kept.clear());
                 self.amendment = (!amendment.changes.is_empty()).then(|| PendingAmendment {
                     hash: approved.hash(self.network),

@@ -47,6 +47,12 @@ impl Tactic for SwapData {
                 excerpt.0.choose_mut(&mut liar.random).into_iter().for_each(|byte| *byte ^= 1);
                 liar.count(KIND, "history swapped");
             }
+            Message::History(HistoryMessage::Slices(_, slices)) => {
+                for slice in slices {
+                    slice.pages.choose_mut(&mut liar.random).into_iter().for_each(|it| *it ^= 1);
+                    liar.count(KIND, "pieces swapped");
+                }
+            }
             Message::History(HistoryMessage::Reply(reply)) => rewrite_history(liar, reply),
             _ => {}
         }

@@ -24,7 +24,7 @@ impl Tactic for Withhold {
                 | Message::CatchUp(
                     CatchUpMessage::Request(_) | CatchUpMessage::AncestorsRequest(_)
                 )
-                | Message::History(HistoryMessage::Request(_))
+                | Message::History(HistoryMessage::Request(_) | HistoryMessage::SlicesWanted(_))
                 | Message::Results(ResultsMessage::Request(_))
                 | Message::Seal(SealMessage::Request(_))
         );

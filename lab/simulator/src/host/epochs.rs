@@ -3,8 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::RngExt;
 use tidewater_adversary::{Adversary, Half, Kit, Plot};
-use tidewater_protocol::{Epochs, Now, TransferOrder, Uptime, ValidatorIndex};
+use tidewater_protocol::{
+    Digest, Duty, Epochs, KeptPieces, Now, TransferOrder, Uptime, ValidatorIndex,
+};
 use tidewater_replica::Reader;
 use tidewater_testkit::stand_in;
 use tidewater_validator::{
@@ -119,11 +122,11 @@ impl Seat {
         now: Now,
         reader: &Reader,
         is_history_whole: impl Fn() -> bool,
-        world: &Surroundings<'_>,
+        world: &mut Surroundings<'_>,
     ) -> Vec<Input> {
         let governance = reader.governance();
         let kept = governance.coding().and_then(|_| reader.kept_pieces());
-        if !(governance.awaits_declarations() || kept.is_some())
+        if !(governance.awaits_declarations() || governance.coding().is_some())
             || now.uptime < self.declared_at + DECLARATION_INTERVAL
         {
             return Vec::new();
@@ -131,6 +134,16 @@ impl Seat {
         self.declared_at = now.uptime;
         let entries = governance.configuration().validators.iter().chain(governance.invited());
         let own: Vec<_> = entries.filter(|it| number_of(it) == self.id.validator).collect();
+        let kept = if world.watch.is_honest(self.id.validator) {
+            let latest = [world.declared_pieces, kept].into_iter().flatten();
+            world.declared_pieces = latest.max_by_key(|it| it.cut_count);
+            kept
+        } else {
+            let link_keys: Vec<_> = own.iter().map(|it| it.link_key).collect();
+            governance
+                .coding()
+                .and_then(|_| feign_pieces(governance.duty(&link_keys, now.ledger), world))
+        };
         let deadline = now.ledger + DECLARATION_LIFETIME;
         let due = world.keys.declarations_of(&own, &governance, is_history_whole(), deadline);
         let pieces = own.iter().filter_map(|member| {
@@ -139,4 +152,23 @@ impl Seat {
         });
         due.into_iter().chain(pieces).map(Input::Declare).collect()
     }
+}
+
+/// What a liar declares, whatever it has. In half of the seeds it seconds the first honest member,
+/// so that the log goes on with the fewest true pieces. In the others it is silent, or talks nonsense.
+fn feign_pieces(
+    Duty { pieces, coded, .. }: Duty,
+    world: &mut Surroundings<'_>,
+) -> Option<KeptPieces> {
+    let kept = match world.scenario.seed / 4 % 4 {
+        0 => return None,
+        1 => KeptPieces::new(
+            pieces,
+            (coded + world.random.random_range(0..4)).wrapping_sub(1),
+            &[Digest::default()],
+        ),
+        _ => KeptPieces { pieces, ..world.declared_pieces? },
+    };
+    world.meter.count("pieces feigned", 1);
+    Some(kept)
 }

@@ -1,7 +1,7 @@
 //! What coded seeds are checked for, after every event. It goes by the bytes in the archives, and
 //! believes nothing that a validator says of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewater_checker::Promise;
@@ -27,6 +27,10 @@ pub(super) struct Inventory {
     deal: (Epoch, Vec<(ValidatorIndex, PieceSet)>),
     quorum: usize,
     stocks: BTreeMap<ValidatorIndex, Stock>,
+    /// Whose archives were ever damaged. What they declared before that may still count.
+    struck: BTreeSet<ValidatorIndex>,
+    /// Who called itself whole a second ago, without its pieces of which cut.
+    boasts: BTreeSet<(ValidatorIndex, u64)>,
 }
 
 /// The cut of an archived copy or piece, and the piece's number.
@@ -57,7 +61,7 @@ impl Inventory {
                 let is_dropped = !host.archive.objects.lock().contains_key(name);
                 let own = host.process.as_ref().map(|it| it.dealt_pieces()).unwrap_or_default();
                 if is_dropped && !self.pieces(id.validator, cut).covers(own) {
-                    let detail = format!("deleted {name} without having its pieces (K4)");
+                    let detail = format!("deleted {name} without having its pieces (X4)");
                     world.watch.accuse(id.validator, Promise::AckedIsSaved, &detail);
                 }
             }
@@ -70,12 +74,14 @@ impl Inventory {
             let stock = self.stocks.entry(host.id.validator).or_default();
             if host.is_archive_struck.take() {
                 stock.clear();
+                self.struck.insert(host.id.validator);
             }
             let unseen = stock.len() as u64..self.chunks.len() as u64;
             stock.extend(unseen.clone().map(|cut| (cut, BTreeMap::new())));
             let mut names = Vec::new();
             if !unseen.is_empty() {
-                let is_unseen = |name: &&String| parse(name).is_some_and(|it| unseen.contains(&it.0));
+                let is_unseen =
+                    |name: &&String| parse(name).is_some_and(|it| unseen.contains(&it.0));
                 names.extend(host.archive.objects.lock().keys().filter(is_unseen).cloned());
             }
             names.iter().for_each(|name| self.look_at(host, name));
@@ -94,7 +100,8 @@ impl Inventory {
         world.meter.count("cuts coded", (self.chunks.len() - known) as u64);
         let is_new_epoch = governance.epoch() > self.deal.0 || self.deal.1.is_empty();
         if is_new_epoch {
-            let numbers = governance.configuration().validators.iter().map(crate::roster::number_of);
+            let numbers =
+                governance.configuration().validators.iter().map(crate::roster::number_of);
             self.deal = (governance.epoch(), numbers.zip(coding.deal().iter().copied()).collect());
             self.quorum = governance.configuration().quorum();
             world.meter.count("handovers of coded history", (known > 0).into());
@@ -107,7 +114,9 @@ impl Inventory {
         let (chunk, objects) = (self.chunks[cut as usize].0, host.archive.objects.lock());
         let stock = self.stocks.entry(host.id.validator).or_default().entry(cut).or_default();
         stock.remove(&piece);
-        stock.extend(objects.get(name).and_then(|it| Some((piece, pieces::root_of(chunk, piece, it)?))));
+        stock.extend(
+            objects.get(name).and_then(|it| Some((piece, pieces::root_of(chunk, piece, it)?))),
+        );
     }
 
     /// Those in a validator's archive that are right.
@@ -120,36 +129,67 @@ impl Inventory {
     /// The pieces of the honest members alone rebuild it. No copy counts, nor any guest or leaver.
     fn check_chunk(&mut self, cut: u64, hosts: &[Host], world: &mut Surroundings<'_>) {
         let honest = self.deal.1.iter().map(|it| it.0).filter(|&it| world.watch.is_honest(it));
-        let keepers = honest.flat_map(|member| self.pieces(member, cut).iter().map(move |it| (it, member)));
+        let keepers =
+            honest.flat_map(|member| self.pieces(member, cut).iter().map(move |it| (it, member)));
         let keepers: BTreeMap<_, _> = keepers.collect();
         if let (chunk, root @ None) = &mut self.chunks[cut as usize] {
             let read = |(&piece, &member): (&u8, _)| {
                 let objects = hosts[HostId::first(member).index()].archive.objects.lock();
-                let (_, bytes) = objects.iter().find(|it| parse(it.0) == Some((cut, Some(piece))))?;
+                let (_, bytes) =
+                    objects.iter().find(|it| parse(it.0) == Some((cut, Some(piece))))?;
                 Some((piece, bytes.clone()))
             };
             let some: Vec<_> = keepers.iter().take(PIECES_NEEDED).filter_map(read).collect();
             let some: Vec<_> = some.iter().map(|(piece, bytes)| (*piece, &bytes[..])).collect();
-            *root = pieces::rebuild(*chunk, &some).and_then(|_| pieces::root_of(*chunk, some[0].0, some[0].1));
+            *root = pieces::rebuild(*chunk, &some)
+                .and_then(|_| pieces::root_of(*chunk, some[0].0, some[0].1));
         }
         if keepers.len() < PIECES_NEEDED || self.chunks[cut as usize].1.is_none() {
-            let detail = format!("the {} pieces of honest members cannot rebuild chunk {cut}", keepers.len());
+            let detail = format!(
+                "the {} pieces of honest members cannot rebuild chunk {cut}",
+                keepers.len()
+            );
             world.watch.report(Promise::AckedIsSaved, detail);
         }
     }
 
     fn lacking(&self, cut_count: usize) -> impl Iterator<Item = ValidatorIndex> {
-        let lacks = move |&&(member, dealt): &&_| (0..cut_count as u64).any(|cut| !self.pieces(member, cut).covers(dealt));
+        let lacks = move |&&(member, dealt): &&_| {
+            (0..cut_count as u64).any(|cut| !self.pieces(member, cut).covers(dealt))
+        };
         self.deal.1.iter().filter(lacks).map(|it| it.0)
     }
 
-    /// K3, K5. In a small committee one member has 20 pieces, so a broken rule seldom loses a chunk.
+    /// Operators wipe the next validator once all are whole. So one that says so has its pieces of
+    /// every coded chunk, or a copy to make them from. It gets a second to notice a new deal.
+    pub fn check_wholeness(&mut self, hosts: &[Host], world: &mut Surroundings<'_>) {
+        let earlier = std::mem::take(&mut self.boasts);
+        for host in hosts {
+            let member = host.id.validator;
+            let process = host.awake().filter(|_| !world.watch.is_forgetful(member));
+            let Some(process) = process.filter(|it| it.status().history.is_whole) else { continue };
+            let coded = process.reader.governance().coding().map_or(0, |it| it.coded());
+            let (dealt, objects) = (process.dealt_pieces(), host.archive.objects.lock());
+            for (cut, &(chunk, _)) in (0..coded).zip(&self.chunks) {
+                let is_kept = self.pieces(member, cut).covers(dealt)
+                    || process.reader.history().shelf().has(chunk)
+                    || objects.keys().any(|it| parse(it) == Some((cut, None)));
+                if !is_kept && self.boasts.insert((member, cut)) && earlier.contains(&(member, cut))
+                {
+                    let detail = format!("says that it is whole, and lacks pieces of chunk {cut}");
+                    world.watch.accuse(member, Promise::AckedIsSaved, &detail);
+                }
+            }
+        }
+    }
+
+    /// X3, X5. In a small committee one member has 20 pieces, so a broken rule seldom loses a chunk.
     fn check_quorum(&self, world: &mut Surroundings<'_>) {
         let watch = &mut world.watch;
-        let is_blameless = |&it: &_| watch.is_honest(it) && !watch.is_forgetful(it);
+        let is_blameless = |&it: &_| watch.is_honest(it) && !self.struck.contains(&it);
         let lacking: Vec<_> = self.lacking(self.chunks.len()).filter(is_blameless).collect();
         if self.deal.1.len() - lacking.len() < self.quorum {
-            let detail = format!("the log went on although {lacking:?} lack their pieces (K3, K5)");
+            let detail = format!("the log went on although {lacking:?} lack their pieces (X3, X5)");
             watch.report(Promise::AckedIsSaved, detail);
         }
     }
@@ -172,7 +212,8 @@ impl World<'_> {
                 return;
             }
             if self.around.now() > limit {
-                let detail = format!("{coded} of {due} cuts are coded, and {lacking:?} lack pieces");
+                let detail =
+                    format!("{coded} of {due} cuts are coded, and {lacking:?} lack pieces");
                 self.around.watch.report(Promise::AckedIsSaved, detail);
             }
             self.advance(STEP, Some(load));

@@ -1,5 +1,6 @@
 //! One run: start the network, load it while the faults happen, read it back, and judge it.
 
+mod coding;
 mod epochs;
 mod reading;
 mod strictness;
@@ -43,6 +44,7 @@ struct World<'a> {
     around: Surroundings<'a>,
     hosts: Vec<Host>,
     packer: Packer,
+    inventory: coding::Inventory,
     /// Sums up the whole course of the run, to show that a seed always takes the same.
     fingerprint: u64,
     event_count: u64,
@@ -79,7 +81,14 @@ impl<'a> World<'a> {
             host.condition.is_down = host.id.is_twin && !is_twinned;
             host.start(&mut around);
         }
-        Self { around, hosts, packer: Packer::default(), fingerprint: 0, event_count: 0 }
+        Self {
+            around,
+            hosts,
+            packer: Packer::default(),
+            inventory: Default::default(),
+            fingerprint: 0,
+            event_count: 0,
+        }
     }
 
     fn start_up(&mut self) -> Load {
@@ -150,6 +159,9 @@ impl<'a> World<'a> {
         if is_all_promised {
             self.read_back_and_judge(&mut load);
         }
+        if self.around.scenario.is_coded() {
+            self.await_coding(&mut load);
+        }
         let Load { origin, clients, stability, held_bytes, .. } = load;
         let mut profile = std::mem::take(&mut self.around.profile);
         profile.failovers = clients.failovers();
@@ -214,7 +226,7 @@ impl<'a> World<'a> {
     }
 
     fn advance(&mut self, by: Duration, mut load: Option<&mut Load>) {
-        let until = self.around.now() + by;
+        let (until, is_coded) = (self.around.now() + by, self.around.scenario.is_coded());
         while self.is_sound()
             && let Some(event) = self.around.agenda.next_until(until)
         {
@@ -225,11 +237,17 @@ impl<'a> World<'a> {
                     let mark = around.now().0 ^ (host.index() as u64) << 52;
                     self.fingerprint = (self.fingerprint.rotate_left(5) ^ mark).wrapping_mul(31);
                     hosts[host.index()].perform(task, around);
+                    if is_coded {
+                        self.inventory.after_task(host, hosts, around);
+                    }
                 }
                 (Event::Client(event), Some(load)) => load.clients.handle(event, hosts, around),
                 (Event::Fault(event), Some(load)) => {
                     load.injector.handle(event, hosts, around);
                     load.stability.review(hosts, load.injector.is_split, around);
+                    if is_coded {
+                        self.inventory.after_fault(hosts, around);
+                    }
                 }
                 (Event::Patrol, Some(load)) => self.patrol(load),
                 _ => {}
@@ -265,6 +283,9 @@ impl<'a> World<'a> {
             load.held_bytes.push(std::mem::take(&mut around.watch.peak_held_bytes));
             if around.scenario.is_wide() {
                 self.check_wholeness(load);
+            }
+            if self.around.scenario.is_coded() {
+                self.inventory.check_wholeness(&self.hosts, &mut self.around);
             }
         }
         self.around.agenda.schedule(self.around.now() + PATROL_INTERVAL, Event::Patrol);

@@ -90,6 +90,7 @@ impl World<'_> {
     fn read_back(&mut self, lookups: &mut Vec<Lookup>, load: &mut Load) -> Vec<Log> {
         let acked = [load.clients.acked(), load.clients.acked_late()];
         let height = self.around.watch.chain.len();
+        let length = self.around.watch.log_length_at(height);
         let running =
             self.honest_hosts().filter(|host| host.process.is_some() && self.is_member(host.id));
         let stride = running.clone().count().div_ceil(self.around.scenario.most_logs_read);
@@ -101,14 +102,14 @@ impl World<'_> {
         while self.is_sound() && !unfinished.is_empty() {
             let mut waiting = VecDeque::from(std::mem::take(&mut unfinished));
             for turn in 0..waiting.len() {
-                if turn % READERS == 0 && self.around.watch.log_length_at(height) > LONG_LOG {
+                if turn % READERS == 0 && length > LONG_LOG {
                     self.read_ahead(waiting.iter_mut().map(|(host, reading, _)| (*host, reading)));
                 }
                 let (host, mut reading, mut advanced_at) = waiting.pop_front().expect("one a turn");
                 let Some(process) = self.hosts[host.index()].process.as_deref() else { continue };
-                let before = reading.progress();
+                let before = reading.progress(length);
                 let lack = reading.advance(process, height, &mut transfers, &mut self.around);
-                if reading.progress() > before {
+                if reading.progress(length) > before {
                     advanced_at = self.around.now();
                 }
                 match lack

@@ -1,4 +1,4 @@
-//! K2 to K5 of `docs/coding.md`, one at a time.
+//! X2 to X5 of `docs/coding.md`, one at a time.
 
 use tidewater_protocol::{
     AddedParameter, Cut, CutNumber, Digest, Duty, Keep, KeptPieces, PieceSet, codec,
@@ -54,7 +54,7 @@ impl Council {
 }
 
 #[test]
-fn k2_nothing_is_coded_until_the_members_vote_it_and_they_cannot_take_that_back() {
+fn x2_nothing_is_coded_until_the_members_vote_it_and_they_cannot_take_that_back() {
     let mut it = Council::of(4);
     assert_eq!(it.keeps((0, 0), KeptPieces::new((0..100).collect(), 1, &[])), Err(NotAwaited));
     it.amend(&[Change::SetParameters(coding(4))]).unwrap();
@@ -71,7 +71,7 @@ fn k2_nothing_is_coded_until_the_members_vote_it_and_they_cannot_take_that_back(
 
 /// The builds of version 4 could not decode either entry, so they would refuse its batch.
 #[test]
-fn k2_version_4_knows_neither_the_vote_nor_the_declaration() {
+fn x2_version_4_knows_neither_the_vote_nor_the_declaration() {
     let network = TestNetwork::new(4).founded_with_version(4);
     let state = Governance::new(&network.committee);
     let changes = vec![Change::RaiseVersion(5), Change::SetParameters(coding(4))];
@@ -85,7 +85,7 @@ fn k2_version_4_knows_neither_the_vote_nor_the_declaration() {
 }
 
 #[test]
-fn k2_a_step_has_only_old_cuts_and_stays_the_same_while_members_work_on_it() {
+fn x2_a_step_has_only_old_cuts_and_stays_the_same_while_members_work_on_it() {
     let mut it = Council::coding(4);
     let step = |it: &Council, every_ms: u64| {
         let duty = it.duty(0, 0);
@@ -104,7 +104,7 @@ fn k2_a_step_has_only_old_cuts_and_stays_the_same_while_members_work_on_it() {
 }
 
 #[test]
-fn k3_a_step_needs_a_quorum_of_members_that_code_alike_and_have_all_their_pieces() {
+fn x3_a_step_needs_a_quorum_of_members_that_code_alike_and_have_all_their_pieces() {
     let mut it = Council::coding(4);
     it.change_keys(0, 1).unwrap();
     it.keep(&[0, 1], 5);
@@ -125,7 +125,7 @@ fn k3_a_step_needs_a_quorum_of_members_that_code_alike_and_have_all_their_pieces
 }
 
 #[test]
-fn k4_only_a_coded_copy_may_go_and_only_once_all_own_pieces_were_read_back() {
+fn x4_only_a_coded_copy_may_go_and_only_once_all_own_pieces_were_read_back() {
     let it = Council::coded();
     let (duty, strangers) = (it.duty(3, 0), it.duty(9, 0));
     assert!(duty.may_drop_copy(CutNumber(4), duty.pieces));
@@ -135,7 +135,7 @@ fn k4_only_a_coded_copy_may_go_and_only_once_all_own_pieces_were_read_back() {
 }
 
 #[test]
-fn k5_an_amendment_waits_for_fresh_declarations_of_the_next_pieces_and_coding_for_it() {
+fn x5_an_amendment_waits_for_fresh_declarations_of_the_next_pieces_and_coding_for_it() {
     let mut it = Council::coding(5);
     it.keep(&[0, 1, 2, 3], 5);
     let former = it.duty(2, 0).pieces;
@@ -150,7 +150,7 @@ fn k5_an_amendment_waits_for_fresh_declarations_of_the_next_pieces_and_coding_fo
 }
 
 #[test]
-fn k5_a_move_needs_its_pieces_or_a_quorum_of_others_with_theirs_unless_it_is_a_rescue() {
+fn x5_a_move_needs_its_pieces_or_a_quorum_of_others_with_theirs_unless_it_is_a_rescue() {
     let mut waiting = Council::coded();
     waiting.change_keys(0, 1).unwrap();
     waiting.ready_on_own_machine(0, 1, true);

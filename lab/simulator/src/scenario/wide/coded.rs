@@ -40,8 +40,13 @@ impl Scenario {
         scenario.parameters = (scenario.parameters)
             .with(CodeAfterMs, *pick(&[1, 2_000, 6_000], &mut draw.random))
             .with(CutIntervalMs, *pick(&[2_000, 4_000], &mut draw.random));
+        // Hundreds of chunks would take minutes to code and to rebuild.
+        if !scenario.has(Checkpoints) {
+            scenario.cut_at(3_000);
+        }
         scenario.storage.history_per_checkpoint = 0;
-        let has_fixed_faulty = ![Turns, Shrink, Checkpoints, Rot].iter().any(|&it| scenario.has(it));
+        let has_fixed_faulty =
+            ![Turns, Shrink, Checkpoints, Rot].iter().any(|&it| scenario.has(it));
         if draw.max_faulty() > 0 && has_fixed_faulty && draw.random.random_ratio(3, 4) {
             scenario.add_lie(&[SwapData, SwapData, Withhold], draw);
         }

@@ -78,7 +78,7 @@ impl Scenario {
         }
     }
 
-    fn add_lie(&mut self, kinds: &[FaultKind], draw: &mut Draw) {
+    pub(super) fn add_lie(&mut self, kinds: &[FaultKind], draw: &mut Draw) {
         let (who, at_s) = self.the_faulty(draw);
         let lie = draw.fault(kinds, who);
         let for_s = draw.random.random::<bool>().then_some(12.0);

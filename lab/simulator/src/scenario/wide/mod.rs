@@ -4,16 +4,18 @@
 //! of those has its own stream of randomness. So no other seed is changed by them, and leaving one
 //! out of a seed that fails changes the others little.
 
+mod coded;
 mod conditions;
 mod faults;
 mod widening;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+pub(crate) use self::coded::ArchiveFlaw;
 pub use self::widening::Widening;
 use super::drawn::Draw;
 use super::{AFTERMATH_S, Scenario};
@@ -37,6 +39,8 @@ pub(crate) struct Wide {
     pub archive_outages: Vec<(Vec<u16>, Range<f64>)>,
     /// The same for signers.
     pub signer_outages: Vec<(Vec<u16>, Range<f64>)>,
+    /// Whose archives mistreat what they are given. Only coded seeds have any.
+    pub archive_flaws: BTreeMap<u16, (ArchiveFlaw, Range<f64>)>,
     /// The seconds of the load in which threads run late, and reads or the power fail without warning.
     pub trouble_s: Range<f64>,
 }
