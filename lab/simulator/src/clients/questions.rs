@@ -44,6 +44,7 @@ pub fn lookup(
     process: &Process,
     world: &mut Surroundings<'_>,
 ) -> Option<Ending> {
+    world.watch.on_handovers(&process.reader.epochs());
     match process.reader.transfer(id).ok()? {
         Lookup::Settled(entry) => believe(entry.receipt, id, validator, world),
         Lookup::Expired(_) => Some(Ending::Expired),

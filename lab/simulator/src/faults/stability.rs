@@ -27,10 +27,10 @@ pub struct Stability {
 }
 
 impl Stability {
-    /// Whether a quorum of honest validators runs on this host's side of the network.
+    /// Whether a quorum of honest validators runs on this host's side of the network, and lets it in.
     pub fn hears_a_quorum(host: &Host, hosts: &[Host], world: &Surroundings<'_>) -> bool {
         let is_heard = |it: &&Host| {
-            it.awake().is_some()
+            it.awake().is_some_and(|it| it.hears(host.id.validator))
                 && world.watch.is_honest(it.id.validator)
                 && world.network.side(it.id) == world.network.side(host.id)
         };

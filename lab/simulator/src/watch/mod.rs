@@ -142,6 +142,17 @@ impl Watch {
         }
     }
 
+    /// A validator can show these certified handovers. Its readers can before it enters the last epoch.
+    pub fn on_handovers(&mut self, epochs: &Epochs) {
+        let certified = epochs.handovers_after(Epoch(0)).iter().map(|it| &it.statement);
+        let executed = self.epochs.iter().map(|it| it.handover.as_ref());
+        assert!(
+            certified.zip(executed).all(|(it, executed)| Some(it) == executed),
+            "a handover is certified that no honest validator arrived at"
+        );
+        self.newest = self.newest.max(epochs.newest().epoch());
+    }
+
     /// A process has started, or has entered an epoch.
     pub fn on_start(
         &mut self,
@@ -151,13 +162,7 @@ impl Watch {
         store: &Store,
     ) {
         let epoch = epochs.newest().epoch();
-        let certified = epochs.handovers_after(Epoch(0)).iter().map(|it| &it.statement);
-        let executed = self.epochs.iter().map(|it| it.handover.as_ref());
-        assert!(
-            certified.zip(executed).all(|(it, executed)| Some(it) == executed),
-            "a handover is certified that no honest validator arrived at"
-        );
-        self.newest = self.newest.max(epoch);
+        self.on_handovers(epochs);
 
         let before = self.entered.insert(validator, epoch).unwrap_or_default();
         let newest = restored.voting_records.last().map(Vec::as_slice);
