@@ -27,7 +27,7 @@ impl Ordered {
 }
 
 /// An older batch is part of a backlog: only a validator that has been away still lacks it.
-const BACKLOG_AFTER: Duration = Duration::from_secs(3);
+pub(crate) const BACKLOG_AFTER: Duration = Duration::from_secs(3);
 
 /// A fetcher waits for at most this many batches at once.
 const MAX_ASKED: usize = 2_048;

@@ -38,6 +38,7 @@ impl Dissemination {
                     this.author.recall(&step.limits, header);
                 }
             }
+            this.block_committed(step, block);
             this.intake.set_lag(now.ledger.since(block.timestamp()));
             this.expire(step, block.timestamp());
             this.committee.members().for_each(|author| this.sign_if_ready(step, author));

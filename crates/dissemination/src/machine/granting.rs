@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{BatchHeader, Height, Uptime};
+use tidewater_protocol::{BatchHeader, Block, Height, Uptime};
 
 use super::Dissemination;
 use crate::action::Step;
+use crate::fetch::BACKLOG_AFTER;
 use crate::{Grant, Room};
 
 /// How long the work has waited that other parts of the validator do.
@@ -44,7 +45,8 @@ impl Dissemination {
     }
 
     pub(super) fn grant(&self) -> Grant {
-        Grant { height: self.executed, window_bytes: self.capacity.window_bytes(&self.limits) }
+        let height = self.backlog_until.unwrap_or(self.executed);
+        Grant { height, window_bytes: self.capacity.window_bytes(&self.limits) }
     }
 
     /// Ends a period if that is due. Everyone then gets a grant, in case the last one was lost.
@@ -71,8 +73,17 @@ impl Dissemination {
         }
     }
 
+    /// A backlog says nothing about today's load. If it filled our windows, we would check no live
+    /// push, and have to fetch them all again.
+    pub(super) fn block_committed(&mut self, step: &Step, block: &Block) {
+        if self.backlog_until.is_some() || block.timestamp() + BACKLOG_AFTER <= step.clocks.ledger {
+            self.backlog_until = Some(block.height());
+        }
+    }
+
     pub(super) fn block_executed(&mut self, step: &mut Step, height: Height) {
         self.executed = height;
+        self.backlog_until.take_if(|it| *it <= height);
         self.send_grants(step, self.limits.step_bytes(self.grant().window_bytes));
     }
 

@@ -87,6 +87,8 @@ pub struct Dissemination {
     waits: Waits,
     /// The last block that has been executed since the start.
     executed: Height,
+    /// The last committed block, from a backlog's commit until execution has caught up (D4).
+    backlog_until: Option<Height>,
     writes: Writes,
     collector: Collector,
     requests: Requests,
@@ -138,6 +140,7 @@ impl Dissemination {
             granter: Granter::new(&limits),
             waits: Waits::default(),
             executed: Height(0),
+            backlog_until: None,
             writes: Writes::new(limits.config.unsynced_bytes),
             collector: Collector::new(),
             requests: Requests::new(limits.size),

@@ -288,3 +288,29 @@ fn d20_an_author_beyond_its_grant_is_held_back_only_while_work_queues() {
         assert_eq!(cluster.nodes[0].stored.len(), 60, "nothing is dropped, and nobody is banned");
     }
 }
+
+/// Only a block that was old at its commit is a backlog. Otherwise the executor is just slow.
+#[test]
+fn d4_a_backlog_closes_no_window_and_holds_no_live_push_back() {
+    for (age, is_backlog) in [(ms(3_000), true), (ms(0), false)] {
+        let mut cluster = four();
+        cluster.is_executing = false;
+        for _ in 0..15 {
+            let transfers = cluster.transfers(100, 500);
+            cluster.submit(1, 1, &transfers);
+            cluster.wait(ms(100));
+        }
+        let block = cluster.propose();
+        cluster.wait(age);
+        cluster.finalize(block.clone());
+        cluster.input(0, |machine, now, _| machine.set_execution_lag(now.uptime, ms(3_000)));
+        cluster.wait(ms(2_000));
+
+        let vouched = cluster.vouches_by(0);
+        flood(&mut cluster, 1, 1, 10);
+        assert_eq!(cluster.vouches_by(0) > vouched, is_backlog);
+        let last = cluster.sent_of("grant").filter(|it| it.from == 0).last().unwrap();
+        let Message::Grant(Grant { height, .. }) = last.message else { unreachable!() };
+        assert_eq!(height == block.height(), is_backlog);
+    }
+}
