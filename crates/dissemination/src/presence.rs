@@ -2,25 +2,38 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{Uptime, ValidatorIndex};
+use tidewater_protocol::{SignerSet, Uptime, ValidatorIndex};
+
+use crate::limits::Limits;
 
 const LIVE_FOR: Duration = Duration::from_secs(3);
 const RECOUNT_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(crate) struct Presence {
+    me: ValidatorIndex,
+    quorum: usize,
+    /// More than the time between two of a peer's votes under load.
+    margin: Duration,
     /// Our own entry stays zero, so we are never chosen as our own peer.
     live_until: Vec<Uptime>,
     round_trips: Vec<Option<Duration>>,
+    /// They count as dead, however much they send.
+    banned: SignerSet,
     live_validators: usize,
     recount_at: Uptime,
     has_heard_a_period: bool,
 }
 
 impl Presence {
-    pub fn new(committee_size: usize) -> Self {
+    pub fn new(limits: &Limits, quorum: usize) -> Self {
+        let committee_size = limits.size;
         Self {
+            me: limits.me,
+            quorum,
+            margin: 2 * limits.patience(),
             live_until: vec![Uptime(0); committee_size],
             round_trips: vec![None; committee_size],
+            banned: SignerSet::default(),
             live_validators: committee_size,
             recount_at: Uptime(0),
             has_heard_a_period: false,
@@ -28,7 +41,14 @@ impl Presence {
     }
 
     pub fn heard(&mut self, now: Uptime, peer: ValidatorIndex) {
-        self.live_until[peer.as_usize()] = now + LIVE_FOR;
+        if !self.banned.contains(peer) {
+            self.live_until[peer.as_usize()] = now + LIVE_FOR;
+        }
+    }
+
+    pub fn set_banned(&mut self, banned: &SignerSet) {
+        banned.iter().for_each(|peer| self.forget(peer));
+        self.banned.clone_from(banned);
     }
 
     pub fn set_round_trip(&mut self, peer: ValidatorIndex, round_trip: Option<Duration>) {
@@ -52,13 +72,24 @@ impl Presence {
         now < self.live_until[peer.as_usize()]
     }
 
+    /// Those last heard over `margin` before all of a quorum were. Under load everyone votes in each
+    /// tick, so this finds the dead within a trip. A stall of the whole network silences nobody.
+    pub fn silent(&self) -> SignerSet {
+        let mut times = self.live_until.clone();
+        times.get_mut(self.me.as_usize()).into_iter().for_each(|own| *own = Uptime::NEVER);
+        let of_quorum = *times.clone().select_nth_unstable(times.len() - self.quorum).1;
+        let all = (0..).map(ValidatorIndex).zip(times);
+        all.filter(|&(_, time)| of_quorum.since(time) > self.margin).map(|(peer, _)| peer).collect()
+    }
+
     /// How many validators share the work. An idle network is quiet, not dead,
     /// and with fewer than a quorum there would be no work to share.
     pub fn live_validators(&mut self, now: Uptime) -> usize {
         if self.recount_at <= now {
             self.recount_at = now + RECOUNT_INTERVAL;
+            if tidewater_protocol::trial!("FORGET") > 0 { self.silent().iter().for_each(|peer| self.forget(peer)); }
             let live = 1 + self.live_until.iter().filter(|&&until| now < until).count();
-            self.live_validators = live.max(self.live_until.len() * 2 / 3 + 1);
+            self.live_validators = live.max(self.quorum);
         }
         self.live_validators
     }

@@ -84,6 +84,8 @@ pub struct Profile {
     pub refusals: BTreeMap<String, u64>,
     /// How often SDKs sent a copy while the first might still succeed.
     pub failovers: u64,
+    /// The longest that a validator lacked a batch after it had seen a block order it.
+    pub longest_repair: BTreeMap<ValidatorIndex, Duration>,
 }
 
 impl Profile {

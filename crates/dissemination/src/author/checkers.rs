@@ -51,6 +51,16 @@ impl Checkers {
         self.cautious_until = step.now + step.limits.batch_lifetime;
     }
 
+    /// Stops relying on a few, if a late batch needs checkers that have fallen silent altogether. One
+    /// that is merely busy still votes, so an overload brings no more checks.
+    pub fn review(&mut self, step: &Step, committee: &Committee, presence: &Presence, late: &BatchHeader) {
+        let silent = presence.silent();
+        let can_check = |&it: &ValidatorIndex| !late.excused.contains(it) && !silent.contains(it);
+        if committee.members().filter(can_check).count() < committee.one_honest() {
+            self.failed(step);
+        }
+    }
+
     /// Whether a bundle of these batches must name more checkers, so that any quorum holds enough.
     pub fn are_too_few(&self, now: Uptime, committee: &Committee, batches: &[BatchHeader]) -> bool {
         let excuses_many = |header: &BatchHeader| {
@@ -60,20 +70,18 @@ impl Checkers {
         self.is_cautious(now) && batches.iter().any(excuses_many)
     }
 
-    /// Whether so few members are left that a quorum needs some of the very slowest. Those that
-    /// ordering has banned may look alive, but are not ranked.
-    pub fn is_bare_quorum(&self, live_count: usize, committee: &Committee) -> bool {
-        let bare = committee.quorum()..committee.quorum() + slowest_count(committee);
-        live_count < bare.end || bare.contains(&self.ranking.len())
-    }
-
     fn is_cautious(&self, now: Uptime) -> bool {
         now < self.cautious_until
     }
 
     pub fn choose(&mut self, step: &Step, committee: &Committee, presence: &Presence) -> Excused {
         self.start = self.start.wrapping_add(1);
-        if step.now < self.prompt_until && !self.is_cautious(step.now) {
+        if tidewater_protocol::trial!("SILENT") > 0 {
+        let silent = presence.silent();
+        self.prompt.retain(|&peer| !silent.contains(peer));
+        }
+        let are_enough = self.prompt.len() >= named_peers(committee);
+        if are_enough && step.now < self.prompt_until && !self.is_cautious(step.now) {
             self.all_but_a_few(step, committee)
         } else {
             self.no_more_than_any_quorum_can_spare(step, committee, presence)
@@ -106,7 +114,7 @@ impl Checkers {
         let leader = self.leader.filter(|&leader| leader != step.limits.me);
         let slowest = self.ranking.iter().rev().copied().filter(|peer| live.contains(peer));
         // Excusing the slowest saves nothing either, unless the quorum needs them.
-        let count = if self.is_bare_quorum(1 + leader.iter().len() + live.len(), committee) {
+        let count = if is_bare_quorum(1 + leader.iter().len() + live.len(), committee) {
             slowest_count(committee)
         } else {
             0
@@ -128,6 +136,11 @@ impl Checkers {
         let (before, after) = validators.split_at(turn % validators.len().max(1));
         after.iter().chain(before).copied()
     }
+}
+
+/// Whether so few members are left that a quorum needs some of the very slowest.
+pub(crate) fn is_bare_quorum(live_count: usize, committee: &Committee) -> bool {
+    live_count < committee.quorum() + slowest_count(committee)
 }
 
 /// With a bare quorum every batch waits for the very slowest, so this many of them check none.

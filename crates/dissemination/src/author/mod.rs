@@ -17,6 +17,7 @@ use tidewater_protocol::{
 
 use self::allowance::Allowance;
 use self::checkers::Checkers;
+pub(crate) use self::checkers::is_bare_quorum;
 use self::hand_off::HandOff;
 use self::helping::Helping;
 use self::own_batches::OwnBatches;
@@ -36,6 +37,8 @@ enum Source {
     /// All peers together, so that liars get no more turns than one client. What they hand us is
     /// never handed on.
     Peers,
+    /// What came back from a helper while we were slow. Slowness is no reason to risk it again (D16).
+    Returned,
 }
 
 pub(crate) struct Author {
@@ -184,8 +187,15 @@ impl Author {
 
     /// Queues again transfers that we had accepted, if they are still in time.
     pub fn retry(&mut self, now: Now, transfers: impl IntoIterator<Item = Pending>) {
-        let in_time = transfers.into_iter().filter(|pending| now.ledger < pending.id.deadline());
-        in_time.for_each(|pending| self.enqueue(now.uptime, pending));
+        in_time(now, transfers).for_each(|pending| self.enqueue(now.uptime, pending));
+    }
+
+    /// The same for a parcel that a helper has declined or lost.
+    pub fn take_back(&mut self, now: Now, transfers: Vec<Pending>) {
+        if self.slow_until <= now.uptime {
+            return self.retry(now, transfers);
+        }
+        in_time(now, transfers).for_each(|it| self.enqueue_for(Source::Returned, now.uptime, it));
     }
 
     /// Takes charge of a batch of ours, be it new or from before a restart.
@@ -251,13 +261,20 @@ impl Author {
     }
 
     fn enqueue(&mut self, now: Uptime, pending: Pending) {
+        self.enqueue_for(Source::Client(pending.accepted.map(|(client, _)| client)), now, pending);
+    }
+
+    fn enqueue_for(&mut self, source: Source, now: Uptime, pending: Pending) {
         if self.in_flight.insert(pending.id) {
             let size_bytes = pending.counted_bytes();
-            let (client, accepted_at) = pending.accepted.unzip();
-            let source = Source::Client(client);
-            self.queue.push(accepted_at.unwrap_or(now), source, pending, size_bytes);
+            let accepted_at = pending.accepted.map_or(now, |(_, at)| at);
+            self.queue.push(accepted_at, source, pending, size_bytes);
         }
     }
+}
+
+fn in_time(now: Now, all: impl IntoIterator<Item = Pending>) -> impl Iterator<Item = Pending> {
+    all.into_iter().filter(move |pending| now.ledger < pending.id.deadline())
 }
 
 /// Any room at all is room for one transfer.

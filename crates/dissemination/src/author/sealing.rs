@@ -62,7 +62,7 @@ impl Author {
     ) -> Option<Batch> {
         let limits = step.limits;
         let overdue = self.hand_off.take_overdue(step);
-        self.retry(step.clocks, overdue);
+        self.take_back(step.clocks, overdue);
         self.allowance.pass_time(step.now, &limits);
         let is_due = self.seal_at(&limits) <= step.clocks.ledger;
         self.hand_off_excess(step, presence, is_due);
@@ -128,7 +128,8 @@ impl Author {
         let parcel_bytes = batch_bytes.div_ceil(PARCELS_PER_BATCH).max(1);
         let least_bytes = if is_due { 1 } else { parcel_bytes };
         let mut may_try = true;
-        while let excess_bytes = self.excess_bytes(step)
+        while let busy_bytes = self.excess_bytes(step)
+            && let excess_bytes = busy_bytes.max(self.bytes_to_shed(step))
             && excess_bytes >= least_bytes
             && let Some(helper) = self.hand_off.next_helper(step, presence, may_try)
         {
@@ -136,7 +137,11 @@ impl Author {
                 may_try = self.send_trial(step, helper);
                 continue;
             }
-            let is_client = |source| source != Source::Peers;
+            let is_client = |source| match source {
+                Source::Client(_) => true,
+                Source::Returned => busy_bytes > 0,
+                Source::Peers => false,
+            };
             let mut taken = self.queue.take(excess_bytes.min(parcel_bytes), is_client);
             if taken.is_empty() {
                 // What no helper would take waits for a batch of our own.
@@ -168,13 +173,16 @@ impl Author {
         copy.map(|copy| self.hand_off.hand(step, helper, vec![copy])).is_some()
     }
 
+    /// While the quorum waits for us: all that our clients have queued, unless it has been away once.
+    fn bytes_to_shed(&self, step: &Step) -> u64 {
+        let fresh_bytes = self.clients_bytes() - self.queue.bytes_of(Source::Returned);
+        fresh_bytes * u64::from(step.now < self.slow_until)
+    }
+
     /// What our clients have queued beyond our allowance, or beyond what we can
     /// seal within a step. When everyone is as busy as we are, the latter has nowhere to go.
     fn excess_bytes(&self, step: &Step) -> u64 {
         let limits = &step.limits;
-        if step.now < self.slow_until {
-            return self.clients_bytes();
-        }
         let mut kept_bytes = self.allowance.payload_bytes(limits);
         if self.allowance.is_busier_than_others() {
             let soon = step.clocks.ledger + 2 * limits.batch_interval;

@@ -36,6 +36,9 @@ impl Dissemination {
             return;
         }
         let oldest = self.author.batches.for_bundle(step);
+        for batch in oldest.iter().filter(|_| tidewater_protocol::trial!("SILENT") > 0) {
+            self.author.checkers.review(step, &self.committee, &self.presence, &batch.header);
+        }
         match self.collector.review(step, &self.committee, &oldest) {
             Need::Nothing => return,
             Need::Shares if !self.bundle_relies_on_few(step) => {}

@@ -12,13 +12,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Batch, BatchDigest, BatchHeader, Committee, Height, Now, Recipients, Timestamp, Transfer,
+    Batch, BatchDigest, BatchHeader, Committee, Height, Now, Recipients, SignerSet, Timestamp, Transfer,
     TransferId, Uptime, ValidatorIndex, Verified,
 };
 
 use self::granting::Waits;
 use crate::action::Step;
-use crate::author::Author;
+use crate::author::{Author, is_bare_quorum};
 use crate::collector::Collector;
 use crate::fetch::{Fetcher, Server};
 use crate::flow::{Capacity, Granter, Grants};
@@ -146,7 +146,7 @@ impl Dissemination {
             requests: Requests::new(limits.size),
             fetcher: Fetcher::new(&limits),
             server: Server::new(&limits),
-            presence: Presence::new(limits.size),
+            presence: Presence::new(&limits, committee.quorum()),
             next_wake: now.uptime + limits.period(),
             committee,
             limits,
@@ -193,7 +193,7 @@ impl Dissemination {
             Message::HandOff(parcel) => this.on_parcel(step, from, parcel),
             Message::Decline(number) => {
                 let transfers = this.author.hand_off.declined(step, from, number);
-                this.author.retry(now, transfers);
+                this.author.take_back(now, transfers);
             }
             Message::Grant(grant) => this.author.grants.insert(from, grant),
         });
@@ -247,6 +247,11 @@ impl Dissemination {
         if !self.intake.is_banned(now, peer) && !self.collector.liars().contains(peer) {
             self.presence.heard(now, peer);
         }
+    }
+
+    /// Names the peers whose votes and statements ordering ignores. They count as dead (D4, D8, D16).
+    pub fn set_banned(&mut self, banned: &SignerSet) {
+        self.presence.set_banned(banned);
     }
 
     /// Handles what a job found.
@@ -305,7 +310,7 @@ impl Dissemination {
     /// without us, everyone waits for that, so we then leave the authoring to others (D16).
     pub fn set_excess_delay(&mut self, now: Uptime, excess: Duration) {
         let live_count = self.presence.live_validators(now);
-        let is_needed = self.author.checkers.is_bare_quorum(live_count, &self.committee);
+        let is_needed = is_bare_quorum(live_count, &self.committee);
         if is_needed && excess > self.limits.patience() / 2 {
             self.author.slow_until = now + self.limits.timely_within();
         }

@@ -161,6 +161,11 @@ impl Ordering {
         self.view.peers.quorum_delay(self.view.suspects.banned(), self.view.now)
     }
 
+    /// The peers that are treated as crashed, because they have lately sent something false.
+    pub fn banned(&self) -> &SignerSet {
+        self.view.suspects.banned()
+    }
+
     /// By how much our own delay is over twice that of f+1 peers (L11).
     pub fn excess_delay(&self) -> Duration {
         self.view.peers.excess_delay()

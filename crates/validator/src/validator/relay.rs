@@ -170,6 +170,7 @@ impl Validator {
         if let Some(own) = ordering.quorum_round_trip() {
             self.dissemination.set_quorum_round_trip(own);
         }
+        self.dissemination.set_banned(ordering.banned());
         self.dissemination.set_quorum_delay(ordering.quorum_delay());
         self.dissemination.set_excess_delay(self.now.uptime, ordering.excess_delay());
         let (block_at, ways) = ordering.sealing_beat();

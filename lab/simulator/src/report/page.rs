@@ -54,6 +54,19 @@ impl Page<'_> {
             format!("{stage:?} {}", (time / count.max(1)).as_millis()).to_lowercase()
         });
         row(out, "stages, ms", stages)?;
+        let placement = scenario.wan.place(scenario.validators);
+        let regions = placement.regions().iter().enumerate().map(|(region, name)| {
+            let is_measured = run.sent_in(measured.clone());
+            let [p50_s, p99_s] = [0.5, 0.99].map(|quantile| {
+                run.wait_s(quantile, |it| placement.region(it.home) == region && is_measured(it))
+            });
+            format!("{name} {:.0}/{:.0}", 1e3 * p50_s, 1e3 * p99_s)
+        });
+        row(out, "p50/p99, ms", regions)?;
+        let mut repairs = Vec::from_iter(&profile.longest_repair);
+        repairs.sort_by_key(|&(_, time)| time);
+        let longest = repairs.iter().rev().take(BUSIEST + tidewater_protocol::trial!("REPAIRS") as usize);
+        row(out, "repair, ms", longest.map(|(at, time)| format!("{} at {at}", time.as_millis())))?;
         let refusals = profile.refusals.iter().map(|(reason, &count)| (reason.as_str(), count));
         let counts = refusals.chain([("failovers", profile.failovers)]);
         let real = |count| count * u64::from(scenario.weight);

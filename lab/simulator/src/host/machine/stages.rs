@@ -1,9 +1,9 @@
 //! Follows a validator's own batches, to tell where its clients' wait goes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewater_protocol::{Batch, BatchHeader, Block, Height, Reference, Timestamp, ValidatorIndex};
+use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Block, Height, Reference, Timestamp, ValidatorIndex};
 use tidewater_validator::{Action, Event, Execution, Input, Write};
 
 use crate::profile::{Profile, Stage};
@@ -23,17 +23,28 @@ pub struct Stages {
     queued_at: BTreeMap<Reference, Timestamp>,
     batches: Vec<Followed>,
     executed: Height,
+    /// Anyone's batches that are stored, and those that are proposed and not stored.
+    stored: BTreeSet<BatchDigest>,
+    lacked_since: BTreeMap<BatchDigest, Timestamp>,
 }
 
 impl Stages {
     pub fn new(me: ValidatorIndex) -> Self {
-        Self { me, queued_at: BTreeMap::new(), batches: Vec::new(), executed: Height(0) }
+        let (queued_at, batches, stored, lacked_since) = Default::default();
+        Self { me, queued_at, batches, executed: Height(0), stored, lacked_since }
     }
 
     pub fn on_input(&mut self, now: Timestamp, input: &Input, profile: &mut Profile) {
         match input {
             Input::Submit { transfers, .. } => {
                 self.queued_at.extend(transfers.iter().map(|(_, it)| (it.reference(), now)));
+            }
+            Input::Written(written) if written.synced => {
+                self.stored.extend(&written.batches);
+                for since in written.batches.iter().filter_map(|it| self.lacked_since.remove(it)) {
+                    let longest = profile.longest_repair.entry(self.me).or_default();
+                    *longest = now.since(since).max(*longest);
+                }
             }
             Input::Execution(Execution::Done(executed)) => {
                 self.executed = executed.results.height;
@@ -49,6 +60,10 @@ impl Stages {
                 self.on_sealed(now, batch, profile);
             }
             Action::Report(Event::Proposed(block)) => {
+                let digests = block.batches().iter().map(BatchHeader::digest);
+                for lacked in digests.filter(|digest| !self.stored.contains(digest)) {
+                    self.lacked_since.entry(lacked).or_insert(now);
+                }
                 self.named_by(block).for_each(|it| it.finish(Stage::Order, now, profile));
             }
             Action::Report(Event::Committed(block)) => {
