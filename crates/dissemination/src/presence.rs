@@ -72,7 +72,7 @@ impl Presence {
         now < self.live_until[peer.as_usize()]
     }
 
-    /// Those last heard over `margin` before all of a quorum were. Under load everyone votes in each
+    /// Those last heard well before all of a quorum were. Under load everyone votes in each
     /// tick, so this finds the dead within a trip. A stall of the whole network silences nobody.
     pub fn silent(&self) -> SignerSet {
         let mut times = self.live_until.clone();
@@ -82,12 +82,12 @@ impl Presence {
         all.filter(|&(_, time)| of_quorum.since(time) > self.margin).map(|(peer, _)| peer).collect()
     }
 
-    /// How many validators share the work. An idle network is quiet, not dead,
-    /// and with fewer than a quorum there would be no work to share.
+    /// How many validators share the work. The silent count as dead until they are heard again.
+    /// With fewer than a quorum there would be no work to share.
     pub fn live_validators(&mut self, now: Uptime) -> usize {
         if self.recount_at <= now {
             self.recount_at = now + RECOUNT_INTERVAL;
-            if tidewater_protocol::trial!("FORGET") > 0 { self.silent().iter().for_each(|peer| self.forget(peer)); }
+            self.silent().iter().for_each(|peer| self.forget(peer));
             let live = 1 + self.live_until.iter().filter(|&&until| now < until).count();
             self.live_validators = live.max(self.quorum);
         }

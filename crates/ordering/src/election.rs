@@ -203,7 +203,6 @@ impl Election {
         let size = view.committee.size();
         let best = self.candidates.values().next();
         self.entered.len() == size
-            || tidewater_protocol::trial!("INCUMBENT") > 0 && best.is_some_and(|best| Some(best.block.header().proposer) == self.incumbent)
             || best.is_some_and(|best| 2 * votes.support(&best.block.vote()) > size)
             || view.window_closes_at().is_some_and(|at| out.is_due(at))
     }

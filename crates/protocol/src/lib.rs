@@ -109,13 +109,3 @@ pub use statements::{LinkSigner, Row, Sheet, SheetRow, Statements, StorageStatem
 pub use time::{Now, Timestamp, Uptime};
 pub use transfer::{Reference, Transfer, TransferError, TransferId, TransferOrder};
 pub use wallet::{Currency, CurrencyError, WalletKey};
-
-/// A number from the environment, for trials. Zero if it is not set.
-#[macro_export]
-macro_rules! trial {
-    ($name:literal) => {{
-        static IT: std::sync::LazyLock<u32> =
-            std::sync::LazyLock::new(|| std::env::var($name).map_or(0, |it| it.parse().unwrap()));
-        *IT
-    }};
-}

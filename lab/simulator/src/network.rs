@@ -233,8 +233,7 @@ impl Network {
 
         let mut arrival_us = left_at_us + link.one_way_us + random.random_range(0..=self.jitter_us);
         let mut losses = 0;
-        let mut odds = if tidewater_protocol::trial!("PACKETS") > 0 { 1.0 - (1.0 - loss).powi((wire_bytes as i32 + 1399) / 1400) } else { loss };
-        while loss > 0.0 && random.random_bool(std::mem::replace(&mut odds, loss)) {
+        while loss > 0.0 && random.random_bool(loss) {
             self.retransmissions += 1;
             losses += 1;
             if losses == MOST_LOSSES {

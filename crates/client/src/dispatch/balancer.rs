@@ -39,7 +39,6 @@ struct Rank {
     is_ejected: bool,
     is_stuck: bool,
     is_unsuited: bool,
-    is_far: bool,
     held: usize,
 }
 
@@ -107,10 +106,8 @@ impl Balancer {
         }
         self.health.want_survey();
         let (share, on_trust) = (open.div_ceil(self.honest_count), 2 * self.median_held() + 1);
-        let ranks: SmallVec<[_; 128]> = {
-        let is_far = self.health.far_ones();
-        let ranked = |slot| Some((Rank { is_far: is_far(slot), ..self.rank(slot, wish, share, on_trust, now)? }, slot));
-        self.awake(now).filter_map(ranked).collect() };
+        let ranked = |slot| Some((self.rank(slot, wish, share, on_trust, now)?, slot));
+        let ranks: SmallVec<[_; 128]> = self.awake(now).filter_map(ranked).collect();
         let (best, _) = *ranks.iter().min()?;
         let mut equals = ranks.iter().filter(|(rank, _)| *rank == best);
         let (_, slot) = *equals.nth(self.rng.random_range(0..equals.clone().count()))?;
@@ -151,7 +148,6 @@ impl Balancer {
             is_ejected: record.is_ejected(now),
             is_stuck: record.is_stuck,
             is_unsuited: !self.suits(slot, wish, now),
-            is_far: false,
             held,
         })
     }

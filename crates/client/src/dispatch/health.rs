@@ -42,8 +42,6 @@ struct Health {
     /// When the first health check since we last heard from it began.
     doubted_at: Option<Instant>,
     is_down: bool,
-    /// How long its quickest health check took.
-    round_trip: Option<Duration>,
 }
 
 impl Health {
@@ -97,14 +95,6 @@ impl HealthChecks {
         !(health.is_down || health.is_being_checked && health.doubt(now) >= MIN_TIMEOUT / 2)
     }
 
-    /// Tells which endpoints are clearly further away than the middle one. No liar can feign to be near.
-    pub fn far_ones(&self) -> impl Fn(Slot) -> bool {
-        let mut all: Vec<_> = self.endpoints.iter().filter_map(|it| it.round_trip).collect();
-        all.sort_unstable();
-        let limit = all.get(all.len() / 2).map(|&middle| middle + TICK);
-        move |slot| tidewater_protocol::trial!("NEAR") > 0 && self.endpoints[slot].round_trip > limit
-    }
-
     pub fn heard(&mut self, slot: Slot, now: Instant) {
         let health = &mut self.endpoints[slot];
         (health.heard_at, health.doubted_at, health.is_down) = (Some(now), None, false);
@@ -113,10 +103,7 @@ impl HealthChecks {
 
     pub fn health_check_ended(&mut self, slot: Slot, checked: CheckResult, now: Instant) {
         let health = &mut self.endpoints[slot];
-        if std::mem::take(&mut health.is_being_checked) && checked != CheckResult::Silent {
-            let took = health.checked_at.map(|at| now - at);
-            health.round_trip = took.into_iter().chain(health.round_trip).min();
-        }
+        health.is_being_checked = false;
         match checked {
             CheckResult::Silent => {}
             // It has just restarted. It would refuse every transfer, and is too busy to do so quickly.

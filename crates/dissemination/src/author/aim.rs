@@ -33,7 +33,7 @@ impl Aim {
         let Some(lead) = self.lead(tick) else { return };
         let has_missed = waited > lead + tick * 3 / 4;
         self.steps = if has_missed {
-            (self.steps + HITS_FOR_EACH_MISS + tidewater_protocol::trial!("HITS")).min(STEPS)
+            (self.steps + HITS_FOR_EACH_MISS).min(STEPS)
         } else {
             self.steps.saturating_sub(1)
         };

@@ -53,8 +53,13 @@ impl Checkers {
 
     /// Stops relying on a few, if a late batch needs checkers that have fallen silent altogether. One
     /// that is merely busy still votes, so an overload brings no more checks.
-    pub fn review(&mut self, step: &Step, committee: &Committee, presence: &Presence, late: &BatchHeader) {
-        let silent = presence.silent();
+    pub fn review(
+        &mut self,
+        step: &Step,
+        committee: &Committee,
+        silent: &SignerSet,
+        late: &BatchHeader,
+    ) {
         let can_check = |&it: &ValidatorIndex| !late.excused.contains(it) && !silent.contains(it);
         if committee.members().filter(can_check).count() < committee.one_honest() {
             self.failed(step);
@@ -76,10 +81,8 @@ impl Checkers {
 
     pub fn choose(&mut self, step: &Step, committee: &Committee, presence: &Presence) -> Excused {
         self.start = self.start.wrapping_add(1);
-        if tidewater_protocol::trial!("SILENT") > 0 {
         let silent = presence.silent();
         self.prompt.retain(|&peer| !silent.contains(peer));
-        }
         let are_enough = self.prompt.len() >= named_peers(committee);
         if are_enough && step.now < self.prompt_until && !self.is_cautious(step.now) {
             self.all_but_a_few(step, committee)

@@ -37,7 +37,7 @@ struct Period {
 impl Capacity {
     pub fn new(now: Uptime, bytes_per_s: u64) -> Self {
         let period = Period { began_at: now, ..Period::default() };
-        let bytes_per_s = bytes_per_s as f64 * (1.0 + f64::from(tidewater_protocol::trial!("CAP")) / 100.0);
+        let bytes_per_s = bytes_per_s as f64;
         Self {
             bytes_per_s,
             period,
@@ -112,7 +112,7 @@ impl Capacity {
     }
 
     fn raised_by(&self, carried_bytes: u64, time: Duration) -> f64 {
-        self.bytes_per_s.max((HEADROOM + f64::from(tidewater_protocol::trial!("GROW"))) * carried_bytes as f64 / time.as_secs_f64())
+        self.bytes_per_s.max(HEADROOM * carried_bytes as f64 / time.as_secs_f64())
     }
 }
 

@@ -36,8 +36,9 @@ impl Dissemination {
             return;
         }
         let oldest = self.author.batches.for_bundle(step);
-        for batch in oldest.iter().filter(|_| tidewater_protocol::trial!("SILENT") > 0) {
-            self.author.checkers.review(step, &self.committee, &self.presence, &batch.header);
+        let silent = self.presence.silent();
+        for batch in &oldest {
+            self.author.checkers.review(step, &self.committee, &silent, &batch.header);
         }
         match self.collector.review(step, &self.committee, &oldest) {
             Need::Nothing => return,

@@ -56,11 +56,7 @@ impl Dissemination {
             self.waits.calm_from = step.now + step.limits.period();
         }
         if self.capacity.end_period(step.now, &step.limits) {
-            if tidewater_protocol::trial!("LIVE") == 0 { self.limits.live_authors = self.presence.end_period(step.now); }
-            if tidewater_protocol::trial!("LOG") > 0 && self.limits.me.0 % 20 == 0 {
-                let it = self.status();
-                eprintln!("{} at {:.1}: capacity {} granted {} covered {} flight {} queued {} live {} delay {:?} unordered {}", self.limits.me.0, (step.clocks.ledger.0 % 100_000_000) as f64 / 1e6, it.capacity_bytes_per_s, it.granted_bytes, self.author.grants.covered_bytes(), it.in_flight_bytes, it.queued_bytes, self.limits.live_authors, self.limits.quorum_delay, self.author.batches.unordered_count());
-            }
+            self.limits.live_authors = self.presence.end_period(step.now);
             self.intake.forget_lateness(step);
             self.send_grants(step, 0);
             step.limits.peers().for_each(|author| self.pause_if_far_ahead(step, author));
@@ -88,11 +84,6 @@ impl Dissemination {
     pub(super) fn block_executed(&mut self, step: &mut Step, height: Height) {
         self.executed = height;
         self.backlog_until.take_if(|it| *it <= height);
-        if tidewater_protocol::trial!("LIVE") > 0 {
-        // Everyone who is alive has just voted.
-        let silent = self.presence.silent();
-        self.limits.live_authors = self.limits.size - silent.len();
-        }
         self.send_grants(step, self.limits.step_bytes(self.grant().window_bytes));
     }
 

@@ -12,8 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Batch, BatchDigest, BatchHeader, Committee, Height, Now, Recipients, SignerSet, Timestamp, Transfer,
-    TransferId, Uptime, ValidatorIndex, Verified,
+    Batch, BatchDigest, BatchHeader, Committee, Height, Now, Recipients, SignerSet, Timestamp,
+    Transfer, TransferId, Uptime, ValidatorIndex, Verified,
 };
 
 use self::granting::Waits;

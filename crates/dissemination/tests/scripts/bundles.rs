@@ -194,6 +194,30 @@ fn d8_false_shares_one_after_another_do_not_put_off_naming_more_checkers() {
 }
 
 #[test]
+fn d8_the_first_bundle_replaces_checkers_that_are_dead_and_none_that_still_vote() {
+    for are_dead in [true, false] {
+        let mut cluster = Cluster::new(100);
+        cluster.submit_one(0);
+        cluster.run(ms(200));
+        cluster.submit_one(0);
+        let excused = cluster.batches_by(0)[1].header().excused;
+        let checkers = (1..100).filter(|&it| !excused.contains(ValidatorIndex(it)));
+        let failed = Vec::from_iter(checkers.take(7));
+        let voters = Vec::from_iter((1..100).filter(|it| !(are_dead && failed.contains(it))));
+        cluster.lose(move |sent| failed.contains(&sent.from));
+        cluster.certified.clear();
+        for _ in 0..7 {
+            cluster.input(0, |machine, now, _| {
+                voters.iter().for_each(|&it| machine.on_heard(now.uptime, ValidatorIndex(it)));
+            });
+            cluster.wait(ms(80));
+        }
+        assert_eq!(last_bundle(&cluster).excused != Excused::ALL, are_dead);
+        assert_eq!(cluster.bundles.len(), usize::from(are_dead));
+    }
+}
+
+#[test]
 fn d9_the_sender_of_a_bad_share_gets_batches_only_on_request_and_at_one_rate_cap() {
     let mut cluster = Cluster::with(4, |limits| limits.author_rate_bytes_per_s = 100_000);
     cluster.lose(|sent| sent.from > 1);

@@ -22,6 +22,14 @@ fn offer_load(cluster: &mut Cluster, validators: &[u16], seconds: u64) -> BTreeS
     accepted
 }
 
+fn last_window_granted(cluster: &Cluster) -> u64 {
+    let mut grants = cluster.sent.iter().filter_map(|sent| match sent.message {
+        Message::Grant(grant) if sent.from == 0 => Some(grant.window_bytes),
+        _ => None,
+    });
+    grants.next_back().unwrap()
+}
+
 #[test]
 fn d16_with_every_client_at_one_validator_nobody_sends_three_times_the_mean() {
     for size in [4, 7, 16, 31] {
@@ -64,14 +72,65 @@ fn d16_a_bare_quorum_shares_the_whole_capacity_and_its_slow_member_authors_littl
             cluster.run(ms(200));
         }
         assert_eq!(cluster.nodes[0].log.len(), 20);
-        let mut grants = cluster.sent.iter().filter_map(|sent| match sent.message {
-            Message::Grant(grant) if sent.from == 0 => Some(grant.window_bytes),
-            _ => None,
-        });
-        (grants.next_back().unwrap(), cluster.batches_by(0).len())
+        (last_window_granted(&cluster), cluster.batches_by(0).len())
     });
     assert_eq!((whole_authored, bare_authored), (20, 0));
     assert!((7 * whole_window).abs_diff(5 * bare_window) < 7);
+}
+
+#[test]
+fn d4_peers_that_ordering_has_banned_get_no_share_of_the_capacity_however_much_they_talk() {
+    let [whole_window, bare_window] = [7, 5].map(|unbanned| {
+        let mut cluster = Cluster::new(7);
+        for _ in 0..40 {
+            cluster.input(0, |machine, now, _| {
+                machine.set_banned(&(unbanned..7).map(ValidatorIndex).collect());
+                (1..7).for_each(|peer| machine.on_heard(now.uptime, ValidatorIndex(peer)));
+            });
+            cluster.run(ms(100));
+        }
+        last_window_granted(&cluster)
+    });
+    assert!((7 * whole_window).abs_diff(5 * bare_window) < 7);
+}
+
+#[test]
+fn d16_a_slow_member_seals_what_comes_back_and_risks_it_with_no_second_liar() {
+    for declines in [false, true] {
+        let mut cluster = Cluster::new(7);
+        cluster.lose(|sent| sent.from >= 5 || sent.to >= 5 || sent.message.kind() == "hand-off");
+        for turn in 0..20 {
+            cluster.input(0, |machine, now, _| {
+                (1..5).for_each(|peer| machine.on_heard(now.uptime, ValidatorIndex(peer)));
+                machine.set_excess_delay(now.uptime, ms(200));
+            });
+            match turn {
+                2 => _ = cluster.submit_one(0),
+                6 if declines => cluster.deliver(1, 0, Message::Decline(0)),
+                _ => {}
+            }
+            cluster.run(ms(100));
+        }
+        assert_eq!(cluster.sent_of("hand-off").count(), 1);
+        assert_eq!((cluster.batches_by(0).len(), cluster.nodes[0].log.len()), (1, 1));
+    }
+}
+
+#[test]
+fn d17_a_peer_that_has_just_fallen_silent_is_given_no_parcel() {
+    let mut cluster = Cluster::new(7);
+    cluster.connect_all();
+    cluster.lose(|sent| sent.from >= 5 || sent.to >= 5);
+    for turn in 0..20 {
+        cluster.input(0, |machine, now, _| {
+            (1..5).for_each(|peer| machine.on_heard(now.uptime, ValidatorIndex(peer)));
+        });
+        let transfers = cluster.transfers(if turn < 10 { 1 } else { 100 }, 500);
+        cluster.submit(0, 0, &transfers);
+        cluster.run(ms(50));
+    }
+    let helpers: BTreeSet<_> = cluster.sent_of("hand-off").map(|sent| sent.to).collect();
+    assert_eq!(helpers, (1..5).collect());
 }
 
 #[test]

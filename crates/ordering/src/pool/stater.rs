@@ -165,5 +165,5 @@ impl Stater {
 
 /// How long before a block a statement should reach the leader, which has yet to verify it.
 fn spare(tick: Duration) -> Duration {
-    tick / (5 + tidewater_protocol::trial!("SPARE"))
+    tick / 5
 }

@@ -65,7 +65,7 @@ impl Page<'_> {
         row(out, "p50/p99, ms", regions)?;
         let mut repairs = Vec::from_iter(&profile.longest_repair);
         repairs.sort_by_key(|&(_, time)| time);
-        let longest = repairs.iter().rev().take(BUSIEST + tidewater_protocol::trial!("REPAIRS") as usize);
+        let longest = repairs.iter().rev().take(BUSIEST);
         row(out, "repair, ms", longest.map(|(at, time)| format!("{} at {at}", time.as_millis())))?;
         let refusals = profile.refusals.iter().map(|(reason, &count)| (reason.as_str(), count));
         let counts = refusals.chain([("failovers", profile.failovers)]);

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Block, Height, Reference, Timestamp, ValidatorIndex};
+use tidewater_protocol::{
+    Batch, BatchDigest, BatchHeader, Block, Height, Reference, Timestamp, ValidatorIndex,
+};
 use tidewater_validator::{Action, Event, Execution, Input, Write};
 
 use crate::profile::{Profile, Stage};
