@@ -1,7 +1,7 @@
 //! Which endpoint gets a transfer (F1).
 //!
 //! Traffic goes to the preferred endpoint. While that is failing or full, it is spread over all that
-//! have room. Neighbours tend to fail together, and spreading finds the good ones in a single round.
+//! have room, the nearer half first. Neighbours tend to fail together, and spreading finds the good ones in a single round.
 
 use std::ops::{Index, IndexMut};
 use std::time::{Duration, Instant};
@@ -39,6 +39,7 @@ struct Rank {
     is_ejected: bool,
     is_stuck: bool,
     is_unsuited: bool,
+    is_far: bool,
     held: usize,
 }
 
@@ -106,7 +107,8 @@ impl Balancer {
         }
         self.health.want_survey();
         let (share, on_trust) = (open.div_ceil(self.honest_count), 2 * self.median_held() + 1);
-        let ranked = |slot| Some((self.rank(slot, wish, share, on_trust, now)?, slot));
+        let near = self.health.near_round_trip();
+        let ranked = |slot| Some((self.rank(slot, (wish, near), share, on_trust, now)?, slot));
         let ranks: SmallVec<[_; 128]> = self.awake(now).filter_map(ranked).collect();
         let (best, _) = *ranks.iter().min()?;
         let mut equals = ranks.iter().filter(|(rank, _)| *rank == best);
@@ -128,7 +130,7 @@ impl Balancer {
     fn rank(
         &self,
         slot: Slot,
-        wish: Wish,
+        (wish, near): (Wish, Duration),
         share: usize,
         on_trust: usize,
         now: Instant,
@@ -148,6 +150,7 @@ impl Balancer {
             is_ejected: record.is_ejected(now),
             is_stuck: record.is_stuck,
             is_unsuited: !self.suits(slot, wish, now),
+            is_far: self.health.is_further_than(slot, near),
             held,
         })
     }

@@ -42,6 +42,8 @@ struct Health {
     /// When the first health check since we last heard from it began.
     doubted_at: Option<Instant>,
     is_down: bool,
+    /// How long its quickest health check took.
+    round_trip: Option<Duration>,
 }
 
 impl Health {
@@ -95,6 +97,17 @@ impl HealthChecks {
         !(health.is_down || health.is_being_checked && health.doubt(now) >= MIN_TIMEOUT / 2)
     }
 
+    /// A little over the round trip to the middle endpoint. No liar can feign to be nearer than it is.
+    pub fn near_round_trip(&self) -> Duration {
+        let mut all: Vec<_> = self.endpoints.iter().filter_map(|it| it.round_trip).collect();
+        all.sort_unstable();
+        all.get(all.len() / 2).copied().unwrap_or_default() + TICK
+    }
+
+    pub fn is_further_than(&self, slot: Slot, round_trip: Duration) -> bool {
+        self.endpoints[slot].round_trip > Some(round_trip)
+    }
+
     pub fn heard(&mut self, slot: Slot, now: Instant) {
         let health = &mut self.endpoints[slot];
         (health.heard_at, health.doubted_at, health.is_down) = (Some(now), None, false);
@@ -103,7 +116,10 @@ impl HealthChecks {
 
     pub fn health_check_ended(&mut self, slot: Slot, checked: CheckResult, now: Instant) {
         let health = &mut self.endpoints[slot];
-        health.is_being_checked = false;
+        if std::mem::take(&mut health.is_being_checked) && checked != CheckResult::Silent {
+            let took = health.checked_at.map(|at| now - at);
+            health.round_trip = took.into_iter().chain(health.round_trip).min();
+        }
         match checked {
             CheckResult::Silent => {}
             // It has just restarted. It would refuse every transfer, and is too busy to do so quickly.

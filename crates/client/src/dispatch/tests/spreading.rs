@@ -1,5 +1,6 @@
 //! Stories of a bank that sends ten times what one validator can take.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewater_rpc::Refusal;
@@ -23,6 +24,20 @@ fn f1_a_bank_that_is_too_large_for_its_validator_draws_few_refusals() {
     assert!(world.latency_ms(1.0, 0) < 1200 && world.repeats() < 0.01);
     let messages = world.sendings.chunk_by(|one, next| one == next).count();
     assert!(messages < world.sendings.len() / 10, "{messages} messages");
+}
+
+#[test]
+fn f1_a_bank_whose_validator_is_dead_spreads_over_the_nearer_half_and_no_liar_there_holds_it() {
+    let mut world = World::new(100, 0);
+    (world.conduct[0], world.ms_per_slot) = (Conduct::Dead, 2);
+    world.pour(1, 4000);
+    let lately = world.sendings.iter().filter(|(at_ms, slot)| *at_ms > 3000 && *slot > 0);
+    let used: BTreeSet<_> = lately.map(|(_, slot)| *slot).collect();
+    assert!(used.len() >= 50 && used.last() < Some(&67), "{used:?}");
+    world.conduct[1..33].fill(Conduct::Censors(100));
+    world.pour(1, 6000);
+    world.drain();
+    assert!(world.latency_ms(1.0, 0) < 8000);
 }
 
 #[test]

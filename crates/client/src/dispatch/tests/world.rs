@@ -81,6 +81,8 @@ pub struct World {
     /// Every sending: when, and to whom.
     pub sendings: Vec<(u64, Slot)>,
     pub health_check_count: usize,
+    /// Each slot adds this much to the round trip of a health check.
+    pub ms_per_slot: u64,
     /// For each transfer, when it was handed in.
     pub submitted_at_ms: Vec<u64>,
     /// For each transfer that has ended, its latency or its failure.
@@ -115,6 +117,7 @@ impl World {
             is_via_home: false,
             sendings: Vec::new(),
             health_check_count: 0,
+            ms_per_slot: 0,
             submitted_at_ms: Vec::new(),
             endings: BTreeMap::new(),
             dispatcher: Dispatcher::new(size, (size - 1) / 3, parameters, seed, start),
@@ -257,7 +260,10 @@ impl World {
                 {
                     self.after(ROUND_TRIP_MS, Event::Checked(slot, CheckResult::Behind));
                 }
-                _ => self.after(ROUND_TRIP_MS, Event::Checked(slot, CheckResult::Up)),
+                _ => self.after(
+                    ROUND_TRIP_MS + self.ms_per_slot * slot as u64,
+                    Event::Checked(slot, CheckResult::Up),
+                ),
             }
         }
         for (_, number, failure) in std::mem::take(&mut self.dispatcher.failures) {
