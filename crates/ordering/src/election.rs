@@ -199,10 +199,14 @@ impl Election {
 
     /// The window closes early once everyone has entered, or most have voted for our best
     /// candidate. A slow validator has a long window, and a bare quorum would be waiting for it.
+    /// It also closes on the incumbent's candidate, which no later one can beat.
     fn is_closed(&self, votes: &VoteCollector, view: &View, out: &mut Outbox) -> bool {
         let size = view.committee.size();
         let best = self.candidates.values().next();
         self.entered.len() == size
+            || best.is_some_and(|best| {
+                Some(best.block.header().proposer) == self.incumbent && is_in_place(best, view)
+            })
             || best.is_some_and(|best| 2 * votes.support(&best.block.vote()) > size)
             || view.window_closes_at().is_some_and(|at| out.is_due(at))
     }

@@ -614,6 +614,20 @@ fn l5_the_leader_of_the_epoch_before_is_favoured_in_one_election_only() {
     }
 }
 
+/// One member is down, so the window cannot end by everyone's having entered.
+#[test]
+fn l5_nobody_waits_out_the_window_once_the_incumbent_has_stood() {
+    for (incumbent, must_wait) in [(2, false), (15, true)] {
+        let mut network = Network::unstarted(TestNetwork::new(16));
+        network.incumbent = Some(ValidatorIndex(incumbent));
+        (0..15).for_each(|index| network.start(index));
+        network.run(ms(300));
+        assert_eq!(network.have_all_rejoined(), !must_wait);
+        network.within(ms(1_000), Network::have_all_rejoined);
+        assert_eq!(network.failed_rounds(), 0);
+    }
+}
+
 /// One that lags or restarts at a handover may take another for that leader, or know of none.
 #[test]
 fn l5_validators_that_differ_on_the_leader_of_the_epoch_before_lose_one_election_at_most() {
