@@ -3,8 +3,8 @@
 use tidewater_protocol::Parameters;
 
 /// What a validator first takes each of its cores to carry: a third of what a recent one does. A
-/// high guess would queue work for many seconds, and a low one is corrected within two (D2).
-const FIRST_BYTES_PER_S_AND_CORE: f64 = 12_500_000.0;
+/// high guess would queue work for many seconds, and a low one slows the first recovery (D2).
+const FIRST_BYTES_PER_S_AND_CORE: f64 = 25_000_000.0;
 
 /// What follows from the operator's settings. Everything else follows from genesis.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +35,8 @@ pub struct Config {
 impl Config {
     /// The same for a validator that has this many cores, which may be less than one.
     pub fn for_cores(self, cores: f64) -> Self {
+        // Votes and the fixed costs of batches take half of a single core.
+        let cores = cores * cores.clamp(1.0, 2.0) / 2.0;
         Self { first_capacity_bytes_per_s: (cores * FIRST_BYTES_PER_S_AND_CORE) as u64, ..self }
     }
 

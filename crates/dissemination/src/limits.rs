@@ -127,7 +127,7 @@ impl Limits {
 
     /// The same, but many cores say nothing of the disk and the network.
     pub fn surely_bytes_per_s(&self) -> u64 {
-        self.first_bytes_per_s().min(Config::default().first_capacity_bytes_per_s)
+        self.first_bytes_per_s().min(Config::default().first_capacity_bytes_per_s / 2)
     }
 
     /// How long the capacity is measured at a time (D2).

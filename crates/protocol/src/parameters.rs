@@ -150,9 +150,15 @@ impl Parameters {
     /// The same limits, with intervals for validators that have `cores` each, which may be less
     /// than one. Cores beyond the first count for less, since the transfers will want them.
     pub fn for_machines(size: usize, cores: f64) -> Self {
-        Self::for_committee_of(size)
+        let mut suited = Self::for_committee_of(size)
             .with(AddedParameter::MaxSettings, USUAL_MAX_SETTINGS)
-            .slowed_by(Self::interval_factor(cores))
+            .slowed_by(Self::interval_factor(cores));
+        // A batch for every block costs a tenth of a core, and saves half a block interval. That is
+        // worth it where the intervals are long. See `journal/what-is-above-the-floor.md`.
+        if cores >= Self::USUAL_CORES && suited.block_interval() >= USUAL_BLOCK_INTERVAL / 2 {
+            suited.batch_interval_ms = suited.block_interval_ms;
+        }
+        suited
     }
 
     fn interval_factor(cores: f64) -> f64 {
