@@ -214,6 +214,16 @@ fn leaders_that_stretch_the_patience_keep_nobody_waiting_for_3_s_in_any_seed() {
     });
 }
 
+#[test]
+fn under_a_light_load_not_even_the_leader_sends_three_times_the_mean() {
+    let situation = Situation::named("hot-spot").unwrap();
+    let mut scenario = situation.scenario(31, 0);
+    (scenario.workload.rate_per_s, scenario.workload.seconds) = (1_000.0, 2.0);
+    expect_failure("ordering-25", "egress_max_over_mean", || {
+        passing(0..1, |_| situation.simulate(&scenario, None));
+    });
+}
+
 /// Each of these once broke P6 in some of these seeds.
 #[test]
 fn no_attack_on_elections_and_no_outage_makes_recovery_slow() {

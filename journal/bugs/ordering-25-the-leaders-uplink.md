@@ -1,0 +1,16 @@
+# ordering-25: under a light load the leader sends over three times the mean
+
+Open. `hot-spot` among 100 allows three times, and gives 4.7 in every seed. It held before [statements](../statements.md).
+
+**Cause.** Every block holds a quorum's statements, however few transfers it orders, and the leader sends it to everyone.
+At 15,000 transfers a second the mean validator sends 7 MB/s, and the busiest 36. Ordering is 13% of all bytes.
+
+| seed 20,000,000, for 2 s | blocks a second | busiest over mean | p50 / p99, ms |
+|---|--:|--:|--:|
+| as it is | 18 | 5.1 | 546 / 674 |
+| a block interval of 150 ms | 7 | 2.8 | 618 / 834 |
+
+So a leader that spaced its blocks by the payload would keep the limit, and every light load would wait 70 to 160 ms longer. We did not take that.
+Relays would spare its uplink, but add a hop that liars can block. We have not built them.
+
+**Test.** `under_a_light_load_not_even_the_leader_sends_three_times_the_mean`, and `hot-spot-100` in the simulator's campaign.
