@@ -33,6 +33,8 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [Slow hosts: snapshots, priorities and the leader](slow-hosts.md)
 - [Signers say how slow they are](slow-signers.md)
 - [The slowest members of a bare quorum](a-bare-quorum.md)
+- [The first seconds of a fault](the-first-seconds-of-a-fault.md)
+- [What is above the floor](what-is-above-the-floor.md)
 - [Should a vote stand for a share?](the-vote-as-the-share.md)
 - [What the fixes for the outside review cost together](cost-of-the-fixes.md)
 - [Version 3 on 100 hosts: four times slower, and then level](version-3-on-hosts.md)

@@ -14,6 +14,10 @@ We moved the fault to second 0. The burst is every author's cap for 0.32 s, of w
 The burst's second had a p99 of 1.8 s, and the longest wait was 2.2 s. About half a second of that comes before the block, so repair took up to about 1.7 s.
 That is an estimate, and may be low: clients leave a validator that is behind. The simulator also has no slow start, and a repair lane is usually idle.
 
+We then measured it. The simulator's `repair` row is the longest time from seeing a block to having synced its batches. With `--cores 8 --weight 50` and intervals of 160 and 80 ms,
+38 validators had to fetch. They took 0.64 to **1.15 s,** so the estimate was high, and B passes in the simulator.
+Slow start is still missing. One connection's 0.8 MB needs six round trips from a cold window, which is 1.2 s at 200 ms. That would use up the margin.
+
 ## The verdict: not built
 
 It passes narrowly at best, and does not clearly win.

@@ -19,6 +19,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [ordering-11: a leader could order only what an author complained of, and keep the lead](ordering-11-trickling-censor.md)
 - [batches-11: a leader that drags builds a backlog of full batches](batches-11-a-backlog-of-full-batches.md)
 - [ordering-24: beyond about 800 validators, a block can outgrow a message](ordering-24-a-block-of-a-thousand-bundles.md)
+- [ordering-25: under a light load the leader sends over three times the mean](ordering-25-the-leaders-uplink.md)
 - [ordering-12: `leaders-stretch-patience` misses its p99 of 3 s in a few seeds](ordering-12-stretched-patience.md)
 - [ordering-13: full blocks excused a censor, if a block could not hold one batch of every author](ordering-13-small-blocks-excuse-a-censor.md)
 - [ordering-14: with a great skew and a short life of batches, liars could frame an honest leader](ordering-14-short-lives-frame-leaders.md)
