@@ -24,6 +24,6 @@ We take that for this bug, but did not trace it. The test keeps its seed and lim
 **With [statements](../statements.md)** a dragging leader also gains the time until a batch is bundled. With 16 validators, 11 of 60 seeds miss the limit, where 3 did.
 
 **Among 100 it now passes its mark.** At a4ad8b87 three seeds had 4.6 to 5.0 s, where the mark excuses 4.4. In seed 20,000,005 four liars led in a row, and each winner lasted 2.1 s.
-A term orders one bundle of eight batches, and an author seals more than that in this time. So we think that a batch waits for two terms, as in [batches-11](batches-11-a-backlog-of-full-batches.md).
+We guessed at a backlog of bundles, but the load is far too light. Of the 19 transfers that took over 3 s, 18 were first sent to a liar, where a client waits before it tries elsewhere.
 
 **Bundling sooner does not help.** In seeds 0 to 59 with 16 validators, 13 miss at 48063309, and 14 with [signers' delays](../slow-signers.md). With a floor of 250 ms for being late, not 500, 17 did. So we kept the floor.

@@ -125,7 +125,7 @@ impl Limits {
         self.config.first_capacity_bytes_per_s.min(self.rate_bytes_per_s * self.size as u64 / 2)
     }
 
-    /// The same, but many cores say nothing of the disk and the network.
+    /// The same for at most two cores, since many say nothing of the disk and the network.
     pub fn surely_bytes_per_s(&self) -> u64 {
         self.first_bytes_per_s().min(Config::default().first_capacity_bytes_per_s / 2)
     }
