@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_protocol::{
-    BatchHeader, CAP_BYTES_PER_TRANSFER, Committee, Epoch, Parameters, Timestamp, Transfer,
+    BatchHeader, Bundle, CAP_BYTES_PER_TRANSFER, Committee, Epoch, Parameters, Timestamp, Transfer,
     ValidatorIndex,
 };
 
@@ -51,6 +51,7 @@ pub(crate) struct Limits {
     pub live_authors: usize,
     pub rate_bytes_per_s: u64,
     pub max_batch_bytes: u64,
+    pub bundle_batches: usize,
     pub window_bytes: u64,
     pub window_batches: u64,
     pub batch_lifetime: Duration,
@@ -80,6 +81,7 @@ impl Limits {
             live_authors: committee.size(),
             rate_bytes_per_s: parameters.author_rate_bytes_per_s,
             max_batch_bytes: parameters.max_batch_bytes.into(),
+            bundle_batches: Bundle::max_batches(committee),
             window_bytes: parameters.author_window_bytes,
             window_batches: parameters.author_window_batches.into(),
             batch_lifetime: parameters.max_batch_lifetime(),

@@ -38,6 +38,16 @@ impl Bundle {
     /// The most batches in a bundle. One bundle of every author then fits a block of 80 kB.
     pub const MAX_BATCHES: usize = 8;
 
+    /// The most in a bundle of this committee. From version 5 a very large one has fewer, so that a
+    /// bundle of every author still fits one message (L4).
+    pub fn max_batches(committee: &Committee) -> usize {
+        const IN_ONE_MESSAGE: usize = 5_000;
+        if committee.configuration().version < 5 {
+            return Self::MAX_BATCHES;
+        }
+        (IN_ONE_MESSAGE / committee.size()).min(Self::MAX_BATCHES)
+    }
+
     /// The bundle's name.
     pub fn digest(&self) -> BundleDigest {
         BundleDigest(Digest::of("bundle", self).0)
@@ -58,7 +68,7 @@ impl Bundle {
         if self.epoch != committee.epoch() {
             return Err(BatchError::OtherEpoch);
         }
-        if !(1..=Self::MAX_BATCHES).contains(&self.batches.len()) {
+        if !(1..=Self::max_batches(committee)).contains(&self.batches.len()) {
             return Err(BatchError::Size);
         }
         self.batches.iter().enumerate().try_for_each(|(index, header)| {

@@ -101,7 +101,7 @@ impl OwnBatches {
         });
         let mut needy: Vec<_> = needy.collect();
         needy.sort_by_key(|it| it.header.not_before);
-        needy.truncate(Bundle::MAX_BATCHES);
+        needy.truncate(step.limits.bundle_batches);
         needy
     }
 

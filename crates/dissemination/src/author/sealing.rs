@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{
-    Batch, Bundle, Committee, Now, Timestamp, Uptime, ValidatorIndex, Verified,
-};
+use tidewater_protocol::{Batch, Committee, Now, Timestamp, Uptime, ValidatorIndex, Verified};
 
 use super::{Author, Source};
 use crate::action::Step;
@@ -47,7 +45,7 @@ impl Author {
     /// bundles alone can carry them (D9). A very short interval would need a long backlog for that,
     /// so what is added grows too, up to one batch's part of the time between bundles.
     fn interval(&self, limits: &Limits) -> Duration {
-        let (usual, per_bundle) = (limits.batch_interval, Bundle::MAX_BATCHES as u32);
+        let (usual, per_bundle) = (limits.batch_interval, limits.bundle_batches as u32);
         let beyond = self.batches.unordered_count().saturating_sub(per_bundle);
         let each = (usual * beyond).min(limits.late_after() / per_bundle).max(usual);
         (usual + each * beyond).max(limits.spacing_for_quota())

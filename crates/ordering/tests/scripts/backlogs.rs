@@ -148,12 +148,16 @@ fn l4_the_others_bundles_are_no_excuse_for_passing_over_one_authors() {
 #[test]
 fn l4_a_bundle_of_every_author_fits_one_message_among_a_thousand() {
     use tidewater_protocol::{Bundle, Lane, Statements, codec};
-    tidewater_testkit::expect_failure("ordering-24", "a block of", || {
-        let mut network = Network::unstarted(tidewater_testkit::TestNetwork::new(1_000));
+    for size in [625, 1_000] {
+        let mut network = Network::unstarted(tidewater_testkit::TestNetwork::new(size));
+        let committee = network.keys.committee.clone();
         let mut certificate = network.certificate(0).into_inner();
-        certificate.statement.batches = vec![network.header(0); Bundle::MAX_BATCHES];
-        let bytes = 1_000 * codec::encoded_size(&certificate)
-            + Statements::max_bytes(&network.keys.committee);
+        let bundle = &mut certificate.statement;
+        bundle.batches = (0..=Bundle::max_batches(&committee)).map(|_| network.header(0)).collect();
+        assert!(bundle.check_limits(&committee).is_err());
+        bundle.batches.pop();
+        assert_eq!(bundle.check_limits(&committee), Ok(()));
+        let bytes = size * codec::encoded_size(&certificate) + Statements::max_bytes(&committee);
         assert!(bytes < Lane::Control.max_message_bytes(), "a block of {bytes} bytes");
-    });
+    }
 }
