@@ -44,6 +44,7 @@ A longer tenure would hide the change of leader, which lifts one second in 30 to
 
 An epoch's first election waited out its window, although no candidate can beat the incumbent's. It now ends when that one has come.
 Among 31 simulated hosts the worst second's p99 fell from 1.86 to 1.61 s. A lying incumbent could split that vote before, and gains nothing more.
+The new timing exposed an old race. An incumbent that entered the epoch first got too few pongs, woke a round late, and lost the lead. After a handover, a validator in its handshake now pings back.
 Real hosts had 3.1 s. They must also open every connection and its congestion window anew, so they will probably still **miss the target of 2 s.**
 
 The 13 s at a p99 of 0.95 s were not the validators'. Brazil's stages added up to under 700 ms, and its clients' median was 743, so they were sending elsewhere.

@@ -26,4 +26,7 @@ We take that for this bug, but did not trace it. The test keeps its seed and lim
 **Among 100 it now passes its mark.** At a4ad8b87 three seeds had 4.6 to 5.0 s, where the mark excuses 4.4. In seed 20,000,005 four liars led in a row, and each winner lasted 2.1 s.
 We guessed at a backlog of bundles, but the load is far too light. Of the 19 transfers that took over 3 s, 18 were first sent to a liar, where a client waits before it tries elsewhere.
 
+**`leaders_that_stretch_the_patience_drag_only_for_a_while` holds by the luck of its seed.** A few more pings at the network's first start took it past its cap of 3 s.
+Those pings are needed only after a handover, and are now sent only then. That mends nothing here.
+
 **Bundling sooner does not help.** In seeds 0 to 59 with 16 validators, 13 miss at 48063309, and 14 with [signers' delays](../slow-signers.md). With a floor of 250 ms for being late, not 500, 17 did. So we kept the floor.

@@ -177,6 +177,10 @@ impl Peers {
         out.send(Recipients::One(peer), Message::Ping(now.ledger));
     }
 
+    pub fn has_greeted(&self, peer: ValidatorIndex) -> bool {
+        self.greetings.contains_key(&peer)
+    }
+
     pub fn on_ping(&mut self, peer: ValidatorIndex, sent_at: Timestamp, now: Timestamp) {
         let heard = &mut self.heard[peer.as_usize()];
         let newest = now.0.wrapping_sub(sent_at.0).cast_signed();
