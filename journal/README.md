@@ -98,6 +98,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [Liars within the caps, on validators with a third of a core](rations.md), a design that we removed
 - [What each transfer costs after its signature](cost-of-a-transfer.md)
 - [Where a transfer's nine microseconds go](nine-microseconds.md)
+- [What is left of a transfer's four microseconds](four-microseconds.md)
 - [A leaner transfer: parsed once, hashed side by side, in reused memory](a-leaner-transfer.md)
 
 ## Ledger, disk and memory

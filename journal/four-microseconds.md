@@ -1,0 +1,49 @@
+# What is left of a transfer's four microseconds
+
+## The problem
+
+[On 100 hosts](ceiling-on-hosts.md) a validator took 0.5 cores and 4.1 µs for each transfer. The roofline is 1.45, and 0.9 cores at 150,000 a second needs 1.7 less. **We missed that.**
+The slope between the runs at 150,000 and 300,000 gives each thread's part:
+
+| µs | threads | mostly |
+|--:|---|---|
+| 1.28 | workers | signatures 1.0, ids 0.2 |
+| 0.78 | the batches' lane | the kernel; BLAKE3, AES and copies at 0.1 each |
+| 0.76 | executor, results | misses in the cache and in the branch predictor |
+| 0.71 | chunker, cutter, archive, signposts, keeper | hashes |
+| 0.31 | log | instructions, a copy and a checksum |
+| 0.27 | API, core, receipts | its own clients |
+
+We had blamed the three writes of each byte. They are direct and from huge pages, and the archive's, for one, takes 0.06 µs. So we made no links or reflinks, which would [share bad sectors](passes-over-a-byte.md).
+
+## What each change gains by itself
+
+In ns a transfer, by `perf`'s samples of the functions concerned, in the examples `backlog` and `costs`. Builds kept every core busy, so allow a fifth either way. Single figures are single runs.
+
+| change | before | after |
+|---|---|---|
+| A new chunk is read back against sums that its writer took, in place of a second BLAKE3 and an XXH3 | 253, 273 | 180, 180 |
+| Lines are encoded by the executor, and never leave its cache; a row's standing is three words, so no load waits for smaller stores. We did not time these apart | 167 | 113 |
+| The index of ids compares a cache line of slots without branches | 125 | 62 |
+| A weak key is told by its first word (all checks of fields) | 32, 31, 30 | 16, 13, 18 |
+| The batch verifier picks its notes out after each 16 additions (a signature among 400; both builds at once on one core) | 1,940, 1,740, 1,850 | 1,850, 1,680, 1,660 |
+| Each instruction is written once | 59 | 43 |
+| A shorter chain of additions in SHA-256: within the noise | 138, 131, 136 | 146, 121, 144 |
+| A guessed row is compared without building its key: within the noise | 113 | 109 |
+
+**The sums** are GMAC under a key that never leaves the process. XXH3 is no faster, and the log is trimmed on this read's word, so it must hold against chosen bytes too.
+Each sum is taken before the page's hash, so no byte can change unseen between the two. The pages of the hash tree are still hashed, and so is every page before a chunk is deleted.
+
+**Fresh pages.** Even under a steady load, the batches' lane faulted on a quarter of the pages that it filled. With the allocator's delay at 30 s, that halved, for 150 MB more. Now the links keep 32 MiB of frames themselves.
+On one overloaded host the log spent 0.03 cores clearing huge pages. We infer that its late groups outgrew the spare buffers, so a group now goes through one of 4 MiB. We did not measure that.
+
+## What lost
+
+| tried | before | after |
+|---|---|---|
+| LEB128 without branches (f311e94a), ns | 38 | 55 |
+| Reading a backlog past the page cache (6b85b33a): CPU to prepare and chunk, ns | 1,924, 1,730 | 1,596, 1,715 |
+| the same, thousands a second. Nothing reads ahead, and a late chunker goes to the disk again | 574, 493 | 349, 367 |
+| A load sorts 262,144 keys at a time, not 32,768: ns to index each of 100 million accounts | 33, 31, 46 | 35, 31, 38 |
+
+We expected the verifier's branches to be half of its main loop. They were a tenth. That loop is 1,020 instructions for eight additions, and it keeps the vector units busy.
