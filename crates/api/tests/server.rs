@@ -81,6 +81,7 @@ struct Notes {
     hanging_reads: OnceLock<AtomicUsize>,
     /// Otherwise every follower of the log is far behind.
     is_followed_closely: AtomicBool,
+    numbers_records: AtomicBool,
 }
 
 impl Notes {
@@ -169,9 +170,16 @@ impl Backend for Notes {
     ) -> Result<tidewater_rpc::HoldAnswer, Unavailable> {
         unreachable!()
     }
-    async fn log(&self, caller: &Caller, _: LogQuery) -> Result<Vec<LogRecord>, Unavailable> {
+    async fn log(&self, caller: &Caller, query: LogQuery) -> Result<Vec<LogRecord>, Unavailable> {
         self.hang_if_told().await;
         let page = self.page.get().ok_or(Unavailable::Behind)?.clone();
+        if self.numbers_records.load(Relaxed) {
+            // A page ends early now and then.
+            let positions =
+                (query.from.0..(query.from.0 + 1).next_multiple_of(30_000)).map(Position);
+            let record = move |position| LogRecord { position, ..page[0].clone() };
+            return caller.read(move || positions.take(query.limit).map(record).collect()).await;
+        }
         match self.reads_on_threads.load(Relaxed) {
             true => caller.read(move || page.to_vec()).await,
             false => Ok(page.to_vec()),
@@ -453,6 +461,22 @@ async fn a_stream_that_is_not_read_keeps_no_turn_to_submit() {
     let token = "authorization: Bearer secret\r\n";
     let payment = call_with(&mut socket, "POST /v1/transfers", token, &body);
     assert_eq!(tokio::time::timeout(HANG, payment).await, Ok(200));
+}
+
+#[tokio::test]
+async fn pages_that_are_read_ahead_neither_skip_nor_repeat_a_record() {
+    let clients = vec![Credential::new("bank", "secret", Limits::LOCAL)];
+    let (address, notes, _) = serve(ApiConfig { clients, ..config() }).await;
+    notes.page.get_or_init(|| [record()].into());
+    notes.numbers_records.store(true, Relaxed);
+    let channel = tonic::transport::Endpoint::from_shared(format!("http://{address}")).unwrap();
+    let mut client = TidewaterClient::new(channel.connect_lazy());
+    let pages = client.follow_log(from_the_bank(FollowLogRequest::default())).await;
+    let (mut pages, mut expected) = (pages.unwrap().into_inner(), 0..);
+    while expected.start < 100_000 {
+        let records = pages.message().await.unwrap().unwrap().records;
+        assert!(records.iter().all(|it| Some(it.position) == expected.next()));
+    }
 }
 
 #[tokio::test]

@@ -1,13 +1,13 @@
 //! The calls themselves, the same for both transports: each is metered and
 //! bounded here, then put to the backend.
 
-use std::sync::Arc;
-use std::time::Duration;
+mod following;
 
-use futures_util::{Stream, stream};
+use std::sync::Arc;
+
 use tidewater_protocol::{
     Batch, BatchDigest, CertifiedHandover, Currency, Digest, Epoch, EpochShare, Genesis,
-    Governance, Height, LatestGovernance, Position, Timestamp, TransferId, Uptime, codec,
+    Governance, Height, LatestGovernance, Timestamp, TransferId, Uptime, codec,
 };
 use tidewater_rpc::{
     BalanceAnswer, BalanceQuery, BlockPage, HoldAnswer, HoldQuery, LogQuery, LogRecord, Lookup,
@@ -33,10 +33,6 @@ const FULL_HANDOVER_PAGE_BYTES: usize = 256 << 10;
 const LOG_RECORDS_PER_READ: usize = 16;
 /// About what a full page of blocks or of batches costs.
 const RAW_PAGE_READS: usize = 128;
-/// An entry is in the log a moment before its proof is ready.
-const PROOF_WAIT: Duration = Duration::from_millis(20);
-/// A stream that has had nothing to give for this long ends, unless the log has nothing more.
-const STREAM_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The API as one call sees it.
 #[derive(Clone)]
@@ -86,13 +82,16 @@ impl Service {
         records: Vec<LogRecord>,
         work: impl FnOnce(Vec<LogRecord>) -> T + Send + 'static,
     ) -> Result<T, CallError> {
+        let _records = self.hold_records(&records)?;
+        self.write(move || work(records)).await
+    }
+
+    fn hold_records(&self, records: &[LogRecord]) -> Result<Holding, CallError> {
         let size_of = |it: &LogRecord| {
             let anchor = it.receipt.as_ref().and_then(|it| it.results.anchor.as_deref());
             RECORD_BYTES + it.transfer.bytes().len() + anchor.map_or(0, codec::encoded_size)
         };
-        let size_bytes = records.iter().map(size_of).sum();
-        let _records = self.call.hold(size_bytes)?;
-        self.write(move || work(records)).await
+        self.call.hold(records.iter().map(size_of).sum())
     }
 
     /// The time on the validator's own clock.
@@ -266,56 +265,6 @@ impl Service {
         .await;
         self.call.settle_reads(full_price, page.as_ref().map_or(0, price));
         page
-    }
-
-    /// The log from `from` on. A page is read only when the client has taken
-    /// the last, so a slow reader costs one page and slows nobody.
-    pub async fn follow(
-        self,
-        from: Position,
-        proofs: bool,
-    ) -> Result<impl Stream<Item = Result<Vec<LogRecord>, CallError>> + Send, CallError> {
-        self.permit(Subject::Log).await?;
-        Ok(stream::try_unfold((self, from), move |(service, from)| async move {
-            let page = service.next_page(from, proofs).await?;
-            let next = from + page.len() as u64;
-            Ok(Some((page, (service, next))))
-        }))
-    }
-
-    /// A client must be able to tell a validator that cannot follow from an idle network.
-    async fn next_page(&self, from: Position, proofs: bool) -> Result<Vec<LogRecord>, CallError> {
-        let mut page = std::pin::pin!(self.wait_for_page(from, proofs));
-        let mut was_at_end = true;
-        loop {
-            if let Ok(page) = tokio::time::timeout(STREAM_PATIENCE, &mut page).await {
-                return page;
-            }
-            // An entry that has only just come gets its time too.
-            let status = self.backend.status();
-            if !status.caught_up || !was_at_end {
-                return Err(Unavailable::Behind.into());
-            }
-            was_at_end = status.log_length <= from;
-        }
-    }
-
-    async fn wait_for_page(
-        &self,
-        from: Position,
-        proofs: bool,
-    ) -> Result<Vec<LogRecord>, CallError> {
-        loop {
-            // A page is paid in advance, so it asks for no more than there is.
-            let end = self.backend.wait_for_position(from).await;
-            let limit = end.0.saturating_sub(from.0) as usize;
-            let wait = match self.log(LogQuery { from, limit, proofs }).await {
-                Ok(page) if page.is_empty() => PROOF_WAIT,
-                Ok(page) => return Ok(page),
-                Err(error) => error.retry_after().ok_or(error)?,
-            };
-            tokio::time::sleep(wait).await;
-        }
     }
 }
 
