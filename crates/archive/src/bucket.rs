@@ -1,11 +1,12 @@
 //! A bucket of anything that speaks S3.
 
-use std::io;
+use std::io::{self, ErrorKind::NotFound};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredential, Checksum};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::multipart::MultipartStore;
@@ -64,6 +65,25 @@ impl Bucket {
         (self.client.clone(), Path::from(format!("{}/{name}", self.prefix)))
     }
 
+    fn request(
+        &self,
+        name: &str,
+        range: Range<u64>,
+    ) -> impl Future<Output = io::Result<Bytes>> + use<> {
+        let (client, path) = self.locate(name);
+        async move {
+            match client.get_range(&path, range.clone()).await {
+                Ok(bytes) => Ok(bytes),
+                Err(error @ object_store::Error::NotFound { .. }) => Err(error.into()),
+                // Stores refuse a range that has no byte of the object, each in its own words.
+                Err(error) => match client.head(&path).await {
+                    Ok(object) if object.size.min(range.end) <= range.start => Ok(Bytes::new()),
+                    _ => Err(error.into()),
+                },
+            }
+        }
+    }
+
     fn put_parts(
         &self,
         name: &str,
@@ -104,18 +124,23 @@ impl Objects for Bucket {
     }
 
     fn get(&self, name: &str, range: Range<u64>, caching: Caching) -> io::Result<Bytes> {
-        let (client, path) = self.locate(name);
-        self.caller.read(range.end.saturating_sub(range.start), caching, async move {
-            match client.get_range(&path, range.clone()).await {
-                Ok(bytes) => Ok(bytes),
-                Err(error @ object_store::Error::NotFound { .. }) => Err(error.into()),
-                // Stores refuse a range that has no byte of the object, each in its own words.
-                Err(error) => match client.head(&path).await {
-                    Ok(object) if object.size.min(range.end) <= range.start => Ok(Bytes::new()),
-                    _ => Err(error.into()),
-                },
-            }
-        })
+        self.caller.read(range.end.saturating_sub(range.start), caching, self.request(name, range))
+    }
+
+    fn get_all(&self, parts: &[(String, Range<u64>)]) -> Vec<io::Result<Bytes>> {
+        let size_bytes = parts.iter().map(|(_, it)| it.end.saturating_sub(it.start)).sum();
+        let all = join_all(parts.iter().map(|(name, range)| self.request(name, range.clone())));
+        let is_outage = |it: &io::Result<_>| it.as_ref().is_err_and(|it| it.kind() != NotFound);
+        let answers = self.caller.read(size_bytes, Caching::Allowed, async move {
+            all.await
+                .into_iter()
+                .map(|it| if is_outage(&it) { it.map(Ok) } else { Ok(it) })
+                .collect()
+        });
+        let repeat = |error: io::Error| {
+            parts.iter().map(|_| Err(io::Error::new(error.kind(), error.to_string()))).collect()
+        };
+        answers.unwrap_or_else(repeat)
     }
 
     fn list(&self, folder: &str, after: &str) -> io::Result<Vec<Listed>> {

@@ -4,7 +4,6 @@ use std::io;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_storage::disk::Caching;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -64,12 +63,12 @@ impl Caller {
     }
 
     /// A client or a peer waits for a read that may be cached. Only checks bypass the cache.
-    pub fn read(
+    pub fn read<T: Send + 'static>(
         &self,
         size_bytes: u64,
         caching: Caching,
-        read: impl Future<Output = io::Result<Bytes>> + Send + 'static,
-    ) -> io::Result<Bytes> {
+        read: impl Future<Output = io::Result<T>> + Send + 'static,
+    ) -> io::Result<T> {
         if caching == Caching::Bypassed {
             return self.call(patience_for(size_bytes), read);
         }

@@ -10,14 +10,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lru::LruCache;
 use parking_lot::Mutex;
-use tidewater_protocol::{CutNumber, Duty, PieceSet};
+use tidewater_protocol::{Cut, CutNumber, Duty, PieceSet};
 use tidewater_storage::disk::Caching;
 use tidewater_storage::{Error, Store};
 
 use crate::pieces::{Gatherer, Reach, Slice, SliceRequest};
 use crate::read_ahead::ReadAhead;
 use crate::{
-    Archive, Chunk, Description, Excerpt, FileId, FileKind, Pages, Peers, Shelf, Table, at_once,
+    Archive, Chunk, Description, Excerpt, FileId, FileKind, Movements, Pages, Peers, Shelf, Table,
+    at_once,
 };
 
 /// Each remembers up to 512 kB of its hashes and indexes.
@@ -87,6 +88,8 @@ pub struct History {
     /// By file, place, and whether it reads ahead.
     open: Mutex<LruCache<(FileId, Place, bool), Arc<Chunk>>>,
     ahead: Arc<ReadAhead>,
+    /// Of the newest cuts, until their signposts are made.
+    movements: Mutex<[Option<(FileId, Movements)>; 2]>,
     failures: Mutex<BTreeSet<(FileId, Place)>>,
     /// The files of a checkpoint that is on its way to the archive.
     pub(crate) archiving: Mutex<Vec<FileId>>,
@@ -96,8 +99,20 @@ impl History {
     /// Opens the history on `shelf`. The archive is not asked for anything yet.
     pub fn open(shelf: Shelf, archive: Option<Arc<dyn Remote>>) -> Self {
         let (table, open) = (Table::open(shelf.clone()), LruCache::sparse(OPEN_CHUNKS).into());
-        let (peers, gatherer, coded, ahead, failures, archiving) = Default::default();
-        Self { shelf, table, archive, peers, gatherer, coded, open, ahead, failures, archiving }
+        let (peers, gatherer, coded, ahead, movements, failures, archiving) = Default::default();
+        Self {
+            shelf,
+            table,
+            archive,
+            peers,
+            gatherer,
+            coded,
+            open,
+            ahead,
+            movements,
+            failures,
+            archiving,
+        }
     }
 
     /// The same in a store's folder. A cut may go as far into the disk's reserve as commits, because
@@ -171,6 +186,12 @@ impl History {
     pub fn pages(&self, id: FileId, place: Place, caching: Caching) -> Option<Pages> {
         Some(match place {
             Place::Shelf => self.shelf.pages(id, caching),
+            Place::Archive
+                if caching == Caching::Allowed
+                    && let Some(archive) = self.archive()?.as_archive() =>
+            {
+                archive.pages_for_clients(id)
+            }
             Place::Archive => {
                 let archive = self.archive.clone()?;
                 Pages::new(id, move |range| archive.read(id, range, caching))
@@ -252,6 +273,25 @@ impl History {
             self.open.lock().put(key, chunk.clone());
         }
         Ok(chunk)
+    }
+
+    /// A chunk that is to be read whole. A failure is not noted for repair, whose own reviews find it.
+    pub(crate) fn in_order(&self, id: FileId) -> Result<Arc<Chunk>, Error> {
+        let open = |place| self.chunk((id, place, place != Place::Shelf), Caching::Bypassed);
+        match open(Place::Shelf).or_else(|_| open(Place::Archive)) {
+            Err(_) if self.is_coded(id) => open(Place::Pieces),
+            own => own,
+        }
+    }
+
+    /// Spares the maker of signposts a read of this cut's chunk.
+    pub fn keep_movements(&self, cut: &Cut, movements: Movements) {
+        self.movements.lock()[cut.number.0 as usize % 2] = Some((FileId::chunk(cut), movements));
+    }
+
+    pub(crate) fn take_movements(&self, cut: &Cut) -> Option<Movements> {
+        let kept = &mut self.movements.lock()[cut.number.0 as usize % 2];
+        kept.take_if(|it| it.0 == FileId::chunk(cut)).map(|it| it.1)
     }
 
     /// All that a file of state holds, from the shelf or else from the archive.

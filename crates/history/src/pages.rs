@@ -31,7 +31,7 @@ pub(crate) const HASHED_TOGETHER_BYTES: usize = page_hashes::LANES * PAGE;
 /// What an open file remembers: 512 kB.
 const CACHED_PAGES: NonZeroUsize = NonZeroUsize::new(128).unwrap();
 /// A longer read is of payload, and would only push hashes and indexes out.
-const MOST_PAGES_TO_CACHE: u64 = 8;
+const MOST_PAGES_TO_CACHE: u64 = 3;
 /// A whole file is read in steps of this size, which keep a distant store busy.
 const STEP_BYTES: u64 = 4 << 20;
 
@@ -230,7 +230,7 @@ pub struct Pages {
     is_held: bool,
     id: FileId,
     pub(crate) source: Box<dyn Source>,
-    checked: Mutex<LruCache<u64, Box<[u8]>>>,
+    checked: Mutex<LruCache<u64, Bytes>>,
 }
 
 impl Pages {
@@ -280,7 +280,7 @@ impl Pages {
     fn read_span(&self, span: Span) -> Result<Bytes, Error> {
         let is_small = span.end - span.first <= MOST_PAGES_TO_CACHE;
         if is_small && let Some(bytes) = self.recall(span) {
-            return Ok(bytes.into());
+            return Ok(bytes);
         }
         let start = span.first * PAGE_BYTES;
         self.source.expect(start..span.end * PAGE_BYTES);
@@ -300,18 +300,19 @@ impl Pages {
         if is_small {
             let mut checked = self.checked.lock();
             for (number, page) in (span.first..).zip(bytes.chunks(PAGE)) {
-                checked.put(number, page.into());
+                checked.put(number, Bytes::copy_from_slice(page));
             }
         }
         Ok(bytes)
     }
 
-    fn recall(&self, span: Span) -> Option<Vec<u8>> {
-        let (mut checked, mut bytes) = (self.checked.lock(), Vec::new());
-        for number in span.first..span.end {
-            bytes.extend_from_slice(checked.get(&number)?);
+    fn recall(&self, span: Span) -> Option<Bytes> {
+        let mut checked = self.checked.lock();
+        let mut pages = (span.first..span.end).map(|number| checked.get(&number).cloned());
+        if span.end - span.first == 1 {
+            return pages.next()?;
         }
-        Some(bytes)
+        Some(pages.collect::<Option<Vec<_>>>()?.concat().into())
     }
 
     /// The whole file in order, a few megabytes at a time. Each part is whole pages.

@@ -5,6 +5,7 @@
 use std::io;
 use std::num::NonZeroUsize;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use lru::LruCache;
@@ -19,7 +20,10 @@ const STRETCH_BYTES: u64 = 2 << 20;
 const STRETCHES: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 
 /// What it holds has not been checked.
-pub(crate) struct ReadAhead(Mutex<LruCache<(FileId, u64), Bytes>>);
+pub(crate) struct ReadAhead(Mutex<LruCache<(FileId, u64), Stretch>>);
+
+/// It is locked while it is fetched, and empty until then.
+type Stretch = Arc<Mutex<Bytes>>;
 
 impl Default for ReadAhead {
     fn default() -> Self {
@@ -37,13 +41,15 @@ impl ReadAhead {
     ) -> io::Result<Vec<u8>> {
         let (first, mut bytes) = (range.start / STRETCH_BYTES * STRETCH_BYTES, Vec::new());
         for start in (first..range.end).step_by(STRETCH_BYTES as usize) {
-            let held = self.0.lock().get(&(id, start)).cloned();
+            let held = self.0.lock().get_or_insert((id, start), Stretch::default).clone();
             let whole = start..id.size_bytes.min(start + STRETCH_BYTES);
-            let stretch = held.map_or_else(|| archive.read(id, whole, caching), Ok)?;
+            let mut stretch = held.lock();
+            if stretch.is_empty() {
+                *stretch = archive.read(id, whole, caching)?;
+            }
             let [from, to] = [range.start, range.end]
                 .map(|it| stretch.len().min(it.saturating_sub(start) as usize));
             bytes.extend_from_slice(&stretch[from..to]);
-            self.0.lock().put((id, start), stretch);
         }
         Ok(bytes)
     }

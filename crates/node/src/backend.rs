@@ -234,18 +234,18 @@ impl Backend for NodeBackend {
             return Ok(StatementPage { records: Vec::new(), next_cursor: None });
         }
         let read = |limit| {
-            self.read(caller, move |reader, _| {
+            self.read(caller, move |reader, Pen(_, parts)| {
+                let goes_on =
+                    parts.archiving.signposts.guide((wallet, currency), limit, page_timer());
                 if_signed(match proofs {
                     true if debits => (reader.debits((wallet, currency), cursor, limit))
                         .map(|page| (proven(page.entries), page.next)),
                     false if debits => (reader.unproven_debits((wallet, currency), cursor, limit))
                         .map(|page| (unproven(page.entries), page.next)),
-                    true => {
-                        (reader.statement_while((wallet, currency), cursor, limit, page_timer()))
-                            .map(|page| (proven(page.entries), page.next))
-                    }
+                    true => (reader.statement_while((wallet, currency), cursor, limit, goes_on))
+                        .map(|page| (proven(page.entries), page.next)),
                     false => {
-                        (reader.unproven_statement((wallet, currency), cursor, limit, page_timer()))
+                        (reader.unproven_statement((wallet, currency), cursor, limit, goes_on))
                             .map(|page| (unproven(page.entries), page.next))
                     }
                 })

@@ -38,7 +38,10 @@ pub async fn read_old(layout: &Layout, kind: &str, most: u64) -> Result<(u64, f6
         let p99 = waits.get(waits.len() * 99 / 100).context("there was no load")?;
         return Ok((waits.len() as u64, p99.as_secs_f64()));
     }
-    let client = network::current_inspector(layout).await?;
+    let mut config = network::directly(layout);
+    config.endpoints[0].token = Some("old-reads".into());
+    let client = network::client(layout, config)?;
+    client.refresh().await?;
     let validator = network::validator(layout, &client, 0).context("it is no member")?;
     let (path, length) =
         (layout.folder.join("questions.json"), validator.status().await?.log_length);

@@ -43,6 +43,8 @@ pub struct ObjectRequests {
     pub gets: usize,
     /// Those that a cache may answer.
     pub cached_gets: usize,
+    /// The reads that shared the round trip of another.
+    pub joined_gets: usize,
     /// Pages listed.
     pub lists: usize,
 }
@@ -168,6 +170,11 @@ impl Objects for MemoryObjects {
 
     fn get(&self, name: &str, range: Range<u64>, caching: Caching) -> io::Result<Bytes> {
         self.read(self.is_mounted(), name, range, caching).map(Bytes::from)
+    }
+
+    fn get_all(&self, parts: &[(String, Range<u64>)]) -> Vec<io::Result<Bytes>> {
+        self.requests.lock().joined_gets += parts.len().saturating_sub(1);
+        parts.iter().map(|(name, range)| self.get(name, range.clone(), Caching::Allowed)).collect()
     }
 
     fn list(&self, folder: &str, after: &str) -> io::Result<Vec<Listed>> {

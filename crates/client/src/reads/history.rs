@@ -193,24 +193,32 @@ async fn history_from<T>(
 
     let latest = BalanceQuery::latest(closing.wallet, closing.currency);
     let at = |height, next| BalanceQuery { height, next, signed: true, debits, ..latest };
-    if earlier.is_some() {
-        reading.closing = Some(confirm_balance(roster, at(earlier, next)).await?.into_inner());
-    }
-    let closing = reading.closing.as_ref().map_or(closing, |it| it.statement);
-    let opening = match (start, older) {
-        (Start::After(checkpoint), _) => checkpoint,
-        (Start::Since(_), None) => Checkpoint::default(),
-        (Start::Since(since), height) => {
-            let query = at(height, oldest.map(|(position, _)| position).or(next));
-            let opening = if debits {
-                confirm_count(roster, query).await?
-            } else {
-                reading.opening.insert(confirm_balance(roster, query).await?.into_inner()).statement
-            };
-            expect(opening.timestamp < since, "the opening balance is too new")?;
-            opening.into()
+    let confirming_closing = async {
+        if earlier.is_some() {
+            reading.closing = Some(confirm_balance(roster, at(earlier, next)).await?.into_inner());
         }
+        Ok::<_, ReadError>(reading.closing.as_ref().map_or(closing, |it| it.statement))
     };
+    let confirming_opening = async {
+        Ok(match (start, older) {
+            (Start::After(checkpoint), _) => checkpoint,
+            (Start::Since(_), None) => Checkpoint::default(),
+            (Start::Since(since), height) => {
+                let query = at(height, oldest.map(|(position, _)| position).or(next));
+                let opening = if debits {
+                    confirm_count(roster, query).await?
+                } else {
+                    reading
+                        .opening
+                        .insert(confirm_balance(roster, query).await?.into_inner())
+                        .statement
+                };
+                expect(opening.timestamp < since, "the opening balance is too new")?;
+                opening.into()
+            }
+        })
+    };
+    let (closing, opening) = tokio::try_join!(confirming_closing, confirming_opening)?;
     let are_after = oldest.is_none_or(|(_, height)| height > opening.height);
     let are_all = closing.count.checked_sub(opening.count) == Some(count);
     expect(are_after && are_all, "a transfer was left out")?;
@@ -231,7 +239,7 @@ async fn walk(
         Start::Since(_) => closing.count,
         Start::After(checkpoint) => closing.count.saturating_sub(checkpoint.count),
     };
-    let limit = due.saturating_add(SPARE_RECORDS).min(PAGE_RECORDS as u64) as usize;
+    let limit = (due.min(PAGE_RECORDS as u64) + SPARE_RECORDS) as usize;
     let newest = StatementQuery::newest(closing.wallet, closing.currency, limit);
     let mut query = StatementQuery { proofs: true, near: earlier, debits, ..newest };
     loop {

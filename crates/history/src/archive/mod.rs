@@ -10,6 +10,7 @@ mod ending;
 mod items;
 mod pieces;
 mod pool;
+mod prefetch;
 mod signpost_list;
 mod signposts;
 
@@ -51,6 +52,7 @@ pub struct Archive {
     /// Chunks that a reader could not read here.
     doubts: Mutex<BTreeSet<FileId>>,
     stored_count: AtomicU64,
+    prefetched: Arc<prefetch::Prefetched>,
     /// Only an auditor's has one.
     pool: Option<Arc<Pool>>,
 }
@@ -69,7 +71,8 @@ impl Archive {
 
     fn under(objects: Arc<dyn Objects>, prefix: String, secret: [u8; 32]) -> Self {
         let (doubts, stored_count, pool) = Default::default();
-        Self { objects, prefix, secret, doubts, stored_count, pool }
+        let prefetched = prefetch::Prefetched::new(objects.clone());
+        Self { objects, prefix, secret, doubts, prefetched, stored_count, pool }
     }
 
     fn on(&self, objects: Arc<dyn Objects>) -> Self {
@@ -257,6 +260,7 @@ impl Remote for Archive {
     }
 
     fn doubt(&self, id: FileId) {
+        self.prefetched.forget(&self.locate(&file_name(id)));
         let mut doubts = self.doubts.lock();
         if doubts.len() < MAX_DOUBTS {
             doubts.insert(id);

@@ -5,6 +5,7 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use tidewater_protocol::codec;
 use tidewater_storage::Error;
 
@@ -23,10 +24,14 @@ pub(super) fn read_rows<R: Row>(
     offset: u64,
     rows: Range<u64>,
 ) -> Result<Vec<R>, Error> {
-    let at = |row: u64| offset.saturating_add(row.saturating_mul(R::SIZE_BYTES));
-    let bytes = pages.read(at(rows.start)..at(rows.end))?;
+    let bytes = read_bytes::<R>(pages, offset, rows)?;
     let rows = bytes.chunks(R::SIZE_BYTES as usize).map(codec::decode);
     rows.collect::<Result<_, _>>().map_err(|_| pages.id().damaged_at(offset))
+}
+
+fn read_bytes<R: Row>(pages: &Pages, offset: u64, rows: Range<u64>) -> Result<Bytes, Error> {
+    let at = |row: u64| offset.saturating_add(row.saturating_mul(R::SIZE_BYTES));
+    pages.read(at(rows.start)..at(rows.end))
 }
 
 /// Where an index lies in its chunk.
@@ -55,9 +60,15 @@ impl Index {
         let (mut passed, mut found) = (0, None);
         for level in levels.into_iter().rev() {
             let start = level.end.min(level.start + passed * FAN_OUT);
-            let rows = read_rows(pages, self.offset, start..level.end.min(start + FAN_OUT))?;
-            let before = rows.partition_point(|row| !has_reached(row));
-            (passed, found) = (passed * FAN_OUT + before as u64, rows.into_iter().nth(before));
+            let bytes = read_bytes::<R>(pages, self.offset, start..level.end.min(start + FAN_OUT))?;
+            let rows = Vec::from_iter(bytes.chunks(R::SIZE_BYTES as usize));
+            let decode = |row: &&[u8]| {
+                codec::decode::<R>(row).map_err(|_| pages.id().damaged_at(self.offset))
+            };
+            let before =
+                rows.partition_point(|row| decode(row).is_ok_and(|row| !has_reached(&row)));
+            (passed, found) =
+                (passed * FAN_OUT + before as u64, rows.get(before).map(decode).transpose()?);
         }
         Ok(found)
     }

@@ -11,8 +11,8 @@ use tidewater_storage::Error;
 
 use super::index::{FAN_OUT, Row, read_rows};
 use super::layout::{BatchRow, BlockRow, Contents, FORMAT, IdRow, Outline};
-use crate::Pages;
 use crate::run::{GROUP_ENTRIES, Group, Run, Spot};
+use crate::{PAGE_BYTES, Pages};
 
 /// An open chunk. To ask it for a height, a position or a second that it does not cover is an error.
 pub struct Chunk {
@@ -83,11 +83,15 @@ impl Chunk {
         let wanted = self.require(spot.select(&groups, limit))?;
         let part = |offset: u64, part: &Range<usize>| {
             let [start, end] = [part.start, part.end].map(|it| offset.saturating_add(it as u64));
-            self.pages.read(start..end)
+            start..end
         };
-        let lines = part(batch.groups_offset + group_count * Group::SIZE_BYTES, &wanted.lines)?;
-        let payload = part(batch.payload_offset, &wanted.payload)?;
-        self.require(wanted.prove(payload, &lines, None))
+        let lines = part(batch.groups_offset + group_count * Group::SIZE_BYTES, &wanted.lines);
+        let payload = part(batch.payload_offset, &wanted.payload);
+        self.pages.source.expect(
+            payload.start..payload.end.saturating_add(PAGE_BYTES - 1) / PAGE_BYTES * PAGE_BYTES,
+        );
+        let lines = self.pages.read(lines)?;
+        self.require(wanted.prove(self.pages.read(payload)?, &lines, None))
     }
 
     /// The position of the id with this fingerprint, in a bucket that the chunk closed. `None` is

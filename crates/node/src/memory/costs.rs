@@ -42,8 +42,8 @@ const UNCUT_BYTES: u64 = 45 + 20;
 const UNFINISHED_CUTS: u64 = 5;
 /// The file of state that is being written, and the parts that a join fetches at once.
 const CHECKPOINT_BYTES: u64 = 104 * MIB;
-/// What is read ahead of history for peers, and a merge of its signposts.
-const READ_AHEAD_BYTES: u64 = 41 * MIB;
+/// What is read ahead of history for peers and for statements, and the making of its signposts.
+const READ_AHEAD_BYTES: u64 = 105 * MIB;
 /// Pieces that the coder and repair are making, rows on their way from peers, and decoded pages.
 const CODING_BYTES: u64 = 512 << 20;
 

@@ -2,7 +2,7 @@
 //! store's cache, and the disk sees a steady trickle in place of a burst at the cut.
 
 use bytes::Bytes;
-use tidewater_history::{ChunkWriter, Draft, FileId};
+use tidewater_history::{ChunkWriter, Draft, FileId, Movements};
 use tidewater_ledger::{Bucket, Fingerprint};
 use tidewater_protocol::{BlockResults, Cut, CutNumber, Digest, Height, Position};
 use tidewater_storage::Error;
@@ -30,6 +30,7 @@ pub(super) struct Chunking {
     /// Pages stay here until the disk has taken them.
     unwritten: Bytes,
     draft: Option<Draft>,
+    movements: Movements,
 }
 
 enum Stage {
@@ -48,6 +49,7 @@ impl Chunking {
             ids: None,
             unwritten: Bytes::new(),
             draft: None,
+            movements: Movements::new(before.next_position()),
         }
     }
 
@@ -109,6 +111,8 @@ impl Chunking {
             return Ok(Step::Waiting);
         }
         shared.uncut.write().read_back = Some(FileId::chunk(cut));
+        let next = Movements::new(cut.next_position);
+        shared.history.keep_movements(cut, std::mem::replace(&mut self.movements, next));
         Ok(Step::Complete(**cut))
     }
 
@@ -133,11 +137,14 @@ impl Chunking {
             let record = uncut.at_height(height)?;
             drop(uncut);
             if let Some(header) = record.block.batches().get(index) {
-                writer.add_batch(&shared.committed_batch(header)?, &record.batches[index]);
+                let batch = shared.committed_batch(header)?;
+                writer.add_batch(&batch, &record.batches[index]);
+                self.movements.add_batch(&batch, &record.batches[index]);
                 shared.store.on_chunked(header.digest());
                 self.next = (height, index + 1);
             } else {
                 writer.add_block(&record);
+                self.movements.add_block(&record.results);
                 self.next = (height.next(), 0);
             }
             return Some(());

@@ -5,6 +5,9 @@ use tidewater_protocol::{Currency, Height, Position, Timestamp, WalletId};
 
 use super::{ReadError, Reader};
 
+/// So many blocks are looked at in each round trip to the archive.
+const PROBES: u64 = 16;
+
 impl Reader {
     /// The first block at `until` or later, if neither it nor any after it is dated before `until`.
     /// Where clocks were set back across that time, or may have been, it is [`ReadError::TooOld`].
@@ -28,15 +31,23 @@ impl Reader {
         shared.in_chunk(shared.history.table().by_time(until), |chunk| {
             let (mut low, mut high) = chunk.heights().into_inner();
             while low < high {
-                let middle = Height(low.0.midpoint(high.0));
-                let is_early = chunk.results(middle)?.timestamp < until;
-                (low, high) = if is_early { (middle.next(), high) } else { (low, middle) };
+                let step = (high.0 - low.0).div_ceil(PROBES) as usize;
+                let probes = (low.0..high.0).step_by(step).map(Height);
+                let items = probes.clone().map(|it| (chunk.pages().id(), it));
+                shared.history.prefetch(items, |chunk, &height| chunk.results(height).map(drop));
+                for height in probes {
+                    if chunk.results(height)?.timestamp >= until {
+                        high = height;
+                        break;
+                    }
+                    low = height.next();
+                }
             }
             Ok(low)
         })
     }
 
-    /// One of the account's first few movements after the block at `height`. If it has none, or no
+    /// The account's first movement after the block at `height`. If it has none, or no
     /// signpost is found in time, its latest.
     pub fn movement_after(
         &self,

@@ -144,18 +144,18 @@ impl Reader {
         cursor: Option<Position>,
         limit: usize,
     ) -> Result<Statement, ReadError> {
-        self.statement_while((wallet, currency), cursor, limit, || true)
+        self.statement_while((wallet, currency), cursor, limit, |_| true)
     }
 
-    /// The same, but after the first transfer it goes on only while `has_time` says so.
+    /// The same, but `goes_on` hears of each transfer before it is read, and may end the page after the first.
     pub fn statement_while(
         &self,
         account: (WalletId, Currency),
         cursor: Option<Position>,
         limit: usize,
-        has_time: impl Fn() -> bool,
+        goes_on: impl FnMut(Position) -> bool,
     ) -> Result<Statement, ReadError> {
-        self.movements(account, cursor, limit, has_time, Self::proven)
+        self.movements(account, cursor, limit, goes_on, Self::proven)
     }
 
     /// The same without receipts, as in [`Self::unproven_log`].
@@ -164,9 +164,9 @@ impl Reader {
         account: (WalletId, Currency),
         cursor: Option<Position>,
         limit: usize,
-        has_time: impl Fn() -> bool,
+        goes_on: impl FnMut(Position) -> bool,
     ) -> Result<Statement<UnprovenEntry>, ReadError> {
-        self.movements(account, cursor, limit, has_time, Self::unproven)
+        self.movements(account, cursor, limit, goes_on, Self::unproven)
     }
 
     fn movements<E>(
@@ -174,14 +174,14 @@ impl Reader {
         (wallet, currency): (WalletId, Currency),
         cursor: Option<Position>,
         limit: usize,
-        has_time: impl Fn() -> bool,
+        mut goes_on: impl FnMut(Position) -> bool,
         present: Present<E>,
     ) -> Result<Statement<E>, ReadError> {
         let next = cursor.or_else(|| self.shared.ledger.read().latest_movement(&wallet, currency));
         let mut page = Statement { entries: Vec::new(), next };
         while page.entries.len() < limit
-            && (page.entries.is_empty() || has_time())
             && let Some(position) = page.next
+            && (goes_on(position) || page.entries.is_empty())
         {
             let read = |(run, link)| Ok((present(self, &run, Reading::OneEntry)?, link));
             match self.movement(position, (wallet, currency)).and_then(read) {

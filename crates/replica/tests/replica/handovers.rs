@@ -262,7 +262,7 @@ fn h8_old_entries_without_proofs_need_no_new_signatures() {
     enter(&mut rig, &handover);
     assert_eq!(rig.reader().unproven_log(Position(0), 1_024), Ok(log));
     let page =
-        rig.reader().unproven_statement((wallet, Currency::USD), None, 200, || true).unwrap();
+        rig.reader().unproven_statement((wallet, Currency::USD), None, 200, |_| true).unwrap();
     assert_eq!((page.entries, page.next), (unproven(statement.entries), None));
     assert_eq!(rig.replica.keeper.take_missing(), []);
 }

@@ -47,10 +47,10 @@ fn a4_signposts_lead_close_to_any_height_and_spoiled_ones_cost_only_time() {
     let rig = Rig::aged(&history);
     assert!(longest_walk(&rig, &signposts_of(&rig)) > 50);
     let signposts = complete(&rig);
-    assert!(rig.cuts().len() > 32 && longest_walk(&rig, &signposts) <= 3);
+    assert!(rig.cuts().len() > 32 && longest_walk(&rig, &signposts) == 0);
 
     let before = *rig.objects().requests.lock();
-    complete(&rig);
+    let restarted = complete(&rig);
     let after = *rig.objects().requests.lock();
     assert!(
         after.puts == before.puts && after.gets - before.gets < 70,
@@ -58,10 +58,10 @@ fn a4_signposts_lead_close_to_any_height_and_spoiled_ones_cost_only_time() {
     );
 
     rig.objects()
-        .tamper("signposts/", |it| it.iter_mut().skip(67).step_by(12).for_each(|it| *it ^= 5));
-    assert!(longest_walk(&rig, &signposts) > 3);
-    rig.objects().tamper("signposts/", |it| it.truncate(it.len() - 1));
-    assert!(longest_walk(&rig, &complete(&rig)) <= 3);
+        .tamper("movements/", |it| it.iter_mut().skip(67).step_by(12).for_each(|it| *it ^= 5));
+    assert!(longest_walk(&rig, &restarted) > 3);
+    rig.objects().tamper("movements/", |it| it.truncate(it.len().saturating_sub(1)));
+    assert!(longest_walk(&rig, &complete(&rig)) == 0);
 }
 
 #[test]
@@ -109,4 +109,41 @@ fn a4_a_search_has_only_a_clients_patience() {
     let after = *rig.objects().requests.lock();
     assert!(after.gets > before.gets);
     assert_eq!(after.cached_gets - before.cached_gets, after.gets - before.gets);
+}
+
+#[test]
+fn a4_an_archived_statement_takes_a_few_round_trips_however_many_lines_it_has() {
+    let history = History::of(TestNetwork::with_cuts(4, 200));
+    let (rig, account) = (Rig::aged(&history), (history.network.wallet(3), Currency::USD));
+    let whole = rig.reader().unproven_statement(account, None, 200, |_| true).unwrap().entries;
+    let (rig, old) = (rig.after_power_loss(0), &whole[whole.len() / 4..]);
+    let (signposts, before) = (complete(&rig), *rig.objects().requests.lock());
+    let (cursor, guide) = (Some(old[0].entry.position), signposts.guide(account, 100, || true));
+    let page = rig.reader().unproven_statement(account, cursor, 100, guide).unwrap().entries;
+    assert!(page.len() > 50 && page == old[..old.len().min(100)]);
+    let after = *rig.objects().requests.lock();
+    let trips = (after.gets - after.joined_gets) - (before.gets - before.joined_gets);
+    assert!(trips <= 10, "{trips}");
+}
+
+#[test]
+fn a4_lists_that_are_gathered_at_the_cuts_equal_those_from_the_chunks_although_a_part_was_spoiled()
+{
+    let history = History::of(TestNetwork::with_cuts(4, 200));
+    let (mut rig, aged) = (Rig::archiving(&history, Default::default()), Rig::aged(&history));
+    let signposts = signposts_of(&rig);
+    for height in 1..=BLOCKS {
+        rig.run_sealed_to(height);
+        while signposts.step().unwrap_or(true) {}
+        if height == 20 {
+            rig.objects().tamper("movements/", |it| it[30] ^= 1);
+        }
+    }
+    complete(&aged);
+    let [own, expected] = [rig, aged].map(|rig| {
+        let lists = std::cell::RefCell::new(Vec::new());
+        rig.objects().tamper("movements/", |it| lists.borrow_mut().push(it.clone()));
+        lists.into_inner()
+    });
+    assert!(own == expected && own.iter().filter(|it| it.is_empty()).count() >= 20);
 }

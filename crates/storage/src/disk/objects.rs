@@ -41,6 +41,11 @@ pub trait Objects: Send + Sync {
     /// not exist is [`io::ErrorKind::NotFound`], and no other failure is.
     fn get(&self, name: &str, range: Range<u64>, caching: Caching) -> io::Result<Bytes>;
 
+    /// Many such reads for a client. A distant store sends them all at once.
+    fn get_all(&self, parts: &[(String, Range<u64>)]) -> Vec<io::Result<Bytes>> {
+        parts.iter().map(|(name, range)| self.get(name, range.clone(), Caching::Allowed)).collect()
+    }
+
     /// The next objects and folders right inside `folder` whose names sort after `after`, in order. The listing
     /// has ended when this is empty.
     fn list(&self, folder: &str, after: &str) -> io::Result<Vec<Listed>>;

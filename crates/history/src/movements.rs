@@ -1,0 +1,111 @@
+//! Which accounts each entry of one cut has moved: the stuff of [`Signposts`](crate::Signposts).
+
+use borsh::BorshDeserialize;
+use tidewater_ledger::Line;
+use tidewater_protocol::{
+    Batch, BlockResults, Currency, Height, Leg, Outcome, Position, Timestamp, WalletId,
+};
+use tidewater_storage::Error;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{BatchRecord, Chunk};
+
+/// Of a movement's 64 bits, so many are its place in the cut. The rest is of its account's hash.
+const OFFSET_BITS: u32 = 24;
+/// Twice a full cut's. Those of a larger one are left out, which only makes statements slower.
+const MOST_MOVEMENTS: usize = 1 << 21;
+
+/// An account's hash, and the position of one of its movements.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Signpost(u128);
+
+impl Signpost {
+    pub fn new(account: u64, position: Position) -> Self {
+        Self(u128::from(account) << 64 | u128::from(position.0))
+    }
+
+    pub fn account(self) -> u64 {
+        (self.0 >> 64) as u64
+    }
+
+    pub fn position(self) -> Position {
+        Position(self.0 as u64)
+    }
+}
+
+/// Whoever makes a collision can slow a statement, but no more than by paying the account itself.
+pub(crate) fn hash_of((wallet, currency): (WalletId, Currency)) -> u64 {
+    xxh3_64_with_seed(&wallet.0, xxh3_64_with_seed(&currency.code(), 0)) >> OFFSET_BITS
+}
+
+/// The earliest date and the latest timestamp, of the blocks that are dated before their timestamps (T2).
+pub(crate) type Setback = (Timestamp, Timestamp);
+
+pub(crate) fn widest(setbacks: impl IntoIterator<Item = Setback>) -> Setback {
+    let none = (Timestamp::NEVER, Timestamp(0));
+    setbacks.into_iter().fold(none, |all, it| (all.0.min(it.0), all.1.max(it.1)))
+}
+
+/// It is gathered while the chunk is written, since reading that again would cost ten times as much.
+pub struct Movements {
+    pub(crate) start: Position,
+    pub(crate) setback: Setback,
+    entry_count: u64,
+    packed: Vec<u64>,
+}
+
+impl Movements {
+    /// For the cut whose first entry is at `start`.
+    pub fn new(start: Position) -> Self {
+        Self { start, setback: widest([]), entry_count: 0, packed: Vec::new() }
+    }
+
+    /// Adds the next batch.
+    pub fn add_batch(&mut self, batch: &Batch, record: &BatchRecord) {
+        let mut lines = &record.lines[..];
+        for transfer in batch.views() {
+            let outcome = Line::deserialize(&mut lines).ok().and_then(|it| it.outcome());
+            outcome.into_iter().for_each(|outcome| self.add_entry(outcome, transfer.legs()));
+        }
+    }
+
+    /// Notes a block's date.
+    pub fn add_block(&mut self, results: &BlockResults) {
+        let own = results.date.map(|date| (date, results.timestamp));
+        self.setback = widest(own.into_iter().chain([self.setback]));
+    }
+
+    fn add_entry(&mut self, outcome: Outcome, legs: impl Iterator<Item = Leg>) {
+        let has_room = self.packed.len() < MOST_MOVEMENTS && self.entry_count >> OFFSET_BITS == 0;
+        for Leg { from, to, currency, .. } in
+            legs.filter(|_| has_room && outcome == Outcome::Applied)
+        {
+            let pack = |wallet| hash_of((wallet, currency)) << OFFSET_BITS | self.entry_count;
+            self.packed.extend([from, to].map(pack));
+        }
+        self.entry_count += 1;
+    }
+
+    pub(crate) fn read(chunk: &Chunk, start: Position) -> Result<Self, Error> {
+        let mut all = Self::new(start);
+        for height in chunk.heights().start().0..=chunk.heights().end().0 {
+            let results = chunk.results(Height(height))?;
+            while start + all.entry_count < results.next_position() {
+                let run = chunk.run(start + all.entry_count, usize::MAX)?;
+                (0..run.count())
+                    .for_each(|it| all.add_entry(run.entry(it).outcome, run.transfer(it).legs()));
+            }
+            all.add_block(&results);
+        }
+        Ok(all)
+    }
+
+    pub(crate) fn sorted(&mut self) -> impl Iterator<Item = Signpost> {
+        self.packed.sort_unstable();
+        self.packed.dedup();
+        let start = self.start;
+        self.packed
+            .iter()
+            .map(move |it| Signpost::new(it >> OFFSET_BITS, start + it % (1 << OFFSET_BITS)))
+    }
+}
