@@ -16,7 +16,7 @@ use crate::{FileId, Remote};
 
 /// A store sends this much in about the time that it takes to begin.
 const STRETCH_BYTES: u64 = 2 << 20;
-/// A reader needs up to three: its place, the chunk's indexes and its hashes.
+/// A reader needs up to five: three from its place on, the chunk's indexes and its hashes.
 const STRETCHES: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 
 /// What it holds has not been checked.
@@ -42,16 +42,39 @@ impl ReadAhead {
         let (first, mut bytes) = (range.start / STRETCH_BYTES * STRETCH_BYTES, Vec::new());
         for start in (first..range.end).step_by(STRETCH_BYTES as usize) {
             let held = self.0.lock().get_or_insert((id, start), Stretch::default).clone();
-            let whole = start..id.size_bytes.min(start + STRETCH_BYTES);
             let mut stretch = held.lock();
             if stretch.is_empty() {
-                *stretch = archive.read(id, whole, caching)?;
+                *stretch = self.fetch(archive, (id, start), caching)?;
             }
             let [from, to] = [range.start, range.end]
                 .map(|it| stretch.len().min(it.saturating_sub(start) as usize));
             bytes.extend_from_slice(&stretch[from..to]);
         }
         Ok(bytes)
+    }
+
+    /// One who has read the stretch before gets the next two in the same round trip.
+    fn fetch(
+        &self,
+        remote: &dyn Remote,
+        (id, start): (FileId, u64),
+        caching: Caching,
+    ) -> io::Result<Bytes> {
+        let range = |start: u64| start..id.size_bytes.min(start + STRETCH_BYTES);
+        let is_reading_on = self.0.lock().contains(&(id, start.wrapping_sub(STRETCH_BYTES)));
+        let Some(archive) =
+            remote.as_archive().filter(|_| is_reading_on && caching == Caching::Allowed)
+        else {
+            return remote.read(id, range(start), caching);
+        };
+        let starts = (start..id.size_bytes).step_by(STRETCH_BYTES as usize).take(3);
+        let starts =
+            Vec::from_iter(starts.filter(|&it| it == start || !self.0.lock().contains(&(id, it))));
+        let mut answers = archive.read_all(id, starts.iter().copied().map(range));
+        for (&start, answer) in starts[1..].iter().zip(answers.drain(1..)) {
+            self.0.lock().put((id, start), Arc::new(answer.unwrap_or_default().into()));
+        }
+        answers.remove(0)
     }
 
     /// After a failure, since the archive may be mended.

@@ -162,6 +162,14 @@ impl Source for ForClients {
 }
 
 impl Archive {
+    pub(crate) fn read_all(
+        &self,
+        id: FileId,
+        ranges: impl Iterator<Item = Range<u64>>,
+    ) -> Vec<io::Result<Bytes>> {
+        self.objects.get_all(&Vec::from_iter(ranges.map(|it| (self.locate(&file_name(id)), it))))
+    }
+
     /// A chunk whose pages come in the same round trip as their hashes.
     pub(crate) fn pages_for_clients(&self, id: FileId) -> Pages {
         Pages::new(id, ForClients(Rehearsal::new(&self.prefetched), self.locate(&file_name(id))))

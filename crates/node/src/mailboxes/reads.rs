@@ -42,7 +42,7 @@ pub(crate) enum Line {
     History(ValidatorIndex),
     /// Checkpoints. Their files roll away, so a joiner must not wait behind its own reads of the archive.
     State(ValidatorIndex),
-    /// One lane's parts of full size, or its pieces. Their bytes are limited, and so is the number of requests behind them.
+    /// One lane's parts of over 64 kB, or its pieces. Their bytes are limited, and so is the number of requests behind them.
     Bulk(ValidatorIndex, usize),
 }
 
@@ -54,7 +54,7 @@ impl Line {
             Read::Slices { peer, request } => Self::Bulk(peer, Part::LANES + request.lane()),
             Read::Batches { peer, .. } => Self::Batches(peer),
             Read::History { peer, .. } => Self::State(peer),
-            Read::Part { peer, part } if u64::from(part.size_bytes) == Part::MAX_BYTES => {
+            Read::Part { peer, part } if u64::from(part.size_bytes) > Part::MAX_BYTES / 16 => {
                 Self::Bulk(peer, part.lane())
             }
             Read::Part { peer, part } if part.file.kind == FileKind::State => Self::State(peer),

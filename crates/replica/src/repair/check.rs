@@ -1,7 +1,10 @@
 //! Judging one copy of a file, or a chunk's pieces.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use tidewater_history::{Caching, Chunk, FileId, FileKind, GROUP_CUTS, History, Pages, Place};
-use tidewater_protocol::{Digest, PieceSet};
+use tidewater_protocol::{CutNumber, Digest, PieceSet};
 use tidewater_storage::Error;
 
 use crate::doubts::Cause;
@@ -20,6 +23,21 @@ pub(super) enum Verdict {
     Lacking,
     /// The archive does not answer at all, so nothing is known.
     Outage,
+}
+
+/// The archive's last listing: its group, until when it counts, and the cuts that had a chunk of any size.
+#[derive(Default)]
+pub(super) struct Listing(Option<(u64, Duration, Option<BTreeSet<CutNumber>>)>);
+
+impl Listing {
+    pub fn lacks(&mut self, history: &History, id: FileId, now: Duration) -> bool {
+        let group = id.number.0 / GROUP_CUTS;
+        self.0.take_if(|(listed, until, _)| *listed != group || *until <= now);
+        let list =
+            || Some(history.archive()?.list(group).ok()?.iter().map(|it| it.number).collect());
+        let (.., cuts) = self.0.get_or_insert_with(|| (group, now + super::RETRY, list()));
+        cuts.as_ref().is_some_and(|cuts| !cuts.contains(&id.number))
+    }
 }
 
 /// The copy that readers try first.

@@ -58,8 +58,9 @@ impl Slot {
 }
 
 impl Download {
-    pub fn new(file: FileId, now: Duration) -> Self {
-        let (draft, window, end, archive_rests_until, has_stalled) = Default::default();
+    pub fn new(file: FileId, now: Duration, is_unarchived: bool) -> Self {
+        let (draft, window, end, has_stalled) = Default::default();
+        let archive_rests_until = if is_unarchived { now + RETRY } else { now };
         Self {
             file,
             draft,

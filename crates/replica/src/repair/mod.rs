@@ -22,7 +22,7 @@ use tidewater_history::{FileId, FileKind, Part, Peers, Place};
 use tidewater_protocol::PieceSet;
 use tidewater_storage::Error;
 
-use self::check::{Depth, Verdict, check, home_of};
+use self::check::{Depth, Listing, Verdict, check, home_of};
 pub(crate) use self::check::{keep_pieces, reads_back};
 use self::download::{Download, Progress};
 pub(crate) use self::recent::RecentBlocks;
@@ -57,6 +57,7 @@ pub struct Repairer {
     retry_at: BTreeMap<FileId, Duration>,
     /// How many parts came in the last `WINDOW_TIME`, and when that ended.
     delivered: (usize, Duration),
+    listing: Listing,
     room: Room,
     target: Target,
     remaker: Remaker,
@@ -64,9 +65,9 @@ pub struct Repairer {
 
 impl Repairer {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
-        let (reviewer, downloads, retry_at, delivered, room, target) = Default::default();
+        let (reviewer, downloads, retry_at, delivered, listing, room, target) = Default::default();
         let remaker = Remaker::new(&shared);
-        Self { shared, reviewer, downloads, retry_at, delivered, room, target, remaker }
+        Self { shared, reviewer, downloads, retry_at, delivered, listing, room, target, remaker }
     }
 
     /// Does one step. Call it about ten times a second, and again at once while it returns `true`.
@@ -125,7 +126,19 @@ impl Repairer {
         let Some((id, doubt)) = doubts.most_urgent(is_due) else { return false };
         let depth = if doubt.is_merely(Cause::Unlisted) { Depth::Probe(0) } else { Depth::Full };
         let pieces = self.shared.pieces_due(id);
-        let copy = (!history.is_spare(id)).then(|| check(history, id, home_of(history, id), depth));
+        // In a refill, a request for each chunk that is not there would set the pace.
+        let is_absent = doubt.is_merely(Cause::Unlisted)
+            && !history.is_spare(id)
+            && home_of(history, id) == Place::Archive
+            && self.listing.lacks(history, id, now);
+        let judge = || {
+            if is_absent {
+                Verdict::Lacking
+            } else {
+                check(history, id, home_of(history, id), depth)
+            }
+        };
+        let copy = (!history.is_spare(id)).then(judge);
         match copy
             .filter(|it| *it != Verdict::Sound)
             .unwrap_or_else(|| self.mend_pieces(id, pieces))
@@ -141,7 +154,7 @@ impl Repairer {
                 doubts.confirm(id);
                 if self.room.admits(&self.shared, id) {
                     tracing::debug!(file = id.name(), "fetching a file of history");
-                    self.downloads.push(Download::new(id, now));
+                    self.downloads.push(Download::new(id, now, is_absent));
                 } else {
                     let chunks = doubts.files().into_iter().filter(|it| it.kind == FileKind::Chunk);
                     self.retry_at.extend(chunks.map(|id| (id, now + RETRY)));
