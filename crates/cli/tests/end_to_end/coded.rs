@@ -144,9 +144,9 @@ impl Bank {
         files.filter(|it| it.iter().any(|part| part == "pieces")).collect()
     }
 
-    /// Each member, asked alone, gives each of the first payments by its id, and in the log.
-    fn assert_all_serve(&self, count: usize) {
-        let (paid, client) = (&self.paid[..count], &self.client);
+    /// Each member, asked alone, gives each payment by its id, and in the log.
+    fn assert_all_serve(&self) {
+        let (paid, client, count) = (&self.paid, &self.client, self.paid.len());
         let check = async |validator: &Validator| {
             let look_up = async |(transfer, entry): &(Transfer, LogEntry)| {
                 let (read, receipt) =
@@ -178,7 +178,7 @@ impl Bank {
             futures_util::future::join_all(validators.iter().map(|it| check(it))).await;
         });
         self.report(&format!(
-            "each of {} members has served all {count} coded receipts, and the log",
+            "each of {} members has served all {count} receipts, and the log",
             self.members.len()
         ));
     }
@@ -272,7 +272,7 @@ fn coded_history_outlives_a_third_of_the_archives_a_replacement_and_every_data_f
             all == 100 && bank.oldest_copy() > end
         },
     );
-    bank.assert_all_serve(count);
+    bank.assert_all_serve();
     bank.assert_audit("through the newcomer", &format!("--validator {}", size - 1));
 
     bank.stop_all_and_wipe();
@@ -290,5 +290,5 @@ fn coded_history_outlives_a_third_of_the_archives_a_replacement_and_every_data_f
     bank.paid.extend(last);
     bank.start_the_rest();
     bank.pay(1);
-    bank.assert_all_serve(count);
+    bank.assert_all_serve();
 }

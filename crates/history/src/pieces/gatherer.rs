@@ -266,10 +266,13 @@ impl Source for Gathered {
             // A long read takes its pages as they come, or the last could push out the first.
             let count = found.len();
             let mut has_nothing_new = |state: &mut State| {
+                let mut wanted = None;
                 for number in pages.clone() {
+                    let unit = level.map_or(number, |it| (number / PIECES_NEEDED as u64) >> it);
                     match state.pages.0.get(&(chunk.number, number)) {
                         _ if found.contains_key(&number) => {}
                         Some(page) => _ = found.insert(number, page.bytes.clone()),
+                        None if wanted.replace(unit) == Some(unit) => {}
                         None => state.want(*chunk, number, level),
                     }
                 }
