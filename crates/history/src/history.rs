@@ -75,6 +75,8 @@ struct Coded {
     spare_below: u64,
     /// The pieces that the archive may hold. Those of earlier deals are among them.
     served: PieceSet,
+    /// The first spare chunk that was on its way to the archive when its copies may have been dropped.
+    stray: Option<CutNumber>,
 }
 
 /// All history up to the last cut, for use on any thread.
@@ -150,7 +152,7 @@ impl History {
     /// Says how far history is coded, and below which cut this validator needs no copies.
     pub fn set_duty(&self, duty: Duty, spare_below: u64) {
         let mut coded = self.coded.lock();
-        *coded = Coded { duty, spare_below, served: coded.served | duty.pieces };
+        *coded = Coded { duty, spare_below, served: coded.served | duty.pieces, ..*coded };
     }
 
     /// Says that the archive holds these pieces of some chunks.
@@ -167,6 +169,18 @@ impl History {
     /// Whether it is a coded chunk of which this validator needs no copy.
     pub fn is_spare(&self, id: FileId) -> bool {
         id.kind == FileKind::Chunk && id.number.0 < self.coded.lock().spare_below
+    }
+
+    pub(crate) fn on_archived(&self, id: FileId) {
+        let mut coded = self.coded.lock();
+        if id.number.0 < coded.spare_below {
+            coded.stray = Some(coded.stray.map_or(id.number, |it| it.min(id.number)));
+        }
+    }
+
+    /// The first spare chunk of which a copy may have reached the archive since the last call.
+    pub fn take_stray(&self) -> Option<CutNumber> {
+        self.coded.lock().stray.take()
     }
 
     /// Runs `read` on the peers' copies of a chunk, for a client. Nothing is stored (W16).

@@ -3,7 +3,7 @@
 //! `scripts/coded-history` runs this with 16 validators and more payments.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -40,6 +40,10 @@ fn setting(name: &str, default: usize) -> usize {
 fn files_under(folder: PathBuf) -> Vec<PathBuf> {
     let inside = fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
     inside.flat_map(|it| if it.is_dir() { files_under(it) } else { vec![it] }).collect()
+}
+
+fn is_piece(file: &Path) -> bool {
+    file.ancestors().nth(3).is_some_and(|it| it.ends_with("pieces"))
 }
 
 impl Bank {
@@ -130,7 +134,7 @@ impl Bank {
     /// The cuts of which a member has a copy, in its data folder or its archive.
     fn copies(&self, name: &str) -> impl Iterator<Item = u64> + use<> {
         let files = ["data", "archive"].map(|it| files_under(self.path(name, it))).concat();
-        files.into_iter().filter(|it| it.iter().all(|part| part != "pieces")).filter_map(|path| {
+        files.into_iter().filter(|it| !is_piece(it)).filter_map(|path| {
             path.file_name()?.to_str()?.strip_prefix("chunk-")?[..12].parse().ok()
         })
     }
@@ -141,7 +145,7 @@ impl Bank {
 
     fn pieces(&self, name: &str) -> Vec<PathBuf> {
         let files = files_under(self.path(name, "archive")).into_iter();
-        files.filter(|it| it.iter().any(|part| part == "pieces")).collect()
+        files.filter(|it| is_piece(it)).collect()
     }
 
     /// Each member, asked alone, gives each payment by its id, and in the log.

@@ -272,7 +272,9 @@ impl Archiver {
             Task::Chunk(id) | Task::OldChunk(id) | Task::Delete(id) if !history.shelf().has(id) => {
             }
             Task::Chunk(id) | Task::OldChunk(id) => {
-                let is_copied = !self.is_listed(id)? && copier.file(id)?;
+                let copied = if self.is_listed(id)? { Ok(false) } else { copier.file(id) };
+                history.on_archived(id);
+                let is_copied = copied?;
                 self.plan.lock().doubts.remove(&id);
                 return Ok(if is_copied { Work::Copied } else { Work::Other });
             }

@@ -76,6 +76,7 @@ impl Sweep {
             }
             self.looked_at = stored;
         }
+        self.listed = history.take_stray().map_or(self.listed, |it| it.0.min(self.listed));
         let sound = doubts.first_unsound_cut().unwrap_or(0);
         let end = spare_below.min(self.base.0).min(passed).min(sound);
         if self.due.is_empty() && self.listed < end {
