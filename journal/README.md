@@ -121,6 +121,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [An archive that stands alone](an-archive-that-stands-alone.md)
 - [A review of trimming, repair and "whole"](review-of-repair.md)
 - [A review of the archive and of the read path](review-of-the-archive.md)
+- [The bytes of coded history](pieces.md)
 - [One bound on memory](memory.md)
 - [Huge pages only for the ledger that is loaded at the start](huge-pages.md), revised by compact rows
 
