@@ -36,6 +36,7 @@ From the simulator, with `--hosts --cores 8` and a block every 80 ms. Its first 
 
 So committees of 50 or more now seal a batch for every block, if their machines have four cores. **It costs a tenth of a core.**
 [An earlier trial](slow-signers.md) lost by that on hosts that were short of CPU, and such hosts still would. Smaller committees would gain under 20 ms for the same cost.
+Under leaders that drag, eight of nine seeds among 31 were no worse. In the other, liars won three elections, and the p99 was 5.2 s. A bundle now covers only 0.64 s of batches, which may add to that.
 What is left in ordering is work: to push, check, sync and state a batch, and to sign and send the block. Aiming closer only makes more batches miss.
 
 A longer tenure would hide the change of leader, which lifts one second in 30 to a p99 of about 850 ms. We kept 30 s, since only that spreads [the leader's traffic](bugs/ordering-25-the-leaders-uplink.md).
