@@ -11,7 +11,7 @@ use tidewater_storage::Identity;
 
 use crate::cluster::{Cluster, LOG_LENGTH, NETWORK};
 
-const FOLDER: &str = "signposts/";
+const FOLDER: &str = "movements/";
 
 static HISTORY: LazyLock<Arc<History>> =
     LazyLock::new(|| Cluster::run(&mut |_, _| None).members[1].replica.reader.history().clone());
