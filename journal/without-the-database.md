@@ -7,6 +7,7 @@ The manual admitted both. The cause was the same: the database knew a wider sens
 
 The past is covered by a *survey*: one reading of every wallet. It serves for a minute, so a payment costs one more grouped query however many wallets there are.
 The database notes how far each set of wallets has been surveyed, so one row shows whether it has gone back.
+With 1,000 wallets, four validators and a stranger's limits, the first payment waited 19 s. The next 361, over 80 s, took 22 ms at the median and 0.3 s at worst, since each survey begins 20 s early.
 That leaves what is paid after the survey: an order of the dead connector that is still in flight, or a second copy.
 
 | option | verdict |
@@ -41,6 +42,10 @@ Two runs that shared a database could both pass the check before either stored i
 | A settlement's key used for a payment or another hold, and the reverse | Paid without the database or folder. Now refused, in all three SDKs, where the hold debits one's own wallet. |
 | Another currency | Sound: every reading covers all currencies. |
 | The gateway, `pay-file` and the SDKs with another wallet | Their references belong to one wallet, also with the outbox. They have no key to read another with. |
+
+The new tests found another bug: Java and Python encoded a hold of one leg, signed by a first key, as a plain payment to `HELD`. Validators refused it. Every earlier test had used a policy.
+
+Of 73 variants of a paid file, each with an empty outbox, 32 were found paid, and the rest were refused with the cause. Six of those had a date respelled.
 
 ## What cannot be had
 
