@@ -11,6 +11,7 @@ use tidewater_protocol::{CutNumber, Digest, Epoch, PIECES_NEEDED, PieceSet, Vali
 use super::{Load, STEP, World};
 use crate::event::HostId;
 use crate::host::Host;
+use crate::roster::number_of;
 use crate::surroundings::Surroundings;
 
 /// How long members may take, once all is calm, to have their pieces and to code what is old enough.
@@ -49,7 +50,7 @@ impl Inventory {
         }
         if self.follow_log(host, world) {
             self.after_fault(hosts, world);
-            self.check_quorum(world);
+            self.check_quorum(host, world);
         }
         for (name, (cut, piece)) in written.iter().filter_map(|it| Some((it, parse(it)?))) {
             let is_coded = cut < self.chunks.len() as u64;
@@ -100,8 +101,7 @@ impl Inventory {
         world.meter.count("cuts coded", (self.chunks.len() - known) as u64);
         let is_new_epoch = governance.epoch() > self.deal.0 || self.deal.1.is_empty();
         if is_new_epoch {
-            let numbers =
-                governance.configuration().validators.iter().map(crate::roster::number_of);
+            let numbers = governance.configuration().validators.iter().map(number_of);
             self.deal = (governance.epoch(), numbers.zip(coding.deal().iter().copied()).collect());
             self.quorum = governance.configuration().quorum();
             world.meter.count("handovers of coded history", (known > 0).into());
@@ -184,11 +184,14 @@ impl Inventory {
     }
 
     /// X3, X5. In a small committee one member has 20 pieces, so a broken rule seldom loses a chunk.
-    fn check_quorum(&self, world: &mut Surroundings<'_>) {
+    fn check_quorum(&self, first: &Host, world: &mut Surroundings<'_>) {
         let watch = &mut world.watch;
         let is_blameless = |&it: &_| watch.is_honest(it) && !self.struck.contains(&it);
         let lacking: Vec<_> = self.lacking(self.chunks.len()).filter(is_blameless).collect();
-        if self.deal.1.len() - lacking.len() < self.quorum {
+        let governance = first.process.as_ref().expect("it has just executed").reader.governance();
+        let is_counted_on =
+            |&member: &_| governance.lacking_pieces().all(|it| number_of(it) != member);
+        if self.deal.1.len() - lacking.len() < self.quorum || lacking.iter().any(is_counted_on) {
             let detail = format!("the log went on although {lacking:?} lack their pieces (X3, X5)");
             watch.report(Promise::AckedIsSaved, detail);
         }

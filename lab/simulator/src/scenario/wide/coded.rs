@@ -84,5 +84,12 @@ impl Scenario {
                 self.wide_mut().archive_flaws.insert(validator, (flaw, seconds));
             }
         }
+        // Others lag together, from a step or two before the first change until after it.
+        let change = self.faults.faults.iter().find(|it| it.kind.is_change());
+        let middle_s = change.map_or(end_s / 2.0, |it| it.at_s);
+        for validator in (0..self.hosts() as u16).filter(|_| draw.random.random()) {
+            let lag = (Refuses, middle_s - 6.0..end_s.min(middle_s + 6.0));
+            self.wide_mut().archive_flaws.entry(validator).or_insert(lag);
+        }
     }
 }
