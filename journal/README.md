@@ -119,6 +119,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [One repair loop, and a write log without an index](one-repair-loop.md)
 - [Old history at the speed of new: signposts, audits in parts, and refills](old-history.md)
 - [An archive that stands alone](an-archive-that-stands-alone.md)
+- [Coded history: what the log agrees on](coded-history-in-the-log.md)
 - [A review of trimming, repair and "whole"](review-of-repair.md)
 - [A review of the archive and of the read path](review-of-the-archive.md)
 - [The bytes of coded history](pieces.md)
