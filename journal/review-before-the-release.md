@@ -30,7 +30,7 @@ One attack on the old mark has no test, because it now succeeds: a copy from bet
 | [time](review-of-time-and-seals.md) | Java and Python keep sending what a jump has expired. | Mended. |
 | archive, late fixes | L9 is not in the model check. | It is now. |
 
-Two findings have neither a mend nor a test, because nobody has made them do harm. The threads of a wide search for signposts are charged to nobody, but only one such search runs at a time.
+Two findings have neither a mend nor a test, because nobody has made them do harm. The threads of a wide search for signposts are charged to nobody, but few such searches run at a time.
 And hollow blocks could take [half a core](review-of-speed-and-goodput.md) of the control lane's thread, which we only computed. The manual states the reviews' other remainders as limits.
 
 ## Fuzzing
@@ -41,7 +41,7 @@ Several new parsers had no target, and `orders` had no slice in the tests. Each 
 |---|--:|
 | `archive` | 2,181,000 |
 | `checkpoint` | 1,235,000 |
-| `chunk` | 1,867,000 |
+| `chunk` | 2,065,000 |
 | `client-port` | 23,000 |
 | `connector` | 143,000 |
 | `documents` | 3,487,000 |
@@ -52,8 +52,9 @@ Several new parsers had no target, and `orders` had no slice in the tests. Each 
 | `pieces` | 3,656,000 |
 | `proofs` | 5,033,000 |
 | `sheet` | 891,000 |
+| `signatures` | 136,000 |
 | `signer` | 685,000 |
-| `signposts` | 14,000 |
+| `signposts` | 208,000 |
 
 It found one bug, and needed no mutation for it: [clients-95](bugs/clients-95-a-proof-ahead-of-the-verifiers-clock.md). Two other failures were our own wrong guesses.
 A checkpoint's layout has more than one encoding, which is harmless, since its hash names it. And statements that order no batch verify without any signer.
