@@ -59,8 +59,8 @@ pub struct Admission<C> {
     room: Room,
     refusal: Refusal,
     shares: Shares,
-    /// Until when room counts as scarce, because somebody has found none.
-    busy_until: Uptime,
+    /// When somebody last found no room.
+    refused_at: Option<Uptime>,
     waiters: Waiters<C>,
     held: Held<C>,
     /// When a sweep asked whether the validator is current, and the last ticket at that time.
@@ -89,7 +89,7 @@ impl<C: Clone> Admission<C> {
             },
             refusal: Refusal::behind(RETRY_WHEN_BEHIND),
             shares: Shares::default(),
-            busy_until: Uptime(0),
+            refused_at: None,
             waiters: Waiters::new(limits.waiting_transfers),
             held: Held::new(),
             question: None,
@@ -120,7 +120,7 @@ impl<C: Clone> Admission<C> {
     /// not be read to be refused.
     pub fn refusal(&mut self, now: Uptime, client: ClientId) -> Option<Refusal> {
         (self.free_bytes(client) <= 0).then(|| {
-            self.busy_until = now + self.room.horizon;
+            self.refused_at = Some(now);
             self.refusal
         })
     }
@@ -135,7 +135,7 @@ impl<C: Clone> Admission<C> {
         mut transfers: Vec<(TransferId, Transfer)>,
     ) {
         let (now, in_time_from) = (clocks.uptime, clocks.ledger + self.room.horizon);
-        if now < self.busy_until {
+        if self.is_room_scarce(now) {
             // Scarce room is not for what would expire on the way.
             for (id, _) in transfers.extract_if(.., |(id, _)| id.deadline() < in_time_from) {
                 self.refuse(
@@ -153,7 +153,7 @@ impl<C: Clone> Admission<C> {
         };
         let fitting = transfers.iter().take_while(fits).count();
         for (id, _) in transfers.drain(fitting..) {
-            self.busy_until = now + self.room.horizon;
+            self.refused_at = Some(now);
             self.refuse(id, &connection, self.refusal);
         }
         if fitting > 0 {
@@ -161,6 +161,10 @@ impl<C: Clone> Admission<C> {
             self.queue.join(now, client, &connection, transfers);
             self.call_worker(now);
         }
+    }
+
+    fn is_room_scarce(&self, now: Uptime) -> bool {
+        self.refused_at.is_some_and(|at| now < at + self.room.horizon)
     }
 
     fn free_bytes(&self, client: ClientId) -> i64 {
@@ -375,7 +379,7 @@ impl<C: Clone> Admission<C> {
     /// Signatures cost several times more one by one than in bulk, so under load they may gather.
     fn call_worker(&mut self, now: Uptime) {
         if self.queue.needs_worker() {
-            let gap = if now < self.busy_until { GATHERING_WHEN_BUSY } else { GATHERING };
+            let gap = if self.is_room_scarce(now) { GATHERING_WHEN_BUSY } else { GATHERING };
             let delay = (self.checked_at + gap).since(now) * u32::from(self.queue.is_short());
             self.actions.push(Action::CallWorker(delay));
         }

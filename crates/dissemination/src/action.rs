@@ -62,7 +62,8 @@ pub struct Room {
     pub reserve_bytes: u64,
     /// When a client that finds no room should come back.
     pub retry_after: Duration,
-    /// How long a transfer takes to be executed while there is no room to spare.
+    /// How long a transfer takes to be executed while there is no room to spare. It is zero while
+    /// none is under way: an idle validator that refused short deadlines would stop all receipts.
     pub horizon: Duration,
 }
 
