@@ -29,7 +29,11 @@ pub(crate) struct Limits {
     pub block_interval: Duration,
     /// The time between one author's batches (D3).
     pub batch_interval: Duration,
-    /// The least time between them, even if they are full, so that blocks can carry them (D3).
+    /// The time between batches, and between blocks, that this validator has lately kept up with
+    /// (D2). It counts if it is longer than the interval. Each has a fixed cost, and under overload a
+    /// transfer waits for a horizon anyway.
+    pub pace: Duration,
+    /// The least time between batches, even if they are full, so that blocks can carry them (D3).
     pub spacing_for_blocks: Duration,
     /// How long a batch takes from sealing to execution when every window is full (D4).
     pub horizon: Duration,
@@ -66,6 +70,7 @@ impl Limits {
             config,
             block_interval: parameters.block_interval(),
             batch_interval,
+            pace: Duration::ZERO,
             spacing_for_blocks,
             horizon: HORIZON_BEYOND_INTERVALS + batch_interval + 2 * parameters.block_interval(),
             timeout_factor: parameters.timeout_factor(),
@@ -193,7 +198,7 @@ impl Limits {
     }
 
     pub fn late_with(&self, quorum_delay: Duration) -> Duration {
-        (3 * (self.quorum_round_trip / 2 + self.block_interval) + 2 * quorum_delay)
+        (3 * (self.quorum_round_trip / 2 + self.block_interval.max(self.pace)) + 2 * quorum_delay)
             .clamp(LEAST_LATE_AFTER, LONGEST_LATE_AFTER.max(self.horizon))
     }
 

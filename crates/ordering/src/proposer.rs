@@ -91,10 +91,11 @@ impl Proposer {
         let mut headers = self.recent.iter().map(|it| it.block.header());
         let oldest = headers.rfind(|header| header.height > view.proven_height());
         let age = oldest.map(|header| view.clocks.ledger.since(header.timestamp));
-        age.filter(|&age| age > on_the_wire).map_or(Duration::ZERO, |age| {
-            let late_by = (age - on_the_wire).min(view.timing.config().leader_timeout / 4);
-            late_by.max(LONGEST_NEAR_INTERVAL.saturating_sub(on_the_wire))
-        })
+        let late_by = age.filter(|&age| age > on_the_wire).map_or(Duration::ZERO, |age| {
+            (age - on_the_wire).max(LONGEST_NEAR_INTERVAL.saturating_sub(on_the_wire))
+        });
+        // Votes go first, so they can be prompt while they leave too little for the transfers.
+        late_by.max(view.timing.pace).min(view.timing.config().leader_timeout / 4)
     }
 
     /// Liars can swell our blocks. They get three quarters of what a peer reads from us, or they

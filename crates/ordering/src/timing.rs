@@ -48,6 +48,8 @@ const LONG_TIMEOUT_FACTOR: u32 = 3;
 #[derive(Debug)]
 pub(crate) struct Timing {
     config: Config,
+    /// The time between blocks that this machine keeps up with (D2).
+    pub pace: Duration,
     least_window: Duration,
     rounds_per_patient_election: u32,
     least_block_interval: Duration,
@@ -78,6 +80,7 @@ impl Timing {
         let longest_grace = LONGEST_GRACE.max(LONGEST_GRACE_PER_VALIDATOR * size as u32);
         Self {
             config,
+            pace: Duration::ZERO,
             least_window: config.election_window.max(sending_time),
             rounds_per_patient_election,
             least_block_interval: parameters.block_interval(),

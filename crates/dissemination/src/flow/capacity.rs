@@ -16,6 +16,8 @@ const HEADROOM: f64 = 2.0;
 
 pub(crate) struct Capacity {
     bytes_per_s: f64,
+    /// See [`Limits::pace`].
+    pub pace: Duration,
     period: Period,
     /// What was executed, and for how many seconds work queued, in the latest periods of an overload.
     /// Execution comes in waves, and windows that followed each would make the next one higher.
@@ -40,6 +42,7 @@ impl Capacity {
         let bytes_per_s = bytes_per_s as f64;
         Self {
             bytes_per_s,
+            pace: Duration::ZERO,
             period,
             overload: (0.0, 0.0),
             observed_at: now,
@@ -96,6 +99,14 @@ impl Capacity {
             measured.max(least).min(raised)
         } else {
             raised
+        };
+        self.pace = if ended.has_queued(now) {
+            (self.pace + limits.patience()).min(limits.step() / 2)
+        } else {
+            // The pace may be all that keeps work from queueing, so it fades slowly while the load lasts.
+            let load =
+                HEADROOM * ended.timely_bytes as f64 / length.as_secs_f64() / raised.max(1.0);
+            (self.pace * 3 / 4).mul_f64(load)
         };
         true
     }

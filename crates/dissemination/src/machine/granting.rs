@@ -44,6 +44,11 @@ impl Dissemination {
         self.capacity.bytes_per_s()
     }
 
+    /// The time between blocks that this validator has lately kept up with (D2).
+    pub fn pace(&self) -> Duration {
+        self.limits.pace
+    }
+
     pub(super) fn grant(&self) -> Grant {
         let height = self.backlog_until.unwrap_or(self.executed);
         Grant { height, window_bytes: self.capacity.window_bytes(&self.limits) }
@@ -57,6 +62,7 @@ impl Dissemination {
         }
         if self.capacity.end_period(step.now, &step.limits) {
             self.limits.live_authors = self.presence.end_period(step.now);
+            self.limits.pace = self.capacity.pace;
             self.intake.forget_lateness(step);
             self.send_grants(step, 0);
             step.limits.peers().for_each(|author| self.pause_if_far_ahead(step, author));

@@ -129,6 +129,11 @@ impl Ordering {
         self.view.peers.note_execution_lag(lag);
     }
 
+    /// Tells how far apart blocks should be, because work queues here (L2).
+    pub fn set_pace(&mut self, pace: Duration) {
+        self.view.timing.pace = pace;
+    }
+
     /// The first height committed above the rounds that were sat out after the start.
     /// Once it is executed too, this validator no longer counts among the faulty.
     pub fn rejoined_at(&self) -> Option<Height> {

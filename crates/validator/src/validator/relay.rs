@@ -26,6 +26,7 @@ impl Validator {
             self.dissemination.set_leader(ordering.next_proposer());
             let (committed, executed) = (self.chain.committed(), self.chain.executed());
             ordering.set_execution_lag(committed.timestamp.since(executed.timestamp));
+            ordering.set_pace(self.dissemination.pace());
             // S8: whoever sees it ready may restart it, and then it must not wait for the others again.
             let rejoined_at = ordering.rejoined_at().filter(|_| self.signer.has_mark());
             rejoined_at.into_iter().for_each(|height| self.vitals.on_rejoined(height));
