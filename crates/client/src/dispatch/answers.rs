@@ -25,7 +25,7 @@ impl<W> Dispatcher<W> {
     pub fn refused(&mut self, slot: Slot, id: TransferId, refusal: Refusal, now: Instant) {
         self.heard(slot, now);
         let Some(flight) = self.flights.get_mut(&id) else { return };
-        let is_current = flight.is_at(slot);
+        let (is_current, is_preferred) = (flight.is_at(slot), flight.preferred == slot);
         // That is how a wait ends at a validator that lags. It may well have taken the transfer.
         if refusal.reason == Reason::Behind
             && refusal.retry_after.is_zero()
@@ -41,7 +41,10 @@ impl<W> Dispatcher<W> {
             self.replace_probe();
         }
         if refusal.reason.is_about_timing() {
-            self.balancer[slot].refused(refusal, now);
+            let is_guess = refusal.reason == Reason::Busy && !is_preferred;
+            let turns = if is_guess { self.balancer.turns_to_wait(slot, now) } else { 1 };
+            let retry_after = refusal.retry_after.saturating_mul(turns);
+            self.balancer[slot].refused(Refusal { retry_after, ..refusal }, now);
         }
         if refusal.reason.is_temporary() {
             self.latest_refusal = Some((refusal, now));

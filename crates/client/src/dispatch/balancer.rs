@@ -19,6 +19,8 @@ use super::{ROUND, rearrange};
 /// Transfers go to one endpoint in runs, of this part of an equal share. One message each would
 /// cost both sides several times the CPU.
 const RUNS_PER_SHARE: usize = 4;
+/// How many busy endpoints that take little are asked again as soon as they allow.
+const BUSY_ASKED_AT_ONCE: usize = 8;
 
 /// An endpoint's index in the client's order of preference.
 pub type Slot = usize;
@@ -86,6 +88,16 @@ impl Balancer {
 
     pub fn set_backlog_age(&mut self, age: Duration, now: Instant) {
         self.overloaded_for = age * u32::from(self.records.iter().any(|it| it.is_proven(now)));
+    }
+
+    /// How many times as long as it asks a busy endpoint is left alone. Those that take little share
+    /// their turns, or the refusals in an overload would grow with the clients times the validators.
+    pub fn turns_to_wait(&self, slot: Slot, now: Instant) -> u32 {
+        if !self[slot].takes_little() {
+            return 1;
+        }
+        let alike = self.records.iter().filter(|it| it.is_busy(now) && it.takes_little());
+        (alike.count() / BUSY_ASKED_AT_ONCE).max(1) as u32
     }
 
     /// Whether an endpoint is in good order and has room.

@@ -56,6 +56,10 @@ impl Record {
         now < self.busy_until
     }
 
+    pub fn takes_little(&self) -> bool {
+        self.window.held < Window::INITIAL.size
+    }
+
     /// Whether it is ejected, or has lost transfers and has yet to earn room for one more.
     pub fn is_suspect(&self, now: Instant) -> bool {
         self.is_ejected(now) || (now < self.doubted_until && self.window.held >= self.window.size)
