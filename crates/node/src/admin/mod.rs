@@ -13,6 +13,7 @@ use axum::{Json, Router};
 use prometheus_client::registry::Registry;
 use tidewater_api::{Backend, NodeStatus};
 use tidewater_validator::{Evidence, Input, LONGEST_ATTEMPT, TIME_TO_STOP};
+use tokio::sync::Mutex;
 
 pub(crate) use self::server::start;
 use crate::backend::NodeBackend;
@@ -26,6 +27,8 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 struct Admin {
     parts: Arc<Parts>,
     registry: Registry,
+    /// One request at a time may wait for a lock or the disk.
+    turn_to_wait: Arc<Mutex<()>>,
 }
 
 fn routes(parts: Arc<Parts>) -> Router {
@@ -38,7 +41,11 @@ fn routes(parts: Arc<Parts>) -> Router {
         .route("/safe-to-stop", get(point_to_post).post(safe_to_stop))
         .route("/status", get(status))
         .route("/evidence", get(evidence))
-        .with_state(Arc::new(Admin { parts: parts.clone(), registry }))
+        .with_state(Arc::new(Admin {
+            parts: parts.clone(),
+            registry,
+            turn_to_wait: Arc::default(),
+        }))
         .merge(console::routes(parts))
 }
 
@@ -46,13 +53,22 @@ impl Admin {
     fn is_stuck(&self) -> bool {
         self.parts.queries.progress.borrow().is_stuck()
     }
+
+    /// Reads what a starved thread or a slow disk may hold up. `/health` and `/ready` go on meanwhile.
+    async fn read<T: Send + 'static>(self: Arc<Self>, read: fn(&Self) -> T) -> T {
+        let turn = self.turn_to_wait.clone().lock_owned().await;
+        run_blocking(move || (read(&self), turn).0).await
+    }
 }
 
 async fn metrics(State(admin): State<Arc<Admin>>) -> impl IntoResponse {
-    let mut text = String::new();
-    let encoded = prometheus_client::encoding::text::encode(&mut text, &admin.registry);
-    encoded.expect("writing to memory cannot fail");
-    ([(header::CONTENT_TYPE, OPEN_METRICS)], text)
+    let text = admin.read(|admin| {
+        let mut text = String::new();
+        let encoded = prometheus_client::encoding::text::encode(&mut text, &admin.registry);
+        encoded.expect("writing to memory cannot fail");
+        text
+    });
+    ([(header::CONTENT_TYPE, OPEN_METRICS)], text.await)
 }
 
 /// Fails only when a restart would help. A validator that is merely behind is healthy.
@@ -74,7 +90,7 @@ async fn ready(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
 
 /// Succeeds while this validator is a complete copy of the log. A ready one may not be.
 async fn whole(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
-    let history = admin.parts.history();
+    let history = admin.read(|admin| admin.parts.history()).await;
     let obstacle = match history.refill_blocks {
         _ if history.is_whole => return (StatusCode::OK, "whole\n".into()),
         0 => "catching up\n".into(),
@@ -137,7 +153,7 @@ async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stat
 }
 
 async fn status(State(admin): State<Arc<Admin>>) -> Json<NodeStatus> {
-    Json(NodeBackend(admin.parts.clone()).status())
+    Json(admin.read(|admin| NodeBackend(admin.parts.clone()).status()).await)
 }
 
 async fn evidence(State(admin): State<Arc<Admin>>) -> Json<Vec<Evidence>> {
