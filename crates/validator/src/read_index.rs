@@ -17,7 +17,8 @@ use tidewater_protocol::{Committee, Height, Recipients, Uptime, ValidatorIndex};
 use crate::{Action, Event, Unsigned};
 
 /// The least time between two polls, for each member. So readers cannot make a validator send more
-/// than 1,000 requests a second, whatever the size of the committee.
+/// than 1,000 requests a second, whatever the size of the committee. It grows with a long block
+/// interval, up to [`REPEAT_AFTER`]: late transfers ask for polls at every validator of an overload.
 const GAP_PER_MEMBER: Duration = Duration::from_millis(1);
 /// How long before those that have not answered are asked again.
 const REPEAT_AFTER: Duration = Duration::from_millis(500);
@@ -42,6 +43,7 @@ pub(crate) struct ReadIndex {
     me: ValidatorIndex,
     size: usize,
     quorum: usize,
+    gap: Duration,
     is_wanted: bool,
     poll: Option<Poll>,
     /// When the open poll is repeated, or else the next may begin.
@@ -55,10 +57,12 @@ pub(crate) struct ReadIndex {
 impl ReadIndex {
     pub fn new(committee: &Committee, me: ValidatorIndex) -> Self {
         let (size, quorum) = (committee.size(), committee.quorum());
+        let gap = GAP_PER_MEMBER * size as u32;
         Self {
             me,
             size,
             quorum,
+            gap: gap.mul_f64(committee.parameters().timeout_factor()).min(REPEAT_AFTER).max(gap),
             is_wanted: false,
             poll: None,
             next_attempt: Uptime(0),
@@ -131,7 +135,7 @@ impl ReadIndex {
             poll.heights.iter().flatten().filter(|&&it| it <= executed).count() >= self.quorum
         };
         let Some(Poll { began_at, .. }) = self.poll.take_if(is_complete) else { return false };
-        self.next_attempt = began_at + GAP_PER_MEMBER * self.size as u32;
+        self.next_attempt = began_at + self.gap;
         actions.push(Action::Report(Event::Current(began_at)));
         true
     }
