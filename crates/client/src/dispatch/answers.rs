@@ -43,6 +43,9 @@ impl<W> Dispatcher<W> {
         if refusal.reason.is_about_timing() {
             let is_guess = refusal.reason == Reason::Busy && !is_preferred;
             let turns = if is_guess { self.balancer.turns_to_wait(slot, now) } else { 1 };
+            if turns > 1 {
+                self.balancer.health.spare(slot, now);
+            }
             let retry_after = refusal.retry_after.saturating_mul(turns);
             self.balancer[slot].refused(Refusal { retry_after, ..refusal }, now);
         }

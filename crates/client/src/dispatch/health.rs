@@ -44,6 +44,8 @@ struct Health {
     is_down: bool,
     /// How long its quickest health check took.
     round_trip: Option<Duration>,
+    /// It is busy, so its silence is no reason for a survey before this.
+    spared_until: Option<Instant>,
 }
 
 impl Health {
@@ -114,6 +116,11 @@ impl HealthChecks {
         self.heard_at = Some(now);
     }
 
+    /// It has refused a transfer for lack of room.
+    pub fn spare(&mut self, slot: Slot, now: Instant) {
+        self.endpoints[slot].spared_until = Some(now + CAUTION);
+    }
+
     pub fn health_check_ended(&mut self, slot: Slot, checked: CheckResult, now: Instant) {
         let health = &mut self.endpoints[slot];
         if std::mem::take(&mut health.is_being_checked) && checked != CheckResult::Silent {
@@ -167,7 +174,9 @@ impl HealthChecks {
                 && (health.is_down
                     || (health.has_been_quiet_for(MIN_TIMEOUT / 2, now)
                         && awaited.contains(&slot))
-                    || (health.has_been_quiet_for(MARGIN / 2, now) && surveyed.next().is_some()));
+                    || (health.has_been_quiet_for(MARGIN / 2, now)
+                        && health.spared_until < Some(now)
+                        && surveyed.next().is_some()));
             if is_wanted {
                 (health.checked_at, health.is_being_checked) = (Some(now), true);
                 health.doubted_at.get_or_insert(now);
