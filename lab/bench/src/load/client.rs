@@ -120,16 +120,26 @@ async fn send(
     tally: Arc<Tally>,
 ) -> Latencies {
     let mut lag = Latencies::new(2);
-    while let Some(Volley(volley)) = volleys.recv().await {
-        let due = |tag: u64| start.steady + Duration::from_micros(tag);
-        let last_due = due(volley.last().map_or(0, |last| last.tag));
-        if last_due > Instant::now() {
-            tokio::time::sleep_until(last_due.into()).await;
+    let due = |tag: u64| start.steady + Duration::from_micros(tag);
+    let last_due = |volley: &Volley| due(volley.0.last().map_or(0, |last| last.tag));
+    let mut next = volleys.recv().await;
+    while let Some(first) = next {
+        if last_due(&first) > Instant::now() {
+            tokio::time::sleep_until(last_due(&first).into()).await;
         }
-        let now = Instant::now();
+        // All that is due goes at once. On a full machine, one volley for each turn never catches up.
+        let (now, Volley(mut volley)) = (Instant::now(), first);
+        next = volleys.try_recv().ok();
+        while let Some(Volley(more)) = next.take_if(|it| last_due(it) <= now) {
+            volley.extend(more);
+            next = volleys.try_recv().ok();
+        }
         volley.iter().for_each(|one| lag.record(Some(clock::micros(now - due(one.tag)))));
         tally.offered.fetch_add(volley.len() as u64, Relaxed);
         submitter.enqueue(volley).await;
+        if next.is_none() {
+            next = volleys.recv().await;
+        }
     }
     lag
 }
