@@ -94,9 +94,9 @@ fn p5_clients_that_repeat_themselves_early_do_not_waste_the_caps_in_a_glut() {
         run.figures["logged_over_capacity"]
     });
     assert!(logged.iter().all(|&it| it > 0.83), "{logged:?} is worse than the known issue");
-    // It is so near the limit that some seeds hold.
+    // Some seeds hold already. The bug is gone when all do.
     expect_failure("limits-17", "logged_over_capacity", || {
-        assert!(logged.iter().sum::<f64>() / 8.0 >= 0.9, "logged_over_capacity is {logged:?}");
+        assert!(logged.iter().all(|&it| it >= 0.9), "logged_over_capacity is {logged:?}");
     });
 }
 
