@@ -49,6 +49,8 @@ fn d1_what_would_expire_on_the_way_gets_room_only_while_nobody_is_refused() {
     admission.on_room(room(2 << 20, 0), None);
     assert_eq!(offer(&mut admission, 1, &urgent, 1), [Refusal::busy(Duration::ZERO)]);
     assert_eq!(offer(&mut admission, 1, &usual, 1), []);
+    admission.on_room(Room { horizon: Duration::ZERO, ..room(2 << 20, 0) }, None);
+    assert_eq!(offer(&mut admission, 1, &urgent, 1), [], "the validator is idle");
 }
 
 #[test]

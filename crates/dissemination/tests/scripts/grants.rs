@@ -55,6 +55,40 @@ fn d2_capacity_is_twice_what_is_carried_and_falls_only_while_work_queues() {
 }
 
 #[test]
+fn d2_batches_are_spaced_out_while_work_queues_and_no_longer() {
+    let mut cluster = four();
+    let batches_in_a_second = |cluster: &mut Cluster| {
+        let before = cluster.batches_by(3).len();
+        for _ in 0..50 {
+            cluster.submit_one(3);
+            cluster.wait(ms(20));
+            cluster.commit();
+        }
+        cluster.batches_by(3).len() - before
+    };
+    assert!(batches_in_a_second(&mut cluster) > 40);
+    cluster.set_disk(3, Disk::Stuck);
+    offer(&mut cluster, &[0], 30);
+    assert!((4..8).contains(&batches_in_a_second(&mut cluster)));
+    cluster.set_disk(3, Disk::Prompt);
+    cluster.run(ms(3_000));
+    assert!(batches_in_a_second(&mut cluster) > 40);
+}
+
+/// Or the end of an overload, when all that waits is near its deadline, would bring no receipts.
+#[test]
+fn d1_an_author_expects_a_wait_only_while_it_has_transfers_under_way() {
+    let mut cluster = four();
+    let horizon = |cluster: &mut Cluster| {
+        cluster.input(0, |machine, now, _| machine.room(now.uptime).horizon)
+    };
+    cluster.submit_one(0);
+    assert!(horizon(&mut cluster) > ms(1_250));
+    cluster.run(ms(1_000));
+    assert_eq!(horizon(&mut cluster), ms(0));
+}
+
+#[test]
 fn d2_a_wait_for_batches_that_are_withheld_and_the_catch_up_after_it_say_nothing() {
     let mut cluster = four();
     let first = capacity(&cluster, 3);
