@@ -14,13 +14,13 @@ use crate::queue::counted_batch_bytes;
 /// batch needs from sealing to execution on a wide-area network, so a window can keep that busy.
 const HORIZON_BEYOND_INTERVALS: Duration = Duration::from_millis(1_250);
 /// Grants are renewed, and transfers wait for a batch, in steps of this part of the horizon.
+/// A step is at least one interval of each kind, so on small machines all grow in proportion.
 const STEPS: u32 = 4;
 
 /// No batch is late sooner than this, so an author seals at most two bundles a second (D9).
 pub(crate) const LEAST_LATE_AFTER: Duration = Duration::from_millis(500);
 /// An author may need two such waits to replace its checkers (D8), and then two of the longest block
-/// intervals. That fits both P6 and the shortest life of a batch. But no batch is late for taking
-/// the horizon, or machines with long intervals would bundle every batch as soon as they are busy.
+/// intervals. That fits both P6 and the shortest life of a batch.
 const LONGEST_LATE_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug)]
@@ -72,7 +72,8 @@ impl Limits {
             batch_interval,
             pace: Duration::ZERO,
             spacing_for_blocks,
-            horizon: HORIZON_BEYOND_INTERVALS + batch_interval + 2 * parameters.block_interval(),
+            horizon: (HORIZON_BEYOND_INTERVALS + batch_interval + 2 * parameters.block_interval())
+                .max(STEPS * (batch_interval + parameters.block_interval())),
             timeout_factor: parameters.timeout_factor(),
             max_clock_skew: parameters.max_clock_skew(),
             time_for_a_batch: parameters.time_for_a_batch(),
@@ -199,7 +200,7 @@ impl Limits {
 
     pub fn late_with(&self, quorum_delay: Duration) -> Duration {
         (3 * (self.quorum_round_trip / 2 + self.block_interval.max(self.pace)) + 2 * quorum_delay)
-            .clamp(LEAST_LATE_AFTER, LONGEST_LATE_AFTER.max(self.horizon))
+            .clamp(LEAST_LATE_AFTER, LONGEST_LATE_AFTER)
     }
 
     /// A batch that takes longer than this to be proposed has queued on its way (D14).

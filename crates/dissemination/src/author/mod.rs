@@ -125,7 +125,7 @@ impl Author {
             // The busiest client may have gone a transfer beyond its room.
             reserve_bytes: standing_bytes.min(limits.soon_bytes()).max(2 * CAP_BYTES_PER_TRANSFER),
             retry_after: limits.retry_after(),
-            horizon: (limits.step() + limits.horizon) * u32::from(!self.in_flight.is_empty()),
+            horizon: limits.horizon * u32::from(!self.in_flight.is_empty()),
         }
     }
 

@@ -58,16 +58,6 @@ fn d9_a_slow_quorum_gets_no_bundle_for_up_to_two_seconds() {
 }
 
 #[test]
-fn d9_a_wait_that_long_intervals_explain_draws_no_bundle() {
-    let mut cluster = without_statements(Cluster::with(4, |it| it.block_interval_ms = 1_000));
-    cluster.submit_one(0);
-    cluster.run(ms(2_900));
-    assert_eq!(cluster.sent_of("bundle").count(), 0);
-    cluster.run(ms(400));
-    assert_eq!(cluster.bundles.len(), 1);
-}
-
-#[test]
 fn d9_bundles_alone_carry_a_steady_load_at_two_a_second() {
     for size in [4, 100] {
         let mut cluster = without_statements(Cluster::new(size));
