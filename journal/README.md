@@ -88,6 +88,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [One scheduler: payments before reads](one-scheduler.md)
 - [Credit, from the executor back to the client](credit.md)
 - [Goodput under overload](goodput.md)
+- [A hundred validators on a machine that is too small](too-small-a-machine.md)
 - [A review of flow control](review-of-flow-control.md)
 - [A review of the cheaper checks, signers' delays and goodput](review-of-speed-and-goodput.md)
 - [History read too much, and most when a validator was late](history-off-the-hot-path.md)
