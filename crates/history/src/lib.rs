@@ -43,7 +43,6 @@ pub use peers::{Part, Peers};
 pub use record::{BatchRecord, BlockRecord, EncodedLines};
 pub use run::Run;
 pub use shelf::{Draft, Shelf};
-pub use sums::Sums;
 pub use table::{Table, Tail};
 pub use tidewater_storage::Error;
 pub use tidewater_storage::disk::Caching;

@@ -16,7 +16,6 @@ use tidewater_protocol::{CutNumber, Digest, codec};
 use tidewater_storage::Error;
 use tidewater_storage::disk::Buffer;
 
-use crate::sums::{Sum, Sums};
 use crate::{FileId, FileKind, page_hashes};
 
 /// The size of a page. Every file is a whole number of them.
@@ -26,7 +25,7 @@ const HASH_BYTES: usize = size_of::<Digest>();
 const HASHES_PER_PAGE: u64 = (PAGE / HASH_BYTES) as u64;
 
 /// New pages are hashed while the processor's cache has them, and in numbers that fill its lanes.
-pub(crate) const HASHED_TOGETHER_BYTES: usize = page_hashes::LANES * PAGE;
+const HASHED_TOGETHER_BYTES: usize = page_hashes::LANES * PAGE;
 
 /// What an open file remembers: 512 kB.
 const CACHED_PAGES: NonZeroUsize = NonZeroUsize::new(128).unwrap();
@@ -70,9 +69,6 @@ pub struct PageWriter {
     taken_bytes: usize,
     /// Of the pages that have been taken, and of most in the buffer.
     hashes: Vec<Digest>,
-    /// Of each part that has been taken, and of the hashed pages in the buffer.
-    sums: Sums,
-    sum: Sum,
 }
 
 impl PageWriter {
@@ -105,15 +101,9 @@ impl PageWriter {
     fn hash_if_over(&mut self, step_bytes: usize) {
         let waiting = &self.buffer[self.hashes.len() * PAGE - self.taken_bytes..];
         if waiting.len() >= step_bytes {
-            let pages = &waiting[..waiting.len() / step_bytes * step_bytes];
-            // The sum comes first, so that no byte can change unnoticed between the two.
-            self.sum = self.sum.and(pages);
-            self.hashes.extend(page_hashes::of(pages));
+            self.hashes
+                .extend(page_hashes::of(&waiting[..waiting.len() / step_bytes * step_bytes]));
         }
-    }
-
-    pub(crate) fn sums(&self) -> Sums {
-        self.sums.clone()
     }
 
     pub(crate) fn buffered_bytes(&self) -> usize {
@@ -123,7 +113,6 @@ impl PageWriter {
     /// The file's next pages, as far as they are full.
     pub fn take(&mut self) -> Bytes {
         self.hash_if_over(PAGE);
-        self.sums.0.push(std::mem::take(&mut self.sum));
         let (full, rest) = self.buffer.as_chunks::<PAGE>();
         let full_bytes = size_of_val(full);
         let mut next = Buffer::with_capacity(full_bytes);
@@ -317,12 +306,8 @@ impl Pages {
 
     /// The whole file in order, a few megabytes at a time. Each part is whole pages.
     pub fn parts(&self) -> impl Iterator<Item = Result<Bytes, Error>> {
-        self.parts_from(0)
-    }
-
-    pub(crate) fn parts_from(&self, start: u64) -> impl Iterator<Item = Result<Bytes, Error>> {
         let end = self.id.size_bytes.max(1);
-        let starts = (start..end).step_by(STEP_BYTES as usize);
+        let starts = (0..end).step_by(STEP_BYTES as usize);
         starts.map(move |start| self.read(start..end.min(start.saturating_add(STEP_BYTES))))
     }
 

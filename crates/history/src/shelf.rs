@@ -21,7 +21,7 @@ const SUMMED_CHUNKS: usize = 64;
 pub struct Shelf {
     disk: Arc<dyn Disk>,
     reserve_bytes: u64,
-    /// Of the last chunks that were written, newest first.
+    /// Of the last chunks that were read back, newest first.
     sums: Arc<Mutex<VecDeque<(FileId, Sums)>>>,
 }
 
@@ -33,18 +33,11 @@ impl Shelf {
 
     /// Checks a new chunk on the device, and keeps what makes its copying to the archive cheaper.
     pub fn read_back(&self, id: FileId) -> Result<(), Error> {
-        let sums =
-            self.sums(id).unwrap_or_default().complete(&self.pages(id, Caching::Bypassed))?;
-        self.keep_sums(id, sums);
-        Ok(())
-    }
-
-    /// Takes the sums that a new chunk's writer has left, which make reading it back cheaper.
-    pub fn keep_sums(&self, id: FileId, sums: Sums) {
+        let sums = Sums::of(&self.pages(id, Caching::Bypassed))?;
         let mut kept = self.sums.lock();
-        kept.retain(|it| it.0 != id);
         kept.push_front((id, sums));
         kept.truncate(SUMMED_CHUNKS);
+        Ok(())
     }
 
     pub(crate) fn sums(&self, id: FileId) -> Option<Sums> {

@@ -8,7 +8,7 @@ use tidewater_protocol::{
 
 use super::index::{FAN_OUT, Index, IndexWriter, Row};
 use super::layout::{BatchOutline, BatchRow, BlockRow, Contents, FORMAT, IdRow, Outline};
-use crate::{BatchRecord, BlockRecord, FileKind, PAGE_BYTES, PageWriter, Sums};
+use crate::{BatchRecord, BlockRecord, FileKind, PAGE_BYTES, PageWriter};
 
 /// Makes the bytes of one chunk. Give it each block's batches and then that block, and after the
 /// last block the ids. Take the bytes at any time.
@@ -82,11 +82,6 @@ impl ChunkWriter {
     /// The chunk's next pages.
     pub fn take(&mut self) -> Bytes {
         self.out.take()
-    }
-
-    /// Those of the pages that have been taken.
-    pub fn sums(&self) -> Sums {
-        self.out.sums()
     }
 
     /// Returns the cut, and the rest of the chunk. The caller fills in the cut's checkpoint.

@@ -162,9 +162,8 @@ impl Chunking {
                 (self.bucket, self.ids) = (Bucket(self.bucket.0 + 1), None);
             }
         } else {
-            let (fresh, sums) = (ChunkWriter::new(self.number, &self.before), writer.sums());
+            let fresh = ChunkWriter::new(self.number, &self.before);
             let (cut, rest) = std::mem::replace(&mut **writer, fresh).finish(due.epoch);
-            shared.history.shelf().keep_sums(FileId::chunk(&cut), sums);
             (self.stage, self.unwritten) = (Stage::Publishing(cut.into()), rest.into());
         }
         Some(())
