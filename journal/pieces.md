@@ -55,4 +55,5 @@ With seven validators of a test build on four cores, and chunks of 35 MB, the co
 Peers do not share the work of a rebuild: whoever lacks a piece fetches the whole chunk. So a newcomer receives all history, as it does without coding, and an amendment that deals new pieces to more than f members waits for that.
 Copying a piece from its former holder would take a twentieth of the bytes, but needs a root that is trusted without the chunk. That is the next step.
 
-[The run with 16 validators](../results/coded-history.md) is the end-to-end check.
+[The run with 16 validators](../results/coded-history.md) is the end-to-end check. Its small form once failed in an audit, and the message was not kept. Reading the code gave two causes, both mended:
+pieces that came late were reported as a failed disk, which an auditor does not wait for, and an audit of archives ignored the full copies of members that had yet to code.

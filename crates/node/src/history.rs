@@ -21,7 +21,9 @@ pub(crate) fn blocks(
     if let Some(cut) = table.by_height(from).map_err(unreadable)? {
         let sealed = table.sealed(cut, store.newest_seal()).map_err(unreadable)?;
         if sealed.is_some() || !matches!(store.block(from), Ok(Some(_))) {
-            let blocks = reader.chunked_blocks(from, BLOCK_PAGE_BYTES).map_err(unreadable)?;
+            let blocks = reader
+                .chunked_blocks(from, BLOCK_PAGE_BYTES)
+                .map_err(|it| unchunked(reader, it))?;
             let results = reader.results_of(&blocks).map_err(unreadable)?;
             return Ok(BlockPage { blocks, proof: None, sealed, results });
         }
@@ -54,8 +56,16 @@ pub(crate) fn blocks(
 }
 
 pub(crate) fn batches(reader: &Reader, digests: &[BatchDigest]) -> Result<Vec<Batch>, Unavailable> {
-    let page = reader.batch_page(digests, BATCH_PAGE_BYTES).map_err(unreadable)?;
+    let page = reader.batch_page(digests, BATCH_PAGE_BYTES).map_err(|it| unchunked(reader, it))?;
     if page.is_empty() && !digests.is_empty() { Err(Unavailable::Behind) } else { Ok(page) }
+}
+
+/// Pieces come from peers, who may only be slow. An auditor waits for that, but gives up on a disk.
+fn unchunked(reader: &Reader, error: Error) -> Unavailable {
+    match error {
+        Error::Unavailable(_) if reader.duty().coded > 0 => Unavailable::Behind,
+        error => unreadable(error),
+    }
 }
 
 /// The details name files and servers, which only the operator may know.

@@ -8,10 +8,11 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
-use tidewater_client::{Client, LogQuery, Lookup, Validator};
+use tidewater_client::{Client, LogQuery, Lookup, ReadError, Validator};
 use tidewater_node::{Network, NetworkPlan, NodeConfig, Site};
 use tidewater_protocol::{
-    AddedParameter, Currency, LogEntry, Parameters, Position, Transfer, TransferOrder,
+    AddedParameter, Currency, Height, LogEntry, Parameters, Position, Transfer, TransferOrder,
+    ValidatorIndex,
 };
 use tidewater_testkit::{TestNetwork, claim_ports};
 use tokio::runtime::Runtime;
@@ -196,6 +197,29 @@ impl Bank {
         ));
     }
 
+    /// The first member restarts, so it has no page in memory. The others pause for longer than a read waits.
+    fn assert_audit_waits_for_peers(&mut self) {
+        self.members[0].1 = None;
+        self.start_the_rest();
+        let others = Vec::from_iter(
+            self.members[1..].iter().flat_map(|it| &it.1).map(|it| u64::from(it.0.id())),
+        );
+        let validator = self.client.validator(ValidatorIndex(0)).unwrap();
+        self.runtime.block_on(patiently(async || validator.status().await.ok()));
+        others.iter().for_each(|&it| signal("STOP", it));
+        let alone = self.runtime.block_on(patiently(async || {
+            let read = validator.blocks(Height(1)).await;
+            read.as_ref()
+                .map_or_else(ReadError::is_declined_for_now, |_| true)
+                .then_some(read.is_ok())
+        }));
+        others.iter().for_each(|&it| signal("CONT", it));
+        self.assert_audit(
+            if alone { "after a pause" } else { "after being told to wait for peers" },
+            "--validator 0",
+        );
+    }
+
     fn lose_disks_and_archives(&mut self, count: usize) {
         for index in 0..count {
             self.members[index].1 = None;
@@ -278,6 +302,7 @@ fn coded_history_outlives_a_third_of_the_archives_a_replacement_and_every_data_f
     );
     bank.assert_all_serve();
     bank.assert_audit("through the newcomer", &format!("--validator {}", size - 1));
+    bank.assert_audit_waits_for_peers();
 
     bank.stop_all_and_wipe();
     let height = |name: &String| bank.copies(name).max();

@@ -29,7 +29,7 @@ impl Archive {
 }
 
 impl Pool {
-    /// `None` unless the first archive lacks the chunk, and there are pieces.
+    /// `None` unless the first archive lacks the chunk, and there are pieces or other archives.
     pub(super) fn pages(self: &Arc<Self>, chunk: FileId) -> Option<Pages> {
         let lacks = |archive: &Archive| {
             archive
@@ -37,7 +37,7 @@ impl Pool {
                 .is_err_and(|it| it.kind() == io::ErrorKind::NotFound)
         };
         let (pool, (codings, false_roots)) = (self.clone(), Default::default());
-        (self.0.iter().any(|it| !it.1.is_empty()) && lacks(&self.0[0].0))
+        ((self.0.len() > 1 || !self.0[0].1.is_empty()) && lacks(&self.0[0].0))
             .then(|| Pages::new(chunk, Pooled { pool, chunk, codings, false_roots }))
     }
 }
@@ -94,7 +94,9 @@ impl Source for Pooled {
     fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
         let codings = self.codings.get_or_init(|| self.find_codings());
         let mut left = codings.iter().filter(|it| !self.false_roots.lock().contains(&it.0));
-        left.find_map(|it| self.decode(it, &range)).ok_or_else(|| {
+        // A member that is slow to code has a copy instead.
+        let mut copies = self.pool.0.iter().map(|it| it.0.pages(self.chunk, Caching::Bypassed));
+        left.find_map(|it| self.decode(it, &range)).or_else(|| copies.find_map(|it| it.read(range.clone()).ok())).ok_or_else(|| {
             io::Error::other(format!(
                 "it is coded, and these archives hold fewer than {PIECES_NEEDED} sound pieces of it; \
                  name other members' archives with --pieces"

@@ -130,6 +130,12 @@ fn a3_archives_together_give_back_a_coded_chunk_although_most_pieces_are_forged(
     };
     assert!(read(61).unwrap() == bytes);
     assert!(read(60).unwrap_err().to_string().contains("fewer than 20 sound pieces"));
+
+    let (slow, store) = archive_of(id, [(0, Vec::new())]);
+    let name = store.objects.lock().pop_first().unwrap().0.replace("pieces/00", "chunks");
+    store.objects.lock().insert(name, bytes);
+    let pooled = archive_of(id, []).0.with_pieces_of(vec![slow]).unwrap();
+    pooled.pages(id, Caching::Bypassed).check().unwrap();
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
