@@ -84,7 +84,6 @@ struct Plan {
     chunks: BTreeSet<FileId>,
     epoch: Epoch,
     groups: u64,
-    /// The newest epoch whose handover is known to be in the archive.
     archived_epoch: Epoch,
     /// It starts from the ledger's hour, so that restarts do not begin the table's turns anew.
     reviews: u64,
@@ -129,7 +128,6 @@ impl Archiver {
         let mut plan = self.plan.lock();
         plan.tasks.remove(&task);
         match (&outcome, task) {
-            (Ok(_), Task::Handover(epoch)) => plan.archived_epoch = plan.archived_epoch.max(epoch),
             (Ok(_), _) => {}
             (Err(Failure::Unreadable(_)), Task::Delete(id)) => {
                 // What else was stored at that time may be gone too, as under a mount point.
@@ -147,15 +145,18 @@ impl Archiver {
                 plan.tasks.insert(task, now + PAUSE);
             }
         }
+        // A seal of the new epoch follows its handover, and only it may lead to the last blocks.
+        if !plan.tasks.keys().any(|it| matches!(it, Task::Handover(_) | Task::Seal)) {
+            plan.archived_epoch = plan.archived_epoch.max(plan.epoch);
+        }
         Ok(outcome?)
     }
 
     /// Whether a rebuild would lack anything that [`Self::step`] has yet to copy.
     pub fn is_behind(&self) -> bool {
         let plan = self.plan.lock();
-        let sealed = self.copier.store.newest_seal().map(|it| it.statement.seal.cut);
         plan.advanced_at.is_none()
-            || plan.seal.as_ref().map(|it| it.0) < sealed
+            || plan.lacks_a_seal_of(&self.copier.store)
             || plan.tasks.keys().any(|task| task.is_needed())
     }
 
@@ -170,7 +171,9 @@ impl Archiver {
         if now >= plan.survey_at {
             self.survey(&mut plan, now)?;
         }
-        let ready = plan.tasks.iter().filter(|(task, at)| **at <= now && plan.allows(**task));
+        let lacks_seal = plan.lacks_a_seal_of(&self.copier.store);
+        let ready =
+            plan.tasks.iter().filter(|(it, at)| **at <= now && plan.allows(**it, lacks_seal));
         let ready = ready.filter(|(task, _)| task.is_needed() || !self.is_stopping);
         let mut fresh = ready.clone().filter(|(_, at)| at.is_zero());
         let next = fresh.next().or_else(|| ready.min_by_key(|(_, at)| **at)).map(|it| *it.0);
@@ -346,8 +349,12 @@ impl Plan {
         if let Item::Seal(seal) = self.seal.as_ref()?.1.first()? { Some(seal) } else { None }
     }
 
+    fn lacks_a_seal_of(&self, store: &Store) -> bool {
+        self.seal.as_ref().map(|it| it.0) < store.newest_seal().map(|it| it.statement.seal.cut)
+    }
+
     /// A seal or a handover is written after all that a rebuild from it needs.
-    fn allows(&self, task: Task) -> bool {
+    fn allows(&self, task: Task, lacks_seal: bool) -> bool {
         let is_under_seal = |epoch| self.sealed().is_some_and(|it| epoch <= it.statement.epoch);
         let comes_first = |it: &Task| match (*it, task) {
             (Task::Table(_) | Task::OldTables(_), _) => true,
@@ -357,6 +364,8 @@ impl Plan {
             _ => false,
         };
         match task {
+            // An ending begins at the newest seal, so it is of no use without that.
+            Task::Handover(epoch) if lacks_seal && !is_under_seal(epoch) => false,
             Task::Seal | Task::Handover(_) => !self.tasks.keys().any(comes_first),
             Task::Delete(id) => !self.is_copying(id),
             _ => true,

@@ -476,6 +476,42 @@ fn a5_no_step_of_the_archiver_leaves_a_handover_without_its_blocks() {
     assert!((0..50).any(has_handover));
 }
 
+fn seal_and_go_on(rig: &mut Rig) {
+    rig.keep();
+    let vote = rig.replica.cutter.take_seal().unwrap().vote(Epoch(1));
+    let seal = rig.history.network.certify_in(rig.reader().epochs().newest(), vote);
+    assert!(rig.write([Write::Seal(Verified::assume(seal)), Write::Commit(next_commit(rig))]));
+}
+
+/// The archive is down until the new committee has sealed. Its seal can only follow its handover.
+#[test]
+fn a5_a_retired_key_is_kept_until_a_rebuild_gets_past_the_handover() {
+    let history = history();
+    for is_surveyed_in_between in [true, false] {
+        let mut rig = Rig::archiving(&history, Arc::default());
+        rig.run_sealed_to(20);
+        rig.objects().faults.lock().is_unreachable = is_surveyed_in_between;
+        rig.run_sealed_to(LAST.0 - 1);
+        let (mut rig, handover) = execute_the_last(rig);
+        enter(&mut rig, &handover);
+        (0..3).filter(|_| is_surveyed_in_between).for_each(|_| rig.tend());
+        seal_and_go_on(&mut rig);
+        rig.objects().faults.lock().is_unreachable = false;
+
+        let (archiver, mut steps_without_blocks) = (rig.archiver.as_ref().unwrap(), 0);
+        for step in 0..100 {
+            archiver.step(rig.now + Duration::from_secs(2 + step / 20 * 2)).unwrap();
+            let (store, sealed) = rebuilt(&rig, None);
+            let has_blocks = (sealed.0 + 1..=LAST.0).all(|it| store.holds_block(Height(it)));
+            steps_without_blocks += u32::from(store.epoch() == Epoch(1) && !has_blocks);
+            let reached = if has_blocks { store.epoch() } else { Epoch(0) };
+            assert!(archiver.archived_epoch() <= reached, "the key goes too soon");
+        }
+        assert!(steps_without_blocks <= 1, "only the seal may follow the handover");
+        assert_eq!(archiver.archived_epoch(), Epoch(1));
+    }
+}
+
 #[test]
 fn an_audit_passes_a_handover_from_a_checkpoint_before_it_or_at_it() {
     let shorter = Parameters { max_batch_lifetime_ms: 10_000, ..Parameters::for_committee_of(4) };
@@ -487,10 +523,7 @@ fn an_audit_passes_a_handover_from_a_checkpoint_before_it_or_at_it() {
         rig.run_to(LAST.0 - 1);
         let (mut rig, handover) = execute_the_last(rig);
         enter(&mut rig, &handover);
-        rig.keep();
-        let vote = rig.replica.cutter.take_seal().unwrap().vote(Epoch(1));
-        let seal = history.network.certify_in(rig.reader().epochs().newest(), vote);
-        assert!(rig.write([Write::Seal(Verified::assume(seal)), Write::Commit(next_commit(&rig))]));
+        seal_and_go_on(&mut rig);
         rig.tend();
         rig.now += Duration::from_secs(600);
         rig.tend();
