@@ -194,6 +194,9 @@ impl Repairer {
     fn advance_downloads(&mut self, now: Duration) -> Result<bool, Error> {
         let Shared { history, doubts, .. } = &*self.shared;
         let are_others_waiting = doubts.files().len() > self.downloads.len();
+        if self.downloads.is_empty() && !are_others_waiting {
+            self.remaker.on_progress();
+        }
         let (mut index, mut has_advanced) = (0, false);
         while index < self.downloads.len() {
             let id = self.downloads[index].file();

@@ -259,3 +259,23 @@ fn w12_damaged_segments_leave_a_full_disk_that_lacks_the_batches_of_a_stored_blo
     rig.mend(&peer);
     assert!(rig.store_block(Height(61)), "the disk stays full");
 }
+
+#[test]
+fn w17_peers_get_their_time_although_a_file_was_given_up_long_ago() {
+    let history = History::new();
+    let (mut rig, nobody) = (Rig::archiving(&history, Arc::default()), Rig::at(&history, 0));
+    rig.objects().faults.lock().is_full = true;
+    rig.run_to(BLOCKS);
+    let older = crate::joining::checkpoint_at(&rig, rig.older_checkpoint());
+    rig.disk.remove(&older.manifest.files.last().unwrap().name()).unwrap();
+    assert!(!rig.stays());
+    rig.mend(&nobody);
+    (0..90).for_each(|_| rig.tend());
+
+    rig.disk.remove(&rig.chunk_name(0)).unwrap();
+    assert!(!rig.stays());
+    (0..5).for_each(|_| _ = rig.supply(&nobody));
+    assert!(!rig.is_restartable, "it starts again out of turn");
+    (0..90).for_each(|_| _ = rig.supply(&nobody));
+    assert!(rig.is_restartable);
+}
