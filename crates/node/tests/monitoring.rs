@@ -173,6 +173,9 @@ fn the_guide_names_only_metrics_that_there_are_and_each_alert_says_what_to_do() 
     let served = &metrics_in(&page) | &BTreeSet::from(RARE_METRICS);
     let documented = metrics_in(&guide);
     assert_eq!(&documented - &served, BTreeSet::new());
+    let helps = page.lines().filter_map(|line| line.strip_prefix("# HELP ")?.split_once(' '));
+    let explained = helps.filter(|(_, help)| help.contains(' ')).flat_map(|it| metrics_in(it.0));
+    assert_eq!(&metrics_in(&page) - &explained.collect(), BTreeSet::new());
 
     let alerts = read("deploy/alerts.yml");
     assert_eq!(&metrics_in(&alerts) - &served, BTreeSet::new());

@@ -145,7 +145,9 @@ async fn record_turn(parts: Arc<Parts>) -> Result<(), FileError> {
 }
 
 /// Does something that waits for the disk. If a stop cancels it, the caller gets no answer.
-async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+pub(crate) async fn run_blocking<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
     match tokio::task::spawn_blocking(work).await {
         Err(error) if error.is_cancelled() => std::future::pending().await,
         outcome => outcome.expect("a panic stops the process"),

@@ -23,13 +23,13 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use parking_lot::Mutex;
 use tidewater_api::{Caller, Unavailable, json};
 use tidewater_protocol::TransferId;
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
 
 use self::look_up::{Finder, Finding, Search};
 use self::overview::Overview;
+use crate::admin::run_blocking;
 use crate::backend::NodeBackend;
 use crate::parts::Parts;
 
@@ -55,12 +55,12 @@ const FILES: [(&str, &str, &str); 10] = [
 struct Console {
     parts: Arc<Parts>,
     /// The last overview, and when it was made.
-    overview: Mutex<Option<(Instant, Bytes)>>,
+    overview: Arc<Mutex<Option<(Instant, Bytes)>>>,
     look_up_turn: Semaphore,
 }
 
 pub(crate) fn routes(parts: Arc<Parts>) -> Router {
-    let console = Console { parts, overview: Mutex::default(), look_up_turn: Semaphore::new(1) };
+    let console = Console { parts, overview: Arc::default(), look_up_turn: Semaphore::new(1) };
     let calls = Router::new()
         .route("/console/overview", get(overview))
         .route("/console/look-up", get(search))
@@ -80,16 +80,20 @@ async fn protect(response: Response) -> impl IntoResponse {
     (headers, response)
 }
 
+/// It waits for the ledger's lock, which must not hold up `/ready`.
 async fn overview(State(console): State<Arc<Console>>) -> impl IntoResponse {
-    let mut kept = console.overview.lock();
+    let mut kept = console.overview.clone().lock_owned().await;
     kept.take_if(|(made, _)| made.elapsed() > OVERVIEW_LIFETIME);
-    let (_, json) = kept.get_or_insert_with(|| {
-        let seat = console.parts.seat();
-        let json =
-            serde_json::to_vec(&Overview::of(&console.parts, &seat)).expect("it is plain data");
-        (Instant::now(), json.into())
+    let json = run_blocking(move || {
+        let (_, json) = kept.get_or_insert_with(|| {
+            let seat = console.parts.seat();
+            let json =
+                serde_json::to_vec(&Overview::of(&console.parts, &seat)).expect("it is plain data");
+            (Instant::now(), json.into())
+        });
+        json.clone()
     });
-    ([(header::CONTENT_TYPE, "application/json")], json.clone())
+    ([(header::CONTENT_TYPE, "application/json")], json.await)
 }
 
 async fn search(

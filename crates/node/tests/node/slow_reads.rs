@@ -69,6 +69,12 @@ impl Disk for Gated<dyn Disk> {
         self.0.sync_names()
     }
     fn available_bytes(&self) -> io::Result<u64> {
+        if std::thread::current().name() == Some("admin") && self.1.is_closed.load(Relaxed) {
+            self.1.waiting.fetch_add(1, Relaxed);
+            while self.1.is_closed.load(Relaxed) {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        }
         self.0.available_bytes()
     }
     fn random_salt(&self) -> u64 {
@@ -206,4 +212,19 @@ fn peers_whose_reads_hang_do_not_delay_the_fetch_of_another() {
     let _testnet = with_history(4, Limits::LOCAL, Hooks { machine, ..gate.hooks() });
     let _closed = gate.close();
     wait_until("the fetch is served", || is_fetch_served.load(Relaxed));
+}
+
+#[test]
+fn readiness_is_answered_while_the_metrics_wait_for_the_disk() {
+    let (mut testnet, gate) = (Testnet::write(1), Arc::<Gate>::default());
+    testnet.start(0, gate.hooks());
+    testnet.start_the_rest();
+    let closed = gate.close();
+    let metrics = request(testnet.configs[0].admin.listen, "GET /metrics", "", "");
+    gate.wait_for(1);
+    for path in ["/ready", "/health", "/console/overview"] {
+        wait_until(path, || testnet.admin(0, path).0 == 200);
+    }
+    drop(closed);
+    assert_eq!(response_on(metrics).0, 200);
 }
