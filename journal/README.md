@@ -163,6 +163,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [The speed of each interface](speed-of-each-interface.md)
 - [A review of references that pay once, of passes, and of the connector](review-of-references-and-passes.md)
 - [A review of the late fixes](review-of-the-late-fixes.md)
+- [A review of the index of movements, the last storage fixes, and the pace](review-of-the-index-and-the-pace.md)
 - [A review of compact rows, rolling checkpoints and joining](review-of-state.md)
 - [A review of signposts, audits in parts, refills and turns](review-of-old-history.md)
 - [A review before the release: changed tests, open findings, fuzzing and a rehearsal](review-before-the-release.md)

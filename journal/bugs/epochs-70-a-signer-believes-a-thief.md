@@ -1,7 +1,7 @@
 # epochs-70: a signer believes a thief of `validator.key` (open)
 
 **How it showed.** In [the review of the signer](../review-of-the-signer.md). Whoever had the live `validator.key`, and reached the signer, could have the voting key erased, or a false statement signed.
-The first is mended.
+The first is mended, unless the thief calls first after a restart of the signer.
 
 ## Erasing
 
@@ -18,6 +18,7 @@ We had thought that this would not help, since a thief can found another network
 | **the first network that this process has served** | Chosen. A thief must be the first to call after a restart of the signer. A network that is founded again needs one restart, and the log says so. |
 
 **Tests.** `no_key_is_erased_on_the_word_of_an_invented_committee` has lost its mark, and `nor_for_a_handover_of_another_network_with_the_same_keys` is new.
+`nor_if_that_network_is_the_first_to_call_after_a_start` is expected to fail.
 
 ## False statements
 

@@ -17,5 +17,7 @@
 So a rebuild ends either after the handover with every block, or before it with the keys of that epoch. In the second case operators delete their marks and accept the loss.
 We left that step manual: a mark that knows a later epoch is the last guard against reviving one by mistake (S7). The price is that a retired key lives as long as its member's archive is down.
 
+[A review](../review-of-the-index-and-the-pace.md) found two holes in that fix, which are closed.
+
 **Tests.** `a3_a_crash_between_a_handover_and_its_seal_leaves_an_archive_that_reaches_the_handover`, `a5_no_step_of_the_archiver_leaves_a_handover_without_its_blocks`, and with four real nodes and two changes of keys,
 `a5_a_network_that_loses_every_folder_and_a_handover_goes_on_from_the_epoch_before`.

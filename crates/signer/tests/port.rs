@@ -213,6 +213,17 @@ fn nor_for_a_handover_of_another_network_with_the_same_keys() {
 }
 
 #[test]
+fn nor_if_that_network_is_the_first_to_call_after_a_start() {
+    expect_failure("epochs-70", "the voting key is gone", || {
+        let mut signer = Signer::start();
+        let real = std::mem::replace(&mut signer.network, found("invented"));
+        signer.retire(OWN, OWN);
+        signer.network = real;
+        assert!(signer.signs(OWN, signer.ticket()), "the voting key is gone");
+    });
+}
+
+#[test]
 fn no_height_is_attested_that_the_network_has_not_reached() {
     expect_failure("epochs-70", "a false statement is signed", || {
         let signer = Signer::start();

@@ -199,6 +199,22 @@ mod tests {
     }
 
     #[test]
+    fn c9_long_block_intervals_space_polls_out_but_only_so_far() {
+        let usual = tidewater_protocol::Parameters::for_committee_of(100);
+        let slow = tidewater_protocol::Parameters { block_interval_ms: 1_000, ..usual.clone() };
+        for (parameters, gap) in [(usual, GAP_PER_MEMBER * 100), (slow, REPEAT_AFTER)] {
+            let committee = TestNetwork::with(100, 1, parameters).committee;
+            let mut index = ReadIndex::new(&committee, ValidatorIndex(0));
+            index.request();
+            assert_eq!(confirmed(&mut index, START_UPTIME, 5), None);
+            (1..100).for_each(|it| index.on_reply(ValidatorIndex(it), START_UPTIME, Height(5)));
+            assert_eq!(confirmed(&mut index, START_UPTIME, 5), Some(START_UPTIME));
+            index.request();
+            assert_eq!(index.next_wake(), START_UPTIME + gap);
+        }
+    }
+
+    #[test]
     fn c9_answers_from_before_a_question_do_not_count_for_it() {
         let (mut index, later) = (polling(), START_UPTIME + Duration::from_secs(1));
         let answer = |index: &mut ReadIndex, poll| {

@@ -81,7 +81,7 @@ impl<'a> List<'a> {
         for _ in 0..MOST_READS {
             let Some(number) = unread.pop().filter(|_| found.len() < limit) else { break };
             let block = get(&path, bytes_of(number..number + 1)).ok()?;
-            let (level, entries) = decode(&block, summary.start)?;
+            let (level, entries) = decode(&block, summary.start).filter(|it| it.1.is_sorted())?;
             let start = entries.partition_point(|it| it.0 < *range.start());
             let end = entries.partition_point(|it| it.0 <= *range.end());
             let mut inside = entries.get(start.saturating_sub((level > 0).into())..end)?.to_vec();
@@ -257,6 +257,27 @@ mod tests {
     use tidewater_testkit::TestNetwork;
 
     use super::*;
+
+    /// A block's checksum takes no secret. A statement that began too early would lack lines.
+    #[test]
+    fn a4_a_forged_block_leads_nowhere_outside_the_range() {
+        let identity = Identity { network: TestNetwork::new(1).committee.network(), owner: 0 };
+        let archive = Archive::new(Arc::new(MemoryObjects::default()), identity, [0; 32]);
+        let list = List::new(&archive, Span { first: 0, count: 1 });
+        let summary = Summary { blocks: 1, start: Position(0), setback: Setback::default() };
+        let range = Signpost::new(0, Position(9))..=Signpost::new(0, Position(u64::MAX));
+        for are_late in 0..=u8::MAX {
+            let bytes = (0..8).flat_map(|bit| [(are_late >> bit & 1) * 18 + 1, 0]).collect();
+            let open = vec![OpenBlock { count: 8, bytes, ..OpenBlock::default() }];
+            let mut tree = Tree { open, ..Tree::default() };
+            tree.finish();
+            let get: Get = &|_, _| Ok(tree.unsent.clone().into());
+            for limit in [1, 8] {
+                let found = list.find((summary, get), &range, (false, limit)).unwrap_or_default();
+                assert!(found.iter().all(|&it| it == Position(9)), "{are_late:b}, {limit}");
+            }
+        }
+    }
 
     #[test]
     fn a4_a_list_of_any_length_is_searched_both_ways_in_a_few_requests() {

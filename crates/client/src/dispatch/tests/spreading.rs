@@ -79,3 +79,33 @@ fn f4_a_large_bank_is_soon_back_at_its_rate_after_everybody_has_refused_it() {
     println!("refused: worst {worst_ms} ms, later p99 {later_ms} ms");
     assert!(worst_ms < 3500 && later_ms < 1500 && world.repeats() < 0.25);
 }
+
+/// The more validators say that they are busy, the longer each is left alone.
+#[test]
+fn f4_liars_that_stay_busy_do_not_keep_a_bank_from_those_that_have_room_again() {
+    for (seed, pause_ms) in (0..).zip([0, 190, 3_600_000]) {
+        let busy = |ms| Conduct::Refuses(Refusal::busy(Duration::from_millis(ms)));
+        let mut world = World::new(100, seed);
+        world.conduct.fill(busy(190));
+        world.conduct[..33].fill(busy(pause_ms));
+        world.offer(5, 3000);
+        world.conduct[33..].fill(Conduct::Honest);
+        world.offer(5, 8000);
+        world.drain();
+        let (worst_ms, later_ms) = (world.latency_ms(1.0, 0), world.latency_ms(0.99, 6000));
+        println!("busy for {pause_ms} ms: worst {worst_ms} ms, later p99 {later_ms} ms");
+        assert!(worst_ms < 8000 && later_ms < 1000, "{pause_ms}");
+    }
+}
+
+#[test]
+fn f4_validators_that_are_all_busy_share_their_turns() {
+    let mut world = World::new(100, 0);
+    world.conduct.fill(Conduct::Refuses(Refusal::busy(Duration::from_millis(750))));
+    world.offer(5, 10_000);
+    world.sendings.clear();
+    world.offer(5, 10_000);
+    let asked = BTreeSet::from_iter(&world.sendings).len();
+    println!("all busy: asked {asked} times");
+    assert!(asked < 500, "asking each once a second would make 1,000");
+}
