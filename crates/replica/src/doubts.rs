@@ -27,7 +27,7 @@ pub(crate) enum Cause {
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Doubt {
-    gravest: Cause,
+    pub gravest: Cause,
     is_unread: bool,
     blocks: u64,
 }

@@ -127,7 +127,7 @@ impl Repairer {
         let depth = if doubt.is_merely(Cause::Unlisted) { Depth::Probe(0) } else { Depth::Full };
         let pieces = self.shared.pieces_due(id);
         // In a refill, a request for each chunk that is not there would set the pace.
-        let is_absent = doubt.is_merely(Cause::Unlisted)
+        let is_absent = doubt.gravest == Cause::Unlisted
             && !history.is_spare(id)
             && home_of(history, id) == Place::Archive
             && self.listing.lacks(history, id, now);
