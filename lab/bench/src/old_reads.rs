@@ -109,7 +109,8 @@ async fn choose(validator: Arc<Validator>, length: u64) -> Result<Questions> {
             accounts.iter().min_by_key(|(wallet, it)| (it.len().abs_diff(count), *wallet));
         let (&wallet, lines) = nearest.context("the log is empty")?;
         let some = lines[lines.len() / 10..].get(..=STATEMENT_LINES).context("the log is short")?;
-        let period = some[0].0..some[STATEMENT_LINES].0;
+        // One block may hold them all.
+        let period = some[0].0..some[STATEMENT_LINES].0.max(Timestamp(some[0].0.0 + 1));
         let positions = lines.iter().filter(|it| period.contains(&it.0)).map(|it| it.1).collect();
         questions.statements.insert(name.into(), (wallet, [period.start, period.end], positions));
     }
