@@ -46,6 +46,8 @@ Two fifths of a receipt's time are the API's own thread, which alone is over the
 
 ## Left open
 
+[Later work](every-movement.md) has mended all but the fourth.
+
 - **storage-80.** A chunk holds each entry's outcome and links, so making it again needs the state before its cut. Local checkpoints last ten seconds. It takes a second ledger, replayed from an archived checkpoint,
   and the memory plan has no room for one. A command for a stopped validator would fit.
 - Liars can draw 200 MB/s of files from each validator for ever, also out of its bucket. It was 132 among 100 validators. Only their CPU has a common limit.
