@@ -17,7 +17,7 @@
 | walk from many sampled signposts at once | Each stretch is still 64 lines in a row. |
 | every movement in the old format: 12 bytes, on four levels | 17% of history, when a member's coded pieces are 5%. |
 | 8 bytes, with 30 bits of the account | Among a billion accounts, half of all hints would be another's. |
-| **gaps in LEB128, and a longer list replaces its parts** | About 2%. |
+| **gaps in LEB128, and a longer list replaces its parts** | 1.0% among 100,000 accounts. For a billion we compute 2%. |
 
 The longest span fell from 32,768 cuts to 8,000, because one upload holds 80 GB at most. So a start finds the lists of ten years in about four minutes, and reads old statements slowly until then.
 A quiet account's year is in 400 lists, of which 32 are searched at once: some 5 s. Both figures are computed.
@@ -33,11 +33,11 @@ All of that is fetched in one round trip, and the reader runs again. So there is
 A page now comes with its hashes, the period's end is sought 16 blocks at a time, and the Rust SDK confirms both balances at once. We did not measure these apart.
 About 25 round trips are left, in four calls that depend on each other. Java and Python still confirm their balances in turn.
 
-## What stays missed, and why
+## The other rows
 
-- **Following.** Four pages are now read at once for a client with a credential. A record takes 2.2 µs to read, 0.85 in the API's thread and 1 in the client, with no function above a tenth. Fetching three stretches of a bucket at once gained nothing with chunks of 6 MB.
+- **Following.** Four pages are now read at once for a client with a credential. A record takes 2.2 µs to read, 0.85 in the API's thread and 1 in the client, with no function above a tenth. So it needs more than four cores: with those it reaches a million a second, or 600,000 with proofs. Fetching three stretches of a bucket at once gained nothing with chunks of 6 MB.
 - **Receipts.** An index is searched without decoding every row, and cached pages are shared. The reader also had a credential, and so four threads in place of two. Among 369 chunks the gain is gone, at 3,200 a second of CPU, since only 32 stay open. The API's thread is a third of it, and the kernel two fifths.
-- **Refills.** Each chunk waited for two requests to the validator's own empty bucket, which allows 100 MB/s with chunks of 6 MB. One listing now stands for them. One thread still writes, syncs and reads back every chunk.
+- **Refills.** Each chunk waited for two requests to the validator's own empty bucket, which allows 100 MB/s with chunks of 6 MB. One listing now stands for them. A quiet machine still gets only 230 MB/s. We suspect the one thread that writes and reads back every chunk, and the peers' sixteenth of their CPU (C8), but have not shown which.
 - A review samples up to 256 chunks one after another, so a validator with a bucket takes about a minute to be whole. That is computed from 10 requests a chunk.
 
 ## Liars that draw history
