@@ -204,6 +204,7 @@ impl Action {
             Self::Hold { ref terms } => check_parties(&terms.legs, signers, deadline, committee),
             Self::Settle { ref terms, ref amounts, secret, .. } => {
                 terms.check_settlement(amounts, secret)?;
+                let signers = without_group_key(&terms.legs, signers, deadline, committee);
                 check_sole_party(terms.resolver, signers, committee)
             }
             Self::Release { .. } => check_sole_party(signers[0].wallet, signers, committee),
@@ -224,17 +225,24 @@ fn check_legs(legs: &[Leg], committee: &Committee) -> Result<(), TransferError> 
 /// Every debited wallet must sign, and any credited one may. So may a group key, if the payment claims.
 fn check_parties(
     legs: &[Leg],
-    mut signers: &[Signatory],
+    signers: &[Signatory],
     deadline: Timestamp,
     committee: &Committee,
 ) -> Result<(), TransferError> {
-    let may_have_group =
-        committee.configuration().has_group_keys() && deadline.payer_count().is_some();
-    if may_have_group && Signatory::group_key(signers, legs).is_some() {
-        signers = &signers[..signers.len() - 1];
-    }
+    let signers = without_group_key(legs, signers, deadline, committee);
     let is_party = |wallet| legs.iter().any(|leg| leg.from == wallet || leg.to == wallet);
     check_signers(legs.iter().map(|leg| leg.from), is_party, signers, committee)
+}
+
+fn without_group_key<'a>(
+    legs: &[Leg],
+    signers: &'a [Signatory],
+    deadline: Timestamp,
+    committee: &Committee,
+) -> &'a [Signatory] {
+    let has_one = committee.configuration().claims_widely(deadline)
+        && Signatory::group_key(signers, legs).is_some();
+    &signers[..signers.len() - usize::from(has_one)]
 }
 
 fn check_sole_party(

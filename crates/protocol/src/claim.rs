@@ -21,7 +21,7 @@ const CLAIM_MARGIN: Duration = Duration::from_secs(30);
 const CLAIMS_VERSION: u32 = 2;
 /// The first in which a claim can name its payers.
 const NAMED_PAYERS_VERSION: u32 = 3;
-/// The first with group keys.
+/// The first with group keys, and with claims by settlements.
 const GROUP_KEYS_VERSION: u32 = 5;
 
 impl Timestamp {
@@ -84,11 +84,12 @@ impl Leg {
 }
 
 impl Signatory {
-    /// A payment's last signer, if it is the first key of a wallet that is in no leg. It claims the
+    /// An order's last signer, if it is the first key of a wallet that has no other part in it. It claims the
     /// reference too, so that wallets which share such a *group key* pay each reference once among them (E32).
     pub fn group_key(signers: &[Self], legs: &[Leg]) -> Option<WalletId> {
         let &Self { wallet, key } = signers.last()?;
-        (wallet == key && legs.iter().all(|leg| leg.from != key && leg.to != key)).then_some(key)
+        let is_in_no_leg = || legs.iter().all(|leg| leg.from != key && leg.to != key);
+        (wallet == key && signers[0].wallet != key && is_in_no_leg()).then_some(key)
     }
 }
 
@@ -96,6 +97,11 @@ impl Configuration {
     /// Whether a payment may have a group key.
     pub fn has_group_keys(&self) -> bool {
         self.version >= GROUP_KEYS_VERSION
+    }
+
+    /// Whether an order with this deadline may have a group key, and claims even if it is a settlement.
+    pub fn claims_widely(&self, deadline: Timestamp) -> bool {
+        self.has_group_keys() && deadline.payer_count().is_some()
     }
 
     /// Whether a claim can name its payers. Before, such a payment was one like any other.

@@ -67,6 +67,7 @@ impl Entry<'_> {
         amounts: Option<&[u64]>,
     ) -> Result<(), Failure> {
         let charges = self.check_resolver(request, id, terms, amounts)?;
+        let claims = self.check_settlement_claims(request, terms, amounts)?;
         for (index, leg) in terms.legs.iter().enumerate() {
             let account = self.debited(leg, index).expect("the hold has debited it");
             self.undo_log.move_money(self.accounts, [(account, false)], leg.amount);
@@ -78,7 +79,7 @@ impl Entry<'_> {
             entry.move_money(&Leg { amount, ..leg }, index, entry.controls.find(from))
         })?;
         self.put(Hold::vacant(id));
-        self.keep(charges);
+        self.keep(claims, charges);
         Ok(())
     }
 

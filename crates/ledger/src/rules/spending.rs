@@ -1,4 +1,4 @@
-//! What a payment and a hold must pass before their legs are judged: claims, and daily limits.
+//! What a payment, a hold and a settlement must pass before their legs are judged: claims, and daily limits.
 
 use smallvec::SmallVec;
 use tidewater_protocol::{HoldTerms, Leg, Rejection, Signatory, WalletId};
@@ -11,6 +11,7 @@ use crate::references::{Term, fingerprint};
 
 /// The controls whose daily limits an order uses, as they are to be if it is applied.
 pub(super) type Charges = Vec<(WalletId, Control)>;
+type Claims = SmallVec<[Fingerprint; 2]>;
 
 /// A wallet whose keys have signed an order.
 pub(super) struct Spender<'a> {
@@ -19,6 +20,17 @@ pub(super) struct Spender<'a> {
     pub signers: &'a [Signatory],
     /// Its keys that count as well (E30).
     pub makers: Approvals,
+}
+
+impl Request<'_> {
+    fn claim_of(&self, wallet: WalletId) -> Fingerprint {
+        fingerprint("reference", &(wallet, self.reference))
+    }
+
+    fn group_claim(&self, legs: &[Leg]) -> Option<Fingerprint> {
+        Signatory::group_key(self.signers, legs)
+            .map(|it| fingerprint("group", &(it, self.reference)))
+    }
 }
 
 impl Entry<'_> {
@@ -49,13 +61,7 @@ impl Entry<'_> {
             Some(terms) => self.place(request, terms)?,
             None => self.pay(signers, legs)?,
         }
-        if let Some(end) = self.governance.claim_end(self.timestamp).filter(|_| !claims.is_empty())
-        {
-            claims.sort_unstable();
-            claims.dedup();
-            self.references.add(Term { start: self.timestamp, end }, &claims);
-        }
-        self.keep(charges);
+        self.keep(claims, charges);
         Ok(())
     }
 
@@ -66,9 +72,9 @@ impl Entry<'_> {
         request: &Request,
         content @ (legs, _is_hold): (&[Leg], bool),
         guarded: Option<usize>,
-    ) -> Result<SmallVec<[Fingerprint; 2]>, Failure> {
+    ) -> Result<Claims, Failure> {
         let is_claimed = |claim: &Fingerprint| self.references.is_claimed(claim, self.timestamp);
-        let claim_of = |leg: &Leg| fingerprint("reference", &(leg.from, request.reference));
+        let claim_of = |leg: &Leg| request.claim_of(leg.from);
         let mut claims = SmallVec::new();
         for (index, leg) in self.payers_legs(request, legs) {
             let claim = claim_of(leg);
@@ -77,11 +83,10 @@ impl Entry<'_> {
             }
             claims.push(claim);
         }
-        if let Some(key) = Signatory::group_key(request.signers, legs)
+        if let Some(claim) = request.group_claim(legs)
             && request.claims
             && self.governance.configuration().has_group_keys()
         {
-            let claim = fingerprint("group", &(key, request.reference));
             if is_claimed(&claim) {
                 return Err((0, Rejection::DuplicateReference));
             }
@@ -98,6 +103,26 @@ impl Entry<'_> {
             }
         }
         Ok(claims)
+    }
+
+    /// The same for a settlement (E32). A resolver that it does not debit makes no claim, since the loser
+    /// of a race would not find the winner among its debits.
+    pub(super) fn check_settlement_claims(
+        &self,
+        request: &Request,
+        terms: &HoldTerms,
+        amounts: Option<&[u64]>,
+    ) -> Result<Claims, Failure> {
+        let claims = self.governance.configuration().claims_widely(request.id.deadline());
+        let Some(amounts) = amounts.filter(|_| claims) else { return Ok(Claims::new()) };
+        let is_own = |(leg, &amount): (&Leg, &u64)| leg.from == terms.resolver && amount > 0;
+        let own =
+            terms.legs.iter().zip(amounts).any(is_own).then(|| request.claim_of(terms.resolver));
+        let claims = Claims::from_iter(own.into_iter().chain(request.group_claim(&terms.legs)));
+        match claims.iter().any(|it| self.references.is_claimed(it, self.timestamp)) {
+            true => Err((0, Rejection::DuplicateReference)),
+            false => Ok(claims),
+        }
     }
 
     /// The legs of the wallets for which it claims its reference, each with its index (E22).
@@ -136,7 +161,13 @@ impl Entry<'_> {
         })
     }
 
-    pub(super) fn keep(&mut self, charges: Charges) {
+    pub(super) fn keep(&mut self, mut claims: Claims, charges: Charges) {
+        if let Some(end) = self.governance.claim_end(self.timestamp).filter(|_| !claims.is_empty())
+        {
+            claims.sort_unstable();
+            claims.dedup();
+            self.references.add(Term { start: self.timestamp, end }, &claims);
+        }
         for (wallet, control) in charges {
             self.undo_log.put_control(self.controls, wallet, control);
         }

@@ -2,7 +2,7 @@
 
 use tidewater_protocol::Rejection::*;
 use tidewater_protocol::{
-    AddedParameter, Digest, HoldTerms, Leg, Secret, Signatory, Timestamp, TransferId,
+    AddedParameter, Digest, HoldTerms, Leg, Secret, Signatory, Timestamp, Transfer, TransferId,
 };
 
 use super::{Draft, Failure, Replay, unless_any};
@@ -77,11 +77,12 @@ impl Replay {
     /// Settles a hold with these `amounts`, or releases it.
     pub(super) fn resolve(
         &mut self,
-        signers: &[Signatory],
-        (id, terms, memo): (TransferId, &HoldTerms, &[u8]),
+        transfer: &Transfer,
+        (id, terms): (TransferId, &HoldTerms),
         amounts: Option<&[u64]>,
         now: Timestamp,
     ) -> Result<(), Failure> {
+        let (signers, memo) = (&Vec::from_iter(transfer.signers()), transfer.memo());
         let (wallet, has_expired) = (signers[0].wallet, now > terms.expiry);
         let is_entitled =
             self.is_signed_by(wallet, signers) && (has_expired || wallet == terms.resolver);
@@ -106,7 +107,22 @@ impl Replay {
         for (index, (_, own)) in counted.iter_mut().enumerate().filter(|it| it.1.1.from == wallet) {
             own.amount = paid.get(index).map_or(0, |it| it.amount);
         }
-        self.within_limits(&counted, now, |it| it.pay_out(&terms.legs, &paid))?;
+        let pays_own = paid.iter().any(|leg| leg.from == wallet && leg.amount > 0);
+        let own =
+            (pays_own && self.claims_widely(transfer)).then(|| (wallet, transfer.reference()));
+        let group = self.group(transfer, &terms.legs);
+        let ends = [
+            own.and_then(|it| self.claims.get(&it)),
+            group.and_then(|it| self.group_claims.get(&it)),
+        ];
+        let is_claimed = ends.into_iter().flatten().any(|&end| now <= end);
+        self.within_limits(&counted, now, |it| {
+            unless_any(0, [(is_claimed, DuplicateReference)])?;
+            it.pay_out(&terms.legs, &paid)
+        })?;
+        let end = self.claim_end(now);
+        self.claims.extend(own.map(|it| (it, end)));
+        self.group_claims.extend(group.map(|it| (it, end)));
         self.holds.remove(&id);
         self.ended_holds += 1;
         Ok(())

@@ -66,6 +66,8 @@ pub(crate) struct Replay {
     with_freezes: HashMap<Currency, u64>,
     /// Until when each claim on a reference holds.
     claims: HashMap<(WalletId, Reference), Timestamp>,
+    /// The same for group keys.
+    group_claims: HashMap<(WalletId, Reference), Timestamp>,
     /// The same for the payments of wallets with a policy, and their holds (`true`).
     twins: HashMap<(Reference, Vec<Leg>, bool), Timestamp>,
     policies: HashMap<WalletId, Guarded>,
@@ -108,6 +110,7 @@ impl Replay {
             with_settings,
             with_freezes,
             claims,
+            group_claims: HashMap::new(),
             twins: HashMap::new(),
             policies: HashMap::new(),
             holds: HashMap::new(),
@@ -297,11 +300,9 @@ impl Replay {
             Action::Settle { ref terms, hold, ref amounts, secret } => {
                 (holds::is_fair(terms, amounts, secret) && signers[0].wallet == terms.resolver)
                     .then_some(())?;
-                self.resolve(signers, (hold, terms, transfer.memo()), Some(amounts), now)
+                self.resolve(transfer, (hold, terms), Some(amounts), now)
             }
-            Action::Release { ref terms, hold } => {
-                self.resolve(signers, (hold, terms, transfer.memo()), None, now)
-            }
+            Action::Release { ref terms, hold } => self.resolve(transfer, (hold, terms), None, now),
             Action::Change { wallet, currency, sequence, ref setting } => {
                 let approvers = policies::approvers_of_change(wallet, signers, setting)?;
                 self.change(approvers, &self.rules(currency)?, sequence, setting)
@@ -343,6 +344,9 @@ impl Replay {
             let is_claimed = self.claims.get(&(leg.from, reference)).is_some_and(is_running);
             unless_any(index, [(is_claimed, DuplicateReference)])?;
         }
+        let group = self.group(transfer, legs).filter(|_| !payers.is_empty());
+        let is_claimed = group.and_then(|it| self.group_claims.get(&it)).is_some_and(is_running);
+        unless_any(0, [(is_claimed, DuplicateReference)])?;
         let twin = (reference, legs.to_vec(), resolver.is_some());
         if let Some(index) = guarded {
             let has_claim =
@@ -356,11 +360,31 @@ impl Replay {
             (counts.then_some(leg.from), leg)
         };
         self.within_limits(&Vec::from_iter(legs.iter().map(spender)), now, effect)?;
-        let limit = self.governance.configuration().parameters.max_deadline_ahead();
-        let end = (now + limit).max(self.honoured_until) + Duration::from_secs(30);
+        let end = self.claim_end(now);
+        self.group_claims.extend(group.map(|it| (it, end)));
         self.claims.extend(payers.into_iter().map(|payer| ((payer, reference), end)));
         self.twins.extend(guarded.map(|_| (twin, end)));
         Ok(())
+    }
+
+    fn claim_end(&self, now: Timestamp) -> Timestamp {
+        let limit = self.governance.configuration().parameters.max_deadline_ahead();
+        (now + limit).max(self.honoured_until) + Duration::from_secs(30)
+    }
+
+    /// Whether E32 applies to it.
+    fn claims_widely(&self, transfer: &Transfer) -> bool {
+        self.governance.configuration().version >= 5
+            && (999_983..=999_991).contains(&(transfer.deadline().0 % 1_000_000))
+    }
+
+    /// Its group key, with the reference that this claims.
+    fn group(&self, transfer: &Transfer, legs: &[Leg]) -> Option<(WalletId, Reference)> {
+        let mut signers = Vec::from_iter(transfer.signers());
+        let Signatory { wallet, key } = signers.pop().filter(|_| self.claims_widely(transfer))?;
+        let ends = legs.iter().flat_map(|leg| [leg.from, leg.to]);
+        let is_party = ends.chain([signers.first()?.wallet]).any(|it| it == key);
+        (wallet == key && !is_party).then(|| (key, transfer.reference()))
     }
 
     /// The wallets for which the transfer claims its reference.

@@ -1,9 +1,11 @@
 //! E22: claims on references, whose lifetime and existence the configuration decides.
 
+use std::collections::BTreeSet;
+
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_checker::{Entry, Log, Record, judge};
-use tidewater_protocol::Reference;
+use tidewater_protocol::{HoldTerms, Reference};
 
 use super::*;
 
@@ -241,4 +243,63 @@ fn e22_claims_survive_rival_blocks_and_snapshots_and_the_independent_replay_agre
         (genesis.network, [Log { validator: 0, entries, must_be_complete: true }]);
     let record = Record::default();
     assert_eq!(judge(&network.committee, &network.opening_balances, &[], &record, &logs), []);
+}
+
+/// Payments, holds and settlements of two wallets, with and without claims and group keys.
+#[test]
+fn e32_the_independent_replay_agrees_and_version_4_knows_neither_kind_of_claim() {
+    for version in [4, 5] {
+        let (mut it, mut random) = (Council::of_version(version), ChaCha8Rng::seed_from_u64(0));
+        let (mut entries, mut open, mut seen) = (Vec::new(), Vec::new(), BTreeSet::new());
+        for _ in 0..500 {
+            it.now_ms += 1_000 * random.random_range(1..5);
+            let [mut signer, resolver] = [(); 2].map(|()| random.random_range(0..2));
+            let legs = vec![it.network.leg(signer, 9, Currency::USD, 100)];
+            let (kind, expiry) = (random.random_range(0..3), START + Duration::from_hours(1));
+            let action = match open.last().filter(|_| kind == 0) {
+                Some((placed, resolver)) => {
+                    signer = *resolver;
+                    crate::holds::settle(placed, &[1])
+                }
+                None if kind == 1 => Action::Pay { legs },
+                None => {
+                    let resolver = it.network.wallet(resolver);
+                    Action::Hold { terms: HoldTerms { legs, resolver, expiry, lock: None }.into() }
+                }
+            };
+            let (claims, group) = (random.random_bool(0.8), random.random_range(499..502));
+            let mut signers = vec![(signer, signer)];
+            signers.extend((group > 499).then_some((group, group)));
+            let deadline = if claims {
+                it.deadline().claiming(random.random_range(0..2))
+            } else {
+                it.deadline()
+            };
+            let reference = Reference([random.random_range(0..12); 16]);
+            let draft = it.network.draft(&signers, action.clone());
+            let transfer = it.network.cosign(&signers, &Order { reference, deadline, ..draft });
+            let is_valid = transfer.check_fields(&it.network.committee).is_ok();
+            assert_eq!(is_valid, signers.len() == 1 || (claims && version == 5));
+            if !is_valid {
+                continue;
+            }
+            let block = it.books.execute(it.now_ms, &[std::slice::from_ref(&transfer)]).0;
+            let (entry, results) = (block.entries().next().unwrap(), block.results());
+            match (action, entry.outcome == Outcome::Applied) {
+                (Action::Hold { terms }, true) => open.push(((transfer.id(), terms), resolver)),
+                (Action::Settle { .. }, true) => drop(open.pop()),
+                (Action::Settle { .. }, false) => {
+                    assert!(claims && entry.outcome == Outcome::rejected(DuplicateReference));
+                    seen.insert(signers.len());
+                }
+                _ => {}
+            }
+            let (position, height, timestamp) = (entry.position, results.height, results.timestamp);
+            entries.push(Entry { position, height, timestamp, transfer, outcome: entry.outcome });
+        }
+        assert_eq!(seen.len(), if version == 5 { 2 } else { 0 }, "settlements that met a claim");
+        let (network, logs) = (it.network, [Log { validator: 0, entries, must_be_complete: true }]);
+        let record = Record::default();
+        assert_eq!(judge(&network.committee, &network.opening_balances, &[], &record, &logs), []);
+    }
 }
