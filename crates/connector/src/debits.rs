@@ -23,18 +23,20 @@ pub(crate) async fn cursors(reader: &mut AnyConnection, wallet: WalletId) -> sql
     rows.into_iter().map(cursor).collect()
 }
 
-/// The cursors are read first, and on the same connection, so they promise no more than the rest holds.
+/// The cursors are read first, so they promise no more than the rest holds. The transaction keeps a
+/// restore from coming between the two.
 pub(crate) async fn find(
     store: Store,
     all: Vec<(WalletId, Reference)>,
 ) -> sqlx::Result<Vec<Found>> {
-    let (mut reader, mut stored) = (store.readers.acquire().await?, HashMap::new());
+    let (mut reader, mut stored) = (store.readers.begin().in_time().await?, HashMap::new());
     for &(wallet, _) in &all {
         if let Entry::Vacant(place) = stored.entry(wallet) {
             place.insert(cursors(&mut reader, wallet).await?);
         }
     }
     let paid = paid_among(&mut reader, &Vec::from_iter(all.iter().map(|it| it.1))).await?;
+    reader.commit().in_time().await?;
     Ok(all.iter().map(|(wallet, it)| (paid.get(it).copied(), stored[wallet].clone())).collect())
 }
 
@@ -44,12 +46,13 @@ pub(crate) async fn find_surveyed(
     name: Digest,
     all: Vec<Reference>,
 ) -> sqlx::Result<Vec<(Option<TransferId>, Option<Timestamp>)>> {
-    let mut reader = store.readers.acquire().await?;
+    let mut reader = store.readers.begin().in_time().await?;
     let select =
         query_scalar("SELECT height FROM cursors WHERE wallet = $1").bind(name.to_string());
     let through =
         select.fetch_optional(&mut *reader).in_time().await?.map(i64::cast_unsigned).map(Timestamp);
     let paid = paid_among(&mut reader, &all).await?;
+    reader.commit().in_time().await?;
     Ok(all.iter().map(|it| (paid.get(it).copied(), through)).collect())
 }
 

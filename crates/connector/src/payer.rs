@@ -48,7 +48,7 @@ pub struct Payer {
     pub(crate) outbox: Outbox,
     orders: Arc<Orders>,
     wallets: BTreeMap<WalletId, Arc<Keys>>,
-    /// Signs each payment too, if there are several wallets (E32).
+    /// If there are several wallets, it too signs each order that debits one (E32).
     group_key: Option<Signer>,
     surveyor: Arc<Surveyor>,
     open: Arc<Semaphore>,
@@ -68,7 +68,10 @@ enum Failure {
     Outbox(#[from] OutboxError),
     #[error("{0}")]
     Signer(String),
-    #[error("a connector with several wallets pays only from protocol version 5 on")]
+    #[error(
+        "to pay from several wallets, a connector needs protocol version 5; \
+         until the members have raised the network to that, run one connector for each wallet"
+    )]
     NoGroupKeys,
     #[error("transfer {0} has paid this reference")]
     Paid(TransferId),
@@ -151,10 +154,13 @@ impl Payer {
         }
         let committee = self.client.network().committee();
         let pays = matches!(order.action, Action::Pay { .. } | Action::Hold { .. });
-        let group_key = self.group_key.clone().filter(|_| pays);
-        if group_key.is_some() && !committee.configuration().has_group_keys() {
-            return Err(Failure::NoGroupKeys);
+        let has_group_keys = committee.configuration().has_group_keys();
+        if self.group_key.is_some() && pays && !has_group_keys {
+            let paid = self.surveyor.paid(reference, Need::After(Instant::now())).await?;
+            return Ok(self.fetch(paid.ok_or(Failure::NoGroupKeys)?).await?.answer(&order)?);
         }
+        let debits = || order.action.legs().iter().any(|leg| self.wallets.contains_key(&leg.from));
+        let group_key = self.group_key.clone().filter(|_| has_group_keys && debits());
         order.signers.extend(group_key.iter().map(|it| Signatory::first_key_of(it.id())));
         // An order that is stored holds its reference until it has expired, even an invalid one.
         let validity = order.action.check(&order.signers, order.deadline.claiming(1), &committee);
@@ -309,8 +315,16 @@ impl Payer {
 }
 
 /// Ed25519 always gives the same signature, so every copy with this key gets the same, and stores nothing.
+/// But threshold signers draw their nonces at random, and their signatures verify just as well.
 fn group_key(key: &Signer, network: NetworkId) -> Result<Signer, SignError> {
-    let secret = key.signature(format!("tidewater group key {network}").as_bytes())?;
+    // The tag is that of no transfer and no document.
+    let sign = || key.signature(&[b"\x11?", &network.0[..], b"tidewater group key"].concat());
+    let secret = sign()?;
+    if sign()? != secret {
+        let why = "it signs one message in several ways, so copies would not agree on a group key; \
+            add a --key that is in a file, which needs no money";
+        return Err(SignError::Failed(key.id(), std::io::Error::other(why)));
+    }
     Ok(WalletKey::from_seed(&Digest::sha256(&secret).0).into())
 }
 
@@ -362,5 +376,30 @@ impl From<Failure> for Payment {
             _ => (Status::Pending, None),
         };
         Self::without_receipt(status, id, failure)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use curve25519_dalek::{EdwardsPoint, Scalar};
+    use sha2::{Digest as _, Sha512};
+
+    use super::*;
+
+    #[test]
+    fn a_signer_with_random_nonces_gives_no_group_key() {
+        let point = |scalar| EdwardsPoint::mul_base(&scalar).compress().0;
+        let (secret, network) = (Scalar::from(7_u8), NetworkId(Default::default()));
+        let key_with = |nonce: fn() -> u128| {
+            let signer = Signer::new(WalletId(point(secret)), move |message| {
+                let nonce = Scalar::from(nonce());
+                let hash = Sha512::digest([&point(nonce), &point(secret), message].concat());
+                let response = nonce + Scalar::from_bytes_mod_order_wide(&hash.into()) * secret;
+                Ok([point(nonce), response.to_bytes()].concat())
+            });
+            group_key(&signer, network).map(|it| it.id())
+        };
+        assert_eq!(key_with(|| 5).unwrap(), key_with(|| 5).unwrap());
+        assert!(matches!(key_with(rand::random), Err(SignError::Failed(..))));
     }
 }

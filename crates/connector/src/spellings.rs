@@ -23,6 +23,8 @@ pub struct Unspelled {
 pub struct Spellings {
     /// Each is kept unless its name has one.
     pub named: Vec<(Digest, String)>,
+    /// Those of other outboxes' payments. They replace what was kept, which may never have been paid.
+    pub paid: Vec<(Digest, String)>,
     /// The debits that are no longer [`Unspelled`].
     pub learned: Vec<TransferId>,
     /// Those that still are, each with the hash of its leg.
@@ -30,7 +32,7 @@ pub struct Spellings {
 }
 
 impl Store {
-    /// The spelling that was first kept under each of these names.
+    /// The spelling that is kept under each of these names.
     pub async fn spellings(&self, names: &[Digest]) -> Result<HashMap<Digest, String>, StoreError> {
         let (mut reader, mut found) = (self.readers.acquire().await?, HashMap::new());
         let select = "SELECT name, reference FROM spellings WHERE name IN (ROWS)";
@@ -61,6 +63,12 @@ impl Store {
             to.bind(it.0.0.to_vec()).bind(it.1.clone())
         });
         let are_new = new.await?.len() == all.named.len();
+        let insert = "INSERT INTO spellings VALUES ROWS \
+            ON CONFLICT (name) DO UPDATE SET reference = excluded.reference";
+        for_rows(&mut change, insert, &all.paid, 2, |to, it| {
+            to.bind(it.0.0.to_vec()).bind(it.1.clone())
+        })
+        .await?;
         let insert = "INSERT INTO spelled VALUES ROWS ON CONFLICT DO NOTHING";
         for_rows(&mut change, insert, &all.learned, 1, |to, it| to.bind(it.0.to_vec())).await?;
         let insert = "INSERT INTO doubts VALUES ROWS ON CONFLICT DO NOTHING";

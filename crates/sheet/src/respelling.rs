@@ -71,9 +71,9 @@ fn name_of(leg: Leg, value: &str) -> Digest {
     Digest::sha256(&codec::encode(&(leg, value)))
 }
 
-/// Fails if a row repeats the payee and the amount of one that was seen before, and its reference is
+/// Fails if an `unpaid` row repeats the payee and the amount of one that was seen before, and its reference is
 /// the same value in another spelling. Otherwise it gives the spellings to keep before paying.
-pub async fn check(rows: &[Row], store: &Store) -> anyhow::Result<Spellings> {
+pub async fn check(rows: &[Row], unpaid: &[&Row], store: &Store) -> anyhow::Result<Spellings> {
     let year = *YEAR;
     let present: HashSet<_> = rows.iter().map(|it| &it.reference).collect();
     let rows = rows.iter().map(|it| (it, Values::of(&it.reference, year)));
@@ -90,7 +90,9 @@ pub async fn check(rows: &[Row], store: &Store) -> anyhow::Result<Spellings> {
             seen.entry(name(row, value)).or_insert_with(|| row.reference.clone());
         }
     }
-    let faults = rows.iter().filter_map(|(row @ Row { line, reference, .. }, values)| {
+    let unpaid: HashSet<_> = unpaid.iter().map(|it| it.line).collect();
+    let unpaid = rows.iter().filter(|it| unpaid.contains(&it.0.line));
+    let faults = unpaid.filter_map(|(row @ Row { line, reference, .. }, values)| {
         let mut olds = values.earlier.iter().filter_map(|it| Some((seen.get(&name(row, it))?, it)));
         // In a run of long numbers, every tenth is what its neighbours would be shortened to.
         let (old, _) = olds.find(|(old, value)| {

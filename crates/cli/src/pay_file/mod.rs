@@ -76,8 +76,12 @@ impl PayFile {
         let parts = [Status::Applied, Status::Pending]
             .map(|it| Vec::from_iter(having(&rows, &statuses, it)));
         let paid_before = parts[0].len();
-        other_payments::learn(parts, self.new, &store, &client).await.with_context(refusal)?;
-        let spellings = respelling::check(&rows, &store).await.with_context(refusal)?;
+        other_payments::learn(parts.clone(), self.new, &store, &client)
+            .await
+            .with_context(refusal)?;
+        let check =
+            async || respelling::check(&rows, &parts[1], &store).await.with_context(refusal);
+        let spellings = check().await?;
         cover.with_context(refusal)?;
         output.say(format_args!("to pay   {}", rows.len() - paid_before))?;
         let mut summary = json!({ "rows": rows.len(), "total": total, "paid_before": paid_before });
@@ -94,7 +98,7 @@ impl PayFile {
         }
         if !store.keep_spellings(&spellings).await? {
             // Another run has come in between.
-            respelling::check(&rows, &store).await.with_context(refusal)?;
+            check().await?;
         }
         let payments = pay(&rows, &payer).await?;
         let finishing = tokio::spawn(async move { payer.finish().await });

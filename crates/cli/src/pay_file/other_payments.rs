@@ -32,7 +32,7 @@ pub async fn learn(
     for Unspelled { reference, id, leg } in debits {
         match (paid.get(&reference), text_in(reference), leg) {
             (Some(row), ..) => {
-                news.named.extend(respelling::names(row.leg, &row.reference));
+                news.paid.extend(respelling::names(row.leg, &row.reference));
                 news.learned.push(id);
             }
             (_, _, Some(leg)) => doubts.push((id, leg)),
@@ -51,7 +51,7 @@ pub async fn learn(
     while let Some((id, text, transfer)) = fetched.try_next().await? {
         let mut legs = transfer.legs().filter(|it| it.from == suspects[0].leg.from);
         if let Some(text) = text {
-            news.named.extend(legs.flat_map(|leg| respelling::names(leg, &text)));
+            news.paid.extend(legs.flat_map(|leg| respelling::names(leg, &text)));
             news.learned.push(id);
         } else {
             news.doubts.extend(legs.next().map(|leg| (id, hash_of(leg))));

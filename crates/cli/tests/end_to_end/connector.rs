@@ -9,7 +9,7 @@ use axum::http::{HeaderMap, StatusCode};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hmac::{Hmac, KeyInit, Mac};
 use serde_json::{Value, json};
-use tidewater_protocol::{Currency, HoldTerms, Leg};
+use tidewater_protocol::{Currency, HoldTerms, Leg, Reference};
 use tokio::runtime::Runtime;
 
 use crate::harness::{ALICE, BOB, Folder, Process, curl, eventually, signal};
@@ -19,13 +19,13 @@ const TOKEN: &str = "a-token-for-the-tests";
 const CAROL: &str = "localnet/wallets/carol.key";
 const SECRET: [u8; 32] = [7; 32];
 
-struct Connector {
+pub struct Connector {
     process: Process,
     url: String,
 }
 
 impl Connector {
-    fn start(folder: &Folder, options: &str) -> Self {
+    pub fn start(folder: &Folder, options: &str) -> Self {
         let arguments =
             format!("--json connect --api-token {TOKEN} --listen 127.0.0.1:0 {options}");
         let mut process =
@@ -40,7 +40,7 @@ impl Connector {
         curl(&format!("{}/v1/{path}", self.url), &options, body.map(|it| it.to_string()).as_deref())
     }
 
-    fn order(&self, path: &str, key: &str, body: Value) -> (u16, Value) {
+    pub fn order(&self, path: &str, key: &str, body: Value) -> (u16, Value) {
         let key = format!("idempotency-key: {key}");
         let options =
             ["--oauth2-bearer", TOKEN, "-H", "content-type: application/json", "-H", &key];
@@ -232,6 +232,10 @@ fn a_key_takes_effect_once_among_all_wallets_whichever_database_gets_it() {
     // Both have read the statements by now, so only the ledger can decide between them.
     let second = start("second");
     assert_eq!(second.order("payments", "WARM", payment(carol)).1["status"], "applied");
+    assert_eq!(first.order("payments", "LATE", payment(carol)).1["status"], "applied");
+    assert_eq!(second.order(&open, "LATE", json!({})).0, 409);
+    assert_eq!(first.order(&open, "LAST", json!({})).1["status"], "applied");
+    assert_eq!(second.order("payments", "LAST", payment(carol)).0, 409);
     let statuses = |connector: &Connector, from| {
         let items = (0..50)
             .map(|it| json!({ "reference": format!("RACE-{it}"), "payment": payment(from) }));
@@ -416,6 +420,42 @@ fn a_database_that_goes_back_under_a_running_connector_costs_no_credit_and_no_se
     eventually("it has followed again", || is_at(3));
     assert_eq!(amounts_of(&connector.movements("reference=B")), ["2.00"]);
     assert_eq!(pay("B", carol, "2").0, 409);
+}
+
+/// A restore in one transaction makes a statement wait, and then gives it the older rows.
+#[test]
+fn a_restore_between_two_statements_hides_no_payment() {
+    let (folder, postgres) = (Folder::new(), Postgres::start());
+    let _localnet = folder.localnet(1);
+    let (runtime, bob) = (Runtime::new().unwrap(), folder.wallet(BOB).id());
+    // It has no claim, like one that was paid two minutes ago.
+    let paid = runtime.block_on(async {
+        let client = folder.client();
+        let mut order = client.order(bob, Currency::USD, 100).await;
+        order.reference = Reference::from_text("OLD").unwrap();
+        let transfer = folder.wallet(ALICE).sign(&order).unwrap();
+        client.submit(transfer.clone()).await.unwrap();
+        json!(transfer.id())
+    });
+    let connector =
+        Connector::start(&folder, &format!("--key {ALICE} --database {}", postgres.url));
+    assert_eq!(connector.call("payments?reference=NONE", None).0, 404);
+
+    let restore = "SET statement_timeout = '60s'; LOCK other_debits; \
+        DO 'BEGIN WHILE (SELECT bool_and(granted) FROM pg_locks) LOOP PERFORM pg_sleep(0.01); END LOOP; END'; \
+        TRUNCATE cursors, other_debits";
+    let holders = "SELECT 1 FROM pg_locks WHERE relation = 'other_debits'::regclass AND mode = 'AccessExclusiveLock'";
+    let (body, mut answer) =
+        (json!({ "to": bob, "amount": "1", "currency": "USD" }), (0, Value::Null));
+    std::thread::scope(|scope| {
+        scope.spawn(|| postgres.ask(restore));
+        eventually("the restore has begun", || !postgres.ask(holders).is_empty());
+        eventually("it answers", || {
+            answer = connector.order("payments", "OLD", body.clone());
+            answer.0 != 503
+        });
+    });
+    assert_eq!(answer.1["id"], paid);
 }
 
 /// As when the database's host loses power, and a standby takes its address.

@@ -2,6 +2,9 @@
 
 use std::process::Command;
 
+use serde_json::json;
+
+use crate::connector::Connector;
 use crate::harness::{ALICE, BOB, Finished, Folder};
 
 /// Makes a key in a token of its own, and gives its signer command and its public key.
@@ -52,6 +55,13 @@ fn a_key_in_an_hsm_does_all_that_a_key_in_a_file_does() {
         folder.run("--json pay-file rows.csv --from hsm.key --results results.csv")
     };
     assert_eq!(pay_file("FIRST").json(0)["applied"], 20);
+
+    new_file(&folder, "second.key", &vault, &recovery).json(0);
+    let pass = folder.run("pass --member localnet/validator-0/governance.key").output;
+    let options = format!("--key hsm.key --key second.key --pass {pass}");
+    let body = json!({ "from": key, "to": key, "amount": "1", "currency": "USD" });
+    let answer = Connector::start(&folder, &options).order("payments", "GROUP", body).1;
+    assert_eq!(answer["status"], "applied");
 
     folder.write("hsm/pin", "0000");
     pay_file("SECOND").assert_fails_with("cannot log in");

@@ -98,6 +98,22 @@ fn a_respelled_reference_is_refused_without_the_outbox_too() {
     }
     run("7", "").assert_fails_with("7 was 007");
     assert_eq!(balance(&folder), before + 7);
+
+    // This outbox keeps the spelling 42, but no order for it, as after a kill between the two.
+    folder.run("--json wallet new dave.key").json(0);
+    let dave = folder.wallet("dave.key").id();
+    let file = |cells| format!("to,amount,reference,memo\n{dave},0.01,{cells}\n");
+    assert_eq!(pay(&folder, &file("42,too early"), "").json(3)["failed"], 1);
+    let forget = "import glob, sqlite3\n\
+        sqlite3.connect(glob.glob('localnet/outbox/*.db')[0]).executescript('DELETE FROM orders')";
+    let mut python = std::process::Command::new("python3");
+    assert!(python.args(["-c", forget]).current_dir(folder.path("")).status().unwrap().success());
+    folder.run(&format!("--json send --from {ALICE} --to dave.key --amount 5")).json(0);
+    assert_eq!(pay(&folder, &file("0042,"), "--outbox lost").json(0)["applied"], 1);
+    pay(&folder, &file("42,"), "").assert_fails_with("42 was 0042");
+    // A row that is paid stops no file, whatever has been paid since.
+    folder.run(&send.replace("007", "0123")).json(0);
+    assert_eq!(run("000123 LAST", "--outbox lost").json(0)["paid_before"], 1);
 }
 
 #[test]

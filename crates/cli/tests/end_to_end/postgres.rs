@@ -55,8 +55,13 @@ impl Postgres {
     pub fn backends(&self) -> Vec<u64> {
         let select =
             "SELECT pid FROM pg_stat_activity WHERE client_port > 0 AND pid <> pg_backend_pid()";
-        let listed = Command::new("psql").args(["-Atc", select, &self.url]).output().unwrap();
-        String::from_utf8(listed.stdout).unwrap().lines().map(|it| it.parse().unwrap()).collect()
+        self.ask(select).lines().map(|it| it.parse().unwrap()).collect()
+    }
+
+    /// Runs these statements as one transaction.
+    pub fn ask(&self, statements: &str) -> String {
+        let ended = Command::new("psql").args(["-Atc", statements, &self.url]).output().unwrap();
+        String::from_utf8(ended.stdout).unwrap()
     }
 
     /// Gives what puts the database back as it is now. That takes an option of `pg_restore`.

@@ -11,6 +11,7 @@ use tidewater_node::{NodeConfig, ValidatorKeys, set_up_signer};
 use tidewater_protocol::Digest;
 use tidewater_testkit::S3Server;
 
+use crate::connector::Connector;
 use crate::harness::{ALICE, Folder, Process, curl, eventually};
 
 const MARIA: &str = "localnet/wallets/maria.key";
@@ -205,6 +206,23 @@ fn a_network_of_version_4_does_too_and_keeps_its_hold_and_its_policy() {
     folder.run(&format!("{pay} --with b.key")).json(0);
 }
 
+/// Before version 5, such a connector refuses what is new, and answers for what has been paid.
+fn assert_several_wallets_must_wait(folder: &Folder) {
+    let connector = Connector::start(folder, &format!("--key {ALICE} --key {MARIA}"));
+    let [from, to] = [ALICE, MARIA].map(|it| folder.wallet(it).id());
+    let body = serde_json::json!({ "from": from, "to": to, "amount": "10.50", "currency": "USD" });
+    let [paid, new] = ["FIRST", "NEW"].map(|key| {
+        let mut answer = (0, Value::Null);
+        eventually("it answers", || {
+            answer = connector.order("payments", key, body.clone());
+            answer.0 != 503
+        });
+        answer
+    });
+    assert_eq!((&paid.1["status"], new.0), (&"applied".into(), 422));
+    assert!(new.1.to_string().contains("needs protocol version 5"));
+}
+
 /// Validator 3 has only its archive. The audits replay every cut of both versions.
 fn run_and_raise_version(folder: &Folder, first_port: usize) -> [Process; 4] {
     fs::remove_dir_all(home(folder, 3, "data")).unwrap();
@@ -216,6 +234,7 @@ fn run_and_raise_version(folder: &Folder, first_port: usize) -> [Process; 4] {
         nodes
     };
     let nodes = start_all();
+    assert_several_wallets_must_wait(folder);
     folder.run("--json governance draft --raise-version 5 --out version.json").json(0);
     for member in 0..3 {
         let key = format!("--key localnet/validator-{member}/governance.key");
