@@ -161,6 +161,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [A review of holds, policies, outside signers and proofs](review-of-holds.md)
 - [The gateway lists the fields that it takes, and rejects through the ledger](gateway-fields-and-vetoes.md)
 - [One key among many wallets, and respelled references, without the database](without-the-database.md)
+- [A review of group keys, surveys and respellings](review-of-group-keys.md)
 - [The speed of each interface](speed-of-each-interface.md)
 - [A review of references that pay once, of passes, and of the connector](review-of-references-and-passes.md)
 - [A review of the late fixes](review-of-the-late-fixes.md)

@@ -51,4 +51,4 @@ Of 73 variants of a paid file, each with an empty outbox, 32 were found paid, an
 
 - A rejection is on no statement, and neither is the end of a hold that a stranger placed. Neither lets a reference pay twice.
 - Two *spellings* that are in flight together from two outboxes have no claim in common. One would cost a signature for each value that a row could mean.
-  Nor does the end of a hold claim its reference.
+  Nor did the end of a hold claim its reference, until [the review](review-of-group-keys.md).
