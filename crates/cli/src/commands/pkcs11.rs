@@ -1,5 +1,6 @@
 //! `tidewater pkcs11`: an outside signer for a key in an HSM.
 
+use std::fs::File;
 use std::io::{self, Read, Write};
 use std::path::PathBuf;
 
@@ -39,6 +40,7 @@ pub struct Pkcs11 {
 
 impl Pkcs11 {
     pub fn run(self, output: Output) -> anyhow::Result<Ending> {
+        let _turn = self.await_turn();
         let session = self.log_in()?;
         if self.public_key {
             let key = self.find(&session, ObjectClass::PUBLIC_KEY)?;
@@ -56,6 +58,13 @@ impl Pkcs11 {
             io::stdout().write_all(&session.sign(&plain, key, &message)?)?;
         }
         Ok(Ending::Success)
+    }
+
+    /// Some tokens fail under two logins at once. Where no file can be locked, it goes ahead.
+    fn await_turn(&self) -> io::Result<File> {
+        let pin_file = self.pin_file.as_ref().filter(|it| it.is_file());
+        let file = File::open(pin_file.unwrap_or(&self.module))?;
+        file.lock().map(|()| file)
     }
 
     fn log_in(&self) -> anyhow::Result<Session> {
