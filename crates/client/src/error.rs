@@ -129,6 +129,15 @@ impl ReadError {
             other => matches!(other, Self::EndedEpoch),
         }
     }
+
+    /// For how long the validator says that this client is over its limit.
+    pub(crate) fn debt(&self) -> Option<std::time::Duration> {
+        let Self::Call(status) = self else { return None };
+        let wait_ms =
+            status.metadata().get("grpc-retry-pushback-ms")?.to_str().ok()?.parse().ok()?;
+        (status.code() == tonic::Code::ResourceExhausted)
+            .then(|| std::time::Duration::from_millis(wait_ms))
+    }
 }
 
 /// Counts the validators that forbid a read. Liars alone cannot make it [`ReadError::Forbidden`].
