@@ -180,15 +180,17 @@ impl Doubts {
             .collect()
     }
 
-    /// The first cut against whose chunk or pieces anything speaks. `None` while a review is owed.
-    pub fn first_unsound_cut(&self) -> Option<u64> {
+    /// The first cut against whose chunk or pieces anything speaks. While a review is owed, that is any.
+    pub fn first_unsound_cut(&self) -> u64 {
         let state = self.0.lock();
+        if state.met.urgent != state.demanded.urgent {
+            return 0;
+        }
         let mut unsound = state
             .files
             .iter()
             .filter(|(id, it)| id.kind == FileKind::Chunk && it.gravest != Cause::Unread);
-        (state.met.urgent == state.demanded.urgent)
-            .then(|| unsound.next().map_or(u64::MAX, |it| it.0.number.0))
+        unsound.next().map_or(u64::MAX, |it| it.0.number.0)
     }
 
     pub fn has_room(&self) -> bool {

@@ -37,7 +37,7 @@ fn no_chunk_of_coded_history_is_ever_lost() {
         [Handovers, ManyChanges, Shrink],
         [Handovers, Moves, LateLosses],
     ];
-    let summary = passing(6, |seed| {
+    let summary = passing(7, |seed| {
         let mut scenario = Scenario::coded_with(4, seed, mixes[seed as usize % 3].into());
         // Every chunk is dear to code, and every block to read back.
         scenario.parameters = scenario.parameters.with(AddedParameter::CutWeight, 500_000);

@@ -4,7 +4,7 @@
 
 use super::amendment::Change;
 use super::entry::GovernanceEntry;
-use crate::{Configuration, Member, Parameters, PublicKey};
+use crate::{AddedParameter, Configuration, Member, Parameters, PublicKey};
 
 impl GovernanceEntry {
     /// One sentence a line. Without the configuration in force, members are known only by their
@@ -108,11 +108,18 @@ fn name_of(key: PublicKey, current: Option<&Configuration>) -> String {
 }
 
 fn describe_parameters(new: &Parameters, old: Option<&Parameters>) -> Vec<String> {
+    let codes = |it: &Parameters| it.added.contains_key(&AddedParameter::CodeAfterMs);
+    let warning = (codes(new) && !old.is_some_and(codes)).then(|| {
+        "Every member will delete its copy of older history, and keep only pieces. \
+         This cannot be undone: see docs/coding.md."
+            .into()
+    });
     let (new, old) = (serde_json::json!(new), serde_json::json!(old));
     let line = |(name, value): (&String, _)| match old.get(name) {
         Some(old) => (old != value).then(|| format!("Change {name} from {old} to {value}.")),
         None => Some(format!("Set {name} to {value}.")),
     };
-    let lines: Vec<_> = new.as_object().into_iter().flatten().filter_map(line).collect();
+    let lines: Vec<_> =
+        new.as_object().into_iter().flatten().filter_map(line).chain(warning).collect();
     if lines.is_empty() { vec!["Keep the parameters as they are.".into()] } else { lines }
 }

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
 use tidewater_history::{Archive, FileId, FileKind};
-use tidewater_protocol::{CutNumber, Digest, Duty, Keep, KeptPieces, LinkKey, PieceSet};
+use tidewater_protocol::{CutNumber, Digest, Duty, Epoch, Keep, KeptPieces, LinkKey, PieceSet};
 use tidewater_storage::Error;
 
 pub use self::coder::{Coder, CodingWork};
@@ -24,6 +24,8 @@ pub(crate) struct Coding(Mutex<State>);
 struct State {
     link_keys: Vec<LinkKey>,
     duty: Duty,
+    /// The epoch of that duty.
+    epoch: Epoch,
     /// The pending amendment.
     amendment: Option<Digest>,
     /// The coder's next cut. All pieces of earlier ones are here, unless a doubt or a review is open.
@@ -64,10 +66,13 @@ impl Shared {
         let duty = governance.duty(&state.link_keys, ledger.head().timestamp);
         let deal = (governance.epoch() == epoch).then(|| coding.deal().to_vec());
         let amendment = governance.pending_amendment().map(|it| it.hash);
+        state.epoch = governance.epoch();
         drop(ledger);
         self.history.gatherer().set_deal(&deal.unwrap_or(vec![PieceSet::default(); size]));
         if !state.duty.pieces.covers(duty.pieces) {
-            (state.next, state.roots) = (duty.coded, BTreeMap::new());
+            // The review answers for these cuts, but it knows only those in the table.
+            state.next = duty.coded.min(self.history.table().count());
+            state.roots.clear();
             self.doubts.demand_review();
         }
         // The next committee will count on our declaration, so that follows a fresh look.
@@ -122,13 +127,13 @@ impl Shared {
         if state.duty.pieces.is_empty() { 0 } else { state.duty.coded.saturating_sub(state.next) }
     }
 
-    /// What this validator may declare. `None` while it does not know.
+    /// What this validator may declare. `None` if it has no pieces to keep.
     pub fn kept_pieces(&self) -> Option<KeptPieces> {
         self.follow_duty();
         let State { duty, next, roots, .. } = &*self.coding.0.lock();
         self.archive().filter(|_| !duty.pieces.is_empty())?;
         self.doubts.collect(&self.history);
-        let sound = self.doubts.first_unsound_cut()?.min(*next);
+        let sound = self.doubts.first_unsound_cut().min(*next);
         let mut step_end = duty.coded;
         while self
             .history

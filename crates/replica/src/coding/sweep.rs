@@ -62,9 +62,9 @@ impl Sweep {
 
     fn advance(&mut self, shared: &Shared, archive: &Archive) -> Result<CodingWork, Error> {
         let Shared { history, doubts, coding, .. } = shared;
-        let (duty, passed, spare_below) = {
+        let (duty, epoch, passed, spare_below) = {
             let state = coding.0.lock();
-            (state.duty, state.next, state.spare_below())
+            (state.duty, state.epoch, state.next, state.spare_below())
         };
         let stored = Some(archive.stored_count());
         let is_short = spare_below.min(self.base.0) < duty.coded || self.looked_at.is_none();
@@ -77,7 +77,7 @@ impl Sweep {
             self.looked_at = stored;
         }
         self.listed = history.take_stray().map_or(self.listed, |it| it.0.min(self.listed));
-        let sound = doubts.first_unsound_cut().unwrap_or(0);
+        let sound = doubts.first_unsound_cut();
         let end = spare_below.min(self.base.0).min(passed).min(sound);
         if self.due.is_empty() && self.listed < end {
             return self.list(shared, archive, end.min(first_for_a_start(shared)?));
@@ -89,7 +89,11 @@ impl Sweep {
             self.base.1.pop();
             return Ok(CodingWork::Other);
         }
-        let Some(chunk) = self.due.pop_first() else { return Ok(CodingWork::None) };
+        // A handover that no archive has can still be undone, and with it the deal, or the vote itself.
+        if self.due.is_empty() || (epoch.0 > 0 && archive.handover(epoch)?.is_none()) {
+            return Ok(CodingWork::None);
+        }
+        let chunk = self.due.pop_first().expect("one is due");
         let dropped =
             archive.drop_copies(chunk, &duty, history.shelf(), &[Place::Shelf, Place::Archive]);
         if let Err(Error::Damaged { .. }) = dropped {

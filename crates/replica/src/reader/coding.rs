@@ -15,7 +15,7 @@ impl Reader {
         self.shared.duty()
     }
 
-    /// What it may declare. `None` while it does not know, or has no pieces to keep.
+    /// What it may declare. `None` if it has no pieces to keep.
     pub fn kept_pieces(&self) -> Option<KeptPieces> {
         self.shared.kept_pieces()
     }

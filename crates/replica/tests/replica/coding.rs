@@ -5,27 +5,42 @@ use std::time::Duration;
 
 use tidewater_history::{FileId, pieces};
 use tidewater_lab_disk::{MemoryDisk, MemoryObjects};
-use tidewater_protocol::{AddedParameter, Height, KeptPieces, ValidatorIndex};
+use tidewater_protocol::{
+    AddedParameter, Batch, Change, Commit, CommitVote, Height, KeptPieces, Parameters, Timestamp,
+    ValidatorIndex, Verified,
+};
 use tidewater_replica::{Coder, CodingWork};
 use tidewater_storage::Options;
 use tidewater_testkit::TestNetwork;
+use tidewater_validator::Write;
 
+use crate::handovers::{LAST, ended, enter, execute_the_last};
 use crate::history::{BLOCKS, History};
 use crate::rig::Rig;
 
 const CODED: u64 = 8;
 const AGREED: Height = Height(BLOCKS - 1);
 
-/// The usual history, near whose end the other three members declare their pieces of the first cuts.
-fn history() -> History {
-    let parameters = TestNetwork::with_cuts(4, 700).genesis.parameters;
-    let mut history =
-        History::of(TestNetwork::with(4, 10, parameters.with(AddedParameter::CodeAfterMs, 40_000)));
-    let (network, old) = (&history.network, history.blocks.split_off(AGREED.0 as usize - 1));
-    let (now, kept) = (old[0].timestamp(), KeptPieces::new((0..100).collect(), CODED, &[]));
+fn coding() -> Parameters {
+    TestNetwork::with_cuts(4, 700).genesis.parameters.with(AddedParameter::CodeAfterMs, 40_000)
+}
+
+/// Of all members but the first.
+fn declarations(network: &TestNetwork, cut_count: u64, now: Timestamp) -> Batch {
+    let kept = KeptPieces::new((0..100).collect(), cut_count, &[]);
     let keeps = |member| network.keeps(member, kept, now + Duration::from_secs(5));
-    let batch =
-        network.batch(0, now, &Vec::from_iter(network.genesis.validators[1..].iter().map(keeps)));
+    network.batch(0, now, &Vec::from_iter(network.genesis.validators[1..].iter().map(keeps)))
+}
+
+fn history() -> History {
+    agreed(History::of(TestNetwork::with(4, 10, coding())))
+}
+
+/// Near its end, the other three members declare their pieces of the first cuts.
+fn agreed(mut history: History) -> History {
+    let (network, old) = (&history.network, history.blocks.split_off(AGREED.0 as usize - 1));
+    let now = old[0].timestamp();
+    let batch = declarations(network, CODED, now);
     let batches = [history.batches_of(&old[0]), vec![batch.clone()]].concat();
     let agreed = network.block(history.block(AGREED - 1).reference(), now, &batches);
     let last = network.block(agreed.reference(), old[1].timestamp(), &[]);
@@ -46,14 +61,18 @@ impl<'a> Member<'a> {
         Self { coder: rig.replica.keeper.coder(), rig, index }
     }
 
-    /// It has all blocks before the agreement, and its coder has not run.
-    fn new(history: &'a History, index: usize, history_per_checkpoint: u64) -> Self {
+    fn empty(history: &'a History, index: usize, history_per_checkpoint: u64) -> Self {
         let options =
             Options { cache_bytes: 0, kept_segments: 1, history_per_checkpoint, ..Options::tiny() };
-        let mut member = Self::of(
+        Self::of(
             Rig::open_archiving(history, MemoryDisk::new(0), options, Some(Arc::default())),
             index,
-        );
+        )
+    }
+
+    /// It has all blocks before the agreement, and its coder has not run.
+    fn new(history: &'a History, index: usize, history_per_checkpoint: u64) -> Self {
+        let mut member = Self::empty(history, index, history_per_checkpoint);
         member.rig.run_sealed_to(AGREED.0 - 1);
         member
     }
@@ -224,7 +243,7 @@ fn w19_a_member_without_any_piece_answers_every_read_from_one_peers_and_gets_its
     let (objects, mut member) = (member.objects(), member.after_power_loss());
     let before = objects.objects.lock().clone();
     objects.objects.lock().retain(|name, _| !name.contains("/pieces/"));
-    assert_eq!(member.declared(), None);
+    assert_eq!(member.declared(), Some(0));
     member.work(30, None);
     assert!(!member.rig.reads_all() && member.declared() <= Some(0));
 
@@ -238,4 +257,67 @@ fn w19_a_member_without_any_piece_answers_every_read_from_one_peers_and_gets_its
     member.work(60, Some(&peer));
     assert!(member.rig.is_whole() && *objects.objects.lock() == before);
     assert_eq!((member.dropped(), member.declared()), (Vec::from_iter(0..CODED), Some(CODED)));
+}
+
+#[test]
+fn without_the_vote_no_declaration_makes_a_member_code_or_drop_anything() {
+    let history = agreed(History::new());
+    let mut member = Member::new(&history, 0, 1);
+    member.rig.run_sealed_to(BLOCKS);
+    let before = member.objects().objects.lock().clone();
+    member.work(5, None);
+    assert!(member.declared().is_none() && *member.objects().objects.lock() == before);
+    member.rig.assert_stands_alone();
+}
+
+#[test]
+fn x3_a_member_whose_archive_has_gone_takes_its_word_back_before_it_has_another() {
+    let history = history();
+    let mut member = Member::coded(&history, 0);
+    for (is_gone, cut_count) in [(true, 0), (false, CODED)] {
+        member.objects().faults.lock().is_unreachable = is_gone;
+        member.rig.now += Duration::from_secs(600);
+        member.work(5, None);
+        assert_eq!(member.declared(), Some(cut_count));
+    }
+}
+
+/// If all data folders were lost before then, the vote would be undone, and nobody would seek pieces.
+#[test]
+fn w18_no_copy_goes_until_the_archive_has_the_handover_that_dealt_the_pieces() {
+    let history = ended(History::new(), Change::SetParameters(coding()), Duration::from_millis(1));
+    let (mut rig, network) = (Member::empty(&history, 0, 1).rig, &history.network);
+    rig.run_sealed_to(LAST.0 - 1);
+    let archiver = rig.archiver.take();
+    let (mut rig, handover) = execute_the_last(rig);
+    enter(&mut rig, &handover);
+
+    let now = history.block(LAST).timestamp() + Duration::from_secs(60);
+    let batch = declarations(network, 2, now);
+    let block = network.block(history.block(LAST).reference(), now, std::slice::from_ref(&batch));
+    let proof = network.certify_in(rig.reader().epochs().newest(), CommitVote(block.reference()));
+    let commit = Verified::assume(Commit { blocks: vec![block.clone()], proof });
+    assert!(rig.write([Write::Batch(batch), Write::Commit(commit)]));
+    rig.replica.executor.execute(block).unwrap();
+
+    let mut member = Member::of(rig, 0);
+    member.work(5, None);
+    assert_eq!((member.dropped(), member.declared()), (Vec::new(), Some(2)));
+    member.rig.archiver = archiver;
+    member.work(5, None);
+    assert_eq!(member.dropped(), [0, 1]);
+}
+
+/// As after a restore, or after `accept-loss` has undone the step.
+#[test]
+fn w19_a_log_that_has_forgotten_a_step_gets_its_copies_back_from_the_pieces() {
+    let history = history();
+    let [model, peer] = [0, 1].map(|index| Member::coded(&history, index));
+    let mut member = Member::new(&history, 0, 1);
+    let mut objects = model.objects().objects.lock().clone();
+    objects.retain(|name, _| !name.contains("/pieces/0"));
+    *member.objects().objects.lock() = objects;
+    assert!(member.dropped().len() as u64 == CODED && !member.rig.stays());
+    member.work(90, Some(&peer));
+    assert!(member.dropped().is_empty() && member.rig.is_whole());
 }

@@ -22,7 +22,7 @@ use crate::joining::{checkpoint_at, checkpoint_of, join};
 use crate::rig::{Rig, open_replica};
 use crate::taking_up::{rebuilt, stop};
 
-const LAST: Height = Height(45);
+pub const LAST: Height = Height(45);
 
 /// The usual history, but that block 45 ends the epoch, and two more are ordered beyond it.
 fn history() -> History {
@@ -34,7 +34,7 @@ fn history_with(change: Change, gap: Duration) -> History {
     ended(History::new(), change, gap)
 }
 
-fn ended(mut history: History, change: Change, gap: Duration) -> History {
+pub fn ended(mut history: History, change: Change, gap: Duration) -> History {
     history.blocks.truncate(LAST.0 as usize - 1);
     let network = &history.network;
     let (governance, mut parent) = (Governance::new(&network.committee), history.block(LAST - 1));
@@ -62,7 +62,7 @@ fn at_the_end(history: &History) -> (Rig<'_>, Arc<CertifiedHandover>) {
     execute_the_last(Rig::at(history, LAST.0 - 1))
 }
 
-fn execute_the_last(mut rig: Rig<'_>) -> (Rig<'_>, Arc<CertifiedHandover>) {
+pub fn execute_the_last(mut rig: Rig<'_>) -> (Rig<'_>, Arc<CertifiedHandover>) {
     let history = rig.history;
     let batches = history.batches_of(&history.block(LAST)).into_iter().map(Write::Batch);
     let commit = history.network.commit(&history.blocks[LAST.0 as usize - 1..]);
@@ -71,7 +71,7 @@ fn execute_the_last(mut rig: Rig<'_>) -> (Rig<'_>, Arc<CertifiedHandover>) {
     (rig, Arc::new(history.network.certify(handover).into_inner()))
 }
 
-fn enter(rig: &mut Rig, handover: &Arc<CertifiedHandover>) {
+pub fn enter(rig: &mut Rig, handover: &Arc<CertifiedHandover>) {
     assert!(rig.write([Write::Handovers(vec![handover.clone()])]));
     rig.replica.executor.enter_epoch(Carryover::default()).unwrap();
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_protocol::{Governance, GovernanceEntry, Member};
+use tidewater_protocol::{Governance, GovernanceEntry, Member, ValidatorIndex};
 use tidewater_testkit::TestNetwork;
 
 use crate::roster::{address_of, number_of};
@@ -77,7 +77,12 @@ impl KeyChanges {
     }
 
     /// The entries that the log lacks.
-    pub fn entries(&self, governance: &Governance, keys: &TestNetwork) -> Vec<GovernanceEntry> {
+    pub fn entries(
+        &self,
+        governance: &Governance,
+        keys: &TestNetwork,
+        is_stolen: impl Fn(ValidatorIndex) -> bool,
+    ) -> Vec<GovernanceEntry> {
         let applicant = |member: &u16| {
             let Keys { generation, machine } = self.newest[member];
             let mut applicant = keys.applicant(*member, generation);
@@ -86,7 +91,14 @@ impl KeyChanges {
         };
         (self.wanted.iter().map(applicant))
             .filter(|new| governance.pending_key_changes().all(|it| it.member != new.member))
-            .map(|new| keys.change_keys(governance, new))
+            .map(|new| {
+                let present = governance.configuration().member(new.member.governance_key);
+                keys.replace_validator(
+                    governance,
+                    new,
+                    present.map(number_of).is_some_and(&is_stolen),
+                )
+            })
             .collect()
     }
 }

@@ -12,8 +12,8 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tidewater_checker::Promise;
 use tidewater_protocol::{
-    Change, Currency, CurrencyRules, Governance, GovernanceEntry, Height, Parameters, Timestamp,
-    Transfer, ValidatorIndex,
+    AddedParameter, Change, Currency, CurrencyRules, Governance, GovernanceEntry, Height,
+    Parameters, Timestamp, Transfer, ValidatorIndex,
 };
 use tidewater_scenario::{FaultKind, next_leavers};
 use tidewater_testkit::TestNetwork;
@@ -298,7 +298,8 @@ impl Operators {
         world: &Surroundings<'_>,
     ) -> Vec<GovernanceEntry> {
         let keys = &world.keys;
-        let mut entries = self.key_changes.entries(governance, keys);
+        let is_stolen = |it| world.scenario.is_coded() && !world.watch.is_honest(it);
+        let mut entries = self.key_changes.entries(governance, keys, is_stolen);
         match self.draft.as_ref().map(|draft| (draft, draft.pending_since)) {
             Some((draft, None)) => entries.push(draft.entry.clone()),
             Some((_, Some(since))) if world.now().since(since) >= GO_WITHOUT_AFTER => {
@@ -364,6 +365,9 @@ fn new_rules(governance: &Governance, world: &mut Surroundings<'_>) -> Vec<Chang
         parameters.max_batch_bytes = pick(&[1 << 16, 1 << 19]);
         parameters.block_interval_ms = pick(&[1, 50, 300]);
         parameters.batch_interval_ms = pick(&[1, 50, 300]);
+    }
+    if world.scenario.votes_on_coding() {
+        parameters = parameters.with(AddedParameter::CodeAfterMs, pick(&[10_000, 12_000]).into());
     }
     parameters.max_batch_lifetime_ms =
         parameters.max_batch_lifetime_ms.max(parameters.least_batch_lifetime_ms());

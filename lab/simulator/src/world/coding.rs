@@ -183,6 +183,20 @@ impl Inventory {
         }
     }
 
+    /// W20. Unlike the log, a validator has no excuse if its archive was struck before it started.
+    pub fn check_declarations(&self, hosts: &[Host], world: &mut Surroundings<'_>) {
+        for host in hosts {
+            let member = host.id.validator;
+            let process = host.awake().filter(|_| world.watch.is_honest(member));
+            let Some(kept) = process.and_then(|it| it.reader.kept_pieces()) else { continue };
+            let mut cuts = 0..kept.cut_count.min(self.chunks.len() as u64);
+            if let Some(cut) = cuts.find(|&cut| !self.pieces(member, cut).covers(kept.pieces)) {
+                let detail = format!("would declare pieces of chunk {cut} that it lacks (W20)");
+                world.watch.accuse(member, Promise::AckedIsSaved, &detail);
+            }
+        }
+    }
+
     /// X3, X5. In a small committee one member has 20 pieces, so a broken rule seldom loses a chunk.
     fn check_quorum(&self, first: &Host, world: &mut Surroundings<'_>) {
         let watch = &mut world.watch;

@@ -286,6 +286,7 @@ impl<'a> World<'a> {
             }
             if self.around.scenario.is_coded() {
                 self.inventory.check_wholeness(&self.hosts, &mut self.around);
+                self.inventory.check_declarations(&self.hosts, &mut self.around);
             }
         }
         self.around.agenda.schedule(self.around.now() + PATROL_INTERVAL, Event::Patrol);

@@ -57,7 +57,9 @@ impl Council {
 fn x2_nothing_is_coded_until_the_members_vote_it_and_they_cannot_take_that_back() {
     let mut it = Council::of(4);
     assert_eq!(it.keeps((0, 0), KeptPieces::new((0..100).collect(), 1, &[])), Err(NotAwaited));
-    it.amend(&[Change::SetParameters(coding(4))]).unwrap();
+    let vote = Change::SetParameters(coding(4));
+    assert!(vote.describe(Some(it.state().configuration())).concat().contains("will delete"));
+    it.amend(&[vote]).unwrap();
     assert_eq!(it.duty(0, 0), Duty::default());
     it.all_ready();
     assert_eq!(it.duty(1, 0).pieces, (25..50).collect());

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_protocol::AddedParameter::{CodeAfterMs, CutIntervalMs};
-use tidewater_scenario::FaultKind::{SwapData, Withhold};
+use tidewater_scenario::FaultKind::{AmendRules, SwapData, Withhold};
+use tidewater_scenario::{Fault, Who};
 
 use super::super::Scenario;
 use super::super::drawn::{Draw, pick};
@@ -54,11 +55,26 @@ impl Scenario {
             scenario.delay_faults();
         }
         scenario.add_archive_flaws(draw);
+        if seed % 7 == 6 {
+            scenario.leave_coding_to_a_vote(draw);
+        }
         scenario
     }
 
     pub(crate) fn is_coded(&self) -> bool {
-        self.parameters.added.contains_key(&CodeAfterMs)
+        self.parameters.added.contains_key(&CodeAfterMs) || self.votes_on_coding()
+    }
+
+    pub(crate) fn votes_on_coding(&self) -> bool {
+        self.wide.as_ref().is_some_and(|it| it.votes_on_coding)
+    }
+
+    /// Until that has passed, which it may never do, the check allows no deletion at all.
+    fn leave_coding_to_a_vote(&mut self, draw: &mut Draw) {
+        self.parameters.added.remove(&CodeAfterMs);
+        self.wide_mut().votes_on_coding = true;
+        let at_s = draw.random.random_range(0.0..self.workload.seconds / 2.0);
+        self.faults.faults.push(Fault::new(AmendRules, Who::Listed(vec![0]), at_s, None));
     }
 
     fn delay_faults(&mut self) {

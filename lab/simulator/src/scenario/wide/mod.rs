@@ -41,6 +41,8 @@ pub(crate) struct Wide {
     pub signer_outages: Vec<(Vec<u16>, Range<f64>)>,
     /// Whose archives mistreat what they are given. Only coded seeds have any.
     pub archive_flaws: BTreeMap<u16, (ArchiveFlaw, Range<f64>)>,
+    /// Whether an amendment, and not genesis, says that history is coded.
+    pub votes_on_coding: bool,
     /// The seconds of the load in which threads run late, and reads or the power fail without warning.
     pub trouble_s: Range<f64>,
 }
