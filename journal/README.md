@@ -169,6 +169,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [A review of compact rows, rolling checkpoints and joining](review-of-state.md)
 - [A review of signposts, audits in parts, refills and turns](review-of-old-history.md)
 - [A review before the release: changed tests, open findings, fuzzing and a rehearsal](review-before-the-release.md)
+- [Review of coded history](review-of-coded-history.md)
 - [Which height a client should trust](recent-balances.md)
 - [Whole addresses, in place of a search by prefix](whole-addresses.md)
 - [When the SDK sends a transfer again](sdk-failover.md)

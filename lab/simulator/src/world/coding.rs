@@ -28,8 +28,8 @@ pub(super) struct Inventory {
     deal: (Epoch, Vec<(ValidatorIndex, PieceSet)>),
     quorum: usize,
     stocks: BTreeMap<ValidatorIndex, Stock>,
-    /// Whose archives were ever damaged. What they declared before that may still count.
-    struck: BTreeSet<ValidatorIndex>,
+    /// Whose archives were ever damaged, and in which life last. What they declared before may still count.
+    struck: BTreeMap<ValidatorIndex, Option<u32>>,
     /// Who called itself whole a second ago, without its pieces of which cut.
     boasts: BTreeSet<(ValidatorIndex, u64)>,
 }
@@ -75,7 +75,7 @@ impl Inventory {
             let stock = self.stocks.entry(host.id.validator).or_default();
             if host.is_archive_struck.take() {
                 stock.clear();
-                self.struck.insert(host.id.validator);
+                self.struck.insert(host.id.validator, world.life(host.id));
             }
             let unseen = stock.len() as u64..self.chunks.len() as u64;
             stock.extend(unseen.clone().map(|cut| (cut, BTreeMap::new())));
@@ -187,7 +187,8 @@ impl Inventory {
     pub fn check_declarations(&self, hosts: &[Host], world: &mut Surroundings<'_>) {
         for host in hosts {
             let member = host.id.validator;
-            let process = host.awake().filter(|_| world.watch.is_honest(member));
+            let can_know = self.struck.get(&member) != Some(&world.life(host.id));
+            let process = host.awake().filter(|_| can_know && world.watch.is_honest(member));
             let Some(kept) = process.and_then(|it| it.reader.kept_pieces()) else { continue };
             let mut cuts = 0..kept.cut_count.min(self.chunks.len() as u64);
             if let Some(cut) = cuts.find(|&cut| !self.pieces(member, cut).covers(kept.pieces)) {
@@ -200,7 +201,7 @@ impl Inventory {
     /// X3, X5. In a small committee one member has 20 pieces, so a broken rule seldom loses a chunk.
     fn check_quorum(&self, first: &Host, world: &mut Surroundings<'_>) {
         let watch = &mut world.watch;
-        let is_blameless = |&it: &_| watch.is_honest(it) && !self.struck.contains(&it);
+        let is_blameless = |&it: &_| watch.is_honest(it) && !self.struck.contains_key(&it);
         let lacking: Vec<_> = self.lacking(self.chunks.len()).filter(is_blameless).collect();
         let governance = first.process.as_ref().expect("it has just executed").reader.governance();
         let is_counted_on =
