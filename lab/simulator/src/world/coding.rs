@@ -30,6 +30,8 @@ pub(super) struct Inventory {
     stocks: BTreeMap<ValidatorIndex, Stock>,
     /// Whose archives were ever damaged, and in which life last. What they declared before may still count.
     struck: BTreeMap<ValidatorIndex, Option<u32>>,
+    /// Who was invited in place of a stolen validator, and so is one of the f until it is whole.
+    rescuers: BTreeSet<ValidatorIndex>,
     /// Who called itself whole a second ago, without its pieces of which cut.
     boasts: BTreeSet<(ValidatorIndex, u64)>,
 }
@@ -52,14 +54,17 @@ impl Inventory {
             self.after_fault(hosts, world);
             self.check_quorum(host, world);
         }
-        for (name, (cut, piece)) in written.iter().filter_map(|it| Some((it, parse(it)?))) {
+        for (index, name) in written.iter().enumerate() {
+            let Some((cut, piece)) = parse(name) else { continue };
             let is_coded = cut < self.chunks.len() as u64;
             if !host.archive.objects.lock().contains_key(name) && (piece.is_some() || !is_coded) {
                 world.watch.accuse(id.validator, Promise::AckedIsSaved, &format!("deleted {name}"));
             } else if is_coded {
                 self.look_at(host, name);
                 self.check_chunk(cut, hosts, world);
-                let is_dropped = !host.archive.objects.lock().contains_key(name);
+                // One task can store a copy, then its pieces, and then drop it.
+                let is_dropped = !host.archive.objects.lock().contains_key(name)
+                    && !written[index + 1..].contains(name);
                 let own = host.process.as_ref().map(|it| it.dealt_pieces()).unwrap_or_default();
                 if is_dropped && !self.pieces(id.validator, cut).covers(own) {
                     let detail = format!("deleted {name} without having its pieces (X4)");
@@ -95,6 +100,8 @@ impl Inventory {
         let Some(reader) = host.process.as_ref().map(|it| &it.reader) else { return false };
         let governance = reader.governance();
         let Some(coding) = governance.coding() else { return false };
+        let rescues = governance.pending_key_changes().filter(|it| it.is_stolen_or_lost);
+        self.rescuers.extend(rescues.map(|it| number_of(&it.member)));
         let (known, table) = (self.chunks.len(), reader.history().table());
         let cuts = (known as u64..coding.coded()).map_while(|it| table.get(CutNumber(it)).ok()?);
         self.chunks.extend(cuts.map(|cut| (FileId::chunk(&cut), None)));
@@ -206,7 +213,12 @@ impl Inventory {
         let governance = first.process.as_ref().expect("it has just executed").reader.governance();
         let is_counted_on =
             |&member: &_| governance.lacking_pieces().all(|it| number_of(it) != member);
-        if self.deal.1.len() - lacking.len() < self.quorum || lacking.iter().any(is_counted_on) {
+        let refilling = governance.refilling().map(number_of);
+        let excused = refilling.filter(|it| self.rescuers.contains(it) && lacking.contains(it));
+        let excused = excused.count().min(governance.configuration().max_faulty());
+        if self.deal.1.len() - lacking.len() + excused < self.quorum
+            || lacking.iter().any(is_counted_on)
+        {
             let detail = format!("the log went on although {lacking:?} lack their pieces (X3, X5)");
             watch.report(Promise::AckedIsSaved, detail);
         }
