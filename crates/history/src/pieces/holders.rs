@@ -39,8 +39,9 @@ pub(super) struct Holder {
 #[derive(Default)]
 pub(super) struct Lane {
     pub owed: Option<Owed>,
-    /// How long its last answer took, which is for ever if that was of no use. And when that was.
+    /// How long its last answer took, which is for ever if it never came. And when that was.
     delay: Option<(Duration, Duration)>,
+    was_of_use: bool,
 }
 
 pub(super) struct Owed {
@@ -73,7 +74,8 @@ impl Holders {
                 let has_ended =
                     |it: &mut Owed| it.outcome.is_some() || it.since + lost_after <= now;
                 if let Some(owed) = lane.owed.take_if(has_ended) {
-                    let delay = (owed.outcome == Some(true)).then(|| now - owed.since);
+                    let delay = owed.outcome.map(|_| now - owed.since);
+                    lane.was_of_use = owed.outcome == Some(true);
                     lane.delay = Some((delay.unwrap_or(Duration::MAX), now));
                 }
                 lane.delay.take_if(|(_, at)| *at + MEMORY <= now);
@@ -98,10 +100,13 @@ impl Holders {
         let holder = &self.members[member];
         let owed = holder.lanes[lane].owed.as_ref();
         let is_late = owed.is_some_and(|it| it.since + self.late_after[lane] <= self.now);
-        match holder.lanes[lane].delay {
+        let Lane { delay, was_of_use, .. } = holder.lanes[lane];
+        match delay {
             _ if self.now < holder.banned_until => Standing::Banned,
             _ if self.now < holder.dissents_until || is_late => Standing::Unreliable,
-            Some((delay, _)) if delay <= self.late_after[lane] => Standing::Prompt(delay),
+            Some((delay, _)) if was_of_use && delay <= self.late_after[lane] => {
+                Standing::Prompt(delay)
+            }
             Some(_) => Standing::Unreliable,
             None => Standing::Unknown,
         }
@@ -125,5 +130,23 @@ impl Holders {
     pub fn ban(&mut self, member: usize) {
         self.members.iter_mut().for_each(|it| it.dissents_until = Duration::ZERO);
         self.members[member].banned_until = self.now + MEMORY;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{FileId, FileKind};
+
+    #[test]
+    fn empty_answers_in_an_outage_do_not_put_off_the_next_round() {
+        let (mut holders, (number, hash, pieces, since)) = (Holders::default(), Default::default());
+        let chunk = FileId { kind: FileKind::Chunk, number, hash, size_bytes: 1 << 20 };
+        let request = SliceRequest { stripe: Stripe { chunk, level: 6, index: 0 }, pieces };
+        holders.deal(&[pieces]);
+        holders.members[0].lanes[1].owed = Some(Owed { request, since, outcome: Some(false) });
+        holders.tick(Duration::from_millis(100));
+        assert!(holders.standing(0, 1) == Standing::Unreliable);
+        assert_eq!(holders.lost_after(1), Duration::from_secs(4));
     }
 }

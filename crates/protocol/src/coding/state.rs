@@ -63,6 +63,11 @@ impl Coding {
         self.coded
     }
 
+    /// Leaves of each declaration only what it says of the coded cuts.
+    pub(crate) fn forget_step(&mut self) {
+        self.kept.values_mut().for_each(|it| *it = KeptPieces::new(it.pieces, self.coded, &[]));
+    }
+
     /// The deal of `next`, if it follows a committee of `members`.
     fn next_deal(&self, members: &[Member], next: &[Member]) -> Vec<PieceSet> {
         let dealt = members.iter().map(|it| it.link_key).zip(self.deal.iter().copied());
@@ -205,10 +210,7 @@ impl Governance {
         if kept.cut_count > coding.coded && dealt.iter().filter(agrees).count() >= quorum {
             (coding.coded, coding.agreed_at) = (kept.cut_count, now);
             coding.kept.retain(|_, it| is_alike(it));
-            coding
-                .kept
-                .values_mut()
-                .for_each(|it| *it = KeptPieces::new(it.pieces, it.cut_count, &[]));
+            coding.forget_step();
         }
     }
 

@@ -379,6 +379,8 @@ impl Governance {
             pending.next = next.expect("key changes leave all that an amendment refers to");
         }
         self.forget_strangers_pieces();
+        // Only a declaration takes a step. If a move completed its quorum, none might be left to make.
+        self.coding.iter_mut().for_each(Coding::forget_step);
         (self.epoch, self.root) = (self.epoch.next(), Some(last));
         changes
     }

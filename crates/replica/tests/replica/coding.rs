@@ -321,3 +321,26 @@ fn w19_a_log_that_has_forgotten_a_step_gets_its_copies_back_from_the_pieces() {
     member.work(90, Some(&peer));
     assert!(member.dropped().is_empty() && member.rig.is_whole());
 }
+
+/// A newcomer that catches up learns of its pieces before its cutter has made the last coded chunk.
+#[test]
+fn w20_no_piece_is_declared_of_a_coded_cut_that_the_table_still_lacks() {
+    let mut history = History::of(TestNetwork::with(4, 10, coding()));
+    let end = Rig::at(&history, 20).cuts()[0].last_height;
+    let (network, now) = (&history.network, history.block(end.next()).timestamp());
+    let batch = declarations(network, 1, now);
+    history.blocks[end.0 as usize] =
+        network.block(history.block(end).reference(), now, std::slice::from_ref(&batch));
+    history.batches.insert(batch.digest(), batch);
+
+    let mut rig = Rig::archiving(&history, Arc::default());
+    for height in (1..=end.next().0).map(Height) {
+        assert!(rig.store_block(height));
+        rig.execute_and_certify(height);
+    }
+    let mut member = Member::of(rig, 0);
+    while member.rig.repairer.step(member.rig.now).unwrap() {}
+    assert_eq!((member.rig.reader().duty().coded, member.declared()), (1, Some(0)));
+    member.work(2, None);
+    assert!(member.declared() == Some(1) && member.rig.stays());
+}

@@ -127,6 +127,19 @@ fn x3_a_step_needs_a_quorum_of_members_that_code_alike_and_have_all_their_pieces
 }
 
 #[test]
+fn x3_a_step_whose_quorum_a_move_has_completed_needs_no_word_from_a_liar() {
+    let mut it = Council::coding(4);
+    it.change_keys(0, 1).unwrap();
+    let kept = KeptPieces::new(it.duty(0, 1).pieces, 5, &[]);
+    it.keep(&[1, 2], 5);
+    it.keeps((0, 1), kept).unwrap();
+    it.ready_on_own_machine(0, 1, true);
+    it.keep(&[1, 2], 5);
+    it.keeps((0, 1), kept).unwrap();
+    assert_eq!((it.epoch(), it.duty(1, 0).coded), (1, 5));
+}
+
+#[test]
 fn x4_only_a_coded_copy_may_go_and_only_once_all_own_pieces_were_read_back() {
     let it = Council::coded();
     let (duty, strangers) = (it.duty(3, 0), it.duty(9, 0));
