@@ -14,7 +14,22 @@ committee sizes is less tight than it looks: it counts f+1 honest members, and t
 3. **A member whose archive had gone did not take its word back,** though X3 says so. While a review was owed, it declared nothing at all. An outage keeps a review open, and so does a refill of over 1,024 chunks.
    The next step would have voided the old declaration, but none comes while an amendment is pending, which is just when it counts. "Does not know" is no longer an answer: it declares no cuts.
 4. **Signers of the vote read only "Set code_after_ms to N".** They are now told that it deletes, for good.
-5. New pieces were left to a review for all coded cuts, but a review knows only the cuts in the table, which can lag in a catch-up. The copy stayed, but the declaration was false. This was found by reading, and has no test of its own.
+5. **An honest newcomer declared pieces that it lacked.** New pieces of all coded cuts were left to a review, which knows only the cuts in the table. In a catch-up the table lags.
+   Its copy stayed, so nothing was lost. On reading, this seemed too rare to matter. Then four seeds met it.
+6. **A silent liar could stop coding.** A step was taken only on a declaration. If a move completed its quorum, the honest members had all declared already. A handover now voids the open step.
+7. After an outage of most archives, repair asked for pieces only every 32 s, because empty answers counted as endless delays in the median.
+
+## The campaign
+
+Of 5,050 coded seeds at 576df9c0, 12 failed. None lost a chunk.
+
+| validators, seed | cause |
+|---|---|
+| 2, 21000025; 4, 21000452 and 21000784; 7, 21000417 | finding 5. They hold with its fix, and fail with only that undone. |
+| 4, 21002726 | finding 6 |
+| 4, 21001475 | finding 7. Seed 21000758 of 7 looks alike, but its course changed before that was shown. |
+| 4, 21001452 | the check, it seems. If one task stored a copy, then its pieces, and dropped it, the deletion was judged at the first write. It is now judged at the last, and the seed holds. |
+| 4, 21002197 and 21002234; 7, 21000029; 10, 21000145 | waits of 10 to 27 s, with no proven cause. Two have blocks 2 s apart, one stalls in a handover, and one on small hosts while three liars read history. The last two seeds still fail. |
 
 ## The checks
 
