@@ -29,7 +29,8 @@ Of 5,050 coded seeds at 576df9c0, 12 failed. None lost a chunk.
 | 4, 21002726 | finding 6 |
 | 4, 21001475 | finding 7. Seed 21000758 of 7 looks alike, but its course changed before that was shown. |
 | 4, 21001452 | the check, it seems. If one task stored a copy, then its pieces, and dropped it, the deletion was judged at the first write. It is now judged at the last, and the seed holds. |
-| 4, 21002197 and 21002234; 7, 21000029; 10, 21000145 | waits of 10 to 27 s, with no proven cause. Two have blocks 2 s apart, one stalls in a handover, and one on small hosts while three liars read history. The last two seeds still fail. |
+| 4, 21002197 and 21002234; 7, 21000029 | waits of 10 to 27 s, with no proven cause. Two have blocks 2 s apart, and one stalls in a handover. They hold now, but only their course has changed. |
+| 10, 21000145 | **It still fails,** now with 19.7 s. Ordering stalls on small hosts once three liars begin to read old blocks, which make 78% of all bytes. It holds without `small-hosts`, and without coding. |
 
 ## The checks
 
