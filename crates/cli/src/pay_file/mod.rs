@@ -15,7 +15,7 @@ use futures_util::TryFutureExt;
 use futures_util::future::try_join_all;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
-use tidewater_client::Client;
+use tidewater_client::{Client, OutboxError};
 use tidewater_connector::{Payer, Payment, Status, Store};
 use tidewater_protocol::{Balance, Committee, Currency, Position, WalletId};
 use tidewater_sheet::{Layout, Row, report, respelling};
@@ -145,10 +145,10 @@ async fn review(
     client: &Client,
     wallet: WalletId,
 ) -> anyhow::Result<(Vec<Status>, anyhow::Result<()>)> {
-    let check = || payer.review(rows.iter().map(|it| &it.instruction)).err_into::<anyhow::Error>();
+    let check = || payer.review(rows.iter().map(|it| &it.instruction));
     let balances =
         try_join_all(totals(rows)?.into_keys().map(|it| client.confirmed_balance(wallet, it)));
-    let (balances, mut statuses) = tokio::try_join!(balances.err_into(), check())?;
+    let (balances, mut statuses) = tokio::try_join!(balances.err_into::<OutboxError>(), check())?;
     let cover = |statuses: &[Status]| {
         let totals = totals(having(rows, statuses, Status::Pending))?;
         for Balance { currency, amount: held, .. } in balances.iter().map(|it| it.statement) {

@@ -3,9 +3,8 @@
 use std::collections::HashMap;
 use std::time::SystemTime;
 
-use anyhow::bail;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tidewater_client::{Client, Outbox, Resolution};
+use tidewater_client::{Client, Outbox, OutboxError, ReadError, Resolution};
 use tidewater_connector::{Payer, Spellings, Store, Unspelled};
 use tidewater_protocol::{Digest, Leg, Reference, Timestamp, TransferId, codec};
 use tidewater_sheet::{Row, report, respelling};
@@ -45,7 +44,7 @@ pub async fn learn(
 
     let fetch = async |(id, text): (TransferId, _)| match client.lookup(id).await? {
         Resolution::Settled(transfer, _) => Ok((id, text, transfer)),
-        _ => bail!("cannot read transfer {id} just now; run the same command again"),
+        _ => Err(OutboxError::from(ReadError::Unconfirmed)),
     };
     let mut fetched = stream::iter(wanted).map(&fetch).buffer_unordered(Payer::MAX_LOOKUPS);
     while let Some((id, text, transfer)) = fetched.try_next().await? {

@@ -23,7 +23,7 @@ fn balance(folder: &Folder) -> u64 {
 #[test]
 fn each_row_is_paid_once_across_kills_a_spreadsheet_and_a_lost_outbox() {
     let folder = Folder::new();
-    let _localnet = folder.localnet(1);
+    let localnet = folder.localnet(1);
     let before = balance(&folder);
     let rows: String = (1..=600).map(|row| format!("@,0.01,{row:06}\n")).collect();
     let text = format!("to,amount,reference\n{rows}@,0.01,12345678901234567\n@,0.01,NÓMINA\n");
@@ -66,6 +66,12 @@ fn each_row_is_paid_once_across_kills_a_spreadsheet_and_a_lost_outbox() {
     assert_eq!(pay(&folder, &text, "").json(3)["applied"], 1);
     assert!(folder.read("out.csv").contains("rejected,below_reserve"));
     folder.run(&arguments("").replace("out.csv", "pay.csv")).assert_fails_with("something else");
+
+    drop(localnet);
+    for options in ["", "--outbox newer"] {
+        let run = folder.run(&arguments(options));
+        assert_eq!(run.code, 6, "a script must run it again: {}", run.errors);
+    }
 }
 
 #[test]
