@@ -69,3 +69,11 @@ We made the burst of the run at 2545af0, without measuring capacity first, with 
 Every promise held in all nine. They are not the campaign's run, whose burst follows the capacity that it measures, so its mark stays. We tried nothing for a hundred validators on eight vCPUs.
 
 **Later runs.** With 16 validators on two vCPUs, [the overload's goodput](../../results/faults/16-validators-cbbf6b0.md#the-overload-before-and-after-the-last-fixes) was 80 to 113% of capacity before the fixes of campaign-29 and limits-53, and 55 to 97% with both, in three runs each. We do not know whether they are the cause.
+
+## Look-ups on starved cores
+
+[ports-38](ports-38-look-ups-collapsed.md) is not mended there. At 31a68e90, eight networks of the independent check shared about six cores, and look-ups collapsed in 7 of 12 runs. Receipts stopped for up to 48 s.
+In seed 44310004, one client polled 19,000 ids after a loop of power cuts. For three minutes 2,300 calls a second timed out, and 70 were answered. No answer was wrong.
+
+We tried no fix. By reading, a starved validator gives reads only their floor, and each call that its client gives up on takes a turn of that floor too. A higher floor would come out of the work that makes receipts.
+No mark covers the look-ups themselves: those of campaign-4 cover the late receipts.
