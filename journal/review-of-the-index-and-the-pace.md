@@ -14,13 +14,17 @@ A loss of all folders then left a handover without its blocks, and no keys to go
 
 One write still lies between the handover and its seal. If every archive ends just there and every folder is lost, operators delete that object, and go on as after any lost handover. They still have the keys. No test takes that step.
 Writing the seal first would close the gap. We rejected it: after `accept-loss`, an abandoned seal could verify under the next handover.
+A second reader found no hole, by reading and in 24 random schedules of outages, hourly reviews and the new seal: no key went early, and none was kept for good.
 
 **2. A restart out of turn (W17).** The time that peers get to supply a lost chunk was reset only by a finished download. After a file had been given up, the next lost chunk restarted the validator at once, even days later.
 `w17_peers_get_their_time_although_a_file_was_given_up_long_ago` failed before.
 
 **3. An open console still silenced `/ready`.** Its overview waited for the ledger's lock on the admin port's one thread. It now waits elsewhere. That is by reading: no test can hold that lock. A look-up of a block in the console still takes it there.
 
-**4. A thief can still have a voting key erased,** as the signer's first caller after a restart. The note on epochs-70 said so, but the README did not, and there was no test. It is now marked.
+**4. A thief can still have a voting key erased,** as the signer's first caller after a restart. The note on epochs-70 said so, but the README did not, and there was no test. It is now marked, and a second reader found the mark sound.
+
+**5. A stranger's statement of coded history failed,** in two of three runs of the independent check. Each millisecond that a read keeps a thread costs one of a stranger's 200 reads a second, so a page of 2 s leaves a debt of 10 s.
+The Rust SDK waited 1 s for that, and the others 4 s. All now wait as long as they are asked to, up to 60 s for each call. We kept the price, since it guards the strangers' few threads. A liar can now hold up a read that fails anyway for that long.
 
 ## What held
 

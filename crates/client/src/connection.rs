@@ -242,15 +242,58 @@ impl Address {
 }
 
 /// Calls again, a few times, while the validator says that a little later will do.
+///
+/// One slow read of old history can put a client over its limit for many seconds, so that wait is
+/// as long as the validator asks, up to [`LATEST_ANSWER`] in all.
 pub(crate) async fn with_retries<T, Calling>(call: impl Fn() -> Calling) -> Result<T, ReadError>
 where
     Calling: Future<Output = Result<T, ReadError>>,
 {
+    let mut patience = LATEST_ANSWER;
     for _ in 0..RETRIES {
         match call().await {
-            Err(error) if error.is_declined_for_now() => tokio::time::sleep(RETRY_DELAY).await,
+            Err(error) if error.is_declined_for_now() => {
+                tokio::time::sleep(wait_after(&error, &mut patience)).await;
+            }
             answer => return answer,
         }
     }
     call().await
+}
+
+fn wait_after(error: &ReadError, patience: &mut Duration) -> Duration {
+    let wait = error.over_limit_for().unwrap_or_default().min(*patience);
+    *patience -= wait;
+    wait.max(RETRY_DELAY)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::Instant;
+
+    use super::*;
+
+    fn declined(mut status: Status, wait_ms: u64) -> ReadError {
+        status.metadata_mut().insert("grpc-retry-pushback-ms", wait_ms.into());
+        status.into()
+    }
+
+    #[tokio::test]
+    async fn a_client_over_its_limit_waits_as_long_as_it_is_asked_to() {
+        let paid_at = Instant::now() + 2 * RETRY_DELAY * RETRIES as u32;
+        let call = async || match (paid_at - Instant::now()).as_millis() as u64 {
+            0 => Ok(()),
+            wait_ms => Err(declined(Status::resource_exhausted("over its limit"), wait_ms)),
+        };
+        with_retries(call).await.unwrap();
+    }
+
+    #[test]
+    fn but_for_a_minute_in_all_and_not_for_a_validator_that_is_behind() {
+        let (behind, over) = (Status::unavailable(""), Status::resource_exhausted(""));
+        let asked = [(behind, 500), (over.clone(), 25_000), (over.clone(), u64::MAX), (over, 900)];
+        let mut patience = LATEST_ANSWER;
+        let waits = asked.map(|(it, ms)| wait_after(&declined(it, ms), &mut patience).as_millis());
+        assert_eq!(waits, [100, 25_000, 35_000, 100]);
+    }
 }

@@ -121,22 +121,22 @@ pub enum ReadError {
     NotAParty(tidewater_protocol::WalletId),
 }
 
+const PUSHBACK: &str = "grpc-retry-pushback-ms";
+
 impl ReadError {
     /// Whether the validator answered that the same call may succeed a little later.
     pub fn is_declined_for_now(&self) -> bool {
         match self {
-            Self::Call(status) => status.metadata().contains_key("grpc-retry-pushback-ms"),
+            Self::Call(status) => status.metadata().contains_key(PUSHBACK),
             other => matches!(other, Self::EndedEpoch),
         }
     }
 
-    /// For how long the validator says that this client is over its limit.
-    pub(crate) fn debt(&self) -> Option<std::time::Duration> {
+    /// How long the validator says that this client stays over its limit.
+    pub(crate) fn over_limit_for(&self) -> Option<Duration> {
         let Self::Call(status) = self else { return None };
-        let wait_ms =
-            status.metadata().get("grpc-retry-pushback-ms")?.to_str().ok()?.parse().ok()?;
-        (status.code() == tonic::Code::ResourceExhausted)
-            .then(|| std::time::Duration::from_millis(wait_ms))
+        let wait_ms = status.metadata().get(PUSHBACK)?.to_str().ok()?.parse().ok()?;
+        (status.code() == tonic::Code::ResourceExhausted).then(|| Duration::from_millis(wait_ms))
     }
 }
 

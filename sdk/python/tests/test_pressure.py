@@ -7,12 +7,29 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
+import pytest
 from conftest import Localnet, signed
 from test_one_liar import Reply, server, truth
 
 from tidewater import Client, Endpoint, Receipt, Transfer, _window
+from tidewater._pace import Race
 from tidewater._pressure import Pressure
 from tidewater._submission import Submission
+from tidewater.endpoint import CallFailed, Connection, read_is_over
+
+
+def test_a_client_over_its_limit_waits_as_long_as_it_is_asked_to_up_to_a_minute() -> None:
+    declined = mock.patch.object(Connection, "call", side_effect=CallFailed("over its limit", 25))
+    with declined, mock.patch("tidewater.endpoint.read_is_over") as is_over:
+        is_over.get().wait.return_value = False
+        with pytest.raises(CallFailed):
+            Connection(Endpoint("", "")).call_patiently("status")
+    assert [it.args[0] for it in is_over.get().wait.call_args_list] == [25, 25, 10, 0.1]
+
+
+def test_the_end_of_a_statement_ends_those_waits() -> None:
+    roster = mock.Mock(line=lambda: [None], ask=lambda ask, connection: ask(connection))
+    assert Race(roster).run(lambda *_: read_is_over.get()).is_set()
 
 
 def test_a_busy_validator_is_left_alone_and_the_caller_waits(localnet: Localnet) -> None:

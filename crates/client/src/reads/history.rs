@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use tidewater_protocol::{
     Balance, Confirmed, Currency, DebitCount, Height, Position, Timestamp, WalletId,
 };
-use tidewater_rpc::{BalanceQuery, LogRecord, StatementPage, StatementQuery};
+use tidewater_rpc::{BalanceQuery, LogRecord, StatementQuery};
 
 use super::accounts::{confirm_balance, confirm_closing_height, confirm_count};
 use super::race::race;
@@ -17,7 +17,7 @@ use crate::connection::with_retries;
 use crate::error::expect;
 use crate::roster::Roster;
 use crate::statement::proven_until;
-use crate::waits::{POLL_INTERVAL, TURN};
+use crate::waits::POLL_INTERVAL;
 use crate::{AccountStatement, Client, ReadError, Validator};
 
 const PAGE_RECORDS: usize = 100;
@@ -243,7 +243,7 @@ async fn walk(
     let newest = StatementQuery::newest(closing.wallet, closing.currency, limit);
     let mut query = StatementQuery { proofs: true, near: earlier, debits, ..newest };
     loop {
-        let page = with_retries(move || page_or_pause(validator, query)).await?;
+        let page = with_retries(move || validator.statement(query)).await?;
         verified.fetch_add(page.records.len() as u32, Relaxed);
         for record in page.records {
             let is_too_old = match start {
@@ -260,18 +260,6 @@ async fn walk(
             return Ok(None);
         }
     }
-}
-
-/// A page of slow history can cost a stranger many seconds of its limit. Others are asked meanwhile.
-async fn page_or_pause(
-    validator: &Validator,
-    query: StatementQuery,
-) -> Result<StatementPage, ReadError> {
-    let page = validator.statement(query).await;
-    if let Some(debt) = page.as_ref().err().and_then(ReadError::debt) {
-        tokio::time::sleep(debt.min(TURN)).await;
-    }
-    page
 }
 
 /// Follows one account. No transfer is skipped or repeated.

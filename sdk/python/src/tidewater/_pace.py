@@ -1,13 +1,15 @@
 """Keeps a liar that sends true records slowly from setting the pace (docs/api.md)."""
 
+import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from contextlib import contextmanager
+from functools import partial
 from typing import TypeVar
 
 from ._roster import Roster
-from .endpoint import Connection
+from .endpoint import Connection, read_is_over
 from .errors import TidewaterError, Unavailable
 
 T = TypeVar("T")
@@ -28,12 +30,13 @@ class Race:
     """
 
     def __init__(self, roster: Roster) -> None:
-        self._roster, self._busy_s, self._is_over = roster, 0.0, False
+        self._roster, self._busy_s, self._is_over = roster, 0.0, threading.Event()
 
     def run(self, ask: Callable[[Connection, "Race"], T]) -> T:
         """The first good answer. Whoever was started earlier, and has lost, goes to the back."""
         line, failure, wanted = self._roster.line(), "", 1
-        unasked, threads = list(line), ThreadPoolExecutor(len(line))
+        enlist = partial(read_is_over.set, self._is_over)
+        unasked, threads = list(line), ThreadPoolExecutor(len(line), initializer=enlist)
         asking: dict[Future[T], Connection] = {}
         try:
             while unasked or asking:
@@ -53,14 +56,14 @@ class Race:
                         return answer.result()
                     failure = str(error)
         finally:
-            self._is_over = True
+            self._is_over.set()
             threads.shutdown(wait=False)
         raise Unavailable(f"no validator gave a complete statement: {failure}")
 
     @contextmanager
     def verifying(self) -> Iterator[None]:
         """Around the work for each record. It also stops those who have lost."""
-        if self._is_over:
+        if self._is_over.is_set():
             raise _Lost
         began = time.thread_time()
         yield

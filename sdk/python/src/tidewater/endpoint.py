@@ -17,6 +17,10 @@ from .errors import Unavailable
 _CONNECT_TIMEOUT_S = 2.0
 _READ_TIMEOUT_S = 3.0
 _MOST_WAITS = 4
+# For all waits of one call. A slow read of old history puts a client over its limit for long.
+_PATIENCE_S = 60.0
+# The same for a thread that no read can stop, since it holds up the program's exit.
+_BACKGROUND_PATIENCE_S = 4.0
 _MAX_ANSWER_BYTES = 16 << 20
 # A JSON value can take two bytes in an answer, and a hundred in memory. The fullest page has fewer
 # than this, and so has one transfer's receipt from the largest committee.
@@ -30,7 +34,7 @@ _DETOUR_S = 30
 _NO_CONNECTION = (urllib3.exceptions.ConnectTimeoutError, urllib3.exceptions.SSLError)
 
 # Set when the read for which a thread works is over. No call is repeated then, or a liar could keep
-# a thread and a socket for half a minute after every read.
+# a thread and a socket for a minute after every read.
 read_is_over: ContextVar[threading.Event] = ContextVar("read_is_over")
 
 
@@ -87,14 +91,16 @@ class Connection:
             return _read_json(response, len(body.get("transfers", ())) if body else 0)
 
     def call_patiently(self, path: str) -> Json:
-        """A GET that waits, a few times, when the validator asks for that."""
+        """A GET that waits, a few times, for as long as the validator asks."""
         is_over = read_is_over.get(threading.Event())
+        patience_s = _PATIENCE_S if read_is_over.get(None) else _BACKGROUND_PATIENCE_S
         for _ in range(_MOST_WAITS):
             try:
                 return self.call(path)
             except CallFailed as failure:
-                wait_s = failure.retry_after_s
-                if wait_s is None or is_over.wait(max(0.1, min(wait_s, 1))):
+                wait_s = max(0.1, min(failure.retry_after_s or 0, patience_s))
+                patience_s -= wait_s
+                if failure.retry_after_s is None or is_over.wait(wait_s):
                     raise
         return self.call(path)
 

@@ -47,6 +47,8 @@ import org.apache.hc.core5.util.Timeout;
 final class Connection {
   private static final Timeout CONNECT_TIMEOUT = Timeout.ofSeconds(2);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
+  /** For all waits of one call. A slow read of old history puts a client over its limit for long. */
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
   private static final int MAX_ANSWER_BYTES = 16 << 20;
   /** A JSON value can take two bytes here, and a hundred in memory. The fullest page has fewer. */
   private static final int MAX_VALUES = 1 << 18;
@@ -122,8 +124,9 @@ final class Connection {
     return call(path, null, Duration.ZERO);
   }
 
-  /** As {@link #get}, but it waits, a few times, when the validator asks for that. */
+  /** As {@link #get}, but it waits, a few times, for as long as the validator asks. */
   JsonNode getPatiently(String path) throws InterruptedException {
+    long patienceMs = PATIENCE.toMillis();
     for (int waits = 0; ; waits++) {
       try {
         return get(path);
@@ -131,7 +134,8 @@ final class Connection {
         if (error.retryAfter == null || waits == 4) {
           throw error;
         }
-        long pauseMs = Math.max(100, Math.min(error.retryAfter.toMillis(), 1000));
+        long pauseMs = Math.max(100, Math.min(error.retryAfter.toMillis(), patienceMs));
+        patienceMs -= pauseMs;
         if (READ_IS_OVER.get().await(pauseMs, TimeUnit.MILLISECONDS)) {
           throw error;
         }

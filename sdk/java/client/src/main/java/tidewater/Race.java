@@ -3,6 +3,7 @@ package tidewater;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
@@ -22,7 +23,7 @@ final class Race {
 
   private final Roster roster;
   private final AtomicLong busyNs = new AtomicLong();
-  private volatile boolean isOver;
+  private final CountDownLatch over = new CountDownLatch(1);
 
   interface Question<T> {
     T ask(Connection connection, Race race) throws InterruptedException;
@@ -44,7 +45,8 @@ final class Race {
       for (int asking = 0, wanted = 1; asking > 0 || !unasked.isEmpty(); ) {
         for (; asking < wanted && !unasked.isEmpty(); asking++) {
           Connection connection = unasked.remove();
-          finishes.submit(() -> new Finish<>(connection, question.ask(connection, this)));
+          finishes.submit(
+              () -> connection.askUntil(over, it -> new Finish<>(it, question.ask(it, this))));
         }
         busyNs.set(0);
         Future<Finish<T>> next = finishes.poll(PATIENCE_NS, TimeUnit.NANOSECONDS);
@@ -63,14 +65,14 @@ final class Race {
         }
       }
     } finally {
-      isOver = true;
+      over.countDown();
     }
     throw new UnavailableException("no validator gave a complete statement: " + failure);
   }
 
   /** Does the work for one record. It also stops those who have lost. */
   <T> T verifying(Connection connection, Roster.Question<T> work) throws InterruptedException {
-    if (isOver) {
+    if (over.getCount() == 0) {
       throw new CancellationException();
     }
     long began = System.nanoTime();

@@ -24,7 +24,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import javax.net.ssl.SSLContext;
 import org.apache.hc.client5.http.impl.InMemoryDnsResolver;
@@ -60,6 +62,48 @@ class ConnectionTest {
         // That closes it too.
       }
       call.get();
+    }
+  }
+
+  @Test
+  void aClientOverItsLimitWaitsAsLongAsItIsAskedToUpToAMinute() throws Exception {
+    var server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(429, 0);
+          exchange.getResponseBody().write("{\"retry_after_ms\": 25000}".getBytes(US_ASCII));
+          exchange.close();
+        });
+    server.start();
+    var waitsMs = new ArrayList<Long>();
+    var notOver =
+        new CountDownLatch(1) {
+          @Override
+          public boolean await(long wait, TimeUnit unit) {
+            waitsMs.add(unit.toMillis(wait));
+            return false;
+          }
+        };
+    try {
+      URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+      var connection = new Connection(new Endpoint(null, url));
+      assertTimeoutPreemptively(
+          Duration.ofMinutes(1),
+          () -> {
+            UnavailableException last;
+            // On a slow machine a call may time out, which ends the waits early.
+            do {
+              waitsMs.clear();
+              last =
+                  assertThrows(
+                      UnavailableException.class,
+                      () -> connection.askUntil(notOver, it -> it.getPatiently("x")));
+            } while (last.retryAfter == null);
+          });
+      assertEquals(List.of(25_000L, 25_000L, 10_000L, 100L), waitsMs);
+    } finally {
+      server.stop(0);
     }
   }
 
