@@ -19,6 +19,16 @@ pub(super) struct Waits {
     pub calm_from: Uptime,
 }
 
+/// From the commit of a backlog until execution has caught up, or falls further behind (D4).
+#[derive(Clone, Copy)]
+pub(super) struct CatchUp {
+    /// The last block of the backlog, and the last of all.
+    backlog_until: Height,
+    committed: Height,
+    /// The least age at which a block after the backlog was executed.
+    least_lag: Duration,
+}
+
 impl Dissemination {
     /// What admission may still take from clients (D1). While its own checks are late, more than a
     /// step would only wait for them.
@@ -50,7 +60,7 @@ impl Dissemination {
     }
 
     pub(super) fn grant(&self) -> Grant {
-        let height = self.backlog_until.unwrap_or(self.executed);
+        let height = self.catch_up.map_or(self.executed, |it| it.committed);
         Grant { height, window_bytes: self.capacity.window_bytes(&self.limits) }
     }
 
@@ -82,14 +92,25 @@ impl Dissemination {
     /// A backlog says nothing about today's load. If it filled our windows, we would check no live
     /// push, and have to fetch them all again.
     pub(super) fn block_committed(&mut self, step: &Step, block: &Block) {
-        if self.backlog_until.is_some() || block.timestamp() + BACKLOG_AFTER <= step.clocks.ledger {
-            self.backlog_until = Some(block.height());
+        let committed = block.height();
+        if block.timestamp() + BACKLOG_AFTER <= step.clocks.ledger {
+            let least_lag = Duration::MAX;
+            self.catch_up = Some(CatchUp { backlog_until: committed, committed, least_lag });
+        } else if let Some(catch_up) = &mut self.catch_up {
+            catch_up.committed = committed;
         }
     }
 
-    pub(super) fn block_executed(&mut self, step: &mut Step, height: Height) {
+    /// An overloaded executor would never catch up while its windows are open.
+    pub(super) fn block_executed(&mut self, step: &mut Step, block: &Block) {
+        let (height, lag) = (block.height(), step.clocks.ledger.since(block.timestamp()));
         self.executed = height;
-        self.backlog_until.take_if(|it| *it <= height);
+        self.catch_up.take_if(|it| {
+            if it.backlog_until < height {
+                it.least_lag = it.least_lag.min(lag);
+            }
+            it.committed <= height || lag.saturating_sub(it.least_lag) > step.limits.horizon
+        });
         self.send_grants(step, self.limits.step_bytes(self.grant().window_bytes));
     }
 

@@ -16,7 +16,7 @@ use tidewater_protocol::{
     Transfer, TransferId, Uptime, ValidatorIndex, Verified,
 };
 
-use self::granting::Waits;
+use self::granting::{CatchUp, Waits};
 use crate::action::Step;
 use crate::author::{Author, is_bare_quorum};
 use crate::collector::Collector;
@@ -87,8 +87,7 @@ pub struct Dissemination {
     waits: Waits,
     /// The last block that has been executed since the start.
     executed: Height,
-    /// The last committed block, from a backlog's commit until execution has caught up (D4).
-    backlog_until: Option<Height>,
+    catch_up: Option<CatchUp>,
     writes: Writes,
     collector: Collector,
     requests: Requests,
@@ -140,7 +139,7 @@ impl Dissemination {
             granter: Granter::new(&limits),
             waits: Waits::default(),
             executed: Height(0),
-            backlog_until: None,
+            catch_up: None,
             writes: Writes::new(limits.config.unsynced_bytes),
             collector: Collector::new(),
             requests: Requests::new(limits.size),

@@ -164,7 +164,7 @@ impl Dissemination {
     pub(super) fn start_checks(&mut self, step: &mut Step) {
         let load = (self.grant().window_bytes, step.now < self.waits.calm_from);
         while self.writes.has_room()
-            && let Some(digest) = self.intake.next(step, load, |author| match self.backlog_until {
+            && let Some(digest) = self.intake.next(step, load, |author| match self.catch_up {
                 Some(_) => self.holdings.usage(author).bytes,
                 None => self.holdings.unexecuted_bytes(author),
             })

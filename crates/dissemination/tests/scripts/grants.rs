@@ -348,3 +348,29 @@ fn d4_a_backlog_closes_no_window_and_holds_no_live_push_back() {
         assert_eq!(height == block.height(), is_backlog);
     }
 }
+
+/// Any stall makes an old block, and so can a lying leader.
+#[test]
+fn d4_windows_close_again_on_an_executor_that_falls_further_behind_after_a_backlog() {
+    for (executed_in_a_turn, is_gaining) in [(1, false), (3, true)] {
+        let mut cluster = four();
+        cluster.is_executing = false;
+        let mut waiting = VecDeque::from([cluster.propose()]);
+        cluster.wait(ms(3_000));
+        cluster.finalize(waiting[0].clone());
+        for turn in 0..40 {
+            for _ in 0..2 {
+                cluster.wait(ms(100));
+                waiting.push_back(cluster.propose());
+                cluster.finalize(waiting.back().unwrap().clone());
+            }
+            for block in waiting.drain(..if turn < 15 { 0 } else { executed_in_a_turn }) {
+                cluster.input(0, |machine, now, out| machine.on_executed(now, &block, out));
+            }
+        }
+        cluster.wait(ms(1_000));
+        let last = cluster.sent_of("grant").filter(|it| it.from == 0).last().unwrap();
+        let Message::Grant(Grant { height, .. }) = last.message else { unreachable!() };
+        assert_eq!(height >= waiting[0].height(), is_gaining);
+    }
+}

@@ -628,6 +628,31 @@ fn l5_nobody_waits_out_the_window_once_the_incumbent_has_stood() {
     }
 }
 
+/// A candidate ends the window before it is verified, so a forged one sends voters to whichever came first.
+#[test]
+fn l5_an_incumbent_that_ends_the_window_with_a_lie_spoils_one_election_at_most() {
+    for (is_forged, shown_to) in [(true, 16), (true, 8), (false, 8), (false, 4)] {
+        let mut network = Network::unstarted(TestNetwork::new(16));
+        network.incumbent = Some(ValidatorIndex(2));
+        network.meddle(move |letter| match &mut letter.message {
+            Message::Proposal(candidate) if candidate.block.header().round == Round(3) => {
+                if letter.from != 2 {
+                    letter.delay = ms(10 * u64::from(letter.from.abs_diff(letter.to)));
+                } else if letter.to >= shown_to {
+                    letter.delay = ms(60_000);
+                } else if is_forged {
+                    candidate.ticket = Some(candidate.signature);
+                }
+            }
+            _ => {}
+        });
+        (0..16).for_each(|index| network.start(index));
+        network.within(ms(2_500), Network::have_all_rejoined);
+        network.order_within(ms(1_000), 0);
+        assert!(network.failed_rounds() <= 1, "forged: {is_forged}, shown to {shown_to}");
+    }
+}
+
 /// One that lags or restarts at a handover may take another for that leader, or know of none.
 #[test]
 fn l5_validators_that_differ_on_the_leader_of_the_epoch_before_lose_one_election_at_most() {

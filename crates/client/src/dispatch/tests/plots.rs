@@ -158,3 +158,16 @@ fn f12_whatever_f_validators_do_every_transfer_gets_its_receipt_in_time() {
 fn f4_windows_widen_also_for_transfers_that_went_to_several_endpoints() {
     assert!([3834, 21061].into_iter().all(|seed| Plot::draw(seed).run() < 10_000));
 }
+
+/// The liars of most plots are then two thirds of the nearer half, which F1 prefers.
+#[test]
+fn f12_liars_hold_no_transfer_back_by_being_the_nearest() {
+    let wait_ms = |seed| {
+        let mut plot = Plot::draw(seed);
+        plot.world.ms_per_slot = 200 / plot.world.conduct.len() as u64;
+        (plot.run(), seed)
+    };
+    let (longest_ms, seed) = seeds().map(wait_ms).max().unwrap();
+    println!("longest wait: {longest_ms} ms, in seed {seed}");
+    assert!(longest_ms <= LONGEST_WAIT_MS);
+}
