@@ -374,3 +374,21 @@ fn d4_windows_close_again_on_an_executor_that_falls_further_behind_after_a_backl
         assert_eq!(height >= waiting[0].height(), is_gaining);
     }
 }
+
+/// It refuses clients, so its uplink is idle while the others carry those and serve its backlog.
+#[test]
+fn d18_a_helper_that_catches_up_need_not_execute_parcels_before_it_takes_more() {
+    for (age, is_backlog) in [(ms(3_000), true), (ms(0), false)] {
+        let mut cluster = four();
+        cluster.is_executing = false;
+        let block = cluster.propose();
+        cluster.wait(age);
+        cluster.finalize(block);
+        for number in 0..100 {
+            let transfers = cluster.transfers(40, 500);
+            cluster.deliver(1, 0, Message::HandOff(Parcel { number, transfers }));
+            cluster.run(ms(100));
+        }
+        assert_eq!(cluster.sent_of("decline").count() == 0, is_backlog);
+    }
+}
