@@ -52,10 +52,3 @@ pub use message::{BundleShare, Grant, Message, Parcel};
 /// Tells one client from another, so that each gets its fair turn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientId(pub u64);
-
-/// Whether a switch of today's trials is on.
-pub(crate) fn trial(switch: char) -> bool {
-    static ON: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("TRIAL").unwrap_or_default());
-    ON.contains(switch)
-}

@@ -73,7 +73,8 @@ impl Presence {
     }
 
     /// Those last heard well before all of a quorum were. Under load everyone votes in each
-    /// tick, so this finds the dead within a trip. A stall of the whole network silences nobody.
+    /// tick, so this finds the dead within a trip. Without votes it also names some who are between
+    /// two pings, but never so many that less than a quorum is left.
     pub fn silent(&self) -> SignerSet {
         let mut times = self.live_until.clone();
         times.get_mut(self.me.as_usize()).into_iter().for_each(|own| *own = Uptime::NEVER);

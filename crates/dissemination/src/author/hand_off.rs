@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use tidewater_protocol::{BatchDigest, SignerSet, Timestamp, TransferId, Uptime, ValidatorIndex};
+use tidewater_protocol::{BatchDigest, Timestamp, TransferId, Uptime, ValidatorIndex};
 
 use crate::action::Step;
 use crate::limits::Limits;
@@ -106,10 +106,9 @@ impl HandOff {
         self.helpers[author.as_usize()].parcels > 0
     }
 
-    /// Once any parcel has been lost, a peer must pass a trial before anybody waits for it. So must
-    /// one that is picked for its own claim.
-    pub fn is_believed(&self, peer: ValidatorIndex, is_claimant: bool) -> bool {
-        !(self.has_lost_any || is_claimant) || self.helpers[peer.as_usize()].has_delivered
+    /// Once any parcel has been lost, a peer must pass a trial before anybody waits for it.
+    pub fn is_believed(&self, peer: ValidatorIndex) -> bool {
+        !self.has_lost_any || self.helpers[peer.as_usize()].has_delivered
     }
 
     /// Helpers take turns, so that none of them becomes the busiest sender instead.
@@ -117,7 +116,6 @@ impl HandOff {
         &self,
         step: &Step,
         presence: &Presence,
-        claimants: Option<&SignerSet>,
         may_try: bool,
     ) -> Option<ValidatorIndex> {
         let can_help = |&peer: &ValidatorIndex| {
@@ -127,8 +125,7 @@ impl HandOff {
             presence.is_live(step.now, peer)
                 && helper.rests_until <= step.now
                 && helper.unseen_bytes <= most_bytes
-                && claimants.is_none_or(|it| it.contains(peer))
-                && (self.is_believed(peer, claimants.is_some()) || may_try && helper.parcels == 0)
+                && (self.is_believed(peer) || may_try && helper.parcels == 0)
         };
         let size = self.helpers.len();
         let mut turns =

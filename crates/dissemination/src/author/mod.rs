@@ -11,7 +11,7 @@ mod sealing;
 
 use hashbrown::HashSet;
 use tidewater_protocol::{
-    Batch, BatchDigest, BatchHeader, CAP_BYTES_PER_TRANSFER, Now, SignerSet, Timestamp, Transfer, TransferId,
+    Batch, BatchDigest, BatchHeader, CAP_BYTES_PER_TRANSFER, Now, Timestamp, Transfer, TransferId,
     Uptime, ValidatorIndex, Verified,
 };
 
@@ -51,8 +51,6 @@ pub(crate) struct Author {
     pub held: Usage,
     /// Until when we hand off all that we can, because the quorum waits for us (D16).
     pub slow_until: Uptime,
-    /// Until when we do so because our batches queue, and to whom: those that catch up (D16).
-    pub relief: (Uptime, SignerSet),
     queue: FairQueue<Source, Pending>,
     helping: Helping,
     /// What is in the queue or in an unexecuted batch of ours. Never iterated.
@@ -77,7 +75,6 @@ impl Author {
             checkers: Checkers::default(),
             held: Usage::default(),
             slow_until: Uptime(0),
-            relief: Default::default(),
             queue: FairQueue::new(limits.config.queue_bytes),
             helping: Helping::new(limits),
             in_flight: HashSet::new(),
@@ -195,7 +192,7 @@ impl Author {
 
     /// The same for a parcel that a helper has declined or lost.
     pub fn take_back(&mut self, now: Now, transfers: Vec<Pending>) {
-        if self.slow_until.max(self.relief.0) <= now.uptime {
+        if self.slow_until <= now.uptime {
             return self.retry(now, transfers);
         }
         in_time(now, transfers).for_each(|it| self.enqueue_for(Source::Returned, now.uptime, it));
@@ -241,7 +238,7 @@ impl Author {
         self.disown(digest);
     }
 
-    /// Frees the room of a committed batch if it holds only parcels, which their senders watch.
+    /// Frees the room of a committed batch if it holds only parcels, which their senders watch (D18).
     pub fn release_parcels(&mut self, digest: &BatchDigest) {
         if self.for_peers.contains(digest) {
             self.disown(digest);

@@ -18,8 +18,6 @@ pub(crate) struct OwnBatches {
     waiting: BTreeSet<(Uptime, BatchDigest)>,
     /// How many of those have never been proposed.
     unordered_count: u32,
-    /// Whether the last block that ordered anything took no statements, so that none is waited for.
-    pub needs_bundles: bool,
     pub aim: Aim,
 }
 
@@ -88,9 +86,7 @@ impl OwnBatches {
 
     /// When the first batch is late (D9).
     pub fn late_at(&self, limits: &Limits) -> Uptime {
-        let is_in_vain = self.needs_bundles && self.unordered_count > 0;
-        let wait = limits.late_after() * u32::from(!is_in_vain);
-        self.waiting.first().map_or(Uptime::NEVER, |&(since, _)| since + wait)
+        self.waiting.first().map_or(Uptime::NEVER, |&(since, _)| since + limits.late_after())
     }
 
     /// The oldest that need a block, as many as a bundle holds. One that is about to expire would
@@ -98,8 +94,7 @@ impl OwnBatches {
     pub fn for_bundle(&self, step: &Step) -> Vec<Unordered> {
         let late_after = step.limits.late_after();
         let needy = self.waiting.iter().filter_map(|(since, digest)| {
-            let own = &self.batches[digest];
-            let is_late = *since + late_after <= step.now || self.needs_bundles && !own.is_proposed;
+            let (own, is_late) = (&self.batches[digest], *since + late_after <= step.now);
             let header = *own.batch.header();
             let is_in_time = step.clocks.ledger + late_after <= header.expiry;
             (is_in_time && (is_late || !own.is_proposed)).then_some(Unordered { header, is_late })

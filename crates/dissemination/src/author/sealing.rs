@@ -129,11 +129,9 @@ impl Author {
         while let busy_bytes = self.excess_bytes(step)
             && let excess_bytes = busy_bytes.max(self.bytes_to_shed(step))
             && excess_bytes >= least_bytes
-            && let is_relief = busy_bytes < least_bytes && self.slow_until <= step.now
-            && let among = is_relief.then_some(&self.relief.1)
-            && let Some(helper) = self.hand_off.next_helper(step, presence, among, may_try)
+            && let Some(helper) = self.hand_off.next_helper(step, presence, may_try)
         {
-            if !self.hand_off.is_believed(helper, is_relief) {
+            if !self.hand_off.is_believed(helper) {
                 may_try = self.send_trial(step, helper);
                 continue;
             }
@@ -176,7 +174,7 @@ impl Author {
     /// While the quorum waits for us: all that our clients have queued, unless it has been away once.
     fn bytes_to_shed(&self, step: &Step) -> u64 {
         let fresh_bytes = self.clients_bytes() - self.queue.bytes_of(Source::Returned);
-        fresh_bytes * u64::from(step.now < self.slow_until.max(self.relief.0))
+        fresh_bytes * u64::from(step.now < self.slow_until)
     }
 
     /// What our clients have queued beyond our allowance, or beyond what we can

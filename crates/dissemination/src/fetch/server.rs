@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_protocol::{Batch, BatchDigest, BatchHeader, RateLimiter, SignerSet, Uptime, ValidatorIndex};
+use tidewater_protocol::{Batch, BatchDigest, BatchHeader, RateLimiter, Uptime, ValidatorIndex};
 
 use crate::Action;
 use crate::action::Step;
@@ -58,8 +58,6 @@ pub(crate) struct Server {
     yields_until: Uptime,
     /// When each guest last asked.
     guests: BTreeMap<ValidatorIndex, Uptime>,
-    /// When each peer last asked for a backlog.
-    returners: BTreeMap<ValidatorIndex, Uptime>,
     reads: BTreeMap<ValidatorIndex, Vec<Read>>,
 }
 
@@ -73,7 +71,6 @@ impl Server {
             liars_budget: RateLimiter::new(limits.rate_bytes_per_s, BURST),
             yields_until: Uptime(0),
             guests: BTreeMap::new(),
-            returners: BTreeMap::new(),
             reads: BTreeMap::new(),
         }
     }
@@ -99,15 +96,6 @@ impl Server {
         });
         self.fresh.push(step, peer, &fresh);
         self.backlog.push(step, peer, &backlog);
-        if !backlog.is_empty() && peer.as_usize() < step.limits.size {
-            self.returners.insert(peer, step.now);
-        }
-    }
-
-    /// The members that have lately asked for a backlog. Anyone can do that.
-    pub fn catching_up(&self, step: &Step) -> SignerSet {
-        let lately = self.returners.iter().filter(|it| step.now < *it.1 + super::BACKLOG_AFTER);
-        lately.map(|(&peer, _)| peer).collect()
     }
 
     /// Pays for a proven liar's request, if it can. One rate cap from every server is enough for one
@@ -123,7 +111,7 @@ impl Server {
 
     /// Holds the backlog to its floor, because a batch of ours is late.
     pub fn yield_to_live_traffic(&mut self, step: &Step) {
-        self.yields_until = step.now + if crate::trial('Y') { step.limits.timely_within() } else { step.limits.late_after() };
+        self.yields_until = step.now + step.limits.late_after();
     }
 
     /// Ends a read, and gives back what was charged for payload that was not found.

@@ -14,9 +14,6 @@ impl Dissemination {
     /// Makes sure of the batches of a proposal, all of whose proofs have been verified.
     pub fn on_proposed(&mut self, now: Now, block: &Block, out: &mut Vec<Action>) {
         self.step(now, out, |this, step| {
-            if !block.batches().is_empty() && crate::trial('E') {
-                this.author.batches.needs_bundles = block.body().statements == Default::default();
-            }
             for (index, header) in block.batches().iter().enumerate() {
                 if !this.holdings.has_expired(header) {
                     let digest = this.ordered(step, (block, index), Stage::Proposed);
@@ -39,7 +36,7 @@ impl Dissemination {
                 if this.limits.is_ours(header) {
                     this.author.batches.committed(&digest);
                     this.author.recall(&step.limits, header);
-                    if this.catch_up.is_some() && crate::trial('A') {
+                    if this.catch_up.is_some() {
                         this.author.release_parcels(&digest);
                     }
                 }
@@ -80,10 +77,6 @@ impl Dissemination {
             self.collector.review_soon();
             if step.clocks.ledger.since(header.not_before) > step.limits.proposed_within() {
                 self.server.yield_to_live_traffic(step);
-                if crate::trial('B') {
-                    let time = if crate::trial('S') { step.limits.patience() * 2 } else { step.limits.late_after() };
-                    self.author.relief = (step.now + time, self.server.catching_up(step));
-                }
             }
         }
         self.certified(step, digest, header, stage);
