@@ -10,6 +10,7 @@ use hashbrown::HashMap;
 use tidewater_protocol::{BatchDigest, Timestamp, TransferId, Uptime, ValidatorIndex};
 
 use crate::action::Step;
+use crate::fetch::BACKLOG_AFTER;
 use crate::limits::Limits;
 use crate::presence::Presence;
 use crate::queue::Pending;
@@ -37,6 +38,17 @@ pub(crate) struct HandOff {
     watched_at: Uptime,
     executed_at: Timestamp,
     has_lost_any: bool,
+    /// Anyone can ask for a backlog and pass a trial, and a leader can make our batches late. So one
+    /// loss after that counts against all returners.
+    returners_rest_until: Uptime,
+}
+
+/// Who may be given a parcel (D16).
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Among {
+    All,
+    /// Those that catch up. They refuse clients, so their uplinks are idle.
+    Returners,
 }
 
 struct Watched {
@@ -51,6 +63,8 @@ struct Watched {
 #[derive(Clone, Copy, Default)]
 struct Helper {
     rests_until: Uptime,
+    /// Until when it is taken to catch up.
+    returns_until: Uptime,
     /// Its losses, less one for each parcel that it has delivered since.
     doublings: u32,
     parcels: usize,
@@ -76,6 +90,7 @@ impl HandOff {
             watched_at: Uptime(0),
             executed_at: Timestamp(0),
             has_lost_any: false,
+            returners_rest_until: Uptime(0),
         }
     }
 
@@ -106,9 +121,19 @@ impl HandOff {
         self.helpers[author.as_usize()].parcels > 0
     }
 
-    /// Once any parcel has been lost, a peer must pass a trial before anybody waits for it.
-    pub fn is_believed(&self, peer: ValidatorIndex) -> bool {
-        !self.has_lost_any || self.helpers[peer.as_usize()].has_delivered
+    pub fn asked_for_backlog(&mut self, now: Uptime, peer: ValidatorIndex) {
+        if let Some(member) = self.helpers.get_mut(peer.as_usize()) {
+            member.returns_until = now + BACKLOG_AFTER;
+        }
+    }
+
+    pub fn has_returners(&self, now: Uptime) -> bool {
+        self.returners_rest_until <= now && self.helpers.iter().any(|it| it.is_returning(now))
+    }
+
+    /// A returner must pass a trial before anybody waits for it. Once any parcel has been lost, all must.
+    pub fn is_believed(&self, peer: ValidatorIndex, among: Among) -> bool {
+        among == Among::All && !self.has_lost_any || self.helpers[peer.as_usize()].has_delivered
     }
 
     /// Helpers take turns, so that none of them becomes the busiest sender instead.
@@ -116,6 +141,7 @@ impl HandOff {
         &self,
         step: &Step,
         presence: &Presence,
+        among: Among,
         may_try: bool,
     ) -> Option<ValidatorIndex> {
         let can_help = |&peer: &ValidatorIndex| {
@@ -125,7 +151,8 @@ impl HandOff {
             presence.is_live(step.now, peer)
                 && helper.rests_until <= step.now
                 && helper.unseen_bytes <= most_bytes
-                && (self.is_believed(peer) || may_try && helper.parcels == 0)
+                && (among == Among::All || helper.is_returning(step.now))
+                && (self.is_believed(peer, among) || may_try && helper.parcels == 0)
         };
         let size = self.helpers.len();
         let mut turns =
@@ -240,7 +267,11 @@ impl HandOff {
         for (&number, parcel) in &self.parcels {
             let since = if parcel.unseen_bytes > 0 { unseen_since } else { unexecuted_since };
             if parcel.handed_at < since {
-                self.helpers[parcel.helper.as_usize()].on_loss(step);
+                let helper = &mut self.helpers[parcel.helper.as_usize()];
+                if helper.has_delivered && helper.is_returning(parcel.handed_at) {
+                    self.returners_rest_until = step.now + FIRST_REST * (1 << MAX_DOUBLINGS);
+                }
+                helper.on_loss(step);
                 self.has_lost_any = true;
                 overdue.push(number);
             }
@@ -265,6 +296,10 @@ impl HandOff {
 }
 
 impl Helper {
+    fn is_returning(&self, now: Uptime) -> bool {
+        now < self.returns_until
+    }
+
     /// One outage loses many parcels, and counts once.
     fn on_loss(&mut self, step: &Step) {
         (self.has_batched, self.has_delivered) = (false, false);

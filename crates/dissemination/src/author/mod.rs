@@ -51,6 +51,8 @@ pub(crate) struct Author {
     pub held: Usage,
     /// Until when we hand off all that we can, because the quorum waits for us (D16).
     pub slow_until: Uptime,
+    /// The same because our batches queue, but only to members that catch up (D16).
+    pub congested_until: Uptime,
     queue: FairQueue<Source, Pending>,
     helping: Helping,
     /// What is in the queue or in an unexecuted batch of ours. Never iterated.
@@ -75,6 +77,7 @@ impl Author {
             checkers: Checkers::default(),
             held: Usage::default(),
             slow_until: Uptime(0),
+            congested_until: Uptime(0),
             queue: FairQueue::new(limits.config.queue_bytes),
             helping: Helping::new(limits),
             in_flight: HashSet::new(),
@@ -88,6 +91,10 @@ impl Author {
 
     pub fn queued_bytes(&self) -> u64 {
         self.queue.bytes()
+    }
+
+    fn is_shedding(&self, now: Uptime) -> bool {
+        now < self.slow_until.max(self.congested_until)
     }
 
     fn clients_bytes(&self) -> u64 {
@@ -192,7 +199,7 @@ impl Author {
 
     /// The same for a parcel that a helper has declined or lost.
     pub fn take_back(&mut self, now: Now, transfers: Vec<Pending>) {
-        if self.slow_until <= now.uptime {
+        if !self.is_shedding(now.uptime) {
             return self.retry(now, transfers);
         }
         in_time(now, transfers).for_each(|it| self.enqueue_for(Source::Returned, now.uptime, it));

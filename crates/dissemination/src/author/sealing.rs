@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tidewater_protocol::{Batch, Committee, Now, Timestamp, Uptime, ValidatorIndex, Verified};
 
+use super::hand_off::Among;
 use super::{Author, Source};
 use crate::action::Step;
 use crate::limits::Limits;
@@ -129,9 +130,11 @@ impl Author {
         while let busy_bytes = self.excess_bytes(step)
             && let excess_bytes = busy_bytes.max(self.bytes_to_shed(step))
             && excess_bytes >= least_bytes
-            && let Some(helper) = self.hand_off.next_helper(step, presence, may_try)
+            && let is_for_anyone = (busy_bytes >= least_bytes || step.now < self.slow_until)
+            && let among = (if is_for_anyone { Among::All } else { Among::Returners })
+            && let Some(helper) = self.hand_off.next_helper(step, presence, among, may_try)
         {
-            if !self.hand_off.is_believed(helper) {
+            if !self.hand_off.is_believed(helper, among) {
                 may_try = self.send_trial(step, helper);
                 continue;
             }
@@ -171,10 +174,10 @@ impl Author {
         copy.map(|copy| self.hand_off.hand(step, helper, vec![copy])).is_some()
     }
 
-    /// While the quorum waits for us: all that our clients have queued, unless it has been away once.
+    /// While we are slow or congested: all that our clients have queued, unless it has been away once.
     fn bytes_to_shed(&self, step: &Step) -> u64 {
         let fresh_bytes = self.clients_bytes() - self.queue.bytes_of(Source::Returned);
-        fresh_bytes * u64::from(step.now < self.slow_until)
+        fresh_bytes * u64::from(self.is_shedding(step.now))
     }
 
     /// What our clients have queued beyond our allowance, or beyond what we can

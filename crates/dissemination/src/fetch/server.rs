@@ -75,15 +75,16 @@ impl Server {
         }
     }
 
+    /// Queues a request, and says whether it is for a backlog.
     pub fn on_fetch(
         &mut self,
         step: &Step,
         holdings: &Holdings,
         peer: ValidatorIndex,
         headers: &[BatchHeader],
-    ) {
+    ) -> bool {
         if super::request_length(headers) != headers.len() {
-            return;
+            return false;
         }
         if peer.as_usize() >= step.limits.size {
             self.guests.insert(peer, step.now);
@@ -96,6 +97,7 @@ impl Server {
         });
         self.fresh.push(step, peer, &fresh);
         self.backlog.push(step, peer, &backlog);
+        !backlog.is_empty()
     }
 
     /// Pays for a proven liar's request, if it can. One rate cap from every server is enough for one

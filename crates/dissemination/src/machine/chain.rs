@@ -77,6 +77,9 @@ impl Dissemination {
             self.collector.review_soon();
             if step.clocks.ledger.since(header.not_before) > step.limits.proposed_within() {
                 self.server.yield_to_live_traffic(step);
+                if self.author.hand_off.has_returners(step.now) {
+                    self.author.congested_until = step.now + step.limits.late_after();
+                }
             }
         }
         self.certified(step, digest, header, stage);

@@ -61,8 +61,10 @@ impl Dissemination {
     }
 
     pub(super) fn on_fetch(&mut self, step: &Step, from: ValidatorIndex, headers: &[BatchHeader]) {
-        if !self.collector.liars().contains(from) || self.server.has_room_for_liar(step, headers) {
-            self.server.on_fetch(step, &self.holdings, from, headers);
+        let is_welcome =
+            !self.collector.liars().contains(from) || self.server.has_room_for_liar(step, headers);
+        if is_welcome && self.server.on_fetch(step, &self.holdings, from, headers) {
+            self.author.hand_off.asked_for_backlog(step.now, from);
         }
     }
 

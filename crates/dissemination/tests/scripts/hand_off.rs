@@ -296,3 +296,33 @@ fn d3_a_batch_that_becomes_due_by_a_hand_off_is_sealed_in_the_same_step() {
     }
     assert!(cluster.sent_of("hand-off").count() > 0 && !cluster.batches_by(0).is_empty());
 }
+
+/// Every batch of validator 0 is proposed late, while validators 5 and 6 ask it for a backlog.
+#[test]
+fn d16_a_congested_author_hands_off_to_returners_until_one_of_them_loses_a_parcel() {
+    let mut cluster = Cluster::new(7);
+    let old = *cluster.batch(1, 1).header();
+    cluster.run(ms(3_000));
+    let helpers_within = |cluster: &mut Cluster, turns| {
+        cluster.sent.clear();
+        for _ in 0..turns {
+            cluster.connect_all();
+            (5..7).for_each(|peer| cluster.deliver(peer, 0, Message::Fetch(vec![old])));
+            for _ in 0..2 {
+                cluster.submit_one(0);
+                cluster.wait(ms(150));
+            }
+            let block = cluster.propose();
+            cluster.input(0, |machine, now, out| machine.on_proposed(now, &block, out));
+            cluster.finalize(block);
+        }
+        BTreeSet::from_iter(cluster.sent_of("hand-off").map(|sent| sent.to))
+    };
+    assert_eq!(helpers_within(&mut cluster, 20), [5, 6].into());
+    assert!(cluster.batches_by(0).len() < 30);
+
+    cluster.lose(|sent| sent.to == 5 && sent.message.kind() == "hand-off");
+    helpers_within(&mut cluster, 20);
+    assert_eq!(helpers_within(&mut cluster, 40), [].into());
+    assert_eq!(BTreeSet::from_iter(&cluster.nodes[0].log).len(), 160);
+}
