@@ -91,6 +91,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [A hundred validators on a machine that is too small](too-small-a-machine.md)
 - [A review of flow control](review-of-flow-control.md)
 - [A review of the cheaper checks, signers' delays and goodput](review-of-speed-and-goodput.md)
+- [A review of the shorter tails, and a third that returns again](review-of-the-tails.md)
 - [History read too much, and most when a validator was late](history-off-the-hot-path.md)
 - [Cheaper passes over a byte of history, but no fewer](passes-over-a-byte.md)
 - [Small machines: the window, junk, and no CPU to spare](small-machines.md) (replaced by credit)

@@ -26,6 +26,9 @@ We take that for this bug, but did not trace it. The test keeps its seed and lim
 **Among 100 it now passes its mark.** At a4ad8b87 three seeds had 4.6 to 5.0 s, where the mark excuses 4.4. In seed 20,000,005 four liars led in a row, and each winner lasted 2.1 s.
 We guessed at a backlog of bundles, but the load is far too light. Of the 19 transfers that took over 3 s, 18 were first sent to a liar, where a client waits before it tries elsewhere.
 
+**The seeds among 100 are not independent.** [A review](../review-of-the-tails.md#leaders-that-stretch-the-patience) found that they share their lots, so the share that misses moves with every change of genesis: from 2 of 12 to 7 of 12.
+The mark is unchanged, so that part of the campaign can fail.
+
 **`leaders_that_stretch_the_patience_drag_only_for_a_while` holds by the luck of its seed.** A few more pings at the network's first start took it past its cap of 3 s.
 Those pings are needed only after a handover, and are now sent only then. That mends nothing here.
 

@@ -14,3 +14,4 @@ So a leader that spaced its blocks by the payload would keep the limit, and ever
 Relays would spare its uplink, but add a hop that liars can block. We have not built them.
 
 **Test.** `under_a_light_load_not_even_the_leader_sends_three_times_the_mean`, and `hot-spot-100` in the simulator's campaign.
+The first has a lighter load, gives 8.2, and is capped at 9. The second is capped at 5.

@@ -219,6 +219,8 @@ fn under_a_light_load_not_even_the_leader_sends_three_times_the_mean() {
     let situation = Situation::named("hot-spot").unwrap();
     let mut scenario = situation.scenario(31, 0);
     (scenario.workload.rate_per_s, scenario.workload.seconds) = (1_000.0, 2.0);
+    let unevenness = simulate(&scenario, None).max_over_mean(|it| it.sent_bytes).unwrap();
+    assert!(unevenness < 9.0, "worse than ordering-25: {unevenness}");
     expect_failure("ordering-25", "egress_max_over_mean", || {
         passing(0..1, |_| situation.simulate(&scenario, None));
     });
