@@ -31,6 +31,8 @@ Not measured: to let a peer pass when that batch is certified, or to take out on
 
 `hosts-third-returns`, whose hosts have cores, missed its like target with 2.08 s in seed 0. Older code gave 1.96 and 2.14 s.
 
+**These figures are old.** [The hand-off to returners](../review-of-the-tails.md#a-third-that-returns) has been rebuilt since, and measured only among 31.
+
 **Run.** `third-returns-100` in `scripts/simulator-campaign run FOLDER --long` is expected to fail. A seed takes 6 GB and over eight minutes. We know no smaller case.
 
 **Review.** The mark hid the one figure that is judged after it: that all are ready within 30 s. It now demands that too, and excuses a p99 of under 2.8 s, where it excused up to 3 s. At 9a790e52 seed 0 gave 2.41 s, and all were ready after 24 s.
