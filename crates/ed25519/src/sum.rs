@@ -185,6 +185,51 @@ mod tests {
         }
     }
 
+    /// Nobody can sign for a point with a tiny y, so only a sum shows whether its sign is read right.
+    /// Few distinct scalars put many drops at one place, and the counts put that anywhere in a stretch.
+    #[cfg(target_arch = "x86_64")]
+    #[test]
+    fn points_in_any_spelling_give_the_sum_that_another_library_does() {
+        use curve25519_dalek::edwards::CompressedEdwardsY;
+        use rand::seq::IndexedRandom;
+
+        use crate::backend::{Avx2, Ifma};
+
+        fn vanishes(backend: impl Backend, encodings: &[[u8; 32]], scalars: &[i128]) -> bool {
+            let points = crate::decode::all(backend, encodings, &vec![None; encodings.len()]);
+            onto(Point::identity(backend), &points.unwrap(), scalars).has_small_order()
+        }
+        let tiny = (0..19).flat_map(|y| [[y, 0], [u128::MAX - 18 + y, u128::MAX >> 1]]);
+        let ys = tiny.chain(rand::random_iter().take(40));
+        let spelled = ys.flat_map(|[low, high]| [[low, high], [low, high ^ 1 << 127]]);
+        let known = Vec::from_iter(spelled.filter_map(|halves| {
+            let encoding = bytemuck::cast(halves.map(u128::to_le_bytes));
+            Some((encoding, CompressedEdwardsY(encoding).decompress()?))
+        }));
+        let random = &mut rand::rng();
+        for count in (0..70).chain([127, 128, 399, 1_023]) {
+            for distinct in [1, 3, 1_000] {
+                let choices = Vec::from_iter(rand::random_iter::<i128>().take(distinct));
+                let (mut encodings, mut scalars) = (Vec::new(), Vec::new());
+                let mut expected = EdwardsPoint::default();
+                for &(encoding, point) in known.choose_iter(random).unwrap().take(count) {
+                    let scalar = choices[rand::random_range(0..distinct)];
+                    let product = point * Scalar::from(scalar.unsigned_abs());
+                    expected += if scalar < 0 { -product } else { product };
+                    encodings.push(encoding);
+                    scalars.push(scalar);
+                }
+                encodings.push(expected.compress().0);
+                for (last, verdict) in [(-1, true), (1, expected.is_small_order())] {
+                    let scalars = [&scalars[..], &[last]].concat();
+                    let ifma = Ifma::try_new().map(|it| vanishes(it, &encodings, &scalars));
+                    let avx2 = Avx2::try_new().map(|it| vanishes(it, &encodings, &scalars));
+                    assert!(![ifma, avx2].contains(&Some(!verdict)), "{encodings:?} {scalars:?}");
+                }
+            }
+        }
+    }
+
     /// Takes the expected sum off again. Few points are distinct, so that some meet themselves.
     fn check_sum(backend: impl Backend, scalars: &[i128]) {
         let encode = |factor: Scalar| EdwardsPoint::mul_base(&factor).compress().0;

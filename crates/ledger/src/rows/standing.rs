@@ -213,6 +213,28 @@ mod tests {
         Standing::read(&mut &bytes[..]).unwrap()
     }
 
+    /// Checkpoints hash these bytes, so a round trip is not enough.
+    #[test]
+    fn every_bit_is_stored_in_its_place() {
+        type Set = fn(&mut Standing, u64);
+        let fields: [(u32, Set); 4] = [
+            (64, |it, value| it.balance = value),
+            (48, |it, value| it.statement_end = Position(value)),
+            (20, |it, value| it.count = value),
+            (20, |it, value| it.debits = value),
+        ];
+        let bits = fields.iter().flat_map(|&(bits, set)| (0..bits).map(move |bit| (bit, set)));
+        for (place, (bit, set)) in bits.enumerate() {
+            let credits = place as u8 % BUSY_CREDITS;
+            let mut standing = Standing { trail: Trail::Credits(credits), ..Standing::default() };
+            set(&mut standing, 1 << bit);
+            let mut expected = [0; 20];
+            (expected[place / 8], expected[19]) = (1 << (place % 8), credits);
+            assert_eq!(bytemuck::bytes_of(&standing.pack().0), expected);
+            assert_eq!(stored(standing), standing);
+        }
+    }
+
     #[test]
     fn e19_counts_pass_their_low_bits_and_2_to_the_40() {
         let busy = Trail::Busy(Position(9));
