@@ -101,6 +101,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [What each transfer costs after its signature](cost-of-a-transfer.md)
 - [Where a transfer's nine microseconds go](nine-microseconds.md)
 - [What is left of a transfer's four microseconds](four-microseconds.md)
+- [A review of the last savings of CPU, and of a longer p99](review-of-the-four-microseconds.md)
 - [A leaner transfer: parsed once, hashed side by side, in reused memory](a-leaner-transfer.md)
 
 ## Ledger, disk and memory

@@ -27,11 +27,11 @@ In ns a transfer, by `perf`'s samples of the functions concerned, in the example
 | A weak key is told by its first word (all checks of fields) | 32, 31, 30 | 16, 13, 18 |
 | The batch verifier picks its notes out after each 16 additions (a signature among 400; both builds at once on one core) | 1,940, 1,740, 1,850 | 1,850, 1,680, 1,660 |
 | Each instruction is written once | 59 | 43 |
-| A shorter chain of additions in SHA-256: within the noise | 138, 131, 136 | 146, 121, 144 |
-| A guessed row is compared without building its key: within the noise | 113 | 109 |
+| A shorter chain of additions in SHA-256: within the noise, and taken back | 138, 131, 136 | 146, 121, 144 |
+| A guessed row is compared without building its key: within the noise, and taken back | 113 | 109 |
 
 **Fresh pages.** Even under a steady load, the batches' lane faulted on a quarter of the pages that it filled. With the allocator's delay at 30 s, that halved, for 150 MB more. Now the links keep 32 MiB of frames themselves, and its faults in 7 s fell from 44,000 and 55,000 to under 4,000 and 16,000.
-On one overloaded host the log spent 0.03 cores clearing huge pages. We infer that its late groups outgrew the spare buffers, so a group now goes through one of 4 MiB. We did not measure that.
+On one overloaded host the log spent 0.03 cores clearing huge pages. We infer that its late groups outgrew the spare buffers, so a group now goes through one of 4 MiB. [The review](review-of-the-four-microseconds.md#kept) measured that.
 
 ## What lost
 
@@ -61,7 +61,7 @@ On a quiet EPYC of 32 cores, 0ee91255 and ca8b30e9 ran in turn, with 200,000 wal
 | one client and one validator, offered 500,000 for 5 s | thousands a second | 222, 213, 222 | 299, 278, 298 |
 | `backlog`, in memory | thousands a second | | 1,164, 1,113, 1,040 |
 
-We did not trace the longer p99. The four share one disk, and now write each byte three times. The lone validator refused nothing, so we still do not know admission's own limit.
+The longer p99 [comes from the disk](review-of-the-four-microseconds.md#the-longer-p99), which the four share. The lone validator refused nothing, so we still do not know admission's own limit.
 
 **A backlog misses 2 million.** With three threads that prepare blocks, the executor waits only 20 to 32 ns a transfer for them. But it took 550 to 760 ns itself there, and waited 180 to 270 for cuts.
 
