@@ -93,14 +93,12 @@ impl Lanes {
     /// `schedule` holds the latest sixteen words, word `t` at `t % 16`.
     #[inline(always)]
     fn rounds(self, mut state: [Vector; 8], mut schedule: [Vector; 16]) -> [Vector; 8] {
-        let every_lane = std::hint::black_box(u16::MAX);
         for (pass, constants) in ROUND_CONSTANTS.as_chunks::<16>().0.iter().enumerate() {
             if pass > 0 {
                 seq!(T in 0..16 { schedule[T] = self.next_word(&schedule, T); });
             }
             seq!(T in 0..16 {
-                let input = self.plus(schedule[T], cast([constants[T]; COUNT]));
-                state = self.round(state, input, every_lane);
+                state = self.round(state, self.plus(schedule[T], cast([constants[T]; COUNT])));
             });
         }
         state
@@ -113,20 +111,14 @@ impl Lanes {
         self.plus(self.plus(schedule[t], early), self.plus(schedule[(t + 9) % 16], late))
     }
 
-    /// Each round waits for the last one's `a` and `e`, so what depends on those is added last. The
-    /// compiler would add in another order, but cannot see through the mask `every_lane`.
     #[inline(always)]
-    fn round(self, state: [Vector; 8], input: Vector, every_lane: u16) -> [Vector; 8] {
-        let ([a, b, c, d, e, f, g, h], base) = (state, self.base);
-        let choice = base._mm512_ternarylogic_epi32::<CHOICE>(e, f, g);
-        let majority = base._mm512_ternarylogic_epi32::<MAJORITY>(a, b, c);
-        let mixed_e = mix!(base, e, 6, 11, _mm512_ror_epi32 25);
-        let mixed_a = mix!(base, a, 2, 13, _mm512_ror_epi32 22);
-        let early = base._mm512_maskz_add_epi32(every_lane, self.plus(h, input), d);
-        let next_e = self.plus(base._mm512_maskz_add_epi32(every_lane, early, choice), mixed_e);
-        let early = base._mm512_maskz_sub_epi32(every_lane, majority, d);
-        let next_a = self.plus(base._mm512_maskz_add_epi32(every_lane, early, next_e), mixed_a);
-        [next_a, a, b, c, next_e, e, f, g]
+    fn round(self, [a, b, c, d, e, f, g, h]: [Vector; 8], input: Vector) -> [Vector; 8] {
+        let choice = self.base._mm512_ternarylogic_epi32::<CHOICE>(e, f, g);
+        let majority = self.base._mm512_ternarylogic_epi32::<MAJORITY>(a, b, c);
+        let from_e = self.plus(choice, mix!(self.base, e, 6, 11, _mm512_ror_epi32 25));
+        let from_a = self.plus(majority, mix!(self.base, a, 2, 13, _mm512_ror_epi32 22));
+        let common = self.plus(self.plus(h, input), from_e);
+        [self.plus(common, from_a), a, b, c, self.plus(d, common), e, f, g]
     }
 
     #[inline(always)]
