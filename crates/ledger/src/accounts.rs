@@ -113,13 +113,8 @@ impl Accounts {
     /// The key that such an account has or would have, if the network carries the currency.
     #[inline]
     pub fn key_of(&self, wallet: WalletHash, currency: Currency) -> Option<AccountKey> {
-        Some(AccountKey::new(wallet, self.place_of(currency)?))
-    }
-
-    /// Where the configuration lists a currency.
-    #[inline]
-    pub fn place_of(&self, currency: Currency) -> Option<usize> {
-        self.carried.iter().position(|it| it.currency == currency)
+        let place = self.carried.iter().position(|it| it.currency == currency)?;
+        Some(AccountKey::new(wallet, place))
     }
 
     pub fn open(&mut self, key: AccountKey) -> AccountNumber {
@@ -157,16 +152,8 @@ impl Accounts {
 
     /// The same, with no search if the guess is right.
     #[inline]
-    pub fn find_by(
-        &self,
-        wallet: &WalletHash,
-        place: usize,
-        guess: Guess,
-    ) -> Option<AccountNumber> {
-        // A key that has just been put together is slow to compare.
-        let is_right = |key: &AccountKey| key.wallet == *wallet && key.currency() == place;
-        let search = || self.find_key(&AccountKey::new(*wallet, place));
-        guess.filter(|&account| is_right(self.rows.key(account))).or_else(search)
+    pub fn find_by(&self, key: &AccountKey, guess: Guess) -> Option<AccountNumber> {
+        guess.filter(|&account| self.rows.key(account) == key).or_else(|| self.find_key(key))
     }
 
     /// A guess for each key, whose row is then on its way into the cache.

@@ -44,8 +44,8 @@ fn guess(group: &[Instruction], accounts: &Accounts, controls: &Controls) -> Vec
     let mut keys = Vec::with_capacity(2 * group.len());
     for instruction in group {
         for (leg, &[from, to]) in instruction.legs().iter().zip(instruction.parties.as_chunks().0) {
-            let place = accounts.place_of(leg.currency).unwrap_or(0);
-            keys.extend([AccountKey::new(from, place), AccountKey::new(to, place)]);
+            let key = accounts.key_of(from, leg.currency).unwrap_or(AccountKey::new(from, 0));
+            keys.extend([key, AccountKey::new(to, key.currency())]);
         }
     }
     warm(&keys, accounts, controls)

@@ -160,13 +160,12 @@ impl Entry<'_> {
         index: usize,
         payer: Option<RowNumber>,
     ) -> Result<(), Rejection> {
-        let ([from, to], guesses) = (&self.parties[index], self.guesses[index]);
+        let ([from, to], guesses) = (self.parties[index], self.guesses[index]);
         let payer = payer.map(|row| &self.controls.table[row]);
-        let place = self.accounts.place_of(leg.currency).ok_or(Rejection::InsufficientFunds)?;
-        let from = self.accounts.find_by(from, place, guesses[0]);
-        let from = self.check_funds(from, leg.amount, payer)?;
-        let found = self.accounts.find_by(to, place, guesses[1]);
-        let to = found.map_or_else(|| self.open(leg, AccountKey::new(*to, place)), Ok)?;
+        let key = self.accounts.key_of(from, leg.currency).ok_or(Rejection::InsufficientFunds)?;
+        let from = self.check_funds(self.accounts.find_by(&key, guesses[0]), leg.amount, payer)?;
+        let key = AccountKey::new(to, key.currency());
+        let to = self.accounts.find_by(&key, guesses[1]).map_or_else(|| self.open(leg, key), Ok)?;
         self.undo_log.move_money(self.accounts, [(from, true), (to, false)], leg.amount);
         Ok(())
     }
