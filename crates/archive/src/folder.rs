@@ -73,11 +73,13 @@ impl Objects for Folder {
         let begin = self.enter(name, move |root, name| Draft::begin(&root, name, &writer));
         let mut draft = self.caller.call(timeout, begin)?;
         loop {
+            let started = std::time::Instant::now();
             let part = source.take()?;
             if part.content_length() == 0 {
                 return self.caller.call(timeout, blocking(move || draft.publish()));
             }
             draft = self.caller.call(timeout, blocking(move || draft.append(&part)))?;
+            std::thread::sleep(started.elapsed() * trial("PACE").unwrap_or(0));
         }
     }
 
@@ -98,7 +100,12 @@ impl Objects for Folder {
             }
             Ok(bytes.into())
         });
-        self.caller.read(end.saturating_sub(start), caching, read)
+        let started = std::time::Instant::now();
+        let bytes = self.caller.read(end.saturating_sub(start), caching, read);
+        if matches!(caching, Caching::Bypassed) {
+            std::thread::sleep(started.elapsed() * trial("PACE").unwrap_or(0));
+        }
+        bytes
     }
 
     fn list(&self, folder: &str, after: &str) -> io::Result<Vec<Listed>> {
@@ -192,7 +199,9 @@ impl Draft {
         if !is_aligned(piece) || set_direct(&self.file, true).is_err() {
             return Ok(false);
         }
-        let written = self.file.write_all_at(piece, self.size_bytes);
+        let step = trial("PIECE").unwrap_or(u32::MAX) as usize;
+        let mut steps = piece.chunks(step).zip((self.size_bytes..).step_by(step));
+        let written = steps.try_for_each(|(piece, at)| self.file.write_all_at(piece, at));
         set_direct(&self.file, false)?;
         match written {
             // Some file systems take the flag, and refuse the write. Most refuse an odd offset.
@@ -277,4 +286,8 @@ fn describe(folder: &File, name: String) -> io::Result<Option<Listed>> {
         }
         status => Some(Listed { name, size_bytes: status?.st_size as u64 }),
     })
+}
+
+fn trial(name: &str) -> Option<u32> {
+    std::env::var(name).ok()?.parse().ok()
 }

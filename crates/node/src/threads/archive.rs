@@ -12,6 +12,9 @@ const IDLE_REST: Duration = Duration::from_millis(500);
 /// All of them count their time from `began`.
 pub(crate) fn archive(parts: &Parts, began: Instant) -> Result<(), Stop> {
     let Parts { mailboxes, metrics, archiving, .. } = parts;
+    while std::env::var("NO_COPY").is_ok() {
+        mailboxes.rest(IDLE_REST)?;
+    }
     loop {
         match archiving.archiver.step(began.elapsed()) {
             Ok(Work::None) => mailboxes.rest(IDLE_REST)?,

@@ -25,7 +25,12 @@ pub fn read_uncached(file: &fs::File, offset: u64, buffer: &mut [u8]) -> io::Res
 fn read_blocks(direct: &fs::File, offset: u64, blocks: &mut [u8], wanted: usize) -> io::Result<()> {
     let mut filled = 0;
     while filled < wanted {
-        let count = direct.read_at(&mut blocks[filled..], offset + filled as u64)?;
+        let end = blocks.len().min(filled + trial("PIECE").unwrap_or(u32::MAX) as usize);
+        let started = std::time::Instant::now();
+        let count = direct.read_at(&mut blocks[filled..end], offset + filled as u64)?;
+        if std::thread::current().name() == Some("chunker") && wanted > 2 << 20 {
+            std::thread::sleep(started.elapsed() * trial("PACE_BACK").unwrap_or(0));
+        }
         filled += count;
         if filled < wanted && (count == 0 || !count.is_multiple_of(BLOCK_BYTES)) {
             return Err(io::ErrorKind::UnexpectedEof.into());
@@ -63,4 +68,8 @@ mod platform {
     pub fn open_direct_or_drop_pages(_: &fs::File) -> io::Result<Option<fs::File>> {
         Ok(None)
     }
+}
+
+fn trial(name: &str) -> Option<u32> {
+    std::env::var(name).ok()?.parse().ok()
 }
