@@ -10,7 +10,7 @@ committee sizes is less tight than it looks: it counts f+1 honest members, and t
 1. **Two recovery steps told operators to discard pieces.** After the loss of all data folders, a member that lagged was to get "a copy of the furthest archive". If 15 of 16 did that in place of their own, seven pieces would be left.
    And a backup that copies `pieces` before `chunks` can miss both. Both steps are rewritten.
 2. **Copies went under a handover that could still be undone.** A handover that no archive has is lost with the data folders. If it was the vote, the restored network knows nothing of pieces, and never seeks them.
-   If it brought newcomers, the pieces are with machines that are no longer members. A test dropped two chunks in that state. Now the sweep first reads the handover from the archive.
+   If it brought newcomers, the pieces are with machines that are no longer members. A test dropped two chunks in that state. Now the sweep waits until a rebuild would reach that epoch, as the erasing of a retired key does (A5).
 3. **A member whose archive had gone did not take its word back,** though X3 says so. While a review was owed, it declared nothing at all. An outage keeps a review open, and so does a refill of over 1,024 chunks.
    The next step would have voided the old declaration, but none comes while an amendment is pending, which is just when it counts. "Does not know" is no longer an answer: it declares no cuts.
 4. **Signers of the vote read only "Set code_after_ms to N".** They are now told that it deletes, for good.

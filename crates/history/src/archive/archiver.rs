@@ -84,7 +84,6 @@ struct Plan {
     chunks: BTreeSet<FileId>,
     epoch: Epoch,
     groups: u64,
-    archived_epoch: Epoch,
     /// It starts from the ledger's hour, so that restarts do not begin the table's turns anew.
     reviews: u64,
     /// What the listings since then have shown.
@@ -147,7 +146,8 @@ impl Archiver {
         }
         // A seal of the new epoch follows its handover, and only it may lead to the last blocks.
         if !plan.tasks.keys().any(|it| matches!(it, Task::Handover(_) | Task::Seal)) {
-            plan.archived_epoch = plan.archived_epoch.max(plan.epoch);
+            let mut reached = self.copier.archive.reached_epoch.lock();
+            *reached = plan.epoch.max(*reached);
         }
         Ok(outcome?)
     }
@@ -162,7 +162,7 @@ impl Archiver {
 
     /// The newest epoch that a rebuild is known to reach.
     pub fn archived_epoch(&self) -> Epoch {
-        self.plan.lock().archived_epoch
+        self.copier.archive.reached_epoch()
     }
 
     /// Tasks that have never failed come first, and the others take turns.

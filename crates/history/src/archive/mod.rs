@@ -52,6 +52,7 @@ pub struct Archive {
     /// Chunks that a reader could not read here.
     doubts: Mutex<BTreeSet<FileId>>,
     stored_count: AtomicU64,
+    reached_epoch: Mutex<Epoch>,
     prefetched: Arc<prefetch::Prefetched>,
     /// Only an auditor's has one.
     pool: Option<Arc<Pool>>,
@@ -70,9 +71,9 @@ impl Archive {
     }
 
     fn under(objects: Arc<dyn Objects>, prefix: String, secret: [u8; 32]) -> Self {
-        let (doubts, stored_count, pool) = Default::default();
+        let (doubts, stored_count, reached_epoch, pool) = Default::default();
         let prefetched = prefetch::Prefetched::new(objects.clone());
-        Self { objects, prefix, secret, doubts, prefetched, stored_count, pool }
+        Self { objects, prefix, secret, doubts, prefetched, stored_count, reached_epoch, pool }
     }
 
     fn on(&self, objects: Arc<dyn Objects>) -> Self {
@@ -82,6 +83,11 @@ impl Archive {
     /// It rises whenever a seal, a checkpoint or another list of items has been stored through this handle.
     pub fn stored_count(&self) -> u64 {
         self.stored_count.load(Ordering::Acquire)
+    }
+
+    /// The newest epoch that a rebuild would reach, as far as this handle's archiver has made sure.
+    pub fn reached_epoch(&self) -> Epoch {
+        *self.reached_epoch.lock()
     }
 
     /// For an auditor: the archives of `network` in `objects`, each with the name of its folder.

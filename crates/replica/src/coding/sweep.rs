@@ -89,8 +89,8 @@ impl Sweep {
             self.base.1.pop();
             return Ok(CodingWork::Other);
         }
-        // A handover that no archive has can still be undone, and with it the deal, or the vote itself.
-        if self.due.is_empty() || (epoch.0 > 0 && archive.handover(epoch)?.is_none()) {
+        // A handover that no archive leads to can still be undone, and with it the deal, or the vote itself.
+        if self.due.is_empty() || archive.reached_epoch() < epoch {
             return Ok(CodingWork::None);
         }
         let chunk = self.due.pop_first().expect("one is due");
