@@ -23,7 +23,7 @@ use crate::{
 
 /// Each remembers up to 512 kB of its hashes and indexes.
 const OPEN_CHUNKS: NonZeroUsize = NonZeroUsize::new(32).unwrap();
-/// The most failures to remember. Others are noted by the next reader that meets them.
+/// The most failures, and the most uses, to remember. Others are noted by the next reader that meets them.
 const MAX_FAILURES: usize = 1_024;
 
 /// The archive, as readers see it. It is not trusted.
@@ -93,6 +93,8 @@ pub struct History {
     /// Of the newest cuts, until their signposts are made.
     movements: Mutex<[Option<(FileId, Movements)>; 2]>,
     failures: Mutex<BTreeSet<(FileId, Place)>>,
+    /// The chunks that readers have used, perhaps from memory alone.
+    used: Mutex<BTreeSet<FileId>>,
     /// The files of a checkpoint that is on its way to the archive.
     pub(crate) archiving: Mutex<Vec<FileId>>,
 }
@@ -113,6 +115,7 @@ impl History {
             ahead,
             movements,
             failures,
+            used: Mutex::default(),
             archiving,
         }
     }
@@ -257,6 +260,7 @@ impl History {
         id: FileId,
         attempt: impl Fn(Place) -> Result<T, Error>,
     ) -> Result<T, Error> {
+        self.note_use(id);
         let mut outcome = attempt(Place::Shelf);
         if outcome.is_ok() {
             return outcome;
@@ -374,6 +378,18 @@ impl History {
         if failures.len() < MAX_FAILURES {
             failures.insert((id, place));
         }
+    }
+
+    fn note_use(&self, id: FileId) {
+        let mut used = self.used.lock();
+        if used.len() < MAX_FAILURES {
+            used.insert(id);
+        }
+    }
+
+    /// The chunks that were read since the last call. Memory may have hidden their loss.
+    pub fn take_used(&self) -> BTreeSet<FileId> {
+        std::mem::take(&mut self.used.lock())
     }
 
     /// The copies that could not be read since the last call.

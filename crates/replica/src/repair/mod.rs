@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_history::{FileId, FileKind, Part, Peers, Place};
+use tidewater_history::{FileId, FileKind, GROUP_CUTS, Part, Peers, Place};
 use tidewater_protocol::PieceSet;
 use tidewater_storage::Error;
 
@@ -47,6 +47,8 @@ const WINDOW_TIME: Duration = Duration::from_millis(500);
 const STATE_WINDOW_PARTS: usize = Peers::MAX_HELD_BYTES / Part::MAX_BYTES as usize - WINDOW_PARTS;
 /// A file of which nothing has come for this long gives its place to another.
 const GIVE_WAY_AFTER: Duration = Duration::from_secs(20);
+/// While readers use archived chunks, one listing so often shows whether those are still there.
+const USED_LISTING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Reviews history and mends it, in steps that may wait for the archive.
 pub struct Repairer {
@@ -58,6 +60,7 @@ pub struct Repairer {
     /// How many parts came in the last `WINDOW_TIME`, and when that ended.
     delivered: (usize, Duration),
     listing: Listing,
+    list_used_at: Duration,
     room: Room,
     target: Target,
     remaker: Remaker,
@@ -67,7 +70,18 @@ impl Repairer {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
         let (reviewer, downloads, retry_at, delivered, listing, room, target) = Default::default();
         let remaker = Remaker::new(&shared);
-        Self { shared, reviewer, downloads, retry_at, delivered, listing, room, target, remaker }
+        Self {
+            shared,
+            reviewer,
+            downloads,
+            retry_at,
+            delivered,
+            listing,
+            list_used_at: Duration::ZERO,
+            room,
+            target,
+            remaker,
+        }
     }
 
     /// Does one step. Call it about ten times a second, and again at once while it returns `true`.
@@ -76,6 +90,7 @@ impl Repairer {
         self.shared.doubts.collect(&self.shared.history);
         self.target.step(&self.shared, now)?;
         self.forget_needless_state();
+        self.list_used(now);
         if self.delivered.1 + WINDOW_TIME <= now {
             let size_bytes = self.shared.history.peers().take_delivered_bytes();
             self.delivered = ((size_bytes / Part::MAX_BYTES) as usize, now);
@@ -99,6 +114,25 @@ impl Repairer {
         let state = doubts.files().into_iter().filter(|id| id.kind == FileKind::State);
         state.filter(|&id| !checkpoints.name(id)).for_each(|id| doubts.dispel(id));
         self.downloads.retain(|it| it.file().kind != FileKind::State || doubts.contains(it.file()));
+    }
+
+    /// Readers that are served from memory cannot notice that the archive has lost their chunk. This
+    /// looks at the newest group that they have used, and leaves the others to reviews.
+    fn list_used(&mut self, now: Duration) {
+        let Shared { history, doubts, checkpoints, .. } = &*self.shared;
+        // A join must not wait for the archive.
+        if now < self.list_used_at || checkpoints.target().is_some() {
+            return;
+        }
+        self.list_used_at = now + USED_LISTING_INTERVAL;
+        let (mut used, group) = (history.take_used(), |id: &FileId| id.number.0 / GROUP_CUTS);
+        used.retain(|&id| !history.is_spare(id) && home_of(history, id) == Place::Archive);
+        let (newest, mut listing) = (used.iter().map(group).max(), Listing::default());
+        for id in used.into_iter().filter(|id| Some(group(id)) == newest) {
+            if listing.lacks(history, id, now) {
+                doubts.raise(history, id, Cause::FailedRead);
+            }
+        }
     }
 
     /// How many more parts may be asked for, of state or else of history.

@@ -47,6 +47,24 @@ fn w10_a_lost_cut_or_spoiled_object_is_replaced() {
 }
 
 #[test]
+fn w10_a_lost_object_is_replaced_although_readers_get_it_from_memory() {
+    let history = History::new();
+    let [mut rig, peer] = [(); 2].map(|()| Rig::aged(&history));
+    let read = |rig: &Rig| rig.reader().entry(rig.cuts()[3].first_position).unwrap();
+    let entry = read(&rig);
+    (0..11).for_each(|_| rig.tend());
+    HARMS[0](&rig.objects(), &rig.chunk_name(3));
+    assert!(read(&rig) == entry && rig.is_whole());
+
+    (0..11).for_each(|_| rig.tend());
+    assert!(!rig.is_whole(), "the loss goes unnoticed");
+    rig.mend(&peer);
+    (0..3).for_each(|_| rig.tend());
+    assert_eq!(fetched_cuts(&rig), [3]);
+    rig.assert_stands_alone();
+}
+
+#[test]
 fn w10_an_object_that_the_archive_can_never_read_is_fetched_once() {
     let history = History::new();
     let [mut rig, peer] = [(); 2].map(|()| Rig::aged(&history));
