@@ -20,6 +20,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [batches-11: a leader that drags builds a backlog of full batches](batches-11-a-backlog-of-full-batches.md)
 - [ordering-24: beyond about 800 validators, a block can outgrow a message](ordering-24-a-block-of-a-thousand-bundles.md)
 - [ordering-25: under a light load the leader sends over three times the mean](ordering-25-the-leaders-uplink.md)
+- [ordering-27: batches wait for the leader's clock](ordering-27-batches-wait-for-the-leaders-clock.md)
 - [ordering-12: `leaders-stretch-patience` misses its p99 of 3 s in a few seeds](ordering-12-stretched-patience.md)
 - [ordering-13: full blocks excused a censor, if a block could not hold one batch of every author](ordering-13-small-blocks-excuse-a-censor.md)
 - [ordering-14: with a great skew and a short life of batches, liars could frame an honest leader](ordering-14-short-lives-frame-leaders.md)
@@ -186,6 +187,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [clients-89: a flood of credits stalls an outbox](clients-89-credits-stall-an-outbox.md)
 - [clients-90: a customer that looks like a provider](clients-90-a-customer-that-looks-like-a-provider.md)
 - [clients-95: a verified statement closed with a later balance](clients-95-a-proof-ahead-of-the-verifiers-clock.md)
+- [clients-97: long intervals make the SDK patient with a liar](clients-97-long-intervals-make-the-sdk-patient.md)
 
 ## Storage
 
@@ -260,6 +262,8 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [storage-80: a chunk that is lost everywhere was not made again](storage-80-a-chunk-lost-everywhere.md)
 - [storage-81: a wipe of all just after a handover halted the network](storage-81-all-wiped-after-a-handover.md)
 - [storage-82: a file of state that nobody has (mended in part)](storage-82-a-file-of-state-that-nobody-has.md)
+- [storage-84: memory hid the loss of an archived chunk](storage-84-memory-hid-a-lost-object.md)
+- [storage-85: execution waits for a late cutter](storage-85-execution-waits-for-a-late-cutter.md)
 
 ## Clocks and outages
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tidewater_scenario::{FaultKind, FaultPlan};
 use tidewater_simulator::{Run, Scenario, run_seeds, simulate};
+use tidewater_testkit::expect_failure;
 
 const RECOVERY: Duration = Duration::from_secs(10);
 const MOST_ERROR: Duration = Duration::from_secs(5);
@@ -86,4 +87,26 @@ fn t2_liars_move_neither_the_date_nor_the_ledgers_time() {
     let deeds = &summary.faults[&FaultKind::Misdate];
     assert!(deeds["blocks misdated"] > 100 && deeds["false clocks reported"] > 0, "{deeds:?}");
     assert_eq!(summary.failed_runs, 0, "{:#?}", summary.violations);
+}
+
+#[test]
+fn a_clock_that_is_ahead_within_the_skew_delays_no_transfer() {
+    let longest_wait = |offset_ms: i32| {
+        let offset = |who, ms| {
+            format!("[[fault]]\nkind = 'clock-skew'\nwho = {who}\nat_s = 0\namount = {ms}\n")
+        };
+        let faults = offset("[0, 1, 2]", -offset_ms) + &offset("[3]", offset_ms);
+        let mut scenario =
+            Scenario::calm(4, 0).with_faults(FaultPlan::parse_for(&faults, 4).unwrap());
+        scenario.parameters.max_clock_skew_ms = 5_000;
+        scenario.client_patience = RECOVERY;
+        let run = simulate(&scenario, None);
+        assert_eq!(run.violations, []);
+        run.latencies(0.0..10.0).max().unwrap().as_millis()
+    };
+    let [usual_ms, delayed_ms] = [5, 2_495].map(longest_wait);
+    assert!(usual_ms < 2_000 && delayed_ms < 5_000, "{usual_ms} and {delayed_ms} ms");
+    expect_failure("ordering-27", "its batches wait", || {
+        assert!(delayed_ms < 2_000, "its batches wait");
+    });
 }

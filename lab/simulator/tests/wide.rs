@@ -3,7 +3,7 @@
 use tidewater_protocol::{AddedParameter, Parameters};
 use tidewater_scenario::FaultPlan;
 use tidewater_simulator::{Scenario, Summary, Trace, Widening, run_seeds, simulate};
-use tidewater_testkit::TestNetwork;
+use tidewater_testkit::{TestNetwork, expect_failure};
 
 fn passing(count: u64, scenario: impl Fn(u64) -> Scenario + Sync) -> Summary {
     let summary = run_seeds(0..count, |seed| simulate(&scenario(seed), None), |_| {});
@@ -100,6 +100,41 @@ fn p6_a_limit_on_deadlines_that_the_skew_can_use_up_is_refused() {
     }
 }
 
+#[test]
+fn p6_late_threads_stop_no_receipts_however_often_the_log_is_cut() {
+    let with_cuts_of = |weight, seed| {
+        let mut scenario = Scenario::widened(4, 0, [Widening::LateThreads].into());
+        scenario.parameters = scenario.parameters.with(AddedParameter::CutWeight, weight);
+        (scenario.seed, scenario.workload.rate_per_s) = (seed, 20.0);
+        scenario.with_faults(FaultPlan::default())
+    };
+    passing(1, |seed| with_cuts_of(30_000, seed));
+    expect_failure("storage-85", "P6 is broken", || {
+        for seed in 0..16 {
+            let found = simulate(&with_cuts_of(1, seed), None).violations;
+            let is_late = |it: &str| it.contains("no new receipt") || it.contains(" waited ");
+            assert!(found.iter().all(|it| is_late(&it.detail)), "{found:?}");
+            assert!(found.is_empty(), "P6 is broken");
+        }
+    });
+}
+
+/// This liar is muted, so what it takes is never ordered.
+#[test]
+fn p6_the_sdk_gets_past_a_liar_within_10_s_at_the_longest_intervals() {
+    let lie = FaultPlan::parse_for("[[fault]]\nkind = 'post-date'\nwho = [2]\nat_s = 0", 4);
+    let mut scenario = Scenario::calm(4, 0).with_faults(lie.unwrap());
+    (scenario.parameters.batch_interval_ms, scenario.parameters.block_interval_ms) = (2_000, 2_000);
+    scenario.uses_sdk = true;
+    let run = simulate(&scenario, None);
+    let [median_s, longest_s] = [0.5, 1.0].map(|quantile| run.wait_s(quantile, |_| true));
+    assert_eq!(run.violations, []);
+    assert!(median_s < 10.0 && longest_s < 25.0, "{median_s} and {longest_s} s");
+    expect_failure("clients-97", "it waits for the liar", || {
+        assert!(longest_s < 10.0, "it waits for the liar");
+    });
+}
+
 fn with_a_leader_that_splits_votes(seed: u64) -> Scenario {
     let lie = "[[fault]]\nkind = 'split-votes'\nwho = 'next-leaders:1'\nat_s = 1";
     let mut scenario = Scenario::widened(4, seed, [Widening::Tail].into());
@@ -146,5 +181,12 @@ fn p6_no_transfer_waits_long_behind_a_backlog_that_a_small_quota_cannot_clear() 
 #[test]
 fn w10_a_file_of_state_that_nobody_has_keeps_nobody_from_being_whole() {
     let seeds = [20_001_419, 20_002_190, 20_002_502];
+    passing(3, |index| Scenario::wide(4, seeds[index as usize]));
+}
+
+/// In these, an archive lost a chunk whose pages were still in memory.
+#[test]
+fn w10_memory_hides_no_loss_of_an_archived_chunk() {
+    let seeds = [21_000_439, 21_005_724, 21_005_966];
     passing(3, |index| Scenario::wide(4, seeds[index as usize]));
 }

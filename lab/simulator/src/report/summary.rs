@@ -7,7 +7,7 @@ use serde::{Serialize, Serializer};
 use tidewater_checker::{Ending, Promise};
 use tidewater_scenario::FaultKind;
 
-use crate::Run;
+use crate::{Run, Widening};
 
 /// One bug may fail every seed. The first few are enough to find it by.
 const MOST_FAILURES: usize = 200;
@@ -60,6 +60,10 @@ pub struct Failure {
     pub promise: Promise,
     /// What was seen.
     pub detail: String,
+    /// What else was seen, so that a known issue hides nothing.
+    pub later: Vec<(Promise, String)>,
+    /// Those of a wide seed.
+    pub widenings: Vec<&'static str>,
 }
 
 /// A distribution, kept to four significant digits.
@@ -109,7 +113,11 @@ impl Summary {
         if let Some(first) = run.violations.first() {
             self.failed_runs += 1;
             let (promise, detail) = (first.promise, first.detail.clone());
-            self.violations.push(Failure { seed: run.seed, promise, detail });
+            let later =
+                run.violations[1..].iter().map(|it| (it.promise, it.detail.clone())).collect();
+            let names = Widening::ALL.iter().map(|it| it.name());
+            let widenings = names.filter(|name| run.reached.contains_key(name)).collect();
+            self.violations.push(Failure { seed: run.seed, promise, detail, later, widenings });
             self.violations.sort_by_key(|failure| failure.seed);
             self.violations.truncate(MOST_FAILURES);
         }

@@ -168,13 +168,14 @@ impl<'a> World<'a> {
         profile.usage.retain(|&validator, _| self.around.watch.is_honest(validator));
         let order_counts = clients.order_counts();
         let flights = clients.close();
-        let mut firsts = flights.iter().filter(|flight| !flight.is_repeat);
+        let firsts = flights.iter().filter(|flight| !flight.is_repeat);
         let submissions: Vec<_> = firsts.clone().map(|flight| flight.submission).collect();
         let progress = Progress::new(origin, &submissions, &stability.outages);
         let mut violations = std::mem::take(&mut self.around.watch.violations);
         if violations.is_empty() && is_all_promised {
             violations.extend(check_recovery(&progress));
-            violations.extend(firsts.find_map(|flight| starvation(flight, origin, &stability)));
+            let starved = firsts.filter_map(|flight| starvation(flight, origin, &stability));
+            violations.extend(starved.max_by_key(|it| it.0).map(|it| it.1));
             if self.around.scenario.has(Widening::Tail) {
                 violations.extend(self.useless_member(&flights, &stability));
             }
@@ -301,12 +302,16 @@ impl<'a> World<'a> {
     }
 }
 
-fn starvation(flight: &Flight, origin: Timestamp, stability: &Stability) -> Option<Violation> {
+fn starvation(
+    flight: &Flight,
+    origin: Timestamp,
+    stability: &Stability,
+) -> Option<(Duration, Violation)> {
     let sent = flight.submission;
     if flight.was_told_busy || sent.ended_at.since(sent.sent_at) < STARVATION_LIMIT {
         return None;
     }
     let (waited, from) = Progress::new(origin, &[sent], &stability.outages).longest_gap();
     let detail = format!("{:?} waited {waited:?} on a stable network, from {from:?}", sent.id);
-    (waited >= STARVATION_LIMIT).then(|| Violation::new(Promise::Recovery, detail))
+    (waited >= STARVATION_LIMIT).then(|| (waited, Violation::new(Promise::Recovery, detail)))
 }
