@@ -190,3 +190,17 @@ fn w10_memory_hides_no_loss_of_an_archived_chunk() {
     let seeds = [21_000_439, 21_005_724, 21_005_966];
     passing(3, |index| Scenario::wide(4, seeds[index as usize]));
 }
+
+/// This short chain makes small replies, so the link is very thin.
+#[test]
+fn c4_liars_that_ask_for_old_blocks_do_not_fill_a_thin_link() {
+    let lie = "[[fault]]\nkind = 'read-history'\nwho = [1, 3]\nat_s = 25\nfor_s = 6";
+    let mut scenario = Scenario::calm(7, 0).with_faults(FaultPlan::parse_for(lie, 7).unwrap());
+    scenario.parameters = scenario.parameters.with(AddedParameter::CutWeight, 500_000);
+    let run = simulate(&scenario.with_link_rate(300_000), None);
+    assert_eq!(run.violations, []);
+    assert!(run.latencies(0.0..20.0).all(|it| it.as_secs() < 1), "the link is too thin anyway");
+    expect_failure("limits-54", "the link is full", || {
+        assert!(run.wait_s(1.0, |_| true) < 3.0, "the link is full");
+    });
+}
