@@ -21,7 +21,7 @@ That is why handing off more had made things worse.
 | a returner's parcels leave its window at the commit | 1.72 / 28 | 1.78 / 26 | 1.64 / 26 | **3.72 / 33** | |
 | and an author whose batch was late hands off to returners for 0.2 s | | 1.60 / 20 | | | |
 | the same for as long as it yields (D14) | | 1.58 / 19 | | 1.65 / 19 | |
-| **and one loss ends that** | 1.64 / 19 | | | 1.54 / 19 | 1.69 / 18 |
+| **and one loss ends that** | 1.64 / 19 | 1.60 / 19 | 1.64 / 18 | 1.54 / 19 | 1.69 / 18 |
 
 The old rule went by the first share, which only our own uplink could delay. Statements give an author no such sign, so a lying leader can now set the rule off.
 Liars that feign a backlog and pass a trial can then hold an author's parcels for 1.2 to 4 s. So one such loss ends the rule for eight minutes.
