@@ -72,7 +72,7 @@ Every promise held in all nine. They are not the campaign's run, whose burst fol
 
 ## Look-ups on starved cores
 
-[ports-38](ports-38-look-ups-collapsed.md) is not mended there. At 31a68e90, eight networks of the independent check shared about six cores, and look-ups collapsed in 7 of 12 runs. Receipts stopped for up to 48 s.
+[ports-38](ports-38-look-ups-collapsed.md) is not mended there. At 31a68e90, eight networks of the independent check shared about six cores, and look-ups collapsed in 9 of 15 runs. Receipts stopped for up to 54 s.
 In seed 44310004, one client polled 19,000 ids after a loop of power cuts. For three minutes 2,300 calls a second timed out, and 70 were answered. No answer was wrong.
 
 We tried no fix. By reading, a starved validator gives reads only their floor, and each call that its client gives up on takes a turn of that floor too. A higher floor would come out of the work that makes receipts.
