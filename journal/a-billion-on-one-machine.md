@@ -4,7 +4,7 @@ Two targets need a machine to themselves. One validator with a billion accounts 
 A hundred validators on one machine were to carry 40,000 a second at a p99 of 1.5 s. **They carry 8,000 to 15,000, and one run broke P6.**
 
 Each comparison had a virtual machine with 32 vCPUs of an AMD EPYC without AVX-512 IFMA, and 125 GiB. It ran nothing else, but its host had other tenants.
-Old and new ran in turn, three times, each with its own lab and SDK. Cells list the runs in order. **All files were in memory,** and there were no network delays.
+Old and new ran in turn, three times, each with its own lab and SDK. Cells list the runs in order. **All files were in memory,** except for the restarts, and there were no network delays.
 
     cargo build --release -p tidewater -p tidewater-lab
     bench="target/release/tidewater-lab bench --dir /dev/shm --json report.json"
@@ -46,8 +46,71 @@ What the runs do not show:
 
 - **A disk, or a restart.** The files' 27 GiB were in memory, beside the validator's 47.
 - **The files of a real ledger.** `--aged` gives all accounts one balance, so untouched slices are one file. An account takes 22 bytes on disk here, where it would take 54.
-- **A bound of 64 GiB.** The validator used 47 GiB, but the lab's setting allowed it 76,337 MiB. We did not try `--least-memory`.
+- **A bound of 64 GiB.** The validator used 47 GiB, but the lab's setting allowed it 76,337 MiB. [A lower setting is accepted](#the-least-memory-for-a-billion).
 - **More than a minute of load.**
+
+## A start after a power loss
+
+The targets are a first receipt within 10 s at 100 million accounts, and 15 s at 250 million. [Earlier runs](loading-and-joining.md) shared their cores and disk with builds, took 3 to 9 s, and stopped at 100 million.
+**With a disk to itself, 52f5ae93 meets both.** These runs had the same kind of machine, with their files on its virtual disk, under ext4.
+
+    printf '[[fault]]\nat_s = 15\nfor_s = 3\nkind = "power-loss"\nwho = "all"\n' > power.toml
+    restart="taskset -c 8-31 target/release/tidewater-lab bench --validators 1 --validator-cpus 0-3 \
+        --wallets 4000000 --rate 50000 --faults power.toml --dir run --keep --json report.json"
+    $restart --aged 96000000 --seconds 26
+    $restart --aged 246000000 --seconds 32
+
+The time to the first receipt is the report's `longest_ack_gap_s`, which counts from the end of the fault. Bytes and CPU come from the new process's files in `/proc`, read every 20 ms and matched with its log.
+After each run, eight `dd iflag=direct bs=8M` read the data folder's files of over 1 MB, for the disk's speed. The old build is a4ad8b87, because 0ee91255 has no `--aged`.
+
+**How cold it was.** While the validator was dead, a script synced every file of the run and dropped its pages with `POSIX_FADV_DONTNEED`. `fincore` then found 4 or 8 kB cached in all. State is also read past the page cache.
+The program and the file system's metadata stayed cached. **We could neither see nor empty the host's cache,** which may have served both the validator and `dd`.
+
+In all twelve runs every transfer was acked and checked (1,299,129 or 1,598,493), and P1 to P7 held. The vCPUs waited under 2 s for the host in each.
+
+| 100 million accounts, in a data folder of 2.9 GB | a4ad8b87 | 52f5ae93 |
+|---|---|---|
+| **to the first receipt, s** | 4.11; 3.74; 3.67 | **4.23; 4.02; 4.19** |
+| to `started` in the log, s | 3.26; 2.81; 2.87 | 3.10; 3.12; 3.14 |
+| read by then, GB | 4.81; 4.74; 4.68 | 4.73; 4.81; 4.74 |
+| CPU by then, s | 9.9; 8.3; 8.8 | 9.3; 9.2; 9.6 |
+| read until ready, GB | 5.94; 5.93; 5.85 | 6.14; 5.90; 5.92 |
+| the disk, GB/s | 1.85; 2.17; 1.95 | 1.96; 1.98; 1.99 |
+
+| 250 million accounts, in 6.3 GB | a4ad8b87 | 52f5ae93 |
+|---|---|---|
+| **to the first receipt, s** | 7.20; 8.00; 7.33 | **8.41; 8.29; 6.77** |
+| to `started` in the log, s | 6.57; 7.44; 6.70 | 7.72; 7.56; 6.08 |
+| read by then, GB | 11.08; 11.03; 11.16 | 11.08; 11.03; 11.08 |
+| CPU by then, s | 21.8; 25.6; 22.6 | 26.3; 25.7; 20.3 |
+| read until ready, GB | 12.24; 12.10; 12.16 | 12.24; 12.17; 12.30 |
+| the disk, GB/s | 1.85; 1.84; 1.86 | 1.88; 1.90; 2.22 |
+
+The new build's medians are 12% and 13% longer. The ranges overlap, so three runs do not tell whether that is real.
+
+**A real ledger would take about 5 s and 10.5 s.** That is computed. An aged ledger stores 22 bytes an account, but a start reads 42, since it reads the one file of untouched slices again for each slice.
+At 54 bytes it would read 1.2 and 3 GB more, which take 0.9 and 2.1 s at 1.4 GB/s. The host may well have cached that one file. At 1.1 GB/s throughout, the rate of the slowest run's first seconds, the times would be 6 and 13 s.
+A disk under about 0.7 GB/s would miss the first target, and one under about 1 GB/s the second.
+
+**The aim for larger ledgers, 80% of the disk's speed, is narrowly missed at these sizes,** and no larger one was restarted. Until `started`, the new build read at 78, 78 and 76% of it with 100 million, and at 76, 77 and 82% with 250 million.
+There it kept 3.3 to 3.4 of its four cores busy, nine tenths of that outside the kernel, and each run's time follows its CPU time. [The earlier profile](loading-and-joining.md) gave the largest share to filling the index. We did not try more cores.
+
+## The least memory for a billion
+
+    target/release/tidewater-lab prepare --dir run --shard 0/1 --hosts 127.0.0.1 --validators 1 \
+        --aged 996000000 --least-memory --cores-per-validator 8
+
+That writes the least `memory_mib` that covers the whole worst case. A validator also starts if it lacks room only for claims on references.
+We computed that lower setting from the code, and tried `tidewater node` of 52f5ae93 with it. Each time it opened its data folder, and refused 1 MiB less.
+These starts had room for a billion accounts, but had not opened them, and carried no load.
+
+| rate cap (`--author-rate-mb`) | least that starts, MiB | least that covers the worst case, MiB |
+|---|--:|--:|
+| 890, the default for one validator | 64,022 | **72,659** |
+| 400 | 58,070 | 61,952 |
+| 200 | 55,523 | 57,464 |
+
+So 64 GiB, or 65,536 MiB, is accepted with the default cap, but is a full bound only with a lower one. The default sets aside ids and claims for 2.2 million transfers a second, where 150,000 need 75 MB/s.
 
 ## A hundred validators at 40,000 a second
 
