@@ -196,6 +196,6 @@ They too are of older code, and a real network [may no longer set](../docs/amend
 The leader's host is the limit here too: the worse run of each pair had a slow host as leader. With the intervals that
 are the default for 2 cores, 680 and 340 ms, no leader kept up, and only 22,000 a second were carried.
 
-With 1.3 vCPUs for each validator, [real hosts](../docs/performance.md#other-sizes) were a little quicker than the second row: 2.3 s at the median.
+With 1.3 vCPUs for each validator, [real hosts](the-first-target.md) were a little quicker than the second row: 2.3 s at the median.
 On hosts that left each only a quarter of a core, an earlier version [stopped giving receipts](bugs/register.md#open-300-validators-on-starved-hosts-stopped-giving-receipts), which the model had not predicted.
 The first row was never tried on real hosts. Do not plan a network of over 100 validators on these predictions alone.

@@ -50,7 +50,7 @@ In the fourteen `leaders-` situations no gap moved by more than 0.05 s (31 valid
 ## What is not mended
 
 - **This has not run on such small hosts again.** We reproduced slow links, and the real hosts lacked CPU.
-  Later, [300 validators with 1.3 vCPUs each](../docs/performance.md#other-sizes) replaced a dead leader in one election, with a gap of 2.6 s.
+  Later, [300 validators with 1.3 vCPUs each](the-first-target.md) replaced a dead leader in one election, with a gap of 2.6 s.
 - **A network in which no host can keep up as leader still stalls.** At 2 Mbit/s the gap is 29 s, and was 33 s. Authors do not make fewer batches when ordering is the limit.
   The real leader had to send 10 MB/s with a quarter of a core, and we do not know whether it could. Genesis allows no interval above 2 s, so such a committee needs better hosts.
 - With long intervals, an election in which some validators do not stand now takes up to 1.65 s longer. We did not measure the attacks on leadership with such intervals.
