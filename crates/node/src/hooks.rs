@@ -40,6 +40,8 @@ pub struct Hooks {
     pub steady_clock: SteadyClock,
     /// The newest protocol version to declare support for, and to run.
     pub newest_version: u32,
+    /// Lets keys that name no signer start, to serve the log of a former protocol. They sign nothing.
+    pub may_lack_signer: bool,
 }
 
 impl Default for Hooks {
@@ -52,6 +54,7 @@ impl Default for Hooks {
             wall_clock: Arc::new(SystemTime::now),
             steady_clock: Arc::new(time_since_boot),
             newest_version: NEWEST_VERSION,
+            may_lack_signer: false,
         }
     }
 }

@@ -59,9 +59,7 @@ fn accept_loss_if(
     if !mark.anchor.is_in(&seat.epochs) {
         return Err(tidewater_storage::Error::Forked(seat.committee.root().height).into());
     }
-    // A local mark's acceptance is used up by reading it.
-    let is_done = seat.keys.has_signer() && mark == Mark::entering(anchor);
-    if !is_done && mark.loss.is_none() {
+    if mark != Mark::entering(anchor) && mark.loss.is_none() {
         custody.give_up_mark()?;
     }
     let mark = match mark_after(Request::Status)? {

@@ -60,7 +60,10 @@ impl Node {
         // The folder's lock comes before the ports, because it tells a second process more.
         let folder = Arc::new(Folder::open(&config.data)?);
         let disk = (hooks.disk)(folder, &founding.committee, founding.me());
-        let custody = Custody::open(config, identity.keyring.first())?;
+        let custody = match Custody::open(config, identity.keyring.first()) {
+            Err(NodeError::NoSigner) if hooks.may_lack_signer => Custody::none(),
+            opened => opened?,
+        };
         let memory = plan_memory(&disk, &identity, config, opening.count)?;
         let runtime = client_runtime(config).map_err(NodeError::System)?;
         let mailboxes = Arc::new(Mailboxes::new(config.resources.planned_cores()));

@@ -108,11 +108,6 @@ impl Parts {
         if !self.signer.standing().contact.anchor().is_some_and(|it| it.is_in(&seat.epochs)) {
             return;
         }
-        if let Err(error) =
-            self.identity.keyring.erase(seat.committee.epoch(), |key| seat.has_retired(key))
-        {
-            tracing::error!(%error, "cannot erase a retired voting key; destroy that file");
-        }
         self.signer.erase_retired(seat, &self.identity.genesis);
     }
 

@@ -30,7 +30,6 @@ pub(crate) struct Standing {
 
 pub(crate) struct Signer {
     link: Link,
-    custody: Arc<Custody>,
     standing: Arc<Mutex<Standing>>,
     mailboxes: Arc<Mailboxes>,
     metrics: Arc<Metrics>,
@@ -50,17 +49,15 @@ impl Signer {
             own_key: seat.keys.link_key(),
             shown: None,
         }));
-        let (custody, known, core) = (Arc::new(custody), standing.clone(), mailboxes.clone());
+        let (known, core) = (standing.clone(), mailboxes.clone());
         let observe = move |news: Result<&Status, &io::Error>| {
             if let Some(contact) = known.lock().hear(news) {
                 core.tell_core(Input::Signer(contact.into()));
             }
         };
-        custody.admit(&seat.keys);
-        let place = custody.clone();
-        let link = Link::start(seat.caller.clone(), move || place.locate(), observe);
+        let link = Link::start(seat.caller.clone(), move || custody.locate(), observe);
         let (mailboxes, metrics) = (mailboxes.clone(), metrics.clone());
-        Ok(Self { link: link.map_err(NodeError::System)?, custody, standing, mailboxes, metrics })
+        Ok(Self { link: link.map_err(NodeError::System)?, standing, mailboxes, metrics })
     }
 
     pub(crate) fn standing(&self) -> Standing {
@@ -68,7 +65,6 @@ impl Signer {
     }
 
     pub(crate) fn enter_epoch(&self, seat: &Seat) {
-        self.custody.admit(&seat.keys);
         self.standing.lock().own_key = seat.keys.link_key();
         self.link.set_caller(seat.caller.clone());
     }
@@ -157,7 +153,7 @@ impl Standing {
         }
         if contact.loss().is_some() && contact.loss() != self.contact.loss() {
             tracing::warn!(
-                "the mark is lost, as it is at every start without a signer; this validator votes once a quorum of the others has gone on without it"
+                "the mark is lost; this validator votes once a quorum of the others has gone on without it"
             );
         }
         news.iter().for_each(|status| self.voters.clone_from(&status.voters));

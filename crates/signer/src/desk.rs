@@ -84,7 +84,7 @@ impl Desk {
             if let (Request::Enter(entry), Some(_)) = (request, &key) {
                 match marks.get(network).after(entry) {
                     Ok(raised) => {
-                        marks.set(network, raised);
+                        marks.set(network, raised)?;
                         message = entry.pledge.map(|pledge| pledge.message(network, entry.epoch));
                     }
                     Err(reason) => tracing::warn!(%reason, "refused to sign"),
@@ -127,7 +127,7 @@ impl Desk {
                 self.keys.write().add(*validator, Some(rand::random()))?
             }
             Request::AcceptLoss(loss, anchor) => {
-                self.marks.lock().accept_loss(network, *loss, *anchor)
+                self.marks.lock().accept_loss(network, *loss, *anchor)?
             }
             _ => unreachable!("it changes nothing"),
         }

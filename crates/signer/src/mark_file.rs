@@ -32,15 +32,8 @@ impl MarkFile {
         secret: Digest,
     ) -> io::Result<(Self, Option<T>)> {
         let file = lock_or_create(path).map_err(blame(path))?;
-        let decode = |mut slot: &[u8]| {
-            let (checksum, sequence) = <(Digest, u64)>::deserialize(&mut slot).ok()?;
-            let body = codec::read_bytes(&mut slot).ok()?;
-            (checksum == checksum_of(secret, sequence, &body)).then_some((sequence, body))
-        };
-        let bytes = fs::read(path).map_err(blame(path))?;
-        let (sequence, body) =
-            bytes.chunks(SLOT_BYTES).filter_map(decode).max().unwrap_or_default();
-        Ok((Self { path: path.into(), file, secret, sequence }, codec::decode(&body).ok()))
+        let (sequence, value) = newest(&fs::read(path).map_err(blame(path))?, secret);
+        Ok((Self { path: path.into(), file, secret, sequence }, value))
     }
 
     /// After an error the next write goes to the same slot, so the other stays good.
@@ -67,6 +60,17 @@ impl Drop for MarkFile {
     fn drop(&mut self) {
         let _ = self.file.unlock();
     }
+}
+
+/// The sequence number and the value of the later sound slot among a file's bytes.
+pub(crate) fn newest<T: BorshDeserialize>(bytes: &[u8], secret: Digest) -> (u64, Option<T>) {
+    let decode = |mut slot: &[u8]| {
+        let (checksum, sequence) = <(Digest, u64)>::deserialize(&mut slot).ok()?;
+        let body = codec::read_bytes(&mut slot).ok()?;
+        (checksum == checksum_of(secret, sequence, &body)).then_some((sequence, body))
+    };
+    let (sequence, body) = bytes.chunks(SLOT_BYTES).filter_map(decode).max().unwrap_or_default();
+    (sequence, codec::decode(&body).ok())
 }
 
 fn checksum_of(secret: Digest, sequence: u64, body: &[u8]) -> Digest {

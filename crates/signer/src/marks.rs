@@ -2,20 +2,17 @@
 
 use std::io;
 use std::path::Path;
-use std::time::{Duration, SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_ordering::{Anchor, Mark};
-use tidewater_protocol::{NetworkId, Timestamp};
+use tidewater_protocol::{Digest, NetworkId, Timestamp};
 
 use crate::Keys;
 use crate::files::MARK_FILE;
-use crate::mark_file::MarkFile;
+use crate::mark_file::{self, MarkFile};
 
 /// Keys serve a second network only if one is founded again.
 const MAX_NETWORKS: usize = 8;
-/// For how long `accept-loss` vouches for a local mark. An image from that time is harmless later.
-const ACCEPTANCE_LIFETIME: Duration = Duration::from_secs(3600);
 
 /// The default is what a missing file says.
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -24,8 +21,8 @@ struct Record {
     marks: Vec<(NetworkId, Mark)>,
     /// Whether the keys have signed in no other network.
     lists_all: bool,
-    /// When the operator accepted a loss, if no validator has started since.
-    accepted_at: Option<Timestamp>,
+    /// It means nothing, but stored marks have its bytes.
+    unused: Option<Timestamp>,
 }
 
 impl Record {
@@ -42,7 +39,6 @@ pub struct Marks {
     newest: Record,
     /// Names every loss that this process finds. What was signed during an earlier one is unknown.
     loss: u64,
-    is_local: bool,
 }
 
 impl Marks {
@@ -58,29 +54,24 @@ impl Marks {
 
     /// Opens those in a signer's folder. If their file is missing or damaged, they are lost.
     pub fn open(folder: &Path, keys: &Keys) -> io::Result<Self> {
-        Self::read(&folder.join(Self::FILE), keys)
-    }
-
-    /// Opens a file on the validator's own machine. It may have been restored with all the rest,
-    /// so its marks are lost, unless the operator has just accepted that.
-    pub fn open_local(path: &Path, keys: &Keys) -> io::Result<Self> {
-        let mut marks = Self { is_local: true, ..Self::read(path, keys)? };
-        let now = Timestamp::from(SystemTime::now());
-        let is_recent = |at: Timestamp| now.since(at).max(at.since(now)) < ACCEPTANCE_LIFETIME;
-        if !marks.newest.accepted_at.take().is_some_and(is_recent) {
-            marks.newest = marks.newest.lost(marks.loss);
-        }
-        Ok(marks)
-    }
-
-    fn read(path: &Path, keys: &Keys) -> io::Result<Self> {
-        let (file, found) = MarkFile::open::<Record>(path, keys.link_seed)?;
+        let (file, found) = MarkFile::open::<Record>(&folder.join(Self::FILE), keys.link_seed)?;
         let (synced, loss) = (found.unwrap_or_default(), rand::random());
         let mut newest = synced.clone();
         for (_, mark) in newest.marks.iter_mut().filter(|(_, mark)| mark.loss.is_some()) {
             *mark = mark.lost(loss);
         }
-        Ok(Self { file, synced, newest, loss, is_local: false })
+        Ok(Self { file, synced, newest, loss })
+    }
+
+    /// Gives a new signer's folder the marks in `file`, which a validator wrote with the secret
+    /// `former`. They may be of any age, so they are lost, but they still name epochs that have ended.
+    pub fn inherit(folder: &Path, keys: &Keys, file: &[u8], former: Digest) -> io::Result<()> {
+        let (_, Some(found)) = mark_file::newest::<Record>(file, former) else { return Ok(()) };
+        let mut marks = Self::open(folder, keys)?;
+        if marks.newest == Record::default() {
+            marks.newest = found.lost(marks.loss);
+        }
+        marks.sync()
     }
 
     pub(crate) fn get(&self, network: NetworkId) -> Mark {
@@ -92,12 +83,18 @@ impl Marks {
     }
 
     /// Nothing may be said that rests on `mark`, until [`Self::sync`] has succeeded.
-    pub(crate) fn set(&mut self, network: NetworkId, mark: Mark) {
-        let Record { marks, lists_all, .. } = &mut self.newest;
+    ///
+    /// No network gives way to a new one. Its mark would be lost, and a caller could then reset it.
+    pub(crate) fn set(&mut self, network: NetworkId, mark: Mark) -> io::Result<()> {
+        let marks = &mut self.newest.marks;
         marks.retain(|(listed, _)| *listed != network);
+        if marks.len() >= MAX_NETWORKS {
+            return Err(io::Error::other(format!(
+                "its keys have signed in {MAX_NETWORKS} other networks, so this one needs new keys"
+            )));
+        }
         marks.insert(0, (network, mark));
-        *lists_all &= marks.len() <= MAX_NETWORKS;
-        marks.truncate(MAX_NETWORKS);
+        Ok(())
     }
 
     /// Makes every mark lost (S8). That is always safe, and no request can do it.
@@ -109,22 +106,24 @@ impl Marks {
 
     /// Ends this very loss as if nothing had been signed since a handover, unless the mark knows a
     /// later or another one.
-    pub(crate) fn accept_loss(&mut self, network: NetworkId, loss: u64, anchor: Anchor) {
+    pub(crate) fn accept_loss(
+        &mut self,
+        network: NetworkId,
+        loss: u64,
+        anchor: Anchor,
+    ) -> io::Result<()> {
         let mark = self.get(network);
         let fits = mark.anchor.epoch < anchor.epoch || mark.anchor == anchor;
         if mark.loss == Some(loss) && mark.epoch <= anchor.epoch && fits {
-            self.set(network, Mark::entering(anchor));
-            self.newest.accepted_at = self.is_local.then(|| SystemTime::now().into());
+            self.set(network, Mark::entering(anchor))?;
         }
+        Ok(())
     }
 
     pub(crate) fn sync(&mut self) -> io::Result<()> {
-        // The next start keeps only this much of a local mark, so its votes need no sync.
-        let is_kept_whole = !self.is_local || self.newest.accepted_at.is_some();
-        let kept = if is_kept_whole { self.newest.clone() } else { self.newest.lost(0) };
-        if kept != self.synced {
-            self.file.write(&kept)?;
-            self.synced = kept;
+        if self.newest != self.synced {
+            self.file.write(&self.newest)?;
+            self.synced = self.newest.clone();
         }
         Ok(())
     }

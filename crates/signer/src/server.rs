@@ -88,11 +88,6 @@ impl Server {
     pub fn give_up_marks(&self) -> io::Result<()> {
         self.desk.marks.lock().give_up()
     }
-
-    /// Does [`Keys::add`](crate::Keys::add) while it runs.
-    pub fn add_key(&self, validator: LinkKey, signing_seed: Option<[u8; 32]>) -> io::Result<()> {
-        self.desk.keys.write().add(validator, signing_seed)
-    }
 }
 
 impl Drop for Server {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_node::{Hooks, NodeConfig, Stopped};
+use tidewater_node::{Hooks, NodeConfig, NodeError, Stopped};
 use tidewater_protocol::{Epochs, Governance, Height, Now, Uptime};
 use tidewater_storage::disk::Objects;
 use tidewater_storage::{self as storage, Folder};
@@ -67,7 +67,11 @@ impl<'a> Member<'a> {
     /// An intact old mark shows that these keys have signed nothing in the new protocol. All members
     /// start it together, so they could not learn that from one another (S8).
     fn carry_mark_over(&self, converted: &NodeConfig, epochs: &Epochs) -> Result<(), Error> {
-        let (path, secret) = (self.config.mark_path(), self.node.keys()[0].storage_secret());
+        let keys = &self.node.keys()[0];
+        if !keys.has_signer() {
+            return Err(NodeError::NoSigner.into());
+        }
+        let (path, secret) = (self.config.mark_path(), keys.storage_secret());
         let read = || OldMark::read(&path, &secret);
         if read()?.is_some_and(|mark| mark.is_intact_in(self.folder.network)) {
             begin_mark(converted, epochs)?;
@@ -134,7 +138,11 @@ impl Unfinished {
             return Hooks::default();
         }
         // The node wraps no machine of the old protocol.
-        Hooks { machine: Box::new(|_, _, _| Box::new(Restarting)), ..Hooks::default() }
+        Hooks {
+            machine: Box::new(|_, _, _| Box::new(Restarting)),
+            may_lack_signer: true,
+            ..Hooks::default()
+        }
     }
 }
 
@@ -188,14 +196,11 @@ fn finish(
             Err(Error::Archive { .. }) => member.convert(&layout, None, progress),
             converted => converted,
         }?;
-        let mut beside = NodeConfig { data: layout.new_folder(), ..given.clone() };
+        let beside = NodeConfig { data: layout.new_folder(), ..given.clone() };
         if is_first_start && conversion.has_handover() {
             begin_mark(&beside, &conversion.epochs)?;
         } else if conversion.has_handover() {
             member.carry_mark_over(&beside, &conversion.epochs)?;
-        } else {
-            // The old program may need its mark again.
-            beside.mark = Some(given.mark_path().with_added_extension("upgrade"));
         }
         if !conversion.is_finished() {
             *config = beside;

@@ -15,7 +15,7 @@ use crate::connector::Connector;
 use crate::harness::{ALICE, Folder, Process, curl, eventually};
 
 const MARIA: &str = "localnet/wallets/maria.key";
-const HALTED: &str = "0ee91255-halted";
+pub const HALTED: &str = "0ee91255-halted";
 const WITH_CHUNKS: &str = "a697ce8b-halted";
 
 /// Waits until no other test uses the ports that a sample's genesis names.
@@ -29,7 +29,7 @@ pub fn take_turn(first_port: u16) -> UdpSocket {
     }
 }
 
-fn unpack(sample: &str) -> Folder {
+pub fn unpack(sample: &str) -> Folder {
     let (folder, mut tar) = (Folder::new(), Command::new("tar"));
     let path = format!("{}/../../samples/old/{sample}.tar.xz", env!("CARGO_MANIFEST_DIR"));
     tar.args(["--no-same-owner", "-xf", &path]).current_dir(folder.path(""));
@@ -37,11 +37,11 @@ fn unpack(sample: &str) -> Folder {
     folder
 }
 
-fn config(member: usize) -> String {
+pub fn config(member: usize) -> String {
     format!("--config localnet/validator-{member}/node.toml")
 }
 
-fn home(folder: &Folder, member: usize, name: &str) -> PathBuf {
+pub fn home(folder: &Folder, member: usize, name: &str) -> PathBuf {
     folder.path(format!("localnet/validator-{member}/{name}"))
 }
 
@@ -49,23 +49,28 @@ fn upgrade(folder: &Folder, member: usize, code: i32) -> Value {
     folder.run(&format!("--json upgrade {}", config(member))).json(code)
 }
 
-fn start(folder: &Folder, member: usize) -> Process {
+pub fn start(folder: &Folder, member: usize) -> Process {
     let mut node =
         folder.command(&format!("node --exit-with-stdin --confirm-date {}", config(member)));
     Process(node.env("RUST_LOG", "warn").stdin(Stdio::piped()).spawn().unwrap())
+}
+
+pub fn give_signer(folder: &Folder, member: usize) {
+    let signer = folder.path(format!("signer-{member}"));
+    set_up_signer(&home(folder, member, "node.toml"), &signer, None).unwrap();
 }
 
 fn wait_for(page: &str, member: usize) {
     wait_for_at(6800, page, member);
 }
 
-fn wait_for_at(first_port: usize, page: &str, member: usize) {
+pub fn wait_for_at(first_port: usize, page: &str, member: usize) {
     let url = format!("http://127.0.0.1:{}/{page}", first_port + 2 + 3 * member);
     eventually(&format!("{url} answers"), || curl(&url, &[], None).0 == 200);
 }
 
 /// The names and bytes of the files right inside a folder.
-fn files(folder: &Path) -> Vec<(String, Vec<u8>)> {
+pub fn files(folder: &Path) -> Vec<(String, Vec<u8>)> {
     let entries = fs::read_dir(folder).unwrap().map(Result::unwrap);
     let read =
         |it: fs::DirEntry| Some((it.file_name().into_string().ok()?, fs::read(it.path()).ok()?));
@@ -93,7 +98,7 @@ fn spoil(folder: &Path, is_chosen: impl Fn(u8, u64) -> bool) -> usize {
 }
 
 /// All that the old build answered still holds, its outbox pays nothing again, and payments go on.
-fn assert_carries_on(folder: &Folder) {
+pub fn assert_carries_on(folder: &Folder) {
     let old: Value = serde_json::from_str(&folder.read("answers.json")).unwrap();
     let pay = |terms: &str| {
         folder
@@ -146,7 +151,7 @@ fn every_kind_of_folder_converts_and_passes_an_audit_and_no_old_file_changes() {
 }
 
 /// From version 2 on, a verifier that knows of an epoch's end does not believe that epoch's keys.
-fn renew_receipts(folder: &Folder) {
+pub fn renew_receipts(folder: &Folder) {
     for name in ["first", "last"] {
         folder.run(&format!("--json receipt renew {name}.json")).json(0);
     }
@@ -308,6 +313,7 @@ fn a1_a_converted_validator_archives_although_its_operator_never_made_the_marker
     fs::remove_dir_all(&archive).unwrap();
     let by_default = fs::read_to_string(&settings).unwrap().replace("needs_marker = false", "");
     fs::write(settings, by_default).unwrap();
+    give_signer(&folder, 0);
     let _node = start(&folder, 0);
     eventually("a chunk is archived", || {
         let mut inside = fs::read_dir(&archive).into_iter().flatten();
@@ -326,7 +332,7 @@ fn another_validators_folder_is_refused_untouched() {
 
 /// Unpacking has made the mark a copy. This makes it one from a file system that has no times of
 /// creation, which is believed like one that never moved.
-fn forget_creation_of_mark(folder: &Folder, member: usize) {
+pub fn forget_creation_of_mark(folder: &Folder, member: usize) {
     let path = home(folder, member, "validator.mark");
     let slot = fs::read(&path).unwrap();
     let fields: [u8; 61] = [&slot[32..40], &[0], &slot[49..101]].concat().try_into().unwrap();
@@ -335,8 +341,7 @@ fn forget_creation_of_mark(folder: &Folder, member: usize) {
     fs::write(path, [&Digest::of("mark 3", &(secret, fields)).0[..], &fields].concat()).unwrap();
 }
 
-/// The quorum is one member with its old mark, one with a new signer too, and one whose mark is a copy.
-/// That one restarts itself when it joins, so without a signer it would forget again (S8).
+/// The quorum is two members with their old marks, and one whose mark is a copy.
 #[test]
 fn a_halted_network_carries_on_with_a_member_that_has_a_gap_and_one_that_missed_the_end() {
     let (_turn, folder) = (take_turn(6800), unpack(HALTED));
@@ -344,10 +349,7 @@ fn a_halted_network_carries_on_with_a_member_that_has_a_gap_and_one_that_missed_
     assert!(spoil(&home(&folder, 2, "data"), |kind, _| kind == 1) > 0);
     assert!(upgrade(&folder, 2, 1)["gap"].is_u64());
     (0..2).for_each(|member| forget_creation_of_mark(&folder, member));
-    for member in [1, 2] {
-        let signer = folder.path(format!("signer-{member}"));
-        set_up_signer(&home(&folder, member, "node.toml"), &signer, None).unwrap();
-    }
+    (0..4).for_each(|member| give_signer(&folder, member));
     let handover = upgrade(&folder, 0, 0)["handover"].as_str().unwrap().to_owned();
     folder.run(&format!("--json accept-loss {} --newest-handover {handover}", config(2))).json(0);
     let mut nodes: Vec<_> = (0..4).map(|member| start(&folder, member)).collect();
@@ -361,15 +363,15 @@ fn a_halted_network_carries_on_with_a_member_that_has_a_gap_and_one_that_missed_
     assert!(home(&folder, 3, "data/before-upgrade").exists());
 }
 
-/// Member 2 has forgotten, at the latest when it restarts to join. It needs all three others (S8).
+/// Member 2's old mark is a copy, so it needs all three others (S8).
 #[test]
-fn a_member_that_missed_the_end_keeps_its_mark_and_lets_in_one_with_a_gap_and_no_signer() {
+fn a_member_that_missed_the_end_keeps_its_mark_and_lets_in_one_with_a_gap_and_no_mark() {
     let (_turn, folder) = (take_turn(6800), unpack(HALTED));
     assert!(spoil(&home(&folder, 2, "data"), |kind, _| kind == 1) > 0);
     for member in [0, 1, 3] {
         forget_creation_of_mark(&folder, member);
     }
-    set_up_signer(&home(&folder, 3, "node.toml"), &folder.path("signer-3"), None).unwrap();
+    (0..4).for_each(|member| give_signer(&folder, member));
     let _nodes = [0, 1, 2, 3].map(|member| start(&folder, member));
     for page in ["ready", "whole"] {
         (0..4).for_each(|member| wait_for(page, member));
@@ -385,6 +387,7 @@ fn an_old_mark_is_not_believed_in_a_copy_nor_in_an_image_of_two_days_ago() {
     let taken_at = SystemTime::now() - Duration::from_secs(2 * 24 * 3600);
     fs::File::open(home(&folder, 0, "validator.mark")).unwrap().set_modified(taken_at).unwrap();
     for member in 0..2 {
+        give_signer(&folder, member);
         let (_node, settings) = (start(&folder, member), home(&folder, member, "node.toml"));
         crate::signers::wait_for(&folder, settings.to_str().unwrap(), "forgot: its mark is lost");
     }

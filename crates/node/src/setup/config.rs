@@ -24,7 +24,7 @@ pub struct NodeConfig {
     pub keys: PathBuf,
     /// The folder for all that this validator stores.
     pub data: PathBuf,
-    /// The mark of a validator without a signer, if it is not beside the key file.
+    /// The mark from before the validator had a signer, if it is not beside the key file.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub mark: Option<PathBuf>,
     /// A file of handovers that the operator has checked, to start from instead of from genesis.
@@ -33,7 +33,7 @@ pub struct NodeConfig {
     /// Today, after the whole network was down for more than a day (T3).
     #[serde(skip_serializing_if = "Option::is_none")]
     pub confirmed_date: Option<Date>,
-    /// The signer that has the voting key, unless that is in the key file.
+    /// The signer that has the voting key.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub signer: Option<SignerConfig>,
     /// The links to other validators.
@@ -236,7 +236,7 @@ impl NodeConfig {
         Ok(config)
     }
 
-    /// Where a validator without a signer has its mark: by default `validator.mark` for `validator.key`.
+    /// Where the mark was before there was a signer: by default `validator.mark` for `validator.key`.
     pub fn mark_path(&self) -> PathBuf {
         let name = self.keys.file_name().unwrap_or_default().to_string_lossy();
         let beside = || self.keys.with_file_name(name.replacen(".key", "", 1) + ".mark");

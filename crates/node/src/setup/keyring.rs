@@ -8,10 +8,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
-use tidewater_protocol::{Epoch, LinkKey};
+use tidewater_protocol::LinkKey;
 
 use super::ValidatorKeys;
-use super::files::{FileError, InFile};
+use super::files::FileError;
 
 pub(crate) struct Keyring {
     path: PathBuf,
@@ -24,7 +24,6 @@ pub(crate) struct Keyring {
 struct Seen {
     /// In the order in which they were found. They stay when their files are renamed or removed.
     keys: Vec<ValidatorKeys>,
-    erased_in: Epoch,
     /// What has been logged already.
     problems: BTreeSet<(PathBuf, String)>,
 }
@@ -61,23 +60,6 @@ impl Keyring {
             }
         }
         seen.keys.clone()
-    }
-
-    /// Erases retired voting keys from the files that still hold one, once in each epoch.
-    pub(crate) fn erase(
-        &self,
-        epoch: Epoch,
-        is_retired: impl Fn(LinkKey) -> bool,
-    ) -> Result<(), FileError> {
-        if std::mem::replace(&mut self.seen.lock().erased_in, epoch) == epoch {
-            return Ok(());
-        }
-        list(&self.path).iter().try_for_each(|path| match self.read_successor(path) {
-            Ok(keys) if keys.signing_seed.is_some() && is_retired(keys.link_key()) => {
-                keys.erase_voting_key(path).in_file(path)
-            }
-            _ => Ok(()),
-        })
     }
 
     fn read_successor(&self, path: &Path) -> Result<ValidatorKeys, String> {

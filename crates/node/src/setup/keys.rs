@@ -1,7 +1,6 @@
 //! A validator's two secret keys, and the file that holds them.
 
 use std::fs::{self, File};
-use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
@@ -147,18 +146,6 @@ impl ValidatorKeys {
             blank.write_all_at(&vec![0; old.len() as usize], 0).and_then(|()| blank.sync_data())
         };
         replace().in_file(path)
-    }
-
-    /// Erases the voting key from the file of these keys. It overwrites that file's one sector. A
-    /// rename could undo an operator's, who moves the next keys to this name just now.
-    pub(super) fn erase_voting_key(&self, path: &Path) -> io::Result<()> {
-        let file = File::options().read(true).write(true).open(path)?;
-        let old = io::read_to_string(&file)?;
-        if serde_json::from_str::<Self>(&old).is_ok_and(|found| found == *self) {
-            let new = serde_json::to_string(&self.without_voting_key(None))?;
-            file.write_all_at(format!("{new:width$}\n", width = old.len() - 1).as_bytes(), 0)?;
-        }
-        file.sync_all()
     }
 
     /// The key that signs votes, batches and results, unless a signer has it or it is erased.

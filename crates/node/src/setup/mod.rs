@@ -8,6 +8,7 @@ mod identity;
 mod keyring;
 mod keys;
 mod network;
+mod new_signer;
 mod opening;
 mod rehearsal;
 mod trust;
@@ -16,11 +17,12 @@ pub use config::{
     AdminConfig, LogConfig, LogFormat, NodeConfig, PeersConfig, Resources, ScrubConfig,
     SignerConfig, SnapshotsConfig,
 };
-pub use custody::{Custody, set_up_signer};
+pub use custody::Custody;
 pub use date::Date;
 pub use files::FileError;
 pub(crate) use identity::{Identity, Seat};
 pub use keys::ValidatorKeys;
 pub use network::{Network, NetworkPlan, Site};
+pub use new_signer::set_up_signer;
 pub(crate) use opening::OpeningFile;
 pub(crate) use trust::store_trusted_handovers;

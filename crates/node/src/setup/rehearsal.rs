@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::{env, fs};
 
-use tidewater_protocol::{Genesis, LinkKey, Member};
+use tidewater_protocol::{Genesis, LinkKey};
 use tidewater_signer::{Keys, Marks};
 
 use super::NodeConfig;
@@ -18,8 +18,8 @@ pub(super) fn signer_folder(
     config: &NodeConfig,
     signer: LinkKey,
 ) -> Result<Option<PathBuf>, FileError> {
-    let founders = parse_file(&config.genesis, Genesis::from_json)?.validators;
-    let Some(home) = env::home_dir().filter(|_| founders.iter().all(is_on_loopback)) else {
+    let is_rehearsal = is_rehearsal(config)?;
+    let Some(home) = env::home_dir().filter(|_| is_rehearsal) else {
         return Ok(None);
     };
     let made = config.keys.with_file_name("signer");
@@ -39,7 +39,13 @@ pub(super) fn signer_folder(
     }))
 }
 
-fn is_on_loopback(Member { peer_address: address, .. }: &Member) -> bool {
+/// Whether all founders are on loopback.
+pub(super) fn is_rehearsal(config: &NodeConfig) -> Result<bool, FileError> {
+    let founders = parse_file(&config.genesis, Genesis::from_json)?.validators;
+    Ok(founders.iter().all(|it| is_on_loopback(&it.peer_address)))
+}
+
+pub(super) fn is_on_loopback(address: &str) -> bool {
     address.starts_with("localhost:")
         || address.parse().is_ok_and(|address: SocketAddr| address.ip().is_loopback())
 }

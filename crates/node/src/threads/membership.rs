@@ -54,7 +54,7 @@ fn declare(parts: &Parts, governance: &Governance) -> bool {
     }
     // A seat is of no use without its voting key.
     let voters = parts.signer.standing().voters;
-    due.retain(|(link_key, _)| !keyring[0].has_signer() || voters.contains(link_key));
+    due.retain(|(link_key, _)| voters.contains(link_key));
     let (was_any_due, seat, now) = (!due.is_empty(), parts.seat(), parts.clock.now().ledger);
     if let Some(pending) = governance.pending_amendment()
         && let Some(least_mib) = parts.memory.read().mib_lacking_for(

@@ -6,7 +6,7 @@ use std::path::Path;
 use tidewater_node::{Hooks, Node, NodeError, accept_loss};
 use tidewater_protocol::{Digest, Epoch};
 
-use crate::harness::{Testnet, wait_until};
+use crate::harness::Testnet;
 
 pub const BEHIND_MARK: &str = "forgot: its data folder is behind its mark, so it waits for peers";
 pub const WITHOUT_MARK: &str =
@@ -60,60 +60,6 @@ fn s8_a_validator_on_a_new_machine_waits_for_a_quorum_of_the_others_and_then_has
     testnet.wait_for_readiness(3, "ready");
 }
 
-/// Founders without signers need their operators' word that nothing has been signed yet.
-pub fn found_without_signers(testnet: &mut Testnet) {
-    for index in 0..testnet.configs.len() {
-        testnet.do_without_signer(index);
-        accept_loss(&testnet.configs[index], testnet.genesis.hash()).unwrap();
-    }
-}
-
-/// Each mark is written over the very file, so nothing about that file can give it away.
-#[test]
-fn s8_no_local_mark_hides_a_restore() {
-    let mut testnet = Testnet::write(1);
-    testnet.do_without_signer(0);
-    let (config, backup) = (testnet.configs[0].clone(), testnet.folder.path().join("backup"));
-    let read_mark = || fs::read(config.mark_path()).unwrap();
-    testnet.start(0, Hooks::default());
-    testnet.wait_for_readiness(0, WITHOUT_MARK);
-    let of_the_founding = read_mark();
-    testnet.stop(0);
-    accept_loss(&config, testnet.genesis.hash()).unwrap();
-    testnet.start_the_rest();
-    let before_a_crash = read_mark();
-    testnet.nodes[0] = None;
-    copy_folder(&config.data, &backup);
-    let of_the_backup = read_mark();
-    accept_loss(&config, testnet.genesis.hash()).unwrap();
-    testnet.start_the_rest();
-    testnet.stop(0);
-    let (after_a_stop, stopped) = (read_mark(), testnet.folder.path().join("stopped"));
-    copy_folder(&config.data, &stopped);
-    accept_loss(&config, testnet.genesis.hash()).unwrap();
-    testnet.start_the_rest();
-    testnet.pay(0, &testnet.transfer()).unwrap();
-
-    for (mark, folder) in [
-        (before_a_crash, Some(&backup)),
-        (of_the_backup, Some(&backup)),
-        (after_a_stop, Some(&stopped)),
-        (of_the_founding.clone(), Some(&stopped)),
-        (of_the_founding, None),
-    ] {
-        testnet.nodes[0] = None;
-        fs::remove_dir_all(&config.data).unwrap();
-        if let Some(folder) = folder {
-            copy_folder(folder, &config.data);
-        }
-        fs::write(config.mark_path(), mark).unwrap();
-        testnet.start(0, Hooks::default());
-        let readiness = || testnet.admin(0, "/ready").1;
-        wait_until("it has started", || readiness().trim() != "starting");
-        assert_eq!(readiness().trim(), WITHOUT_MARK, "it goes on without the payment");
-    }
-}
-
 /// The operators' guide says to stop the signer, move the mark, and start it.
 #[test]
 fn s8_founders_who_have_started_without_their_marks_can_still_bring_them() {
@@ -140,14 +86,10 @@ fn s7_a_loss_that_is_not_accepted_leaves_the_mark_of_the_ceremony_as_it_was() {
 }
 
 #[test]
-fn s7_a_mark_that_would_go_with_the_data_folder_or_cannot_be_written_stops_the_start() {
-    let mut testnet = Testnet::write(1);
-    testnet.do_without_signer(0);
-    let config = &mut testnet.configs[0];
-    let places = [config.data.join("mark"), config.keys.join("mark")];
-    for (place, expected) in places.into_iter().zip(["outside that folder", "can be written"]) {
-        config.mark = Some(place);
-        let error = Node::start(config, Hooks::default()).err().unwrap().to_string();
-        assert!(error.contains(expected), "{error}");
-    }
+fn s7_a_mark_that_cannot_be_written_stops_the_start() {
+    let testnet = Testnet::write(1);
+    fs::remove_file(testnet.mark_path(0)).unwrap();
+    fs::create_dir(testnet.mark_path(0)).unwrap();
+    let error = Node::start(&testnet.configs[0], Hooks::default()).err().unwrap().to_string();
+    assert!(error.contains("can be written"), "{error}");
 }

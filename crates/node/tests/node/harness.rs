@@ -2,7 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -15,6 +15,7 @@ use tidewater_protocol::{
     AddedParameter, Currency, CurrencyRules, Genesis, OpeningBalance, OpeningBalances, Parameters,
     Receipt, Reference, Signer, Timestamp, Transfer, TransferOrder, ValidatorIndex, WalletKey,
 };
+use tidewater_signer::{Keys, Marks};
 use tidewater_testkit::claim_ports;
 use tokio::runtime::Runtime;
 
@@ -111,22 +112,21 @@ impl Testnet {
         keys.voting_key().unwrap().into_signer(ValidatorIndex(index))
     }
 
-    pub fn mark_path(&self, index: usize) -> PathBuf {
+    fn signer_folder(&self, index: usize) -> &Path {
         match &self.configs[index].signer {
-            Some(SignerConfig::Folder(folder)) => folder.join(tidewater_signer::Marks::FILE),
-            _ => self.configs[index].mark_path(),
+            Some(SignerConfig::Folder(folder)) => folder,
+            _ => panic!("its signer runs elsewhere"),
         }
     }
 
-    /// Lets a founder that has not started yet keep its voting key and its mark itself.
-    pub fn do_without_signer(&mut self, index: usize) {
-        let config = &mut self.configs[index];
-        let Some(SignerConfig::Folder(folder)) = config.signer.take() else { return };
-        std::fs::remove_dir_all(folder).unwrap();
-        std::fs::remove_file(&config.keys).unwrap();
-        ValidatorKeys::derive(&self.seed, ValidatorIndex(index as u16))
-            .write(&config.keys)
-            .unwrap();
+    pub fn mark_path(&self, index: usize) -> PathBuf {
+        self.signer_folder(index).join(Marks::FILE)
+    }
+
+    /// What an operator does who has had to restore a signer.
+    pub fn give_up_mark(&self, index: usize) {
+        let folder = self.signer_folder(index);
+        Marks::open(folder, &Keys::read(folder).unwrap()).unwrap().give_up().unwrap();
     }
 
     pub fn stop(&mut self, index: usize) {

@@ -32,10 +32,6 @@ impl Folder {
         Marks::open(self.0.path(), &self.1).unwrap()
     }
 
-    fn open_local(&self) -> Marks {
-        Marks::open_local(&self.0.path().join(Marks::FILE), &self.1).unwrap()
-    }
-
     fn bytes(&self) -> Vec<u8> {
         fs::read(self.0.path().join(Marks::FILE)).unwrap()
     }
@@ -46,7 +42,7 @@ impl Folder {
 }
 
 fn raise(marks: &mut Marks, mark: Mark) {
-    marks.set(network(), mark);
+    marks.set(network(), mark).unwrap();
     marks.sync().unwrap();
 }
 
@@ -93,35 +89,22 @@ fn s8_an_empty_file_or_another_signers_is_a_new_loss_at_each_start() {
 }
 
 #[test]
-fn s8_a_local_mark_is_lost_whatever_its_age_even_in_the_very_same_file() {
-    let folder = Folder::new();
-    let (of_the_ceremony, mut marks) = (folder.bytes(), folder.open_local());
-    raise(&mut marks, at(1));
-    let before_a_crash = folder.bytes();
-    raise(&mut marks, at(2));
-    drop(marks);
-    for (bytes, least) in [(folder.bytes(), 2), (before_a_crash, 1), (of_the_ceremony, 0)] {
-        folder.put(&bytes);
-        let found = folder.open_local().get(network());
+fn s8_an_inherited_mark_is_lost_whatever_its_age_and_replaces_none() {
+    let former = Folder::new();
+    let of_the_ceremony = former.bytes();
+    raise(&mut former.open(), at(1));
+    for (bytes, least) in [(former.bytes(), 1), (of_the_ceremony, 0)] {
+        let heir = Folder(tempfile::tempdir().unwrap(), Keys::new([2; 32]));
+        let inherit =
+            || Marks::inherit(heir.0.path(), &heir.1, &bytes, former.1.link_seed).unwrap();
+        inherit();
+        let found = heir.open().get(network());
         assert!(found.loss.is_some(), "the old mark counts");
         assert_eq!(found.anchor, at(least).anchor);
+        raise(&mut heir.open(), at(2));
+        inherit();
+        assert_eq!(heir.open().get(network()), at(2));
     }
-}
-
-#[test]
-fn s8_an_accepted_loss_vouches_for_one_start_and_only_soon() {
-    let folder = Folder::new();
-    for (age, counts) in [(ACCEPTANCE_LIFETIME, false), (Duration::ZERO, true)] {
-        let mut marks = folder.open_local();
-        marks.accept_loss(network(), marks.loss, at(1).anchor);
-        marks.newest.accepted_at = marks.newest.accepted_at.map(|at| at - age);
-        marks.sync().unwrap();
-        drop(marks);
-        let mut started = folder.open_local();
-        assert_eq!(started.get(network()) == at(1), counts);
-        started.sync().unwrap();
-    }
-    assert!(folder.open_local().get(network()).loss.is_some());
 }
 
 #[test]
@@ -130,24 +113,25 @@ fn s7_no_loss_is_accepted_in_an_ended_epoch_or_on_another_chain() {
     let mut marks = folder.open();
     raise(&mut marks, at(2).lost(7));
     for anchor in [at(1).anchor, Anchor { hash: Digest([9; 32]), ..at(2).anchor }] {
-        marks.accept_loss(network(), 7, anchor);
+        marks.accept_loss(network(), 7, anchor).unwrap();
         assert_eq!(marks.get(network()), at(2).lost(7));
     }
 }
 
 #[test]
-fn s7_keys_have_a_mark_in_each_network_and_one_that_is_crowded_out_is_lost() {
-    let folder = Folder::new();
-    let networks =
-        Vec::from_iter((1..=MAX_NETWORKS + 1).map(|it| TestNetwork::new(it).committee.network()));
-    for &network in &networks {
-        let mut marks = folder.open();
-        assert_eq!(marks.get(network), Mark::default());
-        marks.set(network, at(1));
-        marks.sync().unwrap();
-    }
-    assert_eq!(folder.open().get(networks[1]), at(1));
-    assert!(folder.open().get(networks[0]).loss.is_some());
+fn s10_keys_have_a_mark_in_each_network_and_no_caller_crowds_one_out() {
+    let (folder, caller) = (Folder::new(), LinkKey([3; 32]));
+    raise(&mut folder.open(), at(1));
+    let mut keys = folder.1.clone();
+    keys.add(caller, Some([4; 32])).unwrap();
+    let desk = Desk::new(keys, folder.open());
+    let pledge = Some(Pledge::Timeout(Timeout { round: Round(1), highest: Rank::default() }));
+    let enter = [Request::Enter(Entry { pledge, ..Entry::default() }.into())];
+    let others = (2..=MAX_NETWORKS + 2).map(|it| TestNetwork::new(it).committee.network());
+    let replies = others.flat_map(|it| desk.answer(caller, it, &enter)).flatten();
+    let signed = replies.flat_map(crate::Reply::into_signatures).count();
+    drop(desk);
+    assert_eq!((folder.open().get(network()), signed), (at(1), MAX_NETWORKS - 1));
 }
 
 #[test]
@@ -204,7 +188,9 @@ fn a_slot_keeps_its_format() {
     let entry = Entry { epoch: Epoch(3), anchor: at(3).anchor, pledge, ..Entry::default() };
     let folder = Folder::new();
     let mut marks = folder.open();
-    marks.set(NetworkId::deserialize(&mut &[9; 32][..]).unwrap(), at(3).after(&entry).unwrap());
+    marks
+        .set(NetworkId::deserialize(&mut &[9; 32][..]).unwrap(), at(3).after(&entry).unwrap())
+        .unwrap();
     marks.sync().unwrap();
     assert_eq!(
         Digest::sha256(&folder.bytes()).to_string(),

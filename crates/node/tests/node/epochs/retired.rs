@@ -46,7 +46,7 @@ fn founders_secrets(operators: &Operators, known: &[[u8; 32]]) -> Vec<[u8; 32]> 
 /// A receipt takes two of these keys, and a handover three. Not even one is left.
 #[test]
 fn all_files_of_retired_machines_hold_no_key_to_forge_a_receipt_or_a_handover() {
-    let mut operators = Operators::found_with([1; 4], |testnet| testnet.do_without_signer(2));
+    let mut operators = Operators::found([1; 4]);
     let secrets = founders_secrets(&operators, &[]);
     assert_eq!(secrets.len(), 4, "the search must find keys that are in use");
     let payers = Payers::start(&operators, 0);

@@ -1,0 +1,107 @@
+//! No validator votes without a signer, and those that have run without one can be given one.
+
+use std::fs;
+use std::process::{Command, Stdio};
+
+use crate::harness::{ALICE, BOB, Folder, Process, eventually};
+use crate::upgrade::{
+    HALTED, assert_carries_on, config, files, forget_creation_of_mark, give_signer, home,
+    renew_receipts, start, take_turn, unpack, wait_for_at,
+};
+
+const WITHOUT_SIGNERS: &str = "b1e7e849-without-signers";
+
+fn assert_refuses_to_start(folder: &Folder, member: usize) {
+    let before = files(&home(folder, member, ""));
+    let mut command = folder.command(&format!("node {}", config(member)));
+    let mut node = Process(command.stderr(Stdio::piped()).spawn().unwrap());
+    eventually("it has refused to start", || node.0.try_wait().unwrap().is_some());
+    let errors = std::io::read_to_string(node.0.stderr.take().unwrap()).unwrap();
+    assert!(errors.contains("tidewater signer set-up"), "{errors}");
+    assert!(files(&home(folder, member, "")) == before, "its keys or its mark have changed");
+}
+
+fn wait_for_readiness(folder: &Folder, member: usize, readiness: &str) {
+    let settings = home(folder, member, "node.toml");
+    crate::signers::wait_for(folder, settings.to_str().unwrap(), readiness);
+}
+
+/// The images are written over the very files, so nothing about the old marks gives them away.
+#[test]
+fn s10_upgraded_members_restart_together_and_their_images_from_the_upgrade_never_vote() {
+    let (_turn, folder) = (take_turn(6800), unpack(HALTED));
+    let copy = |from: String, to: String| {
+        let paths = [format!("{from}/."), to].map(|it| folder.path(it));
+        assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
+    };
+    for member in 0..3 {
+        forget_creation_of_mark(&folder, member);
+        copy(format!("localnet/validator-{member}"), format!("image-{member}"));
+        assert_refuses_to_start(&folder, member);
+        give_signer(&folder, member);
+    }
+    for _ in 0..2 {
+        let _nodes = [0, 1, 2].map(|member| start(&folder, member));
+        (0..3).for_each(|member| wait_for_at(6800, "ready", member));
+        folder.run(&format!("--json send --from {ALICE} --to {BOB} --amount 1")).json(0);
+    }
+    for member in 0..2 {
+        for name in ["data", "archive"] {
+            fs::remove_dir_all(home(&folder, member, name)).unwrap();
+        }
+        copy(format!("image-{member}"), format!("localnet/validator-{member}"));
+        assert_refuses_to_start(&folder, member);
+        give_signer(&folder, member);
+        let _node = start(&folder, member);
+        wait_for_readiness(&folder, member, "forgot: its data folder is behind its mark");
+    }
+}
+
+#[test]
+fn a_program_that_is_started_before_the_handover_runs_without_a_signer_and_spares_the_old_mark() {
+    let (_turn, folder) = (take_turn(6800), unpack(HALTED));
+    let before = files(&home(&folder, 3, ""));
+    let _node = start(&folder, 3);
+    wait_for_readiness(&folder, 3, "too old");
+    assert!(files(&home(&folder, 3, "")) == before);
+}
+
+/// All are stopped, so none can vouch for another's new mark. Member 0 has just accepted a loss, and
+/// member 1 has a key file whose voting key is erased.
+#[test]
+fn a_network_that_has_run_without_signers_carries_on_with_them() {
+    let (_turn, folder) = (take_turn(6980), unpack(WITHOUT_SIGNERS));
+    for member in 0..4 {
+        assert_refuses_to_start(&folder, member);
+        give_signer(&folder, member);
+    }
+    let image = start(&folder, 0);
+    wait_for_readiness(&folder, 0, "forgot: its mark is lost");
+    drop(image);
+
+    let accept = |member, hash: String| {
+        folder.run(&format!("--json accept-loss {} --newest-handover {hash}", config(member)))
+    };
+    for name in ["data", "archive"] {
+        fs::remove_dir_all(home(&folder, 3, name)).unwrap();
+    }
+    accept(3, folder.genesis().hash().to_string()).assert_fails_with("has signed in a later one");
+    (0..3).for_each(|member| _ = accept(member, folder.read("handover")).json(0));
+    let _nodes = [0, 1, 2, 3].map(|member| start(&folder, member));
+    for page in ["ready", "whole"] {
+        (0..4).for_each(|member| wait_for_at(6980, page, member));
+    }
+    renew_receipts(&folder);
+    assert_carries_on(&folder);
+}
+
+#[test]
+fn a_real_networks_signer_is_not_set_up_on_its_validators_machine() {
+    let folder = unpack(WITHOUT_SIGNERS);
+    fs::remove_dir_all(home(&folder, 0, "data")).unwrap();
+    let genesis = "localnet/genesis.json";
+    folder.write(genesis, folder.read(genesis).replace("127.0.0.1", "bank.invalid"));
+    let set_up = format!("signer set-up {} --address localhost:7403", config(0));
+    folder.run(&set_up).assert_fails_with("another machine");
+    assert!(!folder.path("signer").exists());
+}
