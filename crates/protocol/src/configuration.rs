@@ -12,7 +12,7 @@ pub const FIRST_VERSION: u32 = 1;
 /// The oldest protocol version in which this build votes.
 pub const FIRST_LIVE_VERSION: u32 = 3;
 /// The newest protocol version in which this build votes, and with which it founds networks.
-pub const NEWEST_VERSION: u32 = 5;
+pub const NEWEST_VERSION: u32 = 6;
 
 /// The most new accounts in all currencies together. The ledger numbers its accounts in 32 bits.
 const MAX_NEW_ACCOUNTS: u64 = 2_000_000_000;

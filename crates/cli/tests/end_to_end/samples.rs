@@ -72,7 +72,8 @@ fn a_validator_carries_on_from_the_data_folder_of_every_release() {
         let config = NodeConfig::read(&folder.path(CONFIG)).unwrap();
         let governance_key = folder.wallet("localnet/validator-0/governance.key");
         end_old_protocol(std::slice::from_ref(&config), &[governance_key], &mut drop).unwrap();
-        prepare_first_start(&config, &mut drop).unwrap();
+        tidewater_node::set_up_signer(&folder.path(CONFIG), &folder.path("signer"), None).unwrap();
+        prepare_first_start(&NodeConfig::read(&folder.path(CONFIG)).unwrap(), &mut drop).unwrap();
         let (_node, url) = start(&folder, 200);
         let ask = |command: &str| {
             folder.run(&format!("--json {command} --validator 0 --url {url}")).json(0)

@@ -26,7 +26,7 @@ pub const LAST: Height = Height(45);
 
 /// The usual history, but that block 45 ends the epoch, and two more are ordered beyond it.
 fn history() -> History {
-    history_with(Change::RaiseVersion(6), Duration::from_millis(1))
+    history_with(Change::RaiseVersion(7), Duration::from_millis(1))
 }
 
 /// The last three blocks are `gap` apart.

@@ -118,7 +118,7 @@ fn a_key_change_voids_no_amendment_no_signature_and_no_declaration() {
     it.wait(KEY_CHANGE_INTERVAL_MS);
     assert_eq!((it.epoch(), it.state().awaited()), (2, vec![it.member(0, 1)]));
     it.ready_with_new_keys(0, 1);
-    assert_eq!((it.epoch(), it.state().configuration().version), (3, 6));
+    assert_eq!((it.epoch(), it.state().configuration().version), (3, 7));
     assert_eq!(
         it.state().configuration().validators[1],
         it.member(1, 1),
