@@ -98,6 +98,11 @@ pub enum ReadError {
     /// retired keys again. Each call tries anew.
     #[error("cannot save the handovers in {}: {}; mend that, or name another file", .0.display(), .1)]
     HandoversNotSaved(PathBuf, String),
+    /// The log does not lead to a follower's place. Waiting does not help.
+    #[error(
+        "the log does not lead to where this follower stands: the members have accepted a loss that undid what it has seen, or its checkpoint is another account's. Reconcile with a statement, and follow anew"
+    )]
+    Undone,
     /// Fewer than f+1 validators would sign the same answer.
     #[error("too few validators could confirm the answer; try again shortly")]
     Unconfirmed,

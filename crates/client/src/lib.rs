@@ -71,7 +71,7 @@ pub use outbox::{Outbox, OutboxError, Stored};
 pub use outbox_storage::{Cursors, OutboxStorage, Stretch};
 pub use pipeline::{Completion, Completions, Counters, Route, Submission, Submitter};
 pub use proof::{Proof, ProofError, Proven};
-pub use reads::{Checkpoint, Follower, Resolution, StatementEvidence, WalletFollower};
+pub use reads::{Bookmark, Checkpoint, Follower, Resolution, StatementEvidence, WalletFollower};
 pub use saved_handovers::{Forgery, SavedHandovers};
 pub use signer::{SignError, Signer};
 pub use statement::{AccountStatement, StatementLine};

@@ -210,6 +210,11 @@ impl Network {
         self.forgery.get()
     }
 
+    /// Where the handovers are kept.
+    pub fn handovers_file(&self) -> Option<&Path> {
+        self.trust.file.as_deref()
+    }
+
     /// Fails while nothing may be believed.
     pub(crate) fn check_sound(&self) -> Result<(), ReadError> {
         self.forgery().map_or(Ok(()), |forgery| Err(ReadError::Forgery(forgery.epoch)))?;

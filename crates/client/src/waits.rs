@@ -16,3 +16,5 @@ pub(crate) const LEAST_GAP: Duration = Duration::from_secs(2);
 pub(crate) const REFRESH_INTERVAL: Duration = Duration::from_secs(30);
 /// An honest validator has answered by then. A liar could go on without end.
 pub(crate) const LATEST_ANSWER: Duration = Duration::from_secs(60);
+/// A follower that has learned nothing for so long says why.
+pub(crate) const LONG_SILENCE: Duration = Duration::from_secs(15);

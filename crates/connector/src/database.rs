@@ -9,16 +9,18 @@ use sqlx::any::{AnyArguments, AnyPoolOptions, AnyRow};
 use sqlx::query::Query;
 use sqlx::{
     Any, AnyConnection, AnyPool, AssertSqlSafe, Connection, Executor, Row, Transaction, query,
-    query_scalar, raw_sql,
+    raw_sql,
 };
 use tidewater_protocol::{NetworkId, Position};
 
-use crate::RETRY_DELAY;
+use crate::{RETRY_DELAY, database_url};
 
 /// The rows of one statement. Both databases limit its parameters.
 const ROWS_AT_ONCE: usize = 512;
 /// How long a statement may take. A host that has lost power closes no connection.
 const TIMEOUT: Duration = Duration::from_secs(15);
+/// PostgreSQL's codes for a lock that is taken, and for a table that has not got its key yet.
+const IN_USE: [&str; 2] = ["55P03", "42803"];
 
 /// A question to the database.
 pub(crate) trait InTime<'a, T>:
@@ -46,6 +48,15 @@ pub enum StoreError {
     /// Its positions mean nothing here.
     #[error("the database holds the feed of another network, {0}; check the genesis file")]
     OtherNetwork(String),
+    /// Its tables are not known here.
+    #[error("a newer release has written the database")]
+    Newer,
+    /// It is new, and was given no position to begin at.
+    #[error("a new database needs a position in the log")]
+    NoBeginning,
+    /// Its URL, or a variable, asks for something that would not be done.
+    #[error("cannot use the database's URL: {0}")]
+    Url(String),
 }
 
 /// A connector's database. Clones share its connections.
@@ -54,14 +65,23 @@ pub struct Store {
     pub(crate) readers: AnyPool,
     /// SQLite gets only one, since a second would poll for its lock.
     pub(crate) writers: AnyPool,
-    is_sqlite: bool,
+    pub(crate) is_sqlite: bool,
 }
 
 impl Store {
     /// Opens the database at a `sqlite:` or `postgres:` URL. The feed of a new one begins at `first`.
-    pub async fn open(url: &str, network: NetworkId, first: Position) -> Result<Self, StoreError> {
+    pub async fn open(
+        url: &str,
+        network: NetworkId,
+        first: impl Into<Option<Position>>,
+    ) -> Result<Self, StoreError> {
         sqlx::any::install_default_drivers();
         let is_sqlite = url.starts_with("sqlite:");
+        let name = if is_sqlite {
+            database_url::name_sqlite(url)
+        } else {
+            database_url::check_postgres(url)
+        }?;
         let mut options = AnyPoolOptions::new().acquire_timeout(TIMEOUT).test_before_acquire(false);
         if !is_sqlite {
             options = options
@@ -87,27 +107,17 @@ impl Store {
                 .await?;
             raw_sql(include_str!("sqlite.sql")).execute(&writers).await?;
         }
-        let mut change =
-            writers.begin_with(if is_sqlite { "BEGIN IMMEDIATE" } else { "BEGIN" }).await?;
-        if !is_sqlite {
-            raw_sql("SET LOCAL statement_timeout = 0").execute(&mut *change).await?;
-            // Two copies may start at once, and `IF NOT EXISTS` does not wait for the other.
-            raw_sql("DO 'BEGIN PERFORM pg_advisory_xact_lock(7500); END'")
-                .execute(&mut *change)
-                .await?;
-        }
-        raw_sql(include_str!("schema.sql")).execute(&mut *change).await?;
-        change.commit().await?;
-        query("INSERT INTO feed (only_row, network, next_position) VALUES (1, $1, $2) ON CONFLICT DO NOTHING")
-            .bind(network.to_string())
-            .bind(first.0.cast_signed())
-            .execute(&writers)
-            .await?;
-        let found: String = query_scalar("SELECT network FROM feed").fetch_one(&readers).await?;
-        if found == network.to_string() {
-            Ok(Self { readers, writers, is_sqlite })
-        } else {
-            Err(StoreError::OtherNetwork(found))
+        let (store, first) = (Self { readers, writers, is_sqlite }, first.into());
+        loop {
+            match store.migrate(name, network, first).await {
+                Err(StoreError::Database(sqlx::Error::Database(error)))
+                    if error.code().is_some_and(|it| IN_USE.contains(&&*it)) =>
+                {
+                    tracing::warn!(%error, "waiting for a database that is locked, or being restored");
+                }
+                ending => return ending.map(|()| store),
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
         }
     }
 

@@ -1,84 +1,125 @@
 //! Follows the log into the database.
 
-use std::collections::HashSet;
+use std::convert::Infallible;
+use std::time::Duration;
 
-use tidewater_client::{LogRecord, ReadError};
-use tidewater_protocol::{Position, WalletId};
+use tidewater_client::{Bookmark, LogRecord, ReadError};
+use tidewater_protocol::Position;
 use tokio::sync::{Notify, mpsc};
 
+use crate::condition::Condition;
 use crate::movement::Entry;
-use crate::store::Cursor;
-use crate::{Payer, RETRY_DELAY, Store};
+use crate::{FeedError, Payer, RETRY_DELAY, Store, Watchlist};
 
 /// The most pages that are verified ahead. Those that wait are filed in one transaction.
 const PAGES_AHEAD: usize = 32;
+/// After so long without a record, it looks whether the database or the log has gone back.
+const QUIET: Duration = Duration::from_secs(2);
 
 type Pages = mpsc::Receiver<Result<Vec<LogRecord>, ReadError>>;
 
-/// Goes on for as long as the validators allow it. It tells `filed` of each new movement.
-pub(crate) async fn follow(payer: &Payer, store: &Store, filed: &Notify) -> ReadError {
-    let mut feed =
-        Feed { payer, store, filed, watched: HashSet::new(), last_watched: 0, newest: None };
-    loop {
-        match feed.follow_from_the_cursor().await {
-            Ok(forbidden) => return forbidden,
-            Err(error) => tracing::warn!(%error, "cannot file movements just now"),
-        }
-        tokio::time::sleep(RETRY_DELAY).await;
-    }
-}
-
-struct Feed<'a> {
-    payer: &'a Payer,
-    store: &'a Store,
-    filed: &'a Notify,
-    /// The database's watched wallets, up to the number `last_watched`.
-    watched: HashSet<WalletId>,
-    last_watched: i64,
-    /// The one with the greatest number. A database that has lost it was restored.
-    newest: Option<(i64, WalletId)>,
+pub(crate) struct Feed<'a> {
+    pub payer: &'a Payer,
+    pub store: &'a Store,
+    pub watchlist: &'a Watchlist,
+    pub condition: &'a Condition,
+    /// It is told of each new movement.
+    pub filed: &'a Notify,
 }
 
 impl Feed<'_> {
-    async fn follow_from_the_cursor(&mut self) -> sqlx::Result<ReadError> {
-        let mut start = self.cursor().await?.next_position;
-        let mut pages = self.pages_from(start);
+    /// Goes on for as long as the validators allow it.
+    pub async fn follow(&self) -> ReadError {
         loop {
-            let mut ready = Vec::new();
-            pages.recv_many(&mut ready, PAGES_AHEAD).await;
-            let ready: Vec<_> = match ready.into_iter().collect() {
-                Ok(ready) => ready,
-                Err(forbidden) => return Ok(forbidden),
-            };
-            let end = start + ready.iter().map(Vec::len).sum::<usize>() as u64;
-            let committee = self.payer.client.network().committee();
-            // Another copy may have filed some of them, and new wallets may be watched by now.
-            let mut cursor = self.cursor().await?;
-            while (start..end).contains(&cursor.next_position) {
-                let unfiled =
-                    ready.iter().flatten().filter(|it| it.position >= cursor.next_position);
-                let is_watched = |wallet: &WalletId| self.watched.contains(wallet);
-                let movements: Vec<_> =
-                    unfiled.flat_map(|it| Entry::all_in(it, &committee, is_watched)).collect();
-                cursor = match self.store.file(cursor, end, &movements).await? {
-                    true => Cursor { next_position: end, ..cursor },
-                    false => self.cursor().await?,
-                };
-                if !movements.is_empty() {
-                    self.filed.notify_one();
-                }
+            match self.follow_from_the_cursor().await {
+                Err(FeedError::Log(forbidden @ ReadError::Forbidden(_))) => return forbidden,
+                Err(error) => self.condition.note_failure(&error),
             }
-            if cursor.next_position != end {
-                pages = self.pages_from(cursor.next_position);
-            }
-            start = cursor.next_position;
+            tokio::time::sleep(RETRY_DELAY).await;
         }
     }
 
-    /// Follows the log on a task of its own, for as long as the pages are wanted.
+    async fn follow_from_the_cursor(&self) -> Result<Infallible, FeedError> {
+        self.compare_with_the_log().await?;
+        let mut end = self.watchlist.cursor().await?.0.next_position;
+        let mut pages = self.pages_from(end);
+        loop {
+            let mut ready = Vec::new();
+            _ = tokio::time::timeout(QUIET, pages.recv_many(&mut ready, PAGES_AHEAD)).await;
+            let ready: Vec<_> = ready.into_iter().collect::<Result<_, _>>()?;
+            let records: Vec<_> = ready.into_iter().flatten().collect();
+            end = records.last().map_or(end, |it| it.position + 1);
+            let is_heard = !records.is_empty() || self.compare_with_the_log().await?;
+            let next = self.file(&records).await?;
+            if is_heard {
+                self.condition.note_progress();
+            }
+            if next != end {
+                (end, pages) = (next, self.pages_from(next));
+            }
+        }
+    }
+
+    /// Says whether the validators have answered. Only the follower judges that they forbid it.
+    async fn compare_with_the_log(&self) -> Result<bool, FeedError> {
+        match self.store.undone_from(&self.payer.client).await {
+            Ok(None) => self.condition.note_agreement(),
+            Ok(Some(position)) => return Err(FeedError::Undone(position)),
+            Err(error @ FeedError::Log(_)) => {
+                self.condition.note_failure(&error);
+                return self
+                    .condition
+                    .check_movements()
+                    .await
+                    .map(|()| false)
+                    .or(Err(ReadError::Unconfirmed.into()));
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(true)
+    }
+
+    /// Gives the database's next position. Another copy may have filed some of the records.
+    async fn file(&self, records: &[LogRecord]) -> Result<Position, FeedError> {
+        let committee = self.payer.client.network().committee();
+        loop {
+            let (cursor, watched) = self.watchlist.cursor().await?;
+            let (Some(first), Some(last)) = (records.first(), records.last()) else {
+                return Ok(cursor.next_position);
+            };
+            let end = Bookmark::after(last);
+            let contradicts = |it: Bookmark| {
+                cursor.bookmark.is_some_and(|ours| it.position == ours.position && it != ours)
+            };
+            if records.iter().map(Bookmark::after).any(contradicts) {
+                return Err(ReadError::Undone.into());
+            }
+            let has_news = cursor.next_position < end.position || cursor.bookmark.is_none();
+            if !has_news || !(first.position..=end.position).contains(&cursor.next_position) {
+                return Ok(cursor.next_position);
+            }
+            let unfiled = records.iter().filter(|it| it.position >= cursor.next_position);
+            let entries: Vec<_> = unfiled
+                .flat_map(|it| {
+                    Entry::all_in(it, &committee, |wallet| watched.includes(wallet, it.position))
+                })
+                .collect();
+            drop(watched);
+            if self.store.file(cursor, end, &entries).await? {
+                if !entries.is_empty() {
+                    self.filed.notify_one();
+                }
+                return Ok(end.position);
+            }
+        }
+    }
+
+    /// Follows the log on a task of its own, for as long as the pages are wanted. They begin with the
+    /// record before `start`, which shows whether this is the log that was filed.
     fn pages_from(&self, start: Position) -> Pages {
         let (sender, pages) = mpsc::channel(PAGES_AHEAD);
-        let (mut follower, outbox) = (self.payer.client.follow(start), self.payer.outbox.clone());
+        let mut follower = self.payer.client.follow(Position(start.0.saturating_sub(1)));
+        let outbox = self.payer.outbox.clone();
         tokio::spawn(async move {
             loop {
                 let page = tokio::select! {
@@ -90,21 +131,5 @@ impl Feed<'_> {
             }
         });
         pages
-    }
-
-    /// The database's cursor, once `watched` agrees with it.
-    async fn cursor(&mut self) -> sqlx::Result<Cursor> {
-        let cursor = self.store.cursor().await?;
-        if cursor.last_watched != self.last_watched {
-            let (first, last) = (self.newest.map_or(0, |it| it.0), cursor.last_watched);
-            let mut rows = self.store.watched(first, last).await?;
-            if self.newest.is_some_and(|it| !rows.contains(&it)) {
-                rows = self.store.watched(0, last).await?;
-                self.watched.clear();
-            }
-            self.watched.extend(rows.iter().map(|it| it.1));
-            (self.last_watched, self.newest) = (last, rows.into_iter().max());
-        }
-        Ok(cursor)
     }
 }

@@ -1,12 +1,16 @@
 //! The service that a bank runs beside its own systems, so that those need no SDK.
 //!
 //! It pays each reference at most once. It follows the log, verifies every record, and files each
-//! movement of a watched wallet exactly once. All of its state is in one database, so it may be killed
+//! movement of a watched wallet exactly once. Its state is in one database, so it may be killed
 //! at any moment, and several copies may share a PostgreSQL database.
 
 mod api;
+mod bookmarks;
+mod condition;
 mod database;
+mod database_url;
 mod debits;
+mod deliveries;
 mod feed;
 mod grouped;
 mod movement;
@@ -14,9 +18,12 @@ mod orders;
 mod payee;
 mod payer;
 mod payment;
+mod schema;
 mod spellings;
 mod store;
 mod survey;
+mod watched;
+mod watchlist;
 mod webhook;
 
 use std::sync::Arc;
@@ -27,11 +34,13 @@ use tidewater_client::ReadError;
 use tokio::net::TcpListener;
 use tokio::sync::Notify;
 
+pub use bookmarks::FeedError;
 pub use database::{Store, StoreError};
 pub use payee::Payee;
 pub use payer::{Instruction, Payer};
 pub use payment::{Payment, Status};
 pub use spellings::{Spellings, Unspelled};
+pub use watchlist::Watchlist;
 pub use webhook::{Webhook, WebhookError};
 
 /// The pause before the database or a webhook is tried again.
@@ -54,6 +63,8 @@ pub struct Connector {
     pub payer: Arc<Payer>,
     /// Its database.
     pub store: Store,
+    /// The wallets whose movements it files.
+    pub watchlist: Arc<Watchlist>,
     /// The bearer token that its own callers must show.
     pub token: String,
     /// Where it sends the movements.
@@ -64,16 +75,25 @@ impl Connector {
     /// Serves until it cannot go on. It outlasts failures of the database and of the webhook.
     pub async fn run(self, port: TcpListener) -> Stopped {
         let (store, filed) = (&self.store, &Notify::new());
-        let routes = api::routes(store.clone(), self.payer.clone(), &self.token);
+        let condition = &Arc::new(condition::Condition::default());
+        let state = api::FeedState {
+            store: store.clone(),
+            watchlist: self.watchlist.clone(),
+            condition: condition.clone(),
+            webhook: self.webhook.as_ref().map(Webhook::name),
+        };
+        let feed =
+            feed::Feed { payer: &self.payer, store, watchlist: &self.watchlist, condition, filed };
+        let routes = api::routes(state, self.payer.clone(), &self.token);
         let port = port.tap_io(|stream| _ = stream.set_nodelay(true));
         let delivering = async {
             match &self.webhook {
-                Some(webhook) => webhook.deliver(store, filed).await,
+                Some(webhook) => webhook.deliver(store, condition, filed).await,
                 None => std::future::pending().await,
             }
         };
         tokio::select! {
-            error = feed::follow(&self.payer, store, filed) => Stopped::Forbidden(error),
+            error = feed.follow() => Stopped::Forbidden(error),
             Err(error) = axum::serve(port, routes) => Stopped::Port(error),
             never = delivering => match never {},
         }

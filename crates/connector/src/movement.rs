@@ -3,12 +3,15 @@
 use serde::{Deserialize, Serialize};
 use tidewater_client::LogRecord;
 use tidewater_protocol::{
-    Action, Committee, Currency, Leg, Outcome, Reference, TransferId, WalletId,
+    Action, Committee, Currency, Leg, Outcome, Reference, Transfer, TransferId, WalletId,
 };
 use utoipa::ToSchema;
 
 use crate::payee::customer_in;
 use crate::payment::rfc_3339;
+
+/// One for each side of each leg.
+pub(crate) const NUMBERS_PER_POSITION: i64 = 16;
 
 /// One side of one leg of an applied payment, or of a step of a hold. `position`, `leg` and `side` name it.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -98,7 +101,7 @@ impl Entry {
             [(from, to, Side::Debit, index, leg), (to, from, Side::Credit, index, leg)]
         });
         let watched = sides.filter(|it| is_watched(&it.0) && it.0 != WalletId::HELD);
-        for (wallet, counterparty, side, leg, Leg { from, currency, amount, .. }) in watched {
+        for (wallet, counterparty, side, leg, Leg { from, to, currency, amount }) in watched {
             let rules = committee.currency(currency).expect("the receipt's epoch is known");
             let (id, reference, memo) = (transfer.id(), transfer.reference(), transfer.memo_text());
             let action = transfer.action().ok();
@@ -111,7 +114,7 @@ impl Entry {
             let held = action.iter().flat_map(Action::terms).flat_map(|terms| &terms.legs);
             let party = held.flat_map(|it| [it.from, it.to]).position(|it| it == wallet);
             let place = party.unwrap_or(2 * usize::from(leg) + side as usize);
-            let number = record.position.0.cast_signed() * 16 + place as i64 + 1;
+            let number = record.position.0.cast_signed() * NUMBERS_PER_POSITION + place as i64 + 1;
             let movement = Movement {
                 position: record.position.0,
                 leg,
@@ -122,7 +125,8 @@ impl Entry {
                 currency,
                 reference: reference.to_text(),
                 // What comes back to the payer is for none of its own customers.
-                customer: customer_in(&memo).filter(|_| from != WalletId::HELD),
+                customer: customer_in(&memo)
+                    .filter(|_| from != WalletId::HELD && payee_of(transfer) == Some(to)),
                 memo,
                 id,
                 time: rfc_3339(record.date()),
@@ -136,4 +140,13 @@ impl Entry {
         }
         entries
     }
+}
+
+/// The one wallet that is paid and passes nothing on, as a provider does. Among several, nobody can
+/// tell whose customer the memo names.
+fn payee_of(transfer: &Transfer) -> Option<WalletId> {
+    let legs = || transfer.legs().filter(|it| it.from != WalletId::HELD);
+    let passes_on = |wallet| legs().any(|it| it.from == wallet && it.to != wallet);
+    let mut payees = legs().map(|it| it.to).filter(|&it| !passes_on(it));
+    payees.next().filter(|&first| payees.all(|it| it == first))
 }

@@ -7,17 +7,22 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hmac::{Hmac, KeyInit, Mac};
-use reqwest::Url;
 use reqwest::redirect::Policy;
+use reqwest::{StatusCode, Url};
 use sha2::Sha256;
 use tidewater_protocol::Digest;
 use tokio::sync::Notify;
 
+use crate::condition::Condition;
+use crate::deliveries::Delivered;
+use crate::movement::{Movement, Page};
 use crate::store::Filter;
 use crate::{RETRY_DELAY, Store};
 
 /// The most movements in one call.
-const MOVEMENTS_AT_ONCE: u16 = 1000;
+const MOVEMENTS_AT_ONCE: usize = 1000;
+/// The most bytes that they take. Many servers take no body of over 1 MiB.
+const BYTES_AT_ONCE: usize = 1_000_000;
 /// How long the receiver may take, which is also the longest pause after a failure.
 const PATIENCE: Duration = Duration::from_secs(30);
 /// The shortest secret that the specification allows.
@@ -58,47 +63,135 @@ impl Webhook {
         })
     }
 
-    pub(crate) async fn deliver(&self, store: &Store, filed: &Notify) -> Infallible {
+    /// What the database calls it. A URL may hold secrets, and a new password is no new receiver.
+    pub(crate) fn name(&self) -> Digest {
+        let mut url = self.url.clone();
+        _ = url.set_password(None);
+        Digest::sha256(url.as_str().as_bytes())
+    }
+
+    pub(crate) async fn deliver(
+        &self,
+        store: &Store,
+        condition: &Condition,
+        filed: &Notify,
+    ) -> Infallible {
+        let mut delivery =
+            Delivery { webhook: self, store, condition, limit: MOVEMENTS_AT_ONCE, begun: None };
         let mut backoff = RETRY_DELAY;
         loop {
-            match self.deliver_all(store).await {
-                // Another copy may file movements, and then die.
-                Ok(()) => {
+            let outcome = delivery.post_next().await;
+            condition.note_webhook(outcome.as_ref().err().map(ToString::to_string));
+            match outcome {
+                Ok(has_posted) => {
                     backoff = RETRY_DELAY;
-                    _ = tokio::time::timeout(RETRY_DELAY, filed.notified()).await;
+                    if !has_posted {
+                        // Another copy may file movements, and then die.
+                        _ = tokio::time::timeout(RETRY_DELAY, filed.notified()).await;
+                    }
                 }
                 Err(error) => {
                     tracing::warn!(error, "cannot deliver movements just now");
-                    tokio::time::sleep(backoff).await;
-                    backoff = PATIENCE.min(2 * backoff);
+                    let refused = error.downcast_ref::<NotTaken>().filter(|it| it.movements > 1);
+                    // Any failure that comes again may be the page's size.
+                    if let Some(it) = refused.filter(|it| it.is_too_much || backoff > RETRY_DELAY) {
+                        delivery.limit = it.movements / 2;
+                    }
+                    if !refused.is_some_and(|it| it.is_too_much) {
+                        tokio::time::sleep(backoff).await;
+                        backoff = PATIENCE.min(2 * backoff);
+                    }
                 }
             }
         }
     }
 
-    async fn deliver_all(&self, store: &Store) -> Result<(), Box<dyn Error + Send + Sync>> {
-        loop {
-            let filter = Filter { after: store.last_delivered().await?, ..Filter::default() };
-            let page = store.page(filter, MOVEMENTS_AT_ONCE).await?;
-            if page.movements.is_empty() {
-                return Ok(());
+    async fn post(&self, page: &Page) -> Result<(), Failure> {
+        let body = serde_json::to_string(page)?;
+        let (id, time) = (Digest::sha256(body.as_bytes()), UNIX_EPOCH.elapsed()?.as_secs());
+        let code = self.key.clone().chain_update(format!("{id}.{time}.{body}")).finalize();
+        let request = (self.http.post(self.url.clone()))
+            .header("content-type", "application/json")
+            .header("webhook-id", id.to_string())
+            .header("webhook-timestamp", time)
+            .header(
+                "webhook-signature",
+                format!("v1,{}", BASE64_STANDARD.encode(code.into_bytes())),
+            );
+        let (why, is_too_much) = match request.body(body).send().await.map(|it| it.status()) {
+            Ok(status) if status.is_success() => return Ok(()),
+            Ok(status) => {
+                (format!("the webhook answered {status}"), status == StatusCode::PAYLOAD_TOO_LARGE)
             }
-            let body = serde_json::to_string(&page)?;
-            let (id, time) = (Digest::sha256(body.as_bytes()), UNIX_EPOCH.elapsed()?.as_secs());
-            let code = self.key.clone().chain_update(format!("{id}.{time}.{body}")).finalize();
-            let request = (self.http.post(self.url.clone()))
-                .header("content-type", "application/json")
-                .header("webhook-id", id.to_string())
-                .header("webhook-timestamp", time)
-                .header(
-                    "webhook-signature",
-                    format!("v1,{}", BASE64_STANDARD.encode(code.into_bytes())),
-                );
-            let status = request.body(body).send().await.map_err(|it| it.without_url())?.status();
-            if !status.is_success() {
-                return Err(format!("the webhook answered {status}").into());
+            Err(error) if error.is_timeout() => ("the webhook did not answer in time".into(), true),
+            Err(error) => {
+                let error = error.without_url();
+                let causes = std::iter::successors(Some(&error as &dyn Error), |&it| it.source());
+                (Vec::from_iter(causes.map(ToString::to_string)).join(": "), false)
             }
-            store.note_delivered(page.next).await?;
-        }
+        };
+        Err(NotTaken { why, is_too_much, movements: page.movements.len() }.into())
     }
+}
+
+type Failure = Box<dyn Error + Send + Sync>;
+
+#[derive(Debug, thiserror::Error)]
+#[error("{why}")]
+struct NotTaken {
+    why: String,
+    is_too_much: bool,
+    movements: usize,
+}
+
+struct Delivery<'a> {
+    webhook: &'a Webhook,
+    store: &'a Store,
+    condition: &'a Condition,
+    /// The most movements in the next page.
+    limit: usize,
+    /// How many movements of the entry after that one the receiver has, if it could not take them all.
+    begun: Option<(Delivered, usize)>,
+}
+
+impl Delivery<'_> {
+    /// Says whether there was a page.
+    async fn post_next(&mut self) -> Result<bool, Failure> {
+        self.condition.check_movements().await?;
+        let delivered = self.store.delivered(self.webhook.name()).await?;
+        let filter = Filter { after: delivered.last, ..Filter::default() };
+        let entries = self.store.entries(filter, self.limit).await?;
+        let taken = self.begun.filter(|it| it.0 == delivered).map_or(0, |it| it.1);
+        let (page, taken) = cut_page(entries, delivered.last, taken, self.limit);
+        if page.movements.is_empty() {
+            return Ok(false);
+        }
+        self.webhook.post(&page).await?;
+        self.limit = MOVEMENTS_AT_ONCE.min(self.limit + self.limit.div_ceil(4));
+        self.store.note_delivered(self.webhook.name(), delivered, page.next).await?;
+        self.begun = Some((Delivered { last: page.next, ..delivered }, taken));
+        Ok(true)
+    }
+}
+
+/// The page that follows the first `taken` movements, and how many of the entry after its `next` it completes.
+fn cut_page(
+    entries: Vec<(i64, Vec<Movement>)>,
+    after: i64,
+    mut taken: usize,
+    limit: usize,
+) -> (Page, usize) {
+    let (mut page, mut bytes) = (Page { movements: Vec::new(), next: after }, 0);
+    for (number, movements) in entries {
+        for movement in movements.into_iter().skip(taken) {
+            bytes += serde_json::to_vec(&movement).expect("it is plain data").len() + 1;
+            if page.movements.len() == limit || bytes > BYTES_AT_ONCE {
+                return (page, taken);
+            }
+            page.movements.push(movement);
+            taken += 1;
+        }
+        (page.next, taken) = (number, 0);
+    }
+    (page, taken)
 }

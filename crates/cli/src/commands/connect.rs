@@ -3,10 +3,11 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use clap::Args;
 use serde_json::json;
-use tidewater_connector::{Connector, Payer, Store, Webhook};
+use tidewater_client::Client;
+use tidewater_connector::{Connector, Payer, Store, StoreError, Watchlist, Webhook};
 use tidewater_protocol::Position;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -39,6 +40,10 @@ pub struct Connect {
     /// The position in the log at which a new database's feed begins.
     #[arg(long, value_name = "POSITION", default_value_t = 0)]
     from: u64,
+    /// After the members have accepted a loss: drop the movements from this position on, and exit.
+    /// /v1/status names the position.
+    #[arg(long, value_name = "POSITION")]
+    rewind_to: Option<u64>,
     /// A URL to which the movements are posted.
     #[arg(long, value_name = "URL", requires = "webhook_secret")]
     webhook: Option<String>,
@@ -69,12 +74,25 @@ impl Connect {
         rustix::process::umask(0o077.into());
 
         let (genesis, client) = self.connection.open().await?;
-        // The credits up to there would never be filed.
-        if let Some(last) = self.from.checked_sub(1) {
-            let is_beyond = client.log(Position(last), 1).await.is_ok_and(|it| it.is_empty());
-            ensure!(!is_beyond, "--from {} is beyond the end of the log", self.from);
+        let first = check_first(&client, self.from).await;
+        let store = match Store::open(
+            &self.database,
+            genesis.network(),
+            first.as_ref().ok().copied(),
+        )
+        .await
+        {
+            Err(StoreError::NoBeginning) => return first.map(|_| Ending::Error),
+            store => store?,
+        };
+        if let Some(position) = self.rewind_to {
+            return rewind(&store, &client, Position(position), output).await;
         }
-        let store = Store::open(&self.database, genesis.network(), Position(self.from)).await?;
+        let handovers = client.network().handovers_file().expect("the command keeps them");
+        let watchlist = Watchlist::open(store.clone(), handovers, Position(self.from)).await;
+        let watchlist = watchlist.with_context(|| {
+            format!("cannot keep the watched wallets beside {}", handovers.display())
+        })?;
         let keys =
             self.key.iter().map(|path| wallet_file::read(path).map(|it| (it.wallet, it.key)));
         let payer = Payer::new(client, store.clone(), keys.collect::<Result<_, _>>()?)?;
@@ -85,8 +103,35 @@ impl Connect {
         let url = format!("http://{}", port.local_addr()?);
         output.show(&json!({ "url": url }), format!("Serving {url}/v1/openapi.json"))?;
         tokio::select! {
-            stopped = Connector { payer, store, token, webhook }.run(port) => Err(stopped.into()),
+            stopped = Connector { payer, store, watchlist, token, webhook }.run(port) => Err(stopped.into()),
             _ = terminate.recv() => Ok(Ending::Success),
         }
     }
+}
+
+/// A feed that began beyond the log's end would never file the credits up to there.
+async fn check_first(client: &Client, from: u64) -> anyhow::Result<Position> {
+    if let Some(last) = from.checked_sub(1) {
+        let records = client.log(Position(last), 1).await;
+        let records = records.map_err(|error| {
+            anyhow!("cannot tell whether the log reaches --from {from}: {error}")
+        })?;
+        ensure!(!records.is_empty(), "--from {from} is beyond the end of the log");
+    }
+    Ok(Position(from))
+}
+
+async fn rewind(
+    store: &Store,
+    client: &Client,
+    position: Position,
+    output: Output,
+) -> anyhow::Result<Ending> {
+    let sound =
+        store.undone_from(client).await?.context("the log has all that the feed has filed")?;
+    ensure!(position == sound, "the feed must go back to position {sound}, and not to {position}");
+    store.rewind(position).await?;
+    let text = format!("The feed goes on from position {position}.");
+    output.show(&json!({ "next_position": position.0 }), text)?;
+    Ok(Ending::Success)
 }

@@ -15,7 +15,7 @@ use tokio::runtime::Runtime;
 use crate::harness::{ALICE, BOB, Folder, Process, curl, eventually, signal};
 use crate::postgres::Postgres;
 
-const TOKEN: &str = "a-token-for-the-tests";
+pub const TOKEN: &str = "a-token-for-the-tests";
 const CAROL: &str = "localnet/wallets/carol.key";
 const SECRET: [u8; 32] = [7; 32];
 
@@ -35,7 +35,7 @@ impl Connector {
         Self { process, url: welcome["url"].as_str().unwrap().into() }
     }
 
-    fn call(&self, path: &str, body: Option<Value>) -> (u16, Value) {
+    pub fn call(&self, path: &str, body: Option<Value>) -> (u16, Value) {
         let options = ["--oauth2-bearer", TOKEN, "--header", "content-type: application/json"];
         curl(&format!("{}/v1/{path}", self.url), &options, body.map(|it| it.to_string()).as_deref())
     }
@@ -47,7 +47,7 @@ impl Connector {
         curl(&format!("{}/v1/{path}", self.url), &options, Some(&body.to_string()))
     }
 
-    fn movements(&self, query: &str) -> Vec<Value> {
+    pub fn movements(&self, query: &str) -> Vec<Value> {
         self.call(&format!("movements?{query}"), None).1["movements"].as_array().unwrap().clone()
     }
 }
@@ -76,7 +76,7 @@ fn flaky_webhook(runtime: &Runtime) -> (String, Arc<Mutex<BTreeSet<String>>>) {
     (url, taken)
 }
 
-fn amounts_of(movements: &[Value]) -> Vec<String> {
+pub fn amounts_of(movements: &[Value]) -> Vec<String> {
     movements.iter().map(|it| it["amount"].as_str().unwrap().into()).collect()
 }
 
@@ -531,6 +531,7 @@ fn a_database_of_48063309_carries_on() {
         );
     }
     // The old build has filed position 1, which was another payment there.
+    eventually("the log has come that far", || connector.call("status", None).0 == 200);
     eventually("it is filed", || connector.movements("").len() > 1);
     assert_eq!(amounts_of(&connector.movements("")), ["1.50", "3.00"]);
     assert_eq!(amounts_of(&connector.movements(&format!("reference=OLD&wallet={bob}"))), ["1.50"]);

@@ -5,12 +5,12 @@ use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream};
-use tidewater_protocol::{Position, Timestamp};
+use tidewater_protocol::{BlockDigest, Position, Timestamp};
 use tidewater_rpc::LogRecord;
 
 use crate::error::Denials;
 use crate::validator::Pages;
-use crate::waits::RETRY_DELAY;
+use crate::waits::{LONG_SILENCE, RETRY_DELAY};
 use crate::{Client, ReadError, Validator};
 
 /// A record that is this old when it comes is late. A validator's pace is judged each time that it
@@ -20,24 +20,53 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const LEAST_RECORDS: u32 = 100;
 const LEAST_SPAN_S: u32 = 2;
 
+/// Where a follower stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Bookmark {
+    /// That of the next record.
+    pub position: Position,
+    /// The block of the record before it. Members that accept a loss use positions again, and only
+    /// this shows that.
+    pub block: Option<BlockDigest>,
+}
+
+impl Bookmark {
+    /// Just after this record.
+    pub fn after(record: &LogRecord) -> Self {
+        let block = record.receipt.as_ref().map(|it| it.results.statement.block);
+        Self { position: record.position + 1, block }
+    }
+}
+
+impl From<Position> for Bookmark {
+    fn from(position: Position) -> Self {
+        Self { position, block: None }
+    }
+}
+
 /// Follows the log. Every record comes with a verified receipt, in order,
 /// and none is skipped or repeated.
 pub struct Follower {
-    position: Position,
+    bookmark: Bookmark,
     /// A stream keeps its place if the caller stops waiting in the middle of a page.
     pages: BoxStream<'static, Result<Vec<LogRecord>, ReadError>>,
 }
 
 impl Follower {
-    pub(super) fn new(client: Client, position: Position) -> Self {
-        let reader = Reader { client, position, turn: 0, source: None };
+    pub(super) fn new(client: Client, bookmark: Bookmark) -> Self {
+        let reader = Reader { client, bookmark, turn: 0, source: None, heard: Instant::now() };
         let pages = stream::unfold(reader, async |mut it| Some((it.next().await, it)));
-        Self { position, pages: pages.boxed() }
+        Self { bookmark, pages: pages.boxed() }
     }
 
-    /// The position to save, and to resume from.
+    /// That of the next record.
     pub fn position(&self) -> Position {
-        self.position
+        self.bookmark.position
+    }
+
+    /// What to save, and to resume from.
+    pub fn bookmark(&self) -> Bookmark {
+        self.bookmark
     }
 
     /// Waits, for as long as it takes, for the next records.
@@ -50,24 +79,29 @@ impl Follower {
         }
     }
 
-    /// The same, but it gives [`ReadError::Forbidden`] in place of waiting for a valid pass.
+    /// The same, but it gives the errors that waiting does not mend, such as [`ReadError::Forbidden`]
+    /// and [`ReadError::Undone`]. Of a failure that only lasts, it logs a warning.
     pub async fn try_next(&mut self) -> Result<Vec<LogRecord>, ReadError> {
         let records = self.pages.next().await.expect("it has no end")?;
-        self.position = self.position + records.len() as u64;
+        self.bookmark = records.last().map_or(self.bookmark, Bookmark::after);
         Ok(records)
     }
 }
 
 struct Reader {
     client: Client,
-    position: Position,
+    bookmark: Bookmark,
     turn: usize,
     source: Option<Source>,
+    /// When a validator last showed that the log leads to the bookmark.
+    heard: Instant,
 }
 
 struct Source {
     validator: Arc<Validator>,
     pages: Pages,
+    /// That of its next record. It begins with the one before the bookmark, to show that it has the same log.
+    position: Position,
     pace: Pace,
 }
 
@@ -75,20 +109,25 @@ impl Reader {
     async fn next(&mut self) -> Result<Vec<LogRecord>, ReadError> {
         loop {
             let size = self.client.directory().roster().validators.len();
-            let (mut denials, mut verdict) = (Denials::default(), Ok(()));
+            let (mut denials, mut verdict, mut other_logs) = (Denials::default(), Ok(()), 0);
             for _ in 0..size {
                 match self.next_page().await {
                     Ok(records) if records.is_empty() => {}
-                    Ok(records) => {
-                        self.position = self.position + records.len() as u64;
-                        return Ok(records);
-                    }
+                    Ok(records) => return Ok(records),
+                    Err(ReadError::Undone) => other_logs += 1,
                     Err(error) => {
                         tracing::debug!(%error, "following another validator");
                         verdict = verdict.and(denials.add(&error, size));
                     }
                 }
                 self.source = None;
+                self.client.network().check_sound()?;
+                if 3 * other_logs >= size {
+                    return Err(ReadError::Undone);
+                }
+                if self.heard.elapsed() > LONG_SILENCE {
+                    self.explain_silence().await?;
+                }
                 tokio::time::sleep(RETRY_DELAY).await;
             }
             // A validator that knows the client's token needs no pass, and may just have no news.
@@ -98,20 +137,46 @@ impl Reader {
         }
     }
 
+    async fn explain_silence(&mut self) -> Result<(), ReadError> {
+        let (client, Bookmark { position, block }) = (self.client.clone(), self.bookmark);
+        let last = Position(position.0.saturating_sub(1));
+        // A read may take turns with other calls, so it must go on even if our caller stops waiting.
+        let page = tokio::spawn(async move { client.log(last, 1).await }).await;
+        match page.unwrap_or(Err(ReadError::Timeout)) {
+            Ok(page) if !page.is_empty() || last == position => {}
+            Ok(_) if block.is_some() => return Err(ReadError::Undone),
+            Ok(_) => tracing::warn!(%position, "following from beyond the end of the log"),
+            Err(error) => tracing::warn!(%error, "cannot follow the log"),
+        }
+        self.heard = Instant::now();
+        Ok(())
+    }
+
     /// Only the validator's part is timed, since verifying a long page may take long.
     async fn next_page(&mut self) -> Result<Vec<LogRecord>, ReadError> {
-        // While the ledger is ahead, no record is late by our own clock (K7). Asking takes turns with
-        // other calls, so it must go on even if our caller stops waiting.
-        let client = self.client.clone();
-        let asking = tokio::spawn(async move { client.now().await });
-        let now = asking.await.map_err(|_| ReadError::Timeout)?;
-        let began = Instant::now();
-        let fetching = tokio::time::timeout(PATIENCE, self.fetch());
-        let (mut source, records) = fetching.await.map_err(|_| ReadError::Timeout)??;
-        let waited = began.elapsed();
-        let records = source.validator.check_log(records, self.position, true).await?;
-        self.source = source.pace.keeps_up(&records, waited, now + waited).then_some(source);
-        Ok(records)
+        loop {
+            // While the ledger is ahead, no record is late by our own clock (K7). Asking takes turns with
+            // other calls, so it must go on even if our caller stops waiting.
+            let client = self.client.clone();
+            let asking = tokio::spawn(async move { client.now().await });
+            let now = asking.await.map_err(|_| ReadError::Timeout)?;
+            let began = Instant::now();
+            let fetching = tokio::time::timeout(PATIENCE, self.fetch());
+            let (mut source, records) = fetching.await.map_err(|_| ReadError::Timeout)??;
+            let waited = began.elapsed();
+            let mut records = source.validator.check_log(records, source.position, true).await?;
+            let Some(end) = records.last().map(Bookmark::after) else { return Ok(records) };
+            if source.position < self.bookmark.position
+                && Bookmark::after(&records.remove(0)) != self.bookmark
+            {
+                return Err(ReadError::Undone);
+            }
+            (source.position, self.bookmark, self.heard) = (end.position, end, Instant::now());
+            self.source = source.pace.keeps_up(&records, waited, now + waited).then_some(source);
+            if !records.is_empty() {
+                return Ok(records);
+            }
+        }
     }
 
     async fn fetch(&mut self) -> Result<(Source, Vec<LogRecord>), ReadError> {
@@ -130,8 +195,10 @@ impl Reader {
         let validators = self.client.validators();
         let validator = validators[self.turn % validators.len()].clone();
         self.turn = self.turn.wrapping_add(1);
-        let pages = validator.open_log(self.position, true).await?;
-        Ok(Source { validator, pages, pace: Pace::default() })
+        let Bookmark { position, block } = self.bookmark;
+        let position = Position(position.0.saturating_sub(block.is_some().into()));
+        let pages = validator.open_log(position, true).await?;
+        Ok(Source { validator, pages, position, pace: Pace::default() })
     }
 }
 

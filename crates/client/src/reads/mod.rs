@@ -16,7 +16,7 @@ use tidewater_protocol::{
 };
 use tidewater_rpc::{LogQuery, LogRecord, Lookup};
 
-pub use self::follower::Follower;
+pub use self::follower::{Bookmark, Follower};
 use self::hedged::HedgedRead;
 pub(crate) use self::history::Start;
 pub use self::history::{Checkpoint, StatementEvidence, WalletFollower};
@@ -95,9 +95,9 @@ impl Client {
             .await
     }
 
-    /// Follows the log from `position` on.
-    pub fn follow(&self, position: Position) -> Follower {
-        Follower::new(self.clone(), position)
+    /// Follows the log from a position on, or from a saved [`Bookmark`].
+    pub fn follow(&self, from: impl Into<Bookmark>) -> Follower {
+        Follower::new(self.clone(), from.into())
     }
 
     /// Puts a read to the newest committee. If a newer one becomes known meanwhile, the read starts

@@ -1,23 +1,40 @@
 //! The calls that watch wallets, and read their movements.
 
+use std::sync::Arc;
+
 use axum::Json;
 use axum::extract::rejection::{JsonRejection, QueryRejection};
 use axum::extract::{Query, State};
+use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::WalletId;
+use tidewater_protocol::{Digest, Position, WalletId};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::{Problem, parse_reference};
-use crate::Store;
-use crate::movement::Page;
+use crate::condition::Condition;
+use crate::movement::{NUMBERS_PER_POSITION, Page};
 use crate::store::Filter;
+use crate::{Store, Watchlist};
 
 /// The most movements in a page.
-const MAX_PAGE_MOVEMENTS: u16 = 1000;
+const MAX_PAGE_MOVEMENTS: usize = 1000;
 
-pub(super) fn routes() -> OpenApiRouter<Store> {
+#[derive(Clone)]
+pub(crate) struct FeedState {
+    pub store: Store,
+    pub watchlist: Arc<Watchlist>,
+    pub condition: Arc<Condition>,
+    /// The name of this copy's webhook.
+    pub webhook: Option<Digest>,
+}
+
+fn unavailable(why: String) -> Problem {
+    Problem::new(StatusCode::SERVICE_UNAVAILABLE, why)
+}
+
+pub(super) fn routes() -> OpenApiRouter<FeedState> {
     OpenApiRouter::new().routes(routes!(watch)).routes(routes!(movements)).routes(routes!(status))
 }
 
@@ -27,12 +44,39 @@ struct Wallets {
     /// Addresses. A request has room for 30,000.
     #[schema(value_type = Vec<String>)]
     wallets: Vec<WalletId>,
+    /// A position that the feed has passed, to file what it has missed of them. Webhooks go back to
+    /// there too. Readers go back with the answer's `after`.
+    #[schema(nullable = false)]
+    from: Option<u64>,
 }
 
 #[derive(Serialize, ToSchema)]
 struct Progress {
     /// The first position of the log that has not been filed.
     next_position: u64,
+    /// Reads the movements from that position on.
+    after: i64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    webhook: Option<WebhookProgress>,
+}
+
+impl From<Position> for Progress {
+    fn from(Position(next_position): Position) -> Self {
+        let after = next_position.cast_signed().saturating_mul(NUMBERS_PER_POSITION);
+        Self { next_position, after, webhook: None }
+    }
+}
+
+/// How far this connector's webhook has come.
+#[derive(Serialize, ToSchema)]
+struct WebhookProgress {
+    /// The `next` of the last page that it has taken.
+    next: i64,
+    /// Why the last attempt failed, if it did.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    error: Option<String>,
 }
 
 /// Watch wallets. Their movements are filed from the position in the answer on. It is safe to repeat.
@@ -44,11 +88,11 @@ struct Progress {
     ),
 )]
 async fn watch(
-    State(store): State<Store>,
+    State(feed): State<FeedState>,
     body: Result<Json<Wallets>, JsonRejection>,
 ) -> Result<Json<Progress>, Problem> {
-    let Json(Wallets { wallets }) = body?;
-    Ok(Json(Progress { next_position: store.watch(&wallets).await?.0 }))
+    let Json(Wallets { wallets, from }) = body?;
+    Ok(Json(feed.watchlist.watch(&wallets, from.map(Position)).await?.into()))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -73,7 +117,7 @@ struct Search {
     ),
 )]
 async fn movements(
-    State(store): State<Store>,
+    State(feed): State<FeedState>,
     search: Result<Query<Search>, QueryRejection>,
 ) -> Result<Json<Page>, Problem> {
     let Query(Search { after, wallet, reference }) = search?;
@@ -82,7 +126,10 @@ async fn movements(
         wallet,
         reference: reference.as_deref().map(parse_reference).transpose()?,
     };
-    Ok(Json(store.page(filter, MAX_PAGE_MOVEMENTS).await?))
+    feed.condition.check_movements().await.map_err(unavailable)?;
+    let entries = feed.store.entries(filter, MAX_PAGE_MOVEMENTS).await?;
+    let next = entries.last().map_or(after.unwrap_or(0), |it| it.0);
+    Ok(Json(Page { movements: entries.into_iter().flat_map(|it| it.1).collect(), next }))
 }
 
 /// Read how far the feed has come.
@@ -90,9 +137,16 @@ async fn movements(
     get, path = "/v1/status", tag = "feed",
     responses(
         (status = OK, description = "Its position", body = Progress),
+        (status = SERVICE_UNAVAILABLE, description = "It stands still, and why", body = Problem),
         (status = "default", description = "The call failed", body = Problem),
     ),
 )]
-async fn status(State(store): State<Store>) -> Result<Json<Progress>, Problem> {
-    Ok(Json(Progress { next_position: store.cursor().await?.next_position.0 }))
+async fn status(State(feed): State<FeedState>) -> Result<Json<Progress>, Problem> {
+    feed.condition.check_feed().map_err(unavailable)?;
+    let mut progress = Progress::from(feed.store.cursor().await?.next_position);
+    if let Some(name) = feed.webhook {
+        let next = feed.store.delivered(name).await?.last;
+        progress.webhook = Some(WebhookProgress { next, error: feed.condition.webhook_failure() });
+    }
+    Ok(Json(progress))
 }

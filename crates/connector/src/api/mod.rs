@@ -20,15 +20,16 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{OpenApi, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 
-use crate::{Payer, Store};
+pub(crate) use self::feed::FeedState;
+use crate::Payer;
 
 #[derive(OpenApi)]
 #[openapi(info(title = "Tidewater connector"), security(("token" = [])))]
 struct Header;
 
-pub(crate) fn routes(store: Store, payer: Arc<Payer>, token: &str) -> Router {
+pub(crate) fn routes(feed: FeedState, payer: Arc<Payer>, token: &str) -> Router {
     let (calls, mut document) = OpenApiRouter::with_openapi(Header::openapi())
-        .merge(feed::routes().with_state(store))
+        .merge(feed::routes().with_state(feed))
         .merge(holds::routes().with_state(payer.clone()))
         .merge(payments::routes().with_state(payer))
         .split_for_parts();

@@ -1,0 +1,387 @@
+//! The connector's feed and webhooks lose no credit, and say when they stand still.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+
+use axum::http::StatusCode;
+use serde_json::{Value, json};
+use tokio::runtime::Runtime;
+
+use crate::connector::{Connector, TOKEN, amounts_of};
+use crate::harness::{ALICE, BOB, Folder, Localnet, Process, eventually};
+use crate::postgres::Postgres;
+use crate::upgrade::{take_turn, unpack};
+
+const CAROL: &str = "localnet/wallets/carol.key";
+
+/// A webhook that keeps each movement under its name.
+struct Receiver {
+    options: String,
+    most_bytes: Arc<AtomicUsize>,
+    taken: Arc<Mutex<BTreeMap<(u64, u64), Value>>>,
+    _runtime: Runtime,
+}
+
+impl Receiver {
+    fn taking(most_bytes: usize) -> Self {
+        let (runtime, most_bytes) =
+            (Runtime::new().unwrap(), Arc::new(AtomicUsize::new(most_bytes)));
+        let taken = Arc::<Mutex<BTreeMap<_, _>>>::default();
+        let (limit, book) = (most_bytes.clone(), taken.clone());
+        let take = async move |body: String| {
+            if body.len() > limit.load(Relaxed) {
+                return StatusCode::PAYLOAD_TOO_LARGE;
+            }
+            for it in serde_json::from_str::<Value>(&body).unwrap()["movements"].as_array().unwrap()
+            {
+                let name = (it["position"].as_u64().unwrap(), it["leg"].as_u64().unwrap());
+                book.lock().unwrap().entry(name).or_insert(it.clone());
+            }
+            StatusCode::NO_CONTENT
+        };
+        let port = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+        let options = format!(
+            "--webhook http://{} --webhook-secret {}",
+            port.local_addr().unwrap(),
+            "A".repeat(32)
+        );
+        runtime.spawn(axum::serve(port, axum::routing::post(take)).into_future());
+        Self { options, most_bytes, taken, _runtime: runtime }
+    }
+
+    #[track_caller]
+    fn wait_for(&self, amounts: &[&str]) {
+        let taken = || Vec::from_iter(self.taken.lock().unwrap().values().cloned());
+        eventually("the webhook has every credit", || amounts_of(&taken()) == amounts);
+    }
+}
+
+pub fn pay(folder: &Folder, to: &str, amount: &str) -> Value {
+    folder.run(&format!("--json send --from {ALICE} --to {to} --amount {amount}")).json(0)
+}
+
+fn watch(folder: &Folder, connector: &Connector, wallet: &str) {
+    let body = json!({ "wallets": [folder.wallet(wallet).id()] });
+    assert_eq!(connector.call("watched", Some(body)).0, 200);
+}
+
+#[track_caller]
+fn wait_for(connector: &Connector, amounts: &[&str]) {
+    eventually("the feed has every credit", || {
+        let page = connector.call("movements", None).1;
+        page["movements"].as_array().is_some_and(|it| amounts_of(it) == amounts)
+    });
+}
+
+fn shell(folder: &Folder, command: &str) {
+    assert!(
+        Command::new("sh")
+            .args(["-ec", command])
+            .current_dir(folder.path(""))
+            .status()
+            .unwrap()
+            .success()
+    );
+}
+
+/// Starts a network, and gives what puts its only member back as it is now. That undoes the payments
+/// in between, as accepting their loss does.
+pub fn network_that_can_go_back(folder: &Folder) -> (Localnet, impl Fn(Localnet) -> Localnet) {
+    drop(folder.localnet(1));
+    shell(folder, "mkdir image; cp -a localnet/validator-0 localnet/signer-0 image");
+    (folder.localnet(1), |localnet| {
+        drop(localnet);
+        shell(folder, "rm -r localnet/validator-0 localnet/signer-0; cp -a image/* localnet");
+        folder.localnet(1)
+    })
+}
+
+/// What it says as it fails to start. One that starts is ended.
+fn refusal(folder: &Folder, options: &str, variables: &[(&str, &str)]) -> String {
+    let mut command =
+        folder.command(&format!("connect --api-token {TOKEN} --listen 127.0.0.1:0 {options}"));
+    let mut process =
+        Process(command.envs(variables.iter().copied()).stderr(Stdio::piped()).spawn().unwrap());
+    eventually("it has refused", || process.0.try_wait().unwrap().is_some_and(|it| !it.success()));
+    std::io::read_to_string(process.0.stderr.take().unwrap()).unwrap()
+}
+
+#[test]
+fn a_feed_stops_where_the_log_has_gone_back_and_then_files_every_new_credit() {
+    let (folder, postgres) = (Folder::new(), Postgres::start());
+    let (localnet, go_back) = network_that_can_go_back(&folder);
+    let receivers = [0, 1].map(|_| Receiver::taking(usize::MAX));
+    let options = [(0, postgres.url.as_str()), (1, "sqlite:stopped?mode=rwc")]
+        .map(|(index, url)| format!("--from 1 --database {url} {}", receivers[index].options));
+    let [running, stopped] = options.each_ref().map(|it| Connector::start(&folder, it));
+    [&running, &stopped].into_iter().for_each(|it| watch(&folder, it, BOB));
+    pay(&folder, BOB, "1");
+    pay(&folder, BOB, "2");
+    receivers.iter().for_each(|it| it.wait_for(&["1.00", "2.00"]));
+    [&running, &stopped].into_iter().for_each(|it| watch(&folder, it, CAROL));
+    drop(stopped);
+    let _localnet = go_back(localnet);
+    let advice = |connector: &Connector| {
+        let message = connector.call("status", None).1["message"].take();
+        Some(message.as_str()?.split('`').nth(1)?.to_owned())
+    };
+    eventually("it sees that the log is shorter", || advice(&running).is_some());
+    for (to, amount) in [(CAROL, "3"), (BOB, "4"), (BOB, "5")] {
+        pay(&folder, to, amount);
+    }
+
+    let connectors = [running, Connector::start(&folder, &options[1])];
+    for ((connector, receiver), options) in connectors.iter().zip(&receivers).zip(&options) {
+        eventually("it sees that the log is another", || advice(connector).is_some());
+        assert_eq!(connector.call("movements", None).0, 503);
+        receiver.wait_for(&["1.00", "2.00"]);
+        receiver.taken.lock().unwrap().clear();
+        let command = format!("--json connect --api-token {TOKEN} {options}");
+        folder.run(&format!("{command} --rewind-to 2")).assert_fails_with("must go back to");
+        let rewind = format!("{command} {}", advice(connector).unwrap());
+        let position = folder.run(&rewind).json(0)["next_position"].as_u64().unwrap();
+        // The first payment of `localnet` is to Bob.
+        let credits = &["25.00", "3.00", "4.00", "5.00"][position as usize..];
+        wait_for(connector, credits);
+        receiver.wait_for(credits);
+        folder.run(&rewind).assert_fails_with("the log has all");
+    }
+}
+
+/// Carol is watched after the backup, and is paid 1.00 before the restore and 2.00 after it.
+fn restored(folder: &Folder, files: &str, options: &str) -> Connector {
+    let start = || Connector::start(folder, &format!("--from 1 {options}"));
+    watch(folder, &start(), BOB);
+    shell(folder, &format!("tar --ignore-failed-read -cf backup {files}"));
+    let connector = start();
+    watch(folder, &connector, CAROL);
+    pay(folder, CAROL, "1");
+    wait_for(&connector, &["1.00"]);
+    drop(connector);
+    shell(folder, &format!("rm -f {files}; tar -xf backup"));
+    pay(folder, CAROL, "2");
+    pay(folder, BOB, "3");
+    let connector = start();
+    eventually("it has caught up", || connector.call("status", None).1["next_position"] == 4);
+    connector
+}
+
+#[test]
+fn a_database_that_is_restored_or_lost_gets_its_watched_wallets_back() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let credits = ["1.00", "2.00", "3.00"];
+    assert_eq!(amounts_of(&restored(&folder, "connector.db*", "").movements("")), credits);
+    shell(&folder, "rm connector.db*");
+    wait_for(&Connector::start(&folder, ""), &credits);
+}
+
+const WHOLE_MACHINE: &str = "connector.db* localnet/watched-*";
+
+#[test]
+fn so_does_one_whose_whole_machine_is_restored() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let credits = amounts_of(&restored(&folder, WHOLE_MACHINE, "").movements(""));
+    tidewater_testkit::expect_failure("known-6", "credits are missing", || {
+        assert_eq!(credits, ["1.00", "2.00", "3.00"], "credits are missing");
+    });
+}
+
+#[test]
+fn a_wallet_that_is_watched_from_an_earlier_position_gets_what_it_has_missed() {
+    let (folder, receiver) = (Folder::new(), Receiver::taking(usize::MAX));
+    let _localnet = folder.localnet(1);
+    let connector = restored(&folder, WHOLE_MACHINE, &receiver.options);
+    let body =
+        json!({ "wallets": [folder.wallet(BOB).id(), folder.wallet(CAROL).id()], "from": 1 });
+    assert_eq!(
+        connector.call("watched", Some(body)),
+        (200, json!({ "next_position": 1, "after": 16 }))
+    );
+    wait_for(&connector, &["1.00", "2.00", "3.00"]);
+    receiver.wait_for(&["1.00", "2.00", "3.00"]);
+}
+
+#[test]
+fn nothing_is_filed_or_served_while_a_restore_fills_the_movements() {
+    let (folder, postgres, receiver) = (Folder::new(), Postgres::start(), Receiver::taking(0));
+    let _localnet = folder.localnet(1);
+    let connector = Connector::start(
+        &folder,
+        &format!("--from 1 --database {} {}", postgres.url, receiver.options),
+    );
+    watch(&folder, &connector, BOB);
+    pay(&folder, BOB, "1");
+    wait_for(&connector, &["1.00"]);
+    postgres.ask("CREATE TABLE backup AS TABLE movements; TRUNCATE movements; ALTER TABLE movements DROP CONSTRAINT movements_pkey");
+    receiver.most_bytes.store(usize::MAX, Relaxed);
+    pay(&folder, BOB, "2");
+    assert_eq!(connector.call("movements", None).0, 503);
+    assert_eq!(postgres.ask("SELECT count(*) FROM movements"), "0\n");
+    postgres
+        .ask("INSERT INTO movements TABLE backup; ALTER TABLE movements ADD PRIMARY KEY (number)");
+    receiver.wait_for(&["1.00", "2.00"]);
+}
+
+#[test]
+fn a_database_that_goes_back_on_a_quiet_ledger_is_filled_again() {
+    let (folder, postgres) = (Folder::new(), Postgres::start());
+    let _localnet = folder.localnet(1);
+    let connector = Connector::start(&folder, &format!("--from 1 --database {}", postgres.url));
+    watch(&folder, &connector, BOB);
+    let restore = postgres.back_up();
+    pay(&folder, BOB, "1");
+    wait_for(&connector, &["1.00"]);
+    restore("--single-transaction");
+    wait_for(&connector, &["1.00"]);
+}
+
+#[test]
+fn each_webhook_of_a_shared_database_gets_every_credit() {
+    let (folder, postgres) = (Folder::new(), Postgres::start());
+    let _localnet = folder.localnet(1);
+    let [up, down] = [usize::MAX, 0].map(Receiver::taking);
+    let connectors = [&up, &down].map(|it| {
+        Connector::start(&folder, &format!("--from 1 --database {} {}", postgres.url, it.options))
+    });
+    watch(&folder, &connectors[0], BOB);
+    pay(&folder, BOB, "1");
+    up.wait_for(&["1.00"]);
+    pay(&folder, BOB, "2");
+    up.wait_for(&["1.00", "2.00"]);
+    down.most_bytes.store(usize::MAX, Relaxed);
+    down.wait_for(&["1.00", "2.00"]);
+}
+
+#[test]
+fn a_page_shrinks_until_the_receiver_takes_it() {
+    let (folder, receiver) = (Folder::new(), Receiver::taking(0));
+    let _localnet = folder.localnet(1);
+    let connector = Connector::start(&folder, &format!("--from 1 {}", receiver.options));
+    watch(&folder, &connector, BOB);
+    let memo = format!("--memo {}", "a".repeat(4000));
+    (0..3).for_each(|_| drop(pay(&folder, BOB, &format!("1 {memo}"))));
+    // Both credits of this settlement lie in one row.
+    let leg = format!("--leg {ALICE} {BOB} 2 USD");
+    let draft = format!("draft {leg} {leg} --resolver {ALICE} --expires-in 1h {memo} --out hold");
+    for step in [draft, format!("sign hold --key {ALICE} --yes")] {
+        folder.run(&format!("--json payment {step}")).json(0);
+    }
+    let hold = folder.run("--json submit hold").json(0);
+    folder
+        .run(&format!("--json settle {} --key {ALICE} --yes", hold["id"].as_str().unwrap()))
+        .json(0);
+    let credits = ["1.00", "1.00", "1.00", "2.00", "2.00"];
+    wait_for(&connector, &credits);
+    let error = || connector.call("status", None).1["webhook"]["error"].take();
+    eventually("it reports the failure", || error().as_str().is_some_and(|it| it.contains("413")));
+    receiver.most_bytes.store(6000, Relaxed);
+    receiver.wait_for(&credits);
+    eventually("it reports none", || error().is_null());
+}
+
+#[test]
+fn a_customer_is_only_that_of_a_payments_one_payee() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let connector = Connector::start(&folder, "--from 1");
+    [BOB, CAROL].into_iter().for_each(|it| watch(&folder, &connector, it));
+    for payer in [BOB, ALICE] {
+        let legs = format!("--leg {ALICE} {BOB} 1 USD --leg {payer} {CAROL} 2 USD");
+        folder
+            .run(&format!("--json payment draft {legs} --memo customer:007-84 --out order"))
+            .json(0);
+        for key in BTreeSet::from([ALICE, payer]) {
+            folder.run(&format!("--json payment sign order --key {key} --yes")).json(0);
+        }
+        folder.run("--json submit order").json(0);
+        shell(&folder, "rm order");
+    }
+    wait_for(&connector, &["1.00", "2.00", "2.00", "1.00", "2.00"]);
+    let customers = connector.movements("").into_iter().map(|it| it["customer"].clone());
+    assert_eq!(Value::from_iter(customers), json!([null, "007", "007", null, null]));
+}
+
+#[test]
+fn any_memo_is_filed_in_a_database_that_is_not_in_utf_8() {
+    let (folder, postgres) = (Folder::new(), Postgres::start());
+    let _localnet = folder.localnet(1);
+    postgres.ask("CREATE DATABASE postgres1 ENCODING 'LATIN1' LOCALE 'C' TEMPLATE template0");
+    let connector = Connector::start(&folder, &format!("--from 1 --database {}1", postgres.url));
+    watch(&folder, &connector, BOB);
+    pay(&folder, BOB, r"1 --memo Zürich\€😀");
+    wait_for(&connector, &["1.00"]);
+    assert_eq!(connector.movements("")[0]["memo"], r"Zürich\€😀");
+}
+
+#[test]
+fn a_start_waits_for_no_vacuum() {
+    let (folder, postgres) = (Folder::new(), Postgres::start());
+    let _localnet = folder.localnet(1);
+    let options = format!("--from 1 --database {}", postgres.url);
+    drop(Connector::start(&folder, &options));
+    let holder = "FROM pg_locks WHERE relation = 'movements'::regclass AND mode = 'ShareUpdateExclusiveLock'";
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            postgres.ask("LOCK movements IN SHARE UPDATE EXCLUSIVE MODE; SELECT pg_sleep(60)")
+        });
+        eventually("the table is locked", || {
+            !postgres.ask(&format!("SELECT 1 {holder}")).is_empty()
+        });
+        let _connector = Connector::start(&folder, &options);
+        assert_eq!(postgres.ask(&format!("SELECT pg_cancel_backend(pid) {holder}")), "t\n");
+    });
+}
+
+#[test]
+fn only_a_new_database_needs_the_validators_to_confirm_its_first_position() {
+    let folder = Folder::new();
+    let localnet = folder.localnet(1);
+    drop((Connector::start(&folder, "--from 1"), localnet));
+    assert!(
+        refusal(&folder, "--from 1000 --database sqlite:new?mode=rwc", &[])
+            .contains("cannot tell whether")
+    );
+    assert_eq!(Connector::start(&folder, "--from 1").call("status", None).1["next_position"], 1);
+}
+
+#[test]
+fn a_demand_for_tls_that_would_be_ignored_is_refused_and_shows_no_secret() {
+    let (folder, postgres) = (Folder::new(), Postgres::start());
+    let _localnet = folder.localnet(1);
+    for (query, variables, named) in [
+        ("ssl=true", &[][..], "ssl is not"),
+        ("channel_binding=require", &[], "channel_binding"),
+        ("sslpassword=a-secret", &[], "sslpassword"),
+        ("sslmode=require&sslrootcert=ca.crt", &[], "only sslmode=verify-full"),
+        ("sslmode=verify-ca", &[], "only sslmode=verify-full"),
+        ("", &[("PGSSLROOTCERT", "ca.crt")], "only sslmode=verify-full"),
+        ("", &[("PGCHANNELBINDING", "require")], "PGCHANNELBINDING"),
+        ("", &[("PGSSLMODE", "verify_full")], "verify_full"),
+    ] {
+        let errors = refusal(&folder, &format!("--database {}?{query}", postgres.url), variables);
+        assert!(errors.contains(named) && !errors.contains("a-secret"), "{errors}");
+    }
+    Connector::start(
+        &folder,
+        &format!("--database {}?connect_timeout=5&channel_binding=prefer", postgres.url),
+    );
+}
+
+/// That build has paid and posted OLD-1, and has paid and only filed OLD-2.
+#[test]
+fn a_database_of_b1e7e849_carries_on() {
+    let (_turn, folder) = (take_turn(6700), unpack("b1e7e849-connector"));
+    let (_localnet, receiver) = (folder.localnet(4), Receiver::taking(usize::MAX));
+    let connector = Connector::start(&folder, &format!("--key {ALICE} {}", receiver.options));
+    let order = |key, amount| {
+        let body = json!({ "to": folder.wallet(BOB).id(), "amount": amount, "currency": "USD" });
+        connector.order("payments", key, body).1["position"].take()
+    };
+    assert_eq!([order("OLD-1", "1"), order("OLD-2", "2"), order("NEW", "3")], [1, 2, 3]);
+    wait_for(&connector, &["1.00", "2.00", "3.00"]);
+    receiver.wait_for(&["2.00", "3.00"]);
+}

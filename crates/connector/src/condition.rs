@@ -1,0 +1,73 @@
+//! Whether the feed and the webhook get on, for those who must not take silence for good news.
+
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use tokio::sync::SetOnce;
+
+use crate::FeedError;
+
+/// A feed that has failed for so long stands still. Validators recover well within it.
+const LASTING: Duration = Duration::from_secs(20);
+
+#[derive(Default)]
+pub(crate) struct Condition {
+    /// Set once the feed has tried to compare the database with the log.
+    has_looked: SetOnce<()>,
+    troubles: Mutex<Troubles>,
+}
+
+#[derive(Default)]
+struct Troubles {
+    undone: Option<String>,
+    /// Since when the feed has failed, and why it last did.
+    feed: Option<(Instant, String)>,
+    webhook: Option<String>,
+}
+
+impl Condition {
+    fn troubles(&self) -> std::sync::MutexGuard<'_, Troubles> {
+        self.troubles.lock().expect("nothing panics under this lock")
+    }
+
+    /// The log leads to where the feed stands.
+    pub fn note_agreement(&self) {
+        self.troubles().undone = None;
+        _ = self.has_looked.set(());
+    }
+
+    pub fn note_progress(&self) {
+        self.troubles().feed = None;
+    }
+
+    pub fn note_failure(&self, error: &FeedError) {
+        tracing::warn!(%error, "cannot file movements just now");
+        let mut troubles = self.troubles();
+        troubles.feed.get_or_insert((Instant::now(), String::new())).1 = error.to_string();
+        if matches!(error, FeedError::Undone(_)) {
+            troubles.undone = Some(error.to_string());
+        }
+        _ = self.has_looked.set(());
+    }
+
+    pub fn note_webhook(&self, failure: Option<String>) {
+        self.troubles().webhook = failure;
+    }
+
+    pub fn webhook_failure(&self) -> Option<String> {
+        self.troubles().webhook.clone()
+    }
+
+    /// Fails while the database holds movements that may be void.
+    pub async fn check_movements(&self) -> Result<(), String> {
+        self.has_looked.wait().await;
+        self.troubles().undone.clone().map_or(Ok(()), Err)
+    }
+
+    /// Fails while the feed stands still.
+    pub fn check_feed(&self) -> Result<(), String> {
+        let troubles = self.troubles();
+        let lasting = troubles.feed.clone().filter(|it| it.0.elapsed() > LASTING);
+        troubles.undone.clone().or(lasting.map(|it| it.1)).map_or(Ok(()), Err)
+    }
+}

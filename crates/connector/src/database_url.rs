@@ -1,0 +1,102 @@
+//! What a database's URL may ask for, and which database it names.
+
+use reqwest::Url;
+use sqlx::postgres::{PgConnectOptions, PgSslMode};
+use sqlx::sqlite::SqliteConnectOptions;
+use tidewater_protocol::Digest;
+
+use crate::StoreError;
+
+const AUTHORITY: &[&str] = &["sslrootcert", "ssl-root-cert", "ssl-ca"];
+/// The driver obeys these too.
+const OBEYED: &[&str] = &[
+    "sslmode",
+    "ssl-mode",
+    "sslcert",
+    "ssl-cert",
+    "sslkey",
+    "ssl-key",
+    "statement-cache-capacity",
+    "host",
+    "hostaddr",
+    "port",
+    "dbname",
+    "user",
+    "password",
+    "application_name",
+    "options",
+];
+/// It ignores these, and logs their values. None is secret, or protects anything.
+const HARMLESS: &[&str] = &[
+    "connect_timeout",
+    "client_encoding",
+    "fallback_application_name",
+    "keepalives",
+    "keepalives_idle",
+    "keepalives_interval",
+    "keepalives_count",
+    "tcp_user_timeout",
+    "target_session_attrs",
+];
+/// With these, PostgreSQL's own client protects a connection. The driver does not read them.
+const IGNORED_VARIABLES: &[&str] = &[
+    "PGCHANNELBINDING",
+    "PGGSSENCMODE",
+    "PGREQUIREAUTH",
+    "PGREQUIREPEER",
+    "PGREQUIRESSL",
+    "PGSSLCRL",
+    "PGSSLCRLDIR",
+    "PGSSLMINPROTOCOLVERSION",
+];
+/// Values that demand nothing which the driver does not do.
+const NO_DEMAND: &[&str] = &["", "0", "false", "disable", "prefer", "TLSv1.2"];
+
+/// The same for each URL of one file.
+pub(crate) fn name_sqlite(url: &str) -> Result<Digest, StoreError> {
+    let options: SqliteConnectOptions = url.parse()?;
+    let path = std::path::absolute(options.get_filename()).map_err(sqlx::Error::Io)?;
+    Ok(Digest::sha256(path.as_os_str().as_encoded_bytes()))
+}
+
+/// Refuses what would be ignored, without showing its value. Gives the database's name.
+pub(crate) fn check_postgres(text: &str) -> Result<Digest, StoreError> {
+    let url = Url::parse(text).map_err(|error| StoreError::Url(error.to_string()))?;
+    let is_known = |key: &str| {
+        [AUTHORITY, OBEYED, HARMLESS].concat().contains(&key) || key.starts_with("options[")
+    };
+    let parameters = url.query_pairs().into_owned().filter(|it| !is_known(&it.0));
+    let variables =
+        std::env::vars_os().filter_map(|it| it.0.into_string().ok().zip(it.1.into_string().ok()));
+    let mut ignored = parameters.chain(variables.filter(|it| IGNORED_VARIABLES.contains(&&*it.0)));
+    if let Some((key, _)) = ignored.find(|it| !NO_DEMAND.contains(&&*it.1)) {
+        return Err(StoreError::Url(format!(
+            "{key} is not supported; for TLS, use sslmode=verify-full"
+        )));
+    }
+    // The driver takes a mode that it cannot read for none.
+    std::env::var("PGSSLMODE").ok().map(|it| it.parse::<PgSslMode>()).transpose()?;
+    let options: PgConnectOptions = text.parse()?;
+    let has_authority = url.query_pairs().any(|it| AUTHORITY.contains(&&*it.0))
+        || std::env::var_os("PGSSLROOTCERT").is_some();
+    // The driver trusts the public authorities beside the named one, so only the host's name proves anything.
+    let is_unproven = match options.get_ssl_mode() {
+        PgSslMode::Disable | PgSslMode::VerifyFull => false,
+        PgSslMode::VerifyCa => true,
+        PgSslMode::Allow | PgSslMode::Prefer | PgSslMode::Require => has_authority,
+    };
+    if is_unproven {
+        return Err(StoreError::Url(
+            "only sslmode=verify-full checks the server's certificate".into(),
+        ));
+    }
+    let place = (
+        options.get_host(),
+        options.get_port(),
+        options.get_socket(),
+        options.get_database(),
+        options.get_username(),
+        options.get_options(),
+    );
+    Ok(Digest::sha256(serde_json::json!(place).to_string().as_bytes()))
+}

@@ -1,0 +1,70 @@
+//! Brings a database's tables up to date. One that is up to date is only read, so a start takes no lock.
+
+use sqlx::{AnyConnection, Row, query, query_scalar, raw_sql};
+use tidewater_protocol::{Digest, NetworkId, Position};
+
+use crate::database::InTime;
+use crate::{Store, StoreError};
+
+/// Each runs once, and `feed.steps` counts those that have. Only add to this list.
+const STEPS: &[&str] = &[include_str!("1.sql"), include_str!("2.sql")];
+
+impl Store {
+    /// All or nothing. A database that has no name gets `name`.
+    pub(crate) async fn migrate(
+        &self,
+        name: Digest,
+        network: NetworkId,
+        first: Option<Position>,
+    ) -> Result<(), StoreError> {
+        // Two copies may start at once. Whoever waits for a table's lock holds up all who come later.
+        let begin = match self.is_sqlite {
+            true => "BEGIN IMMEDIATE",
+            false => {
+                "BEGIN; SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = '1s'; \
+                DO 'BEGIN PERFORM pg_advisory_xact_lock(7500); END'"
+            }
+        };
+        let mut change = self.writers.begin_with(begin).in_time().await?;
+        let select = query("SELECT * FROM feed GROUP BY only_row").persistent(false);
+        let found = match self.has_feed(&mut change).await? {
+            true => select.fetch_optional(&mut *change).in_time().await?,
+            false => None,
+        };
+        let owner = found.as_ref().map(|it| it.try_get::<String, _>("network")).transpose()?;
+        if let Some(other) = owner.filter(|it| *it != network.to_string()) {
+            return Err(StoreError::OtherNetwork(other));
+        }
+        // The column comes with the second step, and the first can be repeated.
+        let done =
+            found.as_ref().and_then(|it| it.try_get::<i64, _>("steps").ok()).unwrap_or(0) as usize;
+        for &step in STEPS.get(done..).ok_or(StoreError::Newer)? {
+            raw_sql(step).execute(&mut *change).await?;
+        }
+        if found.is_none() {
+            query("INSERT INTO feed (only_row, network, next_position) VALUES (1, $1, $2)")
+                .bind(network.to_string())
+                .bind(first.ok_or(StoreError::NoBeginning)?.0.cast_signed())
+                .execute(&mut *change)
+                .in_time()
+                .await?;
+        }
+        if done < STEPS.len() {
+            query("UPDATE feed SET steps = $1, name = COALESCE(name, $2)")
+                .bind(STEPS.len() as i64)
+                .bind(name.to_string())
+                .execute(&mut *change)
+                .in_time()
+                .await?;
+        }
+        Ok(change.commit().in_time().await?)
+    }
+
+    async fn has_feed(&self, connection: &mut AnyConnection) -> sqlx::Result<bool> {
+        let count = query_scalar::<_, i64>(match self.is_sqlite {
+            true => "SELECT count(*) FROM sqlite_master WHERE name = 'feed'",
+            false => "SELECT count(to_regclass('feed'))",
+        });
+        Ok(count.fetch_one(connection).in_time().await? > 0)
+    }
+}

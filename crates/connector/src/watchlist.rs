@@ -1,0 +1,136 @@
+//! Which wallets are watched. A database that was restored cannot know what it has lost, so each copy
+//! also keeps them in a file of its own, and puts back those that are missing before it files anything.
+
+use std::collections::HashMap;
+use std::path::Path;
+use std::sync::Arc;
+
+use sqlx::sqlite::{SqliteConnectOptions, SqlitePoolOptions};
+use sqlx::{SqlitePool, query, query_as, query_scalar};
+use tidewater_protocol::{Position, WalletId};
+use tokio::sync::{Mutex, MutexGuard};
+
+use crate::Store;
+use crate::database::InTime;
+use crate::store::Cursor;
+use crate::watched::Watch;
+
+/// Each wallet, with the first position at which its movements are filed.
+type Watches = HashMap<WalletId, Position>;
+
+/// The watched wallets of one database.
+pub struct Watchlist {
+    store: Store,
+    file: SqlitePool,
+    known: Mutex<Known>,
+}
+
+#[derive(Default)]
+pub(crate) struct Known {
+    /// All of them are in the file.
+    wanted: Watches,
+    /// Those that have yet to be seen in the database.
+    unseen: Watches,
+    /// The database has been read up to this number.
+    last_watched: i64,
+    /// The row with the greatest number. A database that has lost it may have been restored.
+    newest: Option<Watch>,
+}
+
+impl Known {
+    pub fn includes(&self, wallet: &WalletId, position: Position) -> bool {
+        self.wanted.get(wallet).is_some_and(|&since| since <= position)
+    }
+}
+
+impl Watchlist {
+    /// Its file lies beside `neighbour`. No wallet is put back from before `first`.
+    pub async fn open(store: Store, neighbour: &Path, first: Position) -> sqlx::Result<Arc<Self>> {
+        let name: String =
+            query_scalar("SELECT name FROM feed").fetch_one(&store.readers).in_time().await?;
+        let path = neighbour.with_file_name(format!("watched-{name:.16}.db"));
+        let options = SqliteConnectOptions::new().filename(path).create_if_missing(true);
+        let file = SqlitePoolOptions::new().max_connections(1).connect_with(options).await?;
+        query("CREATE TABLE IF NOT EXISTS watched (wallet TEXT PRIMARY KEY, since BIGINT NOT NULL) WITHOUT ROWID")
+            .execute(&file)
+            .await?;
+        let rows: Vec<(String, i64)> =
+            query_as("SELECT wallet, since FROM watched").fetch_all(&file).await?;
+        let watch = |(wallet, since): (String, i64)| {
+            Ok((
+                wallet.parse().map_err(sqlx::Error::decode)?,
+                first.max(Position(since.cast_unsigned())),
+            ))
+        };
+        let wanted: Watches = rows.into_iter().map(watch).collect::<sqlx::Result<_>>()?;
+        let known = Known { unseen: wanted.clone(), wanted, ..Known::default() };
+        Ok(Arc::new(Self { store, file, known: known.into() }))
+    }
+
+    /// Gives the position from which every movement of these wallets is filed.
+    pub(crate) async fn watch(
+        &self,
+        wallets: &[WalletId],
+        from: Option<Position>,
+    ) -> sqlx::Result<Position> {
+        let (wallets, earlier) =
+            (wallets.iter().copied().collect(), |it| from.unwrap_or(it).min(it));
+        let since = earlier(self.store.watch(&wallets, |_, reached| earlier(reached)).await?);
+        let watches = wallets.into_iter().map(|it| (it, since));
+        self.remember(&mut *self.known.lock().await, watches).await.map(|()| since)
+    }
+
+    /// The database's cursor, and the wallets to file from there.
+    pub(crate) async fn cursor(&self) -> sqlx::Result<(Cursor, MutexGuard<'_, Known>)> {
+        let mut known = self.known.lock().await;
+        loop {
+            let cursor = self.store.cursor().await?;
+            if cursor.last_watched != known.last_watched {
+                self.read_up_to(&mut known, cursor.last_watched).await?;
+            }
+            if known.unseen.is_empty() {
+                return Ok((cursor, known));
+            }
+            // A row that is there already gets no new number, so all must be read again.
+            self.store
+                .watch(&known.unseen.keys().copied().collect(), |it, _| known.unseen[it])
+                .await?;
+            known.newest = None;
+        }
+    }
+
+    async fn read_up_to(&self, known: &mut Known, last: i64) -> sqlx::Result<()> {
+        let mut rows = self.store.watched(known.newest.map_or(last, |it| it.number), last).await?;
+        if known.newest.is_none_or(|it| rows.first() != Some(&it)) {
+            rows = self.store.watched(0, last).await?;
+            known.unseen = known.wanted.clone();
+        }
+        self.remember(known, rows.iter().map(|it| (it.wallet, it.since))).await?;
+        for row in rows.iter().filter(|it| known.wanted[&it.wallet] == it.since) {
+            known.unseen.remove(&row.wallet);
+        }
+        (known.last_watched, known.newest) = (last, rows.pop());
+        Ok(())
+    }
+
+    async fn remember(
+        &self,
+        known: &mut Known,
+        watches: impl Iterator<Item = (WalletId, Position)>,
+    ) -> sqlx::Result<()> {
+        let new: Watches =
+            watches.filter(|(wallet, since)| !known.includes(wallet, *since)).collect();
+        if !new.is_empty() {
+            let object =
+                serde_json::Value::from_iter(new.iter().map(|it| (it.0.to_string(), it.1.0)));
+            let insert = query(
+                "INSERT INTO watched SELECT key, value FROM json_each($1) WHERE true \
+                ON CONFLICT DO UPDATE SET since = min(since, excluded.since)",
+            );
+            insert.bind(object.to_string()).execute(&self.file).await?;
+        }
+        known.unseen.extend(&new);
+        known.wanted.extend(new);
+        Ok(())
+    }
+}

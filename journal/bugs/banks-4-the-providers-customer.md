@@ -1,0 +1,13 @@
+# banks-4: an exchange named the payee's customer on the provider's credit too
+
+**Found** by a test of the connector from outside.
+
+**How it showed.** With the memo `customer:007-84`, the payee's feed credited 426.25 MXN to its customer 007. The provider's feed credited 25.00 USD to its own customer 007.
+
+**Cause.** A memo belongs to the whole payment, and its customer went on every leg.
+
+**Fix.** It goes only on legs to the one wallet that is paid and pays nobody else. If there are several such wallets, no movement has a customer, and the memo is still there to read.
+
+**Test.** `a_customer_is_only_that_of_a_payments_one_payee`.
+
+**Cost.** A payment with a fee for a third wallet must be assigned by its memo.

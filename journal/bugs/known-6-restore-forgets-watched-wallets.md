@@ -1,0 +1,17 @@
+# known-6: a restored database forgot the wallets that were watched since
+
+**Found** by a test of the connector from outside.
+
+**How it showed.** Three of a wallet's four credits were never filed, also after it was watched again. Nothing gave a sign.
+
+**Cause.** The list of wallets was only in the database, and a wallet could be watched only from the present on.
+
+**Fix.** Each connector also keeps the list in a file beside its handovers, with the position from which each wallet counts. It puts back what the database lacks before it files anything. The file is named after the database: the name is stored in `feed`, and first made from the database's place. So it fits a restore on another host, and a database that is made anew in the same place.
+`/v1/watched` takes `from`, which sends the feed and the webhooks back.
+
+**What is still open.** If the file goes back together with the database, as when a whole machine is restored, the credits are missing until the bank watches its wallets again with `from`. The connector alone cannot mend that. Its state is then byte for byte that of a connector that was never asked, and the ledger knows nothing of the call. Only the caller remembers it.
+Two ways out were considered. A count of calls inside `next` would change the numbers that readers have stored, and a webhook's receiver gives nothing back. Filing every wallet's movements would store the whole ledger at each bank, and still not know which to post.
+
+**Test.** `a_database_that_is_restored_or_lost_gets_its_watched_wallets_back` and `a_wallet_that_is_watched_from_an_earlier_position_gets_what_it_has_missed`. `so_does_one_whose_whole_machine_is_restored` is marked for the open part.
+
+**Cost.** One more synced write for each call of `/v1/watched`, and a new column with its migration.
