@@ -387,6 +387,13 @@ public final class Client implements AutoCloseable {
     return new History<>(roster, reads, balance(wallet, currency), false, keep).since(since);
   }
 
+  /** The same for the account's debits alone. It gives what {@code keep} takes of each. */
+  public <T> List<T> searchDebits(
+      Address wallet, String currency, Instant since, Function<LogRecord, Optional<T>> keep)
+      throws InterruptedException {
+    return debits(debitCount(wallet, currency), keep).since(since);
+  }
+
   /** Follows one account from a checkpoint on. */
   public Follower follow(Address wallet, String currency, Follower.Checkpoint from) {
     return new Follower(this, wallet, currency, from);

@@ -8,6 +8,7 @@ import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -79,8 +80,13 @@ public final class Localnet implements AutoCloseable {
     return clients.get(clients.size() - 1);
   }
 
+  public Client client(InstantSource clock) {
+    clients.add(new Client(new Epochs(genesis), Options.DEFAULT, clock));
+    return clients.get(clients.size() - 1);
+  }
+
   /** Has three validators sign this amendment, and waits until it is in force. */
-  void amend(String... changes) throws IOException, InterruptedException {
+  public void amend(String... changes) throws IOException, InterruptedException {
     String name = "amendment-" + ++amendments;
     var draft = new ArrayList<>(List.of("governance", "draft", "--out", name));
     draft.addAll(List.of(changes));
@@ -99,7 +105,7 @@ public final class Localnet implements AutoCloseable {
   }
 
   /** What the command prints. */
-  String run(String... arguments) throws IOException, InterruptedException {
+  public String run(String... arguments) throws IOException, InterruptedException {
     return run(tidewater(arguments));
   }
 

@@ -4,7 +4,6 @@ import static tidewater.iso20022.Part.check;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -43,23 +42,8 @@ record Agent(List<String> names) {
     return new Agent(names);
   }
 
-  /** {@code name}, and what the settings call its wallet in other schemes. */
-  static Stream<String> synonyms(String name, Map<String, Address> banks) {
-    Address wallet = banks.getOrDefault(name, null);
-    var others =
-        banks.entrySet().stream()
-            .filter(it -> it.getValue().equals(wallet) && !schemeOf(it.getKey()).equals(schemeOf(name)))
-            .map(Map.Entry::getKey);
-    return Stream.concat(Stream.of(name), others);
-  }
-
   String name() {
     return names.get(0);
-  }
-
-  /** Empty if it is named in another way. */
-  String bic() {
-    return schemeOf(name()).isEmpty() ? name() : "";
   }
 
   /** Throws IllegalArgumentException if its names lead to several. */

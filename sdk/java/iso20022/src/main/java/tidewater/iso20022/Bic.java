@@ -16,6 +16,11 @@ final class Bic {
     return bic.length() == SHORT_LENGTH && !bic.contains(".") ? bic + MAIN_OFFICE : bic;
   }
 
+  /** What the BICs of all its branches begin with. Nothing for a name that is no BIC. */
+  static Stream<String> institution(String name) {
+    return Stream.of(name).filter(it -> Part.matches(it, PATTERN)).map(it -> it.substring(0, SHORT_LENGTH));
+  }
+
   static Stream<String> spellings(String bic) {
     String full = of(bic);
     boolean hasTwo = full.length() == SHORT_LENGTH + MAIN_OFFICE.length() && full.endsWith(MAIN_OFFICE);

@@ -46,7 +46,6 @@ record Conditions(
     }
     try {
       Optional<OffsetDateTime> day = day(it);
-      check(day.isPresent() || !it.has("SttlmTmReq"), "SttlmTmReq needs " + DATE);
       Instant start = day.map(OffsetDateTime::toInstant).orElse(Instant.MIN);
       var ends = Stream.concat(times(it, day, "TillTm", "RjctTm"), expiries(it));
       Instant latest = ends.min(Instant::compareTo).orElse(Instant.MAX);
@@ -63,12 +62,38 @@ record Conditions(
     check(rate.isEmpty() || buys(paid, rate.get(), bought), "XchgRate cannot be met" + instead);
   }
 
+  /**
+   * Throws IllegalArgumentException for each fault of dates that another header would mend. It is none of
+   * a transaction, which could then be paid as it is.
+   */
+  static void checkHeader(Part header, List<Part> transactions) {
+    moment(header, "XpryDtTm");
+    var common = Optional.of(header).filter(it -> it.has(DATE)).map(it -> day(it, DATE));
+    for (int at = 0; at < transactions.size(); at++) {
+      Part it = transactions.get(at);
+      String where = "in transaction " + (at + 1) + ", ";
+      check(common.isPresent() || it.has(DATE) || !it.has("SttlmTmReq"), where + "SttlmTmReq needs " + DATE);
+      boolean agrees = common.isEmpty() || soundDay(it).stream().allMatch(common.get()::equals);
+      check(agrees, where + DATE + " differs from the header's");
+    }
+  }
+
+  static boolean isDatedAfter(Part transaction, Instant time) {
+    return soundDay(transaction).filter(it -> it.toInstant().isAfter(time)).isPresent();
+  }
+
+  private static Optional<OffsetDateTime> soundDay(Part transaction) {
+    try {
+      return day(transaction);
+    } catch (IllegalArgumentException malformed) {
+      return Optional.empty();
+    }
+  }
+
   /** The start of the day of settlement, which the transaction or the header may give. */
   private static Optional<OffsetDateTime> day(Part transaction) {
     var parts = Stream.of(transaction, transaction.header()).filter(part -> part.has(DATE));
-    List<OffsetDateTime> days = parts.map(part -> day(part, DATE)).distinct().toList();
-    check(days.size() <= 1, DATE + " differs from the header's");
-    return days.stream().findAny();
+    return parts.findFirst().map(part -> day(part, DATE));
   }
 
   static OffsetDateTime day(Part it, String path) {

@@ -7,6 +7,7 @@ import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
 import java.util.Optional;
 import tidewater.Address;
 import tidewater.Client;
@@ -44,10 +45,14 @@ record DayStatement(Statement statement, OffsetDateTime start, Instant end) {
     out.put("Ccy", currency).put("Prxy/Id", address).end();
     balance(out, "OPBD", statement.opening());
     balance(out, statement.until().equals(end) ? "CLBD" : "ITBD", statement.closing());
+    var counts = new HashMap<Long, Integer>();
     for (Statement.Line line : statement.lines()) {
       // It would look like a payment under the UETR that it rejects.
       if (Veto.of(line.record().transfer().order()).isEmpty()) {
-        entry(out, line);
+        // An importer drops an entry whose reference it has seen, and one transfer can make several.
+        long position = line.record().receipt().position();
+        int count = counts.merge(position, 1, Integer::sum);
+        entry(out, line, position + (count == 1 ? "" : "-" + count));
       }
     }
     return out.finish();
@@ -58,14 +63,14 @@ record DayStatement(Statement statement, OffsetDateTime start, Instant end) {
     out.put("Dt/Dt", start.toLocalDate()).end();
   }
 
-  private void entry(Output out, Statement.Line line) {
+  private void entry(Output out, Statement.Line line, String ownReference) {
     Receipt receipt = line.record().receipt();
     Order order = line.record().transfer().order();
     Optional<Return.Note> returned = Return.Note.of(order);
     boolean isDebit = line.amount().signum() < 0;
     out.begin("Ntry").putAmount(line.amount(), statement.currency().code());
     out.put("Sts/Cd", "BOOK").put("BookgDt/DtTm", receipt.date()).put("ValDt/Dt", start.toLocalDate());
-    out.put("AcctSvcrRef", receipt.position());
+    out.put("AcctSvcrRef", ownReference);
     // A return belongs to the family of the payment that it undoes: issued or received.
     out.begin("BkTxCd").begin("Domn").put("Cd", "PMNT").begin("Fmly");
     out.put("Cd", isDebit == returned.isEmpty() ? "ICDT" : "RCDT");

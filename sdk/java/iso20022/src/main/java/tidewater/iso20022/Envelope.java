@@ -10,6 +10,8 @@ import java.util.List;
  * or a delivery report can hold a whole payment too.
  */
 final class Envelope {
+  static final String NOT_DUE = "its BizPrcgDt has not come yet";
+
   private static final String FED =
       "(FedNow|FedwireFunds)((Incoming|Outgoing)(Message)?|CustomerCreditTransfer|PaymentReturn)";
   private static final String FED_HEADER = "(FedNow|FedwireFunds)TechnicalHeader";
@@ -31,6 +33,10 @@ final class Envelope {
         "it must be a Document, or an envelope with only an AppHdr and a Document");
     checkHeader(parts.get(0), parts.get(1));
     return parts.get(1);
+  }
+
+  static Instant dueOf(Part document) {
+    return Conditions.moment(document.header(), "BizPrcgDt").orElse(Instant.MIN);
   }
 
   private static Part bodyOf(Part envelope) {
@@ -65,8 +71,7 @@ final class Envelope {
         header.all("MsgDefIdr").stream()
             .allMatch(it -> document.namespace().equals(Message.SCHEMAS + it.text())),
         "MsgDefIdr names another kind of message");
-    var due = Conditions.moment(header, "BizPrcgDt");
-    check(due.filter(Instant.now()::isBefore).isEmpty(), "its BizPrcgDt has not come yet");
+    check(!Instant.now().isBefore(dueOf(document)), NOT_DUE);
     // A duplicate is a repeat, which gets the first one's answers.
     check(
         !header.has("CpyDplct") || header.text("CpyDplct", "COPY|CODU|DUPL").equals("DUPL"),

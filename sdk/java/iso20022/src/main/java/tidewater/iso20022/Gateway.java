@@ -90,11 +90,14 @@ public final class Gateway {
 
   /** A report that could not be written, as on a full disk, must be asked for again too. */
   private boolean settle(Bank bank, Batch batch, Message message) throws InterruptedException {
+    if (!new Clocks(bank).havePassed(message.due())) {
+      throw new BadInput("the message cannot be paid: by the ledger's clock, " + Envelope.NOT_DUE);
+    }
     List<Part> transactions = message.transactions();
     bank.client().linger(batch.linger(transactions.size()));
     List<Status> statuses =
         message.isReturn()
-            ? Returns.settle(bank, batch, orComplain("the returns cannot be paid", message::returns))
+            ? orComplain("the returns cannot be paid", () -> Returns.settle(bank, batch, message.returns()))
             : bank.settle(batch, transactions);
     var report = new Output(out, "pacs.002.001.10", "FIToFIPmtStsRpt");
     report.begin("OrgnlGrpInfAndSts").put("OrgnlMsgId", message.id());

@@ -34,6 +34,7 @@ record Instruction(
 
   private static final Pattern ANY_UUID = Pattern.compile("(\\p{XDigit}-?){31}\\p{XDigit}");
   private static final Pattern GROUPS = Pattern.compile("(.{8})(.{4})(.{4})(.{4})");
+  private static final Pattern HASH_GROUPS = Pattern.compile("(.{8})(.{4}).(.{3}).(.{3})(.{12}).*");
   private static final String NAME = "(?s).{1,140}";
   private static final String IBAN = "[A-Z]{2}[0-9]{2}[a-zA-Z0-9]{1,30}";
 
@@ -63,13 +64,28 @@ record Instruction(
    * is given. It has no salt, so that the creditor's bank can find the payment too.
    */
   static Optional<String> standIn(Part it, String... paths) {
-    return Stream.of(paths)
-        .flatMap(path -> it.optional(path, ID).stream())
-        .map(Instruction::composed)
-        .filter(id -> !id.isEmpty() && !id.equalsIgnoreCase("NOTPROVIDED"))
-        .findFirst()
+    return standIns(Stream.of(paths).flatMap(path -> it.optional(path, ID).stream())).findFirst();
+  }
+
+  /** The references that a transaction would have with fewer of its ids. */
+  static List<String> standIns(Part transaction) {
+    return standIns(texts(transaction, "PmtId/TxId", "PmtId/EndToEndId")).toList();
+  }
+
+  private static Stream<String> standIns(Stream<String> ids) {
+    return ids.map(Instruction::composed)
+        .filter(Instruction::isProvided)
         .map(id -> Bytes.fromText("pacs.008 " + id).sha256().toString())
-        .map(hash -> hash.replaceFirst("(.{8})(.{4}).(.{3}).(.{3})(.{12}).*", "$1-$2-8$3-8$4-$5"));
+        .map(hash -> HASH_GROUPS.matcher(hash).replaceFirst("$1-$2-8$3-8$4-$5"));
+  }
+
+  static boolean isProvided(String id) {
+    return !id.isEmpty() && !id.equalsIgnoreCase("NOTPROVIDED");
+  }
+
+  /** Its amount as {@link Money#toString} spells it, however malformed the rest may be. */
+  static String sumOf(Part transaction) {
+    return transaction.all("IntrBkSttlmAmt").stream().findFirst().map(it -> it.number() + it.currency()).orElse("");
   }
 
   /** Every UUID that a transaction gives as its UETR, however malformed the rest may be. */
@@ -99,6 +115,10 @@ record Instruction(
     return Stream.concat(terms, people.stream()).toList();
   }
 
+  List<String> termsAndPurpose() {
+    return Stream.concat(terms().stream(), purpose.stream()).toList();
+  }
+
   /** For each term and purpose, every value that a transaction gives, however malformed. */
   static List<List<String>> termsOf(Part it) {
     List<Part> amounts = it.all("IntrBkSttlmAmt");
@@ -106,7 +126,7 @@ record Instruction(
         Stream.of(
             amounts.stream().map(Part::number),
             amounts.stream().map(Part::currency),
-            creditorBanks(it),
+            creditorBanks(it).stream(),
             texts(it, "CdtrAcct/Ccy"),
             texts(it, "Dbtr/Nm"),
             texts(it, "DbtrAcct/Id/IBAN", "DbtrAcct/Id/Othr/Id"),
@@ -137,7 +157,7 @@ record Instruction(
     return Part.matches(text, IBAN) ? text.toUpperCase(Locale.ROOT) : text;
   }
 
-  private static String composed(String term) {
+  static String composed(String term) {
     return Normalizer.normalize(term, Normalizer.Form.NFC).strip();
   }
 
@@ -169,18 +189,25 @@ record Instruction(
     return uetr.strip().toLowerCase(Locale.ROOT);
   }
 
-  private static Stream<String> creditorBanks(Part it) {
+  /** Every name that it gives the creditor's bank, however malformed. */
+  static List<String> creditorBanks(Part it) {
     try {
-      return Stream.of(Agent.of(it, "CdtrAgt").name());
+      return Agent.of(it, "CdtrAgt").names();
     } catch (IllegalArgumentException malformed) {
-      return texts(it, "CdtrAgt/FinInstnId/BICFI", "CdtrAgt/FinInstnId/BIC");
+      var bics = texts(it, "CdtrAgt/FinInstnId/BICFI", "CdtrAgt/FinInstnId/BIC").map(Spelling::loose);
+      return bics.filter(bic -> !bic.isEmpty()).map(Bic::of).toList();
     }
   }
 
   /** Only a UETR is unique for ever. Another id may come again with next month's rent. */
   private static String dateOf(Part it) {
+    return it.has("PmtId/UETR") ? "" : "\n" + date(it);
+  }
+
+  /** As the transaction or its header spells it, or empty. */
+  static String date(Part it) {
     var dates = Stream.concat(texts(it, "IntrBkSttlmDt"), texts(it.header(), "IntrBkSttlmDt"));
-    return it.has("PmtId/UETR") ? "" : "\n" + dates.findFirst().orElse("").strip();
+    return dates.findFirst().orElse("").strip();
   }
 
   /** A party without a name goes by its id, or by its account alone. */

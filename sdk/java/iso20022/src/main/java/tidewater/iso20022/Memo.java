@@ -4,9 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.crypto.Mac;
@@ -17,15 +21,24 @@ import tidewater.Order;
 
 /**
  * Makes and recognizes a payment's memo. The ledger is public and is kept for ever, so the memo holds
- * only salted hashes: one of all the terms, and a short one of each term and purpose. With those, an
- * invalid transaction can be compared in the terms that it does give.
+ * only hashes: a salted one of all the terms, a short salted one of each term and purpose, and its
+ * {@link Ids}. With the short ones, a transaction is compared in each term that it gives.
  */
 final class Memo {
   private static final int HASH_BYTES = 32;
   private static final int TAG_BYTES = 4;
+  private static final int MOST_TAGS = 13;
+  static final int FULL_BYTES = HASH_BYTES + MOST_TAGS * TAG_BYTES + Ids.BYTES;
+  /** The sizes of memos with 0, 8, 10 and 13 short hashes, and of one that ends with its {@link Ids}. */
+  private static final List<Integer> SIZES = List.of(32, 64, 72, 84, FULL_BYTES);
+
   private static final int BIC_PLACE = 2;
-  /** The sizes of memos with 0, 8, 10 and 13 short hashes. Each begins like the one before. */
-  private static final List<Integer> SIZES = List.of(32, 64, 72, 84);
+  private static final int DEBTOR_ACCOUNT_PLACE = 5;
+  private static final int CREDITOR_ACCOUNT_PLACE = 7;
+  /** That of the EndToEndId, which a date follows where there is no UETR. */
+  private static final int ID_PLACE = 8;
+  private static final int INSTRUCTED_PLACE = 12;
+  private static final Pattern OFFSET = Pattern.compile("(?<=\n[0-9-]{10})(Z|[+-][0-9:]{5})\\z");
 
   private final ThreadLocal<Mac> macs;
 
@@ -35,30 +48,49 @@ final class Memo {
     macs = ThreadLocal.withInitial(() -> mac(salt));
   }
 
-  Bytes of(Instruction it) {
-    return asSpelt(it.normalized());
+  /** For a sound transaction. */
+  Bytes of(Copy copy) {
+    Instruction it = copy.instruction().orElseThrow();
+    List<String> terms = it.withBic(Bic.of(it.creditorBic())).termsAndPurpose();
+    var folded = IntStream.range(0, terms.size()).mapToObj(at -> folded(at, terms.get(at)));
+    return copy.ids().after(hashes(it.normalized(), folded.toList()));
   }
 
-  /** Those that a stored order or rejection may have: earlier ones kept the message's spelling. */
+  /** The memo without ids, which names a note of its rejection. */
+  Bytes of(Instruction it) {
+    Instruction usual = it.normalized();
+    return hashes(usual, usual.termsAndPurpose());
+  }
+
+  /** Those without ids that a stored order or rejection may have: some kept the message's spelling. */
   List<Bytes> allOf(Instruction it) {
     return Stream.of(it.normalized(), it)
         .flatMap(spelt -> Bic.spellings(it.creditorBic()).map(spelt::withBic))
         .distinct()
-        .map(spelt -> asSpelt(spelt).toArray())
-        .flatMap(memo -> SIZES.stream().map(size -> Arrays.copyOf(memo, size)))
+        .map(spelt -> hashes(spelt, spelt.termsAndPurpose()).toArray())
+        .flatMap(memo -> SIZES.stream().filter(size -> size < FULL_BYTES).map(size -> Arrays.copyOf(memo, size)))
         .map(Bytes::of)
         .distinct()
         .toList();
   }
 
-  private Bytes asSpelt(Instruction it) {
-    List<String> tagged = Stream.concat(it.terms().stream(), it.purpose().stream()).toList();
+  private Bytes hashes(Instruction it, List<String> tagged) {
     var memo = ByteBuffer.allocate(HASH_BYTES + TAG_BYTES * tagged.size());
     memo.put(hash(it.uetr(), it.terms()));
     for (int place = 0; place < tagged.size(); place++) {
       memo.put(tag(it.uetr(), place, tagged.get(place)));
     }
     return Bytes.of(memo.array());
+  }
+
+  /** The term without all that is mere spelling. */
+  private static String folded(int place, String term) {
+    return switch (place) {
+      case BIC_PLACE -> term;
+      case DEBTOR_ACCOUNT_PLACE, CREDITOR_ACCOUNT_PLACE -> Spelling.loose(term).replace(" ", "");
+      case ID_PLACE -> Spelling.plain(OFFSET.matcher(term).replaceFirst(""));
+      default -> Spelling.loose(term);
+    };
   }
 
   /** Differs for another salt, and does not show the salt. */
@@ -90,22 +122,55 @@ final class Memo {
                 .anyMatch(bic -> holds(memo, 0, hash(capitals, it.withBic(bic).terms()))));
   }
 
-  /** Whether each term that the transaction gives, however often, is that of the payment. */
-  boolean agreesWith(Part transaction, String uetr, Bytes memo) {
-    List<List<String>> given = Instruction.termsOf(transaction);
+  /**
+   * Whether each term that the transaction gives, however often, is that of the payment which was made
+   * under this {@code reference}. Under another than its own, the memo's {@link Ids} stand for the ids.
+   */
+  boolean agreesButForTheBank(Copy copy, String reference, Bytes memo) {
+    List<List<String>> given = copy.terms();
+    boolean isOwn = reference.equals(copy.reference());
     // An earlier memo says nothing of the terms that came after it.
-    int tags = (memo.size() - HASH_BYTES) / TAG_BYTES;
+    int tags = Math.min((memo.size() - HASH_BYTES) / TAG_BYTES, MOST_TAGS);
+    IntPredicate agrees =
+        at ->
+            given.get(at).stream()
+                .allMatch(term -> hasTag(memo, reference, at, spellings(copy, at, term, isOwn)));
     return tags > 0
         && SIZES.contains(memo.size())
         && IntStream.range(0, tags)
-            .allMatch(at -> given.get(at).stream().allMatch(term -> hasTag(memo, uetr, at, term)));
+            .filter(at -> at != BIC_PLACE && (at != ID_PLACE || isOwn || memo.size() < FULL_BYTES))
+            .allMatch(agrees);
   }
 
-  private boolean hasTag(Bytes memo, String uetr, int place, String term) {
-    var spellings =
-        place == BIC_PLACE ? Bic.spellings(term) : Stream.of(term, Instruction.normalized(term));
+  boolean namesBank(String name, String reference, Bytes memo) {
+    return hasTag(memo, reference, BIC_PLACE, Bic.spellings(name));
+  }
+
+  /** A shorter memo has each term nearly as its message spelt it. */
+  private static Stream<String> spellings(Copy copy, int place, String term, boolean isOwn) {
+    var forms = new ArrayList<>(List.of(term));
+    if (place == ID_PLACE) {
+      String bare = OFFSET.matcher(term).replaceFirst("");
+      forms.add(bare);
+      Stream.of(bare + "Z", bare + "+00:00").filter(OFFSET.asPredicate()).forEach(forms::add);
+      if (!isOwn) {
+        String date = "\n" + Instruction.date(copy.transaction());
+        Instruction.texts(copy.transaction(), "PmtId/EndToEndId")
+            .forEach(id -> forms.addAll(List.of(id, id + "\n", id + date)));
+      }
+    } else if (place == INSTRUCTED_PLACE) {
+      // To instruct the very amount that is settled says nothing more.
+      var settled = copy.transaction().all("IntrBkSttlmAmt").stream().map(it -> it.number() + " " + it.currency());
+      settled.filter(it -> term.isEmpty() || term.equals(it)).forEach(it -> forms.addAll(List.of(it, "")));
+    }
+    List<UnaryOperator<String>> ways =
+        List.of(it -> folded(place, it), it -> it, Instruction::composed, Instruction::normalized, Spelling::plain);
+    return forms.stream().flatMap(form -> ways.stream().map(way -> way.apply(form))).distinct();
+  }
+
+  private boolean hasTag(Bytes memo, String reference, int place, Stream<String> spellings) {
     int from = HASH_BYTES + TAG_BYTES * place;
-    return spellings.anyMatch(spelling -> holds(memo, from, tag(uetr, place, spelling)));
+    return spellings.anyMatch(spelling -> holds(memo, from, tag(reference, place, spelling)));
   }
 
   private static boolean holds(Bytes memo, int from, byte[] part) {

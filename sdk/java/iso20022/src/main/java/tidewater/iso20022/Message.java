@@ -5,6 +5,7 @@ import static tidewater.iso20022.Part.check;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,8 +13,9 @@ import java.util.List;
  * A pacs.008 or pacs.004 that is sound as a whole.
  *
  * @param kind with its version, such as pacs.008.001.08
+ * @param due nothing of it may be paid before this
  */
-record Message(String kind, String id, List<Part> transactions) {
+record Message(String kind, String id, Instant due, List<Part> transactions) {
   static final String SCHEMAS = "urn:iso:std:iso:20022:tech:xsd:";
 
   /** Version 1 has other fields. What a later one adds is refused by {@link Fields}. */
@@ -38,8 +40,10 @@ record Message(String kind, String id, List<Part> transactions) {
     check(
         header.optional("GrpRtr", "\\s*(true|1|false|0)\\s*").orElse("0").strip().matches("false|0"),
         "GrpRtr returns a whole message, which the ledger does not know; list its transactions");
-    var message = new Message(kind, header.text("MsgId", Instruction.ID), body.all(transaction));
+    String id = header.text("MsgId", Instruction.ID);
+    var message = new Message(kind, id, Envelope.dueOf(document), body.all(transaction));
     message.checkTotals(header);
+    Conditions.checkHeader(header, message.transactions);
     return message;
   }
 
@@ -57,8 +61,12 @@ record Message(String kind, String id, List<Part> transactions) {
       transactions.forEach(it -> returns.add(Return.of(it)));
       return returns;
     } catch (IllegalArgumentException error) {
-      throw new IllegalArgumentException("in TxInf " + (returns.size() + 1) + ", " + error.getMessage());
+      throw faultOfReturn(returns.size(), error);
     }
+  }
+
+  static IllegalArgumentException faultOfReturn(int index, IllegalArgumentException fault) {
+    return new IllegalArgumentException("in TxInf " + (index + 1) + ", " + fault.getMessage());
   }
 
   /** They show whether a transaction was lost or added on the way. */

@@ -24,6 +24,12 @@ record Money(BigDecimal value, String currency) {
     return new Money(client.currency(amount.currency()).decimal(amount.minorUnits()), amount.currency());
   }
 
+  /** Such as 25.5USD. */
+  @Override
+  public String toString() {
+    return value.toPlainString() + currency;
+  }
+
   /** Those after the point by ISO 4217, and two for a currency that it does not list. */
   int usualDigits() {
     try {

@@ -35,15 +35,6 @@ record Pairing(Path folder, Bytes network, Address wallet, Memo memos) {
     }
   }
 
-  /** The BIC of the bank that this outbox serves. The first that is proposed stays. */
-  String bic(String proposed) throws IOException {
-    Path note = folder.resolve(network + ".bic");
-    if (!Files.exists(note)) {
-      keep(note, proposed);
-    }
-    return Files.readString(note).strip();
-  }
-
   /** The note's name is synced with the first order. */
   private void keep(Path note, String text) throws IOException {
     Path scratch = Files.createTempFile(folder, ".tmp", "");

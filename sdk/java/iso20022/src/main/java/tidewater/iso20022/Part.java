@@ -46,7 +46,7 @@ final class Part {
     return namespace;
   }
 
-  /** For a transaction, its message's GrpHdr. */
+  /** For a transaction, its message's GrpHdr. For a Document, its AppHdr, or else itself. */
   Part header() {
     return parent.children.get(0);
   }

@@ -4,6 +4,7 @@ import java.io.PrintStream;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -36,7 +37,7 @@ final class Payer {
   private final PrintStream log;
   /** Who signs for each route. To ask takes several round trips, so one answer serves a message. */
   private final Map<List<Leg>, Future<Order>> drafts = new ConcurrentHashMap<>();
-  private List<String> heldCurrencies;
+  private List<String> spendableCurrencies;
 
   Payer(Client client, Wallet wallet, Optional<Provider> provider, PrintStream log) {
     this.client = client;
@@ -70,22 +71,21 @@ final class Payer {
       throws InterruptedException {
     Order draft = draft(legs);
     Duration usual = provider.map(Provider::quoteLife).orElse(client.maxDeadlineAhead().dividedBy(2));
-    Instant now = Instant.now();
-    Duration lifetime = now.plus(usual).isAfter(latest) ? Duration.between(now, latest) : usual;
-    Instant deadline = client.now().plus(lifetime);
+    Instant deadline = Collections.min(List.of(client.now().plus(usual), latest));
     return new Order(draft.network(), reference, deadline, memo, draft.signers(), new Action.Pay(legs));
   }
 
   /** The least payment to itself. */
-  Order toItself(String currency) {
-    return client.order(wallet, address(), new Amount(currency, 1));
+  Order toItself(String currency, Reference reference, Bytes memo) throws InterruptedException {
+    var legs = List.of(new Leg(address(), address(), new Amount(currency, 1)));
+    Order order = order(legs, reference, memo, Instant.MAX);
+    return order.withDeadline(client.now().plus(client.maxDeadlineAhead().dividedBy(2)));
   }
 
   /** Throws CancellationException if the order could take effect after {@code latest}. */
   Transfer sign(Transfer unsigned, Instant latest) {
     // The outbox dates an order anew when an earlier one has expired.
-    Duration lifetime = Duration.between(client.now(), unsigned.order().deadline());
-    if (Instant.now().plus(lifetime).isAfter(latest)) {
+    if (unsigned.order().deadline().isAfter(latest)) {
       throw new CancellationException("its time is running out");
     }
     Transfer ours = unsigned.signedBy(wallet.signer());
@@ -99,27 +99,40 @@ final class Payer {
   }
 
   /** Those that it could spend when first asked, the largest sum first. There is at least one. */
-  synchronized List<String> heldCurrencies() throws InterruptedException {
-    if (heldCurrencies == null) {
+  synchronized List<String> spendableCurrencies() throws InterruptedException {
+    if (spendableCurrencies == null) {
       var spendable = new HashMap<String, BigInteger>();
       for (Currency it : client.currencies()) {
-        spendable.put(it.code(), client.balance(address(), it.code()).minorUnits().subtract(it.reserve()));
+        BigInteger held = client.balance(address(), it.code()).minorUnits().subtract(it.reserve());
+        // An issuer's balance reads as zero.
+        spendable.put(it.code(), it.issuer().equals(address()) ? BigInteger.ONE : held);
       }
       long count = spendable.values().stream().filter(it -> it.signum() > 0).count();
       Comparator<String> bySum = Comparator.comparing(spendable::get);
-      heldCurrencies = spendable.keySet().stream().sorted(bySum.reversed()).limit(Math.max(count, 1)).toList();
+      spendableCurrencies = spendable.keySet().stream().sorted(bySum.reversed()).limit(Math.max(count, 1)).toList();
     }
-    return heldCurrencies;
+    return spendableCurrencies;
   }
 
   private Order draft(List<Leg> legs) throws InterruptedException {
     var route = legs.stream().map(Payer::withoutAmount).toList();
-    var own = new FutureTask<>(() -> client.draft(legs));
+    var own = new FutureTask<>(() -> withOwnKey(client.draft(legs)));
     Future<Order> shared = drafts.computeIfAbsent(route, it -> own);
     if (shared == own) {
       own.run();
     }
     return Batch.resultOf(shared);
+  }
+
+  /** A draft lists the first keys of a policy, and the gateway has one key, which may be any of them. */
+  private Order withOwnKey(Order draft) throws InterruptedException {
+    var listed = draft.signers().stream().filter(it -> it.wallet().equals(address())).toList();
+    if (listed.equals(List.of(wallet.party()))) {
+      return draft;
+    }
+    Address key = wallet.party().key();
+    var policy = client.settings(address(), Credits.first(draft).amount().currency()).policy();
+    return policy.filter(it -> it.keys().contains(key)).isPresent() ? draft.withKeys(address(), key) : draft;
   }
 
   private static Leg withoutAmount(Leg leg) {

@@ -8,16 +8,24 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import tidewater.Bytes;
 
 /**
- * The transactions that were rejected although another run might pay them, each as an empty file
- * that is named by its memo. Their debtors may have paid anew, so none is ever signed again.
+ * The transactions that were rejected, each as an empty file that is named by hashes of its terms. Their
+ * debtors may have paid anew, so none is ever paid, even if an accepted loss has undone its veto. A note
+ * is a reason to make that veto again, and never a proof.
  */
 record Rejections(Path folder, Bytes network) {
-  /** Also if the folder cannot be read. */
-  boolean mayHold(Bytes memo) {
-    return !Files.notExists(path(memo));
+  /** A note that cannot be seen is an error, since either guess would be final. */
+  boolean holdsAny(List<Bytes> memos) throws IOException {
+    for (Bytes memo : memos) {
+      if (!Files.notExists(path(memo))) {
+        Files.size(path(memo));
+        return true;
+      }
+    }
+    return false;
   }
 
   void add(Bytes memo) throws IOException {

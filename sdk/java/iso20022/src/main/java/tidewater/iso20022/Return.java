@@ -17,30 +17,46 @@ import tidewater.Reference;
  * One transaction of a pacs.004: money that this bank has received, and gives back.
  *
  * @param id tells the returns of one payment apart. It is empty if the message gives none.
- * @param original the reference of the payment that is returned
+ * @param original the reference of the payment that is returned, if that had no further id
+ * @param isExact whether it is certain to be that reference
  * @param since that payment is not older than this
  * @param payers what the message says of the bank that made it
+ * @param addressees the banks to which the return is sent, if it has no UETR
  * @param payees the same for the bank that received it
  */
 record Return(
     Part transaction,
     String id,
     Reference original,
+    boolean isExact,
+    Ids ids,
     Money amount,
     String reason,
     Instant since,
     List<Money> originalAmounts,
     List<Agent> payers,
+    List<Agent> addressees,
     List<Agent> payees) {
-  /** How far back to search for a payment whose date is not given. */
+  /** How far back to search for a UETR whose date is not given. Any other id may have been used again since. */
   private static final Duration USUAL_AGE = Duration.ofDays(35);
+  private static final String INSTRUCTED = "RtrdInstdAmt";
 
   /** Throws IllegalArgumentException if a field is missing, refused or malformed. */
   static Return of(Part it) {
     Fields.check(it);
     var uetr = it.optional("OrgnlUETR", "(?i)\\s*" + Instruction.UETR + "\\s*").map(String::strip);
     var original = uetr.or(() -> Instruction.standIn(it, "OrgnlTxId", "OrgnlEndToEndId"));
-    check(original.isPresent(), "a return needs OrgnlUETR, OrgnlTxId or OrgnlEndToEndId");
+    var ids = Ids.of(it, "OrgnlTxId", "OrgnlEndToEndId");
+    boolean hasId = uetr.isPresent() || ids.hasTransaction() || ids.hasEndToEnd();
+    check(original.isPresent() && hasId, "a return needs OrgnlUETR, OrgnlTxId or OrgnlEndToEndId");
+    Reference reference = Reference.of(original.get());
+    var systems = Instruction.texts(it, "OrgnlClrSysRef").map(String::strip);
+    Money amount = Money.of(it, "RtrdIntrBkSttlmAmt");
+    check(amount.value().signum() > 0, "RtrdIntrBkSttlmAmt is zero");
+    // The payer's currency is not known yet, so this takes the one with which most is allowed.
+    Money instructed = it.has(INSTRUCTED) ? Money.of(it, INSTRUCTED) : amount;
+    Conditions.of(it, INSTRUCTED, amount, instructed.currency());
+    var addressed = Stream.of(it, it.header()).filter(part -> uetr.isEmpty() && part.has("InstdAgt"));
     // The date may be of any time zone.
     var since =
         given(it, "OrgnlIntrBkSttlmDt", "OrgnlTxRef/IntrBkSttlmDt")
@@ -49,17 +65,37 @@ record Return(
     return new Return(
         it,
         it.optional("RtrId", Instruction.ID).orElse("").strip(),
-        Reference.of(original.get()),
-        Money.of(it, "RtrdIntrBkSttlmAmt"),
+        reference,
+        uetr.isPresent() || systems.anyMatch(reference.bytes().toString()::equalsIgnoreCase),
+        ids,
+        amount,
         reasons.filter(code -> code.matches("[A-Z0-9]{4}")).findFirst().orElse(Status.NARRATIVE),
-        since.min(Instant::compareTo).orElse(Instant.now().minus(USUAL_AGE)),
+        since.min(Instant::compareTo).orElse(uetr.isPresent() ? Instant.now().minus(USUAL_AGE) : Instant.EPOCH),
         given(it, "OrgnlIntrBkSttlmAmt", "OrgnlTxRef/IntrBkSttlmAmt").map(at -> Money.of(it, at)).toList(),
         given(it, "OrgnlTxRef/DbtrAgt", "RtrChain/CdtrAgt").map(at -> Agent.of(it, at)).toList(),
+        addressed.map(part -> Agent.of(part, "InstdAgt")).toList(),
         given(it, "OrgnlTxRef/CdtrAgt", "RtrChain/DbtrAgt").map(at -> Agent.of(it, at)).toList());
   }
 
-  Note note() {
-    return new Note(original, reason, Bytes.fromText(original + " " + id).sha256());
+  boolean hasUetr() {
+    return transaction.has("OrgnlUETR");
+  }
+
+  /** Throws IllegalArgumentException if they contradict the amount, for a payer that is to get this currency. */
+  Conditions conditions(String wanted) {
+    return Conditions.of(transaction, INSTRUCTED, amount, wanted);
+  }
+
+  Note note(Reference payment) {
+    return new Note(payment, reason, hash(payment, Spelling.plain(id)));
+  }
+
+  boolean hasIdOf(Note note) {
+    return Stream.of(Spelling.plain(id), id).anyMatch(it -> hash(note.original(), it).equals(note.idHash()));
+  }
+
+  private static Bytes hash(Reference payment, String id) {
+    return Bytes.fromText(payment + " " + id).sha256();
   }
 
   private static Stream<String> given(Part it, String... paths) {

@@ -1,28 +1,29 @@
 package tidewater.iso20022;
 
+import static tidewater.iso20022.Credits.first;
+import static tidewater.iso20022.Credits.last;
 import static tidewater.iso20022.Part.check;
 
 import java.io.IOException;
 import java.math.BigInteger;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import tidewater.Action;
 import tidewater.Address;
 import tidewater.Amount;
-import tidewater.Bytes;
 import tidewater.Client;
-import tidewater.Currency;
 import tidewater.Leg;
 import tidewater.LogRecord;
 import tidewater.NoReceiptException;
@@ -32,7 +33,6 @@ import tidewater.Receipt;
 import tidewater.Reference;
 import tidewater.TidewaterException;
 import tidewater.Transfer;
-import tidewater.TransferId;
 
 /**
  * Pays the returns of one message, and never more for a payment than it brought.
@@ -45,159 +45,161 @@ import tidewater.TransferId;
 final class Returns {
   private final Bank bank;
   private final Client client;
-  /** By reference, the payments to this bank that the message names. */
-  private final Map<Reference, List<Order>> credits = new HashMap<>();
-  /** By reference, their returns that are known to be applied. */
-  private final Map<Reference, Paid> returned = new ConcurrentHashMap<>();
+  private final Clocks clocks;
+  private final Credits credits;
+  /** For each payment's {@link #name}, its returns that are known to be applied. */
+  private final Map<String, List<Applied>> returned = new ConcurrentHashMap<>();
+  /** The numbers of those, and of any whose rejection the ledger has kept. */
+  private final Set<Reference> usedUp = ConcurrentHashMap.newKeySet();
 
-  private record Paid(Order order, TransferId id) {}
+  /** The returns of one {@code payment} are started one after another. */
+  private record Task(Reference payment, Settlement.Start start) {}
 
   private Returns(Bank bank) {
     this.bank = bank;
     this.client = bank.client();
+    this.clocks = new Clocks(bank);
+    this.credits = new Credits(bank);
   }
 
+  /** Throws IllegalArgumentException, before it pays any, if one is invalid. */
   static List<Status> settle(Bank bank, Batch batch, List<Return> all) throws InterruptedException {
     var returns = new Returns(bank);
+    var tasks = new ArrayList<Task>();
     try {
-      var groups = all.stream().collect(Collectors.groupingBy(it -> it.amount().currency()));
-      for (Currency currency : bank.client().currencies()) {
-        if (groups.containsKey(currency.code())) {
-          returns.read(currency.code(), groups.get(currency.code()));
+      bank.pairing().check();
+      for (var group : all.stream().collect(Collectors.groupingBy(it -> it.amount().currency())).entrySet()) {
+        returns.read(group.getKey(), group.getValue());
+      }
+      for (Return it : all) {
+        try {
+          tasks.add(returns.prepare(it));
+        } catch (IllegalArgumentException error) {
+          throw Message.faultOfReturn(tasks.size(), error);
         }
       }
+    } catch (IOException error) {
+      return Collections.nCopies(all.size(), Status.of(error));
     } catch (TidewaterException error) {
-      return Collections.nCopies(all.size(), Status.pending(error.getMessage()));
+      return Collections.nCopies(all.size(), Status.of(error));
     }
-    return batch.settle(bank.outbox(), all, Return::original, (it, group) -> returns.start(it));
+    return batch.settle(bank.outbox(), tasks, Task::payment, (it, group) -> it.start.run().orIfExpired(it.start));
   }
 
   /** A statement that shows a payment also shows all its returns so far, however old they are. */
   private void read(String currency, List<Return> group) throws InterruptedException {
-    Set<Reference> originals = group.stream().map(Return::original).collect(Collectors.toSet());
+    Set<String> keys = group.stream().flatMap(Credits::keysOf).collect(Collectors.toSet());
+    boolean areExact = group.stream().allMatch(Return::isExact);
     Instant since = group.stream().map(Return::since).min(Instant::compareTo).orElseThrow();
     Address own = bank.payer().address();
     Predicate<LogRecord> isWanted =
         record -> {
           Order order = record.transfer().order();
-          var original = Return.Note.of(order).map(Return.Note::original).orElse(order.reference());
-          return order.action() instanceof Action.Pay && originals.contains(original);
+          return order.action() instanceof Action.Pay
+              && Veto.of(order).isEmpty()
+              && Return.Note.of(order)
+                  .map(it -> first(order).from().equals(own) && (!areExact || keys.contains(it.original().toString())))
+                  .orElseGet(() -> last(order).to().equals(own) && Credits.keysOf(order).anyMatch(keys::contains));
         };
     for (LogRecord record : client.search(own, currency, since, isWanted)) {
       Order order = record.transfer().order();
-      if (first(order).from().equals(own)) {
-        returned.put(order.reference(), new Paid(order, record.transfer().id()));
-      } else if (last(order).to().equals(own) && last(order).amount().currency().equals(currency)) {
-        credits.computeIfAbsent(order.reference(), it -> new ArrayList<>()).add(order);
+      if (Return.Note.of(order).isPresent()) {
+        ended(order, record.receipt());
+      } else if (last(order).amount().currency().equals(currency)) {
+        credits.add(record);
       }
     }
   }
 
-  private Settlement start(Return it) throws NoReceiptException, IOException, InterruptedException {
+  private Task prepare(Return it) throws InterruptedException {
+    Amount amount = client.currency(it.amount().currency()).amount(it.amount().value());
+    Applied credit;
     try {
-      return start(it, originalOf(it));
-    } catch (IllegalArgumentException error) {
-      // The money is still owed, and other settings may pay it. So this is not final.
-      return Settlement.ended(Status.pending(error.getMessage()));
+      credit = credits.originalOf(it);
+    } catch (IllegalArgumentException notFound) {
+      return new Task(it.original(), () -> Settlement.ended(Status.pending(notFound.getMessage())));
     }
+    Conditions conditions = it.conditions(first(credit.order()).amount().currency());
+    return new Task(credit.order().reference(), () -> start(it, credit, amount, conditions));
   }
 
-  private Settlement start(Return it, Order original)
+  /** An IllegalArgumentException leaves it pending: the money is still owed, and other settings may pay it. */
+  private Settlement start(Return it, Applied credit, Amount amount, Conditions conditions)
       throws NoReceiptException, IOException, InterruptedException {
-    Currency currency = client.currency(it.amount().currency());
-    Amount amount = currency.amount(it.amount().value());
+    Order original = credit.order();
     BigInteger left = last(original).amount().minorUnits();
-    Optional<Bytes> idHash = Optional.of(it.note().idHash());
-    int number = 0;
-    for (; returned.containsKey(reference(original, number)); number++) {
-      Paid earlier = returned.get(reference(original, number));
+    String name = name(first(original).from(), original.reference(), amount.currency());
+    for (Applied earlier : returned.getOrDefault(name, List.of())) {
       Amount paid = first(earlier.order()).amount();
-      if (Return.Note.of(earlier.order()).map(Return.Note::idHash).equals(idHash)) {
-        return Settlement.ended(
-            paid.equals(amount)
-                ? Status.settled(earlier.id())
-                : Status.rejected("AM05", "this RtrId has returned another amount of the payment"));
+      if (Return.Note.of(earlier.order()).filter(it::hasIdOf).isEmpty()) {
+        left = left.subtract(paid.minorUnits());
+      } else if (paid.equals(amount)) {
+        return Settlement.ended(Status.settled(earlier));
+      } else {
+        credits.checkNoOther(it, original);
+        var refusal = new Refusal("AM05", "this RtrId has returned another amount of the payment");
+        return Settlement.ended(Status.rejected(earlier, refusal));
       }
-      left = left.subtract(paid.minorUnits());
     }
-    Reference next = reference(original, number);
-    if (amount.minorUnits().compareTo(left) <= 0) {
-      return pay(it, original, next);
+    credits.checkNoOther(it, original);
+    if (amount.minorUnits().compareTo(left) > 0) {
+      String rest = client.currency(amount.currency()).decimal(left).toPlainString() + " " + amount.currency();
+      return Settlement.ended(Status.rejected(credit, new Refusal("AM09", "only " + rest + " is left to return")));
     }
-    String rest = currency.decimal(left).toPlainString() + " " + currency.code();
-    return Settlement.ended(Status.rejected("AM09", "only " + rest + " is left to return"));
-  }
-
-  private Settlement pay(Return it, Order original, Reference reference)
-      throws NoReceiptException, IOException, InterruptedException {
-    String wanted = first(original).amount().currency();
-    var conditions = Conditions.of(it.transaction(), "RtrdInstdAmt", it.amount(), wanted);
-    Instant now = Instant.now();
-    check(!now.isBefore(conditions.earliest()), "it is not due until " + conditions.earliest());
-    check(now.isBefore(conditions.latest()), "its time to settle has passed");
-    check(it.payees().stream().allMatch(bank::mayBe), "it is another bank's return");
-    List<Leg> legs = bank.payer().legs(first(original).from(), it.amount(), wanted, conditions);
-    Order order = bank.payer().order(legs, reference, it.note().memo(), conditions.latest());
-    UnaryOperator<Transfer> sign = unsigned -> bank.payer().sign(unsigned, conditions.latest());
-    Settlement payment =
-        Settlement.of(
-            () -> {
-              Outbox.Started started = bank.outbox().startUnfiled(order, sign);
-              return () -> ended(order, started.await());
-            });
+    var numbers = IntStream.iterate(0, number -> number + 1).mapToObj(number -> "return " + number + " of " + name);
+    Reference next = numbers.map(Reference::of).filter(Predicate.not(usedUp::contains)).findFirst().orElseThrow();
+    Settlement payment = pay(it, original, next, conditions, () -> start(it, credit, amount, conditions));
     return () -> {
       try {
         return payment.await();
       } catch (NoReceiptException.ReferenceInUse taken) {
         LogRecord winner = client.lookup(taken.id()).orElseThrow(() -> taken);
         ended(winner.transfer().order(), winner.receipt());
-        return start(it).await();
+        usedUp.add(next);
+        return start(it, credit, amount, conditions).await();
       }
     };
   }
 
+  private Settlement pay(
+      Return it, Order original, Reference reference, Conditions conditions, Settlement.Start withNextNumber)
+      throws InterruptedException {
+    check(!clocks.havePassed(conditions.latest()), "its time to settle has passed; give it a later one");
+    Optional<String> untimely = clocks.objectionTo(conditions);
+    check(untimely.isEmpty(), untimely.orElse(""));
+    check(it.payees().stream().allMatch(bank::mayBe), "it is another bank's return");
+    String wanted = first(original).amount().currency();
+    List<Leg> legs = bank.payer().legs(first(original).from(), it.amount(), wanted, conditions);
+    Order order = bank.payer().order(legs, reference, it.note(original.reference()).memo(), conditions.latest());
+    var isSigned = new AtomicBoolean();
+    UnaryOperator<Transfer> sign =
+        unsigned -> {
+          isSigned.set(true);
+          return bank.payer().sign(unsigned, conditions.latest());
+        };
+    return Settlement.of(
+        () -> {
+          Outbox.Started started = bank.outbox().startUnfiled(order, sign);
+          return () -> {
+            Status status = ended(order, started.await());
+            // An earlier run's rejection says nothing of the funds that there are now.
+            return status.isPending() && !isSigned.get() && usedUp.add(reference) ? withNextNumber.run().await() : status;
+          };
+        });
+  }
+
   private Status ended(Order order, Receipt receipt) {
-    if (!receipt.isApplied()) {
-      return Status.pending("the ledger says " + receipt.outcome() + "; mend that, and give it again");
+    Optional<Applied> paid = Applied.of(order, receipt);
+    Optional<Return.Note> note = Return.Note.of(order);
+    if (paid.isPresent() && note.isPresent() && usedUp.add(order.reference())) {
+      String name = name(last(order).to(), note.get().original(), first(order).amount().currency());
+      returned.computeIfAbsent(name, it -> new CopyOnWriteArrayList<>()).add(paid.get());
     }
-    returned.put(order.reference(), new Paid(order, receipt.id()));
-    return Status.settled(receipt.id());
+    return paid.map(Status::settled)
+        .orElseGet(() -> Status.pending("the ledger says " + receipt.outcome() + "; mend that, and give it again"));
   }
 
-  /** Anybody can pay under any reference, so only the banks in the settings count. */
-  private Order originalOf(Return it) throws InterruptedException {
-    var found = new ArrayList<Order>();
-    for (Order order : credits.getOrDefault(it.original(), List.of())) {
-      if (bank.banks().containsValue(first(order).from()) && matches(it, order)) {
-        found.add(order);
-      }
-    }
-    String searched = it.amount().currency() + " since " + it.since().truncatedTo(ChronoUnit.SECONDS);
-    check(!found.isEmpty(), "no bank in the settings has paid this in " + searched);
-    check(found.size() == 1, "several payments match; name the bank in OrgnlTxRef/DbtrAgt");
-    return found.get(0);
-  }
-
-  private boolean matches(Return it, Order order) throws InterruptedException {
-    Optional<Address> payer = Optional.of(first(order).from());
-    Money received = Money.of(client, last(order).amount());
-    return received.currency().equals(it.amount().currency())
-        && List.of(received, Money.of(client, first(order).amount())).containsAll(it.originalAmounts())
-        && it.payers().stream().allMatch(agent -> agent.wallet(bank.banks()::get).equals(payer));
-  }
-
-  private static Reference reference(Order original, int number) {
-    String currency = last(original).amount().currency();
-    String payment = first(original).from() + " " + original.reference() + " " + currency;
-    return Reference.of("return " + number + " of " + payment);
-  }
-
-  private static Leg first(Order order) {
-    return order.action().legs().get(0);
-  }
-
-  private static Leg last(Order order) {
-    List<Leg> legs = order.action().legs();
-    return legs.get(legs.size() - 1);
+  private static String name(Address payer, Reference payment, String currency) {
+    return payer + " " + payment + " " + currency;
   }
 }

@@ -3,7 +3,6 @@ package tidewater.iso20022;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CancellationException;
-import tidewater.ForbiddenException;
 import tidewater.NoReceiptException;
 import tidewater.TidewaterException;
 
@@ -31,16 +30,26 @@ interface Settlement {
     }
   }
 
+  /** A stall may outlast an order. Once it is proven that it never took effect, another can be made. */
+  default Settlement orIfExpired(Start again) {
+    return () -> {
+      try {
+        return await();
+      } catch (NoReceiptException.Expired neverTookEffect) {
+        return again.run().await();
+      }
+    };
+  }
+
   /** Waits for its end. Every doubt is "pending". */
   default Status status() throws InterruptedException {
     try {
       return await();
     } catch (IOException error) {
       return Status.of(error);
-    } catch (ForbiddenException error) {
-      return Status.pending("check the settings key and pass: " + error.getMessage());
+    } catch (TidewaterException error) {
+      return Status.of(error);
     } catch (NoReceiptException
-        | TidewaterException
         | UncheckedIOException
         | IllegalArgumentException
         | CancellationException

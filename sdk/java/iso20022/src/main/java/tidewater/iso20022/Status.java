@@ -2,44 +2,70 @@ package tidewater.iso20022;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
-import tidewater.Receipt;
+import tidewater.ForbiddenException;
+import tidewater.TidewaterException;
 import tidewater.TransferId;
 
-/** What the pacs.002 says about one transaction, in ISO 20022's external codes. */
-record Status(String code, String reason, String detail) {
+/**
+ * What the pacs.002 says about one transaction, in ISO 20022's external codes. A final one cannot be
+ * made without its proof, unless the transaction's own text keeps every gateway from paying it.
+ */
+final class Status {
   static final String NARRATIVE = "NARR";
   private static final int MAX_DETAIL = 105;
 
-  static Status of(Receipt receipt) {
-    String detail = "transfer " + receipt.id();
-    return switch (receipt.outcome()) {
-      case APPLIED -> settled(receipt.id());
-      case INSUFFICIENT_FUNDS -> rejected(receipt.leg() == 0 ? "AM04" : "ED05", detail);
-      case BELOW_RESERVE -> rejected("AM06", detail);
-      case DUPLICATE_REFERENCE -> pending("another gateway has just used this UETR");
-      case FROZEN -> rejected("AC06", detail);
-      default -> rejected("ED05", receipt.outcome() + ", " + detail);
-    };
+  private final String code;
+  private final String reason;
+  private final String detail;
+  private final Optional<TransferId> proof;
+
+  private Status(String code, String reason, String detail, Optional<TransferId> proof) {
+    this.code = code;
+    this.reason = reason;
+    this.detail = detail;
+    this.proof = proof;
   }
 
   static Status of(IOException error) {
     return pending("the outbox cannot be used: " + error.getMessage());
   }
 
-  /** Only for a transfer whose verified receipt says "applied". */
-  static Status settled(TransferId id) {
-    return new Status("ACSC", NARRATIVE, "transfer " + id);
+  static Status of(TidewaterException error) {
+    String advice = error instanceof ForbiddenException ? "check the settings key and pass: " : "";
+    return pending(advice + error.getMessage());
   }
 
-  /** Only for a payment that is certain never to take effect. */
-  static Status rejected(String reason, String detail) {
-    return new Status("RJCT", reason, detail);
+  static Status settled(Applied payment) {
+    return new Status("ACSC", NARRATIVE, "transfer " + payment.id(), Optional.of(payment.id()));
+  }
+
+  /** @param obstacle has used up the transaction's reference, or is too small for one more return */
+  static Status rejected(Applied obstacle, Refusal refusal) {
+    return new Status("RJCT", refusal.reason(), refusal.detail(), Optional.of(obstacle.id()));
+  }
+
+  /** Only for a fault in the transaction itself, which no setting, clock or header changes. */
+  static Status invalid(String fault) {
+    return new Status("RJCT", NARRATIVE, fault, Optional.empty());
   }
 
   /** For every doubt, timeouts included. The same pacs.008 can safely be given again. */
   static Status pending(String detail) {
-    return new Status("PDNG", NARRATIVE, detail);
+    return new Status("PDNG", NARRATIVE, detail, Optional.empty());
+  }
+
+  String code() {
+    return code;
+  }
+
+  String reason() {
+    return reason;
+  }
+
+  String detail() {
+    return detail;
   }
 
   boolean isPending() {
@@ -52,7 +78,7 @@ record Status(String code, String reason, String detail) {
 
   /** It says that nothing was paid under the UETR. */
   boolean isInvalid() {
-    return isRejected() && reason.equals(NARRATIVE);
+    return isRejected() && proof.isEmpty();
   }
 
   /** It repeats only those of the transaction's names that the schema of a pacs.002 allows. */

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.prowidesoftware.swift.model.mx.AbstractMX;
 import com.prowidesoftware.swift.model.mx.MxPacs00200110;
 import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import tidewater.Amount;
 import tidewater.Localnet;
@@ -50,6 +52,39 @@ abstract class GatewayFixture extends NetworkTest {
 
   static String another() throws Exception {
     return transaction(UUID.randomUUID().toString());
+  }
+
+  static String inDollars() throws Exception {
+    return another().replace("<Ccy>MXN</Ccy>", "");
+  }
+
+  /** The {@code others} are elements, which take the place of its UETR. */
+  static String withIds(String endToEndId, String others) throws Exception {
+    return inDollars().replace("INV-42", endToEndId).replaceFirst("<UETR>.*</UETR>", others);
+  }
+
+  List<Part> parts(List<String> transactions) throws Exception {
+    return Message.read(Files.writeString(folder.resolve("parts.xml"), message(transactions))).transactions();
+  }
+
+  /** The codes of a run in which {@code event} comes between the bank's first signature and its sending. */
+  List<String> settleAfter(Runnable event, String rate, List<String> transactions) throws Exception {
+    var isFirst = new AtomicBoolean(true);
+    var log =
+        new PrintStream(OutputStream.nullOutputStream()) {
+          @Override
+          public void println(String signed) {
+            if (isFirst.getAndSet(false)) {
+              event.run();
+            }
+          }
+        };
+    Bank bank = Setup.read(folder, folder.resolve(settings(rate, "held"))).bank(log);
+    try {
+      return bank.settle(new Batch(1), parts(transactions)).stream().map(Status::code).toList();
+    } finally {
+      bank.client().close();
+    }
   }
 
   Process start(String rate, List<String> transactions) throws Exception {
@@ -128,6 +163,11 @@ abstract class GatewayFixture extends NetworkTest {
   void pay(Wallet from, Wallet to, Amount amount) throws Exception {
     Order order = client.order(from, to.address(), amount).withReference(Reference.of(UETR));
     assertTrue(client.submit(order.signedBy(from.signer())).isApplied());
+  }
+
+  /** Those of the creditor's bank, in cents. */
+  long dollars() throws Exception {
+    return balance(network.wallet("maria"), "USD");
   }
 
   Statement pesos() throws Exception {

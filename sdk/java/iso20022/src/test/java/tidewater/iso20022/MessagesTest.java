@@ -26,10 +26,6 @@ class MessagesTest extends GatewayFixture {
       bank.id.40012 = localnet/wallets/maria.key
       bank.name.Banco\\ Uno = localnet/wallets/maria.key""";
 
-  private static String inDollars() throws Exception {
-    return another().replace("<Ccy>MXN</Ccy>", "");
-  }
-
   private static String with(String fields) throws Exception {
     return inDollars().replace("<ChrgBr>", fields + "<ChrgBr>");
   }
@@ -41,14 +37,14 @@ class MessagesTest extends GatewayFixture {
   @Test
   void optionalFieldsMayBeLeftOutAndBanksNeedNoBic() throws Exception {
     String first = inDollars();
-    String sepa = named(with("<IntrBkSttlmDt>2020-01-02</IntrBkSttlmDt>"), "<TxId>7</TxId>");
+    String sepa = named(with("<IntrBkSttlmDt>2020-01-02</IntrBkSttlmDt>"), "<TxId>7</TxId>").replace("-42", "-43");
     String euros = "<InstdAmt Ccy='EUR'>20.00</InstdAmt>";
     String advice = "</CdtrAcct><InstrForCdtrAgt><Cd>%s</Cd></InstrForCdtrAgt>";
     var paid =
         List.of(
             first,
             sepa.replace("BICFI", "BIC"),
-            named(inDollars(), ""),
+            withIds("INV-44", ""),
             inDollars().replaceAll("<(Dbtr|Cdtr)Acct>.*", ""),
             inDollars().replace("<Nm>Maria Lopez</Nm>", "<Id><OrgId><AnyBIC>FIRMMXMM</AnyBIC></OrgId></Id>"),
             inDollars().replaceFirst("<CdtrAcct>.*", "<CdtrAcct><Prxy><Id>+52-5</Id></Prxy></CdtrAcct>"),

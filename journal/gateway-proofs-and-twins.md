@@ -1,0 +1,30 @@
+# The gateway's final answers rest on the ledger, and it looks for twins
+
+## Rejections
+
+**Problem.** Five ways led to `RJCT` and then a payment (iso-3 to iso-6, known-11). Any code could make a rejected `Status`, and the veto came afterwards, as an attempt whose result nobody read.
+
+**Choice.** A reason not to pay is a `Refusal`, which no report can print. It becomes a `Status` only together with a transfer that has used up the reference, with its verified receipt.
+The one exception is a transaction that its own text makes invalid, which no gateway pays.
+
+| option | verdict |
+|---|---|
+| Say `RJCT`, and add that no veto was made | Banks' programs read the code, and not the text. |
+| Note the rejection first, and veto when possible | A passing fault then rejects for good what no report had rejected. That was iso-6. |
+| Veto first, then note, then report | Chosen. The note only matters if an accepted loss undoes the veto. |
+
+## Repeats with other ids
+
+**Problem.** A transfer has one reference, and a transaction up to three ids (known-12, iso-1). A repeat that has lost its UETR cannot work out the first reference.
+
+| option | verdict |
+|---|---|
+| Make the reference from the terms | Statements and returns go by the UETR, and two true payments may have equal terms. |
+| Only a file in the outbox | Lost with the outbox, and unknown to a second gateway. |
+| Use up each further id by a payment to oneself | Two or three transfers for each payment. Older payments have none, and many true payments share an `EndToEndId`. |
+| Hashes of the ids in the memo, and an index of the proven debits | Chosen. The memo also lets the other bank find a payment by any id. |
+
+A twin gets `PDNG`, and not `ACSC`: one payment without a UETR can be the twin of two with different UETRs, and only one of those is paid.
+
+The index holds no outcomes. Each hit is looked up in the ledger, and each run checks that the ledger still has the last debit that was read. So an accepted loss costs one more reading.
+Our first version trusted a reading "from the start" even if a line within it was damaged. The test with a hole in the file showed that, and such a reading has a line at each end.

@@ -1,0 +1,67 @@
+package tidewater.iso20022;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import tidewater.Address;
+import tidewater.Bytes;
+import tidewater.Order;
+
+/** Tells whether an order is a transaction's own, is another payment, or cannot be told from it. */
+record Likeness(Bank bank) {
+  /** For an order under the transaction's UETR. */
+  boolean isOf(Copy copy, Order order) {
+    boolean hasItsPayee = !order.action().legs().isEmpty() && walletsOf(copy).equals(List.of(payeeOf(order)));
+    return (hasItsPayee && bank.memos().agreesButForTheBank(copy, copy.reference(), order.memo()))
+        || isOf(copy, copy.reference(), order.memo());
+  }
+
+  /** For a memo that was made under this {@code reference}, which may be another than the transaction's. */
+  boolean isOf(Copy copy, String reference, Bytes memo) {
+    Memo memos = bank.memos();
+    return (memos.agreesButForTheBank(copy, reference, memo) && namesItsBank(copy, reference, memo))
+        || (reference.equals(copy.reference()) && copy.instruction().filter(it -> memos.isOf(it, memo)).isPresent());
+  }
+
+  /** Why a payment that is not known as the transaction's own may be that all the same. */
+  Optional<String> doubt(Copy copy, Order paid) throws InterruptedException {
+    if (!Memo.showsASalt(paid)) {
+      Money sum = Money.of(bank.client(), paid.action().legs().get(0).amount());
+      return Optional.of("this UETR has paid this amount, with a memo that does not tell for whom")
+          .filter(it -> Instruction.sumOf(copy.transaction()).equals(sum.toString()));
+    } else if (!bank.memos().hasMade(paid)) {
+      return Optional.of("this UETR was paid with another salt; put that back in the settings");
+    }
+    boolean mayBeItsBank = walletsOf(copy).isEmpty() && !hasAnotherBic(copy, payeeOf(paid));
+    return Optional.of("this UETR was paid to a bank of another name; list CdtrAgt in the settings")
+        .filter(it -> mayBeItsBank && bank.memos().agreesButForTheBank(copy, copy.reference(), paid.memo()));
+  }
+
+  /** By any name that the transaction or the settings give it. */
+  private boolean namesItsBank(Copy copy, String reference, Bytes memo) {
+    List<String> given = Instruction.creditorBanks(copy.transaction());
+    var names = Stream.concat(given.stream(), walletsOf(copy).stream().flatMap(this::namesOf));
+    return given.isEmpty() || names.anyMatch(name -> bank.memos().namesBank(name, reference, memo));
+  }
+
+  private boolean hasAnotherBic(Copy copy, Address payee) {
+    var listed = namesOf(payee).flatMap(Bic::institution).toList();
+    var given = Instruction.creditorBanks(copy.transaction()).stream().flatMap(Bic::institution);
+    return !listed.isEmpty() && given.anyMatch(it -> !listed.contains(it));
+  }
+
+  private List<Address> walletsOf(Copy copy) {
+    var names = Instruction.creditorBanks(copy.transaction()).stream();
+    return names.map(bank::walletOf).filter(Objects::nonNull).distinct().toList();
+  }
+
+  private Stream<String> namesOf(Address wallet) {
+    return bank.banks().entrySet().stream().filter(it -> it.getValue().equals(wallet)).map(Map.Entry::getKey);
+  }
+
+  private static Address payeeOf(Order order) {
+    return Credits.last(order).to();
+  }
+}

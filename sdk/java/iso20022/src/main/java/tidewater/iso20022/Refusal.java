@@ -1,0 +1,22 @@
+package tidewater.iso20022;
+
+import tidewater.Receipt;
+
+/** Why a transaction is not to be paid, in ISO 20022's external codes. By itself it is not final. */
+record Refusal(String reason, String detail) {
+  static final String WAS_REJECTED = "it was rejected before, and needs a new UETR";
+  static final Refusal REJECTED_BEFORE = new Refusal(Status.NARRATIVE, WAS_REJECTED);
+  static final Refusal UETR_IN_USE = new Refusal("AM05", "this UETR was used for another payment");
+  static final Refusal TOO_LATE = new Refusal("TM01", "its time to settle has passed");
+
+  /** For an order that the ledger has rejected. */
+  static Refusal of(Receipt receipt) {
+    String detail = "transfer " + receipt.id();
+    return switch (receipt.outcome()) {
+      case INSUFFICIENT_FUNDS -> new Refusal(receipt.leg() == 0 ? "AM04" : "ED05", detail);
+      case BELOW_RESERVE -> new Refusal("AM06", detail);
+      case FROZEN -> new Refusal("AC06", detail);
+      default -> new Refusal("ED05", receipt.outcome() + ", " + detail);
+    };
+  }
+}

@@ -1,0 +1,153 @@
+package tidewater.iso20022;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import tidewater.Amount;
+import tidewater.Order;
+import tidewater.Setting;
+import tidewater.Wallet;
+
+/** What is rejected is never paid, and a passing fault rejects nothing. */
+class FinalityTest extends GatewayFixture {
+  private static final String SHORT_ORDERS = "17.05\nprovider.quote_seconds = 8";
+  private static final String KNOWS_MORE = "\noutbox = new\nbank.NEWBMXMM = localnet/wallets/maria.key";
+
+  private void freeze(boolean isFrozen) throws Exception {
+    Wallet issuer = network.wallet("issuer");
+    Order order = client.freeze(issuer, alice.address(), "USD", isFrozen);
+    assertTrue(client.submit(order.signedBy(issuer.signer())).isApplied());
+  }
+
+  private void leaveUnsent(String transaction) throws Exception {
+    Runnable crash =
+        () -> {
+          throw new UncheckedIOException(new IOException("the gateway dies"));
+        };
+    assertEquals(List.of("PDNG"), settleAfter(crash, SHORT_ORDERS, List.of(transaction)));
+  }
+
+  @Test
+  void aFrozenBankRejectsNothingUntilItCanVeto() throws Exception {
+    var transactions = List.of(inDollars(), inDollars().replace("BANKMXMM", "NEWBMXMM"));
+    freeze(true);
+    assertEquals(List.of("PDNG NARR", "PDNG NARR"), run("17.05", transactions));
+    freeze(false);
+    assertEquals(List.of("RJCT AC06", "RJCT NARR"), run("17.05", transactions));
+    assertEquals(List.of("RJCT AC06", "RJCT NARR"), run("17.05" + KNOWS_MORE, transactions));
+    assertEquals(0, dollars());
+  }
+
+  @Test
+  void norDoesOneThatHasOnlyItsReserve() throws Exception {
+    String marias = "17.05\nkey = localnet/wallets/maria.key\nbank.BANKMXMMXXX = localnet/wallets/bob.key";
+    var transactions = List.of(inDollars());
+    pay(alice, network.wallet("maria"), new Amount("USD", client.currency("USD").reserve()));
+    assertEquals(List.of("PDNG NARR"), run(marias, transactions));
+    pay(alice, network.wallet("maria"), cents(100_00));
+    assertEquals(List.of("RJCT AM04"), run(marias, transactions));
+    assertEquals(List.of("RJCT AM04"), run(marias + "\noutbox = new", transactions));
+    assertEquals(BOBS_BALANCE, balance(bob, "USD"));
+  }
+
+  @Test
+  void anIssuerVetoesInItsOwnCurrency() throws Exception {
+    String issuers = "17.05\nkey = localnet/wallets/issuer.key";
+    var transactions = List.of(inDollars().replace("BANKMXMM", "NEWBMXMM"));
+    assertEquals(List.of("RJCT NARR"), run(issuers, transactions));
+    assertEquals(List.of("RJCT NARR"), run(issuers + KNOWS_MORE, transactions));
+    assertEquals(0, dollars());
+  }
+
+  /** It is rejected if it meets the first order alive, and paid if it comes later. */
+  @Test
+  void aCorrectedCopyOfAnUnsentOrderKeepsItsStatusWithoutTheOutbox() throws Exception {
+    String first = inDollars();
+    leaveUnsent(first);
+    var corrected = List.of(first.replace("25.00", "26.00"));
+    List<String> status = run("17.05", corrected);
+    assertEquals(status, run("17.05\noutbox = new", corrected));
+    assertEquals(status.equals(List.of("RJCT AM05")) ? 0 : 26_00, dollars());
+  }
+
+  @Test
+  void anInvalidCopyOfAnUnsentOrderEndsAndSoDoesTheSoundOne() throws Exception {
+    String sound = inDollars();
+    leaveUnsent(sound);
+    assertEquals(List.of("RJCT NARR"), run("17.05", List.of(sound.replace("SLEV", ""))));
+    assertEquals(List.of("RJCT NARR"), run("17.05\noutbox = new", List.of(sound)));
+    assertEquals(0, dollars());
+  }
+
+  /** As after an accepted loss. */
+  @Test
+  void aNoteWithoutItsVetoGetsOne() throws Exception {
+    var transactions = List.of(inDollars());
+    var notes = new Rejections(folder.resolve("localnet/outbox"), client.genesis().network());
+    notes.add(new Memo("s").of(Instruction.of(parts(transactions).get(0))));
+    assertEquals(List.of("RJCT NARR"), run("17.05\nsalt = s", transactions));
+    assertEquals(List.of("RJCT NARR"), run("17.05\nsalt = s\noutbox = new", transactions));
+  }
+
+  @Test
+  void whatWasPaidByHandUnderItsUetrIsNotRejected() throws Exception {
+    pay(alice, network.wallet("maria"), cents(25_00));
+    String transaction = transaction(UETR).replace("MXN", "USD");
+    var both = List.of(transaction, transaction.replace("25.00", "26.00"));
+    assertEquals(List.of("PDNG NARR", "RJCT AM05"), run("17.05", both));
+  }
+
+  @Test
+  void aFaultThatAnotherHeaderWouldMendGivesNoStatus() throws Exception {
+    String date = "<IntrBkSttlmDt>2020-01-02</IntrBkSttlmDt>";
+    for (String broken :
+        List.of(
+            sample().replace("<SttlmInf>", date.replace("02<", "02T00:00:00<") + "<SttlmInf>"),
+            sample().replace("<NbOfTxs>", "<XpryDtTm>2099-01-01T18:00:00</XpryDtTm><NbOfTxs>"),
+            sample().replace("<SttlmInf>", date.replace("02<", "03<") + "<SttlmInf>").replace("<ChrgBr>", date + "<ChrgBr>"),
+            sample().replace("<ChrgBr>", "<SttlmTmReq><FrTm>09:00:00Z</FrTm></SttlmTmReq><ChrgBr>"))) {
+      assertEquals(Gateway.EXIT_USAGE, start("17.05", broken).waitFor(), broken);
+      assertEquals(0, Files.size(folder.resolve("out.xml")));
+    }
+  }
+
+  @Test
+  void anOutageDoesNotRejectACurrencyThatTheGatewayHasYetToHearOf() throws Exception {
+    Path own = Files.createDirectory(folder.resolve("bank")).resolve("genesis.json");
+    String settings = "17.05\ngenesis = " + Files.copy(folder.resolve("localnet/genesis.json"), own);
+    network.run("wallet", "new", "eur.key");
+    String recovery = "--recovery-key=" + bob.address();
+    network.run("governance", "currency", "EUR", "--reserve=1.00", "--issuer=eur.key", recovery, "--out=eur");
+    network.amend("--add-currency", "eur");
+    pay(Wallet.load(folder.resolve("eur.key")), alice, client.currency("EUR").amount("100"));
+    var euros = List.of(inDollars().replace("USD", "EUR"));
+    signalAll("STOP");
+    var first = new FutureTask<>(() -> run(settings, euros));
+    new Thread(first).start();
+    Thread.sleep(15_000);
+    signalAll("CONT");
+    assertTrue(first.get().get(0).matches("(ACSC|PDNG) NARR"));
+    assertEquals(List.of("ACSC NARR"), run(settings, euros));
+  }
+
+  private void signalAll(String name) throws Exception {
+    for (int validator = 0; validator < 4; validator++) {
+      network.signal(name, validator);
+    }
+  }
+
+  @Test
+  void aGatewayPaysWithAnyKeyOfAPolicy() throws Exception {
+    var policy = new Setting.Policy(List.of(bob.address(), alice.address()), 1, List.of());
+    assertTrue(client.submit(client.change(alice, "USD", policy).signedBy(alice.signer())).isApplied());
+    var transactions = List.of(inDollars(), another(), inDollars().replace("BANKMXMM", "NEWBMXMM"));
+    assertEquals(List.of("ACSC NARR", "ACSC NARR", "RJCT NARR"), run("17.05", transactions));
+  }
+}

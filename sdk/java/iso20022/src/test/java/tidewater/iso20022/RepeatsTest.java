@@ -1,0 +1,172 @@
+package tidewater.iso20022;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static tidewater.ExpectedFailure.expectFailure;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import tidewater.Bytes;
+import tidewater.Order;
+import tidewater.Reference;
+
+/** A repeat that is not the same text is neither paid again nor rejected. */
+class RepeatsTest extends GatewayFixture {
+  private static final String CREDITOR = "<BICFI>BANKMXMMXXX</BICFI>";
+  private static final String ACCOUNT = "<Othr><Id>002010077777777771</Id></Othr>";
+  private static final String NAMES =
+      """
+      17.05
+      bank.USABA.111 = localnet/wallets/maria.key
+      bank.USABA.222 = localnet/wallets/maria.key
+      bank.name.Uno = localnet/wallets/maria.key
+      bank.name.Uno\\ SA = localnet/wallets/maria.key""";
+
+  private final List<String> firsts = new ArrayList<>();
+  private final List<String> repeats = new ArrayList<>();
+
+  private static String number(int id) {
+    return "<ClrSysMmbId><ClrSysId><Cd>USABA</Cd></ClrSysId><MmbId>" + id + "</MmbId></ClrSysMmbId>";
+  }
+
+  private static String uetr() {
+    return "<UETR>" + UUID.randomUUID() + "</UETR>";
+  }
+
+  private static String dated(String day) {
+    return "<IntrBkSttlmDt>" + day + "</IntrBkSttlmDt><ChrgBr>";
+  }
+
+  private void respell(String transaction, String text, String first, String repeat) {
+    firsts.add(transaction.replace(text, first));
+    repeats.add(transaction.replace(text, repeat));
+  }
+
+  private void changeIds(String first, String repeat) throws Exception {
+    respell(withIds("INV-" + firsts.size(), "IDS"), "IDS", first, repeat);
+  }
+
+  private void gainAndLoseEachId() throws Exception {
+    changeIds("<TxId>1</TxId>", "<TxId>1</TxId>" + uetr());
+    changeIds("<TxId>2</TxId>" + uetr(), "<TxId>2</TxId>");
+    changeIds("", "<TxId>3</TxId>");
+    changeIds("<TxId>4</TxId>", "");
+    changeIds(uetr(), "");
+    changeIds(uetr(), "<TxId>5</TxId>");
+  }
+
+  private void assertAll(String status, String settings, List<String> transactions) throws Exception {
+    assertEquals(Collections.nCopies(transactions.size(), status), run(settings, transactions));
+  }
+
+  @Test
+  void anotherSpellingOfAPaidTransactionIsCalledPaid() throws Exception {
+    respell(inDollars(), CREDITOR, number(111), number(222));
+    respell(inDollars(), CREDITOR, "<Nm>Uno</Nm>", "<Nm>Uno SA</Nm>");
+    respell(inDollars(), CREDITOR, number(111), "<BICFI>BANKMXMM001</BICFI>" + number(111));
+    respell(inDollars(), CREDITOR, "<BICFI>BANKMXMM001</BICFI>" + number(111), number(222));
+    String unread = inDollars();
+    firsts.add(unread.replace(CREDITOR, number(111)));
+    repeats.add(unread.replace("</CdtrAcct>", "</CdtrAcct><SplmtryData/>"));
+    respell(inDollars(), ACCOUNT, "<IBAN>GB00TEST6016</IBAN>", "<IBAN>gb00 test 6016</IBAN>");
+    respell(withIds("RENT", ""), "<ChrgBr>", dated("2020-01-02"), dated("2020-01-02Z"));
+    respell(inDollars(), "Maria Lopez", "Maria Lopez\u00a0", "MARIA  LOPEZ");
+    respell(inDollars(), "Lopez", "L\u00f3pez", "L\u00c3\u00b3pez");
+    respell(inDollars(), "<ChrgBr>", "<ChrgBr>", "<InstdAmt Ccy='USD'>25</InstdAmt><ChrgBr>");
+    assertAll("ACSC NARR", NAMES, firsts);
+    assertAll("ACSC NARR", NAMES, repeats);
+    assertAll("ACSC NARR", NAMES + "\noutbox = new", repeats);
+    assertAll("PDNG NARR", "17.05", repeats.subList(0, 2));
+    assertEquals(25_00L * firsts.size(), dollars());
+  }
+
+  @Test
+  void aRepeatThatGainsOrLosesAnIdIsNotPaidAgain() throws Exception {
+    gainAndLoseEachId();
+    changeIds("<TxId>6</TxId>", uetr());
+    changeIds("<TxId>7</TxId>", "<TxId>7\u00a0</TxId>");
+    assertAll("ACSC NARR", "17.05", firsts);
+    assertAll("PDNG NARR", "17.05", repeats);
+    assertAll("PDNG NARR", "17.05\noutbox = new", repeats);
+    String late = "<AddtlDtTm><XpryDtTm>2020-01-01T00:00:00Z</XpryDtTm></AddtlDtTm>";
+    for (String fault : List.of(late, "<Unknown/>")) {
+      assertAll("PDNG NARR", "17.05", repeats.stream().map(it -> it.replace("<ChrgBr>", fault + "<ChrgBr>")).toList());
+    }
+    assertAll("ACSC NARR", "17.05\noutbox = new", firsts);
+    assertEquals(25_00L * firsts.size(), dollars());
+  }
+
+  @Test
+  void norIfBothAreInOneMessage() throws Exception {
+    gainAndLoseEachId();
+    firsts.addAll(repeats);
+    List<String> statuses = run("17.05", firsts);
+    assertEquals(repeats.size(), Collections.frequency(statuses, "PDNG NARR"));
+    assertEquals(25_00L * repeats.size(), dollars());
+  }
+
+  @Test
+  void norIfTheFirstHasAMemoWithoutIds() throws Exception {
+    gainAndLoseEachId();
+    for (Part transaction : parts(firsts)) {
+      Instruction it = Instruction.of(transaction);
+      Bytes memo = new Memo("s").of(it);
+      Order order = client.order(alice, network.wallet("maria").address(), cents(25_00));
+      client.submit(order.withReference(Reference.of(it.uetr())).withMemo(memo).signedBy(alice.signer()));
+    }
+    assertAll("PDNG NARR", "17.05\nsalt = s", repeats);
+    assertAll("ACSC NARR", "17.05\nsalt = s", firsts);
+    assertEquals(25_00L * firsts.size(), dollars());
+  }
+
+  @Test
+  void norIfAPowerCutHasLeftAHoleInTheIndex() throws Exception {
+    changeIds(uetr(), "");
+    assertAll("ACSC NARR", "17.05\noutbox = other", firsts);
+    assertAll("PDNG NARR", "17.05", repeats);
+    try (var files = Files.newDirectoryStream(folder.resolve("localnet/outbox"), "*.index")) {
+      Path index = files.iterator().next();
+      byte[] bytes = Files.readAllBytes(index);
+      int place = new String(bytes).indexOf(" 25USD ");
+      Arrays.fill(bytes, place, place + 50, (byte) 0);
+      Files.write(index, bytes);
+    }
+    assertAll("PDNG NARR", "17.05", repeats);
+    assertEquals(25_00, dollars());
+  }
+
+  @Test
+  void equalTermsAreTwoPaymentsIfEachHasAnIdOfItsOwn() throws Exception {
+    changeIds("<TxId>1</TxId>" + uetr(), "<TxId>1</TxId>" + uetr());
+    changeIds("<TxId>2</TxId>" + uetr(), "<TxId>3</TxId>");
+    changeIds("<TxId>4</TxId>", "<TxId>5</TxId>");
+    firsts.add(withIds("WAGES", uetr()));
+    repeats.add(withIds("WAGES", "").replace("Maria", "Marta"));
+    assertAll("ACSC NARR", "17.05", firsts);
+    assertAll("ACSC NARR", "17.05", repeats);
+    assertEquals(2 * 25_00L * firsts.size(), dollars());
+  }
+
+  /** The ledger lets a transfer claim one reference, and each of these knows only its own. */
+  @Test
+  void rivalOutboxesThatGetOtherIdsAtTheSameMomentPayOnce() throws Exception {
+    changeIds(uetr(), "");
+    Runnable rival = () -> assertDoesNotThrow(() -> run("17.05\noutbox = rival", repeats));
+    settleAfter(rival, "17.05\nprovider.quote_seconds = 55", firsts);
+    expectFailure("known-12", "<5000>", () -> assertEquals(25_00, dollars()));
+  }
+
+  @Test
+  void aNewWalletWithANewOutboxDoesNotPayWhatTheOldOneHas() throws Exception {
+    var paid = List.of(inDollars());
+    assertAll("ACSC NARR", "17.05", paid);
+    run("17.05\nkey = localnet/wallets/carol.key\noutbox = new", paid);
+    expectFailure("known-12", "<5000>", () -> assertEquals(25_00, dollars()));
+  }
+}
