@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -116,7 +117,7 @@ final class Payer {
 
   private Order draft(List<Leg> legs) throws InterruptedException {
     var route = legs.stream().map(Payer::withoutAmount).toList();
-    var own = new FutureTask<>(() -> withOwnKey(client.draft(legs)));
+    var own = new FutureTask<>(() -> withOwnKeys(client.draft(legs)));
     Future<Order> shared = drafts.computeIfAbsent(route, it -> own);
     if (shared == own) {
       own.run();
@@ -124,15 +125,23 @@ final class Payer {
     return Batch.resultOf(shared);
   }
 
-  /** A draft lists the first keys of a policy, and the gateway has one key, which may be any of them. */
-  private Order withOwnKey(Order draft) throws InterruptedException {
-    var listed = draft.signers().stream().filter(it -> it.wallet().equals(address())).toList();
-    if (listed.equals(List.of(wallet.party()))) {
-      return draft;
+  /**
+   * A draft lists the first keys of a policy, and a payee that requires consent. The gateway has one key
+   * of each debited wallet, and no other. Whether those are enough is for the ledger to say.
+   */
+  private Order withOwnKeys(Order draft) throws InterruptedException {
+    var signers = new LinkedHashSet<Order.Party>();
+    for (Leg leg : draft.action().legs()) {
+      Order.Party own = (leg.from().equals(address()) ? wallet : provider.orElseThrow().wallet()).party();
+      if (!draft.signers().contains(own)
+          && client.settings(own.wallet(), leg.amount().currency()).policy().stream()
+              .noneMatch(it -> it.keys().contains(own.key()))) {
+        throw new CancellationException("check the settings' keys and pass: no present key of " + own.wallet());
+      }
+      signers.add(own);
     }
-    Address key = wallet.party().key();
-    var policy = client.settings(address(), Credits.first(draft).amount().currency()).policy();
-    return policy.filter(it -> it.keys().contains(key)).isPresent() ? draft.withKeys(address(), key) : draft;
+    return new Order(
+        draft.network(), draft.reference(), draft.deadline(), draft.memo(), List.copyOf(signers), draft.action());
   }
 
   private static Leg withoutAmount(Leg leg) {

@@ -143,10 +143,22 @@ class FinalityTest extends GatewayFixture {
     }
   }
 
+  private void change(Wallet wallet, String currency, Setting setting) throws Exception {
+    assertTrue(client.submit(client.change(wallet, currency, setting).signedBy(wallet.signer())).isApplied());
+  }
+
+  @Test
+  void aPaymentToABankThatRequiresConsentEnds() throws Exception {
+    change(bob, "USD", new Setting.Consent(true));
+    String toBob = "17.05\nbank.BANKMXMMXXX = localnet/wallets/bob.key";
+    assertEquals(List.of("RJCT ED05"), run(toBob, List.of(inDollars())));
+  }
+
   @Test
   void aGatewayPaysWithAnyKeyOfAPolicy() throws Exception {
-    var policy = new Setting.Policy(List.of(bob.address(), alice.address()), 1, List.of());
-    assertTrue(client.submit(client.change(alice, "USD", policy).signedBy(alice.signer())).isApplied());
+    Wallet provider = network.wallet("provider");
+    change(alice, "USD", new Setting.Policy(List.of(bob.address(), alice.address()), 1, List.of()));
+    change(provider, "MXN", new Setting.Policy(List.of(bob.address(), provider.address()), 1, List.of()));
     var transactions = List.of(inDollars(), another(), inDollars().replace("BANKMXMM", "NEWBMXMM"));
     assertEquals(List.of("ACSC NARR", "ACSC NARR", "RJCT NARR"), run("17.05", transactions));
   }
