@@ -163,6 +163,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [Outside signers, holds and proofs, from the user's side](holds-for-users.md)
 - [A review of holds, policies, outside signers and proofs](review-of-holds.md)
 - [The gateway lists the fields that it takes, and rejects through the ledger](gateway-fields-and-vetoes.md)
+- [The gateway's final answers rest on the ledger, and it looks for twins](gateway-proofs-and-twins.md)
 - [One key among many wallets, and respelled references, without the database](without-the-database.md)
 - [A review of group keys, surveys and respellings](review-of-group-keys.md)
 - [The speed of each interface](speed-of-each-interface.md)
