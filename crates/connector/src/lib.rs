@@ -13,6 +13,7 @@ mod debits;
 mod deliveries;
 mod feed;
 mod grouped;
+mod history;
 mod movement;
 mod orders;
 mod payee;
@@ -36,10 +37,10 @@ use tokio::sync::Notify;
 
 pub use bookmarks::FeedError;
 pub use database::{Store, StoreError};
+pub use history::Debit;
 pub use payee::Payee;
 pub use payer::{Instruction, Payer};
 pub use payment::{Payment, Status};
-pub use spellings::{Spellings, Unspelled};
 pub use watchlist::Watchlist;
 pub use webhook::{Webhook, WebhookError};
 

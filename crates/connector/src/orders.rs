@@ -49,7 +49,7 @@ impl Applied {
 }
 
 pub(crate) struct Orders {
-    store: Store,
+    pub store: Store,
     wallets: HashSet<WalletId>,
     filing: Grouped<(Name, Attempt), Option<Attempt>>,
     finding: Grouped<Name, Option<Applied>>,
@@ -83,6 +83,16 @@ impl Orders {
     /// Waits for all earlier notes.
     pub async fn flush(&self) -> Result<(), OutboxError> {
         self.noting.ask(None).await
+    }
+
+    /// The latest order of each reference, of those that are not known to be applied.
+    pub async fn unapplied(&self) -> Result<HashMap<Reference, Transfer>, OutboxError> {
+        let select = query(
+            "SELECT transfer FROM orders \
+             WHERE NOT EXISTS (SELECT 1 FROM applied WHERE id = orders.id) ORDER BY attempt",
+        );
+        let all = select.try_map(|it| transfer_in(&it)).fetch_all(&self.store.readers).await;
+        Ok(all.map_err(failure)?.into_iter().map(|it| (it.reference(), it)).collect())
     }
 
     pub async fn latest(&self, reference: Reference) -> Result<Option<Transfer>, OutboxError> {

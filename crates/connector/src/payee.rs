@@ -10,7 +10,7 @@ use tidewater_protocol::WalletId;
 const MEMO_PREFIX: &str = "customer:";
 
 /// `ADDRESS`, or `ADDRESS:NUMBER-CC`, where `CC` are the number's check digits.
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Deserialize)]
 #[serde(try_from = "String")]
 pub struct Payee {
     /// Who gets the money.
@@ -19,6 +19,11 @@ pub struct Payee {
 }
 
 impl Payee {
+    /// Whom a payment to `wallet` with this memo is for.
+    pub fn of(wallet: WalletId, memo: &[u8]) -> Self {
+        Self { wallet, customer: customer_in(&String::from_utf8_lossy(memo)) }
+    }
+
     /// The memo that takes `text` to this payee.
     pub fn memo(&self, text: String) -> String {
         match &self.customer {

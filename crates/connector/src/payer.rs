@@ -9,8 +9,8 @@ use tidewater_client::{
     Client, Need, Outbox, OutboxError, ReadError, Resolution, SignError, Signer, SubmitError,
 };
 use tidewater_protocol::{
-    Action, Digest, NetworkId, Order, Outcome, Receipt, Reference, Rejection, Signatory, Transfer,
-    TransferId, Verified, WalletId, WalletKey,
+    Action, Digest, NetworkId, Order, Outcome, Receipt, Reference, Rejection, Signatory, Timestamp,
+    Transfer, TransferId, Verified, WalletId, WalletKey,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -46,7 +46,7 @@ pub struct Instruction {
 pub struct Payer {
     pub(crate) client: Client,
     pub(crate) outbox: Outbox,
-    orders: Arc<Orders>,
+    pub(crate) orders: Arc<Orders>,
     wallets: BTreeMap<WalletId, Arc<Keys>>,
     /// If there are several wallets, it too signs each order that debits one (E32).
     group_key: Option<Signer>,
@@ -75,11 +75,13 @@ enum Failure {
     NoGroupKeys,
     #[error("transfer {0} has paid this reference")]
     Paid(TransferId),
+    #[error("it has not been sent yet")]
+    Late,
 }
 
 impl Payer {
     /// The most transfers that a review asks the validators for at once.
-    pub const MAX_LOOKUPS: usize = 512;
+    pub(crate) const MAX_LOOKUPS: usize = 512;
 
     /// Every key that is given for a wallet signs each of its orders.
     pub fn new(
@@ -125,13 +127,22 @@ impl Payer {
         self: &Arc<Self>,
         instruction: Instruction,
     ) -> impl Future<Output = Payment> + use<> {
+        self.start_until(instruction, Timestamp::NEVER).await
+    }
+
+    /// The same, but it stays pending if its deadline would be later than `until`.
+    pub async fn start_until(
+        self: &Arc<Self>,
+        instruction: Instruction,
+        until: Timestamp,
+    ) -> impl Future<Output = Payment> + use<> {
         let unsigned =
             self.wallets[&instruction.wallet].unsigned.clone().acquire_owned().await.ok();
         let (payer, open) = (self.clone(), self.open.clone().acquire_owned().await);
         self.client.await_room().await;
         let task = tokio::spawn(async move {
             let _open = open;
-            payer.carry_out(instruction, unsigned).await.unwrap_or_else(Payment::from)
+            payer.carry_out(instruction, until, unsigned).await.unwrap_or_else(Payment::from)
         });
         async { task.await.expect("it is never cancelled") }
     }
@@ -139,12 +150,16 @@ impl Payer {
     async fn carry_out(
         &self,
         instruction @ Instruction { wallet, reference, .. }: Instruction,
+        until: Timestamp,
         unsigned: Option<OwnedSemaphorePermit>,
     ) -> Result<Payment, Failure> {
         let applied = self.orders.applied(reference).await?;
         let mut order = self.order(&instruction).await;
         if let Some(applied) = applied {
             return Ok(applied.answer(&order)?);
+        }
+        if order.deadline > until {
+            return Err(Failure::Late);
         }
         let others = self.group_key.as_ref().map(|_| self.surveyor.clone());
         if let Some(others) = &others {
@@ -174,6 +189,9 @@ impl Payer {
             let (keys, transfer) = (keys.clone(), transfer.clone());
             let (others, group_key) = (others.clone(), group_key.clone());
             let signing = async move {
+                if transfer.deadline() > until {
+                    return Err(Failure::Late);
+                }
                 if let Some(others) = others
                     && let Some(id) =
                         others.paid(reference, Need::Until(transfer.deadline())).await?
@@ -265,13 +283,14 @@ impl Payer {
         Ok(Some(Payment::of(id, &result)))
     }
 
-    /// For each instruction `applied`, `conflict`, or `pending` if it has yet to be paid. It sends nothing.
+    /// What has become of each instruction. It is `pending` if it has yet to be paid. It sends nothing.
     pub async fn review(
         &self,
         all: impl Iterator<Item = &Instruction>,
-    ) -> Result<Vec<Status>, OutboxError> {
+    ) -> Result<Vec<Payment>, OutboxError> {
         let (now, lookups) = (Instant::now(), Semaphore::new(Self::MAX_LOOKUPS));
-        let status = async |instruction @ &Instruction { wallet, reference, .. }| {
+        let unapplied = self.orders.unapplied().await?;
+        let outcome = async |instruction @ &Instruction { wallet, reference, .. }| {
             let mut applied = self.orders.applied(reference).await?;
             if applied.is_none()
                 && let Some(id) = self.outbox.paid(wallet, reference, now).await?
@@ -279,17 +298,24 @@ impl Payer {
                 let _turn = lookups.acquire().await;
                 applied = Some(self.fetch(id).await?);
             }
-            Ok(match applied {
-                Some(it) if it.is_of(&self.order(instruction).await)? => Status::Applied,
-                Some(_) => Status::Conflict,
-                None => Status::Pending,
-            })
+            if let Some(applied) = applied {
+                let answer = applied.answer(&self.order(instruction).await);
+                return Ok(answer.unwrap_or_else(|it| Failure::from(it).into()));
+            }
+            if let Some(order) = unapplied.get(&reference)
+                && let _turn = lookups.acquire().await
+                && let Resolution::Settled(_, receipt) = Box::pin(self.client.lookup(order)).await?
+                && receipt.entry().outcome != Outcome::Applied
+            {
+                return Ok(Payment::of(order.id(), &Ok(receipt)));
+            }
+            Ok(Failure::Late.into())
         };
-        stream::iter(all).map(&status).buffered(MAX_UNSIGNED).try_collect().await
+        stream::iter(all).map(&outcome).buffered(MAX_UNSIGNED).try_collect().await
     }
 
     /// Gets and notes a transfer that is on a statement.
-    async fn fetch(&self, id: TransferId) -> Result<Applied, OutboxError> {
+    pub(crate) async fn fetch(&self, id: TransferId) -> Result<Applied, OutboxError> {
         let Resolution::Settled(transfer, receipt) = Box::pin(self.client.lookup(id)).await? else {
             return Err(ReadError::Unconfirmed.into());
         };

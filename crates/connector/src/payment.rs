@@ -22,6 +22,13 @@ pub enum Status {
     Pending,
 }
 
+impl Status {
+    /// Whether the same instruction is to be given again.
+    pub fn is_open(self) -> bool {
+        matches!(self, Self::Pending | Self::Expired)
+    }
+}
+
 /// What has become of a payment, or of a step of a hold.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct Payment {

@@ -1,146 +1,211 @@
-//! A spreadsheet takes a reference such as `000123` or `1-2` for a number or a date, and saves it as
-//! `123` or `2-Jan`. That is another reference, and would be paid again.
+//! Tells when two references are surely not one that a spreadsheet has saved in two ways.
+//!
+//! A spreadsheet takes `000123` or `1-2` for a value, and saves it as `123` or `2-Jan`. An encoding
+//! turns `ЗП-1` into `??-1`. The ways have no end, so they are not listed. Any two references could
+//! be one, unless they are told apart in one of two ways:
+//!
+//! - One is a [label](is_label), such as `INV-7`, and the other has other numbers or letters.
+//! - They are two of one *series*, such as `123` and `124`, or `2027-01` and `2027-02`.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
+use std::ops::RangeInclusive;
 use std::sync::LazyLock;
-use std::time::SystemTime;
-
-use tidewater_connector::{Spellings, Store};
-use tidewater_protocol::{Digest, Leg, codec};
 
 use super::numbers::{Mark, are_digits};
-use super::sheet::Row;
-use super::{dates, report};
 
-/// A spreadsheet keeps this many digits of a number, and writes zeros for the rest.
-const KEPT_DIGITS: usize = 15;
+/// A spreadsheet keeps this many digits of a number.
+const KEPT_DIGITS: u32 = 15;
+/// From this length on it shows a number as `1.23457E+11`.
+const SHORTENED_FROM_DIGITS: u32 = 12;
+/// How many digits it then shows, as the column's width allows.
+const SHOWN_DIGITS: RangeInclusive<u32> = 1..=6;
+/// The numbers that are taken for a year, which may lose its century.
+const YEARS: RangeInclusive<u128> = 1900..=2099;
 
-static YEAR: LazyLock<u32> = LazyLock::new(|| {
-    humantime::format_rfc3339(SystemTime::now()).to_string()[..4].parse().expect("it is a year")
-});
+/// The months and currencies of 40 languages, from Unicode's CLDR and without accents, and the truth
+/// values. A word too many only costs the user a confirmation.
+static VALUE_WORDS: LazyLock<HashSet<&str>> =
+    LazyLock::new(|| include_str!("words/values.txt").split_whitespace().collect());
+/// What else a date has when it is written out, with spaces.
+static WEEKDAYS: LazyLock<HashSet<&str>> =
+    LazyLock::new(|| include_str!("words/weekdays.txt").split_whitespace().collect());
 
 /// Whether it is like `1.23457E+11`.
-pub fn is_rounded(reference: &str) -> bool {
+pub(crate) fn is_rounded(reference: &str) -> bool {
     reference.split_once(['E', 'e']).is_some_and(|(digits, exponent)| {
         reference.contains(['.', ',', '+'])
-            && !numbers_in(digits).is_empty()
+            && is_number(digits.trim_start_matches('-'))
             && are_digits(exponent.trim_start_matches(['+', '-']))
     })
 }
 
-/// What a spreadsheet could make of a reference. To it, a date is a number too.
-struct Values {
-    /// What it could be taken for.
-    own: Vec<String>,
-    /// Those, and what they could turn into by rounding or in another year.
-    later: Vec<String>,
-    /// What it could have been made from.
-    earlier: Vec<String>,
-}
-
-impl Values {
-    fn of(reference: &str, year: u32) -> Self {
-        let numbers = numbers_in(reference);
-        let with_days = |year, any_language| -> Vec<_> {
-            let days = dates::days(reference, year, any_language);
-            days.iter().map(u64::to_string).chain(numbers.iter().cloned()).collect()
-        };
-        let (own, mut later) = (with_days(year, false), with_days(year + 1, false));
-        later.extend(numbers.iter().flat_map(|it| shortenings(it)).chain(own.clone()));
-        Self { own, later, earlier: with_days(year, true) }
-    }
-}
-
-/// Whether `new` could be what became of `old`, if both could stand for `value`.
-fn is_respelling(old: &str, new: &str, value: &String) -> bool {
-    old != new && (numbers_in(new).contains(value) || !dates::are_of_one_series(old, new))
-}
-
-/// Whether a spreadsheet could have made this reference of another.
-pub fn could_be_one(reference: &str) -> bool {
-    !Values::of(reference, *YEAR).earlier.is_empty()
-}
-
-/// A paid reference, under each name by which a respelling of it would be looked up.
-pub fn names(leg: Leg, reference: &str) -> impl Iterator<Item = (Digest, String)> {
-    let values = Values::of(reference, *YEAR).later.into_iter();
-    values.map(move |value| (name_of(leg, &value), reference.into()))
-}
-
-fn name_of(leg: Leg, value: &str) -> Digest {
-    Digest::sha256(&codec::encode(&(leg, value)))
-}
-
-/// Fails if an `unpaid` row repeats the payee and the amount of one that was seen before, and its reference is
-/// the same value in another spelling. Otherwise it gives the spellings to keep before paying.
-pub async fn check(rows: &[Row], unpaid: &[&Row], store: &Store) -> anyhow::Result<Spellings> {
-    let year = *YEAR;
-    let present: HashSet<_> = rows.iter().map(|it| &it.reference).collect();
-    let rows = rows.iter().map(|it| (it, Values::of(&it.reference, year)));
-    let rows: Vec<_> = rows.filter(|it| !it.1.earlier.is_empty()).collect();
-    let name = |row: &Row, value: &str| name_of(row.leg, value);
-    let names = rows.iter().flat_map(|(row, values)| values.earlier.iter().map(|it| name(row, it)));
-    let mut seen = store.spellings(&Vec::from_iter(names)).await?;
-    let stored: HashSet<_> = seen.keys().copied().collect();
-
-    // The file's own rows count as seen, so that one which has passed once passes again.
-    let own = rows.iter().map(|(row, values)| (row, &values.own));
-    for (row, values) in own.chain(rows.iter().map(|(row, values)| (row, &values.later))) {
-        for value in values {
-            seen.entry(name(row, value)).or_insert_with(|| row.reference.clone());
-        }
-    }
-    let unpaid: HashSet<_> = unpaid.iter().map(|it| it.line).collect();
-    let unpaid = rows.iter().filter(|it| unpaid.contains(&it.0.line));
-    let faults = unpaid.filter_map(|(row @ Row { line, reference, .. }, values)| {
-        let mut olds = values.earlier.iter().filter_map(|it| Some((seen.get(&name(row, it))?, it)));
-        // In a run of long numbers, every tenth is what its neighbours would be shortened to.
-        let (old, _) = olds.find(|(old, value)| {
-            is_respelling(old, reference, value)
-                && (!present.contains(old) || Values::of(old, year).own.contains(value))
-        })?;
-        let advice =
-            "a spreadsheet may have changed it; restore it, and format that column as text";
-        Some((*line, format!("the reference {reference} was {old} before: {advice}")))
-    });
-    report(faults.collect())?;
-    let mut named = Vec::from_iter(seen.into_iter().filter(|it| !stored.contains(&it.0)));
-    named.sort_by_key(|it| it.0.0);
-    Ok(Spellings { named, ..Default::default() })
-}
-
-fn numbers_in(reference: &str) -> Vec<String> {
-    let bare =
-        reference.trim_matches(['\'', '"', '=', '+', '-', '(', ')', '%', '$', '€', '£', ' ']);
-    let scientific =
-        bare.parse::<f64>().ok().filter(|it| it.is_finite() && bare.contains(['E', 'e']));
-    let readings =
-        [Mark::Point.read(bare), Mark::Comma.read(bare), scientific.map(|it| it.to_string())];
-    let mut numbers: Vec<_> = readings.into_iter().flatten().collect();
-    numbers.dedup();
-    numbers
-}
-
-/// A long number cut off, and rounded.
-fn shortenings(digits: &str) -> Vec<String> {
-    let (Ok(number), lost @ 1..) =
-        (digits.parse::<u128>(), digits.len().saturating_sub(KEPT_DIGITS))
-    else {
-        return Vec::new();
+/// Whether no spreadsheet changes it, or makes it of a value: it is ASCII, with a word that no value has.
+pub fn is_label(text: &str) -> bool {
+    let is_telling = |word: &str| {
+        let small = word.to_ascii_lowercase();
+        // A short word after a number may be a value's, as in `12E3` and `10 AM`.
+        (word.len() > 2 || text.starts_with(word))
+            && !VALUE_WORDS.contains(&*small)
+            && !(text.contains(' ') && WEEKDAYS.contains(&*small))
     };
-    let unit = 10_u128.pow(lost as u32);
-    [number, number.saturating_add(unit / 2)].map(|it| (it - it % unit).to_string()).into()
+    text.is_ascii()
+        && !text.contains('?')
+        && text.starts_with(char::is_alphanumeric)
+        && (words(text).any(is_telling) || is_uuid(text))
+}
+
+/// Whether it could be a reference of over 16 bytes, of which the ledger has only the hash. A label
+/// can be one only with other capitals, or without its accents.
+pub fn could_be_long(text: &str) -> bool {
+    !is_label(text) || (!is_uuid(text) && text.len() + letters(text).len() > 16)
+}
+
+/// References, among which one can be found that another is not told apart from.
+#[derive(Default)]
+pub struct References<'a> {
+    by_parts: HashMap<Parts<'a>, &'a str>,
+    labels: HashMap<Vec<&'a str>, Vec<&'a str>>,
+    others: HashMap<Vec<&'a str>, Vec<&'a str>>,
+    /// One reference of each series, and one of those that are of none.
+    series: HashMap<Option<String>, &'a str>,
+    places: HashMap<Vec<u128>, &'a str>,
+    roundings: HashMap<Vec<u128>, &'a str>,
+}
+
+impl<'a> References<'a> {
+    /// Adds one.
+    pub fn insert(&mut self, text: &'a str) {
+        if is_label(text) {
+            self.by_parts.insert(parts(text), text);
+            self.labels.entry(numbers(text)).or_default().push(text);
+            return;
+        }
+        self.others.entry(numbers(text)).or_default().push(text);
+        self.series.insert(series(text), text);
+        let (place, roundings) = place(text);
+        self.places.insert(place, text);
+        self.roundings.extend(roundings.into_iter().map(|it| (it, text)));
+    }
+
+    /// One that could be the same reference as `text`.
+    pub fn like(&self, text: &'a str) -> Option<&'a str> {
+        let among = |all: &HashMap<_, Vec<&'a str>>, fits: &dyn Fn(&str) -> bool| {
+            all.get(&numbers(text))?.iter().copied().find(|it| fits(it))
+        };
+        if is_label(text) {
+            let label = self.by_parts.get(&parts(text)).copied();
+            return label.or_else(|| among(&self.others, &|it| has_letters_of(text, it)));
+        }
+        let (own, (place, roundings)) = (series(text), place(text));
+        let in_its_place = (self.places.get(&place).or(self.roundings.get(&place)))
+            .or_else(|| roundings.iter().find_map(|it| self.places.get(it)));
+        let of_another = || self.series.iter().find(|it| own.is_none() || *it.0 != own);
+        (in_its_place.or_else(|| Some(of_another()?.1)).copied())
+            .or_else(|| among(&self.labels, &|it| has_letters_of(it, text)))
+    }
+}
+
+type Parts<'a> = (String, Vec<&'a str>);
+
+/// What is left without capitals, punctuation and leading zeros.
+pub fn parts(text: &str) -> Parts<'_> {
+    (
+        text.to_lowercase().replace(|it: char| it.is_ascii() && !it.is_alphabetic(), ""),
+        numbers(text),
+    )
+}
+
+/// What all of its series have in common. A time of day or a fraction has none, since it may come
+/// back in the same form with other numbers: `25:30` as `01:30`.
+fn series(text: &str) -> Option<String> {
+    let runs = Vec::from_iter(digit_runs(text));
+    let is_year = |it: &&str| it.parse().is_ok_and(|it| YEARS.contains(&it));
+    let is_date = runs.len() >= 3 && runs.iter().any(is_year);
+    if runs.is_empty()
+        || !is_date && (text.contains(':') || text.contains(' ') && text.contains('/'))
+    {
+        return None;
+    }
+    let mut form =
+        Vec::from_iter(text.chars().map(|it| if it.is_ascii_digit() { '0' } else { it }));
+    form.dedup_by(|a, b| (*a, *b) == ('0', '0'));
+    let form = String::from_iter(form);
+    Some(match runs[..] {
+        // With fewer decimals it may have been rounded.
+        [_, .., decimals] if is_number(bare(text)) => format!("{form}\n{}", decimals.len()),
+        _ if is_date => form.replace(['/', '.'], "-") + "\ndate",
+        _ => form,
+    })
+}
+
+/// What sets it apart in its series, and what that could become by rounding. A date's numbers may
+/// come in any order.
+fn place(text: &str) -> (Vec<u128>, Vec<Vec<u128>>) {
+    let value = |digits: &str| digits.parse().unwrap_or(u128::MAX);
+    let whole = value(&String::from_iter(digit_runs(text)));
+    let length = whole.checked_ilog10().map_or(0, |it| it + 1);
+    if length >= SHORTENED_FROM_DIGITS && is_number(bare(text)) {
+        let unit = |kept| 10_u128.pow(length.saturating_sub(kept));
+        let down = |kept| whole - whole % unit(kept);
+        let both = |kept| [vec![down(kept)], vec![down(kept).saturating_add(unit(kept))]];
+        let shorter = SHOWN_DIGITS.chain([KEPT_DIGITS]).filter(|&kept| kept < length);
+        return (vec![down(KEPT_DIGITS)], shorter.flat_map(both).collect());
+    }
+    let shorten = |it| if YEARS.contains(&it) && !are_digits(text) { it % 100 } else { it };
+    let mut all = Vec::from_iter(digit_runs(text).map(value).map(shorten));
+    all.sort_unstable();
+    (all, Vec::new())
+}
+
+/// An encoding keeps the letters of ASCII, and may make more of those with accents.
+fn has_letters_of(label: &str, other: &str) -> bool {
+    let all = letters(label);
+    let mut rest = all.chars();
+    letters(other).chars().all(|letter| rest.any(|it| it == letter))
+}
+
+fn words(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|it: char| !it.is_ascii_alphabetic()).filter(|it| !it.is_empty())
+}
+
+fn letters(text: &str) -> String {
+    String::from_iter(words(text)).to_ascii_lowercase()
+}
+
+fn digit_runs(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|it: char| !it.is_ascii_digit()).filter(|it| !it.is_empty())
+}
+
+fn numbers(text: &str) -> Vec<&str> {
+    digit_runs(text).map(|it| it.trim_start_matches('0')).collect()
+}
+
+/// From its first digit to its last.
+fn bare(text: &str) -> &str {
+    text.trim_matches(|it: char| !it.is_ascii_digit())
+}
+
+fn is_number(text: &str) -> bool {
+    Mark::Point.read(text).or_else(|| Mark::Comma.read(text)).is_some()
+}
+
+fn is_uuid(text: &str) -> bool {
+    let digits = text.replace('-', "");
+    digits.len() == 32 && digits.bytes().all(|it| it.is_ascii_hexdigit()) && letters(text).len() > 1
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn is_noticed(change: &str) -> bool {
-        let (old, new) = change.split_once(" > ").unwrap();
-        let (later, earlier) = (Values::of(old, 2027).later, Values::of(new, 2027).earlier);
-        is_rounded(new)
-            || earlier.iter().any(|it| later.contains(it) && is_respelling(old, new, it))
+    /// Either may have been paid first.
+    fn could_be_one(pair: &str) -> [bool; 2] {
+        let (one, other) = pair.split_once(" > ").unwrap();
+        [(one, other), (other, one)].map(|(paid, new)| {
+            let mut all = References::default();
+            all.insert(paid);
+            all.like(new).is_some()
+        })
     }
 
     #[test]
@@ -149,15 +214,26 @@ mod tests {
             2027-01 > Jan-27|12/2027 > 01/12/2027|3-4512 > Mar-12|SEPT2 > 2-Sep|Mai-27 > Mai 27|\
             JAN-2027 > Jan-27|2027-01-05 > 1/5/2027|2027-01-05 > 05.01.27|2027-01-05 > 46392|\
             01/05/27 > 1/5/2027|2027-01-05T10:30:15 > 1/5/2027 10:30|12:30 > 12:30:00 PM|\
-            007 > 7|1.10 > 1.1|1.250 > 1250|12E3 > 12000|12E-3 > 1.20E-02|123456789012 > 1,23E11";
-        changes.split('|').for_each(|it| assert!(is_noticed(it), "{it}"));
+            007 > 7|1.10 > 1.1|1.250 > 1250|12E3 > 12000|12E-3 > 1.20E-02|123456789012 > 1,23E11|\
+            2027/01/15 > 1/15/2027|2027-04-15 > 15-4-2027|2027-01 > 01-2027|27-01-15 > 2015-01-27|\
+            20270115.093012 > 20270115.09|1799452800.123456 > 1799452800.12346|01/02/2027 > 2/1/2027|\
+            1799452800.123456 > 1799452800.123460|12345678901234567 > 12345678901234568|\
+            12345678901234567 > 12345678901234600|123456789012 > 123457000000|ЗП-001 > ??-001|\
+            ЗП-002 > Р—Рџ-002|MÜLLER-01 > M√úLLER-01|MÜLLER-01 > MULLER-01|1 1/2 > 1.5|1 2/4 > 1 1/2|\
+            5% > 0.05|10 AM > 10:00 AM|25:30 > 01:30|true > WAHR|Jan-27 > sty-27|1-2 > 2.I|R123 > R 123.00|\
+            2027-01-15 > 15/1/2570|2027-01-15 > Friday, January 15, 2027|-A > #NAME?|=1+1 > 2|\
+            ١٢٣ > 123|inv-1 > Inv-1|INV-0123 > 123|EUR100 > 100,00 €";
+        changes.split('|').for_each(|it| assert_eq!(could_be_one(it), [true; 2], "{it}"));
     }
 
     #[test]
     fn the_next_reference_of_a_series_is_not() {
-        let changes = "1-2 > 2-1|1-1 > 1-27|2027-01 > 2027-02|2027-1 > 2127-1|Jan-27 > Feb-27|\
-            Jan-27 > sty-27|1/02/2027 > 2/01/2027|INV-1 > INV-27|MARIA-1 > MARIO-1|1-2 > INV-2|\
-            2027-01-05 10:30 > 2027-01-05 10:31|123 > 124|12345678901234567 > 12345678901234568|1 > 12e45";
-        changes.split('|').for_each(|it| assert!(!is_noticed(it), "{it}"));
+        let changes = "1-1 > 1-27|2027-01 > 2027-02|2027-1 > 2127-1|INV-1 > INV-27|MARIA-1 > MARIO-1|\
+            1-2 > INV-2|2027-01-05 10:30 > 2027-01-05 10:31|123 > 124|999 > 1000|27 > 2027|\
+            000123 > 000124|202701150009 > 202701150010|100000 > 100001|1/9/2027 > 1/10/2027|\
+            2027-99 > 2027-100|#41 > #42|ЗП-001 > ЗП-002|SAL-JAN-001 > SAL-FEB-001|A > B|INV-7 > 124|\
+            Rent January 2027 > Rent February 2027|Gehalt März 2027 > Gehalt April 2027|\
+            2027-01-PAYROLL > 2027-BONUS|e50e8400-e29b-41d4-a716-446655440000 > 7";
+        changes.split('|').for_each(|it| assert_eq!(could_be_one(it), [false; 2], "{it}"));
     }
 }

@@ -45,6 +45,13 @@ pub struct Row {
     pub instruction: Instruction,
 }
 
+impl Row {
+    /// Who gets it: a wallet, or one of its customers.
+    pub fn payee(&self) -> Payee {
+        Payee::of(self.leg.to, &self.instruction.memo)
+    }
+}
+
 struct Header {
     separator: u8,
     names: Vec<String>,
@@ -68,16 +75,19 @@ impl Layout {
         let (first, header) = (*b",;\t|")
             .into_iter()
             .find_map(|mark| {
-                records(&text, mark).find_map(|(line, it)| Some((line, Header::of(&it, mark)?)))
+                records(&text, mark).find_map(|(line, it, _)| Some((line, Header::of(&it, mark)?)))
             })
             .context("no row names the columns `to`, `amount` and `reference`")?;
         self.check(&header).with_context(|| format!("row {first}"))?;
 
         let (mut rows, mut faults) = (Vec::new(), Vec::new());
         let (mut amounts, mut lines) = (Amounts::new(self.decimal), HashMap::new());
-        for (line, cells) in records(&text, header.separator) {
+        for (line, cells, typed) in records(&text, header.separator) {
             if line > first {
-                match self.row(line, &header, &cells, &mut amounts, (from, committee)) {
+                let row = (header.check_commas(&cells, typed)).and_then(|()| {
+                    self.row(line, &header, &cells, &mut amounts, (from, committee))
+                });
+                match row {
                     Ok(row) => match lines.insert(row.instruction.reference, line) {
                         Some(other) => {
                             faults.push((line, format!("row {other} has the same reference")))
@@ -173,22 +183,49 @@ impl Header {
         places[..3].iter().all(Option::is_some).then_some(Self { separator, names, places })
     }
 
+    /// A comma in a number, typed without quotes, makes two cells of it. A row may leave out its last
+    /// cells, so its length proves nothing. Fails if it also has an amount with two such cells joined.
+    fn check_commas(&self, cells: &StringRecord, typed: &str) -> anyhow::Result<()> {
+        let [Some(to), Some(place), Some(reference), currency, _] = self.places else {
+            return Ok(());
+        };
+        let cell = |place: usize| cells.get(place).unwrap_or_default();
+        let (amount, next) = (cell(place), cell(place + 1));
+        let can_join = |first: usize| {
+            let moved = |it: usize| cell(it + usize::from(it > first));
+            self.separator == b','
+                && typed.contains(&format!("{},{}", cell(first), cell(first + 1)))
+                && moved(to).parse::<Payee>().is_ok()
+                && !moved(reference).is_empty()
+                && currency.is_none_or(|it| moved(it).to_uppercase().parse::<Currency>().is_ok())
+        };
+        // As in `1,250.00 EUR` and `1,250.-`.
+        let rest = next.trim_end_matches(|it: char| !it.is_ascii_digit() && !it.is_lowercase());
+        let joined = format!("{amount},{rest}");
+        let is_number = Mark::Point.read(&joined).is_some()
+            || (rest.len() <= 3 && Mark::Comma.read(&joined).is_some());
+        ensure!(
+            !(is_number && can_join(place)),
+            "the amount could be {amount} or {joined}; write it with a decimal point and no comma"
+        );
+        if let Some(before) = place.checked_sub(1).filter(|&it| it != to)
+            && cell(before).ends_with(|it: char| it.is_ascii_digit())
+        {
+            ensure!(
+                !(are_digits(amount)
+                    && !are_digits(next)
+                    && Mark::Point.read(next).is_some()
+                    && can_join(before)),
+                "the amount could be {amount} or {next}; write it with a decimal point, and quote a cell that has a comma"
+            );
+        }
+        Ok(())
+    }
+
     /// A row's cells, in the order of the [`COLUMNS`].
     fn pick<'a>(&self, cells: &'a StringRecord) -> anyhow::Result<[&'a str; 5]> {
         let cell = |place: Option<usize>| place.and_then(|it| cells.get(it)).unwrap_or_default();
-        let picked @ [_, amount, ..] = self.places.map(cell);
-        let next = cell(self.places[1].map(|it| it + 1));
-        // Beside a memo, even a row of the right length may be one whose amount has fallen apart.
-        let may_be_split = cells.len() > self.names.len()
-            || (self.places[4] == self.places[1].map(|it| it + 1)
-                && next.split('.').next().is_some_and(|it| it.len() <= 3));
-        ensure!(
-            !(self.separator == b','
-                && may_be_split
-                && are_digits(amount)
-                && Mark::Point.read(next).is_some()),
-            "the amount could be {amount} or {amount},{next}; write it with a decimal point and no comma"
-        );
+        let picked = self.places.map(cell);
         for (place, text) in cells.iter().enumerate().filter(|it| !it.1.is_empty()) {
             let has_name = self.names.get(place).is_some_and(|it| !it.is_empty());
             ensure!(has_name, "{text:?} is in column {}, which has no name", place + 1);
@@ -208,18 +245,18 @@ impl Header {
     }
 }
 
-/// The rows that are not empty, each with the number of its first line.
-fn records(text: &str, separator: u8) -> impl Iterator<Item = (usize, StringRecord)> {
+/// The rows that are not empty, each with the number of its first line, and as it stands in the text.
+fn records(text: &str, separator: u8) -> impl Iterator<Item = (usize, StringRecord, &str)> {
     let mut format = csv::ReaderBuilder::new();
     format.has_headers(false).flexible(true).trim(csv::Trim::All).delimiter(separator);
-    let all = format
-        .from_reader(text.as_bytes())
-        .into_records()
-        .map(|it| it.expect("it is text in memory"));
-    all.filter(|cells| !cells.as_slice().is_empty()).map(|cells| {
-        // The reader's position is before the empty lines that it has skipped.
+    let mut reader = format.from_reader(text.as_bytes());
+    let all = std::iter::from_fn(move || {
+        let cells = reader.records().next()?.expect("it is text in memory");
         let start = cells.position().expect("it was read");
-        let skipped = text[start.byte() as usize..].bytes().take_while(|&it| it == b'\n').count();
-        (start.line() as usize + skipped, cells)
-    })
+        let typed = &text[start.byte() as usize..reader.position().byte() as usize];
+        // The reader's position is before the empty lines that it has skipped.
+        let skipped = typed.bytes().take_while(|&it| it == b'\n').count();
+        Some((start.line() as usize + skipped, cells, typed))
+    });
+    all.filter(|it| !it.1.as_slice().is_empty())
 }

@@ -1,31 +1,29 @@
 //! `tidewater pay-file`. Nothing is paid until the whole file has been checked, and each reference is
 //! paid at most once, however often the command is killed and run again.
 
-mod other_payments;
+mod doubts;
+mod results;
+mod run;
+mod turn;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use futures_util::TryFutureExt;
-use futures_util::future::try_join_all;
-use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
-use tidewater_client::{Client, OutboxError};
-use tidewater_connector::{Payer, Payment, Status, Store};
-use tidewater_protocol::{Balance, Committee, Currency, Position, WalletId};
-use tidewater_sheet::{Layout, Row, report, respelling};
+use tidewater_connector::{Payer, Status, Store};
+use tidewater_protocol::{Committee, Currency, Position, WalletId};
+use tidewater_sheet::{Layout, Row};
 
-use crate::commands::terms::{self, OutboxFolder};
+use self::run::Run;
+use crate::commands::terms::OutboxFolder;
 use crate::connection::Connection;
 use crate::output::{Ending, Output};
 use crate::{files, wallet_file};
-
-const RESULTS_HEADER: &str = "row,reference,to,amount,currency,status,reason,id,position,time\n";
 
 #[derive(Args)]
 pub struct PayFile {
@@ -40,9 +38,11 @@ pub struct PayFile {
     /// Check the file and the balance, show the total, and pay nothing.
     #[arg(long)]
     dry_run: bool,
-    /// Pay rows that were refused because an earlier payment's long reference could not be compared with theirs.
-    #[arg(long)]
-    new: bool,
+    /// Your word that the unpaid rows are new payments, and no earlier ones under respelled references.
+    /// A refusal shows the code, which holds for that file. Without a code, it covers only earlier
+    /// references that are too long for the ledger to show.
+    #[arg(long, value_name = "CODE", require_equals = true)]
+    new: Option<Option<String>>,
     #[command(flatten)]
     layout: Layout,
     #[command(flatten)]
@@ -70,39 +70,36 @@ impl PayFile {
         output.say(format_args!("rows     {}\ntotal    {}", rows.len(), sums.join(", ")))?;
 
         let store = self.store(&committee, wallet).await?;
+        let signers = keys.iter().map(|it| it.1.id()).collect();
         let payer = Payer::new(client.clone(), store.clone(), keys)?;
-        let (statuses, cover) =
-            review(&rows, &payer, &client, wallet).await.with_context(refusal)?;
-        let parts = [Status::Applied, Status::Pending]
-            .map(|it| Vec::from_iter(having(&rows, &statuses, it)));
-        let paid_before = parts[0].len();
-        other_payments::learn(parts.clone(), self.new, &store, &client)
-            .await
-            .with_context(refusal)?;
-        let check =
-            async || respelling::check(&rows, &parts[1], &store).await.with_context(refusal);
-        let spellings = check().await?;
-        cover.with_context(refusal)?;
-        output.say(format_args!("to pay   {}", rows.len() - paid_before))?;
-        let mut summary = json!({ "rows": rows.len(), "total": total, "paid_before": paid_before });
-        let Some(results) = self.results.filter(|_| !self.dry_run) else {
+        let word = self.new.as_ref().map(Option::as_deref);
+        let run = Run { rows: &rows, keys: signers, word, payer, client: &client, store };
+        let began = Instant::now();
+        let mut payments = run.check().await.with_context(refusal)?;
+        let paid_before = payments.iter().filter(|it| it.status == Status::Applied).count();
+        let mut rejected = Vec::new();
+        for (row, it) in rows.iter().zip(&payments).filter(|it| it.1.status == Status::Rejected) {
+            let why = it.reason.as_deref().unwrap_or_default();
+            output.say(format_args!(
+                "row {} was rejected: {why}; it needs a new reference",
+                row.line
+            ))?;
+            rejected.push(row.line);
+        }
+        output.say(format_args!("to pay   {}", rows.len() - paid_before - rejected.len()))?;
+        let mut summary = json!({
+            "rows": rows.len(), "total": total, "paid_before": paid_before, "rejected_before": rejected
+        });
+        let Some(path) = self.results.as_ref().filter(|_| !self.dry_run) else {
             return output
                 .show(&summary, "This dry run has paid nothing.")
                 .map(|()| Ending::Success);
         };
 
-        // A file that cannot be written must show now, and an earlier run's must not pass for ours.
-        let is_results = |text: &str| text.starts_with(RESULTS_HEADER);
-        if results.is_file() || !results.exists() || results.is_dir() {
-            files::replace(&results, RESULTS_HEADER, is_results)?;
-        }
-        if !store.keep_spellings(&spellings).await? {
-            // Another run has come in between.
-            check().await?;
-        }
-        let payments = pay(&rows, &payer).await?;
-        let finishing = tokio::spawn(async move { payer.finish().await });
-        files::replace(&results, &table(&rows, &payments, &committee)?, is_results)
+        results::clear(path)?;
+        run.pay(&mut payments, began.elapsed()).await.with_context(refusal)?;
+        let finishing = tokio::spawn(async move { run.payer.finish().await });
+        results::write(path, &rows, &payments, &committee)
             .context("the rows have been sent; run the same command again for their outcomes")?;
         finishing.await?;
 
@@ -135,88 +132,6 @@ impl PayFile {
         let url = format!("sqlite:{}", escaped.replace('?', "%3F").replace('#', "%23"));
         Ok(Store::open(&url, network, Position(0)).await?)
     }
-}
-
-/// Says which rows are paid already, and whether the money covers the others. That matters because
-/// a rejection would use up a row's reference.
-async fn review(
-    rows: &[Row],
-    payer: &Payer,
-    client: &Client,
-    wallet: WalletId,
-) -> anyhow::Result<(Vec<Status>, anyhow::Result<()>)> {
-    let check = || payer.review(rows.iter().map(|it| &it.instruction));
-    let balances =
-        try_join_all(totals(rows)?.into_keys().map(|it| client.confirmed_balance(wallet, it)));
-    let (balances, mut statuses) = tokio::try_join!(balances.err_into::<OutboxError>(), check())?;
-    let cover = |statuses: &[Status]| {
-        let totals = totals(having(rows, statuses, Status::Pending))?;
-        for Balance { currency, amount: held, .. } in balances.iter().map(|it| it.statement) {
-            let (rules, due) =
-                (terms::rules(client, currency)?, *totals.get(&currency).unwrap_or(&0));
-            let is_covered = due <= held || wallet == rules.issuer;
-            let [due, held] = [due, held].map(|it| rules.format_amount(it));
-            ensure!(is_covered, "its unpaid rows need {due} {currency}, and the wallet has {held}");
-        }
-        Ok(())
-    };
-    if cover(&statuses).is_err() {
-        // A killed run's payment may have come after the check, and before the balances.
-        statuses = check().await?;
-    }
-    let fault =
-        |row: &Row| (row.line, format!("{} has been paid with other contents", row.reference));
-    report(having(rows, &statuses, Status::Conflict).map(fault).collect())?;
-    let cover = cover(&statuses);
-    Ok((statuses, cover))
-}
-
-fn having<'a>(
-    rows: &'a [Row],
-    statuses: &[Status],
-    status: Status,
-) -> impl Iterator<Item = &'a Row> {
-    rows.iter().zip(statuses).filter(move |it| *it.1 == status).map(|it| it.0)
-}
-
-async fn pay(rows: &[Row], payer: &Arc<Payer>) -> anyhow::Result<Vec<Payment>> {
-    let style =
-        ProgressStyle::with_template("{wide_bar} {human_pos} of {human_len} rows, {eta} left")?;
-    let bar = ProgressBar::new(rows.len() as u64).with_style(style);
-    let (sender, mut started) = tokio::sync::mpsc::channel(rows.len());
-    let starting = async move {
-        for row in rows {
-            _ = sender.try_send(payer.start(row.instruction.clone()).await);
-        }
-    };
-    let mut payments = Vec::new();
-    let collecting = async {
-        while let Some(payment) = started.recv().await {
-            payments.push(payment.await);
-            bar.inc(1);
-        }
-    };
-    tokio::join!(starting, collecting);
-    bar.finish_and_clear();
-    Ok(payments)
-}
-
-fn table(rows: &[Row], payments: &[Payment], committee: &Committee) -> anyhow::Result<String> {
-    let mut writer =
-        csv::WriterBuilder::new().has_headers(false).from_writer(Vec::from(RESULTS_HEADER));
-    for (Row { line, to, reference, leg, .. }, it) in rows.iter().zip(payments) {
-        let amount = committee.currency(leg.currency).map(|it| it.format_amount(leg.amount));
-        let outcome = (it.status, &it.reason, it.id, it.position, &it.time);
-        writer.serialize((line, as_text(reference), to, amount, leg.currency, outcome))?;
-    }
-    Ok(String::from_utf8(writer.into_inner()?)?)
-}
-
-/// A spreadsheet would run a cell that begins like a formula. Some begin a cell at each semicolon.
-fn as_text(text: &str) -> String {
-    let is_formula = |it: &str| it.trim_start_matches([' ', '"']).starts_with(['=', '+', '-', '@']);
-    let cells = text.split(';').map(|it| if is_formula(it) { format!("'{it}") } else { it.into() });
-    Vec::from_iter(cells).join(";")
 }
 
 fn totals<'a>(rows: impl IntoIterator<Item = &'a Row>) -> anyhow::Result<BTreeMap<Currency, u64>> {

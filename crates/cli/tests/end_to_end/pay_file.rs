@@ -10,14 +10,21 @@ fn arguments(options: &str) -> String {
 }
 
 /// `@` stands for Bob's address.
-fn pay(folder: &Folder, text: &str, options: &str) -> Finished {
+pub fn pay(folder: &Folder, text: &str, options: &str) -> Finished {
     folder.write("pay.csv", text.replace('@', &folder.wallet(BOB).id().to_string()));
     folder.run(&arguments(options))
 }
 
-fn balance(folder: &Folder) -> u64 {
+pub fn balance(folder: &Folder) -> u64 {
     let balance = folder.run(&format!("--json balance {BOB}")).json(0);
     balance["statement"]["amount"].as_str().unwrap().parse().unwrap()
+}
+
+/// The option that a refusal tells the user to add.
+#[track_caller]
+pub fn word(refusal: &Finished) -> String {
+    refusal.assert_fails_with("add --new");
+    refusal.errors.rsplit("add ").next().unwrap().split('"').next().unwrap().into()
 }
 
 #[test]
@@ -44,8 +51,8 @@ fn each_row_is_paid_once_across_kills_a_spreadsheet_and_a_lost_outbox() {
     assert_eq!(folder.read("out.csv"), results);
 
     for (old, new, fault) in [
-        ("1-2", "2-Jan", "row 2: the reference 2-Jan was 1-2"),
-        ("000123", "123", "row 124: the reference 123 was 000123"),
+        ("1-2", "2-Jan", "row 2: the reference 2-Jan could be 1-2"),
+        ("000123", "123", "row 124: the reference 123 could be 000123"),
         ("12345678901234567", "12345678901234500", "row 602: the reference"),
         (
             "0.01,NÓMINA",
@@ -92,17 +99,18 @@ fn a_respelled_reference_is_refused_without_the_outbox_too() {
     for (outbox, next) in [("--outbox lost", "124"), ("--outbox restored", "125")] {
         for _ in 0..2 {
             run("A 12345678901234500", outbox)
-                .assert_fails_with("may have become 12345678901234500");
+                .assert_fails_with("row 3: the reference 12345678901234500 could be");
         }
         let sure = format!("{outbox} --new");
-        run("A 123", &sure).assert_fails_with("row 3: the reference 123 was 000123");
-        run("2-Jan", &sure).assert_fails_with("2-Jan was 1-2");
-        assert_eq!(run(next, &format!("{sure} --dry-run")).json(0)["paid_before"], 0);
+        run("A 123", &sure).assert_fails_with("row 3: the reference 123 could be 000123");
+        run("2-Jan", &sure).assert_fails_with("2-Jan could be");
+        let confirmed = || format!("{outbox} {}", word(&run(next, outbox)));
+        assert_eq!(run(next, &format!("{} --dry-run", confirmed())).json(0)["paid_before"], 0);
         assert_eq!(run(original, &format!("{outbox} --dry-run")).json(0)["paid_before"], 3);
-        run("12345678901234500", &sure).assert_fails_with("was 12345678901234567");
-        assert_eq!(run(next, outbox).json(0)["applied"], 1);
+        run("12345678901234500", &sure).assert_fails_with("could be 12345678901234567");
+        assert_eq!(run(next, &confirmed()).json(0)["applied"], 1);
     }
-    run("7", "").assert_fails_with("7 was 007");
+    run("7", "").assert_fails_with("7 could be 007");
     assert_eq!(balance(&folder), before + 7);
 
     // This outbox keeps the spelling 42, but no order for it, as after a kill between the two.
@@ -116,7 +124,7 @@ fn a_respelled_reference_is_refused_without_the_outbox_too() {
     assert!(python.args(["-c", forget]).current_dir(folder.path("")).status().unwrap().success());
     folder.run(&format!("--json send --from {ALICE} --to dave.key --amount 5")).json(0);
     assert_eq!(pay(&folder, &file("0042,"), "--outbox lost").json(0)["applied"], 1);
-    pay(&folder, &file("42,"), "").assert_fails_with("42 was 0042");
+    pay(&folder, &file("42,"), "").assert_fails_with("42 could be 0042");
     // A row that is paid stops no file, whatever has been paid since.
     folder.run(&send.replace("007", "0123")).json(0);
     assert_eq!(run("000123 LAST", "--outbox lost").json(0)["paid_before"], 1);

@@ -26,9 +26,10 @@ pub fn run(input: &[u8]) -> bool {
 
     let references = HashSet::<_>::from_iter(rows.iter().map(|row| row.instruction.reference));
     assert_eq!(references.len(), rows.len(), "a reference comes twice");
+    let mut seen = respelling::References::default();
     for row in &rows {
-        _ = respelling::names(row.leg, &row.reference).count();
-        _ = respelling::could_be_one(&row.reference);
+        seen.insert(&row.reference);
+        assert!(seen.like(&row.reference).is_some(), "a reference is told apart from itself");
     }
     if !input.iter().any(|byte| b";\t|\r".contains(byte)) {
         for (number, line) in (1..).zip(input.split(|&byte| byte == b'\n')) {

@@ -1,0 +1,45 @@
+//! The file that gets each row's outcome.
+
+use std::path::Path;
+
+use tidewater_connector::Payment;
+use tidewater_protocol::Committee;
+use tidewater_sheet::Row;
+
+use crate::files;
+
+const HEADER: &str = "row,reference,to,amount,currency,status,reason,id,position,time\n";
+
+/// A file that cannot be written must show before anything is paid, and an earlier run's must not pass for ours.
+pub fn clear(path: &Path) -> anyhow::Result<()> {
+    if path.is_file() || !path.exists() || path.is_dir() {
+        files::replace(path, HEADER, is_results)?;
+    }
+    Ok(())
+}
+
+pub fn write(
+    path: &Path,
+    rows: &[Row],
+    payments: &[Payment],
+    committee: &Committee,
+) -> anyhow::Result<()> {
+    let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::from(HEADER));
+    for (Row { line, to, reference, leg, .. }, it) in rows.iter().zip(payments) {
+        let amount = committee.currency(leg.currency).map(|it| it.format_amount(leg.amount));
+        let outcome = (it.status, &it.reason, it.id, it.position, &it.time);
+        writer.serialize((line, as_text(reference), to, amount, leg.currency, outcome))?;
+    }
+    files::replace(path, &String::from_utf8(writer.into_inner()?)?, is_results)
+}
+
+fn is_results(text: &str) -> bool {
+    text.starts_with(HEADER)
+}
+
+/// A spreadsheet would run a cell that begins like a formula. Some begin a cell at each semicolon.
+fn as_text(text: &str) -> String {
+    let is_formula = |it: &str| it.trim_start_matches([' ', '"']).starts_with(['=', '+', '-', '@']);
+    let cells = text.split(';').map(|it| if is_formula(it) { format!("'{it}") } else { it.into() });
+    Vec::from_iter(cells).join(";")
+}

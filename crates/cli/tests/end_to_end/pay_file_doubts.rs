@@ -1,0 +1,144 @@
+//! `tidewater pay-file` pays nothing when it cannot be sure, and asks nothing when it can.
+
+use crate::harness::{ALICE, BOB, Finished, Folder};
+use crate::pay_file::{balance, pay, word};
+
+fn file(rows: &str) -> String {
+    "to,amount,reference\n".to_owned()
+        + &String::from_iter(rows.split('|').map(|it| format!("@,{it}\n")))
+}
+
+/// A payee with an account, whom no outbox has paid.
+fn new_payee(folder: &Folder, name: usize) -> String {
+    folder.run(&format!("--json wallet new {name}.key")).json(0);
+    folder.run(&format!("--json send --from {ALICE} --to {name}.key --amount 5")).json(0);
+    folder.wallet(&format!("{name}.key")).id().to_string()
+}
+
+#[test]
+fn no_respelling_is_paid_again_with_or_without_the_outbox() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let cases = [
+        ("1,2027/01/15", "1,1/15/2027"),
+        ("1,2027-04-15", "1,15-4-2027"),
+        ("1,20270115.093012", "1,20270115.09"),
+        ("1,1799452800.123456", "1,1799452800.12346"),
+        ("1,01/02/2027|1,02/01/2027", "1,01/02/2027|1,2/1/2027"),
+        ("1,000777", "2,777"),
+        ("1,ЗП-001", "1,??-001"),
+        ("1,WYPŁATA-STYCZEŃ-2027", "1,WYPLATA-STYCZEN-2027"),
+        ("1,5%", "1,0.05"),
+        ("1,0042", "1,0042|1,42"),
+    ];
+    for (index, (paid, saved)) in cases.into_iter().enumerate() {
+        let payee = new_payee(&folder, index);
+        let run = |rows, options: &str| pay(&folder, &file(rows).replace('@', &payee), options);
+        run(paid, "").json(0);
+        for options in ["", "--new", &format!("--outbox lost-{index}")] {
+            run(saved, options).assert_fails_with("If a spreadsheet has changed");
+        }
+    }
+}
+
+#[test]
+fn the_next_invoices_and_the_next_payroll_need_no_option() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    for (rows, options) in [
+        ("1,998|1,999", ""),
+        ("1,1000", ""),
+        ("1,1001", "--outbox lost"),
+        ("1,SALARY-2027-JANUARY-001", ""),
+        ("1,SALARY-2027-FEBRUARY-001", ""),
+        ("1,SALARY-2027-MARCH-001", "--outbox lost --new"),
+    ] {
+        assert_eq!(pay(&folder, &file(rows), options).json(0)["paid_before"], 0, "{rows}");
+    }
+}
+
+#[test]
+fn a_code_covers_one_file_and_no_later_payment() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let run = |rows, options: &str| pay(&folder, &file(rows), options);
+    run("1,Jan-27", "").json(0);
+    let [code, other_code] = ["1,Feb-27", "1,2027-02-01"].map(|it| word(&run(it, "--dry-run")));
+    assert_eq!(run("1,Feb-27", &code).json(0)["paid_before"], 0);
+    assert_eq!(run("1,Feb-27", &code).json(0)["paid_before"], 1);
+    for code in [code, other_code] {
+        run("1,2027-02-01", &code).assert_fails_with("2027-02-01 could be");
+    }
+    run("1,Jan-27|1,Feb-27|1,2027-02-01", "").assert_fails_with("row 4: the reference");
+}
+
+/// Starts a run for each spelling together, with an outbox each.
+fn race(folder: &Folder, spellings: [fn(usize) -> String; 2]) -> [Finished; 2] {
+    let bob = folder.wallet(BOB).id();
+    std::thread::scope(|scope| {
+        let runs = [0, 1].map(|run| {
+            let rows = (101..=150).map(|it| format!("{bob},0.01,{}\n", spellings[run](it)));
+            folder.write(
+                &format!("{run}.csv"),
+                "to,amount,reference\n".to_owned() + &String::from_iter(rows),
+            );
+            let options = format!("--from {ALICE} --results {run}.out --outbox {run}");
+            scope.spawn(move || folder.run(&format!("pay-file {run}.csv {options}")))
+        });
+        runs.map(|it| it.join().unwrap())
+    })
+}
+
+#[test]
+fn of_two_spellings_at_once_only_one_is_paid() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let before = balance(&folder);
+    let mut runs = race(&folder, [|it| format!("{it:06}"), |it| it.to_string()]);
+    runs.sort_by_key(|it| it.code);
+    assert_eq!((runs[0].code, balance(&folder)), (0, before + 50));
+    runs[1].assert_fails_with("which this payee has been paid");
+}
+
+#[test]
+fn an_amount_that_a_comma_may_have_split_is_refused() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let run = |text| pay(&folder, text, "--ignore note --dry-run");
+    for text in [
+        "to,amount,reference,memo\n@,1,250.00,INV-1",
+        "to,amount,reference,memo\n@,12,50,INV-2",
+        "to,amount,reference,memo,note\n@,1,250,000.00,INV-2",
+        "to,reference,amount,note\n@,INV-3,2,400.00",
+        "to,reference,amount,memo\n@,INV-4,1 250,50",
+        "to,reference,amount,memo\n@,INV-5,1,250.00 USD",
+        "to,reference,memo,amount,note\n@,INV-6,orders 12,13,100.00",
+    ] {
+        run(text).assert_fails_with("row 2: the amount could be");
+    }
+    for text in [
+        "to,amount,reference\n@,100,250",
+        "to,amount,reference,memo\n@,100,250,",
+        "to,amount,reference,memo\n@,100,1001,rent",
+        "to,amount,reference,memo\n@,100.00,250,rent",
+        "to,amount,reference,memo\n@,100,\"250\",rent",
+    ] {
+        assert_eq!(run(text).json(0)["total"]["USD"], "100.00", "{text}");
+    }
+}
+
+#[test]
+fn the_reserves_cover_no_row_and_a_dry_run_names_what_was_rejected() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    new_payee(&folder, 0);
+    let (bob, before) = (folder.wallet(BOB).id(), balance(&folder));
+    folder.write("0.csv", format!("to,amount,reference\n{bob},2.50,A\n{bob},2.50,B"));
+    folder.run("pay-file 0.csv --from 0.key --results out.csv").assert_fails_with("keep 1.00");
+    assert_eq!(balance(&folder), before);
+
+    let stranger = tidewater_protocol::WalletKey::from_seed(&[9; 32]).id();
+    let text = format!("to,amount,reference\n{stranger},0.01,A");
+    pay(&folder, &text, "").json(3);
+    assert_eq!(pay(&folder, &text, "--dry-run").json(0)["rejected_before"][0], 2);
+}
