@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use tidewater_protocol::{
     Batch, BatchDigest, Committee, EpochShare, Epochs, Genesis, Governance, Height,
-    LatestGovernance, Position, Signatory, Transfer, TransferId, Uptime,
+    LatestGovernance, Position, Signatory, Timestamp, Transfer, TransferId, Uptime,
 };
 use tidewater_rpc::{
     BalanceAnswer, BalanceQuery, BlockPage, HoldAnswer, HoldQuery, LogQuery, LogRecord, Lookup,
@@ -60,6 +60,9 @@ pub trait Backend: Send + Sync + 'static {
 
     /// The time on its own clock, which never goes back.
     fn now(&self) -> Uptime;
+
+    /// The date of the last block that it has executed.
+    fn date(&self) -> Timestamp;
 
     /// Resolves once it has executed all that had been acked, anywhere, by that time of its own.
     async fn confirm_current(&self, as_of: Uptime) -> Result<(), Unavailable>;

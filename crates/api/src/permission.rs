@@ -8,9 +8,7 @@ use std::sync::OnceLock;
 use std::time::SystemTime;
 
 use axum::http::{HeaderMap, Uri};
-use tidewater_protocol::{
-    Configuration, Currency, Pass, PublicKey, Scope, Signatory, Timestamp, WalletId,
-};
+use tidewater_protocol::{Configuration, Currency, Pass, PublicKey, Scope, Signatory, WalletId};
 
 use crate::error::CallError;
 use crate::{ApiConfig, Backend, Caller};
@@ -104,14 +102,20 @@ impl Permission {
             return Ok(());
         }
         let pass = self.pass?;
-        if pass.expiry() < Timestamp::from(SystemTime::now()) {
+        if pass.expiry() < backend.date().max(SystemTime::now().into()) {
             return Err(Denial::Expired.into());
         }
         let key = self.signer.get_or_init(|| pass.signer(committee.network()));
         let key = key.ok_or(Denial::Invalid)?;
         let is_right_key = match pass.scope() {
-            Scope::Ledger => (committee.configuration().validators.iter())
-                .any(|member| member.governance_key == key || member.link_key.0 == key.0),
+            Scope::Ledger => {
+                let is_members = || {
+                    (backend.governance().configuration().validators.iter())
+                        .any(|member| member.governance_key == key || member.link_key.0 == key.0)
+                };
+                is_members()
+                    || backend.confirm_current(backend.now()).await.map(|()| is_members())?
+            }
             Scope::Wallet(wallet) => {
                 let issues = |code| committee.currency(code).is_some_and(|it| it.issuer == wallet);
                 match subject {

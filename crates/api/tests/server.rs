@@ -131,6 +131,9 @@ impl Backend for Notes {
     ) -> Result<bool, Unavailable> {
         unreachable!()
     }
+    fn date(&self) -> Timestamp {
+        unreachable!()
+    }
     fn now(&self) -> Uptime {
         Uptime(0)
     }

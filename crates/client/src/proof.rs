@@ -167,8 +167,8 @@ impl Proof {
         match self.0 {
             Claim::Balance { balance: signed, settings, movements } => {
                 let (balance, it) = (signed.statement, &settings.statement);
-                check_signed(&signed, balance.height, epochs)?;
-                check_signed(&settings, it.height, epochs)?;
+                check_signed(&signed, (balance.height, balance.timestamp), epochs)?;
+                check_signed(&settings, (it.height, it.timestamp), epochs)?;
                 let Balance { wallet, currency, height, .. } = balance;
                 let is_same = (it.wallet, it.currency, it.height) == (wallet, currency, height);
                 fits(is_same, "the settings are of another account or block")?;
@@ -181,14 +181,14 @@ impl Proof {
             }
             Claim::Statement { closing: signed, until, movements } => {
                 let (closing, period) = (signed.statement, movements.since..until);
-                check_signed(&signed, closing.height, epochs)?;
+                check_signed(&signed, (closing.height, closing.timestamp), epochs)?;
                 let records = movements.verify(&closing, &period, epochs)?;
                 let rules = rules_of(closing.currency, epochs)?;
                 Ok(Proven::Statement(AccountStatement::closed(rules, closing, &records, period)))
             }
             Claim::Supply { closing: signed, movements } => {
                 let Supply(closing @ Balance { currency, .. }) = signed.statement;
-                check_signed(&signed, closing.height, epochs)?;
+                check_signed(&signed, (closing.height, closing.timestamp), epochs)?;
                 let (at, records) = Movements::verify_since(movements, &closing, epochs)?;
                 let later = records.iter().filter(|record| record.date() >= at);
                 let legs = later.flat_map(|record| record.transfer.legs());
@@ -238,7 +238,7 @@ impl Movements {
         let (mut height, mut count) = (Height(0), 0);
         if let Some(signed) = &self.opening {
             let it = signed.statement;
-            check_signed(signed, it.height, epochs)?;
+            check_signed(signed, (it.height, it.timestamp), epochs)?;
             let is_same = (it.wallet, it.currency) == (closing.wallet, closing.currency);
             fits(is_same, "the opening balance is another account's")?;
             fits(it.timestamp < period.start, "the period begins before the opening balance")?;
@@ -281,13 +281,14 @@ impl Record {
 
 fn check_signed<S: Statement>(
     signed: &Confirmed<S>,
-    height: Height,
+    (height, timestamp): (Height, Timestamp),
     epochs: &Epochs,
 ) -> Result<(), ReceiptError> {
     let epoch = signed.epoch;
     let committee = epochs.committee(epoch).ok_or(ReceiptError::UnknownEpoch(epoch))?;
     signed.check(&committee)?;
-    if epochs.epoch_at(height) > epoch {
+    let end = epochs.handovers_after(epoch).first().map(|it| it.statement.last.timestamp);
+    if epochs.epoch_at(height) > epoch || end.is_some_and(|end| end < timestamp) {
         return Err(ReceiptError::EndedEpoch(epoch));
     }
     epochs.check_signatures_count(epoch)

@@ -56,6 +56,10 @@ impl Backend for NodeBackend {
         self.0.clock.now().uptime
     }
 
+    fn date(&self) -> Timestamp {
+        self.0.queries.reader.head().date()
+    }
+
     async fn confirm_current(&self, as_of: Uptime) -> Result<(), Unavailable> {
         if !self.0.queries.seems_current() {
             return Err(Unavailable::Behind);

@@ -52,6 +52,17 @@ impl Service {
         self.permission.check(subject, &*self.backend, &self.caller).await
     }
 
+    /// The validator may catch up during a read, so the pass is judged after it too.
+    async fn permitted<T>(
+        &self,
+        subject: Subject,
+        read: impl Future<Output = Result<T, Unavailable>>,
+    ) -> Result<T, CallError> {
+        self.permit(subject).await?;
+        let answer = read.await?;
+        self.permit(subject).await.map(|()| answer)
+    }
+
     pub fn session(&self, waits_for_receipts: bool) -> Session {
         Session::new(self.backend.clone(), self.call.clone(), waits_for_receipts)
     }
@@ -162,7 +173,6 @@ impl Service {
     pub async fn balance(&self, query: BalanceQuery) -> Result<BalanceAnswer, CallError> {
         self.call.pay_for_reads(1)?;
         self.check_currency(query.currency).await?;
-        self.permit(Subject::Money(query.wallet)).await?;
         if query.next.is_some() && query.height.is_none() {
             return Err(CallError::Malformed("`next` needs a height".into()));
         }
@@ -181,7 +191,8 @@ impl Service {
             let rule = "`supply` needs the currency's issuer, and neither `next` nor `debits`";
             return Err(CallError::Malformed(rule.into()));
         }
-        Ok(self.backend.balance(&self.caller, query).await?)
+        self.permitted(Subject::Money(query.wallet), self.backend.balance(&self.caller, query))
+            .await
     }
 
     pub async fn hold(&self, query: HoldQuery) -> Result<HoldAnswer, CallError> {
@@ -192,8 +203,8 @@ impl Service {
     pub async fn settings(&self, query: SettingsQuery) -> Result<SettingsAnswer, CallError> {
         self.call.pay_for_reads(1)?;
         self.check_currency(query.currency).await?;
-        self.permit(Subject::Settings(query.wallet, query.currency)).await?;
-        Ok(self.backend.settings(&self.caller, query).await?)
+        let subject = Subject::Settings(query.wallet, query.currency);
+        self.permitted(subject, self.backend.settings(&self.caller, query)).await
     }
 
     /// A signed 0 in a mistyped currency would look like an empty account. But a validator that
@@ -258,11 +269,7 @@ impl Service {
         price: impl FnOnce(&Page) -> usize,
     ) -> Result<Page, CallError> {
         self.call.pay_for_page(1 + full_price).await?;
-        let page = async {
-            self.permit(subject).await?;
-            Ok(read.await?)
-        }
-        .await;
+        let page = self.permitted(subject, read).await;
         self.call.settle_reads(full_price, page.as_ref().map_or(0, price));
         page
     }

@@ -82,7 +82,8 @@ pub struct Verify {
     #[arg(long)]
     csv: bool,
     /// When you got the file, by your own records. Signers that retired after that still count.
-    #[arg(long, value_name = "DATE", value_parser = dates::parse)]
+    /// A day without a time means its end.
+    #[arg(long, value_name = "DATE", value_parser = dates::parse_latest)]
     received: Option<Timestamp>,
     #[command(flatten)]
     chain: Chain,
@@ -107,11 +108,16 @@ impl Verify {
              `tidewater status` fetches them"
         );
         let end = epochs.handovers_after(proof.epoch()).first().map(|it| it.statement.last.date());
-        if self.received.zip(end).is_some_and(|(received, end)| received <= end) {
+        // All known handovers must have their say, since only they show where its epoch ended.
+        let mut verdict = proof.clone().verify(&epochs);
+        let has_retired =
+            matches!(verdict, Err(ProofError::Receipt(ReceiptError::NeedsRenewal(_))));
+        if has_retired && self.received.zip(end).is_some_and(|(received, end)| received <= end) {
             let then = SavedHandovers::up_to(&epochs, proof.epoch());
             epochs = Epochs::assume(epochs.first().clone(), then.handovers);
+            verdict = proof.verify(&epochs);
         }
-        match proof.verify(&epochs) {
+        match verdict {
             Ok(proven) => show(proven, self.csv, epochs.newest(), output),
             Err(ProofError::Receipt(ReceiptError::NeedsRenewal(epoch))) => bail!(
                 "cannot verify it: it is signed in epoch {epoch}, which has ended, and retired keys \

@@ -213,7 +213,10 @@ fn has_taken_effect(proposal: &Proposal, governance: &Governance) -> anyhow::Res
     let (is_in_force, is_open) = match &proposal.entry {
         GovernanceEntry::Amend(it) => {
             let is_ahead = it.document.number >= next.number;
-            let has_withdrawn = it.document.changes.is_empty() && !is_ahead && pending.is_none();
+            let has_withdrawn = it.document.changes.is_empty()
+                && !is_ahead
+                && pending.is_none()
+                && next.previous == it.document.previous;
             (next.previous == hash || has_withdrawn, is_ahead || pending == Some(hash))
         }
         GovernanceEntry::GoWithout(it) => {

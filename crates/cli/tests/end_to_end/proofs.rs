@@ -123,6 +123,13 @@ fn a_proof_outlasts_its_signers_only_if_it_was_received_before_they_retired() {
     }
     folder.run("verify old").assert_fails_with("ask for a new proof");
     assert_eq!(run(&format!("verify old --received {}", old["until"].as_str().unwrap())), old);
+    // Unless the handover came after midnight, its signers may have forged it later on that day.
+    let (day, later) = (&old["until"].as_str().unwrap()[..10], run(&format!("statement {BOB}")));
+    if later["until"].as_str().unwrap().starts_with(day) {
+        folder
+            .run(&format!("verify old --received {day}"))
+            .assert_fails_with("ask for a new proof");
+    }
     folder.run("verify old --received 2999-01-01").assert_fails_with("ask for a new proof");
     run(&format!("statement {BOB} --until {} --proof new", old["until"].as_str().unwrap()));
     for name in ["old", "new"] {
@@ -130,4 +137,15 @@ fn a_proof_outlasts_its_signers_only_if_it_was_received_before_they_retired() {
     }
     folder.write("forged", folder.read("new").replace(":50000", ":50001"));
     assert_eq!(folder.run("verify forged --handovers none.json").code, 7);
+}
+
+#[test]
+fn retired_keys_prove_nothing_of_the_time_after_their_epoch() {
+    let folder = Folder::new();
+    let (network, go_back) = crate::feed::network_that_can_go_back(&folder);
+    crate::withdrawals::amend(&folder, "change", "--set max_deadline_ahead_ms=50000");
+    assert_eq!(folder.run("governance wait change --handovers known.json").code, 0);
+    let _retired = go_back(network);
+    folder.run(&format!("--json balance {BOB} --proof forged --handovers none.json")).json(0);
+    assert_eq!(folder.run("verify forged --received 2020-01-01 --handovers known.json").code, 7);
 }

@@ -45,6 +45,10 @@ impl Backend for LyingBackend {
         self.honest.genesis()
     }
 
+    fn date(&self) -> tidewater_protocol::Timestamp {
+        self.honest.date()
+    }
+
     fn committee(&self) -> Arc<Committee> {
         self.honest.committee()
     }
