@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use futures_util::future::OptionFuture;
+use futures_util::{TryStreamExt, stream};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -29,6 +30,8 @@ use crate::{ApiConfig, Backend, Certificate, TlsError, http2};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
+/// For the next piece of a request. HTTP/1 has no ping that would show a client to be gone.
+const BODY_TIMEOUT: Duration = Duration::from_secs(20);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// Why the API could not start.
@@ -191,7 +194,7 @@ async fn serve_http1(
     let answer = |request: hyper::Request<Incoming>| async {
         let (head, body) = request.into_parts();
         Ok::<_, Infallible>(match door.admit(&connection, &head) {
-            Ok(call) => door.answer(&connection, call, head, Body::new(body)).await,
+            Ok(call) => door.answer(&connection, call, head, impatient(body)).await,
             Err(refusal) => *refusal,
         })
     };
@@ -199,4 +202,13 @@ async fn serve_http1(
     builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT);
     builder.max_buf_size(MAX_READ_BYTES);
     Ok(builder.serve_connection(TokioIo::new(Explained::new(stream)), service_fn(answer)).await?)
+}
+
+/// Only the time for which a piece is waited for counts, and not the server's own pacing.
+fn impatient(body: Incoming) -> Body {
+    Body::from_stream(stream::try_unfold(Body::new(body).into_data_stream(), async |mut pieces| {
+        let piece = tokio::time::timeout(BODY_TIMEOUT, pieces.try_next()).await;
+        let piece = piece.or(Err("the request's body has stood still"))??;
+        Ok::<_, BoxError>(piece.map(|piece| (piece, pieces)))
+    }))
 }

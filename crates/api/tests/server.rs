@@ -310,6 +310,17 @@ async fn without_room_an_http_submission_hears_busy_before_it_is_decoded() {
     assert_eq!(call(&mut socket, "POST /v1/transfers", &junk).await, 400);
 }
 
+/// As when the client's machine loses power.
+#[tokio::test]
+async fn an_upload_that_stands_still_does_not_stay_an_open_call() {
+    let (address, ..) = serve(config()).await;
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    socket.write_all(b"POST /v1/transfers HTTP/1.1\r\ncontent-length: 9\r\n\r\n{").await.unwrap();
+    let mut answer = String::new();
+    tokio::time::timeout(2 * HANG, socket.read_to_string(&mut answer)).await.unwrap().unwrap();
+    assert!(answer.contains("has stood still"), "{answer}");
+}
+
 /// A client that does not wait for receipts may take "pending" to mean that no refusal is to come.
 #[tokio::test]
 async fn without_a_wait_only_a_transfer_that_was_taken_is_pending() {

@@ -87,7 +87,10 @@ pub(crate) async fn carry(peer: &PeerLinks, lane: Lane, stream: Stream) {
         connection.write(writer).map(|Err(reason)| reason).boxed(),
         reset.map(|()| Ended::Reset).boxed(),
     ]);
-    parts.extend((lane == Lane::Control).then(|| connection.until_silent().boxed()));
+    parts.push(match lane {
+        Lane::Control => connection.until_silent().boxed(),
+        _ => connection.heartbeat.keep_alive(&link.outbox).map(|never| match never {}).boxed(),
+    });
     let reason = parts.next().await.expect("it has parts");
     if lane == Lane::Control {
         tracing::info!(peer = %peer.id(), %reason, "disconnected");

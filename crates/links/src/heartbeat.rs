@@ -1,15 +1,16 @@
 //! Tells a dead peer from a quiet one, and measures the round trip on the way.
 //!
-//! Only the control lane has a heartbeat, and the other lanes are closed with it: that costs an
-//! idle validator a third as much. TCP's own keepalive would not do, because the kernel of a frozen
-//! process, or a proxy in between, goes on answering.
+//! Only the control lane's silence counts, and the other lanes are closed with it: a peer may rightly
+//! stop reading those. They are only kept from being idle. TCP's own keepalive would not do, because
+//! the kernel of a frozen process, or a proxy in between, goes on answering.
 
+use std::convert::Infallible;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tokio::time::MissedTickBehavior;
+use tokio::time::{Interval, MissedTickBehavior};
 
 use crate::Frame;
 use crate::outbox::Outbox;
@@ -20,6 +21,8 @@ const BEATS_PER_MEASUREMENT: usize = 10;
 const SILENT_BEATS_UNTIL_PING: u32 = 2;
 /// Beats are counted, not seconds, so that a pause of our own is not held against the peer.
 const SILENT_BEATS_UNTIL_DEAD: u32 = 5;
+/// Far less than a firewall takes to forget a flow.
+const BEATS_PER_KEEPALIVE: u32 = 4;
 
 /// All connections beat in step, and so share one wake-up.
 static FIRST_BEAT: LazyLock<Instant> = LazyLock::new(Instant::now);
@@ -59,11 +62,20 @@ impl Heartbeat {
         Some(self.unanswered_ping.lock().take()?.elapsed())
     }
 
+    /// Pings a peer that is quiet. If the path is dead, the kernel then ends the connection.
+    pub(crate) async fn keep_alive(&self, outbox: &Outbox) -> Infallible {
+        let mut beats = beats(BEATS_PER_KEEPALIVE * BEAT);
+        loop {
+            beats.tick().await;
+            if !self.has_heard.swap(false, Relaxed) && outbox.push(&Frame::PING) {
+                self.begin_ping(Instant::now());
+            }
+        }
+    }
+
     /// Pings the peer, and returns once it has been silent for too long.
     pub(crate) async fn until_dead(&self, outbox: &Outbox) {
-        let mut beats = tokio::time::interval_at((*FIRST_BEAT).into(), BEAT);
-        beats.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        let mut silent_beats = 0;
+        let (mut beats, mut silent_beats) = (beats(BEAT), 0);
         for phase in (0..BEATS_PER_MEASUREMENT).cycle() {
             beats.tick().await;
             let is_alive = self.has_heard.swap(false, Relaxed) || self.is_throttled.load(Relaxed);
@@ -77,4 +89,10 @@ impl Heartbeat {
             }
         }
     }
+}
+
+fn beats(period: Duration) -> Interval {
+    let mut beats = tokio::time::interval_at((*FIRST_BEAT).into(), period);
+    beats.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    beats
 }

@@ -226,6 +226,19 @@ fn a_quiet_link_stays_up_and_is_measured() {
     assert!(first.links.statistics().all(|(_, peer)| peer.round_trip.is_some()));
 }
 
+/// A firewall forgets a flow that is idle, and only a sender finds out that one is dead.
+#[test]
+fn no_lane_stays_idle_at_either_end() {
+    let members: [_; 2] = connect(configs());
+    for _ in 0..2 {
+        let sent = |lane| [0, 1].map(|me| members[me].lane(1 - me as u16, lane).sent_bytes);
+        let before = Lane::ALL.map(sent);
+        wait_until("each has carried more", || {
+            Lane::ALL.map(sent).as_flattened().iter().zip(before.as_flattened()).all(|(a, b)| a > b)
+        });
+    }
+}
+
 /// Validator `outsider` of three is changed by `change`. The other two must never take it up.
 fn assert_shut_out(outsider: usize, change: impl FnOnce(&mut Config)) {
     let mut configs = configs::<3>();
