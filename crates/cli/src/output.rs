@@ -84,6 +84,7 @@ impl Output {
         }
         match error.downcast_ref() {
             Some(OutboxError::Unchecked(_)) => Ending::Unknown,
+            _ if matches!(error.downcast_ref(), Some(ReadError::NotKnown(..))) => Ending::Unknown,
             _ => Ending::Error,
         }
     }

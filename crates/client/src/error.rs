@@ -112,7 +112,10 @@ pub enum ReadError {
         .0.as_secs()
     )]
     Stale(Duration),
-    /// The newest epoch does not have the currency that was asked about.
+    /// A transfer or a currency has not been found, but may exist.
+    #[error("cannot tell yet whether this network has the {0}: {1}")]
+    NotKnown(String, Box<ReadError>),
+    /// The present epoch does not have the currency that was asked about.
     #[error("this network has no currency {0}")]
     UnknownCurrency(Currency),
     /// A statement was asked for a period that cannot have one.

@@ -10,7 +10,7 @@ use tidewater_protocol::{
 use tidewater_rpc::LogRecord;
 
 use crate::reads::Start;
-use crate::{Client, ReadError, Resolution};
+use crate::{Client, NotInLog, ReadError};
 
 /// A hold that has been placed. It may have ended since.
 #[derive(Clone, Debug)]
@@ -43,9 +43,8 @@ impl Client {
 
     /// The hold that the transfer with this id placed.
     pub async fn find_hold(&self, id: TransferId) -> Result<Hold, ReadError> {
-        let Resolution::Settled(transfer, receipt) = self.lookup(id).await? else {
-            return Err(ReadError::NoHold(id));
-        };
+        let found = self.find_transfer(id).await?;
+        let (transfer, receipt) = found.map_err(|_: NotInLog| ReadError::NoHold(id))?;
         let record = LogRecord::proven(transfer, receipt.into_inner());
         Hold::placed_by(record).ok_or(ReadError::NoHold(id))
     }

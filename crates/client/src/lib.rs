@@ -71,10 +71,12 @@ pub use outbox::{Outbox, OutboxError, Stored};
 pub use outbox_storage::{Cursors, OutboxStorage, Stretch};
 pub use pipeline::{Completion, Completions, Counters, Route, Submission, Submitter};
 pub use proof::{Proof, ProofError, Proven};
-pub use reads::{Bookmark, Checkpoint, Follower, Resolution, StatementEvidence, WalletFollower};
+pub use reads::{
+    Bookmark, Checkpoint, Follower, NotInLog, Resolution, StatementEvidence, WalletFollower,
+};
 pub use saved_handovers::{Forgery, SavedHandovers};
 pub use signer::{SignError, Signer};
-pub use statement::{AccountStatement, StatementLine};
+pub use statement::{AccountStatement, StatementLine, harmless_cell};
 pub use tidewater_rpc::{
     Answer, BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus,
     Reason, Refusal, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,

@@ -140,7 +140,7 @@ impl AccountStatement {
         let mut writer =
             csv::WriterBuilder::new().terminator(csv::Terminator::CRLF).from_writer(Vec::new());
         for row in [opening].into_iter().chain(self.rows(&self.lines)).chain([closing]) {
-            let (reference, memo) = (harmless(row.reference), harmless(row.memo));
+            let (reference, memo) = (harmless_cell(&row.reference), harmless_cell(&row.memo));
             let row = Row { reference, memo, hold: None, ..row };
             writer.serialize(row).expect("a row is plain data");
         }
@@ -205,10 +205,16 @@ fn date(time: Timestamp) -> String {
     humantime::format_rfc3339_micros(UNIX_EPOCH + Duration::from_micros(time.0)).to_string()
 }
 
-/// A stranger chooses the memo and the reference, and a spreadsheet would run a formula.
-fn harmless(text: String) -> String {
+/// The text with a `'` before whatever a spreadsheet would run as a formula. One that splits rows at
+/// semicolons or tabs begins a cell there, and at each line, whatever quotes are around them.
+pub fn harmless_cell(text: &str) -> String {
     let is_digits = |it: &str| !it.is_empty() && it.bytes().all(|it| b"0123456789.".contains(&it));
-    let is_number = text.strip_prefix('-').is_some_and(is_digits);
-    let is_formula = text.starts_with(['-', '=', '+', '@', '\t', '\r']) && !is_number;
-    if is_formula { format!("'{text}") } else { text }
+    if text.strip_prefix('-').is_some_and(is_digits) {
+        return text.into();
+    }
+    let mark = |is_needed| if is_needed { "'" } else { "" };
+    let is_formula = |it: &str| it.trim_start_matches([' ', '"']).starts_with(['-', '=', '+', '@']);
+    let cells =
+        text.split_inclusive([';', '\t', '\r', '\n']).flat_map(|it| [mark(is_formula(it)), it]);
+    String::from_iter([mark(text.starts_with(['\t', '\r']))].into_iter().chain(cells))
 }

@@ -28,7 +28,7 @@ pub struct Account {
 impl Account {
     pub async fn client(&self) -> anyhow::Result<Client> {
         let client = self.connection.client().await?;
-        terms::rules(&client, self.currency)?;
+        terms::rules(&client, self.currency).await?;
         self.wallet.open_to(&client)?;
         Ok(client)
     }

@@ -84,7 +84,7 @@ impl Hold {
         let client = self.approvers.connection.client().await?;
         let payer = wallet_file::read(&self.from)?;
         client.read_with(payer.wallet, &payer.key)?;
-        let amount = terms::parse_amount(&client, self.currency, &self.amount)?;
+        let amount = terms::parse_amount(&client, self.currency, &self.amount).await?;
         let leg = Leg { from: payer.wallet, to: self.to, currency: self.currency, amount };
         let terms =
             self.conditions.terms(&[leg], &client).await?.expect("they are required").into();
@@ -160,7 +160,9 @@ impl Settle {
         ensure!(owner.wallet == resolver, "only its resolver, {resolver}, can settle this hold");
         ensure!(lock.is_none() || secret.is_some(), "this hold has a lock: give --secret");
         let amounts = match &self.amount {
-            Some(text) => hold.terms.part(terms::parse_amount(&client, legs[0].currency, text)?),
+            Some(text) => {
+                hold.terms.part(terms::parse_amount(&client, legs[0].currency, text).await?)
+            }
             None => hold.terms.whole(),
         };
         let order = client.settle(owner.signatory(), &hold, amounts, secret).await;

@@ -102,8 +102,10 @@ pub struct Draft {
 impl Draft {
     async fn run(self, output: Output) -> anyhow::Result<Ending> {
         let client = self.connection.client().await?;
-        let legs = self.leg.as_chunks().0.iter().map(|words| parse_leg(words, &client));
-        let legs: Vec<_> = legs.collect::<Result<_, _>>()?;
+        let mut legs = Vec::new();
+        for words in self.leg.as_chunks().0 {
+            legs.push(parse_leg(words, &client).await?);
+        }
         for &payer in &self.payer {
             ensure!(legs.iter().any(|leg| leg.from == payer), "no leg debits the payer {payer}");
             client.pay_as(payer);
@@ -168,7 +170,7 @@ struct Settled<'a> {
     verdict: &'a Verdict,
 }
 
-fn parse_leg([from, to, amount, code]: &[String; 4], client: &Client) -> anyhow::Result<Leg> {
+async fn parse_leg([from, to, amount, code]: &[String; 4], client: &Client) -> anyhow::Result<Leg> {
     let named = |text| wallet_file::parse_named(text).map_err(|it| anyhow::anyhow!("{text}: {it}"));
     let (from, mut to) = (named(from)?, named(to)?);
     // A payee's file may come from anybody, so its command is never run.
@@ -176,7 +178,7 @@ fn parse_leg([from, to, amount, code]: &[String; 4], client: &Client) -> anyhow:
     from.open_to(client)?;
     to.open_to(client)?;
     let currency = code.parse()?;
-    let amount = terms::parse_amount(client, currency, amount)?;
+    let amount = terms::parse_amount(client, currency, amount).await?;
     Ok(Leg { from: from.id, to: to.id, currency, amount })
 }
 

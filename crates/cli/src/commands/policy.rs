@@ -34,12 +34,12 @@ impl SetPolicy {
             return self.owner.change(Setting::Policy(None), None, output).await;
         };
         let client = self.owner.approvers.connection.client().await?;
-        let limit = |[amount, code]: &[String; 2]| {
+        let mut daily_limits = Vec::new();
+        for [amount, code] in self.daily_limit.as_chunks().0 {
             let currency = code.parse()?;
-            Ok(DailyLimit { currency, amount: terms::parse_amount(&client, currency, amount)? })
-        };
-        let limits = self.daily_limit.as_chunks().0.iter().map(limit);
-        let daily_limits = limits.collect::<anyhow::Result<_>>()?;
+            let amount = terms::parse_amount(&client, currency, amount).await?;
+            daily_limits.push(DailyLimit { currency, amount });
+        }
         let keys = self.keys.iter().map(|key| key.id).collect();
         let policy = Policy { keys, threshold, daily_limits };
         policy.check(&client.network().committee())?;

@@ -3,9 +3,9 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use clap::Args;
-use tidewater_client::{Client, FullId, Outbox, Signer, Stored, sent_ids, unsigned};
+use tidewater_client::{Client, FullId, Outbox, ReadError, Signer, Stored, sent_ids, unsigned};
 use tidewater_protocol::{Currency, CurrencyRules, Order, Reference, Transfer, TransferError};
 
 use super::verdict::Verdict;
@@ -77,16 +77,19 @@ pub fn check(transfer: &Transfer, client: &Client) -> Result<(), TransferError> 
     filled.check_fields(&client.network().committee())
 }
 
-pub fn rules(client: &Client, currency: Currency) -> anyhow::Result<CurrencyRules> {
-    let committee = client.network().committee();
-    let codes: Vec<_> = committee.currencies().iter().map(|it| it.currency.to_string()).collect();
-    let known = codes.join(", ");
-    let rules = committee.currency(currency).copied();
-    rules.with_context(|| format!("this network has no currency {currency}, only {known}"))
+pub async fn rules(client: &Client, currency: Currency) -> anyhow::Result<CurrencyRules> {
+    client.currency(currency).await.map_err(|error| {
+        let committee = client.network().committee();
+        let codes = Vec::from_iter(committee.currencies().iter().map(|it| it.currency.to_string()));
+        match error {
+            ReadError::UnknownCurrency(_) => anyhow!("{error}, only {}", codes.join(", ")),
+            error => anyhow!(error).context(format!("{currency} is none of {}", codes.join(", "))),
+        }
+    })
 }
 
-pub fn parse_amount(client: &Client, currency: Currency, text: &str) -> anyhow::Result<u64> {
-    let amount = rules(client, currency)?.parse_amount(text);
+pub async fn parse_amount(client: &Client, currency: Currency, text: &str) -> anyhow::Result<u64> {
+    let amount = rules(client, currency).await?.parse_amount(text);
     amount.with_context(|| format!("{text} is not an amount of {currency}"))
 }
 

@@ -199,7 +199,7 @@ impl Subject {
     async fn run(self, frozen: bool, output: Output) -> anyhow::Result<Ending> {
         let (client, issuer) = self.issuer.open().await?;
         let Signing { key, currency, approvers } = self.issuer;
-        let is_issuer = terms::rules(&client, currency)?.issuer == issuer.wallet;
+        let is_issuer = terms::rules(&client, currency).await?.issuer == issuer.wallet;
         ensure!(is_issuer, "{} is not a key of the issuer of {currency}", key.display());
         let order = client.freeze(issuer.signatory(), self.wallet, currency, frozen).await?;
         approvers.give(&client, order, &Terms::default(), (&issuer, None), output).await
@@ -228,8 +228,8 @@ pub struct Open {
 impl Open {
     async fn run(self, output: Output) -> anyhow::Result<Ending> {
         let (client, currency) = (self.connection.client().await?, self.currency);
-        let amount = terms::parse_amount(&client, currency, &self.amount)?;
-        let least = terms::rules(&client, currency)?.reserve.saturating_mul(2);
+        let amount = terms::parse_amount(&client, currency, &self.amount).await?;
+        let least = terms::rules(&client, currency).await?.reserve.saturating_mul(2);
         let needed = describe::amount(&client.network().committee(), currency, least);
         ensure!(amount >= least, "a wallet with a recovery key needs at least {needed}");
         let funder = wallet_file::read(&self.from)?;

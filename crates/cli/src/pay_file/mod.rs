@@ -15,6 +15,7 @@ use std::time::Instant;
 use anyhow::{Context, ensure};
 use clap::Args;
 use serde_json::json;
+use tidewater_client::OutboxError;
 use tidewater_connector::{Payer, Status, Store};
 use tidewater_protocol::{Committee, Currency, Position, WalletId};
 use tidewater_sheet::{Layout, Row};
@@ -62,6 +63,8 @@ impl PayFile {
         let wallet = keys[0].0;
         ensure!(keys.iter().all(|it| it.0 == wallet), "the keys in --from must be one wallet's");
         let client = self.connection.client().await?;
+        // An amendment may have added one of the file's currencies.
+        client.confirm_present().await.map_err(OutboxError::from)?;
         let (committee, refusal) = (client.network().committee(), || format!("cannot pay {name}"));
         let rows = self.layout.read(&bytes, wallet, &committee).with_context(refusal)?;
         let total = decimals(&committee, totals(&rows)?);

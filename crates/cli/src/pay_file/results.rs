@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use tidewater_client::harmless_cell;
 use tidewater_connector::Payment;
 use tidewater_protocol::Committee;
 use tidewater_sheet::Row;
@@ -28,18 +29,11 @@ pub fn write(
     for (Row { line, to, reference, leg, .. }, it) in rows.iter().zip(payments) {
         let amount = committee.currency(leg.currency).map(|it| it.format_amount(leg.amount));
         let outcome = (it.status, &it.reason, it.id, it.position, &it.time);
-        writer.serialize((line, as_text(reference), to, amount, leg.currency, outcome))?;
+        writer.serialize((line, harmless_cell(reference), to, amount, leg.currency, outcome))?;
     }
     files::replace(path, &String::from_utf8(writer.into_inner()?)?, is_results)
 }
 
 fn is_results(text: &str) -> bool {
     text.starts_with(HEADER)
-}
-
-/// A spreadsheet would run a cell that begins like a formula. Some begin a cell at each semicolon.
-fn as_text(text: &str) -> String {
-    let is_formula = |it: &str| it.trim_start_matches([' ', '"']).starts_with(['=', '+', '-', '@']);
-    let cells = text.split(';').map(|it| if is_formula(it) { format!("'{it}") } else { it.into() });
-    Vec::from_iter(cells).join(";")
 }

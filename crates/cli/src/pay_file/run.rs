@@ -16,7 +16,6 @@ use tidewater_sheet::{Row, report};
 use super::doubts::{self, Word};
 use super::totals;
 use super::turn::Turns;
-use crate::commands::terms;
 use crate::output;
 
 /// For how long a turn signs orders, beyond the time of its check. If its run is killed, another file
@@ -69,7 +68,8 @@ impl Run<'_> {
         let totals = totals(unpaid.iter().copied())?;
         for (balance, it @ Settings { currency, .. }) in accounts {
             let Some(&due) = totals.get(currency) else { continue };
-            let rules = terms::rules(self.client, *currency)?;
+            let rules =
+                *self.client.network().committee().currency(*currency).expect("it has been read");
             let show = |amount| rules.format_amount(amount);
             let need = format!("its unpaid rows need {} {currency}", show(due));
             ensure!(!it.frozen, "{need}, and the issuer has frozen that account");

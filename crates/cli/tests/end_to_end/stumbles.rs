@@ -26,14 +26,17 @@ fn mistakes_are_explained_without_a_network_and_before_anything_is_signed() {
         (format!("--to {bob} --amount 10,50"), "such as 25 or 25.00"),
         (format!("--to {bob} --amount 0.001"), "2 digits after the point"),
         (format!("--to {bob} --amount 0"), "the amount is zero"),
-        (format!("--to {bob} --amount 1 --currency EUR"), "no currency EUR, only MXN, USD"),
+        (
+            format!("--to {bob} --amount 1 --currency EUR"),
+            "EUR is none of MXN, USD: cannot tell yet",
+        ),
         (format!("--to {bob} --amount 1 --valid-for 10m"), "--valid-for can be at most 1m"),
     ];
     for (options, message) in mistakes {
         folder.run(&format!("send --from {ALICE} {options}")).assert_fails_with(message);
     }
     for read in ["balance", "statement", "follow", "wallet settings"] {
-        folder.run(&format!("{read} {bob} --currency EUR")).assert_fails_with("no currency EUR");
+        folder.run(&format!("{read} {bob} --currency EUR")).assert_fails_with("EUR is none of");
         let unreachable = folder.run(&format!("{read} {bob}"));
         unreachable.assert_fails_with("too few validators answer; `tidewater status`");
         assert!(!unreachable.errors.contains("transport"), "{}", unreachable.errors);

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use tidewater_protocol::{
-    Balance, Confirmed, Currency, CurrencyRules, DebitCount, Digest, EpochShare, Height,
-    HoldStatus, Settings, Statement, Supply, Tally, Timestamp, Verified, WalletId,
+    Balance, Confirmed, Currency, DebitCount, Digest, EpochShare, Height, HoldStatus, Settings,
+    Statement, Supply, Tally, Timestamp, Verified, WalletId,
 };
 use tidewater_rpc::{BalanceQuery, HoldQuery, SettingsQuery};
 
@@ -19,17 +19,6 @@ use crate::statement::MAX_AGE;
 use crate::{Client, Hold, ReadError, Validator};
 
 impl Client {
-    /// A currency's rules, for reading and writing its amounts. If it is not known yet, the
-    /// validators are asked whether an amendment has added it.
-    pub async fn currency(&self, currency: Currency) -> Result<CurrencyRules, ReadError> {
-        let known = || self.network().committee().currency(currency).copied();
-        self.directory().stay_current().await;
-        if known().is_none() {
-            self.refresh().await?;
-        }
-        known().ok_or(ReadError::UnknownCurrency(currency))
-    }
-
     /// An account's balance, signed by f+1 validators. It shows every transfer for which anybody
     /// held a receipt when this was called, and is at most 20 s old.
     pub async fn confirmed_balance(
@@ -38,6 +27,15 @@ impl Client {
         currency: Currency,
     ) -> Result<Verified<Confirmed<Balance>>, ReadError> {
         self.currency(currency).await?;
+        self.present_balance(wallet, currency).await
+    }
+
+    /// The same in a currency that is known.
+    pub(super) async fn present_balance(
+        &self,
+        wallet: WalletId,
+        currency: Currency,
+    ) -> Result<Verified<Confirmed<Balance>>, ReadError> {
         let read = |roster: Arc<Roster>| async move {
             let height = Some(self.present_height(&roster, currency).await?);
             let query =

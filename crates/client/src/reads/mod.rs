@@ -1,6 +1,7 @@
 //! Reads that fail over, and that gather f+1 signatures where one validator's
 //! word is not enough.
 
+mod absence;
 mod accounts;
 mod follower;
 mod governance;
@@ -16,6 +17,7 @@ use tidewater_protocol::{
 };
 use tidewater_rpc::{LogQuery, LogRecord, Lookup};
 
+pub use self::absence::NotInLog;
 pub use self::follower::{Bookmark, Follower};
 use self::hedged::HedgedRead;
 pub(crate) use self::history::Start;

@@ -3,6 +3,7 @@
 
 mod accounts;
 mod epochs;
+mod formulas;
 mod pace;
 mod pressure;
 mod receipts;

@@ -59,10 +59,12 @@ async fn place_hold(
         Problem::invalid("`expires_in` must be a time such as 4h, of at most 30d")
     })?;
     let expiry = payer.client.now().await + life;
-    let instruction = payment.instruction(&payer, Key::of(&headers)?.reference, |legs| {
-        let resolver = resolver.unwrap_or(legs[0].from);
-        Action::Hold { terms: HoldTerms { legs, resolver, expiry, lock }.into() }
-    })?;
+    let instruction = payment
+        .instruction(&payer, Key::of(&headers)?.reference, |legs| {
+            let resolver = resolver.unwrap_or(legs[0].from);
+            Action::Hold { terms: HoldTerms { legs, resolver, expiry, lock }.into() }
+        })
+        .await?;
     answer(payer.start(instruction).await.await)
 }
 
@@ -95,7 +97,9 @@ async fn settle_hold(
     let (key, Json(Settlement { amount, secret })) = (Key::of(&headers)?, body?);
     let hold = payer.client.find_hold(id?.0).await?;
     let amounts = match amount {
-        Some(text) => hold.terms.part(parse_amount(&payer, hold.terms.legs[0].currency, &text)?),
+        Some(text) => {
+            hold.terms.part(parse_amount(&payer, hold.terms.legs[0].currency, &text).await?)
+        }
         None => hold.terms.whole(),
     };
     let action =

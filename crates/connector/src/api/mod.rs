@@ -92,6 +92,7 @@ from_rejections!(JsonRejection, PathRejection, QueryRejection);
 impl From<ReadError> for Problem {
     fn from(error: ReadError) -> Self {
         match error {
+            ReadError::UnknownCurrency(_) => Self::invalid(error.to_string()),
             ReadError::NoHold(_) => Self::new(StatusCode::NOT_FOUND, error.to_string()),
             _ => Self::new(StatusCode::SERVICE_UNAVAILABLE, error.to_string()),
         }

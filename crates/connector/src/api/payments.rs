@@ -9,7 +9,7 @@ use axum::http::{HeaderMap, StatusCode};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tidewater_api::json;
-use tidewater_client::{Answer, Resolution, SavedHandovers};
+use tidewater_client::{Answer, NotInLog, SavedHandovers};
 use tidewater_protocol::{Action, Currency, Leg, Reference, TransferId, WalletId};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
@@ -48,7 +48,7 @@ pub(super) struct NewPayment {
 }
 
 impl NewPayment {
-    pub fn instruction(
+    pub async fn instruction(
         self,
         payer: &Payer,
         reference: Reference,
@@ -56,16 +56,18 @@ impl NewPayment {
     ) -> Result<Instruction, Problem> {
         let Self { from, to, amount, currency, memo } = self;
         let wallet = payer.wallet(from).map_err(Problem::invalid)?;
-        let amount = parse_amount(payer, currency, &amount)?;
+        let amount = parse_amount(payer, currency, &amount).await?;
         let action = action(vec![Leg { from: wallet, to: to.wallet, currency, amount }]);
         Ok(Instruction { wallet, reference, action, memo: to.memo(memo).into() })
     }
 }
 
-pub(super) fn parse_amount(payer: &Payer, currency: Currency, text: &str) -> Result<u64, Problem> {
-    let committee = payer.client.network().committee();
-    let unknown = || Problem::invalid(format!("this network has no currency {currency}"));
-    let amount = committee.currency(currency).ok_or_else(unknown)?.parse_amount(text);
+pub(super) async fn parse_amount(
+    payer: &Payer,
+    currency: Currency,
+    text: &str,
+) -> Result<u64, Problem> {
+    let amount = payer.client.currency(currency).await?.parse_amount(text);
     amount.map_err(|why| Problem::invalid(format!("{text} is not an amount of {currency}: {why}")))
 }
 
@@ -115,8 +117,10 @@ async fn pay(
     headers: HeaderMap,
     body: Result<Json<NewPayment>, JsonRejection>,
 ) -> Result<Json<Payment>, Problem> {
-    let instruction =
-        body?.0.instruction(&payer, Key::of(&headers)?.reference, |legs| Action::Pay { legs })?;
+    let instruction = body?
+        .0
+        .instruction(&payer, Key::of(&headers)?.reference, |legs| Action::Pay { legs })
+        .await?;
     answer(payer.start(instruction).await.await)
 }
 
@@ -140,14 +144,18 @@ async fn pay_batch(
     State(payer): State<Arc<Payer>>,
     body: Result<Json<Vec<BatchItem>>, JsonRejection>,
 ) -> Result<Json<Vec<Payment>>, Problem> {
-    let check = |(index, BatchItem { reference, payment })| {
-        parse_reference(&reference)
-            .and_then(|it| payment.instruction(&payer, it, |legs| Action::Pay { legs }))
-            .map_err(|it| Problem::invalid(format!("item {index}: {}", it.message)))
-    };
-    let instructions: Result<Vec<_>, _> = body?.0.into_iter().enumerate().map(check).collect();
+    let mut instructions = Vec::new();
+    for (index, BatchItem { reference, payment }) in body?.0.into_iter().enumerate() {
+        let of_item = |it: Problem| match it.status.is_client_error() {
+            true => Problem::invalid(format!("item {index}: {}", it.message)),
+            false => it,
+        };
+        let reference = parse_reference(&reference).map_err(of_item)?;
+        let instruction = payment.instruction(&payer, reference, |legs| Action::Pay { legs });
+        instructions.push(instruction.await.map_err(of_item)?);
+    }
     let mut started = Vec::new();
-    for instruction in instructions? {
+    for instruction in instructions {
         started.push(payer.start(instruction).await);
     }
     Ok(Json(join_all(started).await))
@@ -198,9 +206,9 @@ async fn get_receipt(
     State(payer): State<Arc<Payer>>,
     id: Result<Path<TransferId>, PathRejection>,
 ) -> Result<Json<ReceiptFile>, Problem> {
-    let Resolution::Settled(transfer, receipt) = payer.client.lookup(id?.0).await? else {
-        return Err(Problem::new(StatusCode::NOT_FOUND, "this transfer is not in the log"));
-    };
+    let absent =
+        |_: NotInLog| Problem::new(StatusCode::NOT_FOUND, "this transfer is not in the log");
+    let (transfer, receipt) = payer.client.find_transfer(id?.0).await?.map_err(absent)?;
     let chain = SavedHandovers::for_receipt(&payer.client.network().epochs(), &receipt);
     let answer = Answer::Settled(receipt.into_inner()).into();
     Ok(Json(ReceiptFile {

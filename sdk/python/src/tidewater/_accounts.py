@@ -13,6 +13,7 @@ from ._codec import Json, uint
 from ._passes import NOBODY
 from ._roster import Roster
 from .committee import Committee
+from .configuration import Currency
 from .endpoint import Connection
 from .errors import InvalidProof, Unavailable
 from .proofs import Balance, DebitCount, HoldStatus, Settings, Supply
@@ -34,11 +35,19 @@ class Accounts:
     def __init__(self, roster: Roster) -> None:
         self.roster = roster
 
+    def currency(self, code: str) -> Currency:
+        self.roster.stay_current()
+        if code not in self.roster.epochs.newest.currencies:
+            self.roster.refresh()
+        if code not in self.roster.epochs.newest.currencies:
+            self._block_time_s()  # Only its signers show that this epoch is the present one.
+        return self.roster.epochs.newest.currency(code)
+
     def path(self, wallet: str, currency: str) -> str:
-        return f"wallets/{wallet}/{self.roster.currency(currency).code}/"
+        return f"wallets/{wallet}/{self.currency(currency).code}/"
 
     def recent(self, kind: type[T], wallet: str, currency: str) -> T:
-        wallet, currency = canonical(wallet), self.roster.currency(currency).code
+        wallet, currency = canonical(wallet), self.currency(currency).code
         return self._recent(currency, lambda height: self.confirm(kind, wallet, currency, height))
 
     def hold_status(self, id: bytes, currency: str) -> HoldStatus:
@@ -104,7 +113,9 @@ class Accounts:
         def ask(connection: Connection) -> int:
             if connection.is_detour():
                 raise Unavailable("anybody may answer at a former URL")
-            return Balance.read(NOBODY, currency, connection.call_patiently(path)).height
+            height = Balance.read(NOBODY, currency, connection.call_patiently(path)).height
+            uint(height, 8)
+            return height
 
         def agreed(committee: Committee) -> int:
             answers, heights = self.roster.canvass(ask, committee.one_honest), list[int]()

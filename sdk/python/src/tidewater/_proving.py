@@ -45,7 +45,7 @@ class Prover(Accounts):
         return {"proves": "statement", "closing": closing, "until": end_us, "movements": movements}
 
     def supply(self, currency: str, at_us: int | None) -> Json:
-        now = self.recent(Supply, self.roster.currency(currency).issuer, currency)
+        now = self.recent(Supply, self.currency(currency).issuer, currency)
         return {"proves": "supply", "closing": now, "movements": self._back_to(at_us, now)}
 
     def _note(self, value: object, shares: dict[str, bytes]) -> None:

@@ -16,7 +16,6 @@ from ._codec import Json, uint, untrusted
 from ._passes import Passes
 from ._pressure import Pressure
 from .committee import Committee
-from .configuration import Currency
 from .endpoint import Connection, Denied, Endpoint, read_is_over
 from .epochs import Chain, Epochs
 from .errors import Forbidden, InvalidProof, TidewaterError, Unavailable
@@ -75,12 +74,6 @@ class Roster:
             if connection in self._line:
                 self._line.remove(connection)
                 self._line.append(connection)
-
-    def currency(self, code: str) -> Currency:
-        self.stay_current()
-        if code not in self.epochs.newest.currencies:
-            self.refresh()
-        return self.epochs.newest.currency(code)
 
     def canvass(self, ask: Callable[[Connection], T], wanted: int = 1) -> Iterator[T]:
         """Yields answers for as long as the caller wants more, asking as few as will do.

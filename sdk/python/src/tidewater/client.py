@@ -119,7 +119,7 @@ class Client:
 
     def currency(self, code: str) -> Currency:
         """A currency of the newest epoch, for reading and writing its amounts."""
-        return self._roster.currency(code)
+        return self._accounts.currency(code)
 
     def now_us(self) -> int:
         """The time from which to count a deadline.

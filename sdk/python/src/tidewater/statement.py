@@ -164,5 +164,7 @@ def _memo_text(memo: bytes) -> str:
 
 def _harmless(text: str) -> str:
     """A stranger chooses the memo and the reference, and a spreadsheet would run a formula."""
-    is_formula = re.match(r"[-=+@\t\r]", text) and not re.fullmatch(r"-[0-9.]+", text)
-    return "'" + text if is_formula else text
+    if re.fullmatch(r"-[0-9.]+", text):
+        return text
+    # One that splits rows at semicolons or tabs begins a cell there, and at each line.
+    return re.sub(r'^(?=[\t\r])|(?<![^;\t\r\n])(?=[ "]*[-=+@])', "'", text)

@@ -62,6 +62,9 @@ final class Reads {
     if (!roster.epochs.newest().currencies().containsKey(code)) {
       roster.refresher.refresh();
     }
+    if (!roster.epochs.newest().currencies().containsKey(code)) {
+      blockTime(); // Only its signers show that this epoch is the present one.
+    }
     Map<String, Currency> currencies = roster.epochs.newest().currencies();
     if (!currencies.containsKey(code)) {
       throw new IllegalArgumentException(

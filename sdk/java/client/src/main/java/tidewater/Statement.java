@@ -163,10 +163,18 @@ public record Statement(
     return cells.stream().map(Statement::csvCell).collect(Collectors.joining(",", "", "\r\n"));
   }
 
-  /** A stranger chooses the memo and the reference, and a spreadsheet would run a formula. */
+  /**
+   * A stranger chooses the memo and the reference, and a spreadsheet would run a formula. One that
+   * splits rows at semicolons or tabs begins a cell there, and at each line.
+   */
+  static String harmless(String text) {
+    return text.matches("-[0-9.]+")
+        ? text
+        : text.replaceAll("^(?=[\t\r])|(?<![^;\t\r\n])(?=[ \"]*[-=+@])", "'");
+  }
+
   private static String csvCell(String text) {
-    boolean isFormula = text.matches("(?s)[-=+@\t\r].*") && !text.matches("-[0-9.]+");
-    String safe = isFormula ? "'" + text : text;
+    String safe = harmless(text);
     return safe.matches("(?s).*[\",\r\n].*") ? '"' + safe.replace("\"", "\"\"") + '"' : safe;
   }
 }
