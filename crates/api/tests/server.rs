@@ -236,6 +236,7 @@ fn record() -> LogRecord {
         timestamp: Timestamp(0),
         date: None,
         receipt: None,
+        hold: None,
     }
 }
 

@@ -82,7 +82,8 @@ pub fn terms(committee: &Committee, transfer: &Transfer) -> Vec<[String; 2]> {
     };
     let lines = action(committee, transfer).into_iter().enumerate();
     let mut rows: Vec<_> = lines.map(|(index, line)| [label(index), line]).collect();
-    rows.push(["reference".into(), transfer.reference().to_text()]);
+    let whose = if transfer.resolves() { "signer's reference" } else { "reference" };
+    rows.push([whose.into(), transfer.reference().to_text()]);
     rows.extend((!transfer.memo().is_empty()).then(|| ["memo".into(), memo(transfer)]));
     rows
 }

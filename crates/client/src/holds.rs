@@ -1,8 +1,9 @@
 //! Placing a hold, ending it, and learning what became of it.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_protocol::{
     Action, Balance, HoldTerms, Order, Outcome, Secret, Signatory, Timestamp, Transfer, TransferId,
     WalletId,
@@ -10,7 +11,11 @@ use tidewater_protocol::{
 use tidewater_rpc::LogRecord;
 
 use crate::reads::Start;
-use crate::{Client, NotInLog, ReadError};
+use crate::waits::POLL_INTERVAL;
+use crate::{Client, NotInLog, ReadError, Resolution};
+
+/// How many holds are looked up at once. More would only meet the validators' limit on reads.
+const LOOKUPS_AT_ONCE: usize = 8;
 
 /// A hold that has been placed. It may have ended since.
 #[derive(Clone, Debug)]
@@ -47,6 +52,36 @@ impl Client {
         let (transfer, receipt) = found.map_err(|_: NotInLog| ReadError::NoHold(id))?;
         let record = LogRecord::proven(transfer, receipt.into_inner());
         Hold::placed_by(record).ok_or(ReadError::NoHold(id))
+    }
+
+    /// Gives each applied settlement or release its [`LogRecord::hold`], and so its payers' reference.
+    /// Statements and a wallet's follower do this by themselves. Readers of the whole log call it.
+    pub async fn add_holds<'a>(
+        &self,
+        records: impl IntoIterator<Item = &'a mut LogRecord>,
+    ) -> Result<(), ReadError> {
+        let mut lookups = Vec::new();
+        for (record, id) in pair_holds(records) {
+            lookups.push(async move {
+                record.hold = Some(self.logged(id).await?.transfer);
+                Ok(())
+            });
+        }
+        stream::iter(lookups).buffer_unordered(LOOKUPS_AT_ONCE).try_collect().await
+    }
+
+    /// The record of a transfer that is known to be in the log. It waits for validators that lag.
+    pub async fn logged(&self, id: TransferId) -> Result<LogRecord, ReadError> {
+        let asking = async {
+            loop {
+                if let Ok(Resolution::Settled(transfer, receipt)) = self.lookup(id).await {
+                    return LogRecord::proven(transfer, receipt.into_inner());
+                }
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        };
+        let timeout = self.directory().config.resolve_timeout;
+        tokio::time::timeout(timeout, asking).await.or(Err(ReadError::Timeout))
     }
 
     /// An order that pays out [`HoldTerms::whole`] or a [`HoldTerms::part`]. It has the hold's
@@ -112,6 +147,25 @@ impl Client {
         let placed = steps.into_iter().filter_map(Hold::placed_by);
         Ok(placed.filter(|hold| !ended.contains(&hold.id())).collect())
     }
+}
+
+/// Gives endings the holds that are among the records before them. It returns the other endings, each
+/// with its hold's id.
+pub(crate) fn pair_holds<'a>(
+    records: impl IntoIterator<Item = &'a mut LogRecord>,
+) -> Vec<(&'a mut LogRecord, TransferId)> {
+    let (mut open, mut unpaired) = (HashMap::new(), Vec::new());
+    for record in records.into_iter().filter(|it| it.outcome == Outcome::Applied) {
+        let Some(id) = hold_of(&record.transfer) else { continue };
+        if !record.transfer.resolves() {
+            open.insert(id, record.transfer.clone());
+        } else if let Some(hold) = open.remove(&id) {
+            record.hold = Some(hold);
+        } else if record.hold.is_none() {
+            unpaired.push((record, id));
+        }
+    }
+    unpaired
 }
 
 /// The hold of which it is a step.

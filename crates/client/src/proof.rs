@@ -13,6 +13,7 @@ use tidewater_protocol::{
 };
 use tidewater_rpc::LogRecord;
 
+use crate::holds::{hold_ended_by, pair_holds};
 use crate::statement::proven_until;
 use crate::{AccountStatement, Client, ReadError, StatementEvidence};
 
@@ -54,6 +55,9 @@ struct Record {
     #[serde(with = "hex")]
     transfer: Vec<u8>,
     receipt: Receipt,
+    /// The transfer that placed the hold which it ends. It needs no receipt, since the ending names its hash.
+    #[serde(with = "hex", default, skip_serializing_if = "Vec::is_empty")]
+    hold: Vec<u8>,
 }
 
 /// What a proof shows.
@@ -202,7 +206,8 @@ impl Proof {
 
 impl Movements {
     fn new(since: Timestamp, evidence: StatementEvidence) -> Self {
-        let record = |LogRecord { transfer, receipt, .. }| Record {
+        let record = |LogRecord { transfer, receipt, hold, .. }| Record {
+            hold: hold.map(|it| it.bytes().to_vec()).unwrap_or_default(),
             transfer: transfer.bytes().to_vec(),
             receipt: receipt.expect("evidence has receipts"),
         };
@@ -259,6 +264,7 @@ impl Movements {
             fits(belongs, "a transfer does not belong in its place")?;
             records.push(record);
         }
+        pair_holds(&mut records);
         Ok(records)
     }
 }
@@ -266,7 +272,7 @@ impl Movements {
 impl Record {
     /// A block's signatures take a millisecond, so those of the `verified` receipt are not checked again.
     fn verify(self, verified: Option<&Receipt>, epochs: &Epochs) -> Result<LogRecord, ProofError> {
-        let Self { transfer, mut receipt } = self;
+        let Self { transfer, mut receipt, hold } = self;
         let transfer = Transfer::parse(transfer.into()).ok();
         let transfer = transfer.filter(|it| it.id() == receipt.entry().id);
         let transfer = transfer.ok_or(ReceiptError::OtherTransfer)?;
@@ -275,7 +281,11 @@ impl Record {
         } else {
             receipt = epochs.verify_saved(receipt.entry().id, receipt)?.into_inner();
         }
-        Ok(LogRecord::proven(transfer, receipt))
+        let is_left_out = hold.is_empty();
+        let hold = Transfer::parse(hold.into()).ok();
+        let hold = hold.filter(|it| Some(it.id()) == hold_ended_by(&transfer));
+        fits(is_left_out || hold.is_some(), "a transfer has another's hold")?;
+        Ok(LogRecord { hold, ..LogRecord::proven(transfer, receipt) })
     }
 }
 

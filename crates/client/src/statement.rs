@@ -80,6 +80,8 @@ struct Row {
     memo: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     hold: Option<TransferId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    resolver_reference: Option<String>,
 }
 
 impl AccountStatement {
@@ -141,7 +143,7 @@ impl AccountStatement {
             csv::WriterBuilder::new().terminator(csv::Terminator::CRLF).from_writer(Vec::new());
         for row in [opening].into_iter().chain(self.rows(&self.lines)).chain([closing]) {
             let (reference, memo) = (harmless_cell(&row.reference), harmless_cell(&row.memo));
-            let row = Row { reference, memo, hold: None, ..row };
+            let row = Row { reference, memo, hold: None, resolver_reference: None, ..row };
             writer.serialize(row).expect("a row is plain data");
         }
         String::from_utf8(writer.into_inner().expect("it writes to memory")).expect("it is text")
@@ -152,12 +154,13 @@ impl AccountStatement {
             time: date(record.date()),
             position: Some(record.position.0),
             id: Some(record.transfer.id()),
-            reference: record.transfer.reference().to_text(),
+            reference: record.reference().map(|it| it.to_text()).unwrap_or_default(),
             counterparty: Some(*counterparty),
             amount: self.decimal(*amount),
             balance: self.decimal(*balance),
             memo: record.transfer.memo_text(),
             hold: hold_of(&record.transfer),
+            resolver_reference: record.resolver_reference().map(|it| it.to_text()),
         })
     }
 }

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use tidewater_client::{Bookmark, LogRecord, ReadError};
-use tidewater_protocol::Position;
+use tidewater_protocol::{Outcome, Position};
 use tokio::sync::{Notify, mpsc};
 
 use crate::condition::Condition;
@@ -47,10 +47,10 @@ impl Feed<'_> {
             let mut ready = Vec::new();
             _ = tokio::time::timeout(QUIET, pages.recv_many(&mut ready, PAGES_AHEAD)).await;
             let ready: Vec<_> = ready.into_iter().collect::<Result<_, _>>()?;
-            let records: Vec<_> = ready.into_iter().flatten().collect();
+            let mut records: Vec<_> = ready.into_iter().flatten().collect();
             end = records.last().map_or(end, |it| it.position + 1);
             let is_heard = !records.is_empty() || self.compare_with_the_log().await?;
-            let next = self.file(&records).await?;
+            let next = self.file(&mut records).await?;
             if is_heard {
                 self.condition.note_progress();
             }
@@ -80,7 +80,7 @@ impl Feed<'_> {
     }
 
     /// Gives the database's next position. Another copy may have filed some of the records.
-    async fn file(&self, records: &[LogRecord]) -> Result<Position, FeedError> {
+    async fn file(&self, records: &mut [LogRecord]) -> Result<Position, FeedError> {
         let committee = self.payer.client.network().committee();
         loop {
             let (cursor, watched) = self.watchlist.cursor().await?;
@@ -97,6 +97,19 @@ impl Feed<'_> {
             let has_news = cursor.next_position < end.position || cursor.bookmark.is_none();
             if !has_news || !(first.position..=end.position).contains(&cursor.next_position) {
                 return Ok(cursor.next_position);
+            }
+            let lacks_hold = |it: &&mut LogRecord| {
+                let is_watched = |wallet| watched.includes(&wallet, it.position);
+                it.position >= cursor.next_position
+                    && it.outcome == Outcome::Applied
+                    && it.reference().is_none()
+                    && it.transfer.legs().any(|leg| is_watched(leg.from) || is_watched(leg.to))
+            };
+            let endings = Vec::from_iter(records.iter_mut().filter(lacks_hold));
+            if !endings.is_empty() {
+                drop(watched);
+                self.payer.client.add_holds(endings).await?;
+                continue;
             }
             let unfiled = records.iter().filter(|it| it.position >= cursor.next_position);
             let entries: Vec<_> = unfiled

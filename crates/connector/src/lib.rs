@@ -19,6 +19,7 @@ mod orders;
 mod payee;
 mod payer;
 mod payment;
+mod refiling;
 mod schema;
 mod spellings;
 mod store;
@@ -97,6 +98,7 @@ impl Connector {
             error = feed.follow() => Stopped::Forbidden(error),
             Err(error) = axum::serve(port, routes) => Stopped::Port(error),
             never = delivering => match never {},
+            never = store.refile(&self.payer.client) => match never {},
         }
     }
 }

@@ -31,8 +31,12 @@ pub(crate) struct Movement {
     pub amount: String,
     #[schema(value_type = String)]
     pub currency: Currency,
-    /// The payer's reference, as text or as a UUID.
+    /// The payer's reference, as text or as a UUID. Every step of a hold has the hold's.
     pub reference: String,
+    /// The resolver's own name for the order by which it has ended a hold, if it gave one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub resolver_reference: Option<String>,
     /// The payer's memo. One that is not UTF-8 is `0x` and hexadecimal digits.
     pub memo: String,
     /// The number of the payee's customer, if the address carried one.
@@ -89,7 +93,7 @@ pub(crate) struct Page {
 }
 
 impl Entry {
-    /// Those of a record that concern a watched wallet.
+    /// Those of a record that concern a watched wallet. If it ends a hold of theirs, it must have that.
     pub fn all_in(
         record: &LogRecord,
         committee: &Committee,
@@ -103,7 +107,8 @@ impl Entry {
         let watched = sides.filter(|it| is_watched(&it.0) && it.0 != WalletId::HELD);
         for (wallet, counterparty, side, leg, Leg { from, to, currency, amount }) in watched {
             let rules = committee.currency(currency).expect("the receipt's epoch is known");
-            let (id, reference, memo) = (transfer.id(), transfer.reference(), transfer.memo_text());
+            let (id, memo) = (transfer.id(), transfer.memo_text());
+            let reference = record.reference().expect("an ending has its hold");
             let action = transfer.action().ok();
             let (step, hold) = match action {
                 Some(Action::Hold { .. }) => (Some(Step::Hold), Some(id)),
@@ -124,6 +129,7 @@ impl Entry {
                 amount: rules.format_amount(amount),
                 currency,
                 reference: reference.to_text(),
+                resolver_reference: record.resolver_reference().map(|it| it.to_text()),
                 // What comes back to the payer is for none of its own customers.
                 customer: customer_in(&memo)
                     .filter(|_| from != WalletId::HELD && payee_of(transfer) == Some(to)),

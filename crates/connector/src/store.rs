@@ -83,6 +83,7 @@ impl Store {
         filter: Filter,
         limit: usize,
     ) -> sqlx::Result<Vec<(i64, Vec<Movement>)>> {
+        self.check_refiled().await?;
         let wallet = filter.wallet.map(|it| ("wallet", it.to_string()));
         let reference = filter.reference.map(|it| ("reference", it.to_string()));
         let (columns, values): (Vec<_>, Vec<_>) = wallet.into_iter().chain(reference).unzip();
@@ -97,16 +98,17 @@ impl Store {
         let select = query_as(AssertSqlSafe(text)).bind(filter.after).bind(limit as i64);
         let select = values.into_iter().fold(select, |select, value| select.bind(value));
         let rows: Vec<(i64, String)> = select.fetch_all(&self.readers).in_time().await?;
-        let entry = |(number, json): (i64, String)| {
-            let movements = serde_json::Deserializer::from_str(&json).into_iter();
-            Ok((number, movements.collect::<Result<_, _>>().map_err(sqlx::Error::decode)?))
-        };
-        rows.into_iter().map(entry).collect()
+        rows.into_iter().map(|(number, json)| Ok((number, movements_in(&json)?))).collect()
     }
 }
 
+pub(crate) fn movements_in(json: &str) -> sqlx::Result<Vec<Movement>> {
+    let movements = serde_json::Deserializer::from_str(json).into_iter();
+    movements.collect::<Result<_, _>>().map_err(sqlx::Error::decode)
+}
+
 /// A stranger chooses the memo, and a database's encoding need not have its characters.
-fn ascii_json(movement: &Movement) -> String {
+pub(crate) fn ascii_json(movement: &Movement) -> String {
     let json = serde_json::to_string(movement).expect("it is plain data");
     json.encode_utf16().fold(String::with_capacity(json.len()), |mut text, unit| {
         match u8::try_from(unit) {

@@ -396,6 +396,7 @@ fn unproven(entries: Vec<UnprovenEntry>) -> Vec<LogRecord> {
         timestamp: results.timestamp,
         date: results.date,
         receipt: None,
+        hold: None,
     };
     entries.into_iter().map(record).collect()
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
     Balance, Block, CertifiedResults, CommitCertificate, Currency, Digest, Epoch, EpochShare,
-    Height, HoldStatus, NetworkId, Outcome, Position, Receipt, Round, SealedCut, Settings,
-    Timestamp, Transfer, TransferId, ValidatorIndex, WalletId,
+    Height, HoldStatus, NetworkId, Outcome, Position, Receipt, Reference, Round, SealedCut,
+    Settings, Timestamp, Transfer, TransferId, ValidatorIndex, WalletId,
 };
 
 use crate::Refusal;
@@ -68,9 +68,26 @@ pub struct LogRecord {
     pub date: Option<Timestamp>,
     /// The proof of all the above, if it was asked for.
     pub receipt: Option<Receipt>,
+    /// The transfer that placed the hold which this one has ended. No validator sends it: clients add it.
+    pub hold: Option<Transfer>,
 }
 
 impl LogRecord {
+    /// The reference that its payers chose. That of a settlement or a release is its hold's, so it is
+    /// not known without [`Self::hold`].
+    pub fn reference(&self) -> Option<Reference> {
+        match self.transfer.resolves() {
+            true => self.hold.as_ref().map(Transfer::reference),
+            false => Some(self.transfer.reference()),
+        }
+    }
+
+    /// The resolver's own name for the order by which it has ended a hold, unless that is the hold's.
+    pub fn resolver_reference(&self) -> Option<Reference> {
+        let own = Some(self.transfer.reference()).filter(|&it| Some(it) != self.reference())?;
+        (self.transfer.action().ok()?.terms()?.resolver == self.transfer.sender()).then_some(own)
+    }
+
     /// When it took effect, by the validators' clocks.
     pub fn date(&self) -> Timestamp {
         self.date.unwrap_or(self.timestamp)
@@ -87,6 +104,7 @@ impl LogRecord {
             timestamp: results.timestamp,
             date: results.date,
             receipt: Some(receipt),
+            hold: None,
         }
     }
 }

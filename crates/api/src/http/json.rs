@@ -185,8 +185,9 @@ pub struct Record {
 
 impl From<rpc::LogRecord> for Record {
     fn from(record: rpc::LogRecord) -> Self {
-        let rpc::LogRecord { transfer, position, outcome, height, timestamp, date, receipt } =
-            record;
+        let rpc::LogRecord {
+            transfer, position, outcome, height, timestamp, date, receipt, ..
+        } = record;
         Self { position, outcome, height, timestamp, date, transfer: (&transfer).into(), receipt }
     }
 }

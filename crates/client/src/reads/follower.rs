@@ -248,6 +248,7 @@ mod tests {
             outcome: Outcome::Applied,
             transfer: transfer.clone(),
             receipt: None,
+            hold: None,
         };
         let (waited, now) = (Duration::from_millis(2990), START + Duration::from_secs(3600));
         for (records, span_s, keeps_up) in [(300, 12, true), (300, 6, false), (150, 12, false)] {

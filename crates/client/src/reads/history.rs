@@ -129,8 +129,11 @@ impl Client {
             let height = confirm_closing_height(&self.directory().roster(), currency, until).await;
             end.earlier = height.ok().filter(|&height| height < end.closing.height);
         }
-        let Reading { kept, opening, closing } =
+        let Reading { mut kept, opening, closing } =
             self.reading(Start::Since(since), end, Some).await?;
+        let shown =
+            Vec::from_iter(kept.iter_mut().filter(|it| (since..until).contains(&it.date())));
+        self.add_holds(shown).await?;
         Ok(StatementEvidence { opening, closing: closing.unwrap_or(latest), records: kept })
     }
 
@@ -300,8 +303,9 @@ impl WalletFollower {
         if latest.count <= self.checkpoint.count {
             return Ok(None);
         }
-        let records =
+        let mut records =
             self.client.history(Start::After(self.checkpoint), latest.into(), Some).await?;
+        self.client.add_holds(&mut records).await?;
         self.checkpoint = latest.into();
         Ok(Some((records, latest)))
     }

@@ -7,7 +7,8 @@ use crate::database::InTime;
 use crate::{Store, StoreError};
 
 /// Each runs once, and `feed.steps` counts those that have. Only add to this list.
-const STEPS: &[&str] = &[include_str!("1.sql"), include_str!("2.sql")];
+const STEPS: &[&str] =
+    &[include_str!("1.sql"), include_str!("2.sql"), include_str!("misfiled.sql")];
 
 impl Store {
     /// All or nothing. A database that has no name gets `name`.

@@ -53,6 +53,7 @@ impl TryFrom<proto::LogPage> for Vec<LogRecord> {
                 let (height, timestamp) = (Height(line.height), Timestamp(line.timestamp_us));
                 let (date, receipt) = (line.date_us.map(Timestamp), None);
                 return Ok(LogRecord {
+                    hold: None,
                     transfer,
                     position,
                     outcome,

@@ -7,6 +7,7 @@ from dataclasses import asdict
 from . import _bls
 from ._accounts import Accounts
 from ._codec import Json
+from ._endings import Endings
 from ._history import History
 from ._roster import Roster
 from .proofs import Balance, Record, Settings, Supply
@@ -38,9 +39,12 @@ class Prover(Accounts):
         movements = self._back_to(at_us, now)
         return {"proves": "balance", "balance": now, "settings": settings, "movements": movements}
 
-    def statement(self, wallet: str, currency: str, since_us: int, until_us: int) -> Json:
+    def statement(
+        self, wallet: str, currency: str, since_us: int, until_us: int, endings: Endings
+    ) -> Json:
         history = History[Record](self, self.recent(Balance, wallet, currency), lambda it: it)
         end_us, closing, records = history.period(since_us, until_us)
+        records = endings.with_holds(records, since_us, until_us)
         movements = self._movements(since_us, records, closing)
         return {"proves": "statement", "closing": closing, "until": end_us, "movements": movements}
 
@@ -91,4 +95,5 @@ def _fields(fields: Iterable[tuple[str, Json]]) -> dict[str, Json]:
 
 def _line(record: Record) -> Json:
     receipt = {part: record.receipt.proof[part] for part in ("inclusion", "results")}
-    return {"transfer": record.transfer.data.hex(), "receipt": receipt}
+    hold = {"hold": record.hold.data.hex()} if record.hold else {}
+    return {"transfer": record.transfer.data.hex(), "receipt": receipt} | hold

@@ -11,6 +11,7 @@ from functools import partial
 from ._accounts import Accounts
 from ._address import canonical
 from ._codec import untrusted
+from ._endings import Endings
 from ._history import History
 from ._pace import Pace
 from ._proving import Prover
@@ -300,6 +301,13 @@ class Client:
                 return found[0]
         return None
 
+    def with_holds(self, records: Iterable[Record]) -> list[Record]:
+        """Gives each applied settlement or release its `hold`, and so its payers' `reference`.
+
+        Statements and `follow_wallet` do this by themselves. Readers of the whole log call it.
+        """
+        return self._endings.with_holds(records)
+
     def statement(
         self,
         wallet: str,
@@ -311,6 +319,7 @@ class Client:
         since_us, until_us = _period(since, until)
         history = History(self._accounts, self.balance(wallet, currency), _whole)
         end_us, closing, records = history.period(since_us, until_us)
+        records = self._endings.with_holds(records, since_us, until_us)
         of = partial(Statement.of, self.currency(currency), closing, records)
         return replace(of(since_us, end_us), post_dated=of(end_us, until_us).lines)
 
@@ -326,8 +335,8 @@ class Client:
         until: datetime | None = None,
     ) -> str:
         """A file's text for `tidewater verify`. For a balance at a moment, begin and end there."""
-        period = _period(since, until)
-        return Prover.write(self._roster, lambda it: it.statement(wallet, currency, *period))
+        asked = wallet, currency, *_period(since, until)
+        return Prover.write(self._roster, lambda it: it.statement(*asked, self._endings))
 
     def prove_balance(self, wallet: str, currency: str, at: datetime | None = None) -> str:
         """The same for a balance and what is on hold. It lists every movement since `at`."""
@@ -350,7 +359,8 @@ class Client:
         while True:
             with suppress(Unavailable):
                 if (latest := self.balance(wallet, currency)).count > count:
-                    yield History(self._accounts, latest, _whole).after(height, count), latest
+                    records = History(self._accounts, latest, _whole).after(height, count)
+                    yield self.with_holds(records), latest
                     height, count = latest.height, latest.count
             time.sleep(_POLL_S)
 
@@ -384,6 +394,10 @@ class Client:
             # A validator that knows the client's token needs no pass, and may just have no news.
             if position == start and not any(it.endpoint.token for it in self._roster.line()):
                 self._roster.check_denials(denials)
+
+    @property
+    def _endings(self) -> Endings:
+        return Endings(self.lookup, self._resolve_timeout_s)
 
     def _meet(self, who: Signer | Party) -> Party:
         if isinstance(who, Party):

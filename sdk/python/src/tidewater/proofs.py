@@ -8,7 +8,7 @@ from typing import Self
 from ._address import address_bytes, canonical
 from ._anchors import check_anchor, is_under_handover, root_from, verified_path
 from ._codec import Json, amount, currency, flag, times, uint, unhex, untrusted
-from .actions import DailyLimit, Policy, optional_policy
+from .actions import DailyLimit, Policy, Release, Settle, optional_policy
 from .committee import Committee
 from .configuration import date_of, encode_results
 from .epochs import Chain, Epochs
@@ -144,6 +144,24 @@ class Record:
 
     transfer: Transfer
     receipt: Receipt
+    hold: Transfer | None = field(default=None, compare=False)
+    """The transfer that placed the hold which this one has ended. See `Client.with_holds`."""
+
+    @property
+    def reference(self) -> bytes | None:
+        """The one that its payers chose. That of a settlement or a release is its `hold`'s."""
+        if isinstance(self.transfer.order.action, Settle | Release):
+            return self.hold.order.reference if self.hold else None
+        return self.transfer.order.reference
+
+    @property
+    def resolver_reference(self) -> bytes | None:
+        """The resolver's own name for its order to end a hold, unless that is the hold's."""
+        order = self.transfer.order
+        if isinstance(order.action, Settle | Release) and order.reference != self.reference:
+            is_resolvers = order.signers[0].wallet == order.action.terms.resolver
+            return order.reference if is_resolvers else None
+        return None
 
     @classmethod
     def answered(cls, line: Json, epochs: Epochs) -> Self:

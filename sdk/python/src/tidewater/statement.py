@@ -113,16 +113,19 @@ class Statement:
 
     def _row(self, line: Line) -> dict[str, object]:
         receipt, order = line.record.receipt, line.record.transfer.order
-        return {
+        paid_under, ended_under = line.record.reference, line.record.resolver_reference
+        row: dict[str, object] = {
             "time": _date(receipt.date_us),
             "position": receipt.position,
             "id": receipt.id.hex(),
-            "reference": reference_text(order.reference),
+            "reference": reference_text(paid_under) if paid_under else "",
             "counterparty": line.counterparty,
             "amount": self.currency.format(line.amount),
             "balance": self.currency.format(line.balance),
             "memo": _memo_text(order.memo),
-        } | ({"hold": line.hold.hex()} if line.hold else {})
+        }
+        row |= {"hold": line.hold.hex()} if line.hold else {}
+        return row | ({"resolver_reference": reference_text(ended_under)} if ended_under else {})
 
 
 def proven_until_us(latest: Balance) -> int:

@@ -53,7 +53,7 @@ function transfer(line) {
       Outcome: outcome(line),
       Id: element("code", {}, line.id),
       ...deeds(line),
-      Reference: element("code", {}, foreign(line.reference)),
+      [line.action?.hold ? "Signer's reference" : "Reference"]: element("code", {}, foreign(line.reference)),
       Position: [`${format.count(line.position)}, in `, link(`block ${line.height}`)],
       Time: `${format.dateAndTime(line.timestamp)} UTC`,
       Memo: element("div", { class: "memo" }, line.memo ? foreign(line.memo) : format.NONE),

@@ -43,6 +43,8 @@ public sealed interface Action {
   sealed interface Ending extends Action {
     /** The transfer that placed it. */
     TransferId hold();
+
+    HoldTerms terms();
   }
 
   /** Pays a hold out, with so many minor units for each of its legs. The rest goes back. */

@@ -343,10 +343,18 @@ public final class Client implements AutoCloseable {
     return Optional.empty();
   }
 
+  /**
+   * Gives each applied settlement or release its hold, and so its payers' reference. Statements and
+   * followers do this by themselves.
+   */
+  public List<LogRecord> withHolds(List<LogRecord> records) throws InterruptedException {
+    return Endings.withHolds(reads, records, receipt -> true);
+  }
+
   /** The period begins at {@code since}, and ends just before {@code until} or now. */
   public Statement statement(Address wallet, String currency, Instant since, Instant until)
       throws InterruptedException {
-    var period = history(balance(wallet, currency)).period(since, until, clock);
+    var period = History.evidence(history(balance(wallet, currency)), since, until, clock);
     Currency rules = currency(currency);
     var later = Statement.of(rules, period.closing(), period.kept(), period.end(), until);
     return Statement.of(rules, period.closing(), period.kept(), since, period.end())

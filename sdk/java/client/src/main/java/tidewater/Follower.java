@@ -40,6 +40,7 @@ public final class Follower {
         Balance latest = client.balance(wallet, currency);
         if (latest.count() > checkpoint.count) {
           var records = client.history(latest).after(checkpoint.height, checkpoint.count);
+          records = client.withHolds(records);
           checkpoint = new Checkpoint(latest);
           return records;
         }

@@ -71,6 +71,16 @@ final class History<T> {
     return new Period<>(end, end.equals(until) ? endAt(until) : closing, since(since));
   }
 
+  /** The period of a statement. The records that it shows have their holds. */
+  static Period<LogRecord> evidence(
+      History<LogRecord> history, Instant since, Instant until, InstantSource clock)
+      throws InterruptedException {
+    Period<LogRecord> period = history.period(since, until, clock);
+    Predicate<Receipt> isShown = it -> !it.date().isBefore(since) && it.date().isBefore(until);
+    var records = Endings.withHolds(history.reads, period.kept(), isShown);
+    return new Period<>(period.end(), period.closing(), records);
+  }
+
   /** Leaves out what is dated later, if that saves any reading. Gives the closing balance. */
   Balance endAt(Instant until) throws InterruptedException {
     if (closing.count() <= PAGE_RECORDS || !until.isBefore(closing.time())) {

@@ -55,7 +55,7 @@ final class Prover {
 
   void statement(Address wallet, String currency, Instant since, Instant until)
       throws InterruptedException {
-    History.Period<LogRecord> period = history(wallet, currency).period(since, until, clock);
+    var period = History.evidence(history(wallet, currency), since, until, clock);
     proof.put("proves", "statement").put("until", microseconds(period.end()));
     proof.set("closing", signed(period.closing(), period.closing().toJson()));
     addMovements(since, period.kept(), period.closing());
@@ -95,6 +95,7 @@ final class Prover {
     for (LogRecord record : records) {
       ObjectNode line = lines.addObject().put("transfer", record.transfer().bytes().toString());
       line.set("receipt", record.receipt().withoutHandovers());
+      record.hold().ifPresent(it -> line.put("hold", it.bytes().toString()));
     }
   }
 

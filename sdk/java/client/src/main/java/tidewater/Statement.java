@@ -57,7 +57,7 @@ public record Statement(
           DATE.format(receipt.date()),
           Long.toString(receipt.position()),
           receipt.id().toString(),
-          order.reference().toString(),
+          record.reference().map(Reference::toString).orElse(""),
           counterparty.toString(),
           amount.toPlainString(),
           balance.toPlainString(),
@@ -143,6 +143,7 @@ public record Statement(
       COLUMNS.forEach(column -> object.put(column, cells.get(COLUMNS.indexOf(column))));
       object.put("position", line.record.receipt().position());
       line.hold().ifPresent(id -> object.put("hold", id.toString()));
+      line.record.resolverReference().ifPresent(it -> object.put("resolver_reference", it.toString()));
     }
   }
 

@@ -76,7 +76,7 @@ record DayStatement(Statement statement, OffsetDateTime start, Instant end) {
     out.put("Cd", isDebit == returned.isEmpty() ? "ICDT" : "RCDT");
     out.put("SubFmlyCd", returned.isEmpty() ? "OTHR" : "RRTN").end().end().end();
     out.begin("NtryDtls").begin("TxDtls");
-    Reference reference = returned.map(Return.Note::original).orElse(order.reference());
+    Reference reference = returned.map(Return.Note::original).or(line.record()::reference).orElseThrow();
     if (Part.matches(reference.toString(), Instruction.UETR)) {
       out.put("Refs/UETR", reference);
     } else {
