@@ -68,12 +68,14 @@ impl Output {
     }
 
     pub fn failed(self, error: &anyhow::Error) -> Ending {
+        let contexts = error.chain().take_while(|it| !it.is::<ReadError>());
+        let context: String = contexts.map(|it| format!("{it}: ")).collect();
         let message = match error.downcast_ref() {
             // Only a call that reached nobody has a cause of its own.
             Some(ReadError::Call(status)) if status.source().is_some() => {
-                format!("{UNREACHABLE} (last error: {})", error.root_cause())
+                format!("{context}{UNREACHABLE} (last error: {})", error.root_cause())
             }
-            Some(ReadError::Timeout) => UNREACHABLE.into(),
+            Some(ReadError::Timeout) => format!("{context}{UNREACHABLE}"),
             _ => format!("{error:#}"),
         };
         match error.downcast_ref::<io::Error>().map(io::Error::kind) {

@@ -151,6 +151,9 @@ impl AdmissionDriver {
 
     /// An old transfer is cheap to send again, and its receipt may lie in the archive.
     async fn look_up(self: Arc<Self>, caller: Caller, look_up: LookUp) {
+        if !self.queries.may_tell_of_log().await {
+            return self.step(|machine, _| machine.on_looked_up(look_up.decline()));
+        }
         let (reader, job) = (self.queries.reader.clone(), look_up.clone());
         let read = async {
             caller.pay_for_reads(job.transfer_count().div_ceil(REPEATS_PER_READ))?;

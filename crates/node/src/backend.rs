@@ -343,6 +343,9 @@ impl NodeBackend {
         caller: &Caller,
         read: impl FnOnce(&Reader, &Pen) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, Unavailable> {
+        if !self.0.queries.may_tell_of_log().await {
+            return Err(Unavailable::Behind);
+        }
         let (parts, reader) = (self.0.clone(), self.0.queries.reader.clone());
         caller.read(move || read(&reader, &Pen(parts.seat(), parts))).await?.map_err(explain)
     }

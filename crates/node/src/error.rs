@@ -95,6 +95,9 @@ pub enum NodeError {
          archive, or copy the chunks from another member's"
     )]
     UnreadableHistory(Height),
+    /// [`accept_loss_without`](crate::accept_loss_without) was given names that do not fit.
+    #[error("cannot go without those members: {0}")]
+    CannotGoWithout(String),
     /// One of our own invariants broke.
     #[error("the {0} thread panicked; this is a bug")]
     Panicked(&'static str),

@@ -11,6 +11,7 @@
 //! - A wrong file, folder or port is one clear error, before anything is written.
 //! - If one thread fails, all stop. Stopping at any moment is safe, however it comes about.
 
+mod accepted_loss;
 mod admin;
 mod admission;
 mod archiving;
@@ -33,6 +34,7 @@ mod process;
 mod queries;
 mod queues;
 mod readiness;
+mod reception;
 mod roster;
 mod setup;
 mod signer;
@@ -43,7 +45,7 @@ mod turn_file;
 pub use clock::{SteadyClock, WallClock};
 pub use error::NodeError;
 pub use hooks::{Hooks, Wrap, WrapLedger, WrapMachine};
-pub use loss::{accept_loss, begin_mark};
+pub use loss::{accept_loss, accept_loss_without, begin_mark};
 pub use memory::MemoryPlan;
 pub use node::Node;
 pub use process::{allow_huge_pages, run, run_signer};

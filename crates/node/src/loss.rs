@@ -8,6 +8,7 @@ use tidewater_signer::{Reply, Request};
 use tidewater_storage::Folder;
 use tidewater_validator::{Anchor, Mark};
 
+use crate::accepted_loss::AcceptedLoss;
 use crate::archiving::Archiving;
 use crate::node::open_store;
 use crate::setup::{Custody, Identity};
@@ -20,20 +21,35 @@ use crate::{NodeConfig, NodeError};
 /// folder must be in that epoch, and the mark in no later one. If the mark is lost, only that hash
 /// keeps this from reviving an epoch that has ended. Returns the epoch.
 pub fn accept_loss(config: &NodeConfig, newest: Digest) -> Result<Epoch, NodeError> {
+    accept_loss_without(config, newest, &[])
+}
+
+/// The same, but the validator does not wait for the members with these names, and ignores them for
+/// the rest of the epoch (S11, H11).
+pub fn accept_loss_without(
+    config: &NodeConfig,
+    newest: Digest,
+    without: &[String],
+) -> Result<Epoch, NodeError> {
     rebuild(config)?;
-    accept_loss_if(config, newest, |_, _| true)
+    reset_mark(config, newest, Occasion::Loss { without })
 }
 
 /// For keys that are known to have signed nothing since the handover `newest`, which began a new
 /// protocol. Unlike [`accept_loss`] it changes only a lost mark that knows nothing to the contrary.
 pub fn begin_mark(config: &NodeConfig, newest: Digest) -> Result<Epoch, NodeError> {
-    accept_loss_if(config, newest, |mark, epoch| mark.loss.is_some() && mark.epoch < epoch)
+    reset_mark(config, newest, Occasion::NewProtocol)
 }
 
-fn accept_loss_if(
+enum Occasion<'a> {
+    Loss { without: &'a [String] },
+    NewProtocol,
+}
+
+fn reset_mark(
     config: &NodeConfig,
     newest: Digest,
-    is_due: fn(&Mark, Epoch) -> bool,
+    occasion: Occasion<'_>,
 ) -> Result<Epoch, NodeError> {
     let (identity, _) = Identity::read(config)?;
     let store = open_store(Arc::new(Folder::open(&config.data)?), &identity, config, 0)?;
@@ -44,9 +60,10 @@ fn accept_loss_if(
         Reply::Status(status, _) => Ok(status.mark),
         _ => Err(NodeError::Signer(std::io::Error::other("it has shown no mark"))),
     };
-    let held = seat.epochs.hashes().last().unwrap_or(founders.genesis_hash());
+    let held = seat.handover_hash();
     let mark = mark_after(Request::Status)?;
-    if !is_due(&mark, epoch) {
+    let is_unknown = mark.loss.is_some() && mark.epoch < epoch;
+    if matches!(occasion, Occasion::NewProtocol) && !is_unknown {
         return Ok(epoch);
     }
     if mark.epoch > epoch {
@@ -59,9 +76,15 @@ fn accept_loss_if(
     if !mark.anchor.is_in(&seat.epochs) {
         return Err(tidewater_storage::Error::Forked(seat.committee.root().height).into());
     }
+    let accepted = match occasion {
+        Occasion::Loss { without } => Some(AcceptedLoss::new(&seat, without)?),
+        Occasion::NewProtocol => None,
+    };
     if mark != Mark::entering(anchor) && mark.loss.is_none() {
         custody.give_up_mark()?;
     }
+    // This comes first, or a run that is cut short could let the validator sign without waiting.
+    accepted.iter().try_for_each(|it| it.write(&config.data))?;
     let mark = match mark_after(Request::Status)? {
         Mark { loss: Some(loss), .. } => mark_after(Request::AcceptLoss(loss, anchor))?,
         standing => standing,

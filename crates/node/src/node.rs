@@ -10,7 +10,7 @@ use tidewater_protocol::Epochs;
 use tidewater_replica::{Cutter, Keeper, LogWriter, Prepared, Replica, VoteWriter};
 use tidewater_scheduler::Priority;
 use tidewater_storage::{Disk, Folder, Options, Store};
-use tidewater_validator::{Contact, Status};
+use tidewater_validator::Contact;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
@@ -60,10 +60,7 @@ impl Node {
         // The folder's lock comes before the ports, because it tells a second process more.
         let folder = Arc::new(Folder::open(&config.data)?);
         let disk = (hooks.disk)(folder, &founding.committee, founding.me());
-        let custody = match Custody::open(config, identity.keyring.first()) {
-            Err(NodeError::NoSigner) if hooks.may_lack_signer => Custody::none(),
-            opened => opened?,
-        };
+        let custody = Custody::at_start(config, identity.keyring.first(), hooks.may_lack_signer)?;
         let memory = plan_memory(&disk, &identity, config, opening.count)?;
         let runtime = client_runtime(config).map_err(NodeError::System)?;
         let mailboxes = Arc::new(Mailboxes::new(config.resources.planned_cores()));
@@ -89,7 +86,7 @@ impl Node {
 
         let made = runtime.block_on(async { before_joining() }).map_err(NodeError::System)?;
         let signer = Signer::connect(custody, &seat, &mailboxes, &metrics)?;
-        let (publisher, progress) = watch::channel(Progress::new(Status::default(), false));
+        let (publisher, progress) = watch::channel(Progress::at_start());
         let queries = Queries::new(reader, progress, &clock, runtime.handle().clone());
         let admission = Admission::new(memory.sizes.admission);
         let admission = AdmissionDriver::new(admission, &clock, &queries, &mailboxes, &metrics);

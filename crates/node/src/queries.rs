@@ -9,6 +9,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use crate::clock::Clock;
+use crate::reception::Reception;
 
 /// The core reports at least once a second, so this long without a report means that it hangs.
 const STUCK_AFTER: Duration = Duration::from_secs(10);
@@ -16,13 +17,18 @@ const STUCK_AFTER: Duration = Duration::from_secs(10);
 /// The status that the core last published.
 pub(crate) struct Progress {
     pub(crate) status: Status,
+    pub(crate) reception: Reception,
     is_member: bool,
     published: Instant,
 }
 
 impl Progress {
-    pub(crate) fn new(status: Status, is_member: bool) -> Self {
-        Self { status, is_member, published: Instant::now() }
+    pub(crate) fn new(status: Status, is_member: bool, reception: Reception) -> Self {
+        Self { status, reception, is_member, published: Instant::now() }
+    }
+
+    pub(crate) fn at_start() -> Self {
+        Self::new(Status::default(), false, Reception::Unknown)
     }
 
     pub(crate) fn is_stuck(&self) -> bool {
@@ -58,6 +64,13 @@ impl Queries {
     /// Whether it has caught up as a member. A guest only polls for commits, and is always late.
     pub(crate) fn seems_current(&self) -> bool {
         self.is_caught_up() && self.progress.borrow().is_member
+    }
+
+    /// Whether clients may be told what its log holds (H11). Just after a start, this waits to see.
+    pub(crate) async fn may_tell_of_log(&self) -> bool {
+        let mut progress = self.progress.clone();
+        let known = progress.wait_for(|it| it.reception != Reception::Unknown).await;
+        known.is_ok_and(|it| it.reception == Reception::Usual)
     }
 
     /// Does something brief after `delay`, with no thread waiting meanwhile.

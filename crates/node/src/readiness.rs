@@ -3,6 +3,7 @@
 use tidewater_validator::Readiness;
 
 use crate::parts::Parts;
+use crate::reception::Reception;
 use crate::threads::TooOld;
 
 /// Tools that replace one machine after another wait until there is none, so a wiped validator has
@@ -21,9 +22,18 @@ pub(crate) fn obstacle(parts: &Parts) -> Option<String> {
     let progress = parts.queries.progress.borrow();
     let (readiness, is_stuck) = (progress.status.readiness, progress.is_stuck());
     let has_forgotten = progress.status.ordering.has_forgotten;
+    let (awaited, reception) = (progress.status.ordering.awaited.clone(), progress.reception);
     drop(progress);
     let obstacle = match readiness {
         _ if is_stuck => "stuck",
+        _ if reception == Reception::Shunned => {
+            "left out: members are connected, but do not speak to it in its epoch"
+        }
+        _ if !awaited.is_empty() => {
+            let members = &seat.committee.configuration().validators;
+            let names = awaited.iter().filter_map(|it| Some(&*members.get(it.as_usize())?.name));
+            return Some(format!("recovering: it waits for {}", Vec::from_iter(names).join(", ")));
+        }
         _ if has_forgotten && signer.contact.loss().is_some() => {
             "forgot: its mark is lost, so it waits for a quorum of the other members"
         }

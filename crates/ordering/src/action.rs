@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Block, Commit, CommitCertificate, Height, Recipients, Round, Uptime, ValidatorIndex, Verified,
+    Block, Commit, CommitCertificate, Height, Recipients, Round, SignerSet, Uptime, ValidatorIndex,
+    Verified,
 };
 
 use crate::{DoubleVote, Job, Message, Past, Unsigned, VotingRecord};
@@ -64,6 +65,8 @@ pub struct Restored {
     pub deposed_at: Vec<Uptime>,
     /// Who proposed the last block of that epoch, if the members are still the same (L5).
     pub incumbent: Option<ValidatorIndex>,
+    /// The peers that must all show what they hold, if it has accepted a loss in this epoch (S11).
+    pub roll_call: SignerSet,
 }
 
 /// A view of ordering for operators.
@@ -81,6 +84,8 @@ pub struct Status {
     pub committed: Height,
     /// Whether it keeps silent because it may know less than when it last signed (S7, S8).
     pub has_forgotten: bool,
+    /// The peers that have yet to show what they hold, after an accepted loss (S11).
+    pub awaited: SignerSet,
     /// How many rounds have timed out, not counting those given up at the start (S6).
     pub failed_rounds: u64,
     /// How many bundles wait here for a block.

@@ -41,6 +41,7 @@ mod peers;
 mod pool;
 mod proposals;
 mod proposer;
+mod roll_call;
 mod safety;
 mod succession;
 mod sync_info;

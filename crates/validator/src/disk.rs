@@ -11,7 +11,7 @@ use tidewater_history::{Excerpt, Part};
 use tidewater_protocol::{
     Batch, BatchDigest, BatchHeader, Block, BlockDigest, BlockResults, CertifiedHandover,
     CertifiedResults, CertifiedSeal, Commit, CommitCertificate, Digest, Epoch, Handover, Height,
-    Seal, Timestamp, ValidatorIndex, Verified,
+    Seal, SignerSet, Timestamp, ValidatorIndex, Verified,
 };
 
 use crate::{Carryover, Contact, Description, HistoryReply, HistoryRequest};
@@ -312,6 +312,8 @@ pub struct Restored {
     pub signer: Contact,
     /// Each handover's hash, oldest first. The driver fills this in too.
     pub handover_hashes: Vec<Digest>,
+    /// The peers that must all show what they hold, if it has accepted a loss in this epoch (S11).
+    pub roll_call: SignerSet,
     /// The height up to which the ledger has executed.
     pub executed_height: Height,
     /// The timestamp of the block at that height.

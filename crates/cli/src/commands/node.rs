@@ -57,15 +57,23 @@ pub struct AcceptLoss {
     /// with the other members.
     #[arg(long, value_name = "HASH")]
     newest_handover: Digest,
+    /// Go on without these members, and undo whatever only they hold. Every other member must run
+    /// this command with the same names. Without this option, the validator waits for all.
+    #[arg(long, value_name = "NAME", num_args = 1..)]
+    without: Vec<String>,
 }
 
 impl AcceptLoss {
     pub fn run(self, output: Output) -> anyhow::Result<Ending> {
         let mut config = NodeConfig::read(&self.config)?;
         let _old_files = super::upgrade::before_start(&mut config)?;
-        let epoch = tidewater_node::accept_loss(&config, self.newest_handover)?;
+        let epoch =
+            tidewater_node::accept_loss_without(&config, self.newest_handover, &self.without)?;
+        let members =
+            if self.without.is_empty() { "every member" } else { "every remaining member" };
         let text = format!(
-            "From its next start, this validator signs in epoch {epoch} as if it had forgotten nothing."
+            "Start this validator. Once {members} has shown it what it holds, it signs in epoch {epoch} \
+             as if it had forgotten nothing."
         );
         output.show(&json!({ "epoch": epoch }), text)?;
         Ok(Ending::Success)

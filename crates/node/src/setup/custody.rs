@@ -27,11 +27,6 @@ enum Place {
 }
 
 impl Custody {
-    /// For a validator that has no signer yet, and only serves the log of a former protocol.
-    pub(crate) fn none() -> Self {
-        Self(Place::Nowhere)
-    }
-
     /// Checks that the settings fit the key file, and runs the signer if that falls to this process.
     pub fn open(config: &NodeConfig, keys: &ValidatorKeys) -> Result<Self, NodeError> {
         let misfit = |problem| Err(FileError::new(&config.keys, problem).into());
@@ -60,6 +55,18 @@ impl Custody {
             }
         };
         Ok(Self(place))
+    }
+
+    /// The same for a validator's start. One that only serves a former protocol's log needs no signer.
+    pub(crate) fn at_start(
+        config: &NodeConfig,
+        keys: &ValidatorKeys,
+        may_lack_signer: bool,
+    ) -> Result<Self, NodeError> {
+        match Self::open(config, keys) {
+            Err(NodeError::NoSigner) if may_lack_signer => Ok(Self(Place::Nowhere)),
+            opened => opened,
+        }
     }
 
     pub(crate) fn locate(&self) -> io::Result<String> {

@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Committee, Configuration, Epoch, Epochs, Genesis, LinkKey, ValidatorIndex,
+    Committee, Configuration, Digest, Epoch, Epochs, Genesis, LinkKey, SignerSet, ValidatorIndex,
 };
 use tidewater_signer::Caller;
 
@@ -12,12 +12,14 @@ use super::OpeningFile;
 use super::files::{FileError, InFile, parse_file};
 use super::keyring::Keyring;
 use super::{Custody, NodeConfig, ValidatorKeys};
+use crate::accepted_loss::AcceptedLoss;
 
 /// Genesis and this validator's keys, which last through every epoch.
 pub(crate) struct Identity {
     pub(crate) genesis: Genesis,
     pub(crate) founders: Arc<Committee>,
     pub(crate) keyring: Keyring,
+    loss: Option<AcceptedLoss>,
 }
 
 /// This validator's place in one epoch.
@@ -29,6 +31,8 @@ pub(crate) struct Seat {
     /// The first index beyond the committee, if this validator is not a member.
     me: ValidatorIndex,
     pub(crate) caller: Caller,
+    /// The loss that its operator has accepted in this epoch.
+    pub(crate) loss: Option<AcceptedLoss>,
 }
 
 impl Identity {
@@ -56,7 +60,8 @@ impl Identity {
         }
 
         let opening = OpeningFile::open(config, &genesis, !has_run_before)?;
-        Ok((Self { genesis, founders, keyring }, opening))
+        let loss = if has_run_before { AcceptedLoss::read(&config.data)? } else { None };
+        Ok((Self { genesis, founders, keyring, loss }, opening))
     }
 
     /// Under the keys that the newest committee names, or else as a follower with the latest keys.
@@ -69,7 +74,8 @@ impl Identity {
             (ValidatorIndex(committee.size() as u16), latest)
         });
         let caller = Custody::caller(committee.network(), &keys);
-        Seat { me, caller, epochs, committee, keys }
+        let seat = Seat { me, caller, epochs, committee, keys, loss: None };
+        Seat { loss: self.loss.clone().filter(|it| it.holds_in(&seat)), ..seat }
     }
 }
 
@@ -85,6 +91,23 @@ impl Seat {
         let later = handovers.iter().map(|it| &it.statement.configuration);
         !names(self.committee.configuration())
             && later.chain([self.epochs.first().configuration()]).any(names)
+    }
+
+    /// The hash of the handover that began its epoch, or of genesis.
+    pub(crate) fn handover_hash(&self) -> Digest {
+        self.epochs.hashes().last().unwrap_or(self.committee.genesis_hash())
+    }
+
+    /// Whether it neither hears this peer nor tells it anything (H11).
+    pub(crate) fn leaves_out(&self, peer: ValidatorIndex) -> bool {
+        self.loss.as_ref().is_some_and(|it| it.left_out.contains(peer))
+    }
+
+    /// The peers that must show what they hold before it signs (S11).
+    pub(crate) fn roll_call(&self) -> SignerSet {
+        let is_called =
+            |&peer: &_| self.loss.is_some() && peer != self.me && !self.leaves_out(peer);
+        self.committee.members().filter(is_called).collect()
     }
 
     pub(crate) fn is_member(&self) -> bool {

@@ -20,6 +20,7 @@ pub use config::{
 pub use custody::Custody;
 pub use date::Date;
 pub use files::FileError;
+pub(crate) use files::{InFile, parse_file, write_file};
 pub(crate) use identity::{Identity, Seat};
 pub use keys::ValidatorKeys;
 pub use network::{Network, NetworkPlan, Site};

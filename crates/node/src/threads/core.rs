@@ -18,6 +18,7 @@ use crate::mailboxes::{Arrival, Hold};
 use crate::metrics::{Stage, Tracer};
 use crate::parts::Parts;
 use crate::queries::Progress;
+use crate::reception::{Listener, Reception};
 use crate::setup::Seat;
 use crate::{MemoryPlan, NodeError, WrapMachine};
 
@@ -47,7 +48,12 @@ impl Machines {
         let settings =
             Config { dissemination: memory.sizes.dissemination, ..self.settings.clone() };
         let handover_hashes = seat.epochs.hashes().collect();
-        let restored = Restored { signer: self.signer, handover_hashes, ..restored };
+        let restored = Restored {
+            signer: self.signer,
+            handover_hashes,
+            roll_call: seat.roll_call(),
+            ..restored
+        };
         let link_key = Arc::new(seat.keys.declaring_key());
         let make = |me| Validator::new(committee.clone(), me, link_key, settings, restored, now);
         if let Some(too_old) = TooOld::for_epoch(committee, self.newest_version) {
@@ -75,6 +81,7 @@ pub(crate) struct Core<'a> {
     parts: &'a Parts,
     progress: watch::Sender<Progress>,
     tracer: Tracer,
+    listener: Listener,
     actions: Vec<Action>,
     published_at: Uptime,
     publish_at: Uptime,
@@ -97,6 +104,7 @@ impl<'a> Core<'a> {
             machine,
             machines,
             tracer: Tracer::new(seat.me()),
+            listener: Listener::new(),
             seat,
             parts,
             progress,
@@ -185,6 +193,7 @@ impl<'a> Core<'a> {
         match arrival {
             Arrival::Answer(epoch, ..) | Arrival::Message { epoch, .. }
                 if epoch != self.seat.committee.epoch() => {}
+            Arrival::Message { from, .. } if self.seat.leaves_out(from) => {}
             Arrival::Local(Input::Signer(contact)) => self.on_contact(contact),
             Arrival::Local(input) => self.step(input, None),
             Arrival::Answer(_, input, hold) => {
@@ -220,6 +229,9 @@ impl<'a> Core<'a> {
     }
 
     fn step(&mut self, input: Input, hold: Hold) {
+        if let Input::Message { from, .. } = &input {
+            self.listener.on_message(*from);
+        }
         let mut actions = std::mem::take(&mut self.actions);
         let now = self.parts.clock.on_input(&input, &self.seat, &mut actions);
         self.machine.handle(now, input, &mut actions);
@@ -306,7 +318,14 @@ impl<'a> Core<'a> {
         {
             tracing::info!(%round, leader = %new, "a new leader");
         }
-        self.progress.send_replace(Progress::new(status, self.seat.is_member()));
+        let (committee, is_member) = (&self.seat.committee, self.seat.is_member());
+        let is_too_old = TooOld::for_epoch(committee, self.machines.newest_version).is_some();
+        let reception = if status.readiness.is_caught_up() || !is_member || is_too_old {
+            Reception::Usual
+        } else {
+            self.listener.reception(committee, &self.parts.links)
+        };
+        self.progress.send_replace(Progress::new(status, is_member, reception));
         (self.published_at, self.publish_at) = (now, now + LONGEST_SLEEP);
     }
 }

@@ -23,7 +23,10 @@ pub(crate) fn tend_membership(parts: &Parts) -> Result<(), Stop> {
         let (seat, reader, now) = (parts.seat(), &parts.queries.reader, parts.clock.now().uptime);
         if declare_at <= now && parts.queries.is_caught_up() {
             let governance = reader.governance();
-            if declare(parts, &governance) | declare_pieces(parts, &governance) {
+            if declare(parts, &governance)
+                | declare_pieces(parts, &governance)
+                | declare_loss(parts, &governance)
+            {
                 declare_at = now + DECLARATION_GAP;
             }
         }
@@ -85,6 +88,16 @@ fn declare_pieces(parts: &Parts, governance: &Governance) -> bool {
     due.retain(|keys| governance.is_news(keys.link_key(), kept));
     due.iter().for_each(|keys| submit(parts, governance, keys, GovernanceEntry::Keeps(kept)));
     !due.is_empty()
+}
+
+/// Asks for a new epoch, if our operator has accepted a loss in this one (G15).
+fn declare_loss(parts: &Parts, governance: &Governance) -> bool {
+    let seat = parts.seat();
+    if seat.loss.is_none() || governance.epoch() != seat.committee.epoch() {
+        return false;
+    }
+    let due = governance.loss_declaration_due(seat.keys.link_key());
+    due.inspect(|&it| submit(parts, governance, &seat.keys, GovernanceEntry::Ready(it))).is_some()
 }
 
 fn submit(parts: &Parts, governance: &Governance, keys: &ValidatorKeys, entry: GovernanceEntry) {

@@ -55,14 +55,16 @@ pub(super) fn send(parts: &Parts, seat: &Seat, to: &Recipients, message: &Messag
     let (lane, frame) = (message.lane(), encode(&[]));
     let hinted = hints_for(seat, to, message).map(|(checkers, hints)| (checkers, encode(&hints)));
     let frame_for = |peer| match &hinted {
-        Some((checkers, hinted)) if checkers.contains(&peer) => hinted,
-        _ => &frame,
+        _ if seat.leaves_out(peer) => None,
+        Some((checkers, hinted)) if checkers.contains(&peer) => Some(hinted),
+        _ => Some(&frame),
     };
     let mut copies = match to {
-        Recipients::All => links.multicast(lane, |peer| Some(frame_for(peer))),
+        Recipients::All => links.multicast(lane, frame_for),
+        Recipients::One(peer) if seat.leaves_out(*peer) => 0,
         Recipients::One(peer) => links.send(*peer, lane, &frame).into(),
         Recipients::Some(peers) => {
-            links.multicast(lane, |peer| peers.contains(&peer).then(|| frame_for(peer)))
+            links.multicast(lane, |peer| frame_for(peer).filter(|_| peers.contains(&peer)))
         }
     };
     if let Some((checkers, hinted)) = &hinted {

@@ -40,6 +40,7 @@ fn s7_a_network_that_is_restored_as_a_whole_waits_until_its_operator_accepts_the
     assert!(matches!(error, Err(NodeError::OtherHandover(Epoch(0), held)) if held == genesis));
     assert_eq!(accept_loss(&config, genesis).unwrap(), Epoch(0));
     testnet.start_the_rest();
+    testnet.wait_for_handover(0, 1);
     testnet.pay(0, &testnet.transfer()).unwrap();
 }
 

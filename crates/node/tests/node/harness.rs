@@ -12,8 +12,9 @@ use tidewater_node::{
     Hooks, Network, NetworkPlan, Node, NodeConfig, SignerConfig, Site, ValidatorKeys,
 };
 use tidewater_protocol::{
-    AddedParameter, Currency, CurrencyRules, Genesis, OpeningBalance, OpeningBalances, Parameters,
-    Receipt, Reference, Signer, Timestamp, Transfer, TransferOrder, ValidatorIndex, WalletKey,
+    AddedParameter, Currency, CurrencyRules, Digest, Genesis, OpeningBalance, OpeningBalances,
+    Parameters, Receipt, Reference, Signer, Timestamp, Transfer, TransferOrder, ValidatorIndex,
+    WalletKey,
 };
 use tidewater_signer::{Keys, Marks};
 use tidewater_testkit::claim_ports;
@@ -141,6 +142,16 @@ impl Testnet {
 
     pub fn wait_for_readiness(&self, index: usize, readiness: &str) {
         wait_until(readiness, || self.admin(index, "/ready").1.trim() == readiness);
+    }
+
+    /// Waits until a node is in that epoch, and returns the hash of the handover that began it.
+    pub fn wait_for_handover(&self, index: usize, epoch: u32) -> Digest {
+        let mut status = serde_json::Value::Null;
+        wait_until("the epoch has begun", || {
+            status = get(self.configs[index].api.listen, "/v1/status").1.parse().unwrap();
+            status["epoch"] == epoch
+        });
+        serde_json::from_value(status["handover"].take()).unwrap()
     }
 
     /// The status code and body of a page on a node's admin port.

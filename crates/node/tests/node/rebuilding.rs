@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use tidewater_client::Lookup;
+use tidewater_client::{LogQuery, Lookup};
 use tidewater_node::{Hooks, accept_loss};
 use tidewater_protocol::{AddedParameter, LogEntry, Parameters, Position, TransferOrder};
 
@@ -58,6 +58,23 @@ fn accept(testnet: &Testnet, index: usize) -> Result<(), String> {
     accept_loss(&testnet.configs[index], hash).map(drop).map_err(|error| error.to_string())
 }
 
+/// Before the next payment, the log has just these entries, and declarations of accepted losses.
+fn assert_goes_on_after(testnet: &Testnet, index: usize, paid: &[LogEntry]) {
+    let next = pay(testnet, index, 1)[0].position;
+    let others = (0..next.0).map(Position).filter(|&at| paid.iter().all(|it| it.position != at));
+    assert_eq!(next.0 as usize, paid.len() + others.clone().count());
+    let last = paid.iter().max_by_key(|it| it.position).map(|it| (it.position, Some(it.id)));
+    for (from, payment) in others.map(|at| (at, None)).chain(last) {
+        wait_until("the log has that entry", || {
+            let query = LogQuery { from, limit: 1, proofs: false };
+            let page = testnet.ask(index, async |it| it.log(query).await).unwrap_or_default();
+            page.first()
+                .map(|it| &it.transfer)
+                .is_some_and(|it| it.governance_entry().is_none().then(|| it.id()) == payment)
+        });
+    }
+}
+
 /// The next position shows that the network goes on from the true end.
 fn assert_all_have(testnet: &Testnet, paid: &[LogEntry]) {
     for index in 0..testnet.configs.len() {
@@ -78,7 +95,7 @@ fn assert_all_have(testnet: &Testnet, paid: &[LogEntry]) {
             }
         });
     }
-    assert_eq!(pay(testnet, 0, 1)[0].position, Position(paid.len() as u64));
+    assert_goes_on_after(testnet, 0, paid);
 }
 
 #[test]
@@ -179,11 +196,12 @@ fn l9_the_archive_of_a_member_that_is_gone_is_enough_for_the_others() {
         assert!(
             copy.arg("-r").args([in_archive(&testnet, 0, ""), own]).status().unwrap().success()
         );
-        accept(&testnet, index).unwrap();
+        let (config, gone) = (&testnet.configs[index], ["validator-0".into()]);
+        tidewater_node::accept_loss_without(config, testnet.genesis.hash(), &gone).unwrap();
         testnet.start(index, Hooks::default());
     }
     (1..4).for_each(|index| testnet.wait_for_readiness(index, "ready"));
-    assert_eq!(pay(&testnet, 1, 1)[0].position, Position(paid.len() as u64));
+    assert_goes_on_after(&testnet, 1, &paid);
 }
 
 #[test]
@@ -214,13 +232,15 @@ fn a3_a_loss_that_is_accepted_on_a_restored_folder_gives_up_nothing_that_is_arch
     let mut paid = pay(&testnet, 0, 1);
     testnet.stop(0);
     crate::forgetting::copy_folder(&data, &backup);
-    for folder in ["endings", "seals"] {
+    for (folder, losses) in [("endings", 0), ("seals", 1)] {
         testnet.start_the_rest();
+        let newest =
+            if losses == 0 { testnet.genesis.hash() } else { testnet.wait_for_handover(0, losses) };
         paid.extend(pay_until_all_have(&testnet, folder));
         stop_and_wipe_all(&mut testnet);
         crate::forgetting::copy_folder(&backup, &data);
-        accept(&testnet, 0).unwrap();
+        accept_loss(&testnet.configs[0], newest).unwrap();
     }
     testnet.start_the_rest();
-    assert_eq!(pay(&testnet, 0, 1)[0].position, Position(paid.len() as u64));
+    assert_goes_on_after(&testnet, 0, &paid);
 }

@@ -207,6 +207,7 @@ impl Ordering {
     }
 
     fn on_sync_info(&mut self, from: ValidatorIndex, sync_info: Arc<SyncInfo>) {
+        self.roll_call.on_shown(from, &sync_info);
         self.sync_inbox.add(from, sync_info, &self.votes, &self.view);
     }
 
@@ -218,9 +219,11 @@ impl Ordering {
         if has_just_handed_over && !self.view.peers.has_greeted(from) {
             self.view.peers.greet(from, self.view.clocks, &mut self.out);
         }
-        // S7, S8: too low an answer could set another validator's fence too low.
+        // S7, S8: too low an answer could set another validator's fence too low. Certificates alone
+        // count in no handshake, and a peer that has accepted a loss waits for them (S11).
         if self.view.safety.has_forgotten() {
-            return;
+            let held = Message::SyncInfo(self.view.sync_info().clone());
+            return self.out.send(Recipients::One(from), held);
         }
         let claim = own_claim(&self.blocks, &self.view);
         let microseconds = |time: Duration| time.as_micros().try_into().ok();

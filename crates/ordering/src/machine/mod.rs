@@ -24,6 +24,7 @@ use crate::peers::Peers;
 use crate::pool::Pool;
 use crate::proposals::{ProposalInbox, Slots};
 use crate::proposer::Proposer;
+use crate::roll_call::RollCall;
 use crate::safety::Safety;
 use crate::succession::{Contender, Succession};
 use crate::timing::Timing;
@@ -43,6 +44,7 @@ pub struct Ordering {
     out: Outbox,
     /// Until a quorum has answered after the start.
     handshake: Option<Handshake>,
+    roll_call: RollCall,
 
     blocks: BlockStore,
     pool: Pool,
@@ -96,6 +98,7 @@ impl Ordering {
         Self {
             out: Outbox::new(now),
             handshake: Some(Handshake::default()),
+            roll_call: RollCall::new(&restored.roll_call),
             blocks: BlockStore::new(&restored, &view),
             pool: Pool::new(link_key),
             proposals: ProposalInbox::default(),
@@ -190,6 +193,7 @@ impl Ordering {
             proven: self.view.proven_height(),
             committed: self.blocks.chain().committed().height,
             has_forgotten: self.view.safety.has_forgotten(),
+            awaited: self.roll_call.awaited(&self.view).collect(),
             failed_rounds: self.failed_rounds,
             waiting_certificates: self.pool.bundles.waiting_count(self.blocks.chain()),
             quorum_round_trip: self.quorum_round_trip(),

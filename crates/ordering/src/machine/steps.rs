@@ -31,13 +31,17 @@ impl Ordering {
         self.blocks.fetch(&self.view, &mut self.out);
     }
 
-    /// Pings, and ends the handshake once a quorum has answered (S6).
+    /// Pings, and ends the handshake once a quorum has answered (S6), or after a loss all (S11).
     fn ping(&mut self) {
         let view = &mut self.view;
         let is_waiting = self.handshake.is_some() || view.safety.has_forgotten();
         let interval = if is_waiting { RESEND } else { view.peers.interval() };
         let has_pinged = view.peers.ping(view.clocks, interval, &mut self.out);
-        let has_woken = self.handshake.take_if(|handshake| handshake.is_complete(view)).is_some();
+        let is_informed = self.roll_call.awaited(view).next().is_none();
+        let has_woken = self
+            .handshake
+            .take_if(|handshake| is_informed && handshake.is_complete(view))
+            .is_some();
         if has_pinged || has_woken || !view.timing.is_quorum_in_reach() {
             view.timing.on_measured(view.peers.measure(view.now).map(|it| it.usual));
         }

@@ -122,6 +122,11 @@ impl Safety {
         !self.past.is_regained(self.sync_info.reach(), self.fence)
     }
 
+    /// Whether its mark shows no pledge in this epoch.
+    pub fn has_blank_mark(&self) -> bool {
+        self.past == Past::default()
+    }
+
     /// Whether `answers` from others are enough to set the fence (S6).
     pub fn may_wake(&self, answers: usize) -> bool {
         let own = self.past.counts_itself(self.sync_info.reach());

@@ -73,6 +73,7 @@ impl Document for KeyChange {
 pub struct Ready {
     /// The hash of the pending amendment, or of the validator's own key change. To say only that
     /// its history has become whole, the hash of the last block of the epoch before (G13).
+    /// To say that it has accepted a loss, a hash of the epoch and its link key (G15).
     pub subject: Digest,
     /// Whether the validator holds every block since genesis.
     pub is_history_whole: bool,

@@ -26,6 +26,8 @@ pub(super) enum Declaration {
     InPlace(PublicKey),
     /// The member with this key has the whole history now.
     Refilled(LinkKey),
+    /// The member has accepted a loss in this epoch.
+    Loss(PublicKey),
 }
 
 impl Governance {
@@ -183,6 +185,9 @@ impl Governance {
         link_key: PublicKey,
         ready: &Ready,
     ) -> Result<Declaration, GovernanceError> {
+        if let Some(member) = self.declarer_of_loss(link_key.into(), ready) {
+            return Ok(Declaration::Loss(member.governance_key));
+        }
         let has_key = |member: &&Member| member.link_key == link_key.into();
         let stranger = GovernanceError::NotAMember(link_key);
         let (declaration, is_news) = if let Some(pending) =

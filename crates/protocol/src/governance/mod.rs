@@ -11,6 +11,7 @@ mod entry;
 mod error;
 mod judge;
 mod key_changes;
+mod losses;
 mod proof;
 mod state;
 mod words;

@@ -330,12 +330,15 @@ impl Governance {
                 self.key_changes.get_mut(&member).expect("it was checked").is_in_place = true;
             }
             Declaration::Refilled(link_key) => _ = self.refilling.remove(&link_key),
+            Declaration::Loss(member) => self.record_loss(member, now),
         }
     }
 
-    /// Whether a block dated `now` that leaves this state is the last of its epoch (G10, G11).
+    /// Whether a block dated `now` that leaves this state is the last of its epoch (G10, G11, G15).
     pub fn is_handover_due(&self, now: Timestamp) -> bool {
-        self.is_amendment_ready() || self.are_key_changes_due(now)
+        self.is_amendment_ready()
+            || self.are_key_changes_due(now)
+            || (self.is_loss_certain() && now >= self.lasts_until)
     }
 
     fn is_amendment_ready(&self) -> bool {
@@ -347,6 +350,7 @@ impl Governance {
     /// Begins the next epoch after the block `last` (G12). Returns the changes of the amendment that
     /// takes effect, if one does, since some of them are the ledger's to make.
     pub fn hand_over(&mut self, last: BlockResults) -> Vec<Change> {
+        self.forget_certain_loss();
         let (is_amended, mut changes) = (self.is_amendment_ready(), Vec::new());
         // G10 has counted on the machines that declared themselves ready, so none of them may move.
         let possible = self.possible_key_changes().into_iter();

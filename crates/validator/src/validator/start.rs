@@ -150,5 +150,6 @@ fn for_ordering(restored: &Restored, epoch: Epoch) -> ordering::Restored {
         past: restored.signer.past_in(epoch),
         deposed_at: restored.carryover.deposed_at.clone(),
         incumbent: restored.carryover.incumbent,
+        roll_call: restored.roll_call.clone(),
     }
 }

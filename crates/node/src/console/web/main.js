@@ -19,6 +19,8 @@ const STATES = {
   refilling: ["warning", "Refilling"],
   following: ["warning", "Not a member"],
   forgot: ["warning", "Rejoining"],
+  recovering: ["warning", "Recovering"],
+  "left out": ["warning", "Left out"],
   signer: ["bad", "Signer away"],
   clock: ["bad", "Wrong clock"],
   "too old": ["bad", "Needs an upgrade"],

@@ -105,10 +105,11 @@ fn a5_a_network_that_loses_every_folder_and_a_handover_goes_on_from_the_epoch_be
     }
     (0..4).for_each(|node| operators.start(node, 1));
     operators.testnet.start_the_rest();
-    operators.amend(vec![other_skew(&operators)]);
     operators.wait_for_epoch(1);
-    assert_votes(&mut operators, 1, 3, 1);
-    operators.read_back(1, 1, &[(archived, receipt)]);
+    operators.amend(vec![other_skew(&operators)]);
+    operators.wait_for_epoch(2);
+    assert_votes(&mut operators, 1, 3, 2);
+    operators.read_back(1, 2, &[(archived, receipt)]);
 }
 
 #[test]

@@ -1,0 +1,54 @@
+//! Whether the others may have gone on without this validator, and without its last blocks (H11).
+//!
+//! Members that have left it out say nothing to it, and what those of a later epoch say is dropped.
+//! Any quorum without it includes one of any f others. So once f have spoken, there is no such quorum.
+
+use std::time::{Duration, Instant};
+
+use tidewater_links::Links;
+use tidewater_protocol::{Committee, SignerSet, ValidatorIndex};
+
+/// Time for every member that runs to connect, or to pass a handover on.
+const CONNECTING_TIME: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Reception {
+    /// It has only just started.
+    Unknown,
+    /// Members speak to it, or too few are in reach to tell. Its log may be all that is left then.
+    Usual,
+    /// Members are connected, and keep silent.
+    Shunned,
+}
+
+pub(crate) struct Listener {
+    started: Instant,
+    heard: SignerSet,
+}
+
+impl Listener {
+    pub(crate) fn new() -> Self {
+        Self { started: Instant::now(), heard: SignerSet::default() }
+    }
+
+    pub(crate) fn on_message(&mut self, from: ValidatorIndex) {
+        self.heard.insert(from);
+    }
+
+    /// Judges a member that has not caught up.
+    pub(crate) fn reception(&mut self, committee: &Committee, links: &Links) -> Reception {
+        let connected = links.statistics().filter(|(_, link)| link.is_connected());
+        let connected: SignerSet = connected.map(|(peer, _)| peer).collect();
+        self.heard = connected.iter().filter(|&peer| self.heard.contains(peer)).collect();
+        let spare = committee.size() - committee.quorum();
+        if self.heard.len() >= spare {
+            Reception::Usual
+        } else if self.started.elapsed() < CONNECTING_TIME {
+            Reception::Unknown
+        } else if connected.len() - self.heard.len() > committee.max_faulty() {
+            Reception::Shunned
+        } else {
+            Reception::Usual
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! Three of four members lose their newest blocks, and the fourth still has them (S11, G15, H11).
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use tidewater_client::Lookup;
+use tidewater_node::{Hooks, NodeError, accept_loss, accept_loss_without};
+use tidewater_protocol::Transfer;
+use tidewater_storage::Error::Forked;
+
+use crate::harness::{Testnet, wait_until};
+
+const OTHERS: [usize; 3] = [1, 2, 3];
+
+fn pay(testnet: &Testnet, index: usize) -> Transfer {
+    let transfer = testnet.transfer();
+    wait_until("it is paid", || testnet.pay(index, &transfer).is_ok());
+    transfer
+}
+
+fn has_receipt(testnet: &Testnet, index: usize, transfer: &Transfer) -> bool {
+    let found = testnet.ask(index, async |it| it.transfer(transfer.id()).await);
+    matches!(found, Ok(Lookup::Settled(..)))
+}
+
+/// All are stopped, and only member 0 holds the payment that is returned.
+fn after_a_loss(mut testnet: Testnet, lost_blocks: usize) -> (Testnet, Transfer) {
+    let homes = OTHERS.map(|index| testnet.configs[index].data.parent().unwrap().to_owned());
+    testnet.start_the_rest();
+    pay(&testnet, 0);
+    (0..4).for_each(|index| testnet.stop(index));
+    for home in &homes {
+        let mut copy = Command::new("cp");
+        assert!(
+            copy.arg("-a").arg(home).arg(home.with_extension("old")).status().unwrap().success()
+        );
+    }
+    testnet.start_the_rest();
+    let last = Vec::from_iter((0..lost_blocks).map(|_| pay(&testnet, 0))).pop().unwrap();
+    (0..4).for_each(|index| testnet.stop(index));
+    for home in &homes {
+        fs::rename(home, home.with_extension("lost")).unwrap();
+        fs::rename(home.with_extension("old"), home).unwrap();
+    }
+    (testnet, last)
+}
+
+fn go_on_without_member_0(testnet: &mut Testnet) {
+    for index in OTHERS {
+        let absent = ["validator-0".into()];
+        accept_loss_without(&testnet.configs[index], testnet.genesis.hash(), &absent).unwrap();
+        testnet.start(index, Hooks::default());
+    }
+    OTHERS.into_iter().for_each(|index| testnet.wait_for_readiness(index, "ready"));
+}
+
+#[test]
+fn s11_the_member_with_the_furthest_archive_may_start_last() {
+    let (mut testnet, archived) = after_a_loss(Testnet::write(4), 5);
+    fs::remove_dir_all(&testnet.configs[0].data).unwrap();
+    testnet.configs.iter().for_each(|it| _ = accept_loss(it, testnet.genesis.hash()).unwrap());
+    OTHERS.into_iter().for_each(|index| testnet.start(index, Hooks::default()));
+    testnet.stop(1);
+    testnet.start(1, Hooks::default());
+    for pause_s in [3, 0] {
+        for index in OTHERS {
+            testnet.wait_for_readiness(index, "recovering: it waits for validator-0");
+        }
+        std::thread::sleep(Duration::from_secs(pause_s));
+    }
+    testnet.start_the_rest();
+    testnet.wait_for_handover(1, 1);
+    wait_until("all have it", || (0..4).all(|index| has_receipt(&testnet, index, &archived)));
+}
+
+#[test]
+fn s11_a_member_that_has_forgotten_too_is_heard_and_the_new_epoch_frees_it_of_its_mark() {
+    let (mut testnet, _) = after_a_loss(Testnet::write(4), 5);
+    testnet.wipe(0);
+    for index in OTHERS {
+        accept_loss(&testnet.configs[index], testnet.genesis.hash()).unwrap();
+    }
+    testnet.start_the_rest();
+    testnet.wait_for_handover(1, 1);
+    testnet.stop(3);
+    pay(&testnet, 0);
+}
+
+#[test]
+fn h11_a_member_that_returns_with_abandoned_blocks_stops_only_itself_and_votes_after_a_wipe() {
+    for (lost_blocks, new_blocks) in [(60, 1), (1, 30)] {
+        let (mut testnet, void) = after_a_loss(Testnet::write(4), lost_blocks);
+        go_on_without_member_0(&mut testnet);
+        let paid = Vec::from_iter((0..new_blocks).map(|_| pay(&testnet, 1)));
+        testnet.start(0, Hooks::default());
+        assert!(!has_receipt(&testnet, 0, &void), "it gives a void receipt");
+        let patience = async { tokio::time::sleep(Duration::from_secs(60)).await };
+        let ending = testnet.nodes[0].take().unwrap().run_until(patience);
+        assert!(matches!(ending, Err(NodeError::Storage(Forked(_)))), "{ending:?}");
+        pay(&testnet, 1);
+
+        testnet.wipe(0);
+        testnet.start_the_rest();
+        wait_until("it has the new log", || has_receipt(&testnet, 0, &paid[0]));
+        testnet.stop(3);
+        pay(&testnet, 0);
+    }
+}
+
+#[test]
+fn g15_a_later_rebuild_does_not_revive_abandoned_blocks_that_turn_up_in_the_archives() {
+    let (mut testnet, void) = after_a_loss(Testnet::write(4), 60);
+    go_on_without_member_0(&mut testnet);
+    OTHERS.into_iter().for_each(|index| _ = testnet.wait_for_handover(index, 1));
+    let paid = pay(&testnet, 1);
+    crate::rebuilding::stop_and_wipe_all(&mut testnet);
+    for index in OTHERS {
+        let (home, mut copy) = (testnet.configs[index].data.parent().unwrap(), Command::new("cp"));
+        copy.arg("-r").arg(home.with_extension("lost").join("archive")).arg(home);
+        assert!(copy.status().unwrap().success());
+        testnet.start(index, Hooks::default());
+    }
+    pay(&testnet, 1);
+    assert!(has_receipt(&testnet, 1, &paid) && !has_receipt(&testnet, 1, &void));
+}
+
+#[test]
+fn h11_before_version_6_a_member_stays_left_out_through_restarts_and_gives_no_void_receipt() {
+    let mut testnet = Testnet::write(4);
+    testnet.genesis.version = 5;
+    fs::write(&testnet.configs[0].genesis, testnet.genesis.to_json()).unwrap();
+    let (mut testnet, void) = after_a_loss(testnet, 60);
+    go_on_without_member_0(&mut testnet);
+    testnet.start(0, Hooks::default());
+    assert!(!has_receipt(&testnet, 0, &void) && testnet.pay(0, &void).is_err());
+    assert!(testnet.admin(0, "/ready").1.starts_with("left out"));
+    testnet.stop(1);
+    testnet.start(1, Hooks::default());
+    OTHERS.into_iter().for_each(|index| _ = pay(&testnet, index));
+}
+
+#[test]
+fn h11_a_member_that_reaches_nobody_gives_no_void_receipt() {
+    let (mut testnet, void) = after_a_loss(Testnet::write(4), 1);
+    go_on_without_member_0(&mut testnet);
+    OTHERS.into_iter().for_each(|index| testnet.nodes[index] = None);
+    testnet.start(0, Hooks::default());
+    tidewater_testkit::expect_failure("losses-1", "a void receipt", || {
+        wait_until("it has replayed its log", || has_receipt(&testnet, 0, &void));
+        assert!(!has_receipt(&testnet, 0, &void), "it gives a void receipt");
+    });
+}
+
+#[test]
+fn a_loss_is_accepted_only_without_other_members_and_only_if_a_quorum_is_left() {
+    let testnet = Testnet::write(4);
+    for (names, reason) in [
+        (&["nobody"][..], "no other member"),
+        (&["validator-0"], "no other member"),
+        (&["validator-1", "validator-2"], "a quorum of 3"),
+    ] {
+        let names = Vec::from_iter(names.iter().map(ToString::to_string));
+        let refusal = accept_loss_without(&testnet.configs[0], testnet.genesis.hash(), &names);
+        assert!(refusal.unwrap_err().to_string().contains(reason));
+    }
+}

@@ -1,0 +1,40 @@
+//! What a validator learns from its peers once its operator has accepted a loss (S11).
+//!
+//! A quorum's answers prove nothing then, since all of that quorum may have forgotten. A final block
+//! may be left with a single member, so each must show what it holds.
+
+use std::collections::BTreeMap;
+
+use tidewater_protocol::{Rank, SignerSet, ValidatorIndex};
+
+use crate::view::View;
+use crate::{Reach, SyncInfo};
+
+#[derive(Debug)]
+pub(crate) struct RollCall {
+    /// How far each peer that is called first said that it had come, and the rank of its final block.
+    claims: BTreeMap<ValidatorIndex, Option<(Reach, Rank)>>,
+}
+
+impl RollCall {
+    pub fn new(called: &SignerSet) -> Self {
+        Self { claims: called.iter().map(|peer| (peer, None)).collect() }
+    }
+
+    pub fn on_shown(&mut self, from: ValidatorIndex, shown: &SyncInfo) {
+        if let Some(claim) = self.claims.get_mut(&from) {
+            claim.get_or_insert((shown.reach(), shown.committed_rank()));
+        }
+    }
+
+    /// The peers whose claims this validator has no proof of yet. Its first pledge syncs those proofs
+    /// and raises its mark, so a later start waits for nobody.
+    pub fn awaited(&self, view: &View) -> impl Iterator<Item = ValidatorIndex> {
+        let ours = view.sync_info();
+        let is_proven = move |(reach, committed)| {
+            ours.reach().covers(reach) && ours.committed_rank() >= committed
+        };
+        let open = self.claims.iter().take_while(|_| view.safety.has_blank_mark());
+        open.filter(move |(_, claim)| !claim.is_some_and(is_proven)).map(|(&peer, _)| peer)
+    }
+}

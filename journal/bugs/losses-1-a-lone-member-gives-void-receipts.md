@@ -1,0 +1,11 @@
+# losses-1: a member that was left out, and reaches nobody, gives void receipts (open)
+
+**Found** while mending [known-101](known-101-late-member-stops-the-quorum.md).
+
+**How it shows.** The members accept a loss without one of them. That one starts with its old folder, and at most f of them are in its reach. After 3 s it answers look-ups from its log, with the abandoned receipts.
+A client that knows the next handover refuses them. One that asks only this validator cannot tell.
+
+**Why there is no fix.** Its files and all that it hears are the same as if the others were merely down. It must then give its receipts, since its archive may be the only one left (A3).
+For the same reason, a saved void receipt verifies for whoever knows no later handover.
+
+**Test.** `losses::h11_a_member_that_reaches_nobody_gives_no_void_receipt`, which is expected to fail.
