@@ -75,6 +75,8 @@ pub enum Proven {
         held: u64,
         /// Just before this moment.
         at: Timestamp,
+        /// The last block that it counts, as [`AccountStatement::height`].
+        height: Height,
     },
     /// If its period is empty, it shows the balance at that moment.
     Statement(AccountStatement),
@@ -86,6 +88,8 @@ pub enum Proven {
         amount: u64,
         /// Just before this moment.
         at: Timestamp,
+        /// The last block that it counts, as [`AccountStatement::height`].
+        height: Height,
     },
 }
 
@@ -181,7 +185,8 @@ impl Proof {
                 let later = AccountStatement::new(rules, balance, &records, at..Timestamp::NEVER);
                 let steps = later.lines.iter().filter(|line| line.counterparty == WalletId::HELD);
                 let held = figure(steps.fold(it.held.into(), |held, line| held + line.amount))?;
-                Ok(Proven::Balance { wallet, currency, amount: figure(later.opening)?, held, at })
+                let amount = figure(later.opening)?;
+                Ok(Proven::Balance { wallet, currency, amount, held, at, height })
             }
             Claim::Statement { closing: signed, until, movements } => {
                 let (closing, period) = (signed.statement, movements.since..until);
@@ -198,7 +203,7 @@ impl Proof {
                 let legs = later.flat_map(|record| record.transfer.legs());
                 let minted: i128 = legs.map(|leg| minted_by(leg, closing.wallet, currency)).sum();
                 let amount = figure(i128::from(closing.amount) - minted)?;
-                Ok(Proven::Supply { currency, amount, at })
+                Ok(Proven::Supply { currency, amount, at, height: closing.height })
             }
         }
     }

@@ -4,7 +4,9 @@ use std::ops::Range;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::Serialize;
-use tidewater_protocol::{Balance, Currency, CurrencyRules, Timestamp, TransferId, WalletId};
+use tidewater_protocol::{
+    Balance, Currency, CurrencyRules, Height, Timestamp, TransferId, WalletId,
+};
 use tidewater_rpc::LogRecord;
 
 use crate::holds::hold_of;
@@ -14,8 +16,8 @@ pub(crate) const MAX_AGE: Duration = Duration::from_secs(20);
 /// Dates go back only from one that is 6 s or more ahead of the validators' clocks (T2).
 const MOST_AHEAD: Duration = Duration::from_secs(5);
 
-/// Every movement of one account in a period, proven complete. Amounts are in minor units, and an
-/// issuer's balance in its own currency always reads 0. It serializes to the documented JSON.
+/// Every movement of one account in a period, proven complete up to a block. Amounts are in minor
+/// units, and an issuer's balance in its own currency always reads 0. It serializes to the documented JSON.
 #[derive(Clone, Debug)]
 pub struct AccountStatement {
     /// Whose it is.
@@ -24,6 +26,8 @@ pub struct AccountStatement {
     pub rules: CurrencyRules,
     /// It ends no later than the newest block that the proof covers.
     pub period: Range<Timestamp>,
+    /// That block. A later one is dated in the period only if the validators' clocks are set back.
+    pub height: Height,
     /// The balance when the period began.
     pub opening: i128,
     /// The balance when it ended.
@@ -33,6 +37,9 @@ pub struct AccountStatement {
     /// Final already and asked for, but dated after the period because a clock was wrong. The
     /// statement that covers their dates will have them as lines.
     pub post_dated: Vec<StatementLine>,
+    /// Made in the period by the ledger's time, but dated before it because clocks were set back. They
+    /// count in `opening`, and a statement of their dates that was made before them lacks them.
+    pub back_dated: Vec<StatementLine>,
 }
 
 /// One side of one leg.
@@ -61,11 +68,14 @@ struct Document {
     currency: Currency,
     since: String,
     until: String,
+    height: u64,
     opening: String,
     closing: String,
     lines: Vec<Row>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     post_dated: Vec<Row>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    back_dated: Vec<Row>,
 }
 
 #[derive(Default, Serialize)]
@@ -108,10 +118,21 @@ impl AccountStatement {
             }
         }
         let period = period.start..period.end.min(proven_until(&latest).max(period.start));
-        Self { wallet, rules, period, opening, closing: balance, lines, post_dated: Vec::new() }
+        let (height, post_dated, back_dated) = (latest.height, Vec::new(), Vec::new());
+        Self {
+            wallet,
+            rules,
+            period,
+            height,
+            opening,
+            closing: balance,
+            lines,
+            post_dated,
+            back_dated,
+        }
     }
 
-    /// The same, but that what is dated after the proven period is set apart as `post_dated`.
+    /// The same, with what is `post_dated` and `back_dated`.
     pub(crate) fn closed(
         rules: CurrencyRules,
         latest: Balance,
@@ -120,7 +141,9 @@ impl AccountStatement {
     ) -> Self {
         let end = asked.end.min(proven_until(&latest).max(asked.start));
         let of = |period| Self::new(rules, latest, records, period);
-        Self { post_dated: of(end..asked.end).lines, ..of(asked.start..end) }
+        let mut back_dated = of(Timestamp(0)..asked.start).lines;
+        back_dated.retain(|it| (asked.start..end).contains(&it.record.timestamp));
+        Self { post_dated: of(end..asked.end).lines, back_dated, ..of(asked.start..end) }
     }
 
     /// One of its amounts as people read it, such as `-25.00`.
@@ -137,7 +160,11 @@ impl AccountStatement {
             memo: memo.into(),
             ..Row::default()
         };
-        let opening = balance_row(self.period.start, self.opening, "opening balance");
+        let name = match self.back_dated.is_empty() {
+            true => "opening balance",
+            false => "opening balance with back-dated movements",
+        };
+        let opening = balance_row(self.period.start, self.opening, name);
         let closing = balance_row(self.period.end, self.closing, "closing balance");
         let mut writer =
             csv::WriterBuilder::new().terminator(csv::Terminator::CRLF).from_writer(Vec::new());
@@ -172,17 +199,19 @@ impl Serialize for AccountStatement {
             currency: self.rules.currency,
             since: date(self.period.start),
             until: date(self.period.end),
+            height: self.height.0,
             opening: self.decimal(self.opening),
             closing: self.decimal(self.closing),
             lines: self.rows(&self.lines).collect(),
             post_dated: self.rows(&self.post_dated).collect(),
+            back_dated: self.rows(&self.back_dated).collect(),
         };
         document.serialize(serializer)
     }
 }
 
-/// Later blocks are dated from here on. Dates rise, unless the validators' clocks are ahead and are
-/// set back. So a date that this machine has yet to reach closes no period.
+/// Later blocks are dated from here on, unless the validators' clocks fall behind. Clocks that are ahead
+/// will be set back, so a date that this machine has yet to reach closes no period.
 pub(crate) fn proven_until(latest: &Balance) -> Timestamp {
     let now = Timestamp::from(SystemTime::now());
     let is_ahead = latest.date() > now + MOST_AHEAD;

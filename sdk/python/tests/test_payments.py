@@ -105,7 +105,9 @@ def test_a_statement_reads_the_same_as_on_the_command_line(localnet: Localnet) -
     since, until = (f"{it:%FT%T.%fZ}" for it in [times[0], times[-1]])
     command = ["statement", bob.address, "--since", since, "--until", until]
     assert statement.to_csv() == localnet.run(*command, "--csv")
-    assert json.loads(statement.to_json()) == json.loads(localnet.run(*command, "--json"))
+    by_command = json.loads(localnet.run(*command, "--json"))
+    assert by_command["height"] >= statement.lines[-1].record.receipt.height
+    assert json.loads(statement.to_json()) == by_command | {"height": statement.height}
 
 
 def test_a_past_period_of_a_long_statement_has_its_own_lines_and_balances(

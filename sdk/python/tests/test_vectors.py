@@ -4,6 +4,7 @@ import copy
 import json
 import time
 from dataclasses import replace
+from functools import partial
 from typing import Any
 
 import pytest
@@ -30,6 +31,7 @@ from tidewater import (
     reference,
 )
 from tidewater.proofs import Supply, expired_statement, leaf, results_statement
+from tidewater.statement import with_misdated
 from tidewater.transfer import reference_text
 
 VECTORS = json.loads((ROOT / "docs/vectors.json").read_bytes())
@@ -119,6 +121,10 @@ def test_a_period_is_several_stretches_of_the_log_once_dates_have_gone_back() ->
         shown = json.loads(statement.to_json())
         assert [line["position"] for line in shown["lines"]] == period["positions"]
         assert (shown["opening"], shown["closing"]) == (period["opening"], period["closing"])
+    of, end_us = partial(Statement.of, usd, balance, records[1:]), balance.timestamp_us + 1
+    following = with_misdated(of, balance.date_us + 1, end_us, end_us)
+    assert [it["position"] for it in json.loads(following.to_json())["back_dated"]] == [2]
+    assert "back-dated" in following.to_csv()
     in_the_future = replace(balance, timestamp_us=2**60)
     assert Statement.of(usd, in_the_future, [], 0, 2**59).until_us <= time.time_ns() // 1000
 

@@ -110,6 +110,9 @@ impl Statement {
     }
 }
 
+const POST_DATED: &str = "Final already, but dated after this period because a clock was wrong";
+const BACK_DATED: &str = "In the opening balance, since clocks were set back. An earlier statement of their dates may lack these";
+
 pub fn show_statement(
     statement: &AccountStatement,
     csv: bool,
@@ -129,12 +132,14 @@ pub fn show_statement(
     rows.push(balance(statement.period.start, statement.opening, "opening balance"));
     rows.extend(statement.lines.iter().map(|line| row(statement, line)));
     rows.push(balance(statement.period.end, statement.closing, "closing balance"));
-    let mut text =
-        format!("{}\n\nOf {wallet}. In {currency}. Proven complete.", output::table(&rows));
-    if !statement.post_dated.is_empty() {
-        let rows = Vec::from_iter(statement.post_dated.iter().map(|it| row(statement, it)));
-        text += "\n\nFinal already, but dated after this period because a clock was wrong:\n";
-        text += &output::table(&rows);
+    let (mut text, height) = (output::table(&rows), statement.height);
+    text += &format!("\n\nOf {wallet}. In {currency}. Proven complete up to block {height}.");
+    for (lines, title) in [(&statement.back_dated, BACK_DATED), (&statement.post_dated, POST_DATED)]
+    {
+        if !lines.is_empty() {
+            let rows = Vec::from_iter(lines.iter().map(|it| row(statement, it)));
+            text += &format!("\n\n{title}:\n{}", output::table(&rows));
+        }
     }
     output.show(statement, text)?;
     Ok(Ending::Success)

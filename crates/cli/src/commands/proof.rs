@@ -6,7 +6,9 @@ use anyhow::{bail, ensure};
 use clap::Args;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tidewater_client::{Client, Proof, ProofError, Proven, ReadError, SavedHandovers};
+use tidewater_client::{
+    AccountStatement, Client, Proof, ProofError, Proven, ReadError, SavedHandovers,
+};
 use tidewater_protocol::{Committee, Currency, Epochs, ReceiptError, Timestamp};
 
 use super::account;
@@ -136,7 +138,10 @@ pub fn show(
     output: Output,
 ) -> anyhow::Result<Ending> {
     let decimal = |currency, units| committee.currency(currency).map(|it| it.format_amount(units));
-    let (value, text) = match proven {
+    let (Proven::Statement(AccountStatement { height, .. })
+    | Proven::Balance { height, .. }
+    | Proven::Supply { height, .. }) = proven;
+    let (mut value, text) = match proven {
         Proven::Statement(it) if csv || !it.period.is_empty() => {
             return account::show_statement(&it, csv, output);
         }
@@ -147,20 +152,21 @@ pub fn show(
             let value = json!({ "wallet": wallet, "currency": currency, "at": at, "balance": amount, "held": null });
             (value, text + "; `balance --holds` shows those")
         }
-        Proven::Balance { wallet, currency, amount, held, at } => {
+        Proven::Balance { wallet, currency, amount, held, at, .. } => {
             let at = dates::exact(at);
             let [free, kept] = [amount, held].map(|it| describe::amount(committee, currency, it));
             let [amount, held] = [amount, held].map(|it| decimal(currency, it));
             let value = json!({ "wallet": wallet, "currency": currency, "at": at, "balance": amount, "held": held });
             (value, format!("{wallet} had {free} at {at}, and {kept} on hold"))
         }
-        Proven::Supply { currency, amount, at } => {
+        Proven::Supply { currency, amount, at, .. } => {
             let (total, at) = (describe::amount(committee, currency, amount), dates::exact(at));
             let value =
                 json!({ "currency": currency, "at": at, "supply": decimal(currency, amount) });
             (value, format!("{total} was in circulation at {at}"))
         }
     };
-    output.show(&value, text)?;
+    value["height"] = height.0.into();
+    output.show(&value, format!("{text}\nThat counts the log up to block {height}."))?;
     Ok(Ending::Success)
 }

@@ -6,6 +6,13 @@ use crate::harness::{ALICE, BOB, Folder};
 
 const ISSUER: &str = "localnet/wallets/issuer.key";
 
+#[track_caller]
+fn assert_same_at_a_later_block(mut shown: Value, earlier: &Value) {
+    let height = std::mem::replace(&mut shown["height"], earlier["height"].clone());
+    assert!(height.as_u64().unwrap() >= earlier["height"].as_u64().unwrap());
+    assert_eq!(&shown, earlier);
+}
+
 #[test]
 fn a_statement_a_past_balance_and_a_supply_verify_offline_and_no_altered_one_does() {
     let folder = Folder::new();
@@ -41,10 +48,11 @@ fn a_statement_a_past_balance_and_a_supply_verify_offline_and_no_altered_one_doe
     ];
     assert_eq!([&shown[0]["opening"], &shown[0]["closing"]], ["1000026.00", "1000090.00"]);
     assert_eq!([&shown[1]["balance"], &shown[2]["balance"]], ["1000090.00", "1001090.00"]);
-    assert_eq!((&shown[2]["held"], &shown[3]), (&json!("8.00"), &first_supply));
+    assert_eq!(shown[2]["held"], "8.00");
+    assert_same_at_a_later_block(shown[3].clone(), &first_supply);
     assert_eq!([&shown[4]["balance"], &shown[4]["held"]], ["1000090.00", "8.00"]);
     assert_eq!(run(&format!("balance {BOB} --at {since} --holds"))["held"], "0.00");
-    assert_eq!(run(&format!("supply --at {until}")), second_supply);
+    assert_same_at_a_later_block(run(&format!("supply --at {until}")), &second_supply);
     run(&format!("balance {ALICE} --proof alices"));
     folder.run("supply --at 2999-01-01").assert_fails_with("future");
     folder.run(&format!("supply --proof {BOB}")).assert_fails_with("something else");
@@ -133,7 +141,7 @@ fn a_proof_outlasts_its_signers_only_if_it_was_received_before_they_retired() {
     folder.run("verify old --received 2999-01-01").assert_fails_with("ask for a new proof");
     run(&format!("statement {BOB} --until {} --proof new", old["until"].as_str().unwrap()));
     for name in ["old", "new"] {
-        assert_eq!(run(&format!("verify {name} --handovers none.json")), old);
+        assert_same_at_a_later_block(run(&format!("verify {name} --handovers none.json")), &old);
     }
     folder.write("forged", folder.read("new").replace(":50000", ":50001"));
     assert_eq!(folder.run("verify forged --handovers none.json").code, 7);

@@ -86,7 +86,7 @@ impl From<DebitCount> for End {
 }
 
 impl Client {
-    /// Every movement of an account from `since` to just before `until`, proven complete.
+    /// Every movement of an account from `since` to just before `until`, proven complete up to a block.
     pub async fn statement(
         &self,
         wallet: WalletId,
@@ -131,8 +131,9 @@ impl Client {
         }
         let Reading { mut kept, opening, closing } =
             self.reading(Start::Since(since), end, Some).await?;
-        let shown =
-            Vec::from_iter(kept.iter_mut().filter(|it| (since..until).contains(&it.date())));
+        let is_asked = |time| (since..until).contains(&time);
+        let is_shown = |it: &&mut LogRecord| is_asked(it.date()) || is_asked(it.timestamp);
+        let shown = Vec::from_iter(kept.iter_mut().filter(is_shown));
         self.add_holds(shown).await?;
         Ok(StatementEvidence { opening, closing: closing.unwrap_or(latest), records: kept })
     }

@@ -184,7 +184,7 @@ fn assert_ready_within_ten_seconds(testnet: &Testnet) {
 }
 
 /// A new client, whose clock is right, pays through the SDK alone.
-fn pay_with_sdk(testnet: &Testnet) -> Option<(Transfer, Receipt)> {
+pub fn pay_with_sdk(testnet: &Testnet) -> Option<(Transfer, Receipt)> {
     let usual = testnet.order();
     testnet.with_client(async |client| {
         let transfer = payer().sign(&client.order(usual.payee, usual.currency, 1).await).unwrap();

@@ -28,7 +28,8 @@ class Endings:
             action, receipt = record.transfer.order.action, record.receipt
             if isinstance(action, Hold):
                 placed[record.transfer.id] = record.transfer
-            is_wanted = receipt.applied and since_us <= receipt.date_us < until_us
+            times = receipt.date_us, receipt.timestamp_us
+            is_wanted = receipt.applied and any(since_us <= it < until_us for it in times)
             if is_wanted and isinstance(action, Settle | Release):
                 hold = placed.pop(action.hold, record.hold) or self._logged(action.hold)
                 paired[index] = replace(record, hold=hold)

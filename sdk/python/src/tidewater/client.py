@@ -52,7 +52,7 @@ from .errors import (
 )
 from .genesis import Genesis
 from .proofs import Balance, HoldStatus, Receipt, Record, Settings, Supply, expired_statement
-from .statement import FOREVER_US, Statement, microseconds
+from .statement import FOREVER_US, Statement, microseconds, with_misdated
 from .transfer import Order, Party, Signer, Transfer, TransferId, deadline_s, not_claiming
 
 _POLL_S = 0.2
@@ -321,7 +321,7 @@ class Client:
         end_us, closing, records = history.period(since_us, until_us)
         records = self._endings.with_holds(records, since_us, until_us)
         of = partial(Statement.of, self.currency(currency), closing, records)
-        return replace(of(since_us, end_us), post_dated=of(end_us, until_us).lines)
+        return with_misdated(of, since_us, end_us, until_us)
 
     def balance_at(self, wallet: str, currency: str, at: datetime) -> int:
         """The balance just before that moment, apart from any holds, proven as a statement is."""

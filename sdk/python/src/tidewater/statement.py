@@ -5,8 +5,8 @@ import io
 import json
 import re
 import time
-from collections.abc import Iterator
-from dataclasses import dataclass, field
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime, timedelta
 from typing import Self
 
@@ -42,7 +42,10 @@ class Line:
 
 @dataclass(frozen=True)
 class Statement:
-    """Every movement of one account from `since_us` to just before `until_us`, proven complete.
+    """Every movement of one account from `since_us` to just before `until_us`.
+
+    It is proven complete up to the block at `height`. A later one is dated in the period only if
+    the validators' clocks are set back.
 
     Amounts are in minor units. An issuer's balance in its own currency always reads 0.
     """
@@ -57,6 +60,9 @@ class Statement:
     """In the order of the log."""
     post_dated: list[Line] = field(default_factory=list)
     """Final already and asked for, but dated after the period because a clock was wrong."""
+    back_dated: list[Line] = field(default_factory=list)
+    """Made in the period by the ledger's time, but dated before it. They count in `opening`."""
+    height: int = field(kw_only=True)
 
     @classmethod
     def of(
@@ -82,7 +88,8 @@ class Statement:
                 balance += weight * amount
                 lines.append(Line(record, counterparty, amount, balance))
         until_us = min(until_us, max(since_us, proven_until_us(latest)))
-        return cls(latest.wallet, currency, since_us, until_us, opening, balance, lines)
+        period = since_us, until_us
+        return cls(latest.wallet, currency, *period, opening, balance, lines, height=latest.height)
 
     def to_json(self) -> str:
         return json.dumps(
@@ -91,18 +98,21 @@ class Statement:
                 "currency": self.currency.code,
                 "since": _date(self.since_us),
                 "until": _date(self.until_us),
+                "height": self.height,
                 "opening": self.currency.format(self.opening),
                 "closing": self.currency.format(self.closing),
                 "lines": [self._row(line) for line in self.lines],
             }
             | ({"post_dated": list(map(self._row, self.post_dated))} if self.post_dated else {})
+            | ({"back_dated": list(map(self._row, self.back_dated))} if self.back_dated else {})
         )
 
     def to_csv(self) -> str:
         """The first and the last row hold the two balances."""
         writer = csv.DictWriter(text := io.StringIO(), _COLUMNS, extrasaction="ignore")
         writer.writeheader()
-        writer.writerow(self._balance_row(self.since_us, self.opening, "opening balance"))
+        name = "opening balance" + (" with back-dated movements" if self.back_dated else "")
+        writer.writerow(self._balance_row(self.since_us, self.opening, name))
         for row in map(self._row, self.lines):
             writer.writerow(row | {it: _harmless(str(row[it])) for it in ["reference", "memo"]})
         writer.writerow(self._balance_row(self.until_us, self.closing, "closing balance"))
@@ -128,11 +138,20 @@ class Statement:
         return row | ({"resolver_reference": reference_text(ended_under)} if ended_under else {})
 
 
-def proven_until_us(latest: Balance) -> int:
-    """Later blocks are dated from here on.
+def with_misdated(
+    of: Callable[[int, int], Statement], since_us: int, end_us: int, until_us: int
+) -> Statement:
+    """The statement `of` a period that was asked for up to `until_us`, and proven to `end_us`."""
+    back_dated = [it for it in of(0, since_us).lines if it.record.receipt.timestamp_us < end_us]
+    post_dated = of(end_us, until_us).lines
+    return replace(of(since_us, end_us), post_dated=post_dated, back_dated=back_dated)
 
-    Dates rise, unless the validators' clocks are ahead and are set back. So a date that this
-    machine has yet to reach closes no period.
+
+def proven_until_us(latest: Balance) -> int:
+    """Later blocks are dated from here on, unless the validators' clocks fall behind.
+
+    Clocks that are ahead will be set back, so a date that this machine has yet to reach closes no
+    period.
     """
     now_us = time.time_ns() // 1000
     is_ahead = latest.date_us > now_us + _MOST_AHEAD_US

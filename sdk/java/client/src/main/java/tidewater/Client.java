@@ -355,10 +355,7 @@ public final class Client implements AutoCloseable {
   public Statement statement(Address wallet, String currency, Instant since, Instant until)
       throws InterruptedException {
     var period = History.evidence(history(balance(wallet, currency)), since, until, clock);
-    Currency rules = currency(currency);
-    var later = Statement.of(rules, period.closing(), period.kept(), period.end(), until);
-    return Statement.of(rules, period.closing(), period.kept(), since, period.end())
-        .withPostDated(later.lines());
+    return Statement.of(currency(currency), period, since, until);
   }
 
   /** The balance just before that moment, apart from any holds, proven as a statement is. */

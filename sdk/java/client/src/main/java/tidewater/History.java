@@ -76,7 +76,8 @@ final class History<T> {
       History<LogRecord> history, Instant since, Instant until, InstantSource clock)
       throws InterruptedException {
     Period<LogRecord> period = history.period(since, until, clock);
-    Predicate<Receipt> isShown = it -> !it.date().isBefore(since) && it.date().isBefore(until);
+    Predicate<Instant> isAsked = it -> !it.isBefore(since) && it.isBefore(until);
+    Predicate<Receipt> isShown = it -> isAsked.test(it.date()) || isAsked.test(it.time());
     var records = Endings.withHolds(history.reads, period.kept(), isShown);
     return new Period<>(period.end(), period.closing(), records);
   }

@@ -13,25 +13,30 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 
 /**
- * Every movement of one account from {@code since} to just before {@code until}, proven complete.
- * An issuer's balance in its own currency always reads 0.
+ * Every movement of one account from {@code since} to just before {@code until}, proven complete
+ * up to a block. An issuer's balance in its own currency always reads 0.
  *
  * @param until no later than the newest block that the proof covers
+ * @param height that block. A later one is dated in the period only if the validators' clocks are set back
  * @param lines in the order of the log
  * @param postDated final already and asked for, but dated after the period because a clock was wrong
+ * @param backDated made in the period by the ledger's time, but dated before it. They count in {@code opening}
  */
 public record Statement(
     Address wallet,
     Currency currency,
     Instant since,
     Instant until,
+    long height,
     BigDecimal opening,
     BigDecimal closing,
     List<Line> lines,
-    List<Line> postDated) {
+    List<Line> postDated,
+    List<Line> backDated) {
   private static final DateTimeFormatter DATE =
       new DateTimeFormatterBuilder().appendInstant(6).toFormatter();
   /** Dates go back only from one that is 6 s or more ahead of the validators' clocks. */
@@ -66,8 +71,8 @@ public record Statement(
   }
 
   /**
-   * Later blocks are dated from here on. Dates rise, unless the validators' clocks are ahead and
-   * are set back. So a date that this machine has yet to reach closes no period.
+   * Later blocks are dated from here on, unless the validators' clocks fall behind. Clocks that are
+   * ahead will be set back, so a date that this machine has yet to reach closes no period.
    */
   static Instant provenUntil(Balance latest, InstantSource clock) {
     Instant now = clock.instant().truncatedTo(ChronoUnit.MICROS);
@@ -102,11 +107,20 @@ public record Statement(
       }
     }
     return new Statement(
-        wallet, currency, since, until, opening, balance, List.copyOf(lines), List.of());
+        wallet, currency, since, until, latest.height(), opening, balance, List.copyOf(lines), List.of(), List.of());
   }
 
-  Statement withPostDated(List<Line> later) {
-    return new Statement(wallet, currency, since, until, opening, closing, lines, later);
+  /** The same for a period that was asked for up to {@code until}, with what is misdated. */
+  static Statement of(Currency currency, History.Period<LogRecord> period, Instant since, Instant until) {
+    BiFunction<Instant, Instant, Statement> part =
+        (from, to) -> of(currency, period.closing(), period.kept(), from, to);
+    Instant end = period.end();
+    var earlier = part.apply(Instant.EPOCH, since).lines.stream();
+    List<Line> backDated = earlier.filter(line -> line.record.receipt().time().isBefore(end)).toList();
+    List<Line> postDated = part.apply(end, until).lines;
+    Statement it = part.apply(since, end);
+    return new Statement(
+        it.wallet, currency, since, end, it.height, it.opening, it.closing, it.lines, postDated, backDated);
   }
 
   private static List<Line> sides(LogRecord record, Address wallet, Currency currency) {
@@ -127,11 +141,14 @@ public record Statement(
   public String toJson() {
     var json = Json.MAPPER.createObjectNode();
     json.put("wallet", wallet.toString()).put("currency", currency.code());
-    json.put("since", DATE.format(since)).put("until", DATE.format(until));
+    json.put("since", DATE.format(since)).put("until", DATE.format(until)).put("height", height);
     json.put("opening", opening.toPlainString()).put("closing", closing.toPlainString());
     addAll(json.putArray("lines"), lines);
     if (!postDated.isEmpty()) {
       addAll(json.putArray("post_dated"), postDated);
+    }
+    if (!backDated.isEmpty()) {
+      addAll(json.putArray("back_dated"), backDated);
     }
     return json.toString();
   }
@@ -149,7 +166,8 @@ public record Statement(
 
   /** In the form of sdk/README.md: the first and the last row hold the two balances. */
   public String toCsv() {
-    var rows = new ArrayList<>(List.of(COLUMNS, balanceRow(since, opening, "opening balance")));
+    String name = "opening balance" + (backDated.isEmpty() ? "" : " with back-dated movements");
+    var rows = new ArrayList<>(List.of(COLUMNS, balanceRow(since, opening, name)));
     lines.forEach(line -> rows.add(line.cells()));
     rows.add(balanceRow(until, closing, "closing balance"));
     return rows.stream().map(Statement::csvRow).collect(Collectors.joining());

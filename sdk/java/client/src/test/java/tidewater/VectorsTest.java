@@ -3,6 +3,7 @@ package tidewater;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -235,6 +236,11 @@ class VectorsTest {
       assertEquals(text(period, "opening"), statement.opening().toPlainString());
       assertEquals(text(period, "closing"), statement.closing().toPlainString());
     }
+    var since = balance.date().plusSeconds(1);
+    var next = new History.Period<>(balance.time().plusSeconds(1), balance, records.subList(1, 3));
+    Statement statement = Statement.of(usd, next, since, next.end());
+    assertEquals(List.of(records.get(2)), statement.backDated().stream().map(it -> it.record()).toList());
+    assertTrue(statement.toJson().contains("back_dated") && statement.toCsv().contains("back-dated"));
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Optional;
 import tidewater.Address;
@@ -38,7 +39,9 @@ record DayStatement(Statement statement, OffsetDateTime start, Instant end) {
     String address = statement.wallet().toString();
     String period = address + currency + statement.since() + statement.until();
     var out = new Output(stream, "camt.053.001.08", "BkToCstmrStmt").begin("Stmt");
-    out.put("Id", Reference.of(period).bytes());
+    // An importer drops a statement whose id it has seen, and clocks that are set back add to a past day.
+    long added = statement.lines().stream().filter(it -> !it.record().receipt().time().isBefore(end)).count();
+    out.put("Id", Reference.of(period + (added == 0 ? "" : " " + added)).bytes());
     out.begin("FrToDt").put("FrDtTm", statement.since());
     out.put("ToDtTm", statement.until().minus(1, ChronoUnit.MICROS)).end();
     out.begin("Acct").put("Id/Othr/Id", address.substring(0, MAX_ACCOUNT_ID));
@@ -54,6 +57,10 @@ record DayStatement(Statement statement, OffsetDateTime start, Instant end) {
         int count = counts.merge(position, 1, Integer::sum);
         entry(out, line, position + (count == 1 ? "" : "-" + count));
       }
+    }
+    if (!statement.backDated().isEmpty()) {
+      Instant first = Collections.min(statement.backDated().stream().map(it -> it.record().receipt().date()).toList());
+      out.put("AddtlStmtInf", "The opening balance has back-dated entries. Fetch the statements from " + first + " on again.");
     }
     return out.finish();
   }
