@@ -167,7 +167,7 @@ impl Ledger {
         };
         match outcome {
             Outcome::Applied => undo_log.settle(&mut self.accounts),
-            Outcome::Rejected { reason, leg } => Line::Rejected { reason, leg },
+            Outcome::Rejected { reason, leg } => undo_log.settle_rejection(&mut self.accounts, reason, leg),
         }
     }
 

@@ -21,6 +21,15 @@ pub enum Line {
         /// The first leg that failed.
         leg: u8,
     },
+    /// The same, but it has used up its reference, and is among its payers' debits (E33).
+    Kept {
+        /// Why it was rejected.
+        reason: Rejection,
+        /// The first leg that failed.
+        leg: u8,
+        /// One for each of its [`Transfer::keeping_accounts`].
+        debits: SmallVec<[Debit; 2]>,
+    },
     /// In the log, and took effect. There is one link for each account that it moved, in the
     /// order in which its legs first name them.
     Applied(SmallVec<[Link; 2]>),
@@ -61,11 +70,12 @@ impl Link {
     pub fn previous(&self, position: Position) -> Option<Position> {
         position.0.checked_sub(self.gap + 1).map(Position)
     }
+}
 
-    /// Where to look for the previous debit, if this is one and not the first.
-    pub fn towards_debit(&self, position: Position) -> Option<Position> {
-        let Debit { gap, .. } = self.debit.filter(|debit| debit.count > 0)?;
-        Self { gap, ..*self }.previous(position)
+impl Debit {
+    /// Where to look for the previous debit, if this belongs to the entry at `position` and is not the first.
+    pub fn towards_previous(&self, position: Position) -> Option<Position> {
+        position.0.checked_sub(self.gap + 1).filter(|_| self.count > 0).map(Position)
     }
 }
 
@@ -75,7 +85,7 @@ impl Line {
     pub fn outcome(&self) -> Option<Outcome> {
         match *self {
             Self::Skipped => None,
-            Self::Rejected { reason, leg } => Some(Outcome::Rejected { reason, leg }),
+            Self::Rejected { reason, leg } | Self::Kept { reason, leg, .. } => Some(Outcome::Rejected { reason, leg }),
             Self::Applied(_) => Some(Outcome::Applied),
         }
     }
@@ -92,6 +102,15 @@ impl Line {
         }
         links.get(accounts.iter().position(|&account| account == (wallet, currency))?).copied()
     }
+
+    /// The same for its place among the account's debits.
+    pub fn debit(&self, transfer: &Transfer, wallet: WalletId, currency: Currency) -> Option<Debit> {
+        let Self::Kept { debits, .. } = self else {
+            return self.link(transfer, wallet, currency)?.debit;
+        };
+        let index = transfer.keeping_accounts().iter().position(|&it| it == (wallet, currency));
+        debits.get(index?).copied()
+    }
 }
 
 // A line's first byte. That of an applied line is `APPLIED` plus its number of links.
@@ -100,6 +119,8 @@ const REJECTED: u8 = 1;
 /// Stands for `APPLIED` if no link has a debit, as in the chunks that were stored before version 3.
 const APPLIED_WITHOUT_DEBITS: u8 = 2;
 const APPLIED: u8 = 64;
+/// Plus its number of debits.
+const KEPT: u8 = 128;
 
 impl BorshSerialize for Line {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -107,6 +128,11 @@ impl BorshSerialize for Line {
             Self::Skipped => SKIPPED.serialize(writer),
             Self::Rejected { reason, leg } => {
                 (REJECTED, Outcome::Rejected { reason, leg }).serialize(writer)
+            }
+            Self::Kept { reason, leg, ref debits } => {
+                (KEPT + debits.len() as u8, Outcome::Rejected { reason, leg }).serialize(writer)?;
+                let mut numbers = debits.iter().flat_map(|debit| [debit.count, debit.gap]);
+                numbers.try_for_each(|number| varint::write(&number, writer))
             }
             Self::Applied(ref links) => {
                 let has_debits = links.iter().any(|link| link.debit.is_some());
@@ -122,10 +148,13 @@ impl BorshDeserialize for Line {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         match u8::deserialize_reader(reader)? {
             SKIPPED => Ok(Self::Skipped),
-            REJECTED => match Outcome::deserialize_reader(reader)? {
-                Outcome::Rejected { reason, leg } => Ok(Self::Rejected { reason, leg }),
-                Outcome::Applied => Err(io::ErrorKind::InvalidData.into()),
-            },
+            REJECTED => read_rejection(reader).map(|(reason, leg)| Self::Rejected { reason, leg }),
+            first @ KEPT.. => {
+                let (reason, leg) = read_rejection(reader)?;
+                let debit = |_| Ok(Debit { count: varint::read(reader)?, gap: varint::read(reader)? });
+                let debits = (KEPT..first).map(debit).collect::<io::Result<_>>()?;
+                Ok(Self::Kept { reason, leg, debits })
+            }
             first => {
                 let has_debits = first >= APPLIED;
                 let links = if has_debits { APPLIED } else { APPLIED_WITHOUT_DEBITS }..first;
@@ -133,6 +162,13 @@ impl BorshDeserialize for Line {
                 links.collect::<Result<_, _>>().map(Self::Applied)
             }
         }
+    }
+}
+
+fn read_rejection(reader: &mut impl Read) -> io::Result<(Rejection, u8)> {
+    match Outcome::deserialize_reader(reader)? {
+        Outcome::Rejected { reason, leg } => Ok((reason, leg)),
+        Outcome::Applied => Err(io::ErrorKind::InvalidData.into()),
     }
 }
 

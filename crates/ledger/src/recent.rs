@@ -59,7 +59,7 @@ impl RecentBlocks {
                 .undo_log
         };
         let step = |(index, standing): (usize, &Standing)| {
-            let latest = (standing.statement_end > end).then(|| standing.statement_end - 1)?;
+            let latest = Some(standing.changes_end()).filter(|&it| it > end)? - 1;
             Some((index, latest, log_with(latest)))
         };
         let standings = accounts.iter().map(|(_, standing)| standing);

@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
-use tidewater_protocol::{Position, WalletId};
+use tidewater_protocol::{Position, Rejection, WalletId};
 
 use crate::accounts::{AccountNumber, Accounts, Standing};
 use crate::controls::{Control, Controls};
@@ -77,9 +77,13 @@ impl UndoLog {
         self.starts.push(self.movements.len().try_into().expect("genesis caps blocks and batches"));
     }
 
-    /// In the order of the log.
-    pub fn movements(&self) -> &[Movement] {
-        &self.movements
+    /// The accounts that this block is the first to change since the log had this length.
+    pub fn first_changed_since(&self, since: Position) -> impl Iterator<Item = AccountNumber> {
+        let firsts = (0..).zip(&self.movements).filter(move |&(index, it)| {
+            // The row alone rules out most, which spares a search for the rest of a busy one.
+            it.before.statement_end() <= since && self.before(index).changes_end() <= since
+        });
+        firsts.map(|(_, movement)| movement.account)
     }
 
     fn latest_start(&self) -> usize {
@@ -99,16 +103,25 @@ impl UndoLog {
             let (before, start) = (*accounts.rows.packed(account), self.latest_start());
             match self.movements[start..].iter_mut().find(|it| it.account == account) {
                 Some(movement) => movement.is_debit |= is_debit,
-                None => {
-                    let first = self.first_movement(account, before.statement_end());
-                    let first = first.unwrap_or(self.movements.len() as u32);
-                    self.movements.push(Movement { account, first, before, is_debit });
-                }
+                None => self.add_movement(accounts, account, is_debit),
             }
             let after =
                 if is_debit { before.balance() - amount } else { before.balance() + amount };
             accounts.rows.set_balance(account, after);
         }
+    }
+
+    /// Notes that the latest position, which is rejected, is to be kept among this account's debits (E33).
+    pub fn keep_rejection(&mut self, accounts: &Accounts, account: AccountNumber) {
+        self.add_movement(accounts, account, true);
+    }
+
+    #[inline]
+    fn add_movement(&mut self, accounts: &Accounts, account: AccountNumber, is_debit: bool) {
+        let before = *accounts.rows.packed(account);
+        let first = self.first_movement(account, accounts.rows.standing(account).changes_end());
+        let first = first.unwrap_or(self.movements.len() as u32);
+        self.movements.push(Movement { account, first, before, is_debit });
     }
 
     /// Takes back what the latest position has moved, in place of settling it. The position stays taken.
@@ -123,9 +136,9 @@ impl UndoLog {
     #[inline]
     pub fn settle(&mut self, accounts: &mut Accounts) -> Line {
         let (end, start) = (self.next_position(), self.latest_start());
-        let (mut links, gap_from) = (SmallVec::new(), |earlier: Position| end.0 - 1 - earlier.0);
+        let mut links = SmallVec::new();
         for (index, movement) in (start as u32..).zip(&self.movements[start..]) {
-            let &Movement { account, first, before, is_debit } = movement;
+            let &Movement { account, before, is_debit, .. } = movement;
             let before =
                 before.unpack(|| self.busy.push_mut((index, accounts.rows.busy(account))).1);
             let balance = accounts.rows.packed(account).balance();
@@ -133,13 +146,24 @@ impl UndoLog {
             let opening =
                 || Opening { amount: accounts.shown(account, before.balance), count: before.count };
             links.push(Link {
-                gap: gap_from(before.statement_end),
-                opening: (first == index).then(opening),
-                debit: is_debit
-                    .then(|| Debit { count: before.debits, gap: gap_from(before.debits_end()) }),
+                gap: end.0 - 1 - before.statement_end.0,
+                opening: (before.statement_end <= self.first_position).then(opening),
+                debit: is_debit.then(|| debit_after(before, end)),
             });
         }
         Line::Applied(links)
+    }
+
+    /// The same for a rejection, which counts only among the debits of the accounts that keep it.
+    pub fn settle_rejection(&mut self, accounts: &mut Accounts, reason: Rejection, leg: u8) -> Line {
+        let (end, start, mut debits) = (self.next_position(), self.latest_start(), SmallVec::new());
+        for (index, &Movement { account, before, .. }) in (start as u32..).zip(&self.movements[start..]) {
+            let before =
+                before.unpack(|| self.busy.push_mut((index, accounts.rows.busy(account))).1);
+            accounts.rows.set_standing(account, before.keeping(end));
+            debits.push(debit_after(before, end));
+        }
+        if debits.is_empty() { Line::Rejected { reason, leg } } else { Line::Kept { reason, leg, debits } }
     }
 
     /// Changes a wallet's control, as of the latest position.
@@ -170,15 +194,15 @@ impl UndoLog {
 
     /// The index of the account's first movement in this block, given where its latest is.
     #[inline]
-    fn first_movement(&self, account: AccountNumber, statement_end: Position) -> Option<u32> {
-        let offset = statement_end.0.checked_sub(self.first_position.0 + 1)?;
+    fn first_movement(&self, account: AccountNumber, changes_end: Position) -> Option<u32> {
+        let offset = changes_end.0.checked_sub(self.first_position.0 + 1)?;
         let mut movements = self.movements[self.starts[offset as usize] as usize..].iter();
         Some(movements.find(|it| it.account == account).expect("it was recorded").first)
     }
 
     /// How `account` stood before this block, given how it stood after it.
     pub fn standing_before(&self, account: AccountNumber, after: Standing) -> Standing {
-        self.first_movement(account, after.statement_end).map_or(after, |first| self.before(first))
+        self.first_movement(account, after.changes_end()).map_or(after, |first| self.before(first))
     }
 
     pub fn changed_controls(&self) -> impl Iterator<Item = RowNumber> {
@@ -201,6 +225,12 @@ impl UndoLog {
     pub fn control_before(&self, row: RowNumber) -> Option<&Control> {
         self.controls.get(&row).map(|before| &**before)
     }
+}
+
+/// What chains a debit that ends at `end` to those of an account that stood so before it.
+#[inline]
+fn debit_after(before: Standing, end: Position) -> Debit {
+    Debit { count: before.debits, gap: end.0 - 1 - before.debits_end().0 }
 }
 
 #[cfg(test)]

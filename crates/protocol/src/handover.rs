@@ -223,7 +223,16 @@ impl Epochs {
 
     /// The epoch of the block at `height`, as far as the known handovers tell.
     pub fn epoch_at(&self, height: Height) -> Epoch {
-        let ended = self.handovers.iter().take_while(|it| it.statement.last.height < height);
-        ended.last().map_or(self.first.epoch(), |it| it.statement.epoch)
+        self.handover_before(height).map_or(self.first.epoch(), |it| it.epoch)
+    }
+
+    /// The configuration of that epoch.
+    pub fn configuration_at(&self, height: Height) -> &Configuration {
+        self.handover_before(height).map_or(self.first.configuration(), |it| &it.configuration)
+    }
+
+    fn handover_before(&self, height: Height) -> Option<&Handover> {
+        let handovers = self.handovers.iter().map(|it| &it.statement);
+        handovers.take_while(|it| it.last.height < height).last()
     }
 }

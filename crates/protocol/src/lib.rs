@@ -33,6 +33,7 @@ mod governance;
 mod handover;
 mod hold;
 mod inclusions;
+mod kept;
 mod merkle;
 mod mountain_range;
 mod numbers;

@@ -25,8 +25,7 @@ impl Changed {
     }
 
     pub fn add(&mut self, block: &UndoLog) {
-        let firsts = block.movements().iter().filter(|it| it.before.statement_end() <= self.since);
-        self.accounts.extend(firsts.map(|movement| movement.account));
+        self.accounts.extend(block.first_changed_since(self.since));
         self.controls.extend(block.changed_controls());
         self.holds.extend(block.holds.rows.keys());
     }

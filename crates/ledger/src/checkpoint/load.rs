@@ -174,7 +174,7 @@ impl Tables<'_> {
                 let next = || Some((number(bytes)?, Standing::read(bytes)?));
                 fill(&self.accounts, count, next, |slice, offset, standing| {
                     (offset < slice.len()).then(|| {
-                        if standing.statement_end >= slice.statement_end(offset) {
+                        if standing.changes_end() >= slice.changes_end(offset) {
                             slice.set_standing(offset, standing);
                         }
                     })

@@ -182,8 +182,8 @@ impl SliceMut<'_> {
     }
 
     #[inline]
-    pub fn statement_end(&self, offset: usize) -> tidewater_protocol::Position {
-        self.rows[offset].standing.statement_end()
+    pub fn changes_end(&self, offset: usize) -> tidewater_protocol::Position {
+        self.rows[offset].standing.unpack(|| self.busy[&(offset as u32)]).changes_end()
     }
 }
 
@@ -237,7 +237,7 @@ mod tests {
         for (mut slice, first) in rows.slices_mut().zip((0..).step_by(SLICE_ROWS)) {
             for offset in 0..slice.len() {
                 slice.set_key(offset, key(first + offset as u32));
-                assert_eq!(slice.statement_end(offset).0, 0);
+                assert_eq!(slice.changes_end(offset).0, 0);
                 slice.set_standing(offset, Standing { balance: 7, ..Standing::default() });
             }
         }

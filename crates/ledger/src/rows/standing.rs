@@ -21,7 +21,7 @@ pub(crate) struct Standing {
     pub statement_end: Position,
     /// How many positions have moved it (E19).
     pub count: u64,
-    /// How many of those have debited it (E23).
+    /// How many positions have debited it (E23), or are rejections that it keeps (E33).
     pub debits: u64,
     pub trail: Trail,
 }
@@ -151,6 +151,18 @@ impl Standing {
             _ => Trail::Busy(end),
         };
         Self { balance, statement_end: end, count, debits, trail }
+    }
+
+    /// After a rejection that it keeps among its debits, and that ends at `end` (E33). That is on no
+    /// statement, so only a busy account's trail can lead to it.
+    pub fn keeping(self, end: Position) -> Self {
+        Self { debits: self.debits + 1, trail: Trail::Busy(end), ..self }
+    }
+
+    /// One past the latest position that has changed it.
+    #[inline]
+    pub fn changes_end(&self) -> Position {
+        self.statement_end.max(self.debits_end())
     }
 
     /// One past a movement after which there is no debit, and before which one is near, if any is.

@@ -115,7 +115,7 @@ impl Entry<'_> {
         Ok(charges)
     }
 
-    fn debited(&self, leg: &Leg, index: usize) -> Option<AccountNumber> {
+    pub(super) fn debited(&self, leg: &Leg, index: usize) -> Option<AccountNumber> {
         self.accounts.find(self.parties[index][0], leg.currency)
     }
 

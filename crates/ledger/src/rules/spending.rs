@@ -45,8 +45,10 @@ impl Entry<'_> {
         let payers = self.parties.iter().map(|&[from, _]| self.controls.get(from));
         let debits = SmallVec::<[_; 2]>::from_iter(legs.iter().zip(payers));
         let mut claims = SmallVec::new();
+        let unsigned =
+            debits.iter().position(|&(leg, payer)| has_signed(leg.from, payer, signers) != Ok(true));
         // Without a wallet's key, nobody may learn what it has paid. One of the legs will fail.
-        if debits.iter().all(|&(leg, payer)| has_signed(leg.from, payer, signers) == Ok(true)) {
+        if unsigned.is_none() {
             let guarded = debits.iter().position(|it| it.1.is_some_and(|it| it.policy.is_some()));
             claims = self.check_claims(request, (legs, terms.is_some()), guarded)?;
             for (index, &(leg, control)) in debits.iter().enumerate() {
@@ -57,11 +59,42 @@ impl Entry<'_> {
             }
         }
         drop(debits);
-        match terms {
-            Some(terms) => self.place(request, terms)?,
-            None => self.pay(signers, legs)?,
+        let result = match terms {
+            Some(terms) => self.place(request, terms),
+            None => self.pay(signers, legs),
+        };
+        match result {
+            Ok(()) => self.keep(claims, charges),
+            Err((_, reason)) if reason.is_kept() => {
+                self.keep_rejection(request, legs, unsigned, claims)?;
+            }
+            Err(_) => {}
         }
-        self.keep(claims, charges);
+        result
+    }
+
+    /// Lets a rejected order that names its payers use up its reference (E33). If it cannot, the
+    /// reason must show that. `unsigned` is its first leg that lacks its sender's present key.
+    fn keep_rejection(
+        &mut self,
+        request: &Request,
+        legs: &[Leg],
+        unsigned: Option<usize>,
+        claims: Claims,
+    ) -> Result<(), Failure> {
+        let is_due = request.claims && self.governance.configuration().keeps_rejections();
+        let Some(count @ 1..) = request.id.deadline().payer_count().filter(|_| is_due) else {
+            return Ok(());
+        };
+        if let Some(index) = unsigned {
+            return Err((index, Rejection::WrongKey));
+        }
+        let account = |index| self.debited(&legs[index], index).ok_or((index, Rejection::NoAccount));
+        let accounts = Leg::firsts_from(&request.signers[..count], legs).map(account);
+        for account in accounts.collect::<Result<SmallVec<[_; 2]>, _>>()? {
+            self.undo_log.keep_rejection(self.accounts, account);
+        }
+        self.keep(claims, Charges::new());
         Ok(())
     }
 

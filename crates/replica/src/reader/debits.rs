@@ -4,7 +4,7 @@
 //! passes at most 63 credits, however many there are.
 
 use tidewater_history::Run;
-use tidewater_ledger::{Debit, Link};
+use tidewater_ledger::Debit;
 use tidewater_protocol::{Balance, Currency, DebitCount, Height, Position, WalletId};
 
 use super::entries::{Present, Reading};
@@ -37,8 +37,8 @@ impl Reader {
             None => (nearest.count, near, ReadError::TooOld),
             Some(next) if next < end => return Err(ReadError::BadCursor),
             Some(next) => {
-                let (_, link, Debit { count, .. }) = self.debit(next, account)?;
-                (count, link.towards_debit(next), ReadError::BadCursor)
+                let (_, debit) = self.debit(next, account)?;
+                (debit.count, debit.towards_previous(next), ReadError::BadCursor)
             }
         };
         match self.walk_to_debit(near, end, account, &mut 0)? {
@@ -89,8 +89,8 @@ impl Reader {
             let Some(position) = cursor.filter(|_| credits <= CREDITS_PER_DEBIT * limit) else {
                 break;
             };
-            let read = self.debit(position, account).and_then(|(run, link, _)| {
-                let near = link.towards_debit(position);
+            let read = self.debit(position, account).and_then(|(run, debit)| {
+                let near = debit.towards_previous(position);
                 cursor = self.walk_to_debit(near, Position(0), account, &mut credits)?;
                 present(self, &run, Reading::OneEntry)
             });
@@ -111,9 +111,10 @@ impl Reader {
         failure.filter(|_| page.entries.is_empty()).map_or(Ok(page), Err)
     }
 
-    fn debit(&self, position: Position, account: Account) -> Result<(Run, Link, Debit), ReadError> {
-        let (run, link) = self.movement(position, account)?;
-        Ok((run, link, link.debit.ok_or(ReadError::BadCursor)?))
+    fn debit(&self, position: Position, account: Account) -> Result<(Run, Debit), ReadError> {
+        let run = self.shared.run(position, 1)?;
+        let debit = run.line(0).debit(&run.transfer(0), account.0, account.1);
+        Ok((run, debit.ok_or(ReadError::BadCursor)?))
     }
 
     /// The first debit on the way back from `near`, unless it is before `start`. No client chooses
@@ -126,10 +127,12 @@ impl Reader {
         credits: &mut usize,
     ) -> Result<Option<Position>, ReadError> {
         while let Some(position) = near.filter(|&it| it >= start) {
-            let (run, link) = self.movement(position, account)?;
-            if run.transfer(0).debits(account.0, account.1) {
+            let run = self.shared.run(position, 1)?;
+            let transfer = run.transfer(0);
+            if transfer.debits(account.0, account.1) {
                 return Ok(Some(position));
             }
+            let link = run.line(0).link(&transfer, account.0, account.1).ok_or(ReadError::BadCursor)?;
             (near, *credits) = (link.previous(position), *credits + 1);
         }
         Ok(None)

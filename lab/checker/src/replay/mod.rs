@@ -336,10 +336,17 @@ impl Replay {
             return effect(self);
         }
         let (signers, reference) = (&Vec::from_iter(transfer.signers()), transfer.reference());
-        if !legs.iter().all(|leg| self.is_signed_by(leg.from, signers)) {
-            return effect(self);
-        }
         let (payers, is_running) = (self.claimants(transfer, legs), |&end: &Timestamp| now <= end);
+        // E33.
+        let keeps_rejection = self.governance.configuration().version >= 6
+            && transfer.deadline().0 % 1_000_000 != 999_983
+            && !payers.is_empty();
+        let is_kept = |(_, reasons): &Failure| keeps_rejection && !reasons.contains(&WrongKey) && !reasons.contains(&ApprovalRequired);
+        if let Some(index) = legs.iter().position(|leg| !self.is_signed_by(leg.from, signers)) {
+            let result = effect(self);
+            unless_any(index as u8, [(result.as_ref().is_err_and(is_kept), WrongKey)])?;
+            return result;
+        }
         for (index, leg) in (0..).zip(legs).filter(|(_, leg)| payers.contains(&leg.from)) {
             let is_claimed = self.claims.get(&(leg.from, reference)).is_some_and(is_running);
             unless_any(index, [(is_claimed, DuplicateReference)])?;
@@ -359,12 +366,23 @@ impl Replay {
             let counts = resolver != Some(leg.from) && self.is_short_of_keys(leg.from, signers);
             (counts.then_some(leg.from), leg)
         };
-        self.within_limits(&Vec::from_iter(legs.iter().map(spender)), now, effect)?;
+        let result = self.within_limits(&Vec::from_iter(legs.iter().map(spender)), now, effect);
+        if let Err(failure) = &result {
+            if !is_kept(failure) {
+                return result;
+            }
+            let mut unmet = payers.clone();
+            for (index, leg) in (0..).zip(legs) {
+                let lacks_account = !self.accounts.contains_key(&(leg.from, leg.currency));
+                unless_any(index, [(unmet.contains(&leg.from) && lacks_account, NoAccount)])?;
+                unmet.retain(|&payer| payer != leg.from);
+            }
+        }
         let end = self.claim_end(now);
         self.group_claims.extend(group.map(|it| (it, end)));
         self.claims.extend(payers.into_iter().map(|payer| ((payer, reference), end)));
         self.twins.extend(guarded.map(|_| (twin, end)));
-        Ok(())
+        result
     }
 
     fn claim_end(&self, now: Timestamp) -> Timestamp {

@@ -13,7 +13,7 @@ const LIFETIME_MS: u64 = 90_000;
 
 impl Council {
     /// Each of `payers` pays wallet 9.
-    fn claiming(&self, payers: &[u64], amount: u64, reference: u8) -> Transfer {
+    pub(super) fn claiming(&self, payers: &[u64], amount: u64, reference: u8) -> Transfer {
         self.payment(payers, amount, reference, self.deadline().claiming(payers.len()))
     }
 
@@ -71,7 +71,7 @@ fn e32_a_group_key_claims_a_reference_for_all_wallets_that_sign_with_it() {
 type Shape<'a> = (Option<u64>, &'a [(u64, u64)]);
 
 impl Council {
-    fn of_version(version: u32) -> Self {
+    pub(super) fn of_version(version: u32) -> Self {
         let mut network = TestNetwork::with_real_keys(4);
         network.genesis.version = version;
         network.committee = network.genesis.committee().unwrap();
@@ -180,7 +180,7 @@ fn e22_the_history_of_version_1_has_no_claims() {
 #[test]
 fn e22_other_transfers_neither_make_claims_nor_meet_them() {
     let mut it = Council::of(4);
-    assert_eq!(it.execute(it.claiming(&[0], u64::MAX, 7)), Err(InsufficientFunds));
+    assert_eq!(it.execute(it.payment(&[0], u64::MAX, 7, it.deadline())), Err(InsufficientFunds));
     for amount in [1, 2] {
         it.execute(it.payment(&[0], amount, 7, it.deadline())).unwrap();
         let mut plain = it.network.order(9, amount);
