@@ -38,7 +38,7 @@ Exit codes:
   2  wrong arguments
   3  rejected: in the log, and moved nothing
   4  expired: never took effect, so it is safe to sign anew
-  5  refused as invalid: it is safe to sign anew once it has expired
+  5  refused: correct the cause, and use the same reference; after `submit`, sign anew once it has expired
   6  outcome not known yet: look it up again, and do not sign anew
   7  the proof is false
   8  the hold was settled or released before: `tidewater hold-status` tells which";

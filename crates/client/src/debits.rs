@@ -1,10 +1,9 @@
-//! The references that wallets have paid, from their proven debits in every currency.
+//! The references that wallets have used up, from their proven debits in every currency.
 //!
 //! What is paid after a reading is claimed in the ledger (E22). So one reading serves every order
 //! whose deadline comes before such a claim can end.
 //!
-//! A statement is far slower to read than to pay. But if the outbox has seen the receipts of as many
-//! distinct debits as the signed count has grown by, those are all of them, and it reads nothing.
+//! Each reading first checks that the log still has the block that the stored debits rest on.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,14 +12,17 @@ use std::time::{Duration, Instant, SystemTime};
 use futures_util::future::try_join_all;
 use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::{
-    Currency, DebitCount, Height, Outcome, Position, Receipt, Reference, Timestamp, Transfer,
-    TransferId, WalletId,
+    Balance, Currency, DebitCount, Height, Receipt, Reference, Timestamp, Transfer, TransferId,
+    Verified, WalletId,
 };
 use tidewater_rpc::LogRecord;
 
 use crate::reads::Start;
 use crate::waits::POLL_INTERVAL;
-use crate::{Checkpoint, Client, Cursors, Outbox, OutboxError, OutboxStorage, ReadError, Stretch};
+use crate::witnessed::{Debit, Witnessed};
+use crate::{
+    Checkpoint, Client, Cursor, Cursors, OutboxError, OutboxStorage, ReadError, Resolution, Stretch,
+};
 
 /// Which reading of a wallet's debits will do.
 #[derive(Clone, Copy)]
@@ -44,20 +46,17 @@ impl Need {
 pub(crate) struct Debits {
     client: Client,
     storage: Arc<dyn OutboxStorage>,
+    horizon: Option<Duration>,
     wallets: RwLock<BTreeMap<WalletId, Arc<Payer>>>,
 }
 
 #[derive(Default)]
 struct Payer {
     last_reading: Mutex<Option<Arc<Reading>>>,
-    /// The debits whose receipts have been seen since the last reading.
-    witnessed: Mutex<BTreeMap<(Currency, Height, Position), Option<Debit>>>,
+    witnessed: Mutex<Witnessed>,
     /// When a reading last failed, and why. Held during the next.
     last_failure: tokio::sync::Mutex<Option<(Instant, ReadError)>>,
 }
-
-/// A payment of a reference. Some debits are none, such as those that name only other payers.
-type Debit = (Reference, TransferId);
 
 /// One look at all of a wallet's accounts.
 pub struct Reading {
@@ -68,23 +67,24 @@ pub struct Reading {
     pub serves_until: Timestamp,
     /// One for each currency.
     pub counts: Vec<DebitCount>,
+    cursors: Cursors,
 }
 
 impl Debits {
-    pub fn new(client: Client, storage: Arc<dyn OutboxStorage>) -> Self {
-        Self { client, storage, wallets: Default::default() }
+    pub fn new(client: Client, storage: Arc<dyn OutboxStorage>, horizon: Option<Duration>) -> Self {
+        Self { client, storage, horizon, wallets: Default::default() }
     }
 
     /// Takes transfers with their verified receipts.
     pub fn witness<'a>(&self, settled: impl IntoIterator<Item = (&'a Transfer, &'a Receipt)>) {
-        let wallets = self.wallets.read();
-        let applied = settled.into_iter().filter(|it| it.1.entry().outcome == Outcome::Applied);
-        for (transfer, receipt) in applied {
-            for leg in transfer.legs() {
-                let Some(payer) = wallets.get(&leg.from) else { continue };
-                let (entry, height) = (receipt.entry(), receipt.results.statement.height);
-                let debit = self.debit_in(transfer, leg.from);
-                payer.witnessed.lock().insert((leg.currency, height, entry.position), debit);
+        let (wallets, network) = (self.wallets.read(), self.client.network());
+        for (transfer, receipt) in settled {
+            let (entry, results) = (receipt.entry(), &receipt.results.statement);
+            for (wallet, currency) in network.debited_by(transfer, entry.outcome, results.height) {
+                let Some(payer) = wallets.get(&wallet) else { continue };
+                let (block, debit) =
+                    ((results.height, results.timestamp), self.debit_in(transfer, wallet));
+                payer.witnessed.lock().add(currency, block, entry.position, debit);
             }
         }
     }
@@ -103,15 +103,20 @@ impl Debits {
         payer.unwrap_or_else(|| self.wallets.write().entry(wallet).or_default().clone())
     }
 
-    /// Stores the wallet's debits up to the present. It keeps asking for `patience`.
-    pub async fn read_all(
+    pub fn has_read(&self, wallet: WalletId, need: Need) -> bool {
+        self.payer(wallet).reading_for(need).is_some()
+    }
+
+    /// Stores the wallet's debits as far as is needed. It keeps asking for `patience`.
+    pub async fn read_for(
         &self,
         wallet: WalletId,
+        need: Need,
         patience: Duration,
     ) -> Result<Arc<Reading>, OutboxError> {
         let (began, payer) = (Instant::now(), self.payer(wallet));
         loop {
-            match self.meet(wallet, &payer, Need::After(began)).await {
+            match self.meet(wallet, &payer, need).await {
                 Err(error) => pause_after(error, began.elapsed() < patience).await?,
                 reading => return reading,
             }
@@ -128,7 +133,29 @@ impl Debits {
         Ok(())
     }
 
-    /// The transfer by which the wallet has paid the reference. It keeps asking for `patience`.
+    /// As [`Self::find`], but the transfer itself and its receipt.
+    pub async fn fetch(
+        &self,
+        wallet: WalletId,
+        reference: Reference,
+        mut need: Need,
+        patience: Duration,
+    ) -> Result<Option<(Transfer, Verified<Receipt>)>, OutboxError> {
+        let began = Instant::now();
+        while let Some(id) = self.find(wallet, reference, need, patience).await? {
+            match Box::pin(self.client.lookup(id)).await? {
+                Resolution::Settled(transfer, receipt) => return Ok(Some((transfer, receipt))),
+                // `accept-loss` has undone it since it was read, or may have.
+                Resolution::Expired(_) | Resolution::Absent => self.storage.forget(wallet).await?,
+                Resolution::Pending => {}
+            }
+            need = Need::After(Instant::now());
+            pause_after(too_early(), began.elapsed() < patience).await?;
+        }
+        Ok(None)
+    }
+
+    /// The transfer by which the wallet has used up the reference. It keeps asking for `patience`.
     pub async fn find(
         &self,
         wallet: WalletId,
@@ -145,7 +172,10 @@ impl Debits {
             let error = match reading {
                 Ok(reading) => match self.storage.debit(wallet, reference).await? {
                     // A database can be restored, or lose its last writes, while we run.
-                    (None, stored) if !reading.is_within(&stored) => {
+                    (None, stored)
+                        if !reading
+                            .is_within(&stored, oldest_needed(self.horizon, Timestamp::NEVER)) =>
+                    {
                         payer.last_reading.lock().take_if(|it| Arc::ptr_eq(it, &reading));
                         too_early()
                     }
@@ -174,61 +204,101 @@ impl Debits {
         }
         loop {
             let (began, committee) = (Instant::now(), self.client.network().committee());
-            let cursors = self.storage.cursors(wallet).await?;
+            let mut cursors = self.storage.cursors(wallet).await?;
             let currencies = committee.currencies().iter().map(|it| it.currency);
             let accounts =
                 currencies.map(|it| self.read(wallet, payer, it, cursors.get(&it).copied()));
             let read = try_join_all(accounts).await;
             *last_failure = read.as_ref().err().map(|error| (Instant::now(), error.clone()));
-            let (counts, stretches): (Vec<_>, Vec<_>) = read?.into_iter().unzip();
-            let oldest = counts.iter().map(|it| it.0.timestamp).min().unwrap_or_default();
+            let Some(accounts): Option<Vec<_>> = read?.into_iter().collect() else {
+                *payer.last_reading.lock() = None;
+                self.storage.forget(wallet).await?;
+                return Err(too_early());
+            };
+            let (counts, stretches): (Vec<_>, Vec<_>) = accounts.into_iter().unzip();
+            let through = counts.iter().map(|it| it.0.timestamp).min().unwrap_or_default();
             for stretch in stretches.into_iter().flatten() {
-                self.storage.add_debits(wallet, stretch, horizon(oldest)).await?;
+                cursors.insert(stretch.currency, stretch.end);
+                self.storage
+                    .add_debits(wallet, stretch, oldest_needed(self.horizon, through))
+                    .await?;
             }
-            payer.witnessed.lock().retain(|&(currency, height, _), _| {
-                counts.iter().all(|it| it.0.currency != currency || it.0.height < height)
-            });
+            for DebitCount(it) in &counts {
+                payer.witnessed.lock().drop_through(it.currency, it.height);
+            }
             // A new epoch may have another currency, or shorter claims.
             if self.client.network().committee().epoch() == committee.epoch() {
-                let serves_until = oldest + committee.parameters().claim_lifetime();
+                let serves_until = through + committee.parameters().claim_lifetime();
                 *payer.last_reading.lock() =
-                    Some(Reading { began, through: oldest, serves_until, counts }.into());
+                    Some(Reading { began, through, serves_until, counts, cursors }.into());
                 return payer.reading_for(need).ok_or_else(too_early);
             }
         }
     }
 
     /// The account's latest debit count, and what it has paid since its cursor if that has grown.
+    /// It gives `None` if the cursor is of no use.
     async fn read(
         &self,
         wallet: WalletId,
         payer: &Payer,
         currency: Currency,
-        cursor: Option<Checkpoint>,
-    ) -> Result<(DebitCount, Option<Stretch>), ReadError> {
-        let end @ DebitCount(closing) = self.client.confirmed_debit_count(wallet, currency).await?;
-        let opening @ Checkpoint { height: after, count } = cursor.unwrap_or_default();
-        // Whoever shares the storage may have heard of a later block.
-        if closing.count.checked_sub(count).ok_or(ReadError::Unconfirmed)? == 0 {
-            return Ok((end, None));
+        cursor: Option<Cursor>,
+    ) -> Result<Option<(DebitCount, Option<Stretch>)>, ReadError> {
+        let present @ DebitCount(closing) =
+            self.client.confirmed_debit_count(wallet, currency).await?;
+        let Balance { height, timestamp, count, .. } = closing;
+        let since = oldest_needed(self.horizon, timestamp);
+        if let Some(cursor) = cursor
+            && (cursor.since > since
+                || !self.client.leads_to(payer.voucher(currency, cursor), closing).await?)
+        {
+            return Ok(None);
         }
-        let start = cursor.map_or(Start::Since(horizon(closing.timestamp)), Start::After);
-        let debit = |LogRecord { transfer, .. }| self.debit_in(&transfer, wallet);
+        let Cursor { timestamp: after, count: known, .. } = cursor.unwrap_or_default();
+        // Whoever shares the storage may have heard of a later block.
+        if count.checked_sub(known).ok_or(ReadError::Unconfirmed)? == 0 {
+            return Ok(Some((present, None)));
+        }
+        let opening = cursor.map(|Cursor { height, count, .. }| Checkpoint { height, count });
+        let debits = self.between(payer, opening, since, present).await?;
+        let end = Cursor { height, timestamp, count, since: cursor.map_or(since, |it| it.since) };
+        Ok(Some((present, Some(Stretch { currency, after, end, debits }))))
+    }
+
+    /// The debits after a count, or else since a time, from their receipts or from a statement.
+    async fn between(
+        &self,
+        payer: &Payer,
+        opening: Option<Checkpoint>,
+        since: Timestamp,
+        end @ DebitCount(closing): DebitCount,
+    ) -> Result<Vec<Debit>, ReadError> {
+        let debit = |LogRecord { transfer, .. }| self.debit_in(&transfer, closing.wallet);
+        let start = opening.map_or(Start::Since(since), Start::After);
+        let mut reading = std::pin::pin!(self.client.history(start, end.into(), debit));
+        let witnessed = || {
+            payer.witnessed.lock().all_between(
+                closing.currency,
+                opening.unwrap_or_default(),
+                closing.into(),
+            )
+        };
         // Some receipts may still be on their way.
-        let witnessing = async {
-            loop {
-                match payer.all_between(currency, opening, closing.into()) {
-                    Some(debits) => return debits,
-                    None => tokio::time::sleep(POLL_INTERVAL).await,
-                }
+        let (debits, blocks) = loop {
+            if let Some(all) = witnessed() {
+                break all;
+            }
+            if let Ok(read) = tokio::time::timeout(POLL_INTERVAL, &mut reading).await {
+                return read;
             }
         };
-        let debits = tokio::select! {
-            biased;
-            debits = witnessing => debits,
-            read = self.client.history(start, end.into(), debit) => read?,
-        };
-        Ok((end, Some(Stretch { currency, after, end: closing.into(), debits })))
+        for block in blocks {
+            if !self.client.leads_to(block, closing).await? {
+                return reading.await;
+            }
+        }
+        Ok(debits)
     }
 }
 
@@ -237,25 +307,27 @@ impl Payer {
         self.last_reading.lock().clone().filter(|it| need.is_met_by(it.began, it.serves_until))
     }
 
-    /// An account's debits between two of its debit counts, if every one has been witnessed.
-    fn all_between(
-        &self,
-        currency: Currency,
-        opening: Checkpoint,
-        closing: Checkpoint,
-    ) -> Option<Vec<Debit>> {
-        let due = closing.count.checked_sub(opening.count)?;
-        let after = |it: Checkpoint| (currency, Height(it.height.0 + 1), Position(0));
-        let witnessed = self.witnessed.lock();
-        let debits = witnessed.range(after(opening)..after(closing).max(after(opening)));
-        (debits.clone().count() as u64 == due).then(|| debits.filter_map(|it| *it.1).collect())
+    /// The newest block that is known to follow the cursor's. An old one is slow to ask about.
+    fn voucher(&self, currency: Currency, cursor: Cursor) -> (Height, Timestamp) {
+        let last = self.last_reading.lock();
+        let counts = last
+            .iter()
+            .filter(|it| it.cursors.get(&currency) == Some(&cursor))
+            .flat_map(|it| &it.counts);
+        let count =
+            counts.map(|it| it.0).find(|it| it.currency == currency && it.height > cursor.height);
+        count.map_or((cursor.height, cursor.timestamp), |it| (it.height, it.timestamp))
     }
 }
 
 impl Reading {
-    fn is_within(&self, stored: &Cursors) -> bool {
-        let count = |currency| stored.get(currency).map_or(0, |cursor| cursor.count);
-        self.counts.iter().all(|it| it.0.count <= count(&it.0.currency))
+    /// Whether these cursors leave out nothing that it has read, from `since` on.
+    fn is_within(&self, stored: &Cursors, since: Timestamp) -> bool {
+        self.cursors.iter().all(|(currency, read)| {
+            stored
+                .get(currency)
+                .is_some_and(|it| it.timestamp >= read.timestamp && it.since <= since)
+        })
     }
 }
 
@@ -269,8 +341,8 @@ async fn pause_after(error: OutboxError, is_in_time: bool) -> Result<(), OutboxE
 }
 
 /// Wrong clocks can leave the ledger's time far ahead, and yesterday's payments must not age by that.
-fn horizon(ledger_time: Timestamp) -> Timestamp {
-    ledger_time.min(SystemTime::now().into()) - Outbox::HORIZON
+fn oldest_needed(horizon: Option<Duration>, ledger_time: Timestamp) -> Timestamp {
+    horizon.map_or(Timestamp(0), |it| ledger_time.min(SystemTime::now().into()) - it)
 }
 
 /// The ledger's time has yet to come near enough to a deadline, or the storage to catch up.
@@ -283,31 +355,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn witnessed_debits_stand_for_a_statement_only_if_they_are_all_of_it() {
-        let payer = Payer::default();
-        let other = "MXN".parse().unwrap();
-        for (currency, at) in [
-            (Currency::USD, 5),
-            (Currency::USD, 6),
-            (other, 7),
-            (Currency::USD, 8),
-            (Currency::USD, 9),
-        ] {
-            let debit = (at != 6).then_some((Reference([at; 16]), TransferId([at; 32])));
-            payer
-                .witnessed
-                .lock()
-                .insert((currency, Height(at.into()), Position(at.into())), debit);
-        }
-        let at = |height, count| Checkpoint { height: Height(height), count };
-        let all = payer.all_between(Currency::USD, at(5, 10), at(8, 12));
-        assert_eq!(all, Some(vec![(Reference([8; 16]), TransferId([8; 32]))]));
-        assert_eq!(payer.all_between(Currency::USD, at(5, 10), at(8, 13)), None);
-    }
-
-    #[test]
     fn a_ledger_whose_time_is_far_ahead_ages_no_payment() {
         let now = Timestamp::from(SystemTime::now());
-        assert!(horizon(now + 10 * Outbox::HORIZON) < now - Outbox::HORIZON / 2);
+        let horizon = Duration::from_hours(35 * 24);
+        assert!(oldest_needed(Some(horizon), now + 10 * horizon) < now - horizon / 2);
     }
 }

@@ -108,6 +108,7 @@ impl Client {
         let (placed, order) = (&hold.record.transfer, self.order_for(vec![signer], action).await);
         // Only the deadline tells two desks' orders apart, and their clocks may read alike (K7).
         let deadline = order.deadline - Duration::from_micros(rand::random::<u16>().into());
+        let deadline = self.network().default_deadlines.note(deadline.not_claiming());
         Order { reference: placed.reference(), deadline, memo: placed.memo().to_vec(), ..order }
     }
 

@@ -34,9 +34,11 @@ pub mod dispatch;
 mod driver;
 mod durable;
 mod error;
+mod finality;
 mod full_id;
 mod holds;
 mod ledger_clock;
+mod lifetime;
 mod link;
 mod lookups;
 mod network;
@@ -57,6 +59,7 @@ mod signer;
 mod statement;
 mod validator;
 mod waits;
+mod witnessed;
 
 pub use client::Client;
 pub use config::{ClientConfig, Endpoint};
@@ -68,7 +71,7 @@ pub use holds::Hold;
 pub use network::{Network, Trust};
 pub use orders::{unsigned, with_keys};
 pub use outbox::{Outbox, OutboxError, Stored};
-pub use outbox_storage::{Cursors, OutboxStorage, Stretch};
+pub use outbox_storage::{Cursor, Cursors, Filed, OutboxStorage, Stretch};
 pub use pipeline::{Completion, Completions, Counters, Route, Submission, Submitter};
 pub use proof::{Proof, ProofError, Proven};
 pub use reads::{

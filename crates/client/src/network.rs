@@ -5,9 +5,8 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
 use tidewater_protocol::{
@@ -17,8 +16,10 @@ use tidewater_protocol::{
 
 use crate::full_id::SentIds;
 use crate::ledger_clock::LedgerClock;
+use crate::lifetime::DefaultDeadlines;
 use crate::refresh::Refreshes;
 use crate::saved_handovers::empty_scratch_beside;
+use crate::statement::MAX_AGE;
 use crate::{ConfigError, Forgery, ReadError, SavedHandovers};
 
 const REMEMBERED_BLOCKS: u64 = 512;
@@ -48,11 +49,13 @@ pub struct Network {
     verified: Vec<Mutex<Option<ProvenResults>>>,
     /// The seal that was verified last. Old blocks share one.
     sealed: Mutex<Option<CertifiedSeal>>,
-    newest_height: AtomicU64,
+    /// With the moment at which it was seen.
+    newest_height: Mutex<(Height, Instant)>,
     forgery: OnceLock<Forgery>,
     seated: Mutex<Seated>,
     pub(crate) refreshes: Refreshes,
     pub(crate) clock: LedgerClock,
+    pub(crate) default_deadlines: DefaultDeadlines,
     pub(crate) sent_ids: Arc<SentIds>,
 }
 
@@ -127,12 +130,13 @@ impl Network {
             trust,
             verified: (0..REMEMBERED_BLOCKS).map(|_| Mutex::default()).collect(),
             sealed: Mutex::default(),
-            newest_height: AtomicU64::default(),
+            newest_height: Mutex::new((Height(0), Instant::now())),
             forgery: OnceLock::new(),
             seated: Mutex::default(),
             sent_ids: Arc::default(),
             refreshes: Refreshes::default(),
             clock: LedgerClock::default(),
+            default_deadlines: DefaultDeadlines::default(),
         })
     }
 
@@ -314,9 +318,15 @@ impl Network {
         true
     }
 
-    /// The greatest height in any receipt that has been verified.
+    /// The greatest height in any receipt that has lately been verified. An answer from before an older
+    /// one is refused for its age, and `accept-loss` may have taken the log back below that.
     pub(crate) fn newest_height(&self) -> Height {
-        Height(self.newest_height.load(Ordering::Relaxed))
+        let (height, seen) = *self.newest_height.lock();
+        if seen.elapsed() < MAX_AGE { height } else { Height(0) }
+    }
+
+    pub(crate) fn keeps_rejections_at(&self, height: Height) -> bool {
+        self.known.read().epochs.configuration_at(height).keeps_rejections()
     }
 
     /// Whether [`Self::verify_results`] would be quick.
@@ -359,7 +369,10 @@ impl Network {
             results.check(&committee)?;
             *slot = Some(results.clone());
         }
-        self.newest_height.fetch_max(results.statement.height.0, Ordering::Relaxed);
+        let mut newest = self.newest_height.lock();
+        if results.statement.height > newest.0 || newest.1.elapsed() >= MAX_AGE {
+            *newest = (results.statement.height, Instant::now());
+        }
         Ok(Verified::assume(results))
     }
 }

@@ -17,7 +17,7 @@ impl Client {
         Order {
             network: self.network().committee().network(),
             reference: Reference(rand::random()),
-            deadline: self.deadline().await,
+            deadline: self.network().default_deadlines.note(self.deadline().await),
             signers,
             action,
             memo: Vec::new(),

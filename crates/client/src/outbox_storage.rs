@@ -12,37 +12,79 @@ use tidewater_protocol::{
 };
 
 use crate::paid_file::Known;
-use crate::{Checkpoint, OutboxError, sync_name};
+use crate::{OutboxError, sync_name};
 
 /// A file of debits with more lines is written anew, without those that may be forgotten.
 const MAX_LINES: usize = 1000;
+/// Ends a file of orders that are not [early](Filed::is_early).
+const FORMAT_MARK: &str = "format-2";
 
-/// For each account of a wallet, the debit count up to which its debits are stored.
-pub type Cursors = HashMap<Currency, Checkpoint>;
+/// For each account of a wallet, how far its debits are stored.
+pub type Cursors = HashMap<Currency, Cursor>;
+
+/// A debit count, with the block that it rests on. The default is before an account's first debit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cursor {
+    /// The block's.
+    pub height: Height,
+    /// The block's. No other block of that height has it, even after `accept-loss`.
+    pub timestamp: Timestamp,
+    /// How many debits the account had by then.
+    pub count: u64,
+    /// Those from before this time may be left out. It is 0 unless an outbox has a horizon.
+    pub since: Timestamp,
+}
 
 /// The debits of one account between two of its debit counts.
 pub struct Stretch {
     /// The account's.
     pub currency: Currency,
-    /// The height of the cursor that it continues, or 0 if there was none.
-    pub after: Height,
+    /// The timestamp of the cursor that it continues, or 0 if there was none.
+    pub after: Timestamp,
     /// The new cursor.
-    pub end: Checkpoint,
-    /// Those that have paid a reference.
+    pub end: Cursor,
+    /// Those that have used up a reference.
     pub debits: Vec<(Reference, TransferId)>,
+}
+
+impl Stretch {
+    /// Whether its cursor may take the place of a stored one, with no debit missing between them.
+    pub fn continues(&self, stored: Cursor) -> bool {
+        (self.after..self.end.timestamp).contains(&stored.timestamp)
+            && stored.since <= self.end.since
+    }
+}
+
+/// An order in a storage.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Filed {
+    /// Its number among the attempts at its reference, from 0.
+    pub attempt: u32,
+    /// It needs no signatures.
+    pub order: Transfer,
+    /// Whether a release filed it that called every rejection final. Its caller may then have paid anew
+    /// under another reference, so it is never tried again after one.
+    pub is_early: bool,
 }
 
 /// The storage of one network's [`Outbox`](crate::Outbox). Several processes may use it at once.
 #[async_trait]
 pub trait OutboxStorage: Send + Sync {
     /// Durably stores `order` as this attempt at its reference for `wallet`, and gives `None`. If that
-    /// attempt has been made, it changes nothing, and gives the latest attempt and its order.
+    /// attempt has been made, it changes nothing, and gives the latest attempt.
     async fn file(
         &self,
         wallet: WalletId,
         attempt: u32,
         order: &Transfer,
-    ) -> Result<Option<(u32, Transfer)>, OutboxError>;
+    ) -> Result<Option<Filed>, OutboxError>;
+
+    /// The latest attempt at this reference for `wallet`.
+    async fn latest(
+        &self,
+        wallet: WalletId,
+        reference: Reference,
+    ) -> Result<Option<Filed>, OutboxError>;
 
     /// Whether a reference that one of these wallets has used is used up for the other too.
     fn share_references(&self, one: WalletId, other: WalletId) -> bool {
@@ -60,14 +102,19 @@ pub trait OutboxStorage: Send + Sync {
         reference: Reference,
     ) -> Result<(Option<TransferId>, Cursors), OutboxError>;
 
-    /// Stores the debits and moves their cursor, if that lies in the stretch. Both may be lost again,
-    /// but only together. It may forget debits whose deadlines are before `horizon`.
+    /// Stores the debits and moves their cursor, if the stretch [continues](Stretch::continues) that. Both may
+    /// be lost again, but only together. It may forget debits whose deadlines are before `horizon`, and must
+    /// then move [`Cursor::since`] there.
     async fn add_debits(
         &self,
         wallet: WalletId,
         stretch: Stretch,
         horizon: Timestamp,
     ) -> Result<(), OutboxError>;
+
+    /// Forgets the wallet's cursors and debits, and any outcomes that it has stored, since some are no
+    /// longer in the log. It may forget those of other wallets too, but no order.
+    async fn forget(&self, wallet: WalletId) -> Result<(), OutboxError>;
 }
 
 /// The layout that all SDKs share (sdk/README.md).
@@ -82,20 +129,30 @@ impl OutboxStorage for Folder {
     async fn file(
         &self,
         wallet: WalletId,
-        mut attempt: u32,
+        attempt: u32,
         order: &Transfer,
-    ) -> Result<Option<(u32, Transfer)>, OutboxError> {
-        let (name, order) = (order.reference().to_string(), order.clone());
+    ) -> Result<Option<Filed>, OutboxError> {
+        let (reference, order) = (order.reference(), order.clone());
         let work = move |stem: &Path| {
-            let path = |attempt: u32| stem.with_extension(attempt.to_string());
-            while path(attempt + 1).exists() {
-                attempt += 1;
-            }
-            let is_repeat = path(attempt).exists();
-            let stored = write_if_absent(&path(attempt), &order)?;
-            Ok((is_repeat || stored != order).then_some((attempt, stored)))
+            let (attempt, path) = latest_from(stem, attempt)?;
+            let is_new = !path.try_exists()? && write_if_absent(&path, &order)?;
+            // An earlier writer may have died before this.
+            sync_name(&path)?;
+            (!is_new).then(|| read_order(&path, attempt, reference)).transpose()
         };
-        self.on_disk(wallet, &name, work).await
+        self.on_disk(wallet, &reference.to_string(), work).await
+    }
+
+    async fn latest(
+        &self,
+        wallet: WalletId,
+        reference: Reference,
+    ) -> Result<Option<Filed>, OutboxError> {
+        let work = move |stem: &Path| {
+            let (attempt, path) = latest_from(stem, 0)?;
+            path.try_exists()?.then(|| read_order(&path, attempt, reference)).transpose()
+        };
+        self.on_disk(wallet, &reference.to_string(), work).await
     }
 
     async fn cursors(&self, wallet: WalletId) -> Result<Cursors, OutboxError> {
@@ -110,6 +167,7 @@ impl OutboxStorage for Folder {
         self.known(wallet).await.map(|it| (it.debit_under(reference), it.cursors.clone()))
     }
 
+    /// The file only spares the next process a reading, so a full disk is no error.
     async fn add_debits(
         &self,
         wallet: WalletId,
@@ -117,13 +175,21 @@ impl OutboxStorage for Folder {
         horizon: Timestamp,
     ) -> Result<(), OutboxError> {
         let line = stretch.line();
-        self.on_disk(wallet, "paid", move |path| append(path, &line)).await?;
+        _ = self.on_disk(wallet, "paid", move |path| append(path, &line)).await;
         let whole = self.known(wallet).await.map(|mut known| {
             known.add(stretch);
             (known.line_count > MAX_LINES).then(|| known.forget_before(horizon))
         });
-        let Some(text) = whole? else { return Ok(()) };
-        self.on_disk(wallet, "paid", move |path| replace(path, &text)).await
+        if let Some(text) = whole? {
+            _ = self.on_disk(wallet, "paid", move |path| replace(path, &text)).await;
+        }
+        Ok(())
+    }
+
+    async fn forget(&self, wallet: WalletId) -> Result<(), OutboxError> {
+        self.known.lock().insert(wallet, Known::default());
+        _ = self.on_disk(wallet, "paid", |path| fs::remove_file(path)).await;
+        Ok(())
     }
 }
 
@@ -158,6 +224,15 @@ impl Folder {
     }
 }
 
+/// The latest attempt from this one on, and its file. Only this one's may be missing.
+fn latest_from(stem: &Path, mut attempt: u32) -> io::Result<(u32, PathBuf)> {
+    let path = |attempt: u32| stem.with_extension(attempt.to_string());
+    while path(attempt + 1).try_exists()? {
+        attempt += 1;
+    }
+    Ok((attempt, path(attempt)))
+}
+
 fn append(path: &Path, line: &str) -> io::Result<()> {
     fs::create_dir_all(path.with_file_name(""))?;
     OpenOptions::new().append(true).create(true).open(path)?.write_all(line.as_bytes())
@@ -169,30 +244,30 @@ fn replace(path: &Path, text: &str) -> io::Result<()> {
     Ok(scratch.into_temp_path().persist(path)?)
 }
 
-/// The file appears whole or not at all, and never replaces one: the first writer wins.
-fn write_if_absent(path: &Path, transfer: &Transfer) -> io::Result<Transfer> {
+/// The file appears whole or not at all, and never replaces one: the first writer wins. Says whether
+/// that was this one.
+fn write_if_absent(path: &Path, transfer: &Transfer) -> io::Result<bool> {
     let path = std::path::absolute(path)?;
     let folder = path.parent().expect("it is a file in the outbox");
     fs::create_dir_all(folder)?;
     let mut scratch = tempfile::NamedTempFile::new_in(folder)?;
-    writeln!(scratch, "{}", hex::encode(transfer.bytes()))?;
+    writeln!(scratch, "{}\n{FORMAT_MARK}", hex::encode(transfer.bytes()))?;
     scratch.as_file().sync_all()?;
-    if let Err(failure) = scratch.persist_noclobber(&path)
-        && failure.error.kind() != io::ErrorKind::AlreadyExists
-    {
-        return Err(failure.error);
+    match scratch.persist_noclobber(&path) {
+        Err(failure) if failure.error.kind() != io::ErrorKind::AlreadyExists => Err(failure.error),
+        result => Ok(result.is_ok()),
     }
-    sync_name(&path)?;
-    read_order(&path, transfer.reference())
 }
 
 /// Several orders may share a file, with a line for each.
-fn read_order(path: &Path, reference: Reference) -> io::Result<Transfer> {
-    for line in fs::read_to_string(path)?.split_whitespace() {
+fn read_order(path: &Path, attempt: u32, reference: Reference) -> io::Result<Filed> {
+    let text = fs::read_to_string(path)?;
+    let marked = text.trim_end().strip_suffix(FORMAT_MARK);
+    for line in marked.unwrap_or(&text).split_whitespace() {
         let bytes = hex::decode(line).map_err(io::Error::other)?;
         let order = Transfer::parse(bytes.into()).map_err(io::Error::other)?;
         if order.reference() == reference {
-            return Ok(order);
+            return Ok(Filed { attempt, order, is_early: marked.is_none() });
         }
     }
     Err(io::Error::other(format!("{} has no order with its reference", path.display())))

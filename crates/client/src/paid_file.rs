@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use tidewater_protocol::{Currency, Digest, Height, Reference, Timestamp, TransferId, codec};
+use tidewater_protocol::{Currency, Digest, Reference, Timestamp, TransferId, codec};
 
-use crate::{Checkpoint, Cursors, Stretch};
+use crate::{Cursor, Cursors, Stretch};
 
 /// What one file says.
 #[derive(Default)]
@@ -23,26 +23,34 @@ impl Known {
         known
     }
 
-    pub fn add(&mut self, Stretch { currency, after, end, debits }: Stretch) {
-        let reached = self.cursors.get(&currency).map_or(Height(0), |cursor| cursor.height);
-        if (after..end.height).contains(&reached) {
-            self.cursors.insert(currency, end);
-            self.paid.entry(currency).or_default().extend(debits);
+    pub fn add(&mut self, stretch: Stretch) {
+        if stretch.continues(self.cursors.get(&stretch.currency).copied().unwrap_or_default()) {
+            self.cursors.insert(stretch.currency, stretch.end);
+            let paid = self.paid.entry(stretch.currency).or_default();
+            for (reference, id) in stretch.debits {
+                let kept = paid.entry(reference).or_insert(id);
+                *kept = std::cmp::min_by_key(*kept, id, precedence);
+            }
         }
         self.line_count += 1;
     }
 
     pub fn debit_under(&self, reference: Reference) -> Option<TransferId> {
-        self.paid.values().find_map(|debits| debits.get(&reference).copied())
+        self.paid
+            .values()
+            .filter_map(|debits| debits.get(&reference).copied())
+            .min_by_key(precedence)
     }
 
     /// Gives the file that holds the rest, in one line for each account.
     pub fn forget_before(&mut self, horizon: Timestamp) -> String {
         self.line_count = self.paid.len();
         let lines = self.paid.iter_mut().map(|(&currency, debits)| {
+            let end = self.cursors.get_mut(&currency).expect("it came with the debits");
+            end.since = end.since.max(horizon);
             debits.retain(|_, id| id.deadline() >= horizon);
-            let (end, debits) = (self.cursors[&currency], debits.clone().into_iter().collect());
-            Stretch { currency, after: Height(0), end, debits }.line()
+            let debits = debits.clone().into_iter().collect();
+            Stretch { currency, after: Timestamp(0), end: *end, debits }.line()
         });
         lines.collect()
     }
@@ -50,37 +58,64 @@ impl Known {
 
 impl Stretch {
     /// It begins with a line feed, which ends any torn line before it.
-    pub fn line(&self) -> String {
-        let Self { currency, after, end, debits } = self;
-        let bytes = codec::encode(&(currency, after, end.height, end.count, debits));
-        format!("\n{}{}", Digest::sha256(&bytes), hex::encode(&bytes))
+    pub(crate) fn line(&self) -> String {
+        let Self { currency, after, end: Cursor { height, timestamp, count, since }, debits } =
+            self;
+        let bytes = codec::encode(&(currency, after, height, timestamp, count, since, debits));
+        format!("\n{}{}", checksum(&bytes), hex::encode(&bytes))
     }
 
     fn parse(line: &[u8]) -> Option<Self> {
         let line = hex::decode(line).ok()?;
-        let (_, bytes) = line.split_first_chunk().filter(|it| *it.0 == Digest::sha256(it.1).0)?;
-        let (currency, after, height, count, debits) = codec::decode(bytes).ok()?;
-        Some(Self { currency, after, end: Checkpoint { height, count }, debits })
+        let (_, bytes) = line.split_first_chunk().filter(|it| *it.0 == checksum(it.1).0)?;
+        let (currency, after, height, timestamp, count, since, debits) =
+            codec::decode(bytes).ok()?;
+        Some(Self { currency, after, end: Cursor { height, timestamp, count, since }, debits })
     }
+}
+
+/// Of several debits under one reference, the least counts: an outbox's, or else the earliest.
+fn precedence(id: &TransferId) -> (bool, TransferId) {
+    (id.deadline().payer_count().is_none(), *id)
+}
+
+/// The tag makes a line of another layout count as damaged.
+fn checksum(bytes: &[u8]) -> Digest {
+    Digest::sha256(&[b"debits", bytes].concat())
 }
 
 #[cfg(test)]
 mod tests {
+    use tidewater_protocol::Height;
+
     use super::*;
 
     fn line(after: u8) -> String {
-        let end = Checkpoint { height: Height(u64::from(after) + 1), count: u64::from(after) + 1 };
+        line_since(after, Timestamp(0))
+    }
+
+    fn line_since(after: u8, since: Timestamp) -> String {
+        let count = u64::from(after) + 1;
+        let end = Cursor { height: Height(count), timestamp: Timestamp(count), count, since };
         let debits = vec![(Reference([after; 16]), TransferId([after; 32]))];
-        Stretch { currency: Currency::USD, after: Height(after.into()), end, debits }.line()
+        Stretch { currency: Currency::USD, after: Timestamp(after.into()), end, debits }.line()
     }
 
     #[test]
     fn a_file_that_is_written_anew_keeps_its_cursor_and_the_debits_within_the_horizon() {
-        let mut known = Known::load((line(0) + &line(1)).as_bytes());
-        let text = known.forget_before(TransferId([1; 32]).deadline());
-        let known = Known::load((text + &line(2)).as_bytes());
-        let is_known = |name| known.debit_under(Reference([name; 16])).is_some();
-        assert_eq!(([0, 1, 2].map(is_known), known.line_count), ([false, true, true], 2));
+        let horizon = TransferId([1; 32]).deadline();
+        for (since, expected) in [(Timestamp(0), [true; 3]), (horizon, [false, true, true])] {
+            let text = Known::load((line(0) + &line(1)).as_bytes()).forget_before(since);
+            let known = Known::load((text + &line_since(2, since)).as_bytes());
+            let is_known = |name| known.debit_under(Reference([name; 16])).is_some();
+            assert_eq!(([0, 1, 2].map(is_known), known.line_count), (expected, 2));
+        }
+    }
+
+    #[test]
+    fn a_line_without_a_horizon_does_not_continue_one_with_a_horizon() {
+        let known = Known::load((line_since(0, Timestamp(9)) + &line(1)).as_bytes());
+        assert_eq!(known.cursors[&Currency::USD].since, Timestamp(9));
     }
 
     #[test]

@@ -1,12 +1,16 @@
 //! A wallet's key, wherever it is kept. No signature from outside is used before it is verified.
 
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::process::{Command, Stdio};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
 use tidewater_protocol::{
     Ed25519Signature, KeyProof, PublicKey, Transfer, WalletKey, verify_key_proofs,
 };
+
+/// How long a signer's command may take. An order has usually expired by then.
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
 
 type Sign = dyn Fn(&[u8]) -> Result<[u8; 64], SignError> + Send + Sync;
 
@@ -49,7 +53,7 @@ impl Signer {
     }
 
     /// Runs `line` with `sh` for each signature. It reads the message from its standard input, and
-    /// writes the signature's 64 bytes to its standard output.
+    /// writes the signature's 64 bytes to its standard output. After 30 s it is killed.
     pub fn command(key: PublicKey, line: impl Into<String>) -> Self {
         let line = line.into();
         Self::new(key, move |message| run(&line, message))
@@ -94,9 +98,29 @@ fn run(line: &str, message: &[u8]) -> io::Result<Vec<u8>> {
     let mut shell = Command::new("sh");
     let mut child =
         shell.args(["-c", line]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
-    // A command that ends without reading is judged by its status and its output.
-    let _ = child.stdin.take().expect("it is piped").write_all(message);
-    let ended = child.wait_with_output()?;
-    let failure = || io::Error::other(format!("its command ended with {}", ended.status));
-    ended.status.success().then_some(ended.stdout).ok_or_else(failure)
+    let (mut input, mut output) =
+        child.stdin.take().zip(child.stdout.take()).expect("they are piped");
+    let ((sender, answer), message, began) =
+        (mpsc::sync_channel(1), message.to_vec(), Instant::now());
+    // A process that the command has started may hold the pipes for longer than it is waited for.
+    std::thread::Builder::new().spawn(move || {
+        // A command that ends without reading is judged by its status and its output.
+        let _ = input.write_all(&message);
+        drop(input);
+        let mut bytes = Vec::new();
+        sender.send(output.read_to_end(&mut bytes).map(|_| bytes))
+    })?;
+    let answer = answer.recv_timeout(COMMAND_TIMEOUT);
+    while child.try_wait()?.is_none() && began.elapsed() < COMMAND_TIMEOUT {
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    match (child.try_wait()?, answer) {
+        (Some(status), Ok(bytes)) if status.success() => bytes,
+        (Some(status), Ok(_)) => Err(io::Error::other(format!("its command ended with {status}"))),
+        _ => {
+            child.kill().and_then(|()| child.wait())?;
+            let why = format!("its command gave no answer in {} s", COMMAND_TIMEOUT.as_secs());
+            Err(io::Error::new(io::ErrorKind::TimedOut, why))
+        }
+    }
 }

@@ -217,9 +217,7 @@ impl Validator {
         let concerns_wallet =
             |LogRecord { transfer, .. }: &LogRecord| transfer.touches(query.wallet, query.currency);
         expect(page.records.iter().all(concerns_wallet), "a record is another wallet's")?;
-        let is_debit = |it: &LogRecord| it.transfer.debits(query.wallet, query.currency);
-        expect(!query.debits || page.records.iter().all(is_debit), "a record is not a debit")?;
-        let is_applied = |record: &LogRecord| record.outcome == Outcome::Applied;
+        let is_applied = |record: &LogRecord| query.debits || record.outcome == Outcome::Applied;
         expect(page.records.iter().all(is_applied), "a record was rejected, and moved nothing")?;
         // The cursor is the first position of its page. Every page must lead further back.
         let positions: Vec<_> = page.records.iter().map(|record| record.position).collect();
@@ -231,6 +229,12 @@ impl Validator {
         let descends = positions.into_iter().chain(page.next_cursor).is_sorted_by(|a, b| a > b);
         expect(descends, "the records are out of order")?;
         self.verify_records(&mut page.records, query.proofs).await?;
+        // Their proofs have brought the handovers that tell each block's version.
+        let is_debit = |it: &LogRecord| {
+            let accounts = connection.network.debited_by(&it.transfer, it.outcome, it.height);
+            accounts.contains(&(query.wallet, query.currency))
+        };
+        expect(!query.debits || page.records.iter().all(is_debit), "a record is not a debit")?;
         Ok(page)
     }
 

@@ -5,8 +5,10 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use sqlx::{AnyConnection, query, query_as, query_scalar};
-use tidewater_client::{Checkpoint, Cursors, DebitReading, Stretch};
-use tidewater_protocol::{DebitCount, Digest, Height, Reference, Timestamp, TransferId, WalletId};
+use tidewater_client::{Cursor, Cursors, DebitReading, Stretch};
+use tidewater_protocol::{
+    DebitCount, Digest, Height, Reference, Timestamp, TransferId, WalletId, codec,
+};
 
 use crate::Store;
 use crate::database::{InTime, bytes_in, for_rows};
@@ -14,11 +16,18 @@ use crate::database::{InTime, bytes_in, for_rows};
 pub(crate) type Found = (Option<TransferId>, Cursors);
 
 pub(crate) async fn cursors(reader: &mut AnyConnection, wallet: WalletId) -> sqlx::Result<Cursors> {
-    let select = query_as("SELECT currency, height, debit_count FROM cursors WHERE wallet = $1");
+    let select =
+        query_as("SELECT currency, height, debit_count, entry FROM cursors WHERE wallet = $1");
     let rows = select.bind(wallet.to_string()).fetch_all(reader).in_time().await?;
-    let cursor = |(currency, height, count): (String, i64, i64)| {
+    let cursor = |(currency, height, count, entry): (String, i64, i64, Option<Vec<u8>>)| {
         let (height, count) = (Height(height.cast_unsigned()), count.cast_unsigned());
-        Ok((currency.parse().map_err(sqlx::Error::decode)?, Checkpoint { height, count }))
+        // A cursor that names no block vouches for nothing.
+        let entry = entry.map_or(Ok((Timestamp(0), Timestamp::NEVER)), |it| codec::decode(&it));
+        let (timestamp, since) = entry.map_err(sqlx::Error::decode)?;
+        Ok((
+            currency.parse().map_err(sqlx::Error::decode)?,
+            Cursor { height, timestamp, count, since },
+        ))
     };
     rows.into_iter().map(cursor).collect()
 }
@@ -75,7 +84,7 @@ pub(crate) async fn note_survey(
 ) -> sqlx::Result<bool> {
     let mut change = store.begin_unsynced().await?;
     let insert = query(
-        "INSERT INTO cursors VALUES ($1, '', $2, 0) ON CONFLICT (wallet, currency) \
+        "INSERT INTO cursors VALUES ($1, '', $2, 0, NULL) ON CONFLICT (wallet, currency) \
          DO UPDATE SET height = $2 WHERE cursors.height < $2",
     );
     insert
@@ -96,30 +105,42 @@ pub(crate) async fn note_survey(
     }
 }
 
-pub(crate) async fn add(store: &Store, wallet: WalletId, stretch: Stretch) -> sqlx::Result<()> {
-    let Stretch { currency, after, end, mut debits } = stretch;
+/// Drops all that was learned from the ledger. The rows do not say whose debits they are.
+pub(crate) async fn forget_all(store: &Store) -> sqlx::Result<()> {
     let mut change = store.begin_unsynced().await?;
-    let of_account =
-        |text: &'static str| query(text).bind(wallet.to_string()).bind(currency.to_string());
-    of_account(
-        "INSERT INTO cursors VALUES ($1, $2, 0, 0) ON CONFLICT (wallet, currency) DO NOTHING",
-    )
-    .execute(&mut *change)
-    .in_time()
-    .await?;
-    let update = of_account(
-        "UPDATE cursors SET height = $3, debit_count = $4 \
-         WHERE wallet = $1 AND currency = $2 AND height < $3 AND height >= $5",
-    );
-    let numbers = [end.height.0, end.count, after.0].map(u64::cast_signed);
-    let update = numbers.into_iter().fold(update, |to, it| to.bind(it));
-    if update.execute(&mut *change).in_time().await?.rows_affected() == 0 {
+    for delete in [
+        "DELETE FROM cursors",
+        "DELETE FROM other_debits",
+        "DELETE FROM applied",
+        "DELETE FROM orders WHERE attempt < 0",
+    ] {
+        query(delete).execute(&mut *change).await?;
+    }
+    change.commit().in_time().await
+}
+
+pub(crate) async fn add(store: &Store, wallet: WalletId, stretch: Stretch) -> sqlx::Result<()> {
+    let mut change = store.begin_unsynced().await?;
+    let put = |text: &'static str, Cursor { height, timestamp, count, since }| {
+        let account = query(text).bind(wallet.to_string()).bind(stretch.currency.to_string());
+        account
+            .bind(height.0.cast_signed())
+            .bind(count.cast_signed())
+            .bind(codec::encode(&(timestamp, since)))
+    };
+    let lock = "INSERT INTO cursors VALUES ($1, $2, $3, $4, $5) ON CONFLICT (wallet, currency) \
+        DO UPDATE SET height = cursors.height";
+    put(lock, Cursor::default()).execute(&mut *change).in_time().await?;
+    if !stretch.continues(cursors(&mut change, wallet).await?[&stretch.currency]) {
         return change.rollback().in_time().await;
     }
+    let update = "UPDATE cursors SET height = $3, debit_count = $4, entry = $5 WHERE wallet = $1 AND currency = $2";
+    put(update, stretch.end).execute(&mut *change).in_time().await?;
+    let mut debits = stretch.debits;
     // In one order for all copies, or two could wait for each other.
     debits.sort_by_key(|it| it.0.0);
     let insert = "INSERT INTO other_debits SELECT * FROM (VALUES ROWS) AS debits \
-        WHERE (SELECT count((SELECT 1 FROM applied WHERE id = orders.id)) FROM orders WHERE reference = column1) = 0 \
+        WHERE (SELECT count((SELECT 1 FROM applied WHERE id = orders.id)) FROM orders WHERE reference = column1 AND id = column2) = 0 \
         ON CONFLICT (reference) DO NOTHING";
     for_rows(&mut change, insert, &debits, 2, |to, it| {
         to.bind(it.0.0.to_vec()).bind(it.1.0.to_vec())

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use sqlx::{Row, query};
 use tidewater_client::OutboxError;
-use tidewater_protocol::{Reference, Timestamp, Transfer, TransferId, WalletId};
+use tidewater_protocol::{Outcome, Reference, Timestamp, Transfer, TransferId, WalletId};
 
 use crate::Payer;
 use crate::database::bytes_in;
@@ -46,7 +46,7 @@ impl Payer {
         Ok((debits.fetch_all(&self.orders.store.readers).await.map_err(failure)?, through))
     }
 
-    /// Their transfers, in the order of the log. Each is fetched from the validators only once.
+    /// Those of their transfers that were applied, in the order of the log. Each is fetched from the validators only once.
     pub async fn transfers(&self, debits: &[Debit]) -> Result<Vec<Transfer>, OutboxError> {
         let find = async |debit: &Debit| match self.orders.applied(debit.reference).await? {
             Some(it) if it.transfer.id() == debit.id => Ok(it),
@@ -54,6 +54,7 @@ impl Payer {
         };
         let found = stream::iter(debits).map(&find).buffer_unordered(Self::MAX_LOOKUPS);
         let mut all: Vec<_> = found.try_collect().await?;
+        all.retain(|it| it.outcome == Outcome::Applied);
         all.sort_by_key(|it| it.position);
         Ok(all.into_iter().map(|it| it.transfer).collect())
     }

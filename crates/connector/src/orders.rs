@@ -5,8 +5,10 @@ use std::collections::{HashMap, HashSet};
 use async_trait::async_trait;
 use sqlx::any::AnyRow;
 use sqlx::{AnyConnection, Row, query};
-use tidewater_client::{Cursors, Outbox, OutboxError, OutboxStorage, Stretch};
-use tidewater_protocol::{Order, Position, Receipt, Reference, Timestamp, Transfer, WalletId};
+use tidewater_client::{Cursors, Filed, Outbox, OutboxError, OutboxStorage, Stretch};
+use tidewater_protocol::{
+    Order, Outcome, Position, Receipt, Reference, Timestamp, Transfer, WalletId,
+};
 
 use crate::database::{InTime, for_rows};
 use crate::debits::{self, Found};
@@ -19,10 +21,14 @@ type Name = Vec<u8>;
 type Note = (Applied, Option<Name>);
 type Attempt = (u32, Transfer);
 
-/// An order that has taken effect.
+/// Marks the orders that are not [early](Filed::is_early).
+const FORMAT: i64 = 2;
+
+/// An order that has used up its reference. Only one that has taken effect is stored.
 #[derive(Clone)]
 pub(crate) struct Applied {
     pub transfer: Transfer,
+    pub outcome: Outcome,
     pub position: Position,
     pub date: Timestamp,
 }
@@ -31,6 +37,7 @@ impl Applied {
     pub fn new(transfer: Transfer, receipt: &Receipt) -> Self {
         Self {
             transfer,
+            outcome: receipt.entry().outcome,
             position: receipt.entry().position,
             date: receipt.results.statement.date(),
         }
@@ -43,7 +50,9 @@ impl Applied {
     /// What a later order with its reference is told.
     pub fn answer(&self, order: &Order) -> Result<Payment, OutboxError> {
         let id = self.transfer.id();
-        let payment = self.is_of(order)?.then(|| Payment::applied(id, self.position, self.date));
+        let payment = self
+            .is_of(order)?
+            .then(|| Payment::settled(id, self.outcome, self.position, self.date));
         payment.ok_or(OutboxError::ReferenceInUse(id))
     }
 }
@@ -51,7 +60,7 @@ impl Applied {
 pub(crate) struct Orders {
     pub store: Store,
     wallets: HashSet<WalletId>,
-    filing: Grouped<(Name, Attempt), Option<Attempt>>,
+    filing: Grouped<(Name, Attempt), Option<Filed>>,
     finding: Grouped<Name, Option<Applied>>,
     noting: Grouped<Option<Note>, ()>,
     debits: Grouped<(WalletId, Reference), Found>,
@@ -77,7 +86,9 @@ impl Orders {
     /// It does not wait for the disk: a note that is lost costs only a question to the validators.
     pub async fn note(&self, applied: Applied, is_filed: bool) {
         let name = (!is_filed).then(|| applied.transfer.reference().0.into());
-        drop(self.noting.post(Some((applied, name))).await);
+        if applied.outcome == Outcome::Applied {
+            drop(self.noting.post(Some((applied, name))).await);
+        }
     }
 
     /// Waits for all earlier notes.
@@ -95,12 +106,13 @@ impl Orders {
         Ok(all.map_err(failure)?.into_iter().map(|it| (it.reference(), it)).collect())
     }
 
-    pub async fn latest(&self, reference: Reference) -> Result<Option<Transfer>, OutboxError> {
-        let select =
-            query("SELECT transfer FROM orders WHERE reference = $1 ORDER BY attempt DESC LIMIT 1");
+    pub async fn latest(&self, reference: Reference) -> Result<Option<Filed>, OutboxError> {
+        let select = query(
+            "SELECT attempt, transfer, format FROM orders WHERE reference = $1 ORDER BY attempt DESC LIMIT 1",
+        );
         let row =
             select.bind(reference.0.to_vec()).fetch_optional(&self.store.readers).in_time().await;
-        row.and_then(|it| it.as_ref().map(transfer_in).transpose()).map_err(failure)
+        row.and_then(|it| it.as_ref().map(filed_in).transpose()).map_err(failure)
     }
 }
 
@@ -111,8 +123,16 @@ impl OutboxStorage for Orders {
         _: WalletId,
         attempt: u32,
         order: &Transfer,
-    ) -> Result<Option<Attempt>, OutboxError> {
+    ) -> Result<Option<Filed>, OutboxError> {
         self.filing.ask((order.reference().0.into(), (attempt, order.clone()))).await
+    }
+
+    async fn latest(
+        &self,
+        _: WalletId,
+        reference: Reference,
+    ) -> Result<Option<Filed>, OutboxError> {
+        self.latest(reference).await
     }
 
     fn share_references(&self, one: WalletId, other: WalletId) -> bool {
@@ -136,6 +156,11 @@ impl OutboxStorage for Orders {
     ) -> Result<(), OutboxError> {
         debits::add(&self.store, wallet, stretch).await.map_err(failure)
     }
+
+    async fn forget(&self, _: WalletId) -> Result<(), OutboxError> {
+        self.flush().await?;
+        debits::forget_all(&self.store).await.map_err(failure)
+    }
 }
 
 /// Gives the names and attempts of those that are new. Of equals, the first is stored.
@@ -147,16 +172,17 @@ async fn insert_orders(
     rows.sort_by(|a, b| (&a.0, a.1).cmp(&(&b.0, b.1)));
     rows.dedup_by(|a, b| (&a.0, a.1) == (&b.0, b.1));
     let insert = "INSERT INTO orders VALUES ROWS ON CONFLICT (reference, attempt) DO NOTHING RETURNING reference, attempt";
-    let inserted = for_rows(change, insert, &rows, 4, |to, (name, attempt, order)| {
+    let inserted = for_rows(change, insert, &rows, 5, |to, (name, attempt, order)| {
         to.bind(name.clone())
             .bind(*attempt)
             .bind(order.id().0.to_vec())
             .bind(order.bytes().to_vec())
+            .bind(FORMAT)
     });
     inserted.await
 }
 
-async fn file(store: Store, orders: Vec<(Name, Attempt)>) -> sqlx::Result<Vec<Option<Attempt>>> {
+async fn file(store: Store, orders: Vec<(Name, Attempt)>) -> sqlx::Result<Vec<Option<Filed>>> {
     let rows = orders.iter().cloned().map(|(name, it)| (name, it.0.into(), it.1)).collect();
     let (mut change, mut new) = (store.begin().await?, HashSet::<(Name, i64)>::new());
     for row in insert_orders(&mut change, rows).await? {
@@ -168,10 +194,10 @@ async fn file(store: Store, orders: Vec<(Name, Attempt)>) -> sqlx::Result<Vec<Op
     };
     let repeats: Vec<_> = orders.into_iter().map(repeat).collect();
     let names: Vec<_> = repeats.iter().flatten().cloned().collect();
-    let select = "SELECT reference, attempt, transfer FROM orders WHERE reference IN (ROWS) ORDER BY attempt";
-    let mut latest = HashMap::<Name, Attempt>::new();
+    let select = "SELECT reference, attempt, transfer, format FROM orders WHERE reference IN (ROWS) ORDER BY attempt";
+    let mut latest = HashMap::<Name, Filed>::new();
     for row in for_rows(&mut change, select, &names, 1, |to, name| to.bind(name.clone())).await? {
-        latest.insert(row.try_get(0)?, (row.try_get::<i64, _>(1)? as u32, transfer_in(&row)?));
+        latest.insert(row.try_get(0)?, filed_in(&row)?);
     }
     change.commit().in_time().await?;
     let held = |name| latest.get(&name).cloned().ok_or(sqlx::Error::RowNotFound);
@@ -187,7 +213,10 @@ async fn find_applied(store: Store, names: Vec<Name>) -> sqlx::Result<Vec<Option
     for row in for_rows(&mut reader, select, &names, 1, |to, name| to.bind(name.clone())).await? {
         let number = |column: usize| row.try_get(column).map(i64::cast_unsigned);
         let (position, date) = (Position(number(2)?), Timestamp(number(3)?));
-        found.insert(row.try_get(0)?, Applied { transfer: transfer_in(&row)?, position, date });
+        found.insert(
+            row.try_get(0)?,
+            Applied { transfer: transfer_in(&row)?, outcome: Outcome::Applied, position, date },
+        );
     }
     Ok(names.iter().map(|name| found.get(name).cloned()).collect())
 }
@@ -207,6 +236,15 @@ async fn note_applied(store: Store, notes: Vec<Option<Note>>) -> sqlx::Result<Ve
     });
     inserted.await?;
     change.commit().in_time().await.map(|()| answers)
+}
+
+fn filed_in(row: &AnyRow) -> sqlx::Result<Filed> {
+    let (attempt, format): (i64, Option<i64>) = (row.try_get("attempt")?, row.try_get("format")?);
+    Ok(Filed {
+        attempt: attempt.max(0) as u32,
+        order: transfer_in(row)?,
+        is_early: format.is_none(),
+    })
 }
 
 fn transfer_in(row: &AnyRow) -> sqlx::Result<Transfer> {
@@ -234,6 +272,9 @@ mod tests {
             file(store.clone(), group.iter().map(|&it| (vec![7], it.clone())).collect())
                 .await
                 .unwrap()
+                .into_iter()
+                .map(|filed| filed.map(|it| (it.attempt, it.order)))
+                .collect::<Vec<_>>()
         };
         assert_eq!(file(&[&first, &rival]).await, [None, Some(first.clone())]);
         assert_eq!(file(&[&second, &first]).await, [None, Some(second.clone())]);

@@ -209,7 +209,10 @@ impl Payer {
             }
             Err(Failure::Paid(id)) => return Ok(self.fetch(id).await?.answer(&order)?),
             // The order that is in the way may itself have been refused, and never signed.
-            Err(in_use @ Failure::Outbox(OutboxError::ReferenceInUse(_))) if !pays => {
+            Err(
+                in_use
+                @ Failure::Outbox(OutboxError::ReferenceInUse(_) | OutboxError::Contested(_)),
+            ) if !pays => {
                 let paid = self.surveyor.paid(reference, Need::After(Instant::now())).await?;
                 return Ok(self.fetch(paid.ok_or(in_use)?).await?.answer(&order)?);
             }
@@ -268,7 +271,7 @@ impl Payer {
         let (id, resolution) = match paid {
             Some(id) => (id, self.client.lookup(id).await?),
             None => match self.orders.latest(reference).await? {
-                Some(order) => (order.id(), self.client.lookup(&order).await?),
+                Some(it) => (it.order.id(), self.client.lookup(&it.order).await?),
                 None => return Ok(None),
             },
         };
@@ -306,6 +309,7 @@ impl Payer {
                 && let _turn = lookups.acquire().await
                 && let Resolution::Settled(_, receipt) = Box::pin(self.client.lookup(order)).await?
                 && receipt.entry().outcome != Outcome::Applied
+                && self.client.uses_up_reference(order, &receipt)
             {
                 return Ok(Payment::of(order.id(), &Ok(receipt)));
             }
@@ -396,6 +400,7 @@ impl From<Failure> for Payment {
         // An earlier call may have paid it, whatever has stopped this one.
         let (status, id) = match failure {
             Failure::Outbox(OutboxError::ReferenceInUse(id)) => (Status::Conflict, Some(id)),
+            Failure::Outbox(OutboxError::Unpaid(ref it)) => (Status::Refused, Some(it.0.id())),
             Failure::Outbox(OutboxError::Invalid(_)) | Failure::NoGroupKeys => {
                 (Status::Refused, None)
             }

@@ -74,8 +74,19 @@ impl Payment {
             Err(SubmitError::Refused(why)) => return open(Status::Refused, &why.to_string()),
             Err(SubmitError::Unknown(_)) => return open(Status::Pending, "there is no answer yet"),
         };
-        let settled = Self::applied(id, receipt.entry().position, receipt.results.statement.date());
-        match receipt.entry().outcome {
+        let entry = receipt.entry();
+        Self::settled(id, entry.outcome, entry.position, receipt.results.statement.date())
+    }
+
+    pub(crate) fn settled(
+        id: TransferId,
+        outcome: Outcome,
+        position: Position,
+        date: Timestamp,
+    ) -> Self {
+        let open = |status, reason: &str| Self::without_receipt(status, Some(id), reason);
+        let settled = Self::applied(id, position, date);
+        match outcome {
             Outcome::Applied => settled,
             // After "rejected" the caller would pay anew.
             Outcome::Rejected { reason: Rejection::DuplicateReference, .. } => {

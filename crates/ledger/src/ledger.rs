@@ -167,7 +167,9 @@ impl Ledger {
         };
         match outcome {
             Outcome::Applied => undo_log.settle(&mut self.accounts),
-            Outcome::Rejected { reason, leg } => undo_log.settle_rejection(&mut self.accounts, reason, leg),
+            Outcome::Rejected { reason, leg } => {
+                undo_log.settle_rejection(&mut self.accounts, reason, leg)
+            }
         }
     }
 

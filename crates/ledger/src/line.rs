@@ -85,7 +85,9 @@ impl Line {
     pub fn outcome(&self) -> Option<Outcome> {
         match *self {
             Self::Skipped => None,
-            Self::Rejected { reason, leg } | Self::Kept { reason, leg, .. } => Some(Outcome::Rejected { reason, leg }),
+            Self::Rejected { reason, leg } | Self::Kept { reason, leg, .. } => {
+                Some(Outcome::Rejected { reason, leg })
+            }
             Self::Applied(_) => Some(Outcome::Applied),
         }
     }
@@ -104,7 +106,12 @@ impl Line {
     }
 
     /// The same for its place among the account's debits.
-    pub fn debit(&self, transfer: &Transfer, wallet: WalletId, currency: Currency) -> Option<Debit> {
+    pub fn debit(
+        &self,
+        transfer: &Transfer,
+        wallet: WalletId,
+        currency: Currency,
+    ) -> Option<Debit> {
         let Self::Kept { debits, .. } = self else {
             return self.link(transfer, wallet, currency)?.debit;
         };
@@ -151,7 +158,8 @@ impl BorshDeserialize for Line {
             REJECTED => read_rejection(reader).map(|(reason, leg)| Self::Rejected { reason, leg }),
             first @ KEPT.. => {
                 let (reason, leg) = read_rejection(reader)?;
-                let debit = |_| Ok(Debit { count: varint::read(reader)?, gap: varint::read(reader)? });
+                let debit =
+                    |_| Ok(Debit { count: varint::read(reader)?, gap: varint::read(reader)? });
                 let debits = (KEPT..first).map(debit).collect::<io::Result<_>>()?;
                 Ok(Self::Kept { reason, leg, debits })
             }

@@ -155,15 +155,26 @@ impl UndoLog {
     }
 
     /// The same for a rejection, which counts only among the debits of the accounts that keep it.
-    pub fn settle_rejection(&mut self, accounts: &mut Accounts, reason: Rejection, leg: u8) -> Line {
+    pub fn settle_rejection(
+        &mut self,
+        accounts: &mut Accounts,
+        reason: Rejection,
+        leg: u8,
+    ) -> Line {
         let (end, start, mut debits) = (self.next_position(), self.latest_start(), SmallVec::new());
-        for (index, &Movement { account, before, .. }) in (start as u32..).zip(&self.movements[start..]) {
+        for (index, &Movement { account, before, .. }) in
+            (start as u32..).zip(&self.movements[start..])
+        {
             let before =
                 before.unpack(|| self.busy.push_mut((index, accounts.rows.busy(account))).1);
             accounts.rows.set_standing(account, before.keeping(end));
             debits.push(debit_after(before, end));
         }
-        if debits.is_empty() { Line::Rejected { reason, leg } } else { Line::Kept { reason, leg, debits } }
+        if debits.is_empty() {
+            Line::Rejected { reason, leg }
+        } else {
+            Line::Kept { reason, leg, debits }
+        }
     }
 
     /// Changes a wallet's control, as of the latest position.

@@ -35,7 +35,7 @@ pub enum Rejection {
     /// The change, freeze or governance entry does not carry the next sequence number.
     #[error("the sequence number is not the next one")]
     WrongSequence = 7,
-    /// The account to be frozen or thawed does not exist.
+    /// The account to be frozen or thawed does not exist, or that of a named payer (E33).
     #[error("there is no such account")]
     NoAccount = 8,
     /// Too few members have signed the governance entry.
@@ -59,7 +59,7 @@ pub enum Rejection {
     /// The credit would open an account, and the currency has as many new ones as it may.
     #[error("the currency has no room for another account")]
     TooManyAccounts = 15,
-    /// It claims its reference, and a debited wallet has lately paid another order that did.
+    /// It claims its reference, and a debited wallet has lately used that up by another order that did.
     #[error("another transfer has paid this reference; do not pay it again")]
     DuplicateReference = 16,
     /// No hold with this id, these terms and this memo is open.

@@ -5,6 +5,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from datetime import timedelta
 from unittest import mock
 
 import pytest
@@ -223,8 +224,8 @@ def test_an_order_of_one_second_keeps_most_of_its_life(localnet: Localnet) -> No
 
 
 def test_a_long_file_of_debits_is_cut_back_to_the_horizon(localnet: Localnet) -> None:
-    def pay(name: str) -> Receipt:
-        outbox = Outbox(localnet.client(), localnet.folder / "outbox")
+    def pay(name: str, horizon: timedelta | None = None) -> Receipt:
+        outbox = Outbox(localnet.client(), localnet.folder / "outbox", horizon)
         for order_file in localnet.folder.glob("outbox/*.0"):
             order_file.unlink()
         return outbox.submit(invoice(localnet, name, 1), lambda it: it.signed_by(localnet.alice))
@@ -234,8 +235,8 @@ def test_a_long_file_of_debits_is_cut_back_to_the_horizon(localnet: Localnet) ->
         debits = next(localnet.folder.glob("outbox/*-paid"))
         assert pay("A") == first
         assert debits.read_text().count("\n") == 1 and first.id.hex() in debits.read_text()
-        with mock.patch("tidewater._debits._HORIZON_US", -(10**9)):
-            pay("D")
+        with mock.patch.object(Debits, "_oldest_needed_us", return_value=2**62):
+            pay("D", timedelta(0))
     assert first.id.hex() not in debits.read_text()
 
 

@@ -5,12 +5,17 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use clap::Args;
-use tidewater_client::{Client, FullId, Outbox, ReadError, Signer, Stored, sent_ids, unsigned};
-use tidewater_protocol::{Currency, CurrencyRules, Order, Reference, Transfer, TransferError};
+use tidewater_client::{
+    Client, FullId, Outbox, OutboxError, ReadError, Signer, Stored, SubmitError, sent_ids, unsigned,
+};
+use tidewater_protocol::{
+    Currency, CurrencyRules, Order, Receipt, Reference, Transfer, TransferError, Verified,
+};
 
+use super::hold_life;
 use super::verdict::Verdict;
 use crate::connection::Connection;
-use crate::output;
+use crate::output::{self, Ending};
 
 /// After this long without an answer, the user is told what is going on.
 const QUIET_WAIT: Duration = Duration::from_secs(3);
@@ -20,11 +25,17 @@ pub struct OutboxFolder {
     /// The folder that remembers which references are used [default: `outbox`, beside genesis].
     #[arg(long, env = "TIDEWATER_OUTBOX", value_name = "FOLDER")]
     outbox: Option<PathBuf>,
+    /// Read only the wallet's debits of this last stretch of time, such as `35d`. An older reference
+    /// is then paid again if the folder lacks it [default: all debits].
+    #[arg(long, env = "TIDEWATER_HORIZON", value_name = "TIME")]
+    #[arg(value_parser = humantime::parse_duration)]
+    pub horizon: Option<Duration>,
 }
 
 impl OutboxFolder {
     pub fn open(&self, client: &Client, connection: &Connection) -> Outbox {
-        Outbox::new(client.clone(), self.path(connection))
+        let outbox = Outbox::new(client.clone(), self.path(connection));
+        self.horizon.into_iter().fold(outbox, Outbox::with_horizon)
     }
 
     pub fn path(&self, connection: &Connection) -> PathBuf {
@@ -35,8 +46,7 @@ impl OutboxFolder {
 #[derive(Args, Default)]
 pub struct Terms {
     /// Your own name for the payment, such as INV-42 or a UETR. Each is paid at most once: run the
-    /// same command again after any doubt. Without the outbox that paid it, that holds for 35 days
-    /// [default: a random one].
+    /// same command again after any doubt [default: a random one].
     #[arg(long, value_name = "TEXT")]
     #[arg(value_parser = |text: &str| Reference::from_text(text).ok_or(Reference::FAULTS))]
     pub reference: Option<Reference>,
@@ -107,6 +117,7 @@ pub async fn prepare(
         Some(outbox) => outbox.store(order).await?,
         None => Stored::New(unsigned(order)?),
     };
+    hold_life::check_repeat(order, &stored.clone().into_transfer())?;
     Ok(match stored {
         Stored::Settled(sent, receipt) => {
             let verdict = Verdict::new((&sent).into(), Some(&sent), Ok(receipt));
@@ -128,20 +139,59 @@ pub async fn settle(
     sign: impl Fn(&Transfer) -> anyhow::Result<Transfer>,
 ) -> anyhow::Result<Verdict> {
     let Some(outbox) = outbox else {
-        return Ok(submit(client, genesis, sign(&unsigned(order)?)?).await);
+        let transfer = sign(&unsigned(order)?)?;
+        let mut result = send(client, genesis, &transfer).await;
+        // The next run would sign another, so this one must not outlive the command.
+        if let Err(SubmitError::Refused(refusal)) = result {
+            output::note(format_args!(
+                "Refused: {refusal}. Waiting until it cannot take effect.\n"
+            ));
+            result = client.outlast_refusal(&transfer, refusal).await;
+        }
+        return Ok(Verdict::new((&transfer).into(), Some(&transfer), result));
     };
     let advice = "run the same command again".into();
-    let sign = async |transfer: &Transfer| sign(transfer).inspect(|it| sent_ids::note(genesis, it));
-    let (transfer, result) = explaining(advice, outbox.submit(order, sign)).await?;
-    Ok(Verdict::new((&transfer).into(), Some(&transfer), result))
+    let sign = async |transfer: &Transfer| {
+        hold_life::check_repeat(order, transfer)?;
+        sign(transfer).inspect(|it| sent_ids::note(genesis, it))
+    };
+    match explaining(advice, outbox.submit(order, sign)).await {
+        Ok((transfer, result)) => {
+            hold_life::check_repeat(order, &transfer)?;
+            Ok(Verdict::new((&transfer).into(), Some(&transfer), result))
+        }
+        Err(error) => match error.downcast_ref() {
+            Some(OutboxError::Unpaid(it)) => Ok(Verdict::unpaid(&it.0, it.1.entry().outcome)),
+            _ => Err(error),
+        },
+    }
+}
+
+/// Sends a transfer that an outbox may have drafted.
+pub async fn submit(client: &Client, genesis: &Path, transfer: Transfer) -> Verdict {
+    let result = send(client, genesis, &transfer).await;
+    let is_drafted = transfer.plain_leg().is_none() && transfer.deadline().payer_count().is_some();
+    let unkept = result.iter().find(|it| is_drafted && !client.uses_up_reference(&transfer, it));
+    let unkept = unkept.map(|receipt| receipt.entry().outcome);
+    let verdict = Verdict::new((&transfer).into(), Some(&transfer), result);
+    match unkept {
+        Some(outcome) if verdict.ending() == Ending::Rejected => {
+            Verdict::unpaid(&transfer, outcome)
+        }
+        _ => verdict,
+    }
 }
 
 /// The advice names `genesis`, since no other network can tell the outcome.
-pub async fn submit(client: &Client, genesis: &Path, transfer: Transfer) -> Verdict {
-    sent_ids::note(genesis, &transfer);
-    let (id, genesis) = (FullId::from(&transfer), genesis.display());
+async fn send(
+    client: &Client,
+    genesis: &Path,
+    transfer: &Transfer,
+) -> Result<Verified<Receipt>, SubmitError> {
+    sent_ids::note(genesis, transfer);
+    let (id, genesis) = (FullId::from(transfer), genesis.display());
     let advice = format!("learn the outcome with `tidewater receipt get --genesis {genesis} {id}`");
-    Verdict::new(id, Some(&transfer), explaining(advice, client.submit(transfer.clone())).await)
+    explaining(advice, client.submit(transfer.clone())).await
 }
 
 async fn explaining<T>(advice: String, waiting: impl Future<Output = T>) -> T {
@@ -150,7 +200,7 @@ async fn explaining<T>(advice: String, waiting: impl Future<Output = T>) -> T {
         return result;
     }
     output::note(format_args!(
-        "No answer yet; `tidewater status` shows whether the validators are up.\n\
+        "No answer yet; `tidewater status` shows whether the validators are up. Check this machine's clock too.\n\
          If you stop waiting, {advice}.\n"
     ));
     waiting.await

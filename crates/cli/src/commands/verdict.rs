@@ -3,7 +3,7 @@
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 use tidewater_api::json::{self, Status};
-use tidewater_client::{Answer, FullId, SavedHandovers, SubmitError};
+use tidewater_client::{Answer, FullId, Reason, SavedHandovers, SubmitError};
 use tidewater_protocol::{
     Committee, Confirmed, Epoch, Epochs, Expired, LogEntry, NetworkId, Outcome, Receipt, Rejection,
     Transfer, TransferId, Verified,
@@ -43,6 +43,17 @@ impl Verdict {
         };
         answer.transfer = transfer.map(Into::into);
         Self { answer, expired, full_id }
+    }
+
+    /// A rejection that has left its reference free. After "rejected", a script would pay under another.
+    pub fn unpaid(transfer: &Transfer, outcome: Outcome) -> Self {
+        let refused = Err(SubmitError::Refused(Reason::WouldBeRejected.into()));
+        let mut verdict = Self::new(transfer.into(), Some(transfer), refused);
+        if let Some(refusal) = &mut verdict.answer.refusal {
+            refusal.message =
+                format!("this try was {outcome}; correct that, and use the same reference again");
+        }
+        verdict
     }
 
     /// Rebuilds the verdict from its proof and its transfer's bytes alone, and

@@ -1,12 +1,13 @@
 //! `tidewater wallet`: keys, and who controls a wallet.
 
+use std::cell::Cell;
 use std::path::PathBuf;
 
 use anyhow::ensure;
 use clap::{Args, Subcommand, ValueEnum};
 use serde_json::json;
-use tidewater_client::Client;
-use tidewater_protocol::{Action, Currency, Leg, PublicKey, Reference, Setting, WalletId};
+use tidewater_client::{Client, OutboxError, Resolution};
+use tidewater_protocol::{Action, Currency, Leg, Outcome, PublicKey, Reference, Setting, WalletId};
 
 use super::account::Account;
 use super::approvers::Approvers;
@@ -279,13 +280,33 @@ impl Open {
         Ok(Ending::Success)
     }
 
+    /// A rejection uses up its reference. So each run goes through the same references in turn, past
+    /// those that earlier runs have lost.
     async fn fund(&self, client: &Client, funder: &KeyFile, leg: Leg) -> anyhow::Result<Verdict> {
-        let mut order =
-            client.order_for(vec![funder.signatory()], Action::Pay { legs: vec![leg] }).await;
-        order.reference = Reference::from_text(&format!("open {}", leg.to)).expect("it has text");
         client.read_with(funder.wallet, &funder.key)?;
-        let outbox = self.folder.open(client, &self.connection);
-        let sign = |transfer: &_| terms::sign(transfer, &[&funder.key]);
-        terms::settle(client, self.connection.genesis(), Some(outbox), &order, sign).await
+        let (outbox, mut name) =
+            (self.folder.open(client, &self.connection), format!("open {}", leg.to));
+        loop {
+            let mut order =
+                client.order_for(vec![funder.signatory()], Action::Pay { legs: vec![leg] }).await;
+            order.reference = Reference::from_text(&name).expect("it has text");
+            let has_signed = Cell::new(false);
+            let sign = |it: &_| terms::sign(it, &[&funder.key]).inspect(|_| has_signed.set(true));
+            let genesis = self.connection.genesis();
+            let result = terms::settle(client, genesis, Some(outbox.clone()), &order, sign).await;
+            let was_rejected = match result.as_ref().map_err(anyhow::Error::downcast_ref) {
+                Ok(verdict) => verdict.ending() == Ending::Rejected && !has_signed.get(),
+                Err(Some(&OutboxError::ReferenceInUse(id))) => matches!(
+                    client.lookup(id).await?,
+                    Resolution::Settled(transfer, receipt)
+                        if receipt.entry().outcome != Outcome::Applied && client.uses_up_reference(&transfer, &receipt)
+                ),
+                Err(_) => false,
+            };
+            if !was_rejected {
+                return result;
+            }
+            name.push('+');
+        }
     }
 }

@@ -158,7 +158,10 @@ fn a_reference_is_paid_once_by_rivals_and_after_a_kill() {
         let files = std::fs::read_dir(folder.path("localnet/outbox")).unwrap();
         files.filter(|file| file.as_ref().unwrap().path().extension().is_some()).count()
     };
+    // Nothing is stored before the ledger has told its time. All four then race to store theirs.
+    validators.iter().for_each(|&process| signal("CONT", process));
     eventually("the order is stored beside localnet's own", || stored() == 2);
+    validators.iter().for_each(|&process| signal("STOP", process));
     drop(victim);
     validators.iter().for_each(|&process| signal("CONT", process));
     assert!(rivals.into_iter().all(|mut rival| rival.0.wait().unwrap().success()));

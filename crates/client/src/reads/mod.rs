@@ -3,6 +3,7 @@
 
 mod absence;
 mod accounts;
+mod blocks;
 mod follower;
 mod governance;
 mod hedged;

@@ -7,8 +7,12 @@ use crate::database::InTime;
 use crate::{Store, StoreError};
 
 /// Each runs once, and `feed.steps` counts those that have. Only add to this list.
-const STEPS: &[&str] =
-    &[include_str!("1.sql"), include_str!("2.sql"), include_str!("misfiled.sql")];
+const STEPS: &[&str] = &[
+    include_str!("1.sql"),
+    include_str!("2.sql"),
+    include_str!("misfiled.sql"),
+    include_str!("3.sql"),
+];
 
 impl Store {
     /// All or nothing. A database that has no name gets `name`.

@@ -45,8 +45,9 @@ impl Entry<'_> {
         let payers = self.parties.iter().map(|&[from, _]| self.controls.get(from));
         let debits = SmallVec::<[_; 2]>::from_iter(legs.iter().zip(payers));
         let mut claims = SmallVec::new();
-        let unsigned =
-            debits.iter().position(|&(leg, payer)| has_signed(leg.from, payer, signers) != Ok(true));
+        let unsigned = debits
+            .iter()
+            .position(|&(leg, payer)| has_signed(leg.from, payer, signers) != Ok(true));
         // Without a wallet's key, nobody may learn what it has paid. One of the legs will fail.
         if unsigned.is_none() {
             let guarded = debits.iter().position(|it| it.1.is_some_and(|it| it.policy.is_some()));
@@ -89,7 +90,8 @@ impl Entry<'_> {
         if let Some(index) = unsigned {
             return Err((index, Rejection::WrongKey));
         }
-        let account = |index| self.debited(&legs[index], index).ok_or((index, Rejection::NoAccount));
+        let account =
+            |index| self.debited(&legs[index], index).ok_or((index, Rejection::NoAccount));
         let accounts = Leg::firsts_from(&request.signers[..count], legs).map(account);
         for account in accounts.collect::<Result<SmallVec<[_; 2]>, _>>()? {
             self.undo_log.keep_rejection(self.accounts, account);

@@ -132,7 +132,8 @@ impl Reader {
             if transfer.debits(account.0, account.1) {
                 return Ok(Some(position));
             }
-            let link = run.line(0).link(&transfer, account.0, account.1).ok_or(ReadError::BadCursor)?;
+            let link =
+                run.line(0).link(&transfer, account.0, account.1).ok_or(ReadError::BadCursor)?;
             (near, *credits) = (link.previous(position), *credits + 1);
         }
         Ok(None)

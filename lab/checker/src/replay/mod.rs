@@ -341,7 +341,9 @@ impl Replay {
         let keeps_rejection = self.governance.configuration().version >= 6
             && transfer.deadline().0 % 1_000_000 != 999_983
             && !payers.is_empty();
-        let is_kept = |(_, reasons): &Failure| keeps_rejection && !reasons.contains(&WrongKey) && !reasons.contains(&ApprovalRequired);
+        let is_kept = |(_, reasons): &Failure| {
+            keeps_rejection && !reasons.contains(&WrongKey) && !reasons.contains(&ApprovalRequired)
+        };
         if let Some(index) = legs.iter().position(|leg| !self.is_signed_by(leg.from, signers)) {
             let result = effect(self);
             unless_any(index as u8, [(result.as_ref().is_err_and(is_kept), WrongKey)])?;

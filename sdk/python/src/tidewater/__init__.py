@@ -27,6 +27,7 @@ from .configuration import Currency
 from .endpoint import Endpoint
 from .epochs import Epochs
 from .errors import (
+    Contested,
     Expired,
     Forbidden,
     Forgery,
@@ -53,6 +54,7 @@ __all__ = [
     "Client",
     "CommandSigner",
     "Consent",
+    "Contested",
     "Currency",
     "DailyLimit",
     "Endpoint",

@@ -15,6 +15,7 @@ from ._roster import Roster
 from .committee import Committee
 from .configuration import Currency
 from .endpoint import Connection
+from .epochs import MAX_AGE_S
 from .errors import InvalidProof, Unavailable
 from .proofs import Balance, DebitCount, HoldStatus, Settings, Supply
 
@@ -27,7 +28,6 @@ _QUERIES = {
     Supply: "balance?supply=true&",
     Settings: "settings?",
 }
-_MAX_AGE_S = 20
 _LATEST_HEIGHT = b"\x11"
 
 
@@ -59,7 +59,7 @@ class Accounts:
         height = self.roster.in_newest_epoch(partial(self._present_height, latest))
         answer = confirm_at(height)
         # Validators that are cut off can still sign what was true long ago.
-        if (age_s := time.time() - answer.timestamp_us / 1e6) > _MAX_AGE_S:
+        if (age_s := time.time() - answer.timestamp_us / 1e6) > MAX_AGE_S:
             why = "the network has stalled, or this machine's clock is wrong"
             raise Unavailable(f"the newest answer is {age_s:.0f} s old: {why}")
         return answer

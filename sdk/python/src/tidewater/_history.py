@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
 from ._accounts import Accounts
+from ._finality import debited_accounts
 from ._pace import Race
 from .endpoint import Connection
 from .errors import InvalidProof, Unavailable
@@ -120,9 +121,11 @@ class History(Generic[T]):
                 with race.verifying():
                     record = self._accounts.roster.record(connection, line)
                 receipt, legs = record.receipt, record.transfer.order.legs
-                ours = [leg for leg in legs if leg.touches(*self._account)]
-                is_ours = any(leg.sender == self._closing.wallet or not only_debits for leg in ours)
-                if not (is_ours and receipt.applied and receipt.position < newer):
+                is_ours = receipt.applied and any(leg.touches(*self._account) for leg in legs)
+                if only_debits:
+                    chain = self._accounts.roster.epochs.chain
+                    is_ours = self._account in debited_accounts(record, chain)
+                if not (is_ours and receipt.position < newer):
                     raise InvalidProof("a record does not belong in this statement")
                 newer = receipt.position
                 if receipt.height <= self._closing.height:

@@ -8,13 +8,19 @@ import tempfile
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import NamedTuple
 
-from .transfer import Order, Transfer, debited_by
+from ._owners import filing_wallets
+from .transfer import Order, Transfer
+
+# Ends a file of orders that are not early.
+_FORMAT_MARK = "format-2"
 
 
-def wallets_of(order: Order) -> list[str]:
-    """Those for which the order uses up its reference: the debited ones, and the first signer."""
-    return sorted({order.signers[0].wallet, *debited_by(order)})
+class Filed(NamedTuple):
+    transfer: Transfer
+    is_early: bool
+    """Whether a release filed it that called every rejection final. It is never tried again."""
 
 
 class OrderFiles:
@@ -30,17 +36,19 @@ class OrderFiles:
             attempt += 1
         return attempt
 
-    def store_if_absent(self, path: Path, transfer: Transfer) -> Transfer:
+    def latest(self, wallet: str, order: Order) -> Filed | None:
+        path = Path(self.path(wallet, order, self.latest_attempt(wallet, order)))
+        return _read(path, order.reference) if path.exists() else None
+
+    def store_if_absent(self, wallet: str, attempt: int, transfer: Transfer) -> Filed | None:
+        """Gives `None`, or else the order that is this attempt already."""
+        path, is_new = Path(self.path(wallet, transfer.order, attempt)), False
         if not path.exists():
             with self._scratch([transfer]) as scratch, suppress(FileExistsError):
                 os.link(scratch, path)
+                is_new = True
         self._sync_folder()  # An earlier writer may have died before this.
-        # Several orders may share a file, with a line for each.
-        reference = transfer.order.reference
-        for line in path.read_text().split():
-            if reference.hex() in line and Transfer.parse(line).order.reference == reference:
-                return Transfer.parse(line)
-        raise ValueError(f"{path} has no order with its reference")
+        return None if is_new else _read(path, transfer.order.reference)
 
     def store_together(self, transfers: list[Transfer]) -> set[int]:
         """Stores first attempts as links to one file, and says which have got all their names.
@@ -48,7 +56,12 @@ class OrderFiles:
         The rest are left as a kill would leave them.
         """
         firsts = {it.order.reference: at for at, it in reversed(list(enumerate(transfers)))}
-        unfiled = {at: wallets_of(transfers[at].order) for at in firsts.values()}
+        unfiled = {at: filing_wallets(transfers[at].order) for at in firsts.values()}
+        # Repeats alone need no room on the disk.
+        if all(
+            os.path.exists(self.path(it[0], transfers[at].order, 0)) for at, it in unfiled.items()
+        ):
+            return set()
         with self._scratch(transfers[at] for at in unfiled) as scratch:
             while any(unfiled.values()):
                 for at, wallets in list(unfiled.items()):
@@ -68,7 +81,7 @@ class OrderFiles:
     def _scratch(self, transfers: Iterable[Transfer]) -> Iterator[str]:
         self._folder.mkdir(parents=True, exist_ok=True)
         with tempfile.NamedTemporaryFile("w", dir=self._folder, prefix=".tmp") as scratch:
-            print(*transfers, sep="\n", file=scratch, flush=True)
+            print(*transfers, _FORMAT_MARK, sep="\n", file=scratch, flush=True)
             os.fsync(scratch)
             yield scratch.name
 
@@ -81,3 +94,11 @@ class OrderFiles:
                     os.fsync(descriptor)
                 finally:
                     os.close(descriptor)
+
+
+def _read(path: Path, reference: bytes) -> Filed:
+    """Several orders may share a file, with a line for each."""
+    for line in (lines := path.read_text().split()):
+        if reference.hex() in line and Transfer.parse(line).order.reference == reference:
+            return Filed(Transfer.parse(line), lines[-1] != _FORMAT_MARK)
+    raise ValueError(f"{path} has no order with its reference")

@@ -13,6 +13,7 @@ from ._address import canonical
 from ._codec import untrusted
 from ._endings import Endings
 from ._history import History
+from ._lifetime import Lifetimes
 from ._pace import Pace
 from ._proving import Prover
 from ._roster import Roster
@@ -97,6 +98,7 @@ class Client:
         self._sent_ids = SentIds(self.epochs._file)
         self._signers: dict[Party, Signer] = {}
         self._own_wallets: set[str] = set()
+        self._lifetimes = Lifetimes()
 
     def read_as(self, signer: Signer, wallet: str | None = None) -> None:
         """From now on, reads a wallet's data with its own signing key or recovery key.
@@ -173,7 +175,8 @@ class Client:
     def _end_hold(self, who: Signer | Party, hold: Transfer, action: Action) -> Order:
         order = self._order([self._meet(who)], action)
         # Only the deadline tells two desks' orders apart, and their clocks may read alike (K7).
-        order = replace(order, deadline_us=order.deadline_us - secrets.randbits(16))
+        deadline_us = not_claiming(order.deadline_us - secrets.randbits(16))
+        order = replace(order, deadline_us=self._lifetimes.note_default(deadline_us))
         return replace(order, reference=hold.order.reference, memo=hold.order.memo)
 
     def _parties(self, legs: Sequence[Leg], resolver: str | None = None) -> list[Party]:
@@ -415,7 +418,7 @@ class Client:
         self.epochs.check_saved()
         return Order(
             network=self.genesis.network,
-            deadline_us=not_claiming(deadline_us),
+            deadline_us=self._lifetimes.note_default(not_claiming(deadline_us)),
             signers=tuple(signers),
             action=action,
         )

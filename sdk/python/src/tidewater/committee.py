@@ -24,8 +24,9 @@ class Committee:
         members = configuration["validators"]
         self.network, self.epoch = network, epoch
         self.has_seals: bool = configuration["version"] > 1
-        self.has_named_payers: bool = configuration["version"] > 2
         """Whether it signs seals, and a results root in its handover."""
+        self.has_named_payers: bool = configuration["version"] > 2
+        self.keeps_rejections: bool = configuration["version"] > 5
         self.urls = {canonical(it["governance_key"]): str(it["client_url"]) for it in members}
         """Each member's address, by its governance key, in the order of their indices."""
         self._keys = [unhex(member["public_key"], 96) for member in members]

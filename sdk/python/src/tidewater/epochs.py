@@ -9,7 +9,7 @@ from collections.abc import Iterable
 from hashlib import sha256
 from os import PathLike
 from pathlib import Path
-from time import time
+from time import monotonic, time
 
 from ._codec import Json, exactly, text, uint, unhex, untrusted
 from .committee import Committee
@@ -22,6 +22,8 @@ _HANDOVER = b"\x0b"
 # anybody's. It is counted by the wall clock, which runs on while the machine sleeps.
 _OUTGOING_S = 60
 _LOG = logging.getLogger(__package__)
+# No signed answer about the present is believed once it is older.
+MAX_AGE_S = 20
 
 
 class Chain:
@@ -35,6 +37,11 @@ class Chain:
     @property
     def newest(self) -> Committee:
         return self.committees[-1]
+
+    def committee_at(self, height: int) -> Committee:
+        """The one whose rules the block at this height was executed by."""
+        ends = (it["statement"]["last"]["height"] for it in self.handovers)
+        return self.committees[sum(1 for end in ends if end < height)]
 
     def up_to(self, epoch: int) -> "Chain":
         chain = Chain(self.committees[0])
@@ -122,8 +129,7 @@ class Epochs:
         self._lock = threading.Lock()
         self.fetching = threading.Lock()
         """Held while handovers are fetched, since they are large."""
-        self.newest_height = 0
-        """The greatest height in any answer that has been verified."""
+        self._newest_height = 0, monotonic()
         self._evidence: Json = None
         self.chain = Chain(genesis.committee)
         for each in files:
@@ -154,6 +160,20 @@ class Epochs:
     @property
     def newest(self) -> Committee:
         return self.chain.newest
+
+    @property
+    def newest_height(self) -> int:
+        """The greatest height in any receipt that has lately been verified.
+
+        An answer from before an older one is refused for its age, and `accept-loss` may have taken
+        the log back below that.
+        """
+        height, seen = self._newest_height
+        return height if monotonic() - seen < MAX_AGE_S else 0
+
+    def note_height(self, height: int) -> None:
+        if height > self.newest_height:
+            self._newest_height = height, monotonic()
 
     def is_trusted(self, chain: Chain) -> bool:
         return self._trusted is None or self._trusted in chain.hashes

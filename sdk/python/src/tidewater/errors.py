@@ -1,7 +1,10 @@
 """What can go wrong, and whether it is safe to sign anew."""
 
 from collections.abc import Mapping
-from typing import Any
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from .proofs import Receipt
 
 _PERMANENT = {
     "memo_too_long",
@@ -75,20 +78,33 @@ class Refused(NoReceipt):
     as when an amendment adds the currency or a co-signer corrects its signature, and is final only
     once the transfer has expired. After `wrong_network`, first ask the network for which it was
     signed: it may have been paid there.
+
+    An `Outbox` raises it only once the transfer can no longer take effect, and also for a rejection
+    that has left the reference free. Correct the cause, and use the same reference again.
     """
 
-    def __init__(self, id: bytes, reason: str) -> None:
+    def __init__(self, id: bytes, reason: str, receipt: "Receipt | None" = None) -> None:
         advice = ": it is for another, and only that one can tell its outcome; check the genesis"
         super().__init__(id, f"refused as {reason}{advice if reason == 'wrong_network' else ''}")
         self.reason = reason
         self.is_permanent = reason in _PERMANENT
+        self.receipt = receipt
+        """That of a rejection which has left the reference free."""
 
 
 class ReferenceInUse(NoReceipt):
-    """This other transfer holds the same reference. Nothing more was paid."""
+    """Final: this other transfer has used up the reference. Nothing more was paid."""
 
     def __init__(self, id: bytes) -> None:
         super().__init__(id, "it has the same reference, and other contents")
+
+
+class Contested(NoReceipt):
+    """This other transfer holds the reference for now. If it expires, that is free again."""
+
+    def __init__(self, id: bytes) -> None:
+        why = "it has the same reference, other contents and no outcome yet"
+        super().__init__(id, f"{why}; try again after its deadline")
 
 
 class UnknownOutcome(NoReceipt):

@@ -104,7 +104,7 @@ class Receipt:
         """The same for a validator's new answer, which the newest committee must have signed."""
         with untrusted("receipt"):
             receipt = cls._check(proof, id, epochs.judge_of(cls.epoch_of(proof)), epochs.chain)
-        epochs.newest_height = max(epochs.newest_height, receipt.height)
+        epochs.note_height(receipt.height)
         return receipt
 
     @staticmethod

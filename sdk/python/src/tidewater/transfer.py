@@ -208,21 +208,18 @@ def debited_by(order: Order) -> set[str]:
     return {leg.sender for leg in order.legs if isinstance(order.action, Pay | Hold)}
 
 
-def payers_of(transfer: Transfer) -> set[str]:
-    """Those whose reference it uses up: the payers that it names, or else every debited wallet."""
-    order = transfer.order
-    debited, count = debited_by(order), order.deadline_us % 10**6 - _CLAIMING_US
-    named = [it.wallet for it in order.signers[: max(count, 0)] if it.wallet in debited]
-    return set(named) if len(named) == count > 0 else debited
+def has_claim(transfer: Transfer) -> bool:
+    """Whether it has the layout and the deadline that an outbox gives an order."""
+    deadline_us = transfer.order.deadline_us
+    return transfer.data.startswith(_ORDER_TAG) and not_claiming(deadline_us) != deadline_us
 
 
-def uses_reference_of(wallet: str, transfer: Transfer) -> bool:
-    """The end of a hold does so only if the wallet's own outbox has made it."""
+def named_payers(transfer: Transfer) -> set[str]:
+    """The wallets for which it claims its reference by name, if any (E22)."""
     order = transfer.order
-    if debited_by(order):
-        return wallet in payers_of(transfer)
-    is_outboxes = not_claiming(order.deadline_us) != order.deadline_us
-    return is_outboxes and order.signers[0].wallet == wallet
+    count = order.deadline_us % 10**6 - _CLAIMING_US if has_claim(transfer) else 0
+    named = [it.wallet for it in order.signers[:count] if it.wallet in debited_by(order)]
+    return set(named) if len(named) == count else set()
 
 
 def reference(text: str) -> bytes:

@@ -13,20 +13,28 @@ from ._address import address as address_of
 from ._address import canonical
 from .transfer import Party, Signer, is_signature
 
+# How long a signer's command may take. An order has usually expired by then.
+_TIMEOUT_S = 30
+
 
 @dataclass(frozen=True)
 class CommandSigner:
     """Runs `line` with `sh` for each signature, and raises `OSError` unless it gives a true one.
 
     The command reads the message from its standard input, and writes the signature's 64 bytes.
+    After 30 s it is killed.
     """
 
     key: str
     line: str = field(repr=False)
 
     def sign(self, message: bytes) -> bytes:
-        ended = subprocess.run(["sh", "-c", self.line], input=message, stdout=subprocess.PIPE)
-        failed = f"the signer of the key {self.key} failed"
+        failed, words = f"the signer of the key {self.key} failed", ["sh", "-c", self.line]
+        try:
+            ended = subprocess.run(words, input=message, stdout=subprocess.PIPE, timeout=_TIMEOUT_S)
+        except subprocess.TimeoutExpired:
+            # That error shows the command, which may hold a PIN.
+            raise TimeoutError(f"{failed}: its command gave no answer in {_TIMEOUT_S} s") from None
         if ended.returncode:
             raise OSError(f"{failed}: its command ended with status {ended.returncode}")
         if not is_signature(ended.stdout, self.key, message):

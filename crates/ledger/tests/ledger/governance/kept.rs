@@ -42,7 +42,8 @@ fn e33_the_debits_are_those_that_a_client_expects_through_undoing_and_checkpoint
         let [orders, rivals] = [(); 2].map(|()| {
             [(); 6].map(|()| {
                 let (ledger, wallets) = (&calm.ledger, &crate::books::ORDER_WALLETS);
-                let settings = |it, currency| ledger.settings(it, currency, calm.tip.height).unwrap();
+                let settings =
+                    |it, currency| ledger.settings(it, currency, calm.tip.height).unwrap();
                 let (signers, action) = network.random_order(wallets, &settings, &mut random);
                 let deadline = START + Duration::from_millis(now_ms + 5_000);
                 let order = Order {
@@ -82,8 +83,12 @@ fn e33_the_debits_are_those_that_a_client_expects_through_undoing_and_checkpoint
                 assert_eq!(line.debit(&transfer, wallet, currency).unwrap().count, *count);
                 *count += 1;
             }
-            for (wallet, currency) in transfer.legs().flat_map(|it| [it.from, it.to].map(|end| (end, it.currency))) {
-                if let Some(link) = line.link(&transfer, wallet, currency) && moved.insert((wallet, currency)) {
+            for (wallet, currency) in
+                transfer.legs().flat_map(|it| [it.from, it.to].map(|end| (end, it.currency)))
+            {
+                if let Some(link) = line.link(&transfer, wallet, currency)
+                    && moved.insert((wallet, currency))
+                {
                     assert!(link.opening.is_some(), "E19");
                 }
             }
@@ -99,6 +104,7 @@ fn e33_the_debits_are_those_that_a_client_expects_through_undoing_and_checkpoint
     for reason in [InsufficientFunds, Frozen, WrongKey, NoAccount, DuplicateReference] {
         assert!(reasons.contains(&reason), "no order has met {reason:?}");
     }
-    let (logs, record) = ([Log { validator: 0, entries, must_be_complete: true }], Record::default());
+    let (logs, record) =
+        ([Log { validator: 0, entries, must_be_complete: true }], Record::default());
     assert_eq!(judge(&network.committee, &network.opening_balances, &[], &record, &logs), []);
 }

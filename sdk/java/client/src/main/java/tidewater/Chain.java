@@ -19,6 +19,12 @@ record Chain(List<Committee> committees, List<JsonNode> handovers, List<Bytes> h
     return committees.get(committees.size() - 1);
   }
 
+  /** The one whose rules the block at this height was executed by. */
+  Committee committeeAt(long height) {
+    var ended = handovers.stream().filter(it -> Json.number(it.at("/statement/last/height")) < height);
+    return committees.get((int) ended.count());
+  }
+
   /** Verifies those that begin later epochs than the newest, and ignores the others. */
   Chain extended(JsonNode page) {
     var longer =

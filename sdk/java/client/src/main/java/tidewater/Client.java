@@ -34,6 +34,7 @@ public final class Client implements AutoCloseable {
   private final InstantSource clock;
   private final Roster roster;
   final Reads reads;
+  final Lifetimes lifetimes = new Lifetimes();
   private final Pipeline pipeline;
 
   /** With every member, in a random order that spreads clients out. */
@@ -167,6 +168,7 @@ public final class Client implements AutoCloseable {
     Order order = order(List.of(who.party()), ending);
     // Only the deadline tells two desks' orders apart, and their clocks may read alike (K7).
     Instant deadline = order.deadline().minusNanos(1000L * new SecureRandom().nextInt(1 << 16));
+    deadline = lifetimes.noteDefault(Layout.notClaiming(deadline));
     return order.withDeadline(deadline).withReference(placed.reference()).withMemo(placed.memo());
   }
 
@@ -281,6 +283,14 @@ public final class Client implements AutoCloseable {
   /** Waits for a transfer's outcome without sending it. */
   public Receipt resolve(TransferId id) throws NoReceiptException, InterruptedException {
     return reads.resolve(id, Instant.now());
+  }
+
+  /**
+   * Whether no outbox will carry out this order again, even if the one that made it is lost. That is
+   * so if it was applied, if the ledger has kept its rejection (E33), or if its hold is gone.
+   */
+  public boolean usesUpReference(Transfer transfer, Receipt receipt) {
+    return Finality.usesUpReference(new LogRecord(transfer, receipt), epochs.chain());
   }
 
   /** Asks once. The result is empty if nothing is certain yet. */
@@ -443,7 +453,7 @@ public final class Client implements AutoCloseable {
     Instant deadline = Layout.notClaiming(now().plus(maxDeadlineAhead().dividedBy(2)));
     roster.epochs.checkSaved();
     Bytes network = genesis().network();
-    return new Order(network, Reference.random(), deadline, Bytes.EMPTY, signers, action);
+    return new Order(network, Reference.random(), lifetimes.noteDefault(deadline), Bytes.EMPTY, signers, action);
   }
 
   static Thread daemon(Runnable task) {

@@ -4,10 +4,17 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 
 /** See {@link Signer#command}. */
 record CommandSigner(Address publicKey, String line) implements Signer {
+  /** How long its command may take. An order has usually expired by then. */
+  private static final int TIMEOUT_S = 30;
+
   @Override
   public byte[] sign(byte[] message) {
     try {
@@ -26,19 +33,32 @@ record CommandSigner(Address publicKey, String line) implements Signer {
   private byte[] run(byte[] message) throws IOException {
     Process process =
         new ProcessBuilder("sh", "-c", line).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    // A process that the command has started may hold the pipes for longer than it is waited for.
+    var answer = new FutureTask<>(() -> talkTo(process, message));
+    Client.daemon(answer).start();
+    try {
+      return answer.get(TIMEOUT_S, TimeUnit.SECONDS);
+    } catch (ExecutionException failure) {
+      throw new IOException(failure.getCause().getMessage(), failure.getCause());
+    } catch (TimeoutException silence) {
+      throw new IOException("its command gave no answer in " + TIMEOUT_S + " s");
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted");
+    } finally {
+      process.toHandle().destroyForcibly();
+    }
+  }
+
+  private static byte[] talkTo(Process process, byte[] message) throws IOException, InterruptedException {
     try (OutputStream input = process.getOutputStream()) {
       input.write(message);
     } catch (IOException endedWithoutReading) {
       // It is judged by its status and its output.
     }
     byte[] output = process.getInputStream().readAllBytes();
-    try {
-      if (process.waitFor() != 0) {
-        throw new IOException("its command ended with status " + process.exitValue());
-      }
-    } catch (InterruptedException interrupted) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted");
+    if (process.waitFor() != 0) {
+      throw new IOException("its command ended with status " + process.exitValue());
     }
     return output;
   }

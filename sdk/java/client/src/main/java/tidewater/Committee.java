@@ -38,6 +38,7 @@ final class Committee {
   private final int epoch;
   private final boolean hasSeals;
   final boolean hasNamedPayers;
+  final boolean keepsRejections;
   private final List<Bytes> keys = new ArrayList<>();
   private final Map<Address, String> urls = new LinkedHashMap<>();
   private final Map<String, Currency> currencies = new LinkedHashMap<>();
@@ -58,6 +59,7 @@ final class Committee {
     this.epoch = epoch;
     hasSeals = Json.number(configuration.path("version")) > 1;
     hasNamedPayers = Json.number(configuration.path("version")) > 2;
+    keepsRejections = Json.number(configuration.path("version")) > 5;
     for (JsonNode member : configuration.path("validators")) {
       keys.add(Json.bytes(member.path("public_key"), KEY_SIZE));
       urls.put(Json.address(member.path("governance_key")), Json.text(member.path("client_url")));

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,18 +20,24 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.BooleanSupplier;
-import tidewater.Follower.Checkpoint;
 
 /**
- * The references that a wallet has paid, from its proven statements in every currency.
+ * The references that a wallet has used up, from its proven debits in every currency.
  *
  * <p>What is paid after a reading is claimed in the ledger (E22). So one reading serves every order
  * whose deadline comes before such a claim can end.
+ *
+ * <p>{@code accept-loss} undoes blocks, and others with later timestamps then take their heights. So each
+ * reading first checks that the log still has the blocks that the stored and seen debits rest on.
  */
 final class Debits {
-  /** How long a debit is remembered. */
-  private static final Duration HORIZON = Duration.ofDays(35);
+  /**
+   * No network stops, accepts a loss and goes on in less time. So a block that is in the log vouches
+   * for one that came less than this before it.
+   */
+  private static final Duration SHORTEST_RECOVERY = Duration.ofSeconds(1);
+  /** It makes a line of another layout count as damaged. */
+  private static final Bytes TAG = Bytes.fromText("debits");
   /** A claim outlasts the limit on deadlines by this much. */
   private static final Duration CLAIM_MARGIN = Duration.ofSeconds(30);
   /** A file of more lines is written anew, without the debits beyond the horizon. */
@@ -43,36 +50,67 @@ final class Debits {
   private final Client client;
   private final Address wallet;
   private final Path path;
+  private final Optional<Duration> horizon;
   private final ReentrantLock lock = new ReentrantLock();
   private final Map<String, Map<Reference, Debit>> paid = new HashMap<>();
-  private final Map<String, Checkpoint> cursors = new HashMap<>();
+  private final Map<String, Cursor> cursors = new HashMap<>();
   private final Map<TransferId, Witnessed> witnessed = new ConcurrentHashMap<>();
   private final AtomicInteger underWay = new AtomicInteger();
   private int lineCount;
   private boolean isLoaded;
-  private Instant servesUntil = Instant.MIN;
-  private long readingBeganNanos = System.nanoTime();
+  /** The most that the last reading serves, or null. */
+  private volatile Need met;
   private long failedNanos = System.nanoTime();
   private String failure;
 
-  private record Debit(Reference reference, Bytes id) {}
+  private record Debit(Reference reference, Bytes id) {
+    /** Of two under one reference, the one that counts: an outbox's, or else the earlier. */
+    Debit or(Debit other) {
+      Instant own = new TransferId(id).deadline();
+      Instant others = new TransferId(other.id).deadline();
+      boolean claims = !Layout.notClaiming(own).equals(own);
+      boolean otherClaims = !Layout.notClaiming(others).equals(others);
+      return (claims == otherClaims ? !own.isAfter(others) : claims) ? this : other;
+    }
+  }
 
   /** A debit whose receipt has come since the last reading. */
-  private record Witnessed(long height, List<String> currencies, Optional<Debit> debit) {}
+  private record Witnessed(long height, Instant time, List<String> currencies, Optional<Debit> debit) {}
+
+  /** A reading will do if every later claim holds until the deadline, and it began after that moment. */
+  record Need(Instant deadline, Long afterNanos) {
+    static Need until(Instant deadline) {
+      return new Need(deadline, null);
+    }
+
+    static Need now() {
+      return new Need(Instant.MIN, System.nanoTime());
+    }
+  }
+
+  /**
+   * A debit count, with the block that it rests on.
+   *
+   * @param since debits from before this may be left out. It is 1970 unless an outbox has a horizon
+   */
+  private record Cursor(long height, Instant time, long count, Instant since) {
+    static final Cursor START = new Cursor(0, Instant.EPOCH, 0, Instant.EPOCH);
+  }
 
   /**
    * The debits of one account between two debit counts. It is one line of the file.
    *
-   * @param after the height of the cursor that it continues, or 0 if it begins at the horizon
+   * @param after the time of the cursor that it continues
    */
-  private record Stretch(String currency, long after, Checkpoint end, List<Debit> debits) {
+  private record Stretch(String currency, Instant after, Cursor end, List<Debit> debits) {
     /** It begins with a line feed, which ends any torn line before it. */
     String line() {
-      var out = new Encoder().currency(currency).uint(after, 8);
-      out.uint(end.height(), 8).uint(end.count(), 8).uint(debits.size(), 4);
+      var out = new Encoder().currency(currency).uint(Micros.of(after), 8);
+      out.uint(end.height, 8).uint(Micros.of(end.time), 8).uint(end.count, 8);
+      out.uint(Micros.of(end.since), 8).uint(debits.size(), 4);
       debits.forEach(debit -> out.bytes(debit.reference.bytes()).bytes(debit.id));
       Bytes bytes = out.finish();
-      return "\n" + bytes.sha256() + bytes;
+      return "\n" + new Encoder().bytes(TAG).bytes(bytes).finish().sha256() + bytes;
     }
 
     static Optional<Stretch> parse(String line) {
@@ -80,8 +118,8 @@ final class Debits {
         var in = new Decoder(Bytes.fromHex(line));
         in.bytes(HASH_SIZE);
         String currency = in.currency();
-        long after = in.uint(8);
-        var end = new Checkpoint(in.uint(8), in.uint(8));
+        Instant after = Micros.instant(in.uint(8));
+        var end = new Cursor(in.uint(8), Micros.instant(in.uint(8)), in.uint(8), Micros.instant(in.uint(8)));
         var debits = new ArrayList<Debit>();
         for (long left = in.uint(4); left > 0; left--) {
           debits.add(new Debit(new Reference(in.bytes(Reference.SIZE)), in.bytes(TransferId.SIZE)));
@@ -94,43 +132,61 @@ final class Debits {
     }
   }
 
-  Debits(Client client, Path folder, Address wallet) {
+  Debits(Client client, Path folder, Address wallet, Optional<Duration> horizon) {
     this.client = client;
     this.wallet = wallet;
+    this.horizon = horizon;
     this.path = folder.resolve(client.genesis().network() + "-" + wallet + "-paid");
   }
 
   /** Wrong clocks can leave the ledger's time far ahead, and no payment must age by that. */
-  private static Instant horizon(Instant ledgerTime) {
-    Instant now = Instant.now();
-    return (now.isBefore(ledgerTime) ? now : ledgerTime).minus(HORIZON);
+  private Instant oldestNeeded(Instant ledgerTime) {
+    Instant own = Micros.instant(Micros.of(Instant.now()));
+    Instant now = own.isBefore(ledgerTime) ? own : ledgerTime;
+    Duration all = Duration.between(Instant.EPOCH, now);
+    return now.minus(horizon.filter(it -> it.compareTo(all) < 0).orElse(all));
   }
 
-  /** The transfer that has paid the reference, unless its claim holds until {@code deadline}. */
-  Optional<Bytes> findFor(Reference reference, Instant deadline, Duration patience)
-      throws IOException, InterruptedException {
-    return find(reference, () -> !deadline.isAfter(servesUntil), patience);
+  boolean hasRead(Need need) {
+    Need last = met;
+    return last != null
+        && !need.deadline.isAfter(last.deadline)
+        && (need.afterNanos == null || last.afterNanos - need.afterNanos > 0);
   }
 
-  /** The transfer that has paid the reference by now. */
-  Optional<Bytes> findNow(Reference reference, Duration patience)
-      throws IOException, InterruptedException {
-    long nowNanos = System.nanoTime();
-    return find(reference, () -> readingBeganNanos - nowNanos > 0, patience);
-  }
-
-  /** Notes the transfer if it is applied, so that no reading has to fetch it. */
+  /** Notes the transfer if it becomes a debit, so that no reading has to fetch it. */
   void witness(Transfer transfer, CompletableFuture<Receipt> ending) {
-    var legs = transfer.order().action().legs().stream().filter(it -> it.from().equals(wallet));
-    List<String> currencies = legs.map(it -> it.amount().currency()).toList();
     underWay.incrementAndGet();
     ending.whenComplete(
         (receipt, failure) -> {
-          if (receipt != null && receipt.isApplied()) {
-            witnessed.put(transfer.id(), new Witnessed(receipt.height(), currencies, debit(transfer)));
+          if (receipt != null) {
+            var record = new LogRecord(transfer, receipt);
+            var currencies = Finality.debitedCurrencies(wallet, record, client.epochs().chain());
+            witnessed.put(transfer.id(), new Witnessed(receipt.height(), receipt.time(), currencies, debit(transfer)));
           }
           underWay.decrementAndGet();
         });
+  }
+
+  /** As {@link #find}, but the transfer itself and its receipt. */
+  Optional<LogRecord> fetch(Reference reference, Need need, Duration patience)
+      throws IOException, InterruptedException {
+    // If it cannot be had, `accept-loss` may have undone it since it was read.
+    for (boolean isFirst = true; ; isFirst = false, need = Need.now()) {
+      Optional<Bytes> id = find(reference, need, patience);
+      try {
+        Optional<LogRecord> found = id.isEmpty() ? Optional.empty() : client.reads.logged(id.get());
+        if (found.isPresent() == id.isPresent()) {
+          return found;
+        }
+        forgetAll();
+        throw new UnavailableException("the log no longer has the transfer " + id.get());
+      } catch (UnavailableException error) {
+        if (!isFirst) {
+          throw error;
+        }
+      }
+    }
   }
 
   /** Files what has been witnessed, unless one page of a statement would give it all. */
@@ -145,20 +201,21 @@ final class Debits {
     }
   }
 
-  private Optional<Bytes> find(Reference reference, BooleanSupplier isRead, Duration patience)
+  /** The id of a transfer by which the wallet has used up the reference. */
+  Optional<Bytes> find(Reference reference, Need need, Duration patience)
       throws IOException, InterruptedException {
     for (long beganNanos = System.nanoTime(); ; Thread.sleep(RETRY_MS)) {
       long askedNanos = System.nanoTime();
       lock.lockInterruptibly();
       try {
-        if (!isRead.getAsBoolean()) {
+        if (!hasRead(need)) {
           catchUp(askedNanos);
         }
-        if (!isRead.getAsBoolean()) {
+        if (!hasRead(need)) {
           throw new UnavailableException("the deadline is too far ahead of the ledger's time");
         }
         var accounts = paid.values().stream().filter(it -> it.containsKey(reference));
-        return accounts.findFirst().map(it -> it.get(reference).id);
+        return accounts.map(it -> it.get(reference)).reduce(Debit::or).map(Debit::id);
       } catch (UnavailableException error) {
         if (Duration.ofNanos(System.nanoTime() - beganNanos).compareTo(patience) >= 0) {
           throw error;
@@ -191,82 +248,125 @@ final class Debits {
 
   private boolean readAll(Committee committee) throws IOException, InterruptedException {
     long beganNanos = System.nanoTime();
-    var times = new ArrayList<Instant>();
+    var counts = new ArrayList<Balance>();
     for (String currency : committee.currencies().keySet()) {
-      times.add(read(currency));
+      Balance closing = client.debitCount(wallet, currency);
+      Cursor cursor = cursors.get(currency);
+      if (cursor != null
+          && (cursor.since.isAfter(oldestNeeded(closing.time())) || !leadsTo(cursor.height, cursor.time, closing))) {
+        forgetAll();
+      }
+      counts.add(closing);
     }
-    witnessed.values().removeIf(this::isFiled);
+    for (Balance closing : counts) {
+      read(closing);
+    }
+    long through = counts.stream().mapToLong(Balance::height).min().orElse(0);
+    witnessed.values().removeIf(it -> it.height <= through);
     if (client.epochs().newest().epoch() != committee.epoch()) {
       return false;
     }
-    Instant oldest = times.stream().min(Instant::compareTo).orElse(Instant.EPOCH);
+    Instant oldest = counts.stream().map(Balance::time).min(Instant::compareTo).orElse(Instant.EPOCH);
     if (lineCount > MAX_LINES) {
-      forgetBefore(horizon(oldest));
+      forgetBefore(oldestNeeded(oldest));
     }
-    servesUntil = oldest.plus(committee.maxDeadlineAhead()).plus(CLAIM_MARGIN);
-    readingBeganNanos = beganNanos;
+    met = new Need(oldest.plus(committee.maxDeadlineAhead()).plus(CLAIM_MARGIN), beganNanos);
     return true;
   }
 
-  private boolean isFiled(Witnessed it) {
-    return it.currencies.stream()
-        .allMatch(code -> cursors.getOrDefault(code, Checkpoint.START).height() >= it.height);
+  /** Whether the log has this block, by the signatures of f+1 validators. */
+  private boolean leadsTo(long height, Instant time, Balance present) throws InterruptedException {
+    if (height >= present.height() && !time.isAfter(present.time())) {
+      return height == present.height() && time.equals(present.time());
+    }
+    return client.reads.balanceAt(Passes.NOBODY, present.currency(), false, height, "").time().equals(time);
+  }
+
+  private void forgetAll() throws InterruptedException {
+    lock.lockInterruptibly();
+    try {
+      met = null;
+      paid.clear();
+      cursors.clear();
+      lineCount = 0;
+      path.toFile().delete();
+    } finally {
+      lock.unlock();
+    }
   }
 
   /** Writes the file anew, with one line for each account. */
-  private void forgetBefore(Instant horizon) throws IOException {
+  private void forgetBefore(Instant since) {
     var text = new StringBuilder();
     for (String currency : paid.keySet()) {
       var debits = paid.get(currency).values();
-      debits.removeIf(it -> new TransferId(it.id).deadline().isBefore(horizon));
-      text.append(new Stretch(currency, 0, cursors.get(currency), List.copyOf(debits)).line());
+      debits.removeIf(it -> new TransferId(it.id).deadline().isBefore(since));
+      Cursor end = cursors.get(currency);
+      cursors.put(currency, end.since.isAfter(since) ? end : new Cursor(end.height, end.time, end.count, since));
+      text.append(new Stretch(currency, Instant.EPOCH, cursors.get(currency), List.copyOf(debits)).line());
     }
-    Path scratch = Files.createTempFile(path.getParent(), ".tmp", "");
-    Files.move(Files.writeString(scratch, text), path, ATOMIC_MOVE);
     lineCount = paid.size();
+    Path scratch = path.resolveSibling(".tmp" + Reference.random().bytes());
+    try {
+      Files.move(Files.writeString(scratch, text), path, ATOMIC_MOVE);
+    } catch (IOException onlyCostsAReading) {
+      scratch.toFile().delete();
+    }
   }
 
-  /** Files what the account has paid since its cursor, and gives the time of its debit count. */
-  private Instant read(String currency) throws IOException, InterruptedException {
-    Balance closing = client.debitCount(wallet, currency);
-    Checkpoint cursor = cursors.getOrDefault(currency, Checkpoint.START);
-    if (closing.count() != cursor.count()) {
-      List<Debit> debits = between(cursor, closing);
-      var stretch = new Stretch(currency, cursor.height(), new Checkpoint(closing), debits);
-      Files.createDirectories(path.getParent());
-      try (var file = new FileOutputStream(path.toFile(), true)) {
-        file.write(stretch.line().getBytes(ISO_8859_1));
-      }
-      add(stretch);
+  /** Files what the account has paid since its cursor. */
+  private void read(Balance closing) throws InterruptedException {
+    var none = new Cursor(0, Instant.EPOCH, 0, oldestNeeded(closing.time()));
+    Cursor cursor = cursors.getOrDefault(closing.currency(), none);
+    if (closing.count() == cursor.count) {
+      return;
     }
-    return closing.time();
+    var end = new Cursor(closing.height(), closing.time(), closing.count(), cursor.since);
+    var stretch = new Stretch(closing.currency(), cursor.time, end, between(cursor, closing));
+    add(stretch);
+    path.getParent().toFile().mkdirs();
+    try (var file = new FileOutputStream(path.toFile(), true)) {
+      file.write(stretch.line().getBytes(ISO_8859_1));
+    } catch (IOException onlyCostsAReading) {
+      // The file only spares the next process a reading, so a full disk is no error.
+    }
   }
 
   /** As many distinct receipts as the signed count has grown by are all that there can be. */
-  private List<Debit> between(Checkpoint cursor, Balance closing) throws InterruptedException {
+  private List<Debit> between(Cursor cursor, Balance closing) throws InterruptedException {
     for (int waits = 0; ; waits++, Thread.sleep(RETRY_MS)) {
       boolean isLast = underWay.get() == 0 || waits == MAX_WAITS;
       List<Witnessed> own =
           witnessed.values().stream()
-              .filter(it -> cursor.height() < it.height && it.height <= closing.height())
+              .filter(it -> cursor.height < it.height && it.height <= closing.height())
               .filter(it -> it.currencies.contains(closing.currency()))
+              .sorted(Comparator.comparing(Witnessed::time))
               .toList();
-      if (own.size() == closing.count() - cursor.count()) {
+      if (own.size() == closing.count() - cursor.count && areInTheLog(own, closing)) {
         return own.stream().flatMap(it -> it.debit.stream()).toList();
       } else if (isLast) {
         break;
       }
     }
     History<Debit> history = client.debits(closing, record -> debit(record.transfer()));
-    return cursor.equals(Checkpoint.START)
-        ? history.since(horizon(closing.time()))
-        : history.after(cursor.height(), cursor.count());
+    return cursor.height == 0 ? history.since(cursor.since) : history.after(cursor.height, cursor.count);
+  }
+
+  private boolean areInTheLog(List<Witnessed> oldestFirst, Balance present) throws InterruptedException {
+    for (int next = 1; next <= oldestFirst.size(); next++) {
+      Witnessed it = oldestFirst.get(next - 1);
+      boolean isVouchedFor =
+          next < oldestFirst.size() && oldestFirst.get(next).time.isBefore(it.time.plus(SHORTEST_RECOVERY));
+      if (!isVouchedFor && !leadsTo(it.height, it.time, present)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private Optional<Debit> debit(Transfer transfer) {
-    Order order = transfer.order();
-    return Layout.usesReferenceOf(wallet, order)
-        ? Optional.of(new Debit(order.reference(), transfer.id().bytes()))
+    return Owners.countsFor(wallet, transfer)
+        ? Optional.of(new Debit(transfer.order().reference(), transfer.id().bytes()))
         : Optional.empty();
   }
 
@@ -283,10 +383,11 @@ final class Debits {
   }
 
   private void add(Stretch stretch) {
-    long reached = cursors.getOrDefault(stretch.currency, Checkpoint.START).height();
-    if (stretch.after <= reached && reached < stretch.end.height()) {
+    Cursor stored = cursors.getOrDefault(stretch.currency, Cursor.START);
+    boolean isNext = !stretch.after.isAfter(stored.time) && stored.time.isBefore(stretch.end.time);
+    if (isNext && !stored.since.isAfter(stretch.end.since)) {
       var debits = paid.computeIfAbsent(stretch.currency, it -> new HashMap<>());
-      stretch.debits.forEach(debit -> debits.put(debit.reference, debit));
+      stretch.debits.forEach(debit -> debits.merge(debit.reference, debit, Debit::or));
       cursors.put(stretch.currency, stretch.end);
     }
     lineCount++;

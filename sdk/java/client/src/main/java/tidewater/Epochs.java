@@ -16,7 +16,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 
@@ -35,8 +34,8 @@ public final class Epochs {
 
   /** Held while handovers are fetched, since they are large. */
   final Lock fetching = new ReentrantLock();
-  /** The greatest height in any answer that has been verified. */
-  final AtomicLong newestHeight = new AtomicLong();
+
+  final NewestHeight newestHeight = new NewestHeight();
 
   private final Genesis genesis;
   private final List<Path> files;

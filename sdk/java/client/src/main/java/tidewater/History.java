@@ -177,9 +177,9 @@ final class History<T> {
 
   private boolean belongs(LogRecord record) {
     List<Leg> legs = record.transfer().order().action().legs();
-    return record.receipt().isApplied()
-        && legs.stream()
-            .filter(leg -> leg.touches(closing.wallet(), closing.currency()))
-            .anyMatch(leg -> !debits || leg.from().equals(closing.wallet()));
+    return debits
+        ? Finality.debitedCurrencies(closing.wallet(), record, roster.epochs.chain()).contains(closing.currency())
+        : record.receipt().isApplied()
+            && legs.stream().anyMatch(leg -> leg.touches(closing.wallet(), closing.currency()));
   }
 }

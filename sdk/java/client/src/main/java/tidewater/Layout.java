@@ -51,21 +51,20 @@ final class Layout {
     return time.truncatedTo(ChronoUnit.MICROS).minus(claims ? count + 1 : 0, ChronoUnit.MICROS);
   }
 
-  /** Those whose reference it uses up: the payers that it names, or else every debited wallet. */
-  static List<Address> payersOf(Order order) {
-    List<Address> debited = debitedBy(order);
-    int count = payerCount(order.deadline());
-    var first = order.signers().stream().limit(Math.max(count, 0)).map(Order.Party::wallet);
-    List<Address> named = first.filter(debited::contains).toList();
-    return count > 0 && named.size() == count ? named : debited;
+  /** Whether it has the layout and the deadline that an outbox gives an order. */
+  static boolean hasClaim(Transfer transfer) {
+    Instant deadline = transfer.order().deadline();
+    return new Decoder(transfer.bytes()).bytes(ORDER_TAG.size()).equals(ORDER_TAG)
+        && !notClaiming(deadline).equals(deadline);
   }
 
-  /** The end of a hold does so only if the wallet's own outbox has made it. */
-  static boolean usesReferenceOf(Address wallet, Order order) {
-    boolean isOutboxes = !notClaiming(order.deadline()).equals(order.deadline());
-    return order.action() instanceof Action.Ending
-        ? isOutboxes && order.signers().get(0).wallet().equals(wallet)
-        : payersOf(order).contains(wallet);
+  /** The wallets for which it claims its reference by name, if any (E22). */
+  static List<Address> namedPayers(Transfer transfer) {
+    Order order = transfer.order();
+    int count = hasClaim(transfer) ? payerCount(order.deadline()) : 0;
+    var first = order.signers().stream().limit(count).map(Order.Party::wallet);
+    List<Address> named = first.filter(debitedBy(order)::contains).toList();
+    return named.size() == count ? named : List.of();
   }
 
   /** The wallets that a payment or a hold debits. The end of a hold is no new payment. */

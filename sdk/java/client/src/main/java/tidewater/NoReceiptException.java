@@ -1,6 +1,8 @@
 package tidewater;
 
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 
 /** A transfer ended without a receipt. Only {@link Expired} makes it safe to sign anew. */
 public abstract sealed class NoReceiptException extends Exception {
@@ -40,16 +42,34 @@ public abstract sealed class NoReceiptException extends Exception {
    * f+1 validators call it invalid, or all that the client may ask. That is not signed, and some
    * faults can heal, so {@link Client#resolve} the id before signing anew. After {@code
    * wrong_network}, do that on the network for which it was signed: it may have been paid there.
+   *
+   * <p>An {@link Outbox} throws it only once the transfer can no longer take effect, and also for a
+   * rejection that has left the reference free. Correct the cause, and use the same reference again.
    */
   public static final class Refused extends NoReceiptException {
     private static final String ASK_ITS_OWN =
         ": it is for another, and only that one can tell its outcome; check the genesis";
 
     private final String reason;
+    private final transient Receipt receipt;
 
     Refused(TransferId id, String reason) {
+      this(id, reason, null);
+    }
+
+    Refused(Receipt rejected) {
+      this(rejected.id(), rejected.outcome().name().toLowerCase(Locale.ROOT), rejected);
+    }
+
+    private Refused(TransferId id, String reason, Receipt receipt) {
       super(id, "refused as " + reason + (reason.equals("wrong_network") ? ASK_ITS_OWN : ""));
       this.reason = reason;
+      this.receipt = receipt;
+    }
+
+    /** That of a rejection which has left the reference free. */
+    public Optional<Receipt> receipt() {
+      return Optional.ofNullable(receipt);
     }
 
     /** One of the names in docs/api.md. */
@@ -58,10 +78,17 @@ public abstract sealed class NoReceiptException extends Exception {
     }
   }
 
-  /** This other transfer holds the same reference. Nothing more was paid. */
+  /** Final: this other transfer has used up the reference. Nothing more was paid. */
   public static final class ReferenceInUse extends NoReceiptException {
     ReferenceInUse(TransferId id) {
       super(id, "it has the same reference, and other contents");
+    }
+  }
+
+  /** This other transfer holds the reference for now. If it expires, that is free again. */
+  public static final class Contested extends NoReceiptException {
+    Contested(TransferId id) {
+      super(id, "it has the same reference, other contents and no outcome yet; try again after its deadline");
     }
   }
 

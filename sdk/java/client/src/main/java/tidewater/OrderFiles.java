@@ -14,11 +14,18 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /** An outbox's orders on disk (sdk/README.md). What this has stored outlasts a power cut. */
 final class OrderFiles {
+  /** Ends a file of orders that are not early. */
+  private static final String FORMAT_MARK = "format-2";
+
+  /** @param isEarly whether a release filed it that called every rejection final. It is never tried again */
+  record Filed(Transfer transfer, boolean isEarly) {}
+
   private final Path folder;
   private final Bytes network;
   private volatile boolean areParentsSynced;
@@ -40,8 +47,13 @@ final class OrderFiles {
     return attempt;
   }
 
+  Optional<Filed> latest(Address wallet, Reference reference) throws IOException {
+    Path path = path(wallet, reference, latestAttempt(wallet, reference));
+    return exists(path) ? Optional.of(read(path, reference)) : Optional.empty();
+  }
+
   /** A file that cannot be seen is an error, and not a sign that nothing was paid. */
-  static boolean exists(Path path) throws IOException {
+  private static boolean exists(Path path) throws IOException {
     try {
       Files.size(path);
       return true;
@@ -51,16 +63,18 @@ final class OrderFiles {
   }
 
   /**
-   * A hard link appears whole or not at all, and never replaces a file: the first writer wins.
+   * A hard link appears whole or not at all, and never replaces a file: the first writer wins. It gives
+   * the order that was there before, if any.
    *
    * @param copies files to link to, which saves writing the order again. This adds to them.
    */
-  Transfer storeIfAbsent(Path path, Transfer transfer, Map<TransferId, Path> copies)
+  Optional<Filed> storeIfAbsent(Path path, Transfer transfer, Map<TransferId, Path> copies)
       throws IOException {
+    boolean isNew = !exists(path);
     try {
-      if (copies.containsKey(transfer.id())) {
+      if (isNew && copies.containsKey(transfer.id())) {
         Files.createLink(path, copies.get(transfer.id()));
-      } else if (!Files.exists(path)) {
+      } else if (isNew) {
         Path scratch = write(List.of(transfer));
         try {
           Files.createLink(path, scratch);
@@ -69,11 +83,11 @@ final class OrderFiles {
         }
       }
     } catch (FileAlreadyExistsException earlier) {
-      // Its writer may have died before the sync below.
+      isNew = false; // Its writer may have died before the sync below.
     }
     syncFolder();
-    Transfer stored = read(path, transfer.order().reference());
-    copies.put(stored.id(), path);
+    Optional<Filed> stored = isNew ? Optional.empty() : Optional.of(read(path, transfer.order().reference()));
+    copies.put(stored.map(Filed::transfer).orElse(transfer).id(), path);
     return stored;
   }
 
@@ -83,6 +97,10 @@ final class OrderFiles {
    */
   Set<Transfer> storeTogether(Map<Transfer, List<Address>> wallets) throws IOException {
     var stored = new HashSet<>(wallets.keySet());
+    // Repeats alone need no room on the disk.
+    if (stored.stream().allMatch(it -> Files.exists(path(wallets.get(it).get(0), it.order().reference(), 0)))) {
+      return Set.of();
+    }
     int most = wallets.values().stream().mapToInt(List::size).max().orElse(0);
     Path scratch = write(stored);
     try {
@@ -113,15 +131,16 @@ final class OrderFiles {
     }
   }
 
-  static Transfer read(Path path, Reference reference) throws IOException {
+  private static Filed read(Path path, Reference reference) throws IOException {
     String digits = reference.bytes().toString();
     try {
-      return Files.readString(path)
-          .lines()
+      String text = Files.readString(path);
+      return text.lines()
           .filter(line -> line.contains(digits))
           .map(Transfer::parse)
           .filter(it -> it.order().reference().equals(reference))
           .findFirst()
+          .map(it -> new Filed(it, !text.strip().endsWith(FORMAT_MARK)))
           .orElseThrow(() -> new IllegalArgumentException("it has no order with that reference"));
     } catch (IllegalArgumentException error) {
       throw new IOException(path + " is damaged: " + error.getMessage());
@@ -136,7 +155,7 @@ final class OrderFiles {
     String text = transfers.stream().map(it -> it + "\n").collect(Collectors.joining());
     Path scratch = Files.createTempFile(folder, ".tmp", "");
     try {
-      return Files.writeString(scratch, text, WRITE, SYNC);
+      return Files.writeString(scratch, text + FORMAT_MARK + "\n", WRITE, SYNC);
     } catch (IOException error) {
       Files.delete(scratch);
       throw error;

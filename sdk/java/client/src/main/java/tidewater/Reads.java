@@ -24,7 +24,7 @@ final class Reads {
       "it is not in this network's log, but it may have been paid on another;"
           + " ask by its full id, ID@NETWORK, before signing anew";
   private static final long POLL_MS = 200;
-  private static final Duration MAX_AGE = Duration.ofSeconds(20);
+  static final Duration MAX_AGE = Duration.ofSeconds(20);
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /** Thousands may expire at once, and their proofs must leave new orders time to get receipts. */
@@ -78,6 +78,15 @@ final class Reads {
     Found found = isForeign(id) ? new Found(null, null) : find(id);
     if (found.expired != null && isKnownAsOurs(id)) {
       throw found.expired;
+    }
+    return Optional.ofNullable(found.record);
+  }
+
+  /** Empty if it is proven not to be in the log. Throws UnavailableException if nothing is certain. */
+  Optional<LogRecord> logged(Bytes id) throws InterruptedException {
+    Found found = find(new TransferId(id));
+    if (found.record == null && found.expired == null) {
+      throw new UnavailableException("no validator shows the transfer " + id);
     }
     return Optional.ofNullable(found.record);
   }

@@ -83,7 +83,7 @@ public final class Receipt {
   /** A validator's new answer, which the newest committee must have signed. */
   static Receipt answered(JsonNode proof, TransferId id, Epochs epochs) {
     var receipt = new Receipt(proof, id, epochs.judgeOf(epochOf(proof)), epochs.chain());
-    epochs.newestHeight.accumulateAndGet(receipt.height(), Math::max);
+    epochs.newestHeight.note(receipt.height());
     return receipt;
   }
 

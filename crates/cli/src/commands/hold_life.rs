@@ -1,0 +1,46 @@
+//! Tells the repeat of a hold from one with another `--expires-in`.
+//!
+//! A hold has only its expiry, and a repeat counts that from a later moment. An outbox therefore lets two
+//! lives differ by minutes. So the command writes the life's seconds into the fraction of the expiry's second.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use tidewater_protocol::{Action, Order, Timestamp, Transfer};
+
+const SECOND_MICROSECONDS: u64 = 1_000_000;
+/// Lives that differ by so many seconds are written alike. An outbox tells those apart.
+const MARKS: u64 = 4_000;
+const FIRST_MARK: u64 = 995_001;
+/// Two runs of one command give lives this close, unless one has had to wait.
+const SAME_LIFE: Duration = Duration::from_secs(2);
+
+/// The expiry of a hold with this life. It is late by less than a second.
+pub fn expiry(now: Timestamp, life: Duration) -> Timestamp {
+    let (earliest, mark) = ((now + life).0, FIRST_MARK + life.as_secs() % MARKS);
+    Timestamp(
+        earliest
+            + (mark + SECOND_MICROSECONDS - earliest % SECOND_MICROSECONDS) % SECOND_MICROSECONDS,
+    )
+}
+
+/// Fails if `stored`, which an outbox has taken for the same hold, was made with another life.
+pub fn check_repeat(wanted: &Order, stored: &Transfer) -> anyhow::Result<()> {
+    let (Action::Hold { terms }, Ok(Action::Hold { terms: first })) =
+        (&wanted.action, stored.action())
+    else {
+        return Ok(());
+    };
+    let [mark, first_mark] = [terms.expiry, first.expiry].map(|it| it.0 % SECOND_MICROSECONDS);
+    // An SDK's hold has a mark only by chance.
+    let gap = terms.expiry.since(wanted.deadline).abs_diff(first.expiry.since(stored.deadline()));
+    let shortfall =
+        wanted.deadline.since(terms.expiry).abs_diff(stored.deadline().since(first.expiry));
+    let is_marked = (FIRST_MARK..FIRST_MARK + MARKS).contains(&first_mark);
+    ensure!(
+        !is_marked || mark == first_mark || gap + shortfall <= SAME_LIFE,
+        "this reference belongs to transfer {}, which has other contents: another --expires-in",
+        stored.id()
+    );
+    Ok(())
+}

@@ -1,0 +1,41 @@
+//! How long an outbox lets each attempt at an order live.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewater_protocol::{Order, Timestamp};
+
+use crate::Client;
+
+/// They take about 4 MB. An order that was made before these counts as having its caller's deadline.
+const MAX_DEFAULT_DEADLINES: usize = 1 << 18;
+/// An order with less time left has little chance.
+const LEAST_LIFETIME: Duration = Duration::from_secs(1);
+
+/// The latest deadlines that a network's clients have chosen themselves. A caller may have chosen any
+/// other for a reason, such as a cut-off.
+#[derive(Debug, Default)]
+pub(crate) struct DefaultDeadlines(Mutex<BTreeSet<Timestamp>>);
+
+impl DefaultDeadlines {
+    pub fn note(&self, deadline: Timestamp) -> Timestamp {
+        let mut deadlines = self.0.lock();
+        deadlines.insert(deadline);
+        if deadlines.len() > MAX_DEFAULT_DEADLINES {
+            deadlines.pop_first();
+        }
+        deadline
+    }
+}
+
+impl Client {
+    /// The time that the order has left, or a new life if its default deadline has passed. It is no more
+    /// than the network allows, since the order may have been dated by a later time than this client knows (K7).
+    pub(crate) async fn lifetime_of(&self, order: &Order) -> Duration {
+        let left = order.deadline.since(self.now().await);
+        let longest = self.network().committee().parameters().max_deadline_ahead();
+        let is_default = || self.network().default_deadlines.0.lock().contains(&order.deadline);
+        if left < LEAST_LIFETIME && is_default() { longest / 2 } else { left.min(longest) }
+    }
+}

@@ -1,0 +1,38 @@
+//! Whether a block is still in the log.
+//!
+//! `accept-loss` undoes blocks, and others then take their heights and positions. Those have later
+//! timestamps. So a height and a timestamp name a block, and with it the whole log before it.
+
+use std::sync::Arc;
+
+use tidewater_protocol::{Balance, Height, Timestamp, WalletId};
+use tidewater_rpc::BalanceQuery;
+
+use super::accounts::confirm_balance;
+use crate::roster::Roster;
+use crate::{Client, ReadError};
+
+impl Client {
+    /// Whether the log has a block of this height and timestamp, by the signatures of f+1 validators.
+    /// If not, whatever was learned from that block must be learned anew.
+    pub async fn has_block(&self, height: Height, timestamp: Timestamp) -> Result<bool, ReadError> {
+        let any = self.network().committee().currencies().first().map(|it| it.currency);
+        let present = self.confirmed_balance(WalletId::NOBODY, any.ok_or(ReadError::Unconfirmed)?);
+        self.leads_to((height, timestamp), present.await?.statement).await
+    }
+
+    /// The same, given any balance or count that has just been confirmed.
+    pub(crate) async fn leads_to(
+        &self,
+        (height, timestamp): (Height, Timestamp),
+        present: Balance,
+    ) -> Result<bool, ReadError> {
+        if height >= present.height && timestamp <= present.timestamp {
+            return Ok((height, timestamp) == (present.height, present.timestamp));
+        }
+        let latest = BalanceQuery::latest(WalletId::NOBODY, present.currency);
+        let query = BalanceQuery { height: Some(height), signed: true, ..latest };
+        let read = |roster: Arc<Roster>| async move { confirm_balance(&roster, query).await };
+        Ok(self.in_newest_epoch(read).await?.statement.timestamp == timestamp)
+    }
+}

@@ -1,0 +1,37 @@
+package tidewater;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** How long an outbox lets each attempt at an order live. */
+final class Lifetimes {
+  /** An order that was made before so many counts as having its caller's deadline. */
+  private static final int MAX_DEFAULT_DEADLINES = 1 << 18;
+  /** An order with less time left has little chance. */
+  private static final Duration LEAST = Duration.ofSeconds(1);
+
+  /** The client's own. A caller may have chosen any other for a reason, such as a cut-off. */
+  private final Deque<Instant> defaults = new ArrayDeque<>();
+
+  synchronized Instant noteDefault(Instant deadline) {
+    if (defaults.size() == MAX_DEFAULT_DEADLINES) {
+      defaults.removeLast();
+    }
+    defaults.addFirst(deadline);
+    return deadline;
+  }
+
+  /**
+   * The time that is left, or a new life if a default deadline has passed. The order may have been
+   * dated by a later time than this client knows (K7), hence the limit.
+   */
+  synchronized Duration of(Instant deadline, Instant now, Duration longest) {
+    Duration left = Duration.between(now, deadline);
+    if (left.compareTo(LEAST) < 0 && defaults.contains(deadline)) {
+      return longest.dividedBy(2);
+    }
+    return left.compareTo(longest) < 0 ? left : longest;
+  }
+}

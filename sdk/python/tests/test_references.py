@@ -1,0 +1,272 @@
+"""A reference is paid once, and no "no" is false. Each case runs through all three outboxes."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import replace
+
+import pytest
+from conftest import BINARY, Localnet, claim_ports
+from payers import PROVIDER, Payer, for_each_sdk
+
+from tidewater import Genesis, reference
+from tidewater.transfer import claiming
+
+TOO_MUCH = 150_000_000
+ISSUER = "localnet/wallets/issuer.key"
+SLOW_SIGNER = """
+import pathlib, sys, time, tidewater
+message, gate = sys.stdin.buffer.read(), pathlib.Path(sys.argv[2])
+if message[:2] == b"\\x11O":
+    gate.touch()
+    while gate.exists():
+        time.sleep(0.05)
+sys.stdout.buffer.write(tidewater.Wallet.load(sys.argv[1]).sign(message))
+"""
+
+
+@pytest.fixture
+def start(tmp_path):
+    """Runs one network for as long as its block lasts, and can do so again."""
+
+    @contextmanager
+    def running():
+        port = claim.getsockname()[1]
+        command = [BINARY, "--json", "localnet", "--validators=1", f"--first-port={port}"]
+        with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE) as process:
+            try:
+                ids = [it["process"] for it in json.loads(process.stdout.readline())["validators"]]
+                genesis = Genesis.load(tmp_path / "localnet/genesis.json")
+                yield Localnet(tmp_path, genesis, ids, None, None, port)
+            finally:
+                process.terminate()
+
+    with claim_ports() as claim:
+        yield running
+
+
+def fund(localnet, wallet, amount="2000000"):
+    localnet.run("send", "--from", ISSUER, "--to", wallet, "--amount", amount)
+
+
+def wait_for(holds, run):
+    while not holds():
+        assert not run.done(), run.result()
+        time.sleep(0.05)
+
+
+def file_early(payer, name, cents, ahead_s):
+    """Stores an order as the releases did that called every rejection final."""
+    client, own = payer.localnet.client(), payer.wallet.address
+    order = replace(client.order(payer.wallet, payer.to, "USD", cents), reference=reference(name))
+    stored = claiming(replace(order, deadline_us=client.now_us() + ahead_s * 10**6), {own})
+    payer.folder.mkdir(exist_ok=True)
+    path = payer.folder / f"{order.network.hex()}-{own}-{order.reference.hex()}.0"
+    path.write_text(f"{stored}\n")
+    return stored
+
+
+def test_a_rejection_outlasts_its_outbox(localnet):
+    def case(payer):
+        assert payer.pay("R", TOO_MUCH) == "rejected"
+        fund(localnet, payer.key)
+        assert payer.pay("ANEW", TOO_MUCH) == "applied"
+        payer.lose_outbox()
+        assert [payer.pay("R", TOO_MUCH), payer.pay("R")] == ["rejected", "referenceinuse"]
+        assert payer.pay("ANEW", TOO_MUCH) == "applied"
+        assert [payer.paid("R"), payer.paid("ANEW")] == [0, 1]
+
+    for_each_sdk(localnet, case)
+
+
+def test_a_rejection_that_version_5_cannot_keep_is_not_called_final(start, tmp_path):
+    with start():
+        genesis = json.loads((tmp_path / "localnet/genesis.json").read_text())
+    (tmp_path / "localnet/genesis.json").write_text(json.dumps(genesis | {"version": 5}))
+    for name in "data", "archive":
+        shutil.rmtree(tmp_path / "localnet/validator-0" / name)
+
+    def case(payer):
+        early = file_early(payer, "EARLY", TOO_MUCH, 50).signed_by(payer.wallet)
+        assert not localnet.client().submit(early).applied
+        assert payer.pay("R", TOO_MUCH) == "refused"
+        fund(localnet, payer.key, "4000000")
+        assert [payer.pay("R", TOO_MUCH), payer.pay("EARLY", TOO_MUCH)] == ["applied", "rejected"]
+        assert [payer.paid("R"), payer.paid("EARLY")] == [1, 0]
+
+    with start() as localnet:
+        for_each_sdk(localnet, case)
+
+
+def test_a_settlement_of_ones_own_money_finds_its_reference_without_the_outbox(localnet):
+    def case(payer):
+        assert payer.pay("R") == "applied"
+        payer.lose_outbox()
+        hold = f"--json hold --from {payer.key} --resolver {payer.key} --to {payer.to}"
+        id = json.loads(localnet.run(*hold.split(), "--amount=5", "--expires-in=1h"))["id"]
+        assert payer.pay("R", hold=id) == "referenceinuse"
+
+    for_each_sdk(localnet, case)
+    # So it was the debits that stopped them, and not a claim, which would soon have ended.
+    assert "rejected" not in localnet.run("log")
+
+
+def test_an_order_that_expires_while_a_rival_pays_gets_the_rivals_receipt(localnet):
+    (localnet.folder / "slow.py").write_text(SLOW_SIGNER)
+
+    def case(payer):
+        key, gate = f"{payer.sdk}.key", localnet.folder / f"{payer.sdk}.gate"
+        line = f"{sys.executable} slow.py {payer.key} {gate}"
+        localnet.run("wallet", "new", key, "--signer", line, "--public-key", payer.wallet.key)
+        with ThreadPoolExecutor() as threads:
+            slow = threads.submit(payer.pay, "R", key=key, life_s=2)
+            wait_for(gate.exists, slow)
+            send = f"send --from {payer.key} --to {payer.to} --amount 5 --reference R"
+            localnet.run(*send.split())
+            time.sleep(3)
+            gate.unlink()
+        assert (slow.result(), payer.paid("R")) == ("applied", 1)
+
+    for_each_sdk(localnet, case)
+
+
+def test_a_providers_customers_share_a_reference_and_a_folder(localnet):
+    provider = localnet.wallet("provider").address
+
+    def case(payer):
+        exchange = {"provider": PROVIDER, "outbox": "shared"}
+        assert payer.pay("R", payer=payer.wallet.address, **exchange) == "applied"
+        assert payer.pay("R", 600, payer=payer.wallet.address, **exchange) == "referenceinuse"
+        # The very same payment is a repeat, whomever it names.
+        for named in provider, payer.wallet.address:
+            assert payer.pay(payer.sdk, payer=named, **exchange) == "applied"
+        assert [payer.paid("R"), payer.paid(payer.sdk)] == [1, 1]
+
+    for_each_sdk(localnet, case)
+    for sdk in "java", "python", "command":
+        assert Payer(localnet, sdk, "provider").pay("R", outbox="shared") == "applied"
+
+
+def test_a_stored_order_that_leaves_out_the_payer_is_not_signed(localnet):
+    def case(payer):
+        own, via = payer.wallet.address, localnet.wallet("provider").address
+        draft = f"payment draft --reference {payer.sdk} --outbox {payer.sdk} --valid-for 20s"
+        legs = f"--payer {via} --leg {own} {via} 5 USD --leg {via} {payer.to} 5 MXN"
+        localnet.run(*draft.split(), *legs.split())
+        for _ in range(2):
+            assert payer.pay(payer.sdk, provider=PROVIDER, payer=own) == "applied"
+            payer.lose_outbox()
+        assert payer.paid(payer.sdk) == 1
+
+    for_each_sdk(localnet, case)
+
+
+def test_other_contents_without_an_outcome_are_no_final_conflict(localnet):
+    def case(payer):
+        file_early(payer, "R", 700, 58)
+        assert payer.pay("R") == "contested"
+
+    for_each_sdk(localnet, case)
+
+
+def test_a_refusal_is_told_only_once_its_order_cannot_take_effect(localnet):
+    def case(payer):
+        localnet.run("wallet", "new", key := f"{payer.sdk}.key")
+        assert payer.pay("R", key=key, life_s=15) == "refused"
+        fund(localnet, key)
+        # As a validator would that had been paused with the signed order.
+        [stored] = payer.folder.glob("*.0")
+        signed = localnet.run("payment", "sign", stored.read_text().split()[0], "--key", key)
+        assert subprocess.run([BINARY, "submit", signed], cwd=localnet.folder).returncode == 4
+        assert payer.pay("R", 600, key=key) == "applied"
+
+    for_each_sdk(localnet, case)
+
+
+def test_without_a_reference_the_command_outlasts_a_refused_order_too(localnet):
+    localnet.run("wallet", "new", "new.key")
+    send = f"--json send --from new.key --to {localnet.bob.address} --amount 1 --valid-for 15s"
+    ended = subprocess.run([BINARY, *send.split()], cwd=localnet.folder, stdout=subprocess.PIPE)
+    assert ended.returncode == 5
+    assert int(json.loads(ended.stdout)["id"][:16], 16) < localnet.client().now_us()
+
+
+def test_an_order_that_a_wrong_clock_dated_does_not_block_its_reference(localnet):
+    def case(payer):
+        file_early(payer, "R", 500, 365 * 86_400)
+        assert [payer.pay("R"), payer.pay("R"), payer.paid("R")] == ["applied", "applied", 1]
+
+    for_each_sdk(localnet, case)
+
+
+def test_a_default_deadline_that_has_passed_is_renewed_and_a_chosen_one_is_not(localnet):
+    def case(payer):
+        assert payer.pay("CHOSEN", life_s=0, delay_s=2) == "expired"
+        assert payer.pay("DEFAULT", delay_s=31) == "applied"
+
+    # The command makes each order anew.
+    for_each_sdk(localnet, lambda payer: payer.sdk == "command" or case(payer))
+
+
+def test_other_debits_under_a_reference_do_not_hide_its_payment(localnet):
+    def case(payer):
+        assert payer.pay("R") == "applied"
+        fee = localnet.client().order(payer.wallet, payer.to, "USD", 7)
+        fee = replace(fee, reference=reference("R")).signed_by(payer.wallet)
+        assert localnet.client().submit(fee).applied
+        payer.lose_outbox()
+        assert (payer.pay("R"), payer.paid("R")) == ("applied", 2)
+
+    for_each_sdk(localnet, case)
+
+
+def test_only_a_caller_that_chooses_a_horizon_has_one(localnet):
+    def case(payer):
+        # It claims nothing, as if it were older than any claim.
+        order = localnet.client().order(payer.wallet, payer.to, "USD", 500)
+        old = replace(order, reference=reference("OLD")).signed_by(payer.wallet)
+        paid_us = localnet.client().submit(old).timestamp_us
+        while localnet.client().balance(payer.to, "USD").timestamp_us < paid_us + 2 * 10**6:
+            time.sleep(0.5)
+        assert payer.pay("NEW", horizon_s=0) == "applied"
+        assert old.id.hex() not in next(payer.folder.glob("*-paid")).read_text()
+        assert (payer.pay("OLD"), payer.paid("OLD")) == ("applied", 1)
+
+    for_each_sdk(localnet, case)
+
+
+def test_outboxes_are_right_after_a_loss_has_undone_their_payments(start, tmp_path):
+    def before(payer):
+        assert [payer.pay(it) for it in "ABC"] == ["applied"] * 3
+        shutil.copytree(payer.folder, f"{payer.folder}-idle")
+
+    def after(payer):
+        assert payer.paid("A") == 0
+        # The count of debits is below the cursor's.
+        assert (payer.pay("A"), payer.paid("A")) == ("applied", 1)
+        # And now it equals that of the idle copy's, by a payment that no claim protects.
+        order = localnet.client().order(payer.wallet, payer.to, "USD", 500)
+        plain = replace(order, reference=reference("NEW")).signed_by(payer.wallet)
+        assert localnet.client().submit(plain).applied
+        assert (payer.pay("NEW", outbox=f"{payer.sdk}-idle"), payer.paid("NEW")) == ("applied", 1)
+
+    with start() as localnet:
+        for_each_sdk(localnet, before)
+        os.kill(localnet.processes[0], signal.SIGKILL)
+    accept_loss(localnet)
+    with start() as localnet:
+        for_each_sdk(localnet, after)
+
+
+def accept_loss(localnet):
+    shutil.rmtree(localnet.folder / "localnet/validator-0/data")
+    localnet.run("signer", "give-up-mark", "--dir", "localnet/signer-0")
+    checked = json.loads(localnet.run("--json", "genesis", "check", "localnet/genesis.json"))
+    config = "--config=localnet/validator-0/node.toml"
+    localnet.run("accept-loss", config, "--newest-handover", checked["hash"])
