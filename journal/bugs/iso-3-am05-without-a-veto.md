@@ -6,8 +6,8 @@
 
 **Cause.** An order in the outbox was taken for proof that the UETR was used.
 
-**Fix.** The gateway waits for the other order's end, and vetoes unless it was applied. `Status` makes no rejection without a proof from the ledger: see [the design](../gateway-proofs-and-twins.md).
+**Fix.** The gateway waits for the other order's end, and pays the copy if that has expired. We first vetoed it instead, but the answer then depended on whether the copy came a second before the expiry or after it. `Status` makes no rejection without a proof from the ledger: see [the design](../gateway-proofs-and-twins.md).
 
-**Test.** `FinalityTest.aCorrectedCopyOfAnUnsentOrderKeepsItsStatusWithoutTheOutbox`. `GatewayTest.norOnceTheOtherPaymentOfItsUetrHasExpired` looks the other order up one step sooner, since the veto takes its place.
+**Test.** `FinalityTest.aCorrectedCopyOfAnUnsentOrderKeepsItsStatusWithoutTheOutbox`. `GatewayTest.anotherPaymentOfItsUetrThatExpiresRejectsNothing` keeps the fault of the test that expected `AM05` here.
 
 **Cost.** Such a copy waits for up to an order's life.

@@ -67,7 +67,7 @@ final class Credits {
   }
 
   /** Throws IllegalArgumentException unless exactly one payment is known to match. */
-  Applied originalOf(Return it) throws InterruptedException {
+  Proof originalOf(Return it) throws InterruptedException {
     boolean hasOneChoice = it.addressees().isEmpty() && listed.stream().filter(this::isAnothers).count() <= 1;
     check(
         it.hasUetr() || !payersOf(it).isEmpty() || hasOneChoice,
@@ -77,7 +77,7 @@ final class Credits {
     check(!found.isEmpty() || it.hasUetr(), "no payment is known by this id in " + searched + "; give its OrgnlUETR");
     check(!found.isEmpty(), "no bank in the settings has paid this in " + searched);
     check(found.size() == 1, several(it));
-    return Applied.of(found.get(0)).orElseThrow();
+    return Proof.of(bank.client(), found.get(0)).orElseThrow();
   }
 
   /** Throws IllegalArgumentException if it may as well mean a payment whose ids are not known. */

@@ -8,7 +8,9 @@ import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.FutureTask;
 import tidewater.TidewaterException;
 
@@ -68,7 +70,16 @@ public final class Gateway {
       String unusable = "the settings in " + words.get(0) + " cannot be used";
       Setup setup = orComplain(unusable, () -> Setup.read(base, base.resolve(words.get(0))));
       Batch batch = orComplain(unusable, setup::batch);
-      Bank bank = orComplain(unusable, () -> setup.bank(err));
+      Bank bank;
+      try {
+        bank = orComplain(unusable, () -> setup.bank(err));
+      } catch (CancellationException | TidewaterException passing) {
+        if (!isStatement) {
+          Message given = Batch.resultOf(message);
+          report(given, Collections.nCopies(given.transactions().size(), Status.pending(passing.getMessage())));
+        }
+        throw passing;
+      }
       try {
         boolean isDone =
             isStatement
@@ -78,7 +89,7 @@ public final class Gateway {
       } finally {
         bank.client().close();
       }
-    } catch (BadInput | TidewaterException error) {
+    } catch (BadInput | CancellationException | TidewaterException error) {
       err.println(error.getMessage());
       return error instanceof BadInput ? EXIT_USAGE : EXIT_PENDING;
     }
@@ -99,6 +110,16 @@ public final class Gateway {
         message.isReturn()
             ? orComplain("the returns cannot be paid", () -> Returns.settle(bank, batch, message.returns()))
             : bank.settle(batch, transactions);
+    boolean isWritten = report(message, statuses);
+    try {
+      bank.outbox().saveDebits();
+    } catch (IOException | TidewaterException error) {
+      err.println("the next run will take longer to begin: " + error.getMessage());
+    }
+    return isWritten && statuses.stream().noneMatch(Status::isPending);
+  }
+
+  private boolean report(Message message, List<Status> statuses) {
     var report = new Output(out, "pacs.002.001.10", "FIToFIPmtStsRpt");
     report.begin("OrgnlGrpInfAndSts").put("OrgnlMsgId", message.id());
     report.put("OrgnlMsgNmId", message.kind()).end();
@@ -106,16 +127,10 @@ public final class Gateway {
     for (int index = 0; index < statuses.size(); index++) {
       Status status = statuses.get(index);
       log.append(status.code() + " " + status.detail() + "\n");
-      status.print(report, transactions.get(index));
+      status.print(report, message.transactions().get(index));
     }
     err.print(log);
-    boolean isWritten = report.finish();
-    try {
-      bank.outbox().saveDebits();
-    } catch (IOException | TidewaterException error) {
-      err.println("the next run will take longer to begin: " + error.getMessage());
-    }
-    return isWritten && statuses.stream().noneMatch(Status::isPending);
+    return report.finish();
   }
 
   private boolean statement(Bank bank, List<String> words) throws InterruptedException {

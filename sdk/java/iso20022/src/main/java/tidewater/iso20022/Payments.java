@@ -10,6 +10,7 @@ import tidewater.Leg;
 import tidewater.NoReceiptException;
 import tidewater.Order;
 import tidewater.Outbox;
+import tidewater.Outcome;
 import tidewater.Reference;
 import tidewater.Transfer;
 
@@ -67,8 +68,12 @@ final class Payments {
     return () -> {
       try {
         return payment.await();
-      } catch (NoReceiptException.ReferenceInUse conflict) {
+      } catch (NoReceiptException.ReferenceInUse | NoReceiptException.Contested conflict) {
         return verdicts.afterConflict(copy, conflict.id());
+      } catch (NoReceiptException.Refused refused) {
+        // A wrong key is a fault of the settings.
+        var receipt = refused.receipt().filter(it -> it.outcome() != Outcome.WRONG_KEY);
+        return verdicts.reject(copy, Refusal.of(receipt.orElseThrow(() -> refused)));
       }
     };
   }

@@ -15,7 +15,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -48,7 +47,7 @@ final class Returns {
   private final Clocks clocks;
   private final Credits credits;
   /** For each payment's {@link #name}, its returns that are known to be applied. */
-  private final Map<String, List<Applied>> returned = new ConcurrentHashMap<>();
+  private final Map<String, List<Proof>> returned = new ConcurrentHashMap<>();
   /** The numbers of those, and of any whose rejection the ledger has kept. */
   private final Set<Reference> usedUp = ConcurrentHashMap.newKeySet();
 
@@ -109,11 +108,16 @@ final class Returns {
         credits.add(record);
       }
     }
+    usedUp.addAll(client.searchDebits(own, currency, since, Returns::referenceIfRejected));
+  }
+
+  private static Optional<Reference> referenceIfRejected(LogRecord debit) {
+    return Optional.of(debit.transfer().order().reference()).filter(it -> !debit.receipt().isApplied());
   }
 
   private Task prepare(Return it) throws InterruptedException {
     Amount amount = client.currency(it.amount().currency()).amount(it.amount().value());
-    Applied credit;
+    Proof credit;
     try {
       credit = credits.originalOf(it);
     } catch (IllegalArgumentException notFound) {
@@ -124,12 +128,12 @@ final class Returns {
   }
 
   /** An IllegalArgumentException leaves it pending: the money is still owed, and other settings may pay it. */
-  private Settlement start(Return it, Applied credit, Amount amount, Conditions conditions)
+  private Settlement start(Return it, Proof credit, Amount amount, Conditions conditions)
       throws NoReceiptException, IOException, InterruptedException {
     Order original = credit.order();
     BigInteger left = last(original).amount().minorUnits();
     String name = name(first(original).from(), original.reference(), amount.currency());
-    for (Applied earlier : returned.getOrDefault(name, List.of())) {
+    for (Proof earlier : returned.getOrDefault(name, List.of())) {
       Amount paid = first(earlier.order()).amount();
       if (Return.Note.of(earlier.order()).filter(it::hasIdOf).isEmpty()) {
         left = left.subtract(paid.minorUnits());
@@ -148,7 +152,7 @@ final class Returns {
     }
     var numbers = IntStream.iterate(0, number -> number + 1).mapToObj(number -> "return " + number + " of " + name);
     Reference next = numbers.map(Reference::of).filter(Predicate.not(usedUp::contains)).findFirst().orElseThrow();
-    Settlement payment = pay(it, original, next, conditions, () -> start(it, credit, amount, conditions));
+    Settlement payment = pay(it, original, next, conditions);
     return () -> {
       try {
         return payment.await();
@@ -161,8 +165,7 @@ final class Returns {
     };
   }
 
-  private Settlement pay(
-      Return it, Order original, Reference reference, Conditions conditions, Settlement.Start withNextNumber)
+  private Settlement pay(Return it, Order original, Reference reference, Conditions conditions)
       throws InterruptedException {
     check(!clocks.havePassed(conditions.latest()), "its time to settle has passed; give it a later one");
     Optional<String> untimely = clocks.objectionTo(conditions);
@@ -171,25 +174,16 @@ final class Returns {
     String wanted = first(original).amount().currency();
     List<Leg> legs = bank.payer().legs(first(original).from(), it.amount(), wanted, conditions);
     Order order = bank.payer().order(legs, reference, it.note(original.reference()).memo(), conditions.latest());
-    var isSigned = new AtomicBoolean();
-    UnaryOperator<Transfer> sign =
-        unsigned -> {
-          isSigned.set(true);
-          return bank.payer().sign(unsigned, conditions.latest());
-        };
+    UnaryOperator<Transfer> sign = unsigned -> bank.payer().sign(unsigned, conditions.latest());
     return Settlement.of(
         () -> {
           Outbox.Started started = bank.outbox().startUnfiled(order, sign);
-          return () -> {
-            Status status = ended(order, started.await());
-            // An earlier run's rejection says nothing of the funds that there are now.
-            return status.isPending() && !isSigned.get() && usedUp.add(reference) ? withNextNumber.run().await() : status;
-          };
+          return () -> ended(order, started.await());
         });
   }
 
   private Status ended(Order order, Receipt receipt) {
-    Optional<Applied> paid = Applied.of(order, receipt);
+    Optional<Proof> paid = Proof.ifApplied(order, receipt);
     Optional<Return.Note> note = Return.Note.of(order);
     if (paid.isPresent() && note.isPresent() && usedUp.add(order.reference())) {
       String name = name(last(order).to(), note.get().original(), first(order).amount().currency());

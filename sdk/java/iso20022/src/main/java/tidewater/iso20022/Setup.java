@@ -5,6 +5,7 @@ import static tidewater.iso20022.Part.check;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.io.StringReader;
+import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.net.URI;
 import java.nio.file.Files;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.concurrent.CancellationException;
 import tidewater.Address;
 import tidewater.Bytes;
 import tidewater.Client;
@@ -38,11 +40,16 @@ record Setup(Properties settings, Path base) {
     return new Setup(settings, base);
   }
 
+  /** Throws CancellationException or TidewaterException for a fault that may pass. */
   Bank bank(PrintStream log) throws IOException, InterruptedException {
     var genesis = Genesis.load(base.resolve(get("genesis")));
     var client = new Client(new Epochs(genesis), Options.DEFAULT.withEndpoints(ownValidator(genesis)));
     var wallet = Wallet.load(base.resolve(get("key")));
-    client.readAs(wallet);
+    try {
+      client.readAs(wallet);
+    } catch (UncheckedIOException signerIsDown) {
+      throw new CancellationException("the signer does not sign: " + signerIsDown.getMessage());
+    }
     if (settings.containsKey("pass")) {
       client.showPass(get("pass"));
     }

@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import tidewater.ForbiddenException;
 import tidewater.TidewaterException;
-import tidewater.TransferId;
 
 /**
  * What the pacs.002 says about one transaction, in ISO 20022's external codes. A final one cannot be
@@ -19,9 +18,9 @@ final class Status {
   private final String code;
   private final String reason;
   private final String detail;
-  private final Optional<TransferId> proof;
+  private final Optional<Proof> proof;
 
-  private Status(String code, String reason, String detail, Optional<TransferId> proof) {
+  private Status(String code, String reason, String detail, Optional<Proof> proof) {
     this.code = code;
     this.reason = reason;
     this.detail = detail;
@@ -37,13 +36,16 @@ final class Status {
     return pending(advice + error.getMessage());
   }
 
-  static Status settled(Applied payment) {
-    return new Status("ACSC", NARRATIVE, "transfer " + payment.id(), Optional.of(payment.id()));
+  static Status settled(Proof payment) {
+    if (!payment.receipt().isApplied()) {
+      throw new AssertionError("a rejected transfer settles nothing");
+    }
+    return new Status("ACSC", NARRATIVE, "transfer " + payment.receipt().id(), Optional.of(payment));
   }
 
   /** @param obstacle has used up the transaction's reference, or is too small for one more return */
-  static Status rejected(Applied obstacle, Refusal refusal) {
-    return new Status("RJCT", refusal.reason(), refusal.detail(), Optional.of(obstacle.id()));
+  static Status rejected(Proof obstacle, Refusal refusal) {
+    return new Status("RJCT", refusal.reason(), refusal.detail(), Optional.of(obstacle));
   }
 
   /** Only for a fault in the transaction itself, which no setting, clock or header changes. */

@@ -14,6 +14,7 @@ import java.util.concurrent.CancellationException;
 import java.util.stream.Stream;
 import tidewater.Bytes;
 import tidewater.Currency;
+import tidewater.LogRecord;
 import tidewater.NoReceiptException;
 import tidewater.Transfer;
 import tidewater.TransferId;
@@ -82,7 +83,7 @@ final class Twins {
   private Optional<String> objectionTo(Copy copy, List<Entry> candidates) throws InterruptedException {
     for (Entry it : candidates) {
       var id = new TransferId(Bytes.fromHex(it.id()), Optional.of(bank.rejections().network()));
-      if (isTwin(copy, it, id) && mayBeApplied(id)) {
+      if (isTwin(copy, it, id) && isInTheWay(copy, it, id)) {
         String first = hasUetr(it) ? "UETR " + it.reference() : "one without a UETR";
         return Optional.of("it may repeat " + first + "; give it the ids that it had, or only new ones");
       }
@@ -94,21 +95,26 @@ final class Twins {
     if (it.reference().equals(copy.reference()) || !new Likeness(bank).isOf(copy, it.reference(), it.memo())) {
       return false;
     }
-    Ids own = copy.ids();
-    Optional<Ids> others = Ids.in(it.memo()).filter(Ids::hasTransaction);
-    boolean sharesTxId = own.hasTransaction() && others.isPresent();
-    boolean hasNewId = copy.transaction().has("PmtId/UETR") || (own.hasTransaction() && !sharesTxId);
-    // A new id is the way to pay what was rejected, and an EndToEndId may come again with next month's rent.
-    return !(it.sum().equals(Entry.VETO) && (hasNewId || copy.instruction().isEmpty()))
-        && (sharesTxId || !Conditions.isDatedAfter(copy.transaction(), id.deadline()));
+    // An EndToEndId may come again with next month's rent.
+    return bothHaveTxIds(copy, it) || !Conditions.isDatedAfter(copy.transaction(), id.deadline());
   }
 
-  private boolean mayBeApplied(TransferId id) throws InterruptedException {
+  /** A rejected twin holds back only a sound transaction without a new id, which is the way to pay it after all. */
+  private boolean isInTheWay(Copy copy, Entry twin, TransferId id) throws InterruptedException {
+    boolean hasNewId =
+        copy.transaction().has("PmtId/UETR") || (copy.ids().hasTransaction() && !bothHaveTxIds(copy, twin));
+    boolean heedsRejections = !hasNewId && copy.instruction().isPresent();
     try {
-      return bank.client().lookup(id).map(it -> it.receipt().isApplied()).orElse(true);
+      Optional<LogRecord> ended = bank.client().lookup(id);
+      boolean mayBePaid = !twin.sum().equals(Entry.VETO) && ended.stream().allMatch(it -> it.receipt().isApplied());
+      return mayBePaid || (heedsRejections && ended.stream().allMatch(it -> Proof.of(bank.client(), it).isPresent()));
     } catch (NoReceiptException.Expired neverTookEffect) {
       return false;
     }
+  }
+
+  private static boolean bothHaveTxIds(Copy copy, Entry twin) {
+    return copy.ids().hasTransaction() && Ids.in(twin.memo()).filter(Ids::hasTransaction).isPresent();
   }
 
   private void keep(Entry entry) {

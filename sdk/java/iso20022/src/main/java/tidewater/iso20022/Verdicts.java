@@ -18,7 +18,7 @@ import tidewater.TransferId;
 /**
  * Gives the transactions of a pacs.008 their final statuses.
  *
- * <p>A sound one is rejected only once the ledger has applied something else under its UETR: another
+ * <p>A sound one is rejected only once its UETR is used up in the ledger: by its own rejected order, another
  * payment, or a {@link Veto}. Until then a gateway with another outbox could pay it, so it is pending.
  */
 final class Verdicts {
@@ -28,11 +28,7 @@ final class Verdicts {
   private final Likeness likeness;
 
   /** The order that has a UETR in the ledger, or else in the outbox. Without a receipt, it has expired. */
-  private record Holder(Transfer transfer, Optional<Receipt> receipt) {
-    Optional<Applied> applied() {
-      return receipt.flatMap(it -> Applied.of(transfer.order(), it));
-    }
-
+  private record Holder(Order order, Optional<Receipt> receipt, Optional<Proof> proof) {
     Optional<Refusal> refusal() {
       return receipt.filter(it -> it.outcome() != Outcome.DUPLICATE_REFERENCE).map(Refusal::of);
     }
@@ -47,7 +43,7 @@ final class Verdicts {
 
   Status afterReceipt(Copy copy, Order order, Receipt receipt)
       throws NoReceiptException, IOException, InterruptedException {
-    Optional<Applied> paid = Applied.of(order, receipt);
+    Optional<Proof> paid = Proof.ifApplied(order, receipt);
     if (paid.isPresent()) {
       return Status.settled(paid.get());
     }
@@ -56,37 +52,38 @@ final class Verdicts {
         : reject(copy, Refusal.of(receipt));
   }
 
-  /** The outbox has met the order {@code id} under the UETR. It may be this payment at an earlier rate. */
+  /**
+   * The outbox has met the order {@code id} under the UETR. It may be this payment at an earlier rate.
+   *
+   * @throws NoReceiptException.Expired if that order expires, which leaves the UETR free
+   */
   Status afterConflict(Copy copy, TransferId id)
       throws NoReceiptException, IOException, InterruptedException {
-    Optional<Applied> paid = client.lookup(id).filter(this::isThisBanks).flatMap(Applied::of);
-    if (paid.isPresent()) {
-      return judge(copy, paid.get());
+    Optional<Proof> proof = proofBy(id);
+    if (proof.isPresent()) {
+      return judge(copy, proof.get());
     }
-    if (find(copy).filter(it -> it.id().equals(id) && !likeness.isOf(copy, it.order())).isEmpty()) {
-      // A kill may have left it under the provider alone. If it expires, the payment is made anew.
-      client.resolve(id);
-    }
-    return reject(copy, Refusal.UETR_IN_USE);
+    client.resolve(id);
+    return postpone(copy, "another order had this UETR; give it again");
   }
 
   /** Pending, unless the ledger has decided. */
   Status postpone(Copy copy, String why) throws NoReceiptException, IOException, InterruptedException {
-    Optional<Applied> applied = holderOf(copy).flatMap(Holder::applied);
-    return applied.isPresent() ? judge(copy, applied.get()) : Status.pending(why);
+    Optional<Proof> proof = holderOf(copy).flatMap(Holder::proof);
+    return proof.isPresent() ? judge(copy, proof.get()) : Status.pending(why);
   }
 
   /** Rejected, unless it has been paid or the rejection cannot be made final. */
   Status reject(Copy copy, Refusal refusal) throws NoReceiptException, IOException, InterruptedException {
     Optional<Holder> holder = holderOf(copy);
-    Optional<Applied> applied = holder.flatMap(Holder::applied);
-    if (applied.isPresent()) {
-      Status status = judge(copy, applied.get());
+    Optional<Proof> proof = holder.flatMap(Holder::proof);
+    if (proof.isPresent()) {
+      Status status = judge(copy, proof.get());
       // A veto has kept only the code of the reason.
       boolean isSame = status.isRejected() && status.reason().equals(refusal.reason());
-      return isSame ? Status.rejected(applied.get(), refusal) : status;
+      return isSame ? Status.rejected(proof.get(), refusal) : status;
     }
-    var own = holder.filter(it -> likeness.isOf(copy, it.transfer().order()));
+    var own = holder.filter(it -> likeness.isOf(copy, it.order()));
     return veto(copy, bank.memos().of(copy), own.flatMap(Holder::refusal).orElse(refusal));
   }
 
@@ -100,12 +97,12 @@ final class Verdicts {
     for (String uetr : uetrs) {
       var copy = new Copy(transaction, uetr, Optional.empty());
       Optional<Holder> holder = holderOf(copy);
-      Optional<Applied> applied = holder.flatMap(Holder::applied);
-      if (applied.isPresent()) {
-        return uetrs.size() == 1 ? judge(copy, applied.get()) : Status.rejected(applied.get(), Refusal.UETR_IN_USE);
-      } else if (uetrs.size() == 1 && holder.filter(it -> likeness.isOf(copy, it.transfer().order())).isPresent()) {
+      Optional<Proof> proof = holder.flatMap(Holder::proof);
+      if (proof.isPresent()) {
+        return uetrs.size() == 1 ? judge(copy, proof.get()) : Status.rejected(proof.get(), Refusal.UETR_IN_USE);
+      } else if (uetrs.size() == 1 && holder.filter(it -> likeness.isOf(copy, it.order())).isPresent()) {
         Refusal refusal = holder.get().refusal().orElse(new Refusal(Status.NARRATIVE, why));
-        return veto(copy, holder.get().transfer().order().memo(), refusal);
+        return veto(copy, holder.get().order().memo(), refusal);
       }
     }
     var copy = new Copy(transaction, uetrs.stream().findFirst().orElse(""), Optional.empty());
@@ -116,64 +113,63 @@ final class Verdicts {
   private Status veto(Copy copy, Bytes terms, Refusal refusal)
       throws NoReceiptException, IOException, InterruptedException {
     Bytes memo = new Veto(refusal.reason(), terms).memo();
-    Outcome outcome = null;
-    try {
-      // This message may have spent all of the first, or that account may be frozen.
-      for (String currency : bank.payer().spendableCurrencies()) {
-        Order veto = bank.payer().toItself(currency, Reference.of(copy.reference()), memo);
+    String obstacle = "";
+    // Before protocol version 6 it must be applied, and this message may have spent all of the first currency.
+    for (String currency : bank.payer().spendableCurrencies()) {
+      Order veto = bank.payer().toItself(currency, Reference.of(copy.reference()), memo);
+      try {
         Receipt receipt =
             bank.outbox().startUnfiled(veto, it -> bank.payer().sign(twins.admit(copy, it), Instant.MAX)).await();
-        Optional<Applied> applied = Applied.of(veto, receipt);
-        if (applied.isPresent()) {
-          return rejected(copy, applied.get(), refusal);
+        Optional<Proof> proof = receipt.isApplied() ? Proof.ifApplied(veto, receipt) : proofBy(receipt.id());
+        if (proof.isPresent()) {
+          return rejected(copy, proof.get(), refusal);
         }
-        outcome = receipt.outcome();
+        obstacle = receipt.outcome().toString();
+      } catch (NoReceiptException.Refused refused) {
+        obstacle = refused.reason();
+      } catch (NoReceiptException.ReferenceInUse lostTheRace) {
+        return judge(copy, proofBy(lostTheRace.id()).orElseThrow(() -> lostTheRace));
       }
-    } catch (NoReceiptException.ReferenceInUse lostTheRace) {
-      return judge(copy, client.lookup(lostTheRace.id()).flatMap(Applied::of).orElseThrow(() -> lostTheRace));
     }
-    return Status.pending(
-        "it is refused (" + refusal.reason() + "), but that is final only once the bank can spend: " + outcome);
+    return Status.pending("it is to be rejected (" + refusal.reason() + ") once a veto can be made: " + obstacle);
   }
 
   /** The status of a transaction whose UETR this transfer has used up. */
-  private Status judge(Copy copy, Applied holder) throws IOException, InterruptedException {
+  private Status judge(Copy copy, Proof holder) throws IOException, InterruptedException {
     Optional<Veto> veto = Veto.of(holder.order());
+    boolean isPaid = holder.receipt().isApplied();
     if (veto.isPresent()) {
       boolean isOwn = likeness.isOf(copy, copy.reference(), veto.get().terms());
       return rejected(copy, holder, isOwn ? new Refusal(veto.get().reason(), Refusal.WAS_REJECTED) : Refusal.UETR_IN_USE);
     } else if (likeness.isOf(copy, holder.order())) {
-      return Status.settled(holder);
+      return isPaid ? Status.settled(holder) : rejected(copy, holder, Refusal.of(holder.receipt()));
     }
-    Optional<String> doubt = likeness.doubt(copy, holder.order());
+    Optional<String> doubt = isPaid ? likeness.doubt(copy, holder.order()) : Optional.empty();
     return doubt.isPresent() ? Status.pending(doubt.get()) : rejected(copy, holder, Refusal.UETR_IN_USE);
   }
 
-  private Status rejected(Copy copy, Applied proof, Refusal refusal) throws IOException {
+  private Status rejected(Copy copy, Proof proof, Refusal refusal) throws IOException {
     if (copy.instruction().isPresent()) {
       bank.rejections().add(bank.memos().of(copy.instruction().get()));
     }
     return Status.rejected(proof, refusal);
   }
 
-  private boolean isThisBanks(LogRecord record) {
-    return record.transfer().order().signers().get(0).wallet().equals(bank.payer().address());
-  }
-
-  private Optional<Transfer> find(Copy copy) throws IOException {
-    return bank.outbox().find(bank.payer().address(), Reference.of(copy.reference()));
+  private Optional<Proof> proofBy(TransferId id) throws NoReceiptException, InterruptedException {
+    return client.lookup(id).flatMap(it -> Proof.of(client, it));
   }
 
   /** Waits until it has ended. */
   private Optional<Holder> holderOf(Copy copy) throws NoReceiptException, IOException, InterruptedException {
-    Optional<Transfer> found = find(copy);
+    Optional<Transfer> found = bank.outbox().find(bank.payer().address(), Reference.of(copy.reference()));
     if (found.isEmpty()) {
       return Optional.empty();
     }
     try {
-      return Optional.of(new Holder(found.get(), Optional.of(client.resolve(found.get().id()))));
+      var ended = new LogRecord(found.get(), client.resolve(found.get().id()));
+      return Optional.of(new Holder(found.get().order(), Optional.of(ended.receipt()), Proof.of(client, ended)));
     } catch (NoReceiptException.Expired neverTookEffect) {
-      return Optional.of(new Holder(found.get(), Optional.empty()));
+      return Optional.of(new Holder(found.get().order(), Optional.empty(), Optional.empty()));
     }
   }
 }

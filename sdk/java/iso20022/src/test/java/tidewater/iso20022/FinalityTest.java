@@ -17,7 +17,6 @@ import tidewater.Wallet;
 
 /** What is rejected is never paid, and a passing fault rejects nothing. */
 class FinalityTest extends GatewayFixture {
-  private static final String SHORT_ORDERS = "17.05\nprovider.quote_seconds = 8";
   private static final String KNOWS_MORE = "\noutbox = new\nbank.NEWBMXMM = localnet/wallets/maria.key";
 
   private void freeze(boolean isFrozen) throws Exception {
@@ -31,30 +30,43 @@ class FinalityTest extends GatewayFixture {
         () -> {
           throw new UncheckedIOException(new IOException("the gateway dies"));
         };
-    assertEquals(List.of("PDNG"), settleAfter(crash, SHORT_ORDERS, List.of(transaction)));
+    assertEquals(List.of("PDNG"), settleAfter(crash, "17.05", List.of(transaction)));
   }
 
   @Test
-  void aFrozenBankRejectsNothingUntilItCanVeto() throws Exception {
+  void aFrozenBanksRejectionsOutlastItsOutbox() throws Exception {
     var transactions = List.of(inDollars(), inDollars().replace("BANKMXMM", "NEWBMXMM"));
     freeze(true);
-    assertEquals(List.of("PDNG NARR", "PDNG NARR"), run("17.05", transactions));
-    freeze(false);
     assertEquals(List.of("RJCT AC06", "RJCT NARR"), run("17.05", transactions));
+    freeze(false);
     assertEquals(List.of("RJCT AC06", "RJCT NARR"), run("17.05" + KNOWS_MORE, transactions));
     assertEquals(0, dollars());
   }
 
   @Test
-  void norDoesOneThatHasOnlyItsReserve() throws Exception {
+  void soDoThoseOfOneThatHasOnlyItsReserve() throws Exception {
     String marias = "17.05\nkey = localnet/wallets/maria.key\nbank.BANKMXMMXXX = localnet/wallets/bob.key";
     var transactions = List.of(inDollars());
     pay(alice, network.wallet("maria"), new Amount("USD", client.currency("USD").reserve()));
-    assertEquals(List.of("PDNG NARR"), run(marias, transactions));
-    pay(alice, network.wallet("maria"), cents(100_00));
     assertEquals(List.of("RJCT AM04"), run(marias, transactions));
+    pay(alice, network.wallet("maria"), cents(100_00));
     assertEquals(List.of("RJCT AM04"), run(marias + "\noutbox = new", transactions));
     assertEquals(BOBS_BALANCE, balance(bob, "USD"));
+  }
+
+  @Test
+  void aGatewayThatCannotVetoRejectsNothing() throws Exception {
+    var policy = new Setting.Policy(List.of(alice.address(), bob.address()), 2, List.of());
+    assertTrue(client.submit(client.change(alice, "USD", policy).signedBy(alice.signer(), bob.signer())).isApplied());
+    var transactions = List.of(inDollars(), inDollars().replace("BANKMXMM", "NEWBMXMM"));
+    assertEquals(List.of("PDNG NARR", "PDNG NARR"), run("17.05", transactions));
+  }
+
+  @Test
+  void aSignerThatIsDownMeansPending() throws Exception {
+    network.hsmKey("down");
+    Files.move(folder.resolve("down"), folder.resolve("gone"));
+    assertEquals(List.of("PDNG NARR"), run("17.05\nkey = down.key", List.of(inDollars())));
   }
 
   @Test
@@ -66,15 +78,15 @@ class FinalityTest extends GatewayFixture {
     assertEquals(0, dollars());
   }
 
-  /** It is rejected if it meets the first order alive, and paid if it comes later. */
   @Test
   void aCorrectedCopyOfAnUnsentOrderKeepsItsStatusWithoutTheOutbox() throws Exception {
     String first = inDollars();
     leaveUnsent(first);
     var corrected = List.of(first.replace("25.00", "26.00"));
-    List<String> status = run("17.05", corrected);
-    assertEquals(status, run("17.05\noutbox = new", corrected));
-    assertEquals(status.equals(List.of("RJCT AM05")) ? 0 : 26_00, dollars());
+    assertEquals(List.of("ACSC NARR"), run("17.05", corrected));
+    assertEquals(List.of("ACSC NARR"), run("17.05\noutbox = new", corrected));
+    assertEquals(List.of("RJCT AM05"), run("17.05", List.of(first)));
+    assertEquals(26_00, dollars());
   }
 
   @Test
