@@ -99,8 +99,19 @@ class Replay:
             if is_signed and name in names and now <= self.claims.get(name, -1):
                 return codes(index, duplicate_reference=True)
         if failures := self.pay(position, transfer.signers, transfer.action):
-            return failures
+            if self.version < 6 or not named or failures[0] % 32 in codes(wrong_key=True):
+                return failures
+            # E33: it is kept, or its reason says why not.
+            for index, wallet in enumerate(debited):
+                if keys.get(wallet) != self.get(wallet).signing_key:
+                    return codes(index, wrong_key=True)
+            for index in sorted(map(debited.index, named)):
+                wallet, _, currency, _ = transfer.action[index]
+                is_issuer = wallet == self.currencies[currency][0]
+                if not is_issuer and not self.get((wallet, currency)).exists:
+                    return codes(index, no_account=True)
         self.claims |= dict.fromkeys(names, max(now + self.limit, self.honoured_until) + 30 * 10**6)
+        return failures
 
     def pay(self, position, signers, legs):
         keys, moved, supply = dict(signers), {}, dict(self.supply)

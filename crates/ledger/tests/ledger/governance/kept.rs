@@ -31,6 +31,20 @@ fn e33_nobody_uses_up_the_reference_of_a_wallet_whose_key_it_lacks() {
     assert_eq!(it.execute(it.claiming(&[0], 1, 7)), Ok(()));
 }
 
+fn random_claim(books: &Books, now_ms: u64, random: &mut ChaCha8Rng) -> Transfer {
+    let Books { network, ledger, tip, .. } = books;
+    let settings = |it, currency| ledger.settings(it, currency, tip.height).unwrap();
+    let (signers, action) = network.random_order(&crate::books::ORDER_WALLETS, &settings, random);
+    let order = Order {
+        reference: Reference([random.random_range(0..100); 16]),
+        deadline: (START + Duration::from_millis(now_ms + 5_000))
+            .claiming(random.random_range(0..3)),
+        memo: random.random::<[u8; 8]>().into(),
+        ..network.draft(&signers, action)
+    };
+    network.cosign(&signers, &order)
+}
+
 /// The second ledger also runs blocks that are never committed, and restarts from rolling checkpoints.
 #[test]
 fn e33_the_debits_are_those_that_a_client_expects_through_undoing_and_checkpoints() {
@@ -39,22 +53,8 @@ fn e33_the_debits_are_those_that_a_client_expects_through_undoing_and_checkpoint
     let (mut random, mut entries) = (ChaCha8Rng::seed_from_u64(0), Vec::new());
     let (mut counts, mut reasons) = (HashMap::<_, u64>::new(), HashSet::new());
     for now_ms in (1..=120).map(|it| it * 1_000) {
-        let [orders, rivals] = [(); 2].map(|()| {
-            [(); 6].map(|()| {
-                let (ledger, wallets) = (&calm.ledger, &crate::books::ORDER_WALLETS);
-                let settings =
-                    |it, currency| ledger.settings(it, currency, calm.tip.height).unwrap();
-                let (signers, action) = network.random_order(wallets, &settings, &mut random);
-                let deadline = START + Duration::from_millis(now_ms + 5_000);
-                let order = Order {
-                    reference: Reference([random.random_range(0..100); 16]),
-                    deadline: deadline.claiming(random.random_range(0..3)),
-                    memo: random.random::<[u8; 8]>().into(),
-                    ..network.draft(&signers, action)
-                };
-                network.cosign(&signers, &order)
-            })
-        });
+        let [orders, rivals] =
+            [(); 2].map(|()| [(); 6].map(|()| random_claim(&calm, now_ms, &mut random)));
         shaken.execute_tentatively(now_ms, &[&rivals]);
         assert!(shaken.snapshot(|_| {}) == calm.snapshot(|_| {}));
         if random.random_bool(0.3) {
