@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
-use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_client::{
     Client, Need, Outbox, OutboxError, ReadError, Resolution, SignError, Signer, SubmitError,
 };
@@ -157,8 +157,7 @@ impl Payer {
         let mut order = self.order(&instruction).await;
         if let Some(applied) = applied {
             return Ok(applied.answer(&order)?);
-        }
-        if order.deadline > until {
+        } else if order.deadline > until {
             return Err(Failure::Late);
         }
         let others = self.group_key.as_ref().map(|_| self.surveyor.clone());
@@ -180,15 +179,14 @@ impl Payer {
         // An order that is stored holds its reference until it has expired, even an invalid one.
         let validity = order.action.check(&order.signers, order.deadline.claiming(1), &committee);
         validity.map_err(OutboxError::from)?;
-        let (keys, unsigned) = (self.wallets[&wallet].clone(), Mutex::new(unsigned));
-        let signed = Arc::new(OnceLock::new());
-        let signing = signed.clone();
+        let (signed, unsigned) = (Arc::new(OnceLock::new()), Mutex::new(unsigned));
+        let (signing, keys) = (signed.clone(), self.wallets[&wallet].clone());
         let sign = move |transfer: &Transfer| {
             signing.get_or_init(|| transfer.id());
             let place = unsigned.lock().expect("nothing panics with it").take();
             let (keys, transfer) = (keys.clone(), transfer.clone());
             let (others, group_key) = (others.clone(), group_key.clone());
-            let signing = async move {
+            Box::pin(async move {
                 if transfer.deadline() > until {
                     return Err(Failure::Late);
                 }
@@ -200,8 +198,7 @@ impl Payer {
                 }
                 let transfer = keys.sign(transfer).await.inspect(|_| drop(place))?;
                 cosign(group_key.as_slice(), transfer).map_err(Failure::Signer)
-            };
-            signing.boxed()
+            }) as futures_util::future::BoxFuture<'static, _>
         };
         let (transfer, result) = match self.outbox.submit(&order, sign).await {
             Ok((transfer, Ok(receipt))) => {
@@ -209,21 +206,13 @@ impl Payer {
             }
             Err(Failure::Paid(id)) => return Ok(self.fetch(id).await?.answer(&order)?),
             // The order that is in the way may itself have been refused, and never signed.
-            Err(
-                in_use
-                @ Failure::Outbox(OutboxError::ReferenceInUse(_) | OutboxError::Contested(_)),
-            ) if !pays => {
+            Err(in_use) if !pays && in_use.is_about_another_order() => {
                 let paid = self.surveyor.paid(reference, Need::After(Instant::now())).await?;
                 return Ok(self.fetch(paid.ok_or(in_use)?).await?.answer(&order)?);
             }
             open => open?,
         };
-        // "Rejected" tells the caller to pay anew, so it must hold for every wallet. The ledger has just
-        // said so, if it found the keys right and the group's claim free.
-        if let Ok(Outcome::Rejected { reason, .. }) = result.as_ref().map(|it| it.entry().outcome)
-            && let is_doubtful =
-                matches!(reason, Rejection::DuplicateReference | Rejection::WrongKey)
-            && (is_doubtful || !pays || signed.get().is_none())
+        if result.iter().any(|it| is_doubtful_rejection(it, pays && signed.get().is_some()))
             && self.group_key.is_some()
             && let Some(id) = self.surveyor.paid(reference, Need::After(Instant::now())).await?
         {
@@ -356,6 +345,19 @@ fn group_key(key: &Signer, network: NetworkId) -> Result<Signer, SignError> {
         return Err(SignError::Failed(key.id(), std::io::Error::other(why)));
     }
     Ok(WalletKey::from_seed(&Digest::sha256(&secret).0).into())
+}
+
+/// "Rejected" tells the caller to pay anew, so it must hold for every wallet. The ledger has just said
+/// so of a new payment, if it found the keys right and the group's claim free.
+fn is_doubtful_rejection(receipt: &Receipt, is_new_payment: bool) -> bool {
+    let Outcome::Rejected { reason, .. } = receipt.entry().outcome else { return false };
+    !is_new_payment || matches!(reason, Rejection::DuplicateReference | Rejection::WrongKey)
+}
+
+impl Failure {
+    fn is_about_another_order(&self) -> bool {
+        matches!(self, Self::Outbox(OutboxError::ReferenceInUse(_) | OutboxError::Contested(_)))
+    }
 }
 
 async fn keep_caught_up(payer: Weak<Payer>) {
