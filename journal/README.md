@@ -126,6 +126,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [An archive that stands alone](an-archive-that-stands-alone.md)
 - [Coded history: what the log agrees on](coded-history-in-the-log.md)
 - [A review of trimming, repair and "whole"](review-of-repair.md)
+- [One definition of what a rebuild needs](what-a-rebuild-needs.md)
 - [A review of the archive and of the read path](review-of-the-archive.md)
 - [The bytes of coded history](pieces.md)
 - [One bound on memory](memory.md)

@@ -129,6 +129,12 @@ impl Objects for Folder {
         self.caller.call(LISTING_TIMEOUT, remove)
     }
 
+    fn available_bytes(&self) -> io::Result<Option<u64>> {
+        let measure = self.enter(".", |root, _| Ok(rustix::fs::fstatvfs(&root)?));
+        let space = self.caller.call(LISTING_TIMEOUT, measure)?;
+        Ok(Some(space.f_bavail.saturating_mul(space.f_frsize)))
+    }
+
     fn pin(self: Arc<Self>) -> io::Result<Arc<dyn Objects>> {
         let path = self.path.clone();
         // The operator who made the folder has not synced the names that lead to it.

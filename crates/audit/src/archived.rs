@@ -1,6 +1,6 @@
 //! The history in an archive alone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidewater_history::{Archive, Caching, Error, GROUP_CUTS, Item};
@@ -28,17 +28,37 @@ impl ArchivedHistory {
     /// Reads all but the chunks.
     pub fn open(archive: Archive) -> Result<Self, Error> {
         let handovers = (1..).map_while(|epoch| archive.handover(Epoch(epoch)).transpose());
-        let handovers = handovers.collect::<Result<_, _>>()?;
+        let handovers = handovers.collect::<Result<Vec<_>, _>>()?;
         // Listed first, so that a running validator's next seal makes it old and not early.
-        let ending_name = archive.endings()?.into_iter().next();
+        let mut endings = archive.endings_up_to(Epoch(handovers.len() as u32))?;
         let seal_name = archive.seals()?.next().transpose()?;
         let (cuts, seal, ending, batches, chunk) = Default::default();
         let mut history =
             Self { archive: archive.into(), handovers, cuts, seal, ending, batches, chunk };
         seal_name.iter().try_for_each(|(_, name)| history.read(name))?;
-        let ending_name = ending_name.filter(|(height, _)| *height >= history.chunked_height());
-        ending_name.iter().try_for_each(|(_, name)| history.read(name))?;
+        endings.retain(|(height, _)| *height >= history.chunked_height());
+        let mut names = endings.iter().map(|(_, name)| name);
+        names.next().into_iter().try_for_each(|name| history.read(name))?;
+        names.try_for_each(|name| history.add_batches(name))?;
         Ok(history)
+    }
+
+    /// Takes from an older ending the batches that the furthest lacks.
+    fn add_batches(&mut self, name: &str) -> Result<(), Error> {
+        let headers = self.ending.iter().flat_map(|it| &it.blocks).flat_map(|it| it.batches());
+        let mut lacking = BTreeSet::from_iter(headers.map(|it| it.digest()));
+        lacking.retain(|digest| !self.batches.contains_key(digest));
+        let mut items = self.archive.items(name);
+        while !lacking.is_empty()
+            && let Some(item) = items.next()
+        {
+            if let Item::Batch(batch) = item?
+                && lacking.remove(&batch.digest())
+            {
+                self.batches.insert(batch.digest(), batch);
+            }
+        }
+        Ok(())
     }
 
     fn read(&mut self, name: &str) -> Result<(), Error> {
@@ -129,6 +149,10 @@ impl Source for ArchivedHistory {
 
     fn kept(&self) -> Result<Vec<Kept>, SourceError> {
         Kept::all(&self.archive, |number| Ok(self.cuts.get(number.0 as usize).copied()))
+    }
+
+    fn archive(&self) -> Option<&Archive> {
+        Some(&self.archive)
     }
 
     fn fork(&self) -> Option<Box<dyn Source + Send>> {

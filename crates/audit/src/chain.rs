@@ -1,12 +1,13 @@
 //! What proves blocks final: a commit or a seal in the open epoch, and the handover in one that has ended.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use rayon::prelude::*;
 use tidewater_protocol::{
     Block, BlockDigest, BlockResults, CertifiedResults, CertifiedSeal, Commit, Committee, Cut,
-    Digest, Epochs, Handover, Height, SealedCut, SignatureError,
+    Digest, Epoch, Epochs, Handover, Height, SealedCut, SignatureError,
 };
 
 use crate::{Finding, Source, Stretch};
@@ -77,7 +78,7 @@ impl Chain {
             }
             None => blocks,
         };
-        Ok(Fetched { blocks, cut, results: self.check_results(&results) })
+        Ok(Fetched { blocks, cut, results: self.check_results(&results)? })
     }
 
     /// Compares the source's handover with the one that replay gave for the block at `height`,
@@ -139,6 +140,12 @@ impl Chain {
         self.epochs.handovers_after(self.committee.epoch()).first().map(|it| &it.statement)
     }
 
+    /// Without its committee, a signature can be called neither true nor false.
+    fn committee_of(&self, epoch: Epoch) -> Result<Arc<Committee>, Finding> {
+        let missing = || Finding::MissingHandover(self.epochs.newest().epoch().next());
+        self.epochs.committee(epoch).ok_or_else(missing)
+    }
+
     /// Retired keys must not seal what came after them.
     fn check_seal(&mut self, sealed: SealedCut) -> Result<Cut, Finding> {
         let (epoch, invalid) =
@@ -147,7 +154,7 @@ impl Chain {
             return Err(invalid);
         }
         if self.seal.as_ref() != Some(&sealed.seal) {
-            let signers = self.epochs.committee(epoch).ok_or(invalid)?;
+            let signers = self.committee_of(epoch)?;
             sealed.seal.check(&signers).map_err(Finding::Seal)?;
             self.seal = Some(sealed.seal);
         }
@@ -155,18 +162,18 @@ impl Chain {
     }
 
     /// In version 1, a block's results may have been signed again by any later committee.
-    fn check_results(&self, results: &[CertifiedResults]) -> SignedResults {
-        let mut committees =
-            BTreeMap::from([(self.committee.epoch(), Some(self.committee.clone()))]);
+    fn check_results(&self, results: &[CertifiedResults]) -> Result<SignedResults, Finding> {
+        let mut committees = BTreeMap::from([(self.committee.epoch(), self.committee.clone())]);
         for epoch in results.iter().map(|signed| signed.statement.epoch) {
-            committees.entry(epoch).or_insert_with(|| self.epochs.committee(epoch));
+            if let Entry::Vacant(unknown) = committees.entry(epoch) {
+                unknown.insert(self.committee_of(epoch)?);
+            }
         }
         let check = |signed: &CertifiedResults| {
-            let committee = committees[&signed.statement.epoch].as_ref();
-            signed.check(committee.ok_or(SignatureError::Invalid)?)?;
+            signed.check(&committees[&signed.statement.epoch])?;
             Ok(signed.statement.results)
         };
-        results.par_iter().map(|signed| (signed.statement.height, check(signed))).collect()
+        Ok(results.par_iter().map(|signed| (signed.statement.height, check(signed))).collect())
     }
 }
 

@@ -28,8 +28,8 @@ pub enum Finding {
     /// The source lacks a batch that the block names.
     #[error("batch {0} is missing")]
     MissingBatch(BatchDigest),
-    /// Replay has ended an epoch, and the source lacks the handover to the next.
-    #[error("the block ends its epoch, and the handover to epoch {0} is missing")]
+    /// Replay has ended an epoch, or a later committee has signed, and the source lacks the next handover.
+    #[error("the handover to epoch {0} is missing")]
     MissingHandover(Epoch),
     /// The source is behind, or its chain is a fork.
     #[error("its handovers do not include the trusted one")]

@@ -102,6 +102,10 @@ impl Source for DataFolder {
         self.archive.as_ref().map_or(Ok(Vec::new()), of)
     }
 
+    fn archive(&self) -> Option<&Archive> {
+        self.archive.as_deref()
+    }
+
     fn fork(&self) -> Option<Box<dyn Source + Send>> {
         Some(Box::new(self.clone()))
     }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tidewater_history::Archive;
 use tidewater_protocol::{
     Batch, BatchDigest, Block, CertifiedHandover, CertifiedResults, CommitCertificate, Epoch,
     Height, SealedCut,
@@ -42,6 +43,11 @@ pub trait Source {
     /// The checkpoints in its archive, oldest first.
     fn kept(&self) -> Result<Vec<Kept>, SourceError> {
         Ok(Vec::new())
+    }
+
+    /// The archive that it reads, if any.
+    fn archive(&self) -> Option<&Archive> {
+        None
     }
 
     /// The same history, for another thread.

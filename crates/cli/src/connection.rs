@@ -82,6 +82,9 @@ impl Chain {
 
     /// The hashes that the user has vouched for: the trusted one, and the last in a named file.
     pub fn named_hashes(&self, genesis: &Genesis) -> anyhow::Result<Vec<Digest>> {
+        if let Some(path) = &self.handovers {
+            ensure!(!files::read(path)?.trim().is_empty(), "{} is empty", path.display());
+        }
         let trust = Trust { file: self.handovers.clone(), handover: None };
         let saved = Network::trusting(genesis.committee()?, trust)?.epochs().hashes().last();
         Ok(saved.into_iter().chain(self.trust_handover).collect())

@@ -17,8 +17,8 @@ use tidewater_storage::{Error, Store};
 use crate::pieces::{Gatherer, Reach, Slice, SliceRequest};
 use crate::read_ahead::ReadAhead;
 use crate::{
-    Archive, Chunk, Description, Excerpt, FileId, FileKind, Movements, Pages, Peers, Shelf, Table,
-    at_once,
+    Archive, Chunk, Description, Excerpt, FileId, FileKind, Lack, Movements, Pages, Peers, Shelf,
+    Standing, Table, at_once,
 };
 
 /// Each remembers up to 512 kB of its hashes and indexes.
@@ -84,6 +84,7 @@ pub struct History {
     shelf: Shelf,
     table: Table,
     archive: Option<Arc<dyn Remote>>,
+    standing: Standing,
     peers: Arc<Peers>,
     gatherer: Arc<Gatherer>,
     coded: Mutex<Coded>,
@@ -108,6 +109,7 @@ impl History {
             shelf,
             table,
             archive,
+            standing: Standing::default(),
             peers,
             gatherer,
             coded,
@@ -140,6 +142,19 @@ impl History {
     /// The archive, if there is one.
     pub fn archive(&self) -> Option<&dyn Remote> {
         self.archive.as_deref()
+    }
+
+    /// What is known of whether the archive could rebuild this validator.
+    pub fn standing(&self) -> &Standing {
+        &self.standing
+    }
+
+    /// Notes that the archive does not give back these chunks, as far as it should have them from
+    /// the shelf by now.
+    pub fn note_unarchived(&self, chunks: impl IntoIterator<Item = FileId>) {
+        let sealed = self.standing.stored_seal();
+        let is_due = |id: &FileId| Some(id.number) <= sealed && !self.is_spare(*id);
+        self.standing.note(Vec::from_iter(chunks.into_iter().filter(is_due).map(Lack::File)));
     }
 
     /// What is on its way from peers.

@@ -31,7 +31,10 @@ mod shelf;
 mod sums;
 mod table;
 
-pub use archive::{Archive, Archiver, GROUP_CUTS, Item, Items, Signposts, Work};
+pub use archive::{
+    Archive, Archiver, GROUP_CUTS, Inventory, Item, Items, Lack, Signposts, Standing, Work,
+    named_checkpoints,
+};
 pub use at_once::{at_once, in_waves};
 pub use checkpoint::{Checkpoint, Description, Files, Manifest, Offer, Root};
 pub use chunk::{Chunk, ChunkWriter};

@@ -1,7 +1,7 @@
 //! The archive at a start and at a stop.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -32,25 +32,53 @@ pub(crate) struct Archiving {
 }
 
 impl Archiving {
+    /// Also begins the archive, if the data folder has no history yet.
     pub(crate) fn open(
+        config: &ArchiveConfig,
+        identity: &Identity,
+        store: &Store,
+    ) -> Result<Self, NodeError> {
+        let archiving = Self::as_it_is(config, identity, store)?;
+        // A converted folder has cuts before its first seal, and those may have left for the archive.
+        let needs_marker = config.needs_marker || archiving.history.table().count() > 0;
+        if store.newest_seal().is_none()
+            && let Err(error) = (ArchiveConfig { needs_marker, ..config.clone() })
+                .begin(&Archive::prefix_of(identity.of_folder()))
+        {
+            tracing::warn!(%error, "starting without the archive");
+        }
+        Ok(archiving)
+    }
+
+    /// Takes up all that the archive holds, and fails if it may hold more than that.
+    pub(crate) fn exhausted(
+        config: &ArchiveConfig,
+        identity: &Identity,
+        store: &Store,
+    ) -> Result<Self, NodeError> {
+        // A bare mount point, or a wrong location, must not pass for an empty archive.
+        let open = if config.needs_marker { Self::as_it_is } else { Self::open };
+        let archiving = open(config, identity, store)?;
+        let Self { archive, history, founders, .. } = &archiving;
+        if !archive.is_used()? && store.votes()?.is_empty() && store.last_commit()?.is_none() {
+            return Err(NodeError::UnusedArchive(config.location.clone()));
+        }
+        let spoiled = take_up_all(store, history.table(), archive, founders.clone())?;
+        if spoiled.is_empty() { Ok(archiving) } else { Err(NodeError::SpoiledArchive(spoiled)) }
+    }
+
+    fn as_it_is(
         config: &ArchiveConfig,
         identity: &Identity,
         store: &Store,
     ) -> Result<Self, NodeError> {
         let (founders, identity) = (identity.founders.clone(), identity.of_folder());
         let connect = || -> Result<_, NodeError> {
-            Ok(Arc::new(Archive::new(config.objects()?, identity, store.options().secret)))
+            let archive = Archive::new(config.objects()?, identity, store.options().secret);
+            Ok(Arc::new(archive.beside(store)))
         };
         let (archive, for_the_stop) = (connect()?, connect()?);
         let history = History::beside(store, Some(archive.clone()));
-        // A converted folder has cuts before its first seal, and those may have left for the archive.
-        let needs_marker = config.needs_marker || history.table().count() > 0;
-        if store.newest_seal().is_none()
-            && let Err(error) = (ArchiveConfig { needs_marker, ..config.clone() })
-                .begin(&Archive::prefix_of(identity))
-        {
-            tracing::warn!(%error, "starting without the archive");
-        }
         let archiver =
             Archiver::new(archive.clone(), history.clone(), store.clone(), config.local_bytes());
         let signposts = Signposts::new(archive.clone(), history.clone());
@@ -63,10 +91,6 @@ impl Archiving {
             store: store.clone(),
             founders,
         })
-    }
-
-    pub(crate) fn take_up_all(&self) -> Result<(), Error> {
-        take_up_all(&self.store, self.history.table(), &self.archive, self.founders.clone())
     }
 
     /// An archive that is down must not keep a validator from its peers.
@@ -86,10 +110,11 @@ impl Archiving {
     }
 
     /// Adds all that the archive lacks (A1). Every other thread must have ended.
-    pub(crate) fn finish(&self) {
+    pub(crate) fn finish(&self) -> Result<(), NodeError> {
         let Self { for_the_stop: archive, history, store, .. } = self;
         let archiver = Archiver::for_a_stop(archive.clone(), history.clone(), store.clone());
         let (began, failures) = (Instant::now(), AtomicUsize::new(0));
+        let reason = OnceLock::new();
         let work = || {
             while archiver.is_behind() && failures.load(Relaxed) < MOST_FAILURES {
                 match archiver.step(began.elapsed()) {
@@ -98,6 +123,7 @@ impl Archiving {
                     Err(error) => {
                         failures.fetch_add(1, Relaxed);
                         tracing::warn!(%error, "cannot archive");
+                        _ = reason.set(error.to_string());
                     }
                 }
             }
@@ -111,11 +137,13 @@ impl Archiving {
                 });
             }
             _ = all_ended.recv_timeout(STOP_TIMEOUT);
+            _ = reason.set(format!("it took longer than {} s", STOP_TIMEOUT.as_secs()));
             failures.store(MOST_FAILURES, Relaxed);
             archive.close();
         });
-        if archiver.is_behind() {
-            tracing::error!("the archive lacks the newest history, so keep this data folder");
+        match reason.into_inner() {
+            Some(reason) if archiver.is_behind() => Err(NodeError::Unarchived(reason)),
+            _ => Ok(()),
         }
     }
 }

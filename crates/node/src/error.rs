@@ -70,6 +70,12 @@ pub enum NodeError {
     /// [`run`](crate::run) starts again by itself; whoever embeds a [`Node`](crate::Node) must start a new one.
     #[error("the validator must start again, from a checkpoint")]
     Restart,
+    /// A stop could not make sure that the archive has all that the data folder has (A1).
+    #[error(
+        "the archive may lack the newest history, so keep this data folder: {0}. Before any wipe, \
+         start the validator and stop it again"
+    )]
+    Unarchived(String),
     /// [`accept_loss`](crate::accept_loss) was given another hash than the data folder's.
     #[error(
         "the data folder is in epoch {0}, whose hash is {1}. If any member or client knows a later \
@@ -98,6 +104,20 @@ pub enum NodeError {
     /// [`accept_loss_without`](crate::accept_loss_without) was given names that do not fit.
     #[error("cannot go without those members: {0}")]
     CannotGoWithout(String),
+    /// [`accept_loss`](crate::accept_loss) would give up all history.
+    #[error(
+        "the data folder has no history, and this validator has never used the archive at {0}. Check \
+        archive.location. If its archive is lost, start it first, and let it catch up from its peers"
+    )]
+    UnusedArchive(String),
+    /// [`accept_loss`](crate::accept_loss) would give up what these objects hold.
+    #[error(
+        "the archive may hold more history in {}, which cannot be taken up. Run this again, since the \
+        error may pass. If it stays, copy another member's objects into the archive. To give up what \
+        an object holds, move it out of the archive for good",
+        .0.join(" and ")
+    )]
+    SpoiledArchive(Vec<String>),
     /// One of our own invariants broke.
     #[error("the {0} thread panicked; this is a bug")]
     Panicked(&'static str),

@@ -96,8 +96,7 @@ fn reset_mark(
 fn rebuild(config: &NodeConfig) -> Result<(), NodeError> {
     let (identity, opening) = &Identity::read(config)?;
     let store = &open_store(Arc::new(Folder::open(&config.data)?), identity, config, 0)?;
-    let archiving = Archiving::open(&config.archive, identity, store)?;
-    archiving.take_up_all()?;
+    let archiving = Archiving::exhausted(&config.archive, identity, store)?;
     let Some(cut) = archiving.history.table().newest() else { return Ok(()) };
     let Replica { restored, .. } =
         Replica::open(store.clone(), archiving.history, identity.founders.clone(), opening)?;

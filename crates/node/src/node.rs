@@ -131,7 +131,8 @@ impl Node {
         Ok((Self { group, runtime, admin_runtime, parts }, made))
     }
 
-    /// Runs until `stop` resolves or the validator fails, and then stops it.
+    /// Runs until `stop` resolves or the validator fails, and then stops it. It succeeds only if the
+    /// archive could then rebuild the data folder (A1).
     pub fn run_until(mut self, stop: impl Future<Output = ()>) -> Result<(), NodeError> {
         self.runtime.block_on(async {
             tokio::select! {
@@ -147,10 +148,10 @@ impl Node {
         let (synced, archiving) = (self.parts.store.sync(), self.parts.archiving.clone());
         // Clients and peers should turn elsewhere at once.
         drop((self.runtime, self.parts));
-        archiving.finish();
+        let archived = archiving.finish();
         match synced {
             Err(error) if error.is_fatal() => Err(error.into()),
-            _ => Ok(()),
+            _ => archived,
         }
     }
 }

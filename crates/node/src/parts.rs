@@ -111,6 +111,18 @@ impl Parts {
         self.signer.erase_retired(seat, &self.identity.genesis);
     }
 
+    /// Why its operator should not count on a rebuild from the archive, as far as that is known (A6).
+    pub(crate) fn archive_obstacle(&self) -> Option<&'static str> {
+        let (seat, first_keys) = (self.seat(), self.identity.keyring.first().link_key());
+        match self.archiving.history.standing().reached_epoch() {
+            None => Some("the archive lacks something that a rebuild needs"),
+            Some(epoch) => {
+                (epoch < seat.committee.epoch() && seat.is_member() && seat.has_retired(first_keys))
+                    .then_some("the handover is not archived yet, so keep the old key file")
+            }
+        }
+    }
+
     /// Who holds the whole history. A peer that is out of reach does not count, whatever it said.
     pub(crate) fn history(&self) -> HistoryStatus {
         let progress = self.queries.progress.borrow();

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::process::{self, Command};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
 use std::time::Duration;
 use std::{env, io, panic, thread};
 
@@ -20,23 +21,28 @@ use crate::{Hooks, LogConfig, Node, NodeConfig, NodeError};
 
 /// How long a validator that has failed may take to say why. Nobody may be reading.
 const LAST_WORDS_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often a start looks for a signal.
+const SIGNAL_INTERVAL: Duration = Duration::from_millis(10);
 /// Clearing the unused parts of huge pages takes seconds of a small share of a machine.
 const MIN_CORES_FOR_HUGE_PAGES: f64 = 1.0;
 
 /// Runs a validator until SIGTERM or SIGINT, or until it fails. It blocks, and takes over the
 /// process's logging.
 pub fn run(config: &NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
-    let is_starting = exit_on_signals().map_err(NodeError::System)?;
+    let has_come = note_signals().map_err(NodeError::System)?;
     let log = Log::start(&config.log)?;
     flush_before_abort(log.clone());
-    let ending = serve(config, hooks, &log, &is_starting);
+    let ending = serve(config, hooks, &log, has_come);
+    if let Err(error @ NodeError::Unarchived(_)) = &ending {
+        tracing::error!("{error}");
+    }
     log.flush();
     ending.inspect_err(|_| end_soon(|| process::exit(1)))
 }
 
 /// Runs the signer of a folder in the same way. It is safe to end at any moment.
 pub fn run_signer(folder: &Path, address: SocketAddr) -> Result<(), NodeError> {
-    exit_on_signals().map_err(NodeError::System)?;
+    note_signals().and_then(|_| exit_on_signals(0)).map_err(NodeError::System)?;
     flush_before_abort(Log::start(&LogConfig::default())?);
     let server = Server::open(folder, address).map_err(NodeError::Signer)?;
     tracing::info!(address = %server.address(), "the signer has started");
@@ -49,15 +55,17 @@ pub fn run_signer(folder: &Path, address: SocketAddr) -> Result<(), NodeError> {
 fn serve(
     config: &NodeConfig,
     hooks: Hooks,
-    log: &Log,
-    is_starting: &AtomicBool,
+    log: &Arc<Log>,
+    has_come: Arc<AtomicBool>,
 ) -> Result<(), NodeError> {
+    let starting = watch_the_start(has_come.clone(), log.clone()).map_err(NodeError::System)?;
     allow_many_files();
     let wants_huge_pages = config.resources.planned_cores() >= MIN_CORES_FOR_HUGE_PAGES;
     allow_huge_pages(wants_huge_pages);
     let after_recovery = || {
         allow_huge_pages(wants_huge_pages && gives_huge_pages_only_on_request());
-        Signals::catch().inspect(|_| is_starting.store(false, SeqCst))
+        drop(starting);
+        Signals::catch(has_come)
     };
     let (node, mut signals) = Node::start_with(config, hooks, after_recovery)?;
     tell_supervisor();
@@ -66,56 +74,78 @@ fn serve(
         tracing::info!("stopping");
     });
     let Err(NodeError::Restart) = ending else { return ending };
-    if signals.stop_catching() {
-        return Ok(());
+    if signals.stop_catching().map_err(NodeError::System)? {
+        return Err(stopped_in_a_start());
     }
     tracing::info!("starting again from a checkpoint that peers vouch for");
     log.flush();
     Err(NodeError::System(start_again()))
 }
 
-/// Until the returned flag is cleared, a signal ends the process at once, with status 0. It never
-/// has to wait for a recovery, which is safe to cut short.
-fn exit_on_signals() -> io::Result<Arc<AtomicBool>> {
-    let is_on = Arc::new(AtomicBool::new(true));
+/// SIGTERM and SIGINT set the returned flag.
+fn note_signals() -> io::Result<Arc<AtomicBool>> {
+    let has_come = Arc::<AtomicBool>::default();
     for signal in [SIGTERM, SIGINT] {
-        flag::register_conditional_shutdown(signal, 0, is_on.clone())?;
+        flag::register(signal, has_come.clone())?;
     }
     // Hooks for certificates and logs send this, and by default it would end the process.
     flag::register(SIGHUP, Arc::default())?;
-    Ok(is_on)
+    Ok(has_come)
+}
+
+/// From now on they end the process at once.
+fn exit_on_signals(status: i32) -> io::Result<()> {
+    [SIGTERM, SIGINT].into_iter().try_for_each(|signal| {
+        flag::register_conditional_shutdown(signal, status, Arc::new(true.into())).map(drop)
+    })
+}
+
+/// Until the returned value is dropped, a signal ends the process. It never has to wait for a recovery,
+/// which is safe to cut short. But nothing is archived then, so that is no clean stop (A1).
+fn watch_the_start(has_come: Arc<AtomicBool>, log: Arc<Log>) -> io::Result<SyncSender<()>> {
+    let (starting, started) = mpsc::sync_channel(0);
+    thread::Builder::new().spawn(move || {
+        while started.recv_timeout(SIGNAL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+            if has_come.load(SeqCst) {
+                tracing::error!("{}", stopped_in_a_start());
+                log.flush();
+                signal_hook::low_level::exit(1);
+            }
+        }
+    })?;
+    Ok(starting)
+}
+
+fn stopped_in_a_start() -> NodeError {
+    NodeError::Unarchived("the validator was stopped while it was starting".into())
 }
 
 /// SIGTERM and SIGINT.
 struct Signals {
     streams: [Signal; 2],
+    /// It also knows of those that came before the streams.
     has_come: Arc<AtomicBool>,
-    do_exit: Arc<AtomicBool>,
 }
 
 impl Signals {
-    fn catch() -> io::Result<Self> {
-        let [has_come, do_exit]: [Arc<AtomicBool>; 2] = Default::default();
+    fn catch(has_come: Arc<AtomicBool>) -> io::Result<Self> {
         let streams = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
-        for signal in [SIGTERM, SIGINT] {
-            flag::register(signal, has_come.clone())?;
-            flag::register_conditional_shutdown(signal, 0, do_exit.clone())?;
-        }
-        Ok(Self { streams, has_come, do_exit })
+        Ok(Self { streams, has_come })
     }
 
     async fn next(&mut self) {
         let [terminate, interrupt] = &mut self.streams;
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
+        if !self.has_come.load(SeqCst) {
+            tokio::select! {
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+            }
         }
     }
 
-    /// Lets the signals end the process again, and says whether one has come. A new run would forget it.
-    fn stop_catching(self) -> bool {
-        self.do_exit.store(true, SeqCst);
-        self.has_come.load(SeqCst)
+    /// Lets the signals end the process, and says whether one has come. A new run would forget it.
+    fn stop_catching(self) -> io::Result<bool> {
+        exit_on_signals(1).map(|()| self.has_come.load(SeqCst))
     }
 }
 
@@ -188,9 +218,9 @@ mod tests {
 
     #[tokio::test]
     async fn a_signal_that_nobody_was_waiting_for_prevents_the_new_run() {
-        let signals = Signals::catch().unwrap();
+        let signals = Signals::catch(note_signals().unwrap()).unwrap();
         signal_hook::low_level::raise(SIGTERM).unwrap();
-        assert!(signals.stop_catching());
+        assert!(signals.stop_catching().unwrap());
     }
 
     /// It runs three times: as the test, under a name that it removes, and as the new run.

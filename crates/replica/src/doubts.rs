@@ -220,9 +220,22 @@ impl Doubts {
         self.0.lock().unlisted_blocks = unlisted_blocks;
     }
 
-    pub fn on_outage(&self) {
+    /// A review cannot go on, so history is not whole until another has ended.
+    pub fn on_stuck(&self) {
         let mut state = self.0.lock();
         state.demanded.urgent += u64::from(state.demanded.urgent == state.met.urgent);
+    }
+
+    /// The review that `meets` these demands has passed all history, and turns to the archive.
+    pub fn on_history_passed(&self, meets: Demands) {
+        let mut state = self.0.lock();
+        state.is_filled |= meets.urgent == state.demanded.urgent
+            && state.files.values().all(|it| it.gravest == Cause::Unread);
+    }
+
+    pub fn on_outage(&self) {
+        self.on_stuck();
+        let mut state = self.0.lock();
         state.is_filled |= state.files.values().all(|it| it.gravest != Cause::Unlisted);
     }
 

@@ -9,10 +9,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidewater_history::{Archive, Caching, GROUP_CUTS, Item, Table, in_waves};
+use tidewater_history::{Archive, Caching, Chunk, GROUP_CUTS, Item, Shelf, Table, in_waves};
 use tidewater_protocol::{
     Batch, BatchDigest, Block, BlockDigest, CertifiedSeal, Commit, CommitCertificate, Committee,
-    Cut, CutRanges, Digest, Epochs, Height, Seal, codec,
+    Cut, CutNumber, CutRanges, Digest, Epochs, Height, Seal, codec,
 };
 use tidewater_storage::{Error, Store, VotingEntry};
 
@@ -23,54 +23,72 @@ const MOST_TRIES: usize = 16;
 /// Batches are synced in groups of this size.
 const GROUP_BYTES: usize = 8 << 20;
 
-/// What a start does: [`take_up_all`], unless the folder has a vote.
+/// What a start does: [`take_up_all`], unless the folder has a vote. Then it asks the archive only
+/// for handovers that the folder has lost.
 pub fn take_up(
     store: &Store,
     table: &Table,
     archive: &Archive,
     founders: Arc<Committee>,
 ) -> Result<(), Error> {
-    if store.votes()?.is_empty() { take_up_all(store, table, archive, founders) } else { Ok(()) }
+    let Some(voted_in) = store.votes()?.iter().map(|it| it.epoch).max() else {
+        return take_up_all(store, table, archive, founders).map(drop);
+    };
+    let sealed_in = store.newest_seal().map_or(voted_in, |it| it.statement.epoch);
+    if voted_in.max(sealed_in) > store.epoch() {
+        take_handovers(store, archive, founders)?;
+    }
+    Ok(())
 }
 
-/// Adds to a folder what its archive holds beyond it, verified from `founders`. What is spoiled is
-/// passed over. An archive that cannot be read is [`Error::Unavailable`].
+/// Adds to a folder what its archive holds beyond it, verified from `founders`. An archive that cannot
+/// be read is [`Error::Unavailable`].
+///
+/// Returns the names of the objects that it has passed over as spoiled, although they may lead further.
 pub fn take_up_all(
     store: &Store,
     table: &Table,
     archive: &Archive,
     founders: Arc<Committee>,
-) -> Result<(), Error> {
-    let chunked = table.newest().map_or(Height(0), |cut| cut.last_height);
-    let own_end = store.last_commit()?.map(|it| it.tip().height).max(Some(chunked));
-    let voted_at = if store.votes()?.is_empty() { None } else { own_end };
-    let endings = archive.endings()?;
-    let mut epochs = Epochs::assume(founders, store.handovers());
-    while let Some(Some(handover)) = unless_spoiled(archive.handover(store.epoch().next()))?
-        && epochs.extend(handover.clone()).is_ok()
-    {
-        store.put_handover(&handover)?;
+) -> Result<Vec<String>, Error> {
+    if let Some(lack) = archive.inventory()?.lacks.first() {
+        tracing::error!(%lack, "the archive lacks something, so the rebuild may need peers");
     }
-    let mut folder =
-        Folder { store, table, archive, epochs, named: BTreeSet::new(), votes: Vec::new() };
+    let epochs = take_handovers(store, archive, founders)?;
+    let endings = archive.endings_up_to(store.epoch())?;
+    let (named, votes, bridged, spoiled) = Default::default();
+    let mut folder = Folder { store, table, archive, epochs, named, votes, bridged, spoiled };
     for seal in archive.seals()?.take(MOST_TRIES) {
         let (cut, name) = seal?;
         let is_known = store.newest_seal().is_some_and(|it| it.statement.seal.cut >= cut);
         if is_known || unless_spoiled(folder.take_seal(&name))?.is_some() {
             break;
         }
+        folder.spoiled.push(name);
     }
-    let reached = folder.last_cut().0.max(store.checkpoints()?.pop().unwrap_or_default());
-    // An ending's votes must not replace newer ones.
-    let is_new = |height: Height| height >= reached && Some(height) > voted_at;
-    for (_, name) in endings.iter().take_while(|(height, _)| is_new(*height)) {
-        if unless_spoiled(folder.take_log(name))?.is_some() {
-            tracing::info!(ending = name, "took up the archive");
-            break;
-        }
-    }
+    unless_spoiled(folder.take_unsealed_chunks())?;
+    folder.take_endings(&endings)?;
     store.sync()?;
-    if folder.votes.is_empty() { Ok(()) } else { store.open_voting_log()?.0.append(folder.votes) }
+    // An ending's votes must not replace newer ones.
+    let newest = |votes: &[VotingEntry]| votes.iter().map(|it| (it.epoch, it.keep_until)).max();
+    if newest(&folder.votes) > newest(&store.votes()?) {
+        store.open_voting_log()?.0.append(folder.votes)?;
+    }
+    Ok(folder.spoiled)
+}
+
+fn take_handovers(
+    store: &Store,
+    archive: &Archive,
+    founders: Arc<Committee>,
+) -> Result<Epochs, Error> {
+    let mut epochs = Epochs::assume(founders, store.handovers());
+    while let Some(Some(handover)) = unless_spoiled(archive.handover(store.epoch().next()))?
+        && epochs.extend(handover.clone()).is_ok()
+    {
+        store.put_handover(&handover)?;
+    }
+    Ok(epochs)
 }
 
 fn unless_spoiled<T>(outcome: Result<T, Error>) -> Result<Option<T>, Error> {
@@ -90,14 +108,67 @@ struct Folder<'a> {
     epochs: Epochs,
     /// The batches of the blocks that have been proven.
     named: BTreeSet<BatchDigest>,
-    /// From the last object that had any.
+    /// From the first object that had any.
     votes: Vec<VotingEntry>,
+    /// The last block that was taken from a chunk without a seal.
+    bridged: Option<(Height, BlockDigest)>,
+    /// The seals and endings that have been passed over.
+    spoiled: Vec<String>,
 }
 
 impl Folder<'_> {
     fn last_cut(&self) -> (Height, BlockDigest) {
         let root = self.epochs.first().root();
         self.table.newest().map_or((root.height, root.digest), |it| (it.last_height, it.last_block))
+    }
+
+    /// An ending may be short of blocks, batches or votes, and must not hide one that has them.
+    fn take_endings(&mut self, endings: &[(Height, String)]) -> Result<(), Error> {
+        let reached = self.last_cut().0.max(self.store.checkpoints()?.pop().unwrap_or_default());
+        let mut taken = None;
+        for (height, name) in endings.iter().filter(|(height, _)| *height >= reached) {
+            if Some(*height) <= taken && self.is_complete() {
+                continue;
+            }
+            if unless_spoiled(self.take_log(name))?.is_some() {
+                tracing::info!(ending = name, "took up the archive");
+                taken = taken.max(Some(*height));
+            } else {
+                self.spoiled.push(name.clone());
+            }
+        }
+        Ok(())
+    }
+
+    fn is_complete(&self) -> bool {
+        !self.votes.is_empty() && self.named.iter().all(|&it| self.store.holds_batch(it))
+    }
+
+    /// Fills the write log from the last cut to the newest handover, out of chunks (A5). The handover
+    /// proves its last block, and each block its parent, so they are taken from the last on.
+    fn take_unsealed_chunks(&mut self) -> Result<(), Error> {
+        let (store, start) = (self.store, self.last_cut());
+        let last = store.handovers().pop().map(|it| it.statement.last);
+        let Some(last) = last.filter(|it| it.height > start.0) else { return Ok(()) };
+        let chunks = self.archive.chunks_up_to(CutNumber(self.table.count()), &last)?;
+        // Without room, an ending or the peers may still lead there.
+        let size_bytes = chunks.iter().map(|it| it.size_bytes).fold(0, u64::saturating_add);
+        if let Err(error) = store.require_room_for_bulk(size_bytes) {
+            tracing::error!(%error, size_bytes, "passing over the chunks before a handover");
+            return Ok(());
+        }
+        let shelf = Shelf::new(store.disk(), store.options().reserve_bytes);
+        let mut wanted = (last.height, last.block);
+        for id in chunks {
+            // Each block and batch would take several requests.
+            shelf.copy_from(&self.archive.pages(id, Caching::Bypassed))?;
+            let chunk = Chunk::open(shelf.pages(id, Caching::Allowed));
+            let taken = chunk.and_then(|chunk| take_ancestors(store, &chunk, wanted));
+            shelf.remove(id)?;
+            wanted = taken?;
+        }
+        self.bridged = (wanted == start).then_some((last.height, last.block));
+        Ok(())
     }
 
     /// The table may not fit in memory. So it is read twice: to verify it, and to store it.
@@ -160,23 +231,26 @@ impl Folder<'_> {
     /// is taken only from an object that this validator wrote.
     fn take_log(&mut self, name: &str) -> Result<(), Error> {
         let (mut items, mut unnamed) = (self.archive.items(name), BTreeSet::new());
-        let (mut tip, mut unproven) = (self.last_cut(), Vec::new());
-        let mut batches = Batches::default();
+        let (mut tip, mut unproven) = (self.bridged.unwrap_or(self.last_cut()), Vec::new());
+        let (mut batches, mut is_sound) = (Batches::default(), true);
         while let Some(item) = items.next() {
             if !matches!(item, Ok(Item::Batch(_) | Item::Results(_))) {
                 batches.write(self.store)?;
             }
+            // After blocks that are not in the log, only the batches of those before them count.
+            let is_own = is_sound && items.is_own();
             match item? {
-                Item::Blocks(blocks, proof) => {
-                    let is_sound = self.take_blocks(&mut tip, &mut unproven, blocks, proof)?;
-                    is_sound.then_some(()).ok_or_else(|| Error::damaged(name, 0))?;
+                Item::Blocks(blocks, proof) if is_sound => {
+                    is_sound = self.take_blocks(&mut tip, &mut unproven, blocks, proof)?;
                 }
-                Item::Batch(batch) if items.is_own() || self.named.contains(&batch.digest()) => {
+                Item::Batch(batch) if is_own || self.named.contains(&batch.digest()) => {
                     batches.add(batch, self.store)?;
                 }
                 Item::Batch(batch) => _ = unnamed.insert(batch.digest()),
-                Item::Results(results) if items.is_own() => self.store.put_results(&results)?,
-                Item::Votes(votes) if items.is_own() && !votes.is_empty() => {
+                Item::Results(results) if is_own => self.store.put_results(&results)?,
+                // After a vote no start looks again, and what seemed spoiled may be readable then.
+                Item::Votes(_) if !self.spoiled.is_empty() => {}
+                Item::Votes(votes) if is_own && unproven.is_empty() && self.votes.is_empty() => {
                     let entry = |(epoch, keep_until, body)| VotingEntry { epoch, keep_until, body };
                     self.votes = votes.into_iter().map(entry).collect();
                 }
@@ -195,7 +269,11 @@ impl Folder<'_> {
                 batches.add(batch, self.store)?;
             }
         }
-        batches.write(self.store)
+        batches.write(self.store)?;
+        // Ordering runs ahead, so an ending may go on beyond the last block of its epoch.
+        let has_overrun = tip.0 >= self.epochs.newest().root().height
+            && Archive::epoch_of_ending(name).is_some_and(|it| it < self.store.epoch());
+        (is_sound || has_overrun).then_some(()).ok_or_else(|| Error::damaged(name, 0))
     }
 
     /// Says whether they are in the log. Blocks of an ended epoch wait until they reach its handover.
@@ -210,6 +288,10 @@ impl Folder<'_> {
         for block in blocks.into_iter().filter(|block| block.height() >= first) {
             let own = (block.height(), block.digest());
             if own != *tip && (block.height(), block.header().parent) != (tip.0.next(), tip.1) {
+                return Ok(false);
+            }
+            // The one or the other is of a log that `accept-loss` has undone.
+            if matches!(self.store.block(own.0), Ok(Some(held)) if held.digest() != own.1) {
                 return Ok(false);
             }
             *tip = own;
@@ -234,6 +316,29 @@ impl Folder<'_> {
     }
 }
 
+/// Stores the `wanted` block and its ancestors, as far as `chunk` has them. Returns the next one.
+fn take_ancestors(
+    store: &Store,
+    chunk: &Chunk,
+    mut wanted: (Height, BlockDigest),
+) -> Result<(Height, BlockDigest), Error> {
+    let mut batches = Batches::default();
+    while wanted.0 > Height(0) && chunk.heights().contains(&wanted.0) {
+        let block = chunk.block(wanted.0)?;
+        if block.digest() != wanted.1 {
+            break;
+        }
+        for digest in block.batches().iter().map(|it| it.digest()) {
+            let batch = chunk.batch(digest)?.filter(|it| it.digest() == digest);
+            batches
+                .add(batch.ok_or_else(|| Error::damaged(&chunk.pages().id().name(), 0))?, store)?;
+        }
+        wanted = (wanted.0 - 1, block.header().parent);
+        store.put_blocks(&[block])?;
+    }
+    batches.write(store).map(|()| wanted)
+}
+
 fn hash_of(cuts: &[Cut]) -> Digest {
     Digest::blake3(&codec::encode(cuts))
 }
@@ -246,6 +351,9 @@ struct Batches {
 
 impl Batches {
     fn add(&mut self, batch: Batch, store: &Store) -> Result<(), Error> {
+        if store.holds_batch(batch.digest()) {
+            return Ok(());
+        }
         self.size_bytes += batch.payload().len();
         self.unwritten.push(batch);
         if self.size_bytes < GROUP_BYTES { Ok(()) } else { self.write(store) }

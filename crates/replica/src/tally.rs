@@ -6,7 +6,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_protocol::Height;
+use tidewater_history::FileId;
+use tidewater_protocol::{CutNumber, Height};
 use tidewater_validator::{Input, Missing};
 
 use crate::repair::is_overdue;
@@ -55,9 +56,26 @@ impl Tally {
     pub fn lacking_blocks(&self) -> u64 {
         let Shared { store, history, doubts, mended_damage, own_past, .. } = &*self.shared;
         let is_log_lacking = *mended_damage.lock() != Some(store.damage_count());
-        let is_unsure = is_log_lacking || own_past.lock().is_some() || is_overdue(&self.shared);
+        let is_archive_lacking = self.is_archive_lacking();
+        let is_unsure = is_log_lacking
+            || is_archive_lacking
+            || own_past.lock().is_some()
+            || is_overdue(&self.shared);
         doubts.collect(history);
         let uncoded_cuts = self.shared.uncoded_cuts();
         doubts.lacking_blocks().max(is_unsure.into()).max(uncoded_cuts)
+    }
+
+    /// An archive that cannot be mended is like one that is out of reach: the data folder is a whole
+    /// copy without it, unless chunks have left it. The oldest leaves first.
+    fn is_archive_lacking(&self) -> bool {
+        let history = &self.shared.history;
+        let stands_alone = || {
+            let first = self.shared.found(history.table().get(CutNumber(0)));
+            self.shared.duty().coded == 0
+                && first.is_none_or(|cut| history.shelf().has(FileId::chunk(&cut)))
+        };
+        history.standing().reached_epoch().is_none()
+            && !(history.standing().is_refused() && stands_alone())
     }
 }

@@ -3,7 +3,19 @@
 use std::io;
 use std::path::PathBuf;
 
+use rustix::io::Errno;
 use tidewater_protocol::{Height, NetworkId};
+
+/// How a device or a file system says that bytes are lost: plainly, as a medium error, as a failed
+/// integrity check or checksum, or as a spoiled structure.
+const BAD_SECTOR: &[Errno] = &[
+    Errno::IO,
+    Errno::NODATA,
+    Errno::ILSEQ,
+    Errno::BADMSG,
+    #[cfg(target_os = "linux")]
+    Errno::UCLEAN,
+];
 
 /// A storage failure. The first three can be recovered from; see [`Error::is_fatal`].
 #[derive(Debug, thiserror::Error)]
@@ -127,7 +139,7 @@ impl Error {
     pub fn reading(file: &str, offset: u64, source: &io::Error) -> Self {
         let is_gone =
             matches!(source.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof);
-        let is_bad_sector = source.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error());
+        let is_bad_sector = Errno::from_io_error(source).is_some_and(|it| BAD_SECTOR.contains(&it));
         if is_gone || is_bad_sector {
             Self::damaged(file, offset)
         } else {

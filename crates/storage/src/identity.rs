@@ -63,6 +63,21 @@ impl Identity {
         }
         Ok(FolderKey { secret: label.secret, salt: label.salt })
     }
+
+    /// Labels the folder anew, unless the device gives back both copies.
+    pub(crate) fn mend(self, disk: &dyn Disk, key: &FolderKey) -> Result<(), Error> {
+        let FolderKey { secret, salt } = *key;
+        let label = Label { magic: MAGIC, format: FORMAT, identity: self, salt, secret };
+        let mut read = vec![0; SECTOR_BYTES + COPY_BYTES];
+        match disk.open(FILE).and_then(|file| file.read_at_uncached(0, &mut read)) {
+            Ok(()) if read == encode(&label) => return Ok(()),
+            Err(error) if let passing @ Error::Unavailable(_) = Error::reading(FILE, 0, &error) => {
+                return Err(passing);
+            }
+            _ => tracing::warn!("the identity file is lost or damaged; saving it again"),
+        }
+        write_label(disk, &label).map_err(|source| Error::writing("write", FILE, source))
+    }
 }
 
 fn read_label(disk: &dyn Disk) -> Result<Option<Label>, Error> {
@@ -93,12 +108,16 @@ fn expect_unused(disk: &dyn Disk) -> Result<Option<Label>, Error> {
     if names.iter().any(is_log) { Err(Error::NoIdentity) } else { Ok(None) }
 }
 
-fn write_label(disk: &dyn Disk, label: &Label) -> io::Result<()> {
-    let mut copy = borsh::to_vec(label)?;
+fn encode(label: &Label) -> Vec<u8> {
+    let mut copy = codec::encode(label);
     copy.resize(COPY_BYTES - 8, 0);
     copy.extend(xxh3_64(&copy).to_le_bytes());
+    [&copy[..], &[0; SECTOR_BYTES - COPY_BYTES], &copy].concat()
+}
+
+fn write_label(disk: &dyn Disk, label: &Label) -> io::Result<()> {
     let file = disk.create(&draft_name(FILE), WriteMode::Buffered)?;
-    file.append(&[&copy[..], &[0; SECTOR_BYTES - COPY_BYTES], &copy].concat())?;
+    file.append(&encode(label))?;
     file.sync()?;
     disk.rename(&draft_name(FILE), FILE)?;
     disk.sync_names()

@@ -37,6 +37,10 @@ impl Volume {
         self.disk.clone()
     }
 
+    pub fn key(&self) -> &FolderKey {
+        &self.key
+    }
+
     pub fn list(&self) -> Result<Vec<String>, Error> {
         self.disk.list().map_err(|source| Error::io("list", "the data folder", source))
     }

@@ -14,7 +14,9 @@ fn passing(count: u64, scenario: impl Fn(u64) -> Scenario + Sync) -> Summary {
 #[test]
 fn wide_seeds_keep_every_promise() {
     let summary = passing(12, |seed| Scenario::wide(4, seed));
-    for deed in ["handovers", "moves to the archive", "parts of history wanted"] {
+    for deed in
+        ["handovers", "moves to the archive", "parts of history wanted", "rebuilds from an archive"]
+    {
         assert!(summary.reached.contains_key(deed), "{:?}", summary.reached);
     }
 }

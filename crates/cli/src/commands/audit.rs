@@ -110,6 +110,14 @@ impl Audit {
             })
         });
         bar.finish_and_clear();
+        if let Some(archive) = source.archive().filter(|_| outcome.is_ok() && self.until.is_none())
+            && let Some(lack) = archive.inventory().context(INCOMPLETE)?.lacks.first()
+        {
+            anyhow::bail!(
+                "{INCOMPLETE}: the history is genuine up to block {last}, but the archive could not \
+                 rebuild its validator, because it lacks {lack}"
+            );
+        }
         report(outcome, after, output)
     }
 

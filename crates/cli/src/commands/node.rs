@@ -31,7 +31,8 @@ impl Node {
             config.confirmed_date = Some(Date::of(SystemTime::now()));
         }
         if self.exit_with_stdin {
-            exit_with_stdin();
+            // That archives nothing, so it is no clean stop (A1).
+            exit_with_stdin(1);
         }
         let unfinished = super::upgrade::before_start(&mut config)?;
         let hooks = unfinished.as_ref().map_or_else(Hooks::default, |it| it.hooks());
@@ -40,11 +41,11 @@ impl Node {
     }
 }
 
-pub fn exit_with_stdin() {
-    thread::spawn(|| {
+pub fn exit_with_stdin(status: i32) {
+    thread::spawn(move || {
         let _ = io::copy(&mut io::stdin(), &mut io::sink());
         // Nothing is promised before it is on disk, so any moment will do.
-        process::exit(0);
+        process::exit(status);
     });
 }
 

@@ -81,7 +81,7 @@ impl Signer {
             return Ok(Ending::Success);
         }
         if self.exit_with_stdin {
-            exit_with_stdin();
+            exit_with_stdin(0);
         }
         tidewater_node::run_signer(&self.dir, self.listen)?;
         Ok(Ending::Success)

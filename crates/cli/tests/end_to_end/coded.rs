@@ -23,14 +23,14 @@ use crate::harness::{Finished, Folder, Process, free_ports, signal};
 /// Generous: this asserts that things happen, never how fast.
 const PATIENCE: Duration = Duration::from_secs(300);
 
-struct Bank {
+pub struct Bank {
     /// By name. They stop before their folder goes.
     members: Vec<(String, Option<Process>)>,
     paid: Vec<(Transfer, LogEntry)>,
     client: Client,
     runtime: Runtime,
     wallets: TestNetwork,
-    folder: Folder,
+    pub folder: Folder,
     began: Instant,
 }
 
@@ -48,7 +48,7 @@ fn is_piece(file: &Path) -> bool {
 }
 
 impl Bank {
-    fn start(size: usize, cut_bytes: u64) -> Self {
+    pub fn start(size: usize, cut_bytes: u64) -> Self {
         let (wallets, folder) = (TestNetwork::with_real_keys(1), Folder::new());
         let ports = Vec::from_iter(claim_ports(3 * size).unwrap());
         let mut network = Network::new(NetworkPlan {
@@ -78,16 +78,16 @@ impl Bank {
         println!("| {:.0} | {text} |", self.began.elapsed().as_secs_f64());
     }
 
-    fn names(&self) -> Vec<String> {
+    pub fn names(&self) -> Vec<String> {
         self.members.iter().map(|it| it.0.clone()).collect()
     }
 
-    fn path(&self, name: &str, inside: &str) -> PathBuf {
+    pub fn path(&self, name: &str, inside: &str) -> PathBuf {
         self.folder.path(format!("localnet/{name}/{inside}"))
     }
 
     #[track_caller]
-    fn wait_until(&mut self, what: &str, mut holds: impl FnMut(&mut Self) -> bool) {
+    pub fn wait_until(&mut self, what: &str, mut holds: impl FnMut(&mut Self) -> bool) {
         let start = Instant::now();
         while !holds(self) {
             assert!(start.elapsed() < PATIENCE, "gave up waiting until {what}");
@@ -105,7 +105,7 @@ impl Bank {
             .find_map(|line| line.strip_prefix(&format!("tidewater_{series} "))?.parse().ok())
     }
 
-    fn start_the_rest(&mut self) {
+    pub fn start_the_rest(&mut self) {
         for (name, process) in &mut self.members {
             process.get_or_insert_with(|| self.folder.node(&format!("localnet/{name}/node.toml")));
         }
@@ -115,7 +115,7 @@ impl Bank {
     }
 
     /// Their deadlines are near, so that their ids are soon only in chunks.
-    fn pay(&mut self, count: usize) {
+    pub fn pay(&mut self, count: usize) {
         let pay = async |_| loop {
             let order = self.client.order(self.wallets.wallet(1), Currency::USD, 1).await;
             let deadline = (std::time::SystemTime::now() + Duration::from_secs(8)).into();
@@ -140,7 +140,7 @@ impl Bank {
         })
     }
 
-    fn oldest_copy(&self) -> Option<u64> {
+    pub fn oldest_copy(&self) -> Option<u64> {
         self.names().iter().flat_map(|it| self.copies(it)).min()
     }
 
@@ -150,7 +150,7 @@ impl Bank {
     }
 
     /// Each member, asked alone, gives each payment by its id, and in the log.
-    fn assert_all_serve(&self) {
+    pub fn assert_all_serve(&self) {
         let (paid, client, count) = (&self.paid, &self.client, self.paid.len());
         let check = async |validator: &Validator| {
             let look_up = async |(transfer, entry): &(Transfer, LogEntry)| {
@@ -231,8 +231,10 @@ impl Bank {
         self.report(&format!("{count} members are killed, and have lost their disks and archives"));
     }
 
-    fn stop_all_and_wipe(&mut self) {
+    pub fn stop_all_and_wipe(&mut self) {
         let mut processes = Vec::from_iter(self.members.iter_mut().filter_map(|it| it.1.take()));
+        // To wait would close their input, and that ends them before they have archived.
+        let _inputs = Vec::from_iter(processes.iter_mut().map(|it| it.0.stdin.take()));
         processes.iter().for_each(|it| signal("TERM", it.0.id().into()));
         processes.iter_mut().for_each(|it| assert!(it.0.wait().unwrap().success()));
         self.names().iter().for_each(|it| fs::remove_dir_all(self.path(it, "data")).unwrap());

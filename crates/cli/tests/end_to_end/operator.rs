@@ -40,7 +40,7 @@ fn a_node_logs_json_keeps_a_second_one_out_and_stops_cleanly_on_sigterm() {
 }
 
 #[test]
-fn a_node_that_is_told_to_stop_while_it_starts_exits_at_once_and_cleanly() {
+fn a_node_that_is_told_to_stop_while_it_starts_exits_at_once_and_calls_that_no_clean_stop() {
     let folder = Folder::new();
     drop(folder.localnet(1));
     // The start waits for as long as this pipe gives nothing.
@@ -56,7 +56,7 @@ fn a_node_that_is_told_to_stop_while_it_starts_exits_at_once_and_cleanly() {
         eventually("it reads genesis", || pipe.is_finished());
         signal(name, node.0.id().into());
         eventually("it has ended", || node.0.try_wait().unwrap().is_some());
-        assert_eq!(node.0.wait().unwrap().code(), Some(0), "after SIG{name}");
+        assert_eq!(node.0.wait().unwrap().code(), Some(1), "after SIG{name}");
     }
 }
 

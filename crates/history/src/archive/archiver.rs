@@ -1,7 +1,7 @@
 //! What goes to the archive next, and what leaves the data folder: copy early, delete late.
 //!
-//! It keeps nothing on disk. After a start, and each hour, it compares the archive with the data
-//! folder anew.
+//! It keeps nothing on disk. After a start, each hour, and whenever the archive is found to lack
+//! anything, it compares the archive with the data folder anew.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use tidewater_storage::{Error, Store};
 
 use super::copying::{Copier, Failure};
 use super::ending::seal_items;
-use super::{Archive, GROUP_CUTS, Item, SEALS, handover_name, numbered};
+use super::{Archive, GROUP_CUTS, Item, Lack, SEALS, handover_name, numbered};
 use crate::{FileId, FileKind, History, Remote};
 
 /// Between two looks at the data folder, to which each chunk there adds a thousandth. It is also the
@@ -25,6 +25,10 @@ const LONGEST_WAIT: Duration = Duration::from_secs(9 * 60);
 /// Each review reads so many of the table's newest objects, and as many of the others. For the rest a
 /// listing must do, or a stop would take longer with every year.
 const READ_GROUPS: u64 = 16;
+/// While a lack cannot be mended, the rest between two tries doubles up to this.
+const LONGEST_MENDING_REST: Duration = Duration::from_secs(32);
+/// A stop reads so much of the files that a rebuild needs, and lists the others. It has only seconds.
+const STOP_READ_BYTES: u64 = 64 << 20;
 
 /// What a step did.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,7 +53,11 @@ enum Task {
     Seal,
     /// It was planned when the write log reached this epoch.
     Ending(Epoch),
+    /// An ending, unless one reaches this block, which the last run has left in the write log.
+    Leftover(Height),
     Chunk(FileId),
+    /// Whether a rebuild would lack anything (A6).
+    Check,
     Checkpoint,
     Delete(FileId),
     /// A chunk that no seal waits for, such as one that repair has fetched.
@@ -58,7 +66,7 @@ enum Task {
 
 impl Task {
     fn is_needed(self) -> bool {
-        !matches!(self, Self::Checkpoint | Self::Delete(_))
+        !matches!(self, Self::Checkpoint | Self::Delete(_) | Self::Leftover(_))
     }
 }
 
@@ -95,6 +103,12 @@ struct Plan {
     checkpoint: Option<CutNumber>,
     /// When a new seal or an ending last got a task.
     advanced_at: Option<Duration>,
+    /// The epoch at the last check that has had a task, unless another is due anyway.
+    checked: Option<Epoch>,
+    /// The tasks that were there before that check, and that it still waits for.
+    awaited: BTreeSet<Task>,
+    /// When a lack may next bring a review forward, and the rest before that.
+    mending: (Duration, Duration),
 }
 
 impl Archiver {
@@ -106,8 +120,12 @@ impl Archiver {
         local_bytes: u64,
     ) -> Self {
         let time_us = history.table().newest().map_or(0, |cut| cut.last_timestamp.0);
-        let plan =
-            Plan { reviews: time_us / REVIEW_INTERVAL.as_micros() as u64, ..Plan::default() };
+        let reviews = time_us / REVIEW_INTERVAL.as_micros() as u64;
+        let mut plan = Plan { reviews, checked: Some(Epoch(0)), ..Plan::default() };
+        // Those blocks may have waited for nearly as long as they may (A1).
+        if let Ok(Some(height)) = store.last_commit_height() {
+            plan.add(Task::Leftover(height));
+        }
         let copier = Copier { archive, history, store };
         Self { copier, local_bytes, is_stopping: false, plan: plan.into() }
     }
@@ -116,6 +134,7 @@ impl Archiver {
     /// block and the last vote (A1). Step it while it [is behind](Self::is_behind).
     pub fn for_a_stop(archive: Arc<Archive>, history: Arc<History>, store: Store) -> Self {
         let archiver = Self { is_stopping: true, ..Self::new(archive, history, store, u64::MAX) };
+        archiver.plan.lock().checked = None;
         archiver.plan.lock().add(Task::Ending(archiver.copier.store.epoch()));
         archiver
     }
@@ -127,27 +146,26 @@ impl Archiver {
         let mut plan = self.plan.lock();
         plan.tasks.remove(&task);
         match (&outcome, task) {
-            (Ok(_), _) => {}
+            (Ok(_), Task::Check) => plan.mending.1 = Duration::ZERO,
+            (Ok(_) | Err(Failure::Lacking(_)), _) => _ = plan.awaited.remove(&task),
             (Err(Failure::Unreadable(_)), Task::Delete(id)) => {
                 // What else was stored at that time may be gone too, as under a mount point.
                 (plan.review_at, plan.rest_until) = (now, now + PAUSE);
                 self.copier.archive.doubt(id);
             }
             (Err(Failure::Unreadable(_)), _) => {
+                // An ending may keep its flaw until the next seal. The check finds out whether that matters.
+                plan.awaited.retain(|it| *it != task || !matches!(it, Task::Ending(_)));
                 let strikes = plan.strikes.entry(task).or_default();
                 *strikes += 1;
                 let rest = PAUSE.saturating_mul(2u32.saturating_pow(*strikes));
                 plan.tasks.insert(task, now + rest.min(LONGEST_WAIT));
             }
             (Err(Failure::Unstored(_)), _) => {
+                self.copier.history.standing().on_refused();
                 plan.rest_until = now + PAUSE;
                 plan.tasks.insert(task, now + PAUSE);
             }
-        }
-        // A seal of the new epoch follows its handover, and only it may lead to the last blocks.
-        if !plan.tasks.keys().any(|it| matches!(it, Task::Handover(_) | Task::Seal)) {
-            let mut reached = self.copier.archive.reached_epoch.lock();
-            *reached = plan.epoch.max(*reached);
         }
         Ok(outcome?)
     }
@@ -156,13 +174,15 @@ impl Archiver {
     pub fn is_behind(&self) -> bool {
         let plan = self.plan.lock();
         plan.advanced_at.is_none()
+            || plan.checked != Some(plan.epoch)
+            || self.copier.history.standing().reached_epoch().is_none()
             || plan.lacks_a_seal_of(&self.copier.store)
             || plan.tasks.keys().any(|task| task.is_needed())
     }
 
     /// The newest epoch that a rebuild is known to reach.
     pub fn archived_epoch(&self) -> Epoch {
-        self.copier.archive.reached_epoch()
+        self.copier.history.standing().reached_epoch().unwrap_or_default()
     }
 
     /// Tasks that have never failed come first, and the others take turns.
@@ -185,7 +205,11 @@ impl Archiver {
     fn survey(&self, plan: &mut Plan, now: Duration) -> Result<(), Error> {
         let Copier { archive, history, store } = &self.copier;
         plan.survey_at = now + PAUSE + PAUSE * plan.chunks.len() as u32 / 1_000;
-        if now >= plan.review_at {
+        let (lacks, is_checking) =
+            (history.standing().lacks(), plan.tasks.contains_key(&Task::Check));
+        if !lacks.is_empty() && !is_checking && now >= plan.mending.0 {
+            plan.mend(lacks, now);
+        } else if now >= plan.review_at {
             plan.review(now);
         }
         // Before the chunks, so that none that it covers is missed.
@@ -221,6 +245,10 @@ impl Archiver {
         }
         if plan.epoch < store.epoch() {
             self.survey_handovers(plan);
+        }
+        if !is_checking && plan.checked.replace(plan.epoch) != Some(plan.epoch) {
+            plan.awaited = plan.tasks.keys().copied().filter(|task| task.is_needed()).collect();
+            plan.add(Task::Check);
         }
         Ok(())
     }
@@ -285,6 +313,7 @@ impl Archiver {
             Task::Handover(epoch) => {
                 let handover = store.handovers().swap_remove(epoch.0 as usize - 1);
                 copier.object(&handover_name(epoch), vec![Item::Handover(handover.into())])?;
+                history.standing().on_handover_stored(epoch);
             }
             Task::Table(group) => copier.table(group)?,
             Task::OldTables(end) => {
@@ -296,12 +325,23 @@ impl Archiver {
             Task::Seal => {
                 let (cut, items) = self.plan.lock().seal.clone().expect("it came with its task");
                 copier.seal(&numbered(SEALS, cut), items)?;
+                history.standing().on_seal_stored(cut);
             }
             Task::Checkpoint => {
                 let number = self.plan.lock().checkpoint.expect("it came with its task");
-                history.table().get(number)?.iter().try_for_each(|cut| copier.checkpoint(cut))?;
+                let (cut, factor) =
+                    (history.table().get(number)?, store.options().history_per_checkpoint);
+                cut.iter().try_for_each(|cut| copier.checkpoint(cut, factor))?;
             }
             Task::Ending(_) => copier.ending(self.is_stopping)?,
+            Task::Leftover(height) => {
+                if store.newest_seal().is_none_or(|it| it.statement.seal.height < height)
+                    && copier.archive.endings_up_to(store.epoch())?.iter().all(|it| it.0 < height)
+                {
+                    copier.ending(false)?;
+                }
+            }
+            Task::Check => copier.check(STOP_READ_BYTES * u64::from(self.is_stopping))?,
         }
         Ok(Work::Other)
     }
@@ -335,6 +375,18 @@ impl Plan {
         }
     }
 
+    /// Damage seldom comes alone, so all is compared anew, and then checked.
+    fn mend(&mut self, lacks: BTreeSet<Lack>, now: Duration) {
+        self.review(now);
+        for lack in lacks {
+            if let Lack::File(id @ FileId { kind: FileKind::Chunk, .. }) = lack {
+                self.doubt(id);
+            }
+        }
+        let rest = (self.mending.1 * 2).clamp(PAUSE, LONGEST_MENDING_REST);
+        (self.mending, self.checked) = ((now + rest, rest), None);
+    }
+
     /// The next survey that finds a local copy has the archive's read in full.
     fn doubt(&mut self, id: FileId) {
         self.chunks.remove(&id);
@@ -363,7 +415,11 @@ impl Plan {
             (Task::Seal | Task::Ending(_), Task::Handover(epoch)) => !is_under_seal(epoch),
             _ => false,
         };
+        let is_running = |task| self.tasks.get(&task) == Some(&Duration::MAX);
         match task {
+            // Either may copy a checkpoint, and the files of only one are kept for that.
+            Task::Check => self.awaited.is_empty() && !is_running(Task::Checkpoint),
+            Task::Checkpoint => !is_running(Task::Check),
             // An ending begins at the newest seal, so it is of no use without that.
             Task::Handover(epoch) if lacks_seal && !is_under_seal(epoch) => false,
             Task::Seal | Task::Handover(_) => !self.tasks.keys().any(comes_first),

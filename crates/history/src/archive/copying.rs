@@ -8,7 +8,9 @@ use tidewater_storage::disk::Caching;
 use tidewater_storage::{Error, Store};
 
 use super::ending::{Ending, cuts_up_to};
-use super::{Archive, CHECKPOINTS, ENDINGS, GROUP_CUTS, Item, file_name, numbered, table_name};
+use super::{
+    Archive, CHECKPOINTS, ENDINGS, GROUP_CUTS, Item, Lack, file_name, numbered, table_name,
+};
 use crate::sums::Sums;
 use crate::{Checkpoint, Chunk, FileId, FileKind, History, Pages, Place};
 
@@ -16,8 +18,10 @@ use crate::{Checkpoint, Chunk, FileId, FileKind, History, Pages, Place};
 pub(super) enum Failure {
     /// It could not be stored.
     Unstored(Error),
-    /// The store took it, and does not give it back. More of the same will hardly help.
+    /// The store took it, and does not give all of it back. More of the same will hardly help.
     Unreadable(Error),
+    /// A rebuild would miss it.
+    Lacking(Lack),
 }
 
 impl From<Error> for Failure {
@@ -27,8 +31,11 @@ impl From<Error> for Failure {
 }
 
 impl From<Failure> for Error {
-    fn from((Failure::Unstored(error) | Failure::Unreadable(error)): Failure) -> Self {
-        error
+    fn from(failure: Failure) -> Self {
+        match failure {
+            Failure::Unstored(error) | Failure::Unreadable(error) => error,
+            Failure::Lacking(lack) => Self::Unavailable(format!("the archive lacks {lack}")),
+        }
     }
 }
 
@@ -83,42 +90,44 @@ impl Copier {
         self.replace(&table_name(group), [Ok(Item::Cuts(cuts))])
     }
 
-    /// Copies the checkpoint of `cut`, if enough history lies between it and the last one.
-    pub fn checkpoint(&self, cut: &Cut) -> Result<(), Failure> {
+    /// Copies the checkpoint of `cut`, if history of `factor` times its size lies between it and the last one.
+    pub fn checkpoint(&self, cut: &Cut, factor: u64) -> Result<(), Failure> {
         let Some(saved) = self.store.checkpoint::<Checkpoint>(cut.last_height)? else {
             return Ok(());
         };
         let last = self.archive.checkpoints()?.next().transpose()?;
         let size_bytes: u64 = saved.files().iter().map(|file| file.size_bytes).sum();
-        let mut wanted_bytes =
-            size_bytes.saturating_mul(self.store.options().history_per_checkpoint);
-        for number in last.map_or(0, |(last, _)| last.0.saturating_add(1))..=cut.number.0 {
+        let mut wanted_bytes = size_bytes.saturating_mul(factor);
+        let mut between = last.map_or(0, |(last, _)| last.0.saturating_add(1))..=cut.number.0;
+        while wanted_bytes > 0 {
+            let Some(number) = between.next() else { return Ok(()) };
             let row = self.history.table().get(CutNumber(number))?;
             wanted_bytes = wanted_bytes.saturating_sub(row.map_or(0, |it| it.chunk_size_bytes));
-            if wanted_bytes == 0 {
-                *self.history.archiving.lock() = saved.files().to_vec();
-                let copied = saved.files().iter().try_for_each(|&id| self.file(id).map(drop));
-                self.history.archiving.lock().clear();
-                copied?;
-                let record = Item::Record(codec::encode(&saved.description));
-                return self.replace(&numbered(CHECKPOINTS, cut.number), [Ok(record)]);
-            }
         }
-        Ok(())
+        *self.history.archiving.lock() = saved.files().to_vec();
+        let copied = saved.files().iter().try_for_each(|&id| self.file(id).map(drop));
+        self.history.archiving.lock().clear();
+        copied?;
+        let record = Item::Record(codec::encode(&saved.description));
+        self.replace(&numbered(CHECKPOINTS, cut.number), [Ok(record)])
     }
 
-    /// Adds an ending. It never replaces one, and only a stop adds a second for the same block.
+    /// Adds an ending. It never replaces one, and adds a second for the same block only at a stop, or
+    /// with more batches. One with a flaw is stored too, and is then a failure.
     pub fn ending(&self, is_stopping: bool) -> Result<(), Failure> {
-        let ending = Ending::of(&self.store, self.history.table())?;
+        let mut ending = Ending::of(&self.store, self.history.table(), is_stopping)?;
         let start = format!("{ENDINGS}/{:010}-{:020}-", self.store.epoch().0, ending.height.0);
         let number_of = |(_, name): (_, String)| name.strip_prefix(&start)?.parse::<u32>().ok();
         let last = self.archive.endings()?.into_iter().find_map(number_of);
         let name = |number: u64| format!("{start}{number:010}");
-        if !is_stopping && last.is_some_and(|it| self.archive.check_items(&name(it.into())).is_ok())
-        {
-            return Ok(());
+        let has_as_much = |number: u32| {
+            let stored = self.archive.contents_of(&name(number.into()));
+            stored.is_ok_and(|it| it.batches.is_superset(&ending.committed))
+        };
+        if is_stopping || !last.is_some_and(has_as_much) {
+            self.replace(&name(last.map_or(0, |it| u64::from(it) + 1)), ending.items(&self.store))?;
         }
-        self.replace(&name(last.map_or(0, |it| u64::from(it) + 1)), ending.items(&self.store))
+        ending.flaw.map_or(Ok(()), |flaw| Err(Failure::Unreadable(flaw)))
     }
 
     fn replace(

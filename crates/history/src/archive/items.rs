@@ -88,6 +88,7 @@ impl Archive {
     ) -> Result<(), Error> {
         let mut read = Ok(());
         let mut pieces = parts.fuse().map(|part| {
+            let part = part.and_then(|it| self.require_room(it.len() as u64).map(|()| it));
             part.map_err(|error| {
                 read = Err(error);
                 io::Error::other("its source has failed")

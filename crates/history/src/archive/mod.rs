@@ -5,14 +5,17 @@
 //! because it is here. `docs/archive.md` lists the names.
 
 mod archiver;
+mod checking;
 mod copying;
 mod ending;
+mod inventory;
 mod items;
 mod pieces;
 mod pool;
 mod prefetch;
 mod signpost_list;
 mod signposts;
+mod standing;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -24,12 +27,14 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_protocol::{CertifiedHandover, Cut, CutNumber, Epoch, Height, NetworkId, codec};
 use tidewater_storage::disk::{Caching, Listed, Objects};
-use tidewater_storage::{Error, FORMAT, Identity};
+use tidewater_storage::{Error, FORMAT, Identity, Store};
 
 pub use self::archiver::{Archiver, Work};
+pub use self::inventory::{Inventory, Lack, named_checkpoints};
 pub use self::items::{Item, Items};
 use self::pool::Pool;
 pub use self::signposts::Signposts;
+pub use self::standing::Standing;
 use crate::{Description, FileId, FileKind, Pages, Remote};
 
 /// How many cuts share a folder, and an object of the table.
@@ -42,6 +47,7 @@ const STATE: &str = "state";
 const SEALS: &str = "seals";
 const CHECKPOINTS: &str = "checkpoints";
 const ENDINGS: &str = "endings";
+const HANDOVERS: &str = "handovers";
 
 /// The objects under one prefix.
 pub struct Archive {
@@ -52,7 +58,8 @@ pub struct Archive {
     /// Chunks that a reader could not read here.
     doubts: Mutex<BTreeSet<FileId>>,
     stored_count: AtomicU64,
-    reached_epoch: Mutex<Epoch>,
+    /// The store whose disk it may share.
+    neighbour: Option<Store>,
     prefetched: Arc<prefetch::Prefetched>,
     /// Only an auditor's has one.
     pool: Option<Arc<Pool>>,
@@ -71,23 +78,41 @@ impl Archive {
     }
 
     fn under(objects: Arc<dyn Objects>, prefix: String, secret: [u8; 32]) -> Self {
-        let (doubts, stored_count, reached_epoch, pool) = Default::default();
+        let (doubts, stored_count, neighbour, pool) = Default::default();
         let prefetched = prefetch::Prefetched::new(objects.clone());
-        Self { objects, prefix, secret, doubts, prefetched, stored_count, reached_epoch, pool }
+        Self { objects, prefix, secret, doubts, prefetched, stored_count, neighbour, pool }
     }
 
     fn on(&self, objects: Arc<dyn Objects>) -> Self {
-        Self::under(objects, self.prefix.clone(), self.secret)
+        let neighbour = self.neighbour.clone();
+        Self { neighbour, ..Self::under(objects, self.prefix.clone(), self.secret) }
+    }
+
+    /// The same archive, whose writes leave the reserve of `store` alone, in case they share a disk (W4).
+    pub fn beside(self, store: &Store) -> Self {
+        Self { neighbour: Some(store.clone()), ..self }
+    }
+
+    /// Fails if so many bytes could come out of that reserve. They cannot if either disk has room
+    /// for both, so it need not be known whether the two are one.
+    fn require_room(&self, size_bytes: u64) -> Result<(), Error> {
+        let Some(store) = &self.neighbour else { return Ok(()) };
+        let needed_bytes = store.reserved_bytes().saturating_add(size_bytes);
+        if store.available_bytes()? >= needed_bytes {
+            return Ok(());
+        }
+        match self.objects.available_bytes().map_err(|error| failed("measure", "", &error))? {
+            Some(free_bytes) if free_bytes < needed_bytes => Err(Error::Unavailable(format!(
+                "the archive's disk needs {} MiB more of free space",
+                (needed_bytes - free_bytes).div_ceil(1 << 20)
+            ))),
+            _ => Ok(()),
+        }
     }
 
     /// It rises whenever a seal, a checkpoint or another list of items has been stored through this handle.
     pub fn stored_count(&self) -> u64 {
         self.stored_count.load(Ordering::Acquire)
-    }
-
-    /// The newest epoch that a rebuild would reach, as far as this handle's archiver has made sure.
-    pub fn reached_epoch(&self) -> Epoch {
-        *self.reached_epoch.lock()
     }
 
     /// For an auditor: the archives of `network` in `objects`, each with the name of its folder.
@@ -109,9 +134,13 @@ impl Archive {
     /// The chunks of the [`GROUP_CUTS`] cuts from `group` times that on, with the sizes that they
     /// have here.
     pub fn list_chunks(&self, group: u64) -> Result<BTreeSet<FileId>, Error> {
+        self.list_files(CHUNKS, group)
+    }
+
+    fn list_files(&self, kind: &str, group: u64) -> Result<BTreeSet<FileId>, Error> {
         let parse =
             |it: Listed| Some(FileId { size_bytes: it.size_bytes, ..FileId::parse(&it.name)? });
-        Ok(self.list(&group_folder(CHUNKS, group))?.into_iter().filter_map(parse).collect())
+        Ok(self.list(&group_folder(kind, group))?.into_iter().filter_map(parse).collect())
     }
 
     /// The archived copy of a chunk, or of a file of state.
@@ -162,7 +191,8 @@ impl Archive {
         }
     }
 
-    /// The names of the endings, each with the height of its last block. The furthest comes first.
+    /// The names of the endings, each with the height of its last block. The furthest comes first. It may
+    /// lack batches or votes that a later one in the list has.
     pub fn endings(&self) -> Result<Vec<(Height, String)>, Error> {
         let parse = |it: Listed| {
             Some((
@@ -171,6 +201,17 @@ impl Archive {
             ))
         };
         Ok(self.list(ENDINGS)?.into_iter().rev().filter_map(parse).collect())
+    }
+
+    /// The same without those of a later epoch, whose handover may have been undone.
+    pub fn endings_up_to(&self, epoch: Epoch) -> Result<Vec<(Height, String)>, Error> {
+        let is_due = |name: &str| Self::epoch_of_ending(name).is_some_and(|it| it <= epoch);
+        Ok(self.endings()?.into_iter().filter(|(_, name)| is_due(name)).collect())
+    }
+
+    /// The epoch in which the ending of this name was written.
+    pub fn epoch_of_ending(name: &str) -> Option<Epoch> {
+        name.strip_prefix(ENDINGS)?.strip_prefix('/')?.split('-').next()?.parse().ok().map(Epoch)
     }
 
     /// The cuts of a full group. Those of the last group are in each seal and ending.
@@ -199,6 +240,13 @@ impl Archive {
 
     fn locate(&self, name: &str) -> String {
         format!("{}{name}", self.prefix)
+    }
+
+    /// Fails unless this is the place that the operator has marked. Says whether its validator has
+    /// ever used it.
+    pub fn is_used(&self) -> Result<bool, Error> {
+        let root = Self::under(self.pinned()?.objects, String::new(), self.secret);
+        Ok(!self.list("")?.is_empty() || root.list("")?.iter().any(|it| it.name == self.prefix))
     }
 
     fn pinned(&self) -> Result<Self, Error> {
@@ -288,7 +336,7 @@ fn numbered(kind: &str, cut: CutNumber) -> String {
 }
 
 fn handover_name(epoch: Epoch) -> String {
-    format!("handovers/{:010}", epoch.0)
+    format!("{HANDOVERS}/{:010}", epoch.0)
 }
 
 fn table_name(group: u64) -> String {

@@ -6,13 +6,13 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use tidewater_protocol::{CutNumber, Digest, Duty, PIECE_COUNT, PieceSet};
+use tidewater_protocol::{Digest, Duty, Epoch, PIECE_COUNT, PieceSet};
 use tidewater_storage::Error;
 use tidewater_storage::disk::Caching;
 
 use super::{Archive, failed, file_name};
 use crate::pieces::{Coded, Object, Slice, Stripe, name};
-use crate::{FileId, GROUP_CUTS, Pages, Place, Remote, Shelf, Table};
+use crate::{FileId, GROUP_CUTS, History, Pages, Place};
 
 /// One pass over a chunk makes so much of pieces. With 20 members or more, that is all of one's own.
 const PASS_BYTES: u64 = 72 << 20;
@@ -72,19 +72,34 @@ impl Archive {
         move |range| self.objects.get(&name, range, caching)
     }
 
+    /// Fails unless these pieces of these chunks fit, and leave payments another reserve's worth of room.
+    /// Pieces are never deleted, and free no space until all of a step's are stored.
+    pub fn require_room_for_pieces(
+        &self,
+        chunks: impl IntoIterator<Item = FileId>,
+        count: usize,
+    ) -> Result<(), Error> {
+        let sizes = chunks.into_iter().map(|chunk| Object { chunk, piece: 0 }.size_bytes());
+        let spare_bytes = self.neighbour.as_ref().map_or(0, |it| it.options().reserve_bytes);
+        self.require_room(sizes.sum::<u64>() * count as u64 + spare_bytes)
+    }
+
     /// Makes sure that the marked archive gives back all of these pieces, and returns their root.
-    /// Those that it lacks are made from `copy`. `None` if that takes a copy, and this one is not sound.
+    /// Those that it lacks, or that are not of `copy`, are made from that. `None` if that takes a copy,
+    /// and this one is not sound.
     pub fn keep_pieces(&self, copy: &Pages, pieces: PieceSet) -> Result<Option<Digest>, Error> {
         let (archive, chunk) = (self.pinned()?, copy.id());
         let stored =
             Vec::from_iter(pieces.iter().map(|it| (it, archive.check_piece(chunk, it).ok())));
-        if let Ok(Some(root)) = stored.iter().map(|it| it.1).all_equal_value() {
-            return Ok(Some(root));
-        }
         // A fault of memory during one pass would give a piece that is wrong, and passes every check.
         // So the root comes from a pass of its own.
-        let Ok(Coded { root, .. }) = Coded::of(copy, &[]) else { return Ok(None) };
+        let Ok(Coded { root, .. }) = Coded::of(copy, &[]) else {
+            return Ok(stored.iter().map(|it| it.1).all_equal_value().ok().flatten());
+        };
         let lacking = Vec::from_iter(stored.iter().filter(|it| it.1 != Some(root)).map(|it| it.0));
+        if !lacking.is_empty() {
+            archive.require_room_for_pieces([chunk], lacking.len())?;
+        }
         let at_once = (PASS_BYTES / Object { chunk, piece: 0 }.size_bytes()).max(1);
         for pieces in lacking.chunks(at_once as usize) {
             let Ok(coded) = Coded::of(copy, pieces) else { return Ok(None) };
@@ -100,40 +115,40 @@ impl Archive {
         Ok(Some(root))
     }
 
-    /// The cut and the files of the checkpoint from which a rebuild would start (A3).
-    pub fn base(&self, table: &Table) -> Result<Option<(CutNumber, Vec<FileId>)>, Error> {
-        let Some((sealed, _)) = self.seals()?.next().transpose()? else { return Ok(None) };
-        let end = sealed.next().min(CutNumber(table.count()));
-        let Some((number, description)) = self.checkpoint_before(end)? else { return Ok(None) };
-        let (manifest, cut) = (description.manifest, table.get(number)?);
-        let is_named = cut.is_some_and(|cut| cut.checkpoint == manifest.offer().manifest);
-        Ok(is_named.then_some((number, manifest.files)))
+    /// Reads all of a file from the marked archive, past the cache, and says whether it is sound.
+    pub fn reads_back(&self, file: FileId) -> Result<bool, Error> {
+        self.pinned()?.gives_back(file)
     }
 
-    /// Reads all of a file from the marked archive, past the cache.
-    pub fn read_back(&self, file: FileId) -> Result<(), Error> {
-        self.pinned()?.pages(file, Caching::Bypassed).check()
-    }
-
-    /// Deletes the copies of a coded chunk in these places, if `duty` allows it, just after all its
-    /// pieces have been read from the marked archive (W18). Nothing else deletes a last copy.
+    /// Deletes the copies of a coded chunk in these places, if the `duty` of that epoch allows it and a
+    /// rebuild lacks nothing. All its pieces are first read from the marked archive, and compared with a
+    /// copy (W18). Nothing else deletes a last copy.
     pub fn drop_copies(
         &self,
         chunk: FileId,
-        duty: &Duty,
-        shelf: &Shelf,
+        (duty, epoch): (Duty, Epoch),
+        history: &History,
         places: &[Place],
     ) -> Result<(), Error> {
         let archive = self.pinned()?;
         let read = duty.pieces.iter().map(|it| Ok((it, archive.check_piece(chunk, it)?)));
         let read = read.collect::<Result<Vec<_>, Error>>()?;
-        let alike = read.iter().filter(|it| it.1 == read[0].1).map(|it| it.0);
-        if !duty.may_drop_copy(chunk.number, alike.collect()) {
+        let copies = places.iter().filter_map(|&it| history.pages(chunk, it, Caching::Bypassed));
+        let mut coded = copies.map(|copy| Coded::of(&copy, &[]));
+        let coded = coded.find(|it| !matches!(it, Err(Error::Damaged { .. }))).transpose()?;
+        let root = coded.map(|it| it.root).or(read.first().map(|it| it.1));
+        if let Some(&(piece, _)) = read.iter().find(|it| Some(it.1) != root) {
+            return Err(Error::damaged(&name(chunk, piece), 0));
+        }
+        // A handover that no archive leads to can still be undone, and with it the deal, or the vote itself.
+        if history.standing().reached_epoch() < Some(epoch)
+            || !duty.may_drop_copy(chunk.number, read.iter().map(|it| it.0).collect())
+        {
             return Err(Error::Unavailable(format!("{} must stay whole", chunk.name())));
         }
         let name = file_name(chunk);
         places.iter().try_for_each(|place| match place {
-            Place::Shelf => shelf.remove(chunk),
+            Place::Shelf => history.shelf().remove(chunk),
             Place::Archive => (archive.objects.remove(&self.locate(&name)))
                 .map_err(|error| failed("delete", &name, &error)),
             Place::Pieces => Ok(()),

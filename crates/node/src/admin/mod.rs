@@ -90,8 +90,10 @@ async fn ready(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
 
 /// Succeeds while this validator is a complete copy of the log. A ready one may not be.
 async fn whole(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
-    let history = admin.read(|admin| admin.parts.history()).await;
+    let read = |admin: &Admin| (admin.parts.history(), admin.parts.archive_obstacle());
+    let (history, archive_obstacle) = admin.read(read).await;
     let obstacle = match history.refill_blocks {
+        0 | 1 if let Some(obstacle) = archive_obstacle => format!("archiving: {obstacle}\n"),
         _ if history.is_whole => return (StatusCode::OK, "whole\n".into()),
         0 => "catching up\n".into(),
         blocks => format!("refilling: {blocks} blocks left\n"),

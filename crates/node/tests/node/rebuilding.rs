@@ -11,14 +11,14 @@ use tidewater_protocol::{AddedParameter, LogEntry, Parameters, Position, Transfe
 use crate::harness::{Testnet, now, payer, wait_until};
 
 /// Every few payments make a cut, and every few cuts an archived checkpoint.
-fn network(size: usize) -> Testnet {
+pub fn network(size: usize) -> Testnet {
     let parameters = Parameters::for_committee_of(size).with(AddedParameter::CutBytes, 1 << 20);
     let mut testnet = Testnet::write_with(size, parameters);
     testnet.start_the_rest();
     testnet
 }
 
-fn pay(testnet: &Testnet, index: usize, count: usize) -> Vec<LogEntry> {
+pub fn pay(testnet: &Testnet, index: usize, count: usize) -> Vec<LogEntry> {
     let order = |_| TransferOrder { memo: vec![7; 4_000], ..testnet.order() };
     let transfers: Vec<_> = (0..count).map(|it| payer().sign(&order(it)).unwrap()).collect();
     let mut entries = Err(tidewater_client::Reason::Behind);
@@ -30,7 +30,7 @@ fn pay(testnet: &Testnet, index: usize, count: usize) -> Vec<LogEntry> {
     entries.unwrap()
 }
 
-fn in_archive(testnet: &Testnet, index: usize, folder: &str) -> PathBuf {
+pub fn in_archive(testnet: &Testnet, index: usize, folder: &str) -> PathBuf {
     let inside = fs::read_dir(&testnet.configs[index].archive.location).unwrap();
     inside.map(|it| it.unwrap().path()).find(|it| it.is_dir()).unwrap().join(folder)
 }
@@ -53,7 +53,7 @@ pub fn stop_and_wipe_all(testnet: &mut Testnet) {
     testnet.configs.iter().for_each(|config| fs::remove_dir_all(&config.data).unwrap());
 }
 
-fn accept(testnet: &Testnet, index: usize) -> Result<(), String> {
+pub fn accept(testnet: &Testnet, index: usize) -> Result<(), String> {
     let hash = testnet.genesis.committee().unwrap().genesis_hash();
     accept_loss(&testnet.configs[index], hash).map(drop).map_err(|error| error.to_string())
 }
@@ -76,7 +76,7 @@ fn assert_goes_on_after(testnet: &Testnet, index: usize, paid: &[LogEntry]) {
 }
 
 /// The next position shows that the network goes on from the true end.
-fn assert_all_have(testnet: &Testnet, paid: &[LogEntry]) {
+pub fn assert_all_have(testnet: &Testnet, paid: &[LogEntry]) {
     for index in 0..testnet.configs.len() {
         testnet.ask(index, async |validator| {
             for entry in paid.iter().rev().step_by(20) {

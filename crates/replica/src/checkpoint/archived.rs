@@ -1,11 +1,10 @@
 //! Bringing a checkpoint back from the archive, which is not trusted.
 
-use tidewater_history::{Caching, Checkpoint, FileId, Pages, Remote, Shelf, Table, in_waves};
+use tidewater_history::{
+    Caching, Checkpoint, FileId, Pages, Remote, Shelf, Table, in_waves, named_checkpoints,
+};
 use tidewater_protocol::{Committee, CutNumber};
 use tidewater_storage::{Error, Store};
-
-/// How many are tried, if the newest are spoiled.
-const MOST_TRIES: usize = 16;
 
 /// Copies the newest sound checkpoint that the table names before cut `end`, and gives it.
 /// `pages` opens the archive's copy of a file.
@@ -14,15 +13,12 @@ pub(crate) fn take_from_archive(
     table: &Table,
     (archive, pages): (&dyn Remote, impl Fn(FileId) -> Pages + Sync),
     newest: &Committee,
-    mut end: CutNumber,
+    end: CutNumber,
 ) -> Result<Option<Checkpoint>, Error> {
     let shelf = Shelf::new(store.disk(), store.options().reserve_bytes / 2);
-    for _ in 0..MOST_TRIES {
-        let Some((number, description)) = archive.checkpoint_before(end)? else { break };
-        end = number;
-        let offer = description.manifest.offer();
-        let named = table.get(number)?.map(|cut| (cut.checkpoint, cut.last_height));
-        if named != Some((offer.manifest, offer.height)) || !description.is_anchored(newest) {
+    for named in named_checkpoints(archive, end, |number| table.get(number)) {
+        let (_, description) = named?;
+        if !description.is_anchored(newest) {
             continue;
         }
         let checkpoint = Checkpoint { description, own_past: None };
@@ -40,7 +36,9 @@ pub(crate) fn take_from_archive(
             }
             copied => {
                 copied?;
-                return store.save_checkpoint(offer.height, &checkpoint).map(|()| Some(checkpoint));
+                return store
+                    .save_checkpoint(checkpoint.height(), &checkpoint)
+                    .map(|()| Some(checkpoint));
             }
         }
     }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_history::FileId;
-use tidewater_protocol::{CutNumber, Keep};
+use tidewater_history::{Archive, FileId, GROUP_CUTS};
+use tidewater_protocol::{Cut, CutNumber, Keep, PieceSet};
 use tidewater_storage::Error;
 
 use super::sweep::Sweep;
@@ -28,11 +28,13 @@ pub struct Coder {
     shared: Arc<Shared>,
     sweep: Sweep,
     retry_at: Duration,
+    /// There has been room for the pieces of the cuts below this.
+    has_room_below: u64,
 }
 
 impl Coder {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, sweep: Sweep::default(), retry_at: Duration::ZERO }
+        Self { shared, sweep: Sweep::default(), retry_at: Duration::ZERO, has_room_below: 0 }
     }
 
     /// Does one step. Call it about ten times a second, and again at once unless nothing was due. An
@@ -43,14 +45,14 @@ impl Coder {
         let Some(archive) = shared.archive().filter(|_| !shared.duty().pieces.is_empty()) else {
             return Ok(CodingWork::None);
         };
-        let has_coded = self.retry_at <= now && self.code_next(now)?;
+        let has_coded = self.retry_at <= now && self.code_next(archive, now)?;
         Ok(match self.sweep.step(&shared, archive, now)? {
             CodingWork::None if has_coded => CodingWork::Other,
             work => work,
         })
     }
 
-    fn code_next(&mut self, now: Duration) -> Result<bool, Error> {
+    fn code_next(&mut self, archive: &Archive, now: Duration) -> Result<bool, Error> {
         let Shared { history, doubts, coding, .. } = &*self.shared;
         let (duty, number) = {
             let state = coding.0.lock();
@@ -60,6 +62,15 @@ impl Coder {
         let Some(cut) = cut.filter(|it| duty.of(it) != Keep::Copy) else { return Ok(false) };
         let id = FileId::chunk(&cut);
         self.retry_at = now + RETRY;
+        if self.has_room_below <= number && duty.of(&cut) == Keep::Both {
+            let next = |it: &Cut| self.shared.found(history.table().get(it.number.next()));
+            let step = std::iter::successors(Some(cut), next);
+            let step = Vec::from_iter(
+                step.take_while(|it| duty.of(it) == Keep::Both).map(|it| FileId::chunk(&it)),
+            );
+            require_room(archive, &step, duty.pieces)?;
+            self.has_room_below = number + step.len() as u64;
+        }
         let root = keep_pieces(&self.shared, id, duty.pieces)?;
         if root.is_none() {
             // Repair fetches a copy. If the cut is coded already, it makes the pieces too.
@@ -80,4 +91,18 @@ impl Coder {
         self.retry_at = now;
         Ok(true)
     }
+}
+
+/// A step that cannot be finished would only take room from payments.
+fn require_room(archive: &Archive, step: &[FileId], pieces: PieceSet) -> Result<(), Error> {
+    let count = pieces.iter().count();
+    if archive.require_room_for_pieces(step.iter().copied(), count).is_ok() {
+        return Ok(());
+    }
+    // Some may have been stored before a restart.
+    let mut left = Vec::new();
+    for group in step.chunk_by(|_, next| !next.number.0.is_multiple_of(GROUP_CUTS)) {
+        left.extend(archive.without_pieces(group, pieces)?);
+    }
+    if left.is_empty() { Ok(()) } else { archive.require_room_for_pieces(left, count) }
 }

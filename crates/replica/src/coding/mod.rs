@@ -9,11 +9,12 @@ mod sweep;
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
-use tidewater_history::{Archive, FileId, FileKind};
+use tidewater_history::{Archive, FileId, FileKind, Place};
 use tidewater_protocol::{CutNumber, Digest, Duty, Epoch, Keep, KeptPieces, LinkKey, PieceSet};
 use tidewater_storage::Error;
 
 pub use self::coder::{Coder, CodingWork};
+use crate::doubts::Cause;
 use crate::shared::Shared;
 
 /// For use on any thread. It is never held while the archive is asked.
@@ -112,13 +113,31 @@ impl Shared {
             return Ok(None);
         };
         self.history.serve_pieces(archive.piece_numbers()?);
-        let base = archive.base(self.history.table())?;
+        let base = self.history.standing().inspect(archive, self.history.table())?.base;
         let (mut state, number) = (self.coding.0.lock(), base.as_ref().map(|it| it.0));
         if std::mem::replace(&mut state.base, number) > number {
             self.doubts.demand_review();
         }
         self.history.set_duty(state.duty, state.spare_below());
         Ok(base)
+    }
+
+    /// Deletes a coded chunk's copies in these places, if that is safe (W18).
+    pub fn drop_copies(
+        &self,
+        archive: &Archive,
+        chunk: FileId,
+        places: &[Place],
+    ) -> Result<(), Error> {
+        let duty = {
+            let state = self.coding.0.lock();
+            (state.duty, state.epoch)
+        };
+        let dropped = archive.drop_copies(chunk, duty, &self.history, places);
+        if let Err(Error::Damaged { .. }) = dropped {
+            self.doubts.raise(&self.history, chunk, Cause::FailedCheck);
+        }
+        dropped
     }
 
     /// How many coded cuts the coder has yet to pass.

@@ -6,12 +6,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewater_history::{Archive, FileId, GROUP_CUTS, Place};
+use tidewater_history::{Archive, FileId, GROUP_CUTS, Lack, Place};
 use tidewater_protocol::CutNumber;
 use tidewater_storage::Error;
 
 use super::CodingWork;
-use crate::doubts::Cause;
 use crate::repair::RETRY;
 use crate::shared::Shared;
 
@@ -28,8 +27,10 @@ pub(super) struct Sweep {
     again_at: Duration,
     rest: Duration,
     rested_at: Duration,
-    /// What the archive had stored when the base was last looked for.
-    looked_at: Option<u64>,
+    /// What the archive had stored when the base was last looked for, and how many cuts were coded.
+    looked_at: Option<(u64, u64)>,
+    /// Whether an inventory has been taken since the copies that are due were listed.
+    is_inspected: bool,
     /// A rebuild needs no chunk below this, once these files of its checkpoint have been read back.
     base: (u64, Vec<FileId>),
 }
@@ -66,7 +67,7 @@ impl Sweep {
             let state = coding.0.lock();
             (state.duty, state.epoch, state.next, state.spare_below())
         };
-        let stored = Some(archive.stored_count());
+        let stored = Some((archive.stored_count(), duty.coded));
         let is_short = spare_below.min(self.base.0) < duty.coded || self.looked_at.is_none();
         if is_short && self.looked_at != stored && self.due.is_empty() {
             let base =
@@ -85,21 +86,23 @@ impl Sweep {
         self.due.retain(|it| it.number.0 < spare_below);
         self.listed = self.listed.min(spare_below);
         if let Some(&file) = self.base.1.last().filter(|_| !self.due.is_empty()) {
-            archive.read_back(file)?;
+            if !archive.reads_back(file)? {
+                history.standing().note([Lack::File(file)]);
+                return Err(Error::damaged(&file.name(), 0));
+            }
             self.base.1.pop();
             return Ok(CodingWork::Other);
         }
-        // A handover that no archive leads to can still be undone, and with it the deal, or the vote itself.
-        if self.due.is_empty() || archive.reached_epoch() < epoch {
+        if self.due.is_empty() || history.standing().reached_epoch() < Some(epoch) {
             return Ok(CodingWork::None);
         }
-        let chunk = self.due.pop_first().expect("one is due");
-        let dropped =
-            archive.drop_copies(chunk, &duty, history.shelf(), &[Place::Shelf, Place::Archive]);
-        if let Err(Error::Damaged { .. }) = dropped {
-            doubts.raise(history, chunk, Cause::FailedCheck);
+        if !self.is_inspected {
+            self.is_inspected = shared.find_base().map(|_| true)?;
+            return Ok(CodingWork::Other);
         }
-        dropped.map(|()| CodingWork::Dropped)
+        let chunk = self.due.pop_first().expect("one is due");
+        shared.drop_copies(archive, chunk, &[Place::Shelf, Place::Archive])?;
+        Ok(CodingWork::Dropped)
     }
 
     /// Lists the next cuts of one group, below `end`.
@@ -117,6 +120,7 @@ impl Sweep {
             );
             self.listed = number + 1;
         }
+        self.is_inspected = false;
         Ok(CodingWork::Other)
     }
 }

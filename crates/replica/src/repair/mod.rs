@@ -204,22 +204,17 @@ impl Repairer {
         let Some(archive) = self.shared.archive().filter(|_| !pieces.is_empty()) else {
             return Verdict::Sound;
         };
-        match keep_pieces(&self.shared, id, pieces) {
-            Ok(Some(_)) => {
-                if history.is_spare(id) && history.shelf().has(id) {
-                    // If this fails, the next sweep finds the copy.
-                    _ = archive.drop_copies(
-                        id,
-                        &self.shared.duty(),
-                        history.shelf(),
-                        &[Place::Shelf],
-                    );
-                }
-                Verdict::Sound
+        let kept = keep_pieces(&self.shared, id, pieces).and_then(|root| {
+            if root.is_some() && history.is_spare(id) && history.shelf().has(id) {
+                self.shared.drop_copies(archive, id, &[Place::Shelf])?;
             }
+            Ok(root)
+        });
+        match kept {
+            Ok(Some(_)) => Verdict::Sound,
             Ok(None) => Verdict::Lacking,
             Err(error) => {
-                tracing::debug!(%error, file = id.name(), "cannot store pieces");
+                tracing::debug!(%error, file = id.name(), "cannot store pieces, or drop a copy");
                 Verdict::Outage
             }
         }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tidewater_history::{FileId, FileKind, History};
+use tidewater_history::{FileId, FileKind, GROUP_CUTS, History, in_waves};
 use tidewater_protocol::{Cut, Digest, Height};
 use tidewater_storage::{Error, Store};
 
@@ -33,11 +33,15 @@ impl Remaker {
         self.quiet_since = None;
     }
 
-    /// Once peers have had their time, does without this file, or starts again if that would bring it.
+    /// Once peers have had their time, does without this file, makes it, or starts again if that would bring it.
     pub fn on_idle(&mut self, shared: &Shared, id: FileId, now: Duration) -> Result<(), Error> {
         let quiet = now - *self.quiet_since.get_or_insert(now);
         if quiet >= GIVE_WAY_AFTER / 2 && id.kind == FileKind::State {
             return unless_fatal(shared.do_without(id)).map(drop);
+        }
+        if quiet >= GIVE_WAY_AFTER / 2 && id.kind == FileKind::Sheet {
+            self.quiet_since = None;
+            return unless_fatal(remake_sheets(shared)).map(drop);
         }
         if quiet < GIVE_WAY_AFTER || self.tried.contains(&id) || quiet < patience(shared) {
             return Ok(());
@@ -57,6 +61,14 @@ impl Remaker {
         }
         Ok(())
     }
+}
+
+/// Makes the table's lost sheets from the cuts in the archive.
+fn remake_sheets(shared: &Shared) -> Result<(), Error> {
+    let Some(archive) = shared.archive() else { return Ok(()) };
+    let table = shared.history.table();
+    let groups = in_waves(0..table.count() / GROUP_CUTS, |&group| archive.cuts(group));
+    table.mend(groups.map_while(Result::ok).flatten())
 }
 
 /// Each member draws a turn, so that few start again at once. The first supplies the others.

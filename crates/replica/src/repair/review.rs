@@ -1,6 +1,7 @@
 //! A review compares listings of the shelf and the archive with the table, and then reads (W15).
 //!
-//! It reads the write log, the sheets, and all chunks and state or a sample. One follows every start
+//! It reads the write log, the sheets, and all chunks and state or a sample. Last it asks whether the
+//! archive could rebuild the validator (A6). One follows every start
 //! and every trouble, one comes before a peer's turn at maintenance, and one every ten minutes. That
 //! last kind lists only a share of a long history, so that its work does not grow.
 
@@ -8,7 +9,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use tidewater_history::{FileId, FileKind, GROUP_CUTS, at_once};
+use tidewater_history::{Archive, FileId, FileKind, GROUP_CUTS, Lack, at_once};
 use tidewater_protocol::{Cut, CutNumber};
 use tidewater_storage::Error;
 
@@ -32,17 +33,27 @@ const FULL_READ_BYTES: u64 = 256 << 20;
 /// For a turn it is read in full for up to a minute, if a fast disk would get through in that time.
 const FULL_READ_BYTES_FOR_TURN: u64 = 24 << 30;
 const LONGEST_FULL_READ: Duration = Duration::from_secs(60);
+/// A step that fails so often in a row has met no passing error.
+const MOST_FAILURES: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Reviewer {
     current: Option<Review>,
     retry_at: Duration,
     rested_at: Duration,
-    /// The last file of state that has been read.
-    last_state: Option<FileId>,
+    /// How often in a row the current step has failed.
+    failures: u32,
+    last_state: LastState,
     /// How many reviews have ended, and how many cuts the last one knew.
     count: u64,
     known_cuts: u64,
+}
+
+/// The last file of state that has been read in each place.
+#[derive(Default)]
+struct LastState {
+    local: Option<FileId>,
+    archived: Option<FileId>,
 }
 
 struct Review {
@@ -57,6 +68,8 @@ struct Review {
     /// The groups that are left to list, ascending.
     groups: Vec<u64>,
     listed: usize,
+    /// The chunks of those groups that the shelf has.
+    local: Vec<FileId>,
     stage: Stage,
 }
 
@@ -71,6 +84,8 @@ enum Stage {
         end: u64,
         in_full_until: Duration,
     },
+    /// The files of the archive's base that are left to read.
+    Base(Vec<FileId>),
     Done,
 }
 
@@ -83,7 +98,13 @@ impl Reviewer {
         let is_joining = shared.checkpoints.target().is_some();
         let may_go_on = self.retry_at <= now && shared.doubts.has_room() && !is_joining;
         let Some(review) = self.current.as_mut().filter(|_| may_go_on) else { return Ok(false) };
-        if unless_fatal(review.advance(shared, &mut self.last_state, now))?.is_none() {
+        let advanced = review.advance(shared, &mut self.last_state, now);
+        self.failures = if advanced.is_ok() { 0 } else { self.failures.saturating_add(1) };
+        if let (Err(error), MOST_FAILURES) = (&advanced, self.failures) {
+            tracing::warn!(%error, "cannot review history, so it is not whole");
+            shared.doubts.on_stuck();
+        }
+        if unless_fatal(advanced)?.is_none() {
             // The wait is no work, so it earns no rest.
             (self.retry_at, review.began_at) = (now + RETRY, review.began_at + RETRY);
         } else if let Stage::Done = review.stage {
@@ -110,6 +131,7 @@ impl Reviewer {
             history_bytes: shared.doubts.history_bytes(),
             groups: groups_to_list(unlisted..cut_count, self.count),
             listed: 0,
+            local: Vec::new(),
             stage: Stage::Segments(shared.store.segments()),
         })
     }
@@ -120,7 +142,7 @@ impl Review {
     fn advance(
         &mut self,
         shared: &Shared,
-        last_state: &mut Option<FileId>,
+        last_state: &mut LastState,
         now: Duration,
     ) -> Result<(), Error> {
         let Shared { store, history, doubts, .. } = shared;
@@ -129,25 +151,17 @@ impl Review {
                 store.check_segment(segment)?;
                 left.pop();
             }
-            Stage::Segments(_) => self.stage = Stage::State(list_state(shared, *last_state)?),
+            Stage::Segments(_) => self.stage = Stage::State(list_state(shared, last_state.local)?),
             Stage::State(left) if let Some(&file) = left.last() => {
                 left.pop();
                 // It may have left meanwhile.
                 if !reads_back(history, file) && shared.checkpoints.name(file) {
                     doubts.raise(history, file, Cause::FailedCheck);
                 }
-                *last_state = Some(file);
+                last_state.local = Some(file);
             }
             Stage::State(_) => {
-                unless_fatal(store.mend_handovers())?;
-                shared.find_base().inspect_err(|_| doubts.on_outage())?;
-                let is_due =
-                    |it: &FileId| self.groups.binary_search(&(it.number.0 / GROUP_CUTS)).is_ok();
-                for sheet in history.table().sheets().into_iter().filter(is_due) {
-                    if !reads_back(history, sheet) {
-                        doubts.raise(history, sheet, Cause::Unlisted);
-                    }
-                }
+                check_small_files(shared, &self.groups)?;
                 self.stage = Stage::Listing(history.shelf().list()?.into_iter().collect());
             }
             Stage::Listing(local) if !self.groups.is_empty() => {
@@ -158,6 +172,7 @@ impl Review {
                 let list = |&group: &u64| list_group(shared, group, self.cut_count, local);
                 let cuts = at_once(&self.groups[first..], list)?.concat();
                 doubts.on_listing(cuts[0].first_height.0 - 1);
+                self.local.extend(cuts.iter().map(FileId::chunk).filter(|it| local.contains(it)));
                 let new = cuts.iter().filter(|cut| cut.number.0 >= self.known_cuts);
                 self.history_bytes += new.map(|cut| cut.chunk_size_bytes).sum::<u64>();
                 self.listed += self.groups.drain(first..).count();
@@ -168,7 +183,24 @@ impl Review {
                 let time = LONGEST_FULL_READ * u32::from(self.history_bytes <= most);
                 self.stage = Stage::Reading { end: self.cut_count, in_full_until: now + time };
             }
-            Stage::Reading { end: 0, .. } | Stage::Done => self.stage = Stage::Done,
+            // From here on an outage is passed over. The stages before have met it, if history depends
+            // on the archive.
+            Stage::Reading { end: 0, .. } => {
+                doubts.on_history_passed(self.meets);
+                let base = shared.archive().map(|it| inspect(shared, it, &self.local)).transpose();
+                let base = unless_fatal(base)?.flatten().unwrap_or_default();
+                self.stage = Stage::Base(next_turn(&base, last_state.archived));
+            }
+            Stage::Base(left) if let Some((&file, archive)) = left.last().zip(shared.archive()) => {
+                left.pop();
+                match unless_fatal(archive.gives_back(file))? {
+                    Some(true) => {}
+                    Some(false) => history.standing().note([Lack::File(file)]),
+                    None => left.clear(),
+                }
+                last_state.archived = Some(file);
+            }
+            Stage::Base(_) | Stage::Done => self.stage = Stage::Done,
             Stage::Reading { end, in_full_until } if now < *in_full_until => {
                 read(shared, *end - 1, Depth::Full)?;
                 *end -= 1;
@@ -182,6 +214,39 @@ impl Review {
         }
         Ok(())
     }
+}
+
+/// Reads the files that name all others, with the sheets of these `groups`.
+fn check_small_files(shared: &Shared, groups: &[u64]) -> Result<(), Error> {
+    let Shared { store, history, doubts, .. } = shared;
+    store.mend_identity()?;
+    store.mend_handovers()?;
+    shared.find_base().inspect_err(|_| doubts.on_outage())?;
+    let is_due = |it: &FileId| groups.binary_search(&(it.number.0 / GROUP_CUTS)).is_ok();
+    for sheet in history.table().sheets().into_iter().filter(is_due) {
+        if !reads_back(history, sheet) {
+            doubts.raise(history, sheet, Cause::Unlisted);
+        }
+    }
+    Ok(())
+}
+
+/// Notes what the archive lacks for a rebuild, or of the `local` chunks. Returns the files of its base.
+fn inspect(
+    shared: &Shared,
+    archive: &Archive,
+    local: &[FileId],
+) -> Result<BTreeSet<FileId>, Error> {
+    let history = &shared.history;
+    let inventory = history.standing().inspect(archive, history.table())?;
+    let Some((base, files)) = inventory.base else { return Ok(BTreeSet::new()) };
+    let older = Vec::from_iter(local.iter().copied().filter(|it| it.number <= base));
+    let group = |id: &FileId| id.number.0 / GROUP_CUTS;
+    for chunks in older.chunk_by(|one, other| group(one) == group(other)) {
+        let listed = archive.list_chunks(group(&chunks[0]))?;
+        history.note_unarchived(chunks.iter().copied().filter(|it| !listed.contains(it)));
+    }
+    Ok(files.into_iter().collect())
 }
 
 /// The groups of these cuts, and those of the older ones whose turn it is.

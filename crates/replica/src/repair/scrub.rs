@@ -136,6 +136,7 @@ impl Scrubber {
             && check(history, id, Place::Archive, depth) == Verdict::Lacking
         {
             archive.doubt(id);
+            history.note_unarchived([id]);
         }
         doubts.rounds().on_read(number);
         if let Depth::Full = depth {

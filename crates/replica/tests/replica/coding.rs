@@ -18,7 +18,7 @@ use crate::handovers::{LAST, ended, enter, execute_the_last};
 use crate::history::{BLOCKS, History};
 use crate::rig::Rig;
 
-const CODED: u64 = 8;
+pub const CODED: u64 = 8;
 const AGREED: Height = Height(BLOCKS - 1);
 
 fn coding() -> Parameters {
@@ -26,13 +26,13 @@ fn coding() -> Parameters {
 }
 
 /// Of all members but the first.
-fn declarations(network: &TestNetwork, cut_count: u64, now: Timestamp) -> Batch {
+pub fn declarations(network: &TestNetwork, cut_count: u64, now: Timestamp) -> Batch {
     let kept = KeptPieces::new((0..100).collect(), cut_count, &[]);
     let keeps = |member| network.keeps(member, kept, now + Duration::from_secs(5));
     network.batch(0, now, &Vec::from_iter(network.genesis.validators[1..].iter().map(keeps)))
 }
 
-fn history() -> History {
+pub fn history() -> History {
     agreed(History::of(TestNetwork::with(4, 10, coding())))
 }
 
@@ -49,14 +49,14 @@ fn agreed(mut history: History) -> History {
     history
 }
 
-struct Member<'a> {
-    rig: Rig<'a>,
-    coder: Coder,
+pub struct Member<'a> {
+    pub rig: Rig<'a>,
+    pub coder: Coder,
     index: usize,
 }
 
 impl<'a> Member<'a> {
-    fn of(rig: Rig<'a>, index: usize) -> Self {
+    pub fn of(rig: Rig<'a>, index: usize) -> Self {
         rig.reader().set_link_keys(vec![rig.history.network.genesis.validators[index].link_key]);
         Self { coder: rig.replica.keeper.coder(), rig, index }
     }
@@ -71,13 +71,13 @@ impl<'a> Member<'a> {
     }
 
     /// It has all blocks before the agreement, and its coder has not run.
-    fn new(history: &'a History, index: usize, history_per_checkpoint: u64) -> Self {
+    pub fn new(history: &'a History, index: usize, history_per_checkpoint: u64) -> Self {
         let mut member = Self::empty(history, index, history_per_checkpoint);
         member.rig.run_sealed_to(AGREED.0 - 1);
         member
     }
 
-    fn coded(history: &'a History, index: usize) -> Self {
+    pub fn coded(history: &'a History, index: usize) -> Self {
         let mut member = Self::new(history, index, 1);
         member.rig.run_sealed_to(BLOCKS);
         member.work(5, None);
@@ -86,7 +86,7 @@ impl<'a> Member<'a> {
     }
 
     /// Its archive has all its pieces, and all copies still. Its coder has yet to run.
-    fn about_to_drop(history: &'a History, model: &Self) -> Self {
+    pub fn about_to_drop(history: &'a History, model: &Self) -> Self {
         let mut member = Self::new(history, model.index, 1);
         member.rig.run_sealed_to(BLOCKS);
         let pieces = model
@@ -103,17 +103,17 @@ impl<'a> Member<'a> {
         member
     }
 
-    fn after_power_loss(self) -> Self {
+    pub fn after_power_loss(self) -> Self {
         let mut rig = self.rig.after_power_loss(0);
         rig.run_to(BLOCKS);
         Self::of(rig, self.index)
     }
 
-    fn objects(&self) -> Arc<MemoryObjects> {
+    pub fn objects(&self) -> Arc<MemoryObjects> {
         self.rig.objects()
     }
 
-    fn work(&mut self, seconds: u64, peer: Option<&Self>) {
+    pub fn work(&mut self, seconds: u64, peer: Option<&Self>) {
         for _ in 0..seconds {
             self.rig.tend();
             while self.coder.step(self.rig.now).is_ok_and(|work| work != CodingWork::None) {}
@@ -129,14 +129,14 @@ impl<'a> Member<'a> {
         }
     }
 
-    fn dropped(&self) -> Vec<u64> {
+    pub fn dropped(&self) -> Vec<u64> {
         let (archived, cuts) = (self.rig.archive().list_chunks(0).unwrap(), self.rig.cuts());
         let is_gone =
             |id: &FileId| !archived.contains(id) && !self.rig.reader().history().shelf().has(*id);
         cuts.iter().map(FileId::chunk).filter(is_gone).map(|id| id.number.0).collect()
     }
 
-    fn declared(&self) -> Option<u64> {
+    pub fn declared(&self) -> Option<u64> {
         self.rig.reader().kept_pieces().map(|it| it.cut_count)
     }
 
@@ -255,6 +255,8 @@ fn w19_a_member_without_any_piece_answers_every_read_from_one_peers_and_gets_its
     assert!(member.declared() <= Some(0) && !member.rig.is_whole());
     objects.faults.lock().is_full = false;
     member.work(60, Some(&peer));
+    // The start has added the blocks after the last seal.
+    objects.objects.lock().retain(|name, _| !name.contains("/endings/"));
     assert!(member.rig.is_whole() && *objects.objects.lock() == before);
     assert_eq!((member.dropped(), member.declared()), (Vec::from_iter(0..CODED), Some(CODED)));
 }

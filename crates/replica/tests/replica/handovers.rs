@@ -25,7 +25,7 @@ use crate::taking_up::{rebuilt, stop};
 pub const LAST: Height = Height(45);
 
 /// The usual history, but that block 45 ends the epoch, and two more are ordered beyond it.
-fn history() -> History {
+pub fn history() -> History {
     history_with(Change::RaiseVersion(7), Duration::from_millis(1))
 }
 
@@ -476,7 +476,7 @@ fn a5_no_step_of_the_archiver_leaves_a_handover_without_its_blocks() {
     assert!((0..50).any(has_handover));
 }
 
-fn seal_and_go_on(rig: &mut Rig) {
+pub fn seal_and_go_on(rig: &mut Rig) {
     rig.keep();
     let vote = rig.replica.cutter.take_seal().unwrap().vote(Epoch(1));
     let seal = rig.history.network.certify_in(rig.reader().epochs().newest(), vote);

@@ -53,6 +53,11 @@ pub trait Objects: Send + Sync {
     /// Deletes an object, if it is there. It may come back after a power loss.
     fn remove(&self, name: &str) -> io::Result<()>;
 
+    /// The free space on its disk, if that is one of this machine's.
+    fn available_bytes(&self) -> io::Result<Option<u64>> {
+        Ok(None)
+    }
+
     /// The store as it is mounted now, whatever is mounted later. It fails unless this is the place
     /// that the operator has marked: a bare mount point takes objects too, and gives them back.
     fn pin(self: Arc<Self>) -> io::Result<Arc<dyn Objects>>;

@@ -121,6 +121,16 @@ impl Store {
         Ok(None)
     }
 
+    /// The height of the highest commit that was stored, whether or not it can still be read.
+    pub fn last_commit_height(&self) -> Result<Option<Height>, Error> {
+        let mut last = self.last_height(Kind::CommitProof, Height(u64::MAX))?;
+        // What an ended epoch has committed beyond its last block is not in the log.
+        while let Some(height) = last.filter(|&it| matches!(self.commit_proof(it), Ok(None))) {
+            last = self.last_height(Kind::CommitProof, height - 1)?;
+        }
+        Ok(last)
+    }
+
     /// Stages a block's results with their f+1 signatures.
     pub fn put_results(&self, results: &CertifiedResults) -> Result<(), Error> {
         let key = Key::numbered(Kind::Results, results.statement.height.0);

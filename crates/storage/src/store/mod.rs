@@ -39,6 +39,7 @@ const RESERVES_IN_PLENTY: u64 = 4;
 /// for a sync.
 #[derive(Clone)]
 pub struct Store {
+    identity: Identity,
     log: Arc<Log>,
     cache: Arc<BatchCache>,
     handovers: Arc<RwLock<Vec<CertifiedHandover>>>,
@@ -66,6 +67,7 @@ impl Store {
         let seal = Arc::new(RwLock::new(seal::load(&log)?));
         let (trimmed_proofs, mending, refused_bytes, cut_bytes) = Default::default();
         Ok(Self {
+            identity,
             log: Arc::new(log),
             cache,
             handovers,
@@ -105,7 +107,18 @@ impl Store {
 
     /// What the voting log holds now, oldest first.
     pub fn votes(&self) -> Result<Vec<VotingEntry>, Error> {
-        Ok(VotingHistory::peek(self.log.volume())?.entries)
+        Ok(self.voting_history()?.entries)
+    }
+
+    /// The same, with a count of what is damaged.
+    pub fn voting_history(&self) -> Result<VotingHistory, Error> {
+        VotingHistory::peek(self.log.volume())
+    }
+
+    /// Saves the identity file again, unless both copies in it read back. Otherwise only a start reads it (W15).
+    pub fn mend_identity(&self) -> Result<(), Error> {
+        let _mending = self.mending.lock();
+        self.identity.mend(self.disk().as_ref(), self.log.volume().key())
     }
 
     /// Makes all that is staged durable. After [`Error::Full`] it is still staged.
@@ -147,8 +160,12 @@ impl Store {
 
     /// Fails with [`Error::Full`] unless batches of this size would be taken.
     pub fn require_room_for_bulk(&self, bytes: u64) -> Result<(), Error> {
-        let bytes = bytes + self.cut_bytes.load(Ordering::Relaxed);
-        self.log.volume().require_space(self.log.options().reserve_bytes.saturating_add(bytes))
+        self.log.volume().require_space(self.reserved_bytes().saturating_add(bytes))
+    }
+
+    /// What batches must leave free.
+    pub fn reserved_bytes(&self) -> u64 {
+        self.options().reserve_bytes.saturating_add(self.cut_bytes.load(Ordering::Relaxed))
     }
 }
 

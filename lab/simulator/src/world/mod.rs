@@ -3,6 +3,7 @@
 mod coding;
 mod epochs;
 mod reading;
+mod rebuilding;
 mod strictness;
 #[cfg(test)]
 mod tests;
@@ -161,6 +162,9 @@ impl<'a> World<'a> {
         }
         if self.around.scenario.is_coded() {
             self.await_coding(&mut load);
+        }
+        if is_all_promised && self.around.scenario.has(Widening::Archive) {
+            self.drill_rebuilds(&mut load);
         }
         let Load { origin, clients, stability, held_bytes, .. } = load;
         let mut profile = std::mem::take(&mut self.around.profile);

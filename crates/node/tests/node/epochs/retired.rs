@@ -95,8 +95,12 @@ fn a5_a_network_that_loses_every_folder_and_a_handover_goes_on_from_the_epoch_be
     Payers::start(&operators, 0).finish(&operators);
 
     let testnet = &mut operators.testnet;
-    stop_and_wipe_all(testnet);
+    assert!(testnet.admin(1, "/whole").1.contains("keep the old key file"));
+    for node in testnet.nodes.iter_mut().filter_map(Option::take) {
+        assert!(matches!(node.run_until(async {}), Err(NodeError::Unarchived(_))));
+    }
     for (node, config) in configs.iter().enumerate() {
+        fs::remove_dir_all(&config.data).unwrap();
         fs::rename(away(config), &config.archive.location).unwrap();
         let accept = || accept_loss(config, testnet.genesis.hash());
         assert!(matches!(accept(), Err(NodeError::EndedEpoch(Epoch(0)))) || node > 0);

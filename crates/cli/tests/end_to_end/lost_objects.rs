@@ -1,0 +1,46 @@
+//! Every member's archive loses the same kind of object, and a rebuild still gives every receipt (A6).
+
+use std::fs;
+use std::path::PathBuf;
+
+use crate::coded::Bank;
+use crate::handovers::amend;
+
+fn objects(bank: &Bank, name: &str, kind: &str) -> PathBuf {
+    let inside = fs::read_dir(bank.path(name, "archive")).unwrap().map(|it| it.unwrap().path());
+    inside.filter(|it| it.is_dir()).map(|it| it.join(kind)).next().unwrap()
+}
+
+/// At once, because its validator may be adding to them.
+fn lose(bank: &Bank, name: &str, kind: &str) {
+    fs::rename(objects(bank, name, kind), bank.path(name, kind)).unwrap();
+}
+
+#[test]
+fn a6_clean_stops_leave_archives_that_rebuild_whatever_those_had_lost() {
+    let mut bank = Bank::start(4, 50_000);
+    bank.pay(40);
+    amend(&bank.folder, "vote", "--set code_after_ms=10000", &bank.names());
+    bank.wait_until("no member has a copy of the first chunk", |bank| {
+        bank.pay(2);
+        bank.oldest_copy() > Some(0)
+    });
+    for kind in ["state", "checkpoints", "seals", "handovers"] {
+        bank.names().iter().for_each(|name| lose(&bank, name, kind));
+        bank.stop_all_and_wipe();
+        bank.start_the_rest();
+        bank.pay(1);
+    }
+    bank.assert_all_serve();
+
+    bank.stop_all_and_wipe();
+    let audit = "audit --archive localnet/validator-0/archive --parts 1";
+    assert_eq!(bank.folder.run(audit).code, 0);
+    fs::remove_dir_all(objects(&bank, "validator-0", "state")).unwrap();
+    bank.folder.run(audit).assert_fails_with("could not rebuild its validator");
+    fs::remove_dir_all(objects(&bank, "validator-0", "handovers")).unwrap();
+    bank.folder.run(audit).assert_fails_with("the handover to epoch 1 is missing");
+    bank.folder
+        .run(&format!("{audit} --handovers mistyped.json"))
+        .assert_fails_with("mistyped.json");
+}

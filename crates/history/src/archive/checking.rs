@@ -1,0 +1,77 @@
+//! The archiver's last word: whether the archive has all that a rebuild needs (A6).
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use tidewater_storage::Error;
+
+use super::copying::{Copier, Failure};
+use super::{Inventory, Lack};
+use crate::{FileId, FileKind};
+
+impl Copier {
+    /// Takes an inventory, reads the files that are suspected and `read_bytes` of the others, and
+    /// tells the [standing](super::Standing). What is still lacking then is a failure.
+    ///
+    /// No other task stores the files of the base again, or can replace what the data folder no
+    /// longer has. So this does, the latter with a newer checkpoint.
+    pub fn check(&self, read_bytes: u64) -> Result<(), Failure> {
+        let suspects = self.history.standing().lacks();
+        let mut inventory = self.read_inventory(&suspects, read_bytes)?;
+        let lost = Vec::from_iter(files_in(&inventory.lacks).filter(|&it| !self.is_copied(it)));
+        if !lost.is_empty() {
+            self.history.standing().note(inventory.lacks.iter().copied());
+            let (local, gone): (Vec<_>, Vec<_>) =
+                lost.into_iter().partition(|&it| self.history.shelf().has(it));
+            local.into_iter().try_for_each(|file| self.file(file).map(drop))?;
+            if !gone.is_empty() {
+                self.new_base(&inventory)?;
+            }
+            inventory = self.read_inventory(&inventory.lacks, 0)?;
+        }
+        self.history.standing().on_checked(&suspects, &inventory);
+        inventory.lacks.first().map_or(Ok(()), |&lack| Err(Failure::Lacking(lack)))
+    }
+
+    /// Whether it is a chunk that has a task of its own.
+    fn is_copied(&self, file: FileId) -> bool {
+        file.kind == FileKind::Chunk
+            && self.history.shelf().has(file)
+            && !self.history.is_spare(file)
+    }
+
+    fn read_inventory(
+        &self,
+        suspects: &BTreeSet<Lack>,
+        read_bytes: u64,
+    ) -> Result<Inventory, Error> {
+        let mut inventory =
+            self.history.standing().inventory(&self.archive, self.history.table())?;
+        let within = |left_bytes: &mut u64, file: FileId| {
+            *left_bytes = left_bytes.checked_sub(file.size_bytes)?;
+            Some(file)
+        };
+        let mut due = BTreeSet::from_iter(inventory.files().scan(read_bytes, within));
+        due.extend(inventory.files().filter(|&it| suspects.contains(&Lack::File(it))));
+        due.extend(files_in(suspects).filter(|&it| self.is_copied(it)));
+        for file in due {
+            if !inventory.lacks.contains(&Lack::File(file)) && !self.archive.gives_back(file)? {
+                inventory.lacks.insert(Lack::File(file));
+            }
+        }
+        Ok(inventory)
+    }
+
+    /// Stores the newest local checkpoint that the archived seal covers, or else the first that one will.
+    fn new_base(&self, inventory: &Inventory) -> Result<(), Failure> {
+        let heights = self.store.checkpoints()?.into_iter();
+        let cuts: Vec<_> =
+            heights.map(|it| self.history.table().by_height(it)).flatten_ok().try_collect()?;
+        let sealed = cuts.iter().rfind(|cut| Some(cut.number) <= inventory.seal.map(|it| it.cut));
+        sealed.or(cuts.first()).map_or(Ok(()), |cut| self.checkpoint(cut, 0))
+    }
+}
+
+fn files_in(lacks: &BTreeSet<Lack>) -> impl Iterator<Item = FileId> {
+    lacks.iter().filter_map(|lack| if let Lack::File(file) = lack { Some(*file) } else { None })
+}

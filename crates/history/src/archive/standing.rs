@@ -1,0 +1,105 @@
+//! What a running validator knows of whether its archive could rebuild it (A6).
+//!
+//! Whoever finds a lack notes it here, and only the archiver takes one back, once it has looked again.
+//! Meanwhile history is not whole, no stop is clean, and no copy is dropped or key erased.
+
+use std::collections::BTreeSet;
+
+use parking_lot::Mutex;
+use tidewater_protocol::{CutNumber, Epoch};
+use tidewater_storage::Error;
+
+use super::{Archive, Inventory, Lack, MAX_DOUBTS};
+use crate::Table;
+
+/// For use on any thread.
+#[derive(Default)]
+pub struct Standing(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    /// The newest handover and seal that the archiver has stored. An archive that has lost its newest
+    /// objects, or all, looks sound by itself.
+    stored: (Epoch, Option<CutNumber>),
+    /// How far the last inventory reached that the archiver has found complete.
+    reached: Epoch,
+    lacks: BTreeSet<Lack>,
+    /// Whether the archiver has failed to store anything since the first of those was noted.
+    is_refused: bool,
+}
+
+impl Standing {
+    /// Takes an inventory, and notes what is lacking.
+    pub fn inspect(&self, archive: &Archive, table: &Table) -> Result<Inventory, Error> {
+        self.inventory(archive, table).inspect(|it| self.note(it.lacks.iter().copied()))
+    }
+
+    /// Notes what the archive should hold, and does not give back.
+    pub fn note(&self, lacks: impl IntoIterator<Item = Lack>) {
+        let mut state = self.0.lock();
+        for lack in lacks.into_iter().take(MAX_DOUBTS - state.lacks.len()) {
+            if state.lacks.is_empty() {
+                tracing::warn!(%lack, "the archive lacks something that it should hold");
+            }
+            state.lacks.insert(lack);
+        }
+    }
+
+    /// The newest epoch that a rebuild is known to reach. `None` while anything is lacking.
+    pub fn reached_epoch(&self) -> Option<Epoch> {
+        let state = self.0.lock();
+        state.lacks.is_empty().then_some(state.reached)
+    }
+
+    /// Whether a lack stays because the archive is out of reach, or takes nothing.
+    pub fn is_refused(&self) -> bool {
+        self.0.lock().is_refused
+    }
+
+    pub(super) fn on_refused(&self) {
+        let mut state = self.0.lock();
+        state.is_refused = !state.lacks.is_empty();
+    }
+
+    pub(crate) fn stored_seal(&self) -> Option<CutNumber> {
+        self.0.lock().stored.1
+    }
+
+    pub(super) fn lacks(&self) -> BTreeSet<Lack> {
+        self.0.lock().lacks.clone()
+    }
+
+    /// The archive's inventory, compared with what this validator has stored and sealed.
+    pub(super) fn inventory(&self, archive: &Archive, table: &Table) -> Result<Inventory, Error> {
+        let (epoch, cut) = self.0.lock().stored;
+        let mut inventory = archive.inventory()?;
+        let is_foreign = inventory
+            .seal
+            .is_some_and(|seal| matches!(table.seal(seal.cut), Ok(Some(own)) if own != seal));
+        if is_foreign || inventory.seal.map(|it| it.cut) < cut {
+            inventory.lacks.insert(Lack::Seal);
+        }
+        if inventory.epoch < epoch {
+            inventory.lacks.insert(Lack::Handover(epoch));
+        }
+        Ok(inventory)
+    }
+
+    pub(super) fn on_handover_stored(&self, epoch: Epoch) {
+        let stored = &mut self.0.lock().stored;
+        stored.0 = stored.0.max(epoch);
+    }
+
+    pub(super) fn on_seal_stored(&self, cut: CutNumber) {
+        self.0.lock().stored.1 = Some(cut);
+    }
+
+    /// The archiver has looked at the `suspects` again. What was noted meanwhile stays.
+    pub(super) fn on_checked(&self, suspects: &BTreeSet<Lack>, inventory: &Inventory) {
+        let mut state = self.0.lock();
+        let left = inventory.lacks.iter().chain(state.lacks.difference(suspects));
+        state.lacks = left.take(MAX_DOUBTS).copied().collect();
+        state.is_refused &= !state.lacks.is_empty();
+        state.reached = inventory.epoch.min(state.stored.0);
+    }
+}

@@ -1,0 +1,156 @@
+//! The drill that ends a seed with archives (A1, A6). Its judge is a real rebuild, and no inventory.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::{IndexedMutRandom, IndexedRandom};
+use tidewater_checker::Promise;
+use tidewater_history::{Archive, Archiver, History};
+use tidewater_lab_disk::{MemoryDisk, MemoryObjects};
+use tidewater_protocol::{Epoch, Height};
+use tidewater_replica::{Error, Replica, take_up};
+use tidewater_storage::{Identity, Store};
+
+use super::{Load, STEP, World};
+use crate::event::HostId;
+use crate::host::Host;
+use crate::surroundings::Surroundings;
+
+/// Chunks and pieces are left alone, since only f members may lose those at once.
+const KINDS: [&str; 5] = ["/handovers/", "/seals/", "/checkpoints/", "/state/", "/endings/"];
+/// A review for a turn has ended by then.
+const REVIEW_TIME: Duration = Duration::from_secs(3);
+const MENDING_LIMIT: Duration = Duration::from_secs(90);
+/// A stop gives up after so many failures.
+const MOST_FAILURES: usize = 3;
+
+/// An epoch, and a block up to which all can be executed.
+type Reach = (Epoch, Height);
+
+impl World<'_> {
+    /// Every whole member's archive loses objects while it runs. It must get whole again, and can then
+    /// be rebuilt up to its seal. Then it loses more, and stops with a read that fails. If that stop is
+    /// clean, it can be rebuilt up to its last block.
+    pub(super) fn drill_rebuilds(&mut self, load: &mut Load) {
+        let is_calm = |host: &&Host| {
+            load.stability.majority.contains(&host.id)
+                && !self.around.is_archive_down(host.id.validator)
+                && self.around.archive_flaw(host.id.validator).is_none()
+        };
+        let whole = self.honest_hosts().filter(is_calm).filter(|it| is_whole(it));
+        let mut due: Vec<(HostId, Reach)> =
+            whole.filter_map(|it| Some((it.id, archived(it, &self.around)?))).collect();
+        for &(id, _) in &due {
+            let host = &self.hosts[id.index()];
+            harm(&host.archive, id, &mut self.around);
+            host.awake().into_iter().for_each(|it| it.reader.want_review(u64::MAX));
+        }
+        let limit = self.around.now() + MENDING_LIMIT;
+        self.advance(REVIEW_TIME, Some(load));
+        while self.is_sound() && !due.is_empty() {
+            for (id, reach) in due.extract_if(.., |it| is_whole(&self.hosts[it.0.index()])) {
+                let (host, world) = (&self.hosts[id.index()], &mut self.around);
+                check(copy_of(host), (id, reach), "is whole", world);
+                stop(host, world);
+            }
+            if let Some((id, _)) = due.first().filter(|_| self.around.now() > limit) {
+                let detail = "does not get whole after its archive has lost objects";
+                self.around.watch.accuse(id.validator, Promise::Recovery, detail);
+            }
+            self.advance(STEP, Some(load));
+        }
+    }
+}
+
+fn is_whole(host: &Host) -> bool {
+    host.awake().is_some_and(|it| it.status().history.is_whole)
+}
+
+fn identity(id: HostId, world: &Surroundings<'_>) -> Identity {
+    Identity { network: world.founders.network(), owner: id.validator.0.into() }
+}
+
+fn archive(objects: Arc<MemoryObjects>, id: HostId, world: &Surroundings<'_>) -> Arc<Archive> {
+    Archive::new(objects, identity(id, world), world.scenario.storage.secret).into()
+}
+
+fn copy_of(host: &Host) -> Arc<MemoryObjects> {
+    let objects = host.archive.objects.lock().clone().into();
+    MemoryObjects { objects, ..MemoryObjects::default() }.into()
+}
+
+/// How far its newest seal reaches, if that is archived already.
+fn archived(host: &Host, world: &Surroundings<'_>) -> Option<Reach> {
+    let sealed = host.awake()?.store.newest_seal()?.statement;
+    let (cut, _) = archive(host.archive.clone(), host.id, world).seals().ok()?.next()?.ok()?;
+    (cut == sealed.seal.cut).then_some((sealed.epoch, sealed.seal.height))
+}
+
+/// Loses or spoils all objects of one kind, or half of them.
+fn harm(objects: &MemoryObjects, id: HostId, world: &mut Surroundings<'_>) {
+    let random = &mut world.random;
+    let kind = KINDS.choose(random).expect("there are kinds");
+    let (is_total, is_lost): (bool, bool) = random.random();
+    objects.objects.lock().retain(|name, bytes| {
+        let is_struck = name.contains(kind) && (is_total || random.random());
+        bytes.choose_mut(random).into_iter().for_each(|byte| *byte ^= u8::from(is_struck));
+        !(is_struck && is_lost)
+    });
+    world.note(format_args!("{id} has {kind} struck: all {is_total}, lost {is_lost}"));
+}
+
+fn stop(host: &Host, world: &mut Surroundings<'_>) {
+    let (Some(process), objects) = (host.awake(), copy_of(host)) else { return };
+    let (store, history) = (process.store.clone(), process.reader.history().clone());
+    let committed = store.last_commit().ok().flatten().map(|it| it.tip().height);
+    let executed = process.reader.head().height.min(committed.unwrap_or_default());
+    let signed = (0..=executed.0).map(Height).rfind(|&it| matches!(store.results(it), Ok(Some(_))));
+    let reach = (store.epoch(), signed.unwrap_or_default());
+    harm(&objects, host.id, world);
+    host.disk.fail_one_read(world.random.random_range(0..60));
+    let archiver = Archiver::for_a_stop(archive(objects.clone(), host.id, world), history, store);
+    let steps = (0..).map(Duration::from_secs).take_while(|_| archiver.is_behind());
+    steps.filter(|&now| archiver.step(now).is_err()).take(MOST_FAILURES).for_each(drop);
+    host.disk.cancel_read_failure();
+    world.meter.count("stops that were not clean", archiver.is_behind().into());
+    if !archiver.is_behind() {
+        check(objects, (host.id, reach), "has stopped cleanly", world);
+    }
+}
+
+fn check(
+    objects: Arc<MemoryObjects>,
+    (id, due): (HostId, Reach),
+    claim: &str,
+    world: &mut Surroundings<'_>,
+) {
+    world.meter.count("rebuilds from an archive", 1);
+    let reach = rebuild(objects, id, world);
+    if !reach.as_ref().is_ok_and(|it| it.0 >= due.0 && it.1 >= due.1) {
+        let detail = format!("{claim} at {due:?}, and a rebuild gives {reach:?} (A6)");
+        world.watch.accuse(id.validator, Promise::AckedIsSaved, &detail);
+    }
+}
+
+fn rebuild(
+    objects: Arc<MemoryObjects>,
+    id: HostId,
+    world: &Surroundings<'_>,
+) -> Result<Reach, Error> {
+    let options = world.scenario.storage.clone();
+    let store = Store::open(Arc::new(MemoryDisk::new(0)), identity(id, world), options)?;
+    let archive = archive(objects, id, world);
+    let history = History::beside(&store, Some(archive.clone()));
+    take_up(&store, history.table(), &archive, world.founders.clone())?;
+    let Replica { restored, .. } = Replica::open(
+        store.clone(),
+        history,
+        world.founders.clone(),
+        &world.keys.opening_balances,
+    )?;
+    let unexecuted = restored.blocks().filter(|it| it.height() > restored.executed_height);
+    let complete = unexecuted
+        .take_while(|block| block.batches().iter().all(|it| store.holds_batch(it.digest())));
+    Ok((store.epoch(), complete.last().map_or(restored.executed_height, |it| it.height())))
+}
