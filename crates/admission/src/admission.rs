@@ -424,6 +424,7 @@ fn objection(screening: Screening, is_past_deadline: bool) -> Option<Reason> {
     match screening {
         _ if is_past_deadline => Some(Reason::DeadlinePassed),
         Screening::NoWallet => Some(Reason::UnknownSender),
+        Screening::NoHold => Some(Reason::NoHold),
         Screening::WrongKey => Some(Reason::WrongKey),
         Screening::WouldBeRejected => Some(Reason::WouldBeRejected),
         Screening::New | Screening::Logged(_) | Screening::Late => None,

@@ -18,13 +18,35 @@ pub(crate) struct Hold {
     terms: Digest,
     /// What each leg has taken, and from where. A vacant row has none.
     legs: Box<[HeldLeg]>,
-    /// The resolver's keys that placed it, and the resolver's `sequence` then (E30).
-    pub makers: (Approvals, u64),
+    pub makers: Makers,
     /// One past the position of the latest order that changed this row.
     pub changes_end: Position,
 }
 
 pub(crate) type HeldLeg = (AccountNumber, Currency, u64);
+
+/// Who has signed a hold.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Makers {
+    /// The resolver's keys that placed it (E30).
+    approvals: Approvals,
+    /// The resolver's `sequence` then. Rows of version 5 have its eighth byte, a zero, as the next field.
+    sequence: [u8; 7],
+    /// A bit for each leg whose payee has not signed it (E26).
+    pub unsigned_legs: u8,
+}
+
+impl Makers {
+    pub fn approve(&mut self, approvals: Approvals, sequence: u64) {
+        let [sequence @ .., _] = sequence.to_le_bytes();
+        (self.approvals, self.sequence) = (approvals, sequence);
+    }
+
+    /// Those that still count, now that the resolver has this `sequence`.
+    pub fn approvals_at(self, sequence: u64) -> Approvals {
+        if sequence.to_le_bytes().starts_with(&self.sequence) { self.approvals } else { 0 }
+    }
+}
 
 impl Hold {
     pub fn new(
@@ -32,7 +54,7 @@ impl Hold {
         terms: &HoldTerms,
         memo: Digest,
         legs: &[HeldLeg],
-        makers: (Approvals, u64),
+        makers: Makers,
     ) -> Self {
         Self { terms: digest(terms, memo), legs: legs.into(), makers, ..Self::vacant(id) }
     }

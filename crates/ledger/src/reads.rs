@@ -60,6 +60,15 @@ impl Ledger {
         transfer.signers().any(|it| self.has_wallet(&it.wallet)) || is_resolver()
     }
 
+    /// Whether the transfer ends a hold that is not open, and never will be.
+    pub fn comes_after_its_hold(&self, transfer: &Transfer) -> bool {
+        let Ok(Action::Settle { hold, .. } | Action::Release { hold, .. }) = transfer.action()
+        else {
+            return false;
+        };
+        self.sight(&hold) != Sighting::NotYet && !self.is_open(&hold, self.head.height)
+    }
+
     /// Whether the transfer's keys are its wallets', as keys stand now (E17). They may be too few.
     pub fn is_authorized(&self, transfer: &Transfer) -> bool {
         let control = |wallet| self.control_of(&wallet, self.head.height);

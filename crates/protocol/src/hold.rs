@@ -16,6 +16,8 @@ use crate::{Action, Configuration, Digest, Leg, Timestamp, TransferError, Wallet
 const HOLDS_VERSION: u32 = 4;
 /// The first with a second room, for large holds.
 const LARGE_HOLDS_VERSION: u32 = 5;
+/// The first in which a settlement needs its payees' consent.
+const LATE_CONSENT_VERSION: u32 = 6;
 
 byte_string! {
     /// What opens a hold's lock. It is public once a settlement has been sent.
@@ -128,6 +130,11 @@ impl Configuration {
     /// Whether its version of the protocol has holds and policies.
     pub fn has_holds(&self) -> bool {
         self.version >= HOLDS_VERSION
+    }
+
+    /// Whether a hold notes which payees have not signed it, and its settlement judges their consent (E26).
+    pub fn judges_consent_at_settlement(&self) -> bool {
+        self.version >= LATE_CONSENT_VERSION
     }
 
     /// The most legs that can be on hold in a currency. Those beyond `max_holds` are for large holds (E25).

@@ -90,6 +90,8 @@ pub enum Reason {
     WrongKey,
     #[error("the network would reject this governance entry; `tidewater governance show` says why")]
     WouldBeRejected,
+    #[error("another order has ended its hold, or that was never placed")]
+    NoHold,
 }
 
 impl Reason {

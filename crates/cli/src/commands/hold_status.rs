@@ -5,7 +5,7 @@ use std::time::Duration;
 use clap::Args;
 use serde_json::json;
 use tidewater_api::json;
-use tidewater_client::{FullId, Hold};
+use tidewater_client::{FullId, Hold, ReadError};
 use tidewater_protocol::{Action, Committee, HoldTerms, Timestamp};
 
 use super::account::Account;
@@ -69,10 +69,15 @@ impl HoldStatus {
         let hold = client.find_hold(self.hold.id).await?;
         let status = client.hold_status(&hold).await?.statement;
         let party = self.party.map_or(hold.terms.legs[0].from, |party| party.id);
-        let ending = if status.open { None } else { client.hold_ending(&hold, party).await? };
+        let ending = if status.open { Ok(None) } else { client.hold_ending(&hold, party).await };
+        let is_hidden = matches!(ending, Err(ReadError::Forbidden(_) | ReadError::NotAParty(_)));
+        let ending = if is_hidden { None } else { ending? };
         let (state, remark) = match ending.as_ref().map(|record| record.transfer.action()) {
             Some(Ok(Action::Settle { .. })) => ("settled", ""),
             Some(_) => ("released", ""),
+            None if is_hidden => {
+                ("ended", "; to learn how, give a payer's or a payee's key with --as")
+            }
             None if !status.open => ("ended", ", and paid this payee nothing"),
             None if status.timestamp > hold.terms.expiry => ("expired", ": anyone may release it"),
             None => ("open", ""),

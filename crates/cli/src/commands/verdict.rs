@@ -96,6 +96,9 @@ impl Verdict {
             // A script would pay anew under another reference after "rejected".
             _ if is(Rejection::DuplicateReference) => Ending::Unknown,
             _ if is(Rejection::NoHold) => Ending::HoldEnded,
+            _ if self.answer.refusal.as_ref().is_some_and(|it| it.reason == "no_hold") => {
+                Ending::HoldEnded
+            }
             Status::Applied => Ending::Success,
             Status::Rejected => Ending::Rejected,
             Status::Expired => Ending::Expired,

@@ -6,7 +6,7 @@ use tidewater_protocol::{AddedParameter, HoldTerms, Leg, Rejection, TransferId};
 use super::spending::{Charges, Spender};
 use super::{Entry, Failure, Request, check_parties, check_thawed, has_signed};
 use crate::accounts::AccountNumber;
-use crate::holds::Hold;
+use crate::holds::{Hold, Makers};
 use crate::wallet_hash::WalletHash;
 
 impl Entry<'_> {
@@ -15,7 +15,8 @@ impl Entry<'_> {
         if terms.expiry < self.timestamp {
             return Err((0, Rejection::HoldExpired));
         }
-        let (mut held, mut makers) = (SmallVec::<[_; 2]>::new(), (0, 0));
+        let (mut held, mut makers) = (SmallVec::<[_; 2]>::new(), Makers::default());
+        let notes_payees = self.governance.configuration().judges_consent_at_settlement();
         self.for_each_leg(&terms.legs, |entry, leg, index| {
             let parties @ [payer, _] = entry.parties[index].map(|it| entry.controls.get(it));
             match check_parties(request.signers, leg, parties) {
@@ -25,8 +26,11 @@ impl Entry<'_> {
             if let Some(control) = payer.filter(|_| leg.from == terms.resolver)
                 && let Some(policy) = &control.policy
             {
-                makers = (policy.approvals(leg.from, request.signers), control.sequence);
+                makers.approve(policy.approvals(leg.from, request.signers), control.sequence);
             }
+            let signs =
+                leg.to == terms.resolver || request.signers.iter().any(|it| it.wallet == leg.to);
+            makers.unsigned_legs |= u8::from(notes_payees && !signs) << index;
             let account = entry.check_funds(entry.debited(leg, index), leg.amount, payer)?;
             entry.check_place(&terms.legs, index)?;
             entry.undo_log.move_money(entry.accounts, [(account, true)], leg.amount);
@@ -68,6 +72,7 @@ impl Entry<'_> {
     ) -> Result<(), Failure> {
         let charges = self.check_resolver(request, id, terms, amounts)?;
         let claims = self.check_settlement_claims(request, terms, amounts)?;
+        let Makers { unsigned_legs, .. } = self.holds.get(&id).expect("it is open").makers;
         for (index, leg) in terms.legs.iter().enumerate() {
             let account = self.debited(leg, index).expect("the hold has debited it");
             self.undo_log.move_money(self.accounts, [(account, false)], leg.amount);
@@ -75,7 +80,11 @@ impl Entry<'_> {
         self.for_each_leg(&terms.legs, |entry, &leg, index| {
             let Some(amount @ 1..) = amounts.map(|amounts| amounts[index]) else { return Ok(()) };
             let parties @ [from, _] = entry.parties[index];
-            check_thawed(leg.currency, parties.map(|it| entry.controls.get(it)))?;
+            let controls @ [_, payee] = parties.map(|it| entry.controls.get(it));
+            check_thawed(leg.currency, controls)?;
+            if unsigned_legs & (1 << index) != 0 && payee.is_some_and(|it| it.consent) {
+                return Err(Rejection::ConsentRequired);
+            }
             entry.move_money(&Leg { amount, ..leg }, index, entry.controls.find(from))
         })?;
         self.put(Hold::vacant(id));
@@ -95,14 +104,14 @@ impl Entry<'_> {
         let control = self.controls.get(WalletHash::of(&wallet));
         has_signed(wallet, control, signers).map_err(|reason| (0, reason))?;
         let hold = self.holds.get(&id).filter(|hold| hold.has_terms(terms, memo));
-        let (makers, sequence) = hold.ok_or((0, Rejection::NoHold))?.makers;
+        let makers = hold.ok_or((0, Rejection::NoHold))?.makers;
         if terms.expiry < self.timestamp {
             return amounts.map_or(Ok(charges), |_| Err((0, Rejection::HoldExpired)));
         }
         if wallet != terms.resolver {
             return Err((0, Rejection::WrongKey));
         }
-        let makers = if control.is_some_and(|it| it.sequence == sequence) { makers } else { 0 };
+        let makers = control.map_or(0, |it| makers.approvals_at(it.sequence));
         let resolver = Spender { wallet, control, signers, makers };
         for (index, &leg) in terms.legs.iter().enumerate() {
             // Of another wallet's money it decides all, since the payee loses what goes back.

@@ -137,6 +137,24 @@ fn e25_a_payee_consents_at_once_unless_it_resolves() {
 }
 
 #[test]
+fn e26_a_payee_that_demands_consent_only_later_is_paid_only_by_holds_that_it_signs() {
+    for (version, verdict) in [(5, Ok(())), (6, Err((1, ConsentRequired)))] {
+        let mut books = Books::on(Books::new().network.founded_with_version(version));
+        let legs = [(ALICE, PROVIDER, USD, 200), (ALICE, BOB, USD, 300)];
+        let (alice, bob) = ((ALICE, ALICE), (BOB, BOB));
+        let [unsigned, signed, his] =
+            [(&[alice][..], ALICE), (&[alice, bob], ALICE), (&[alice], BOB)]
+                .map(|(signers, resolver)| books.hold(signers, resolver, &legs).unwrap());
+        books.change(&[bob], 0, Setting::Consent(true)).unwrap();
+        books.ledger = restore(&books.snapshot(|_| {}));
+        assert_eq!(books.clone().order(&[alice], settle(&unsigned, &[200, 300])), verdict);
+        assert_eq!(books.order(&[alice], settle(&unsigned, &[200, 0])), Ok(()));
+        assert_eq!(books.order(&[alice], settle(&signed, &[200, 300])), Ok(()));
+        assert_eq!(books.order(&[bob], settle(&his, &[200, 300])), Ok(()));
+    }
+}
+
+#[test]
 fn a_resolver_without_an_account_is_admitted_only_for_its_open_hold() {
     let (mut books, legs) = (Books::new(), [(ALICE, BOB, USD, 500)]);
     let hold = books.hold(&[(ALICE, ALICE)], NEW, &legs).unwrap();
@@ -145,8 +163,12 @@ fn a_resolver_without_an_account_is_admitted_only_for_its_open_hold() {
         books.signed_at(5, 5, &[(THIEF, THIEF)], release(&(hold.0, books.terms(THIEF, &legs))));
     assert_eq!([&own, &strangers].map(|it| books.ledger.knows_sender(it)), [true, false]);
     assert!(!own.is_paid_by(books.network.wallet(ALICE)), "its reference is not the payer's");
+    assert!(!books.ledger.comes_after_its_hold(&own));
     books.send_at(5, own.clone()).unwrap();
-    assert!(!books.ledger.knows_sender(&own));
+    assert!(!books.ledger.knows_sender(&own) && books.ledger.comes_after_its_hold(&own));
+    let unplaced = books.signed_at(6, 6, &[(ALICE, ALICE)], Action::Hold { terms: hold.1.clone() });
+    let early = books.signed_at(6, 7, &[(NEW, NEW)], release(&(unplaced.id(), hold.1)));
+    assert!(!books.ledger.comes_after_its_hold(&early));
 }
 
 #[test]

@@ -79,6 +79,8 @@ pub enum Screening {
     New,
     /// It is not in the log, and none of its signers has a wallet.
     NoWallet,
+    /// The same, but no wallet would help: its hold has ended, or will never be placed.
+    NoHold,
     /// It is not in the log, and a signer's key may not do this for its wallet just now.
     WrongKey,
     /// It is not in the log, and is a governance entry that would be rejected just now.
@@ -158,7 +160,12 @@ impl Reader {
                 let verdict = ledger.check_governance(transfer.sender(), &entry);
                 verdict.map_or(Screening::WouldBeRejected, |()| Screening::New)
             }
-            Sighting::NotYet if !ledger.knows_sender(transfer) => Screening::NoWallet,
+            Sighting::NotYet if !ledger.knows_sender(transfer) => {
+                match ledger.comes_after_its_hold(transfer) {
+                    true => Screening::NoHold,
+                    false => Screening::NoWallet,
+                }
+            }
             Sighting::NotYet if !ledger.is_authorized(transfer) => Screening::WrongKey,
             Sighting::NotYet => Screening::New,
         };

@@ -9,7 +9,7 @@ use super::{Malformed, copy, fixed, required};
 use crate::proto::{self, refused};
 use crate::{Answer, Reason, Refusal, Subject};
 
-const REASONS: [(Reason, proto::Reason); 18] = [
+const REASONS: [(Reason, proto::Reason); 19] = [
     (Reason::Busy, proto::Reason::Busy),
     (Reason::OverLimit, proto::Reason::OverLimit),
     (Reason::Behind, proto::Reason::Behind),
@@ -28,6 +28,7 @@ const REASONS: [(Reason, proto::Reason); 18] = [
     (Reason::SurplusSignature, proto::Reason::SurplusSignature),
     (Reason::WrongKey, proto::Reason::WrongKey),
     (Reason::WouldBeRejected, proto::Reason::WouldBeRejected),
+    (Reason::NoHold, proto::Reason::NoHold),
 ];
 
 /// One decoded [`proto::SubmitResponse`], its receipts still grouped by block.

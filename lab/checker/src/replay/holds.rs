@@ -3,6 +3,7 @@
 use tidewater_protocol::Rejection::*;
 use tidewater_protocol::{
     AddedParameter, Digest, HoldTerms, Leg, Secret, Signatory, Timestamp, Transfer, TransferId,
+    WalletId,
 };
 
 use super::{Draft, Failure, Replay, unless_any};
@@ -14,6 +15,8 @@ pub(super) struct OpenHold {
     makers: Vec<Signatory>,
     /// The resolver's, when it was placed.
     sequence: u64,
+    /// Those of its payees whose consent a settlement must judge.
+    unasked: Vec<WalletId>,
 }
 
 /// Whether a settlement keeps to the terms.
@@ -69,8 +72,14 @@ impl Replay {
         let mut makers = signers.to_vec();
         makers.retain(|signer| terms.legs.iter().any(|leg| leg.from == signer.wallet));
         let sequence = self.wallet(terms.resolver).sequence;
-        self.holds
-            .insert(id, OpenHold { terms: terms.clone(), memo: memo.into(), makers, sequence });
+        let mut unasked = Vec::from_iter(terms.legs.iter().map(|leg| leg.to));
+        unasked.retain(|&payee| {
+            self.governance.configuration().version >= 6
+                && payee != terms.resolver
+                && signers.iter().all(|it| it.wallet != payee)
+        });
+        let (terms, memo) = (terms.clone(), memo.into());
+        self.holds.insert(id, OpenHold { terms, memo, makers, sequence, unasked });
         Ok(())
     }
 
@@ -118,7 +127,7 @@ impl Replay {
         let is_claimed = ends.into_iter().flatten().any(|&end| now <= end);
         self.within_limits(&counted, now, |it| {
             unless_any(0, [(is_claimed, DuplicateReference)])?;
-            it.pay_out(&terms.legs, &paid)
+            it.pay_out(id, &terms.legs, &paid)
         })?;
         let end = self.claim_end(now);
         self.claims.extend(own.map(|it| (it, end)));
@@ -128,13 +137,14 @@ impl Replay {
         Ok(())
     }
 
-    fn pay_out(&mut self, held: &[Leg], paid: &[Leg]) -> Result<(), Failure> {
+    fn pay_out(&mut self, id: TransferId, held: &[Leg], paid: &[Leg]) -> Result<(), Failure> {
         let mut draft = Draft::default();
         for leg in held {
             self.book(&mut draft, (leg.from, leg.currency), leg.amount.into());
         }
         for (index, leg) in (0..).zip(paid).filter(|(_, leg)| leg.amount > 0) {
-            unless_any(index, [(self.meets_freeze(leg), Frozen)])?;
+            let objects = self.wallet(leg.to).consent && self.holds[&id].unasked.contains(&leg.to);
+            unless_any(index, [(self.meets_freeze(leg), Frozen), (objects, ConsentRequired)])?;
             self.try_leg(&mut draft, index, leg)?;
         }
         self.keep(draft);
