@@ -50,6 +50,17 @@ impl From<Ending> for ExitCode {
     }
 }
 
+/// The context of a failure that says nothing about a reference, which an earlier run may have paid.
+#[derive(Debug)]
+pub struct MayBePaid;
+
+impl Display for MayBePaid {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter
+            .write_str("the outcome is not known; correct this, and run the same command again")
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct Output {
     pub json: bool,
@@ -85,7 +96,9 @@ impl Output {
             _ => note(format_args!("error: {message}\n")),
         }
         match error.downcast_ref() {
-            Some(OutboxError::Unchecked(_)) => Ending::Unknown,
+            Some(OutboxError::Unchecked(_) | OutboxError::Forbidden(_)) => Ending::Unknown,
+            Some(OutboxError::Disk(..) | OutboxError::Database(_)) => Ending::Unknown,
+            _ if error.is::<MayBePaid>() => Ending::Unknown,
             _ if matches!(error.downcast_ref(), Some(ReadError::NotKnown(..))) => Ending::Unknown,
             _ => Ending::Error,
         }

@@ -1,7 +1,6 @@
 //! Placing a hold, ending it, and learning what became of it.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
-use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_protocol::{
@@ -84,9 +83,9 @@ impl Client {
         tokio::time::timeout(timeout, asking).await.or(Err(ReadError::Timeout))
     }
 
-    /// An order that pays out [`HoldTerms::whole`] or a [`HoldTerms::part`]. It has the hold's
-    /// reference and memo. The ledger ends a hold only once, so it needs no outbox. To use one all
-    /// the same, give it a reference of its own.
+    /// An order that pays out [`HoldTerms::whole`] or a [`HoldTerms::part`]. It has the hold's memo.
+    /// The ledger ends a hold only once, so it needs no outbox. Its random reference makes it another
+    /// order than that of a second desk, which must not get its receipt.
     pub async fn settle(
         &self,
         resolver: Signatory,
@@ -105,11 +104,10 @@ impl Client {
     }
 
     async fn end(&self, signer: Signatory, hold: &Hold, action: Action) -> Order {
-        let (placed, order) = (&hold.record.transfer, self.order_for(vec![signer], action).await);
-        // Only the deadline tells two desks' orders apart, and their clocks may read alike (K7).
-        let deadline = order.deadline - Duration::from_micros(rand::random::<u16>().into());
-        let deadline = self.network().default_deadlines.note(deadline.not_claiming());
-        Order { reference: placed.reference(), deadline, memo: placed.memo().to_vec(), ..order }
+        Order {
+            memo: hold.record.transfer.memo().to_vec(),
+            ..self.order_for(vec![signer], action).await
+        }
     }
 
     /// The settlement or release of a hold, if it is on the statement of this party. A payer's

@@ -107,7 +107,9 @@ impl Validator {
         let request = connection.request(proto::GetTransferRequest { id: id.0.to_vec().into() });
         Ok(match connection.call(connection.stub()?.get_transfer(request)).await?.try_into()? {
             Lookup::Settled(transfer, receipt) => {
-                Lookup::Settled(transfer, self.verified(id, receipt).await?)
+                let receipt = self.verified(id, receipt).await?;
+                self.check_signatures(std::slice::from_ref(&transfer))?;
+                Lookup::Settled(transfer, receipt)
             }
             Lookup::Expired(share) => {
                 self.check_share(Expired { id }, Some(share)).await?;
@@ -229,6 +231,11 @@ impl Validator {
         let descends = positions.into_iter().chain(page.next_cursor).is_sorted_by(|a, b| a > b);
         expect(descends, "the records are out of order")?;
         self.verify_records(&mut page.records, query.proofs).await?;
+        if query.proofs && !query.debits {
+            self.check_signatures(&Vec::from_iter(
+                page.records.iter().map(|it| it.transfer.clone()),
+            ))?;
+        }
         // Their proofs have brought the handovers that tell each block's version.
         let is_debit = |it: &LogRecord| {
             let accounts = connection.network.debited_by(&it.transfer, it.outcome, it.height);
@@ -273,6 +280,11 @@ impl Validator {
         expect(in_place, "the positions are not the ones asked for")?;
         self.verify_records(&mut records, proofs).await?;
         Ok(records)
+    }
+
+    /// An id leaves out the signatures, so a receipt does not vouch for those beside it.
+    fn check_signatures(&self, transfers: &[Transfer]) -> Result<(), ReadError> {
+        expect(self.connection.network.committee().are_signed(transfers), "a signature was altered")
     }
 
     async fn verify_records(

@@ -218,6 +218,11 @@ impl Committee {
         };
         checked.into_iter().map(verify).collect()
     }
+
+    /// Whether every signature on these transfers is true, whichever epoch's rules admitted them.
+    pub fn are_signed(&self, transfers: &[Transfer]) -> bool {
+        transfers.is_empty() || self.verifier.verify_transfers(transfers)
+    }
 }
 
 impl std::fmt::Debug for Committee {

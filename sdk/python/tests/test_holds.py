@@ -75,7 +75,9 @@ def test_two_approvers_hold_and_settle_a_reference_once(localnet, monkeypatch):
         one, *others = (client.settle(provider, hold.transfer, part, secret) for _ in "123")
     assert others != [one, one]
     with pytest.raises(ReferenceInUse):
-        Outbox(client, localnet.folder / "desks").submit(one, sign)
+        Outbox(client, localnet.folder / "desks").submit(
+            replace(one, reference=hold.transfer.order.reference), sign
+        )
     assert outcome(client.settle(provider, hold.transfer, part, secret)) is Outcome.APPLIED
     assert outcome(client.release(provider, hold.transfer)) is Outcome.NO_HOLD
     assert not client.hold_status(hold.transfer).open

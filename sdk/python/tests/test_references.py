@@ -15,7 +15,7 @@ import pytest
 from conftest import BINARY, Localnet, claim_ports
 from payers import PROVIDER, Payer, for_each_sdk
 
-from tidewater import Genesis, reference
+from tidewater import Genesis, Outbox, reference
 from tidewater.transfer import claiming
 
 TOO_MUCH = 150_000_000
@@ -59,6 +59,15 @@ def wait_for(holds, run):
     while not holds():
         assert not run.done(), run.result()
         time.sleep(0.05)
+
+
+def slow_key(payer):
+    """A key file whose signer makes a file for each order, and waits until that is gone."""
+    key, gate = f"{payer.sdk}.key", payer.localnet.folder / f"{payer.sdk}.gate"
+    gate.with_suffix(".py").write_text(SLOW_SIGNER)
+    line = f"exec {sys.executable} {payer.sdk}.py {payer.key} {gate}"
+    payer.localnet.run("wallet", "new", key, "--signer", line, "--public-key", payer.wallet.key)
+    return key, gate
 
 
 def file_early(payer, name, cents, ahead_s):
@@ -118,12 +127,8 @@ def test_a_settlement_of_ones_own_money_finds_its_reference_without_the_outbox(l
 
 
 def test_an_order_that_expires_while_a_rival_pays_gets_the_rivals_receipt(localnet):
-    (localnet.folder / "slow.py").write_text(SLOW_SIGNER)
-
     def case(payer):
-        key, gate = f"{payer.sdk}.key", localnet.folder / f"{payer.sdk}.gate"
-        line = f"{sys.executable} slow.py {payer.key} {gate}"
-        localnet.run("wallet", "new", key, "--signer", line, "--public-key", payer.wallet.key)
+        key, gate = slow_key(payer)
         with ThreadPoolExecutor() as threads:
             slow = threads.submit(payer.pay, "R", key=key, life_s=2)
             wait_for(gate.exists, slow)
@@ -132,6 +137,30 @@ def test_an_order_that_expires_while_a_rival_pays_gets_the_rivals_receipt(localn
             time.sleep(3)
             gate.unlink()
         assert (slow.result(), payer.paid("R")) == ("applied", 1)
+
+    for_each_sdk(localnet, case)
+
+
+def test_a_signer_that_hangs_is_given_up(localnet):
+    def case(payer):
+        key, gate = slow_key(payer)
+        with ThreadPoolExecutor() as threads:
+            try:
+                answer = threads.submit(payer.pay, "R", key=key).result(timeout=150)
+            finally:
+                gate.unlink()
+        assert answer == "unknown" or "gave no answer in 30 s" in answer
+        assert (payer.pay("R"), payer.paid("R")) == ("applied", 1)
+
+    for_each_sdk(localnet, case)
+
+
+def test_a_file_of_debits_that_cannot_be_written_stops_no_payment(localnet):
+    def case(payer):
+        name = f"{localnet.genesis.network.hex()}-{payer.wallet.address}-paid"
+        payer.folder.mkdir()
+        (payer.folder / name).symlink_to("nowhere/file")
+        assert [payer.pay("A"), payer.pay("B")] == ["applied"] * 2
 
     for_each_sdk(localnet, case)
 
@@ -262,6 +291,27 @@ def test_outboxes_are_right_after_a_loss_has_undone_their_payments(start, tmp_pa
     accept_loss(localnet)
     with start() as localnet:
         for_each_sdk(localnet, after)
+
+
+def test_an_outbox_that_runs_through_a_loss_does_not_count_the_undone_receipts(start):
+    def order(name):
+        return replace(client.order(bob, bob.address, "USD", 5), reference=reference(name))
+
+    with start() as localnet:
+        client, bob = localnet.client(), localnet.wallet("bob")
+        outbox = Outbox(client, localnet.folder / "outbox")
+        undone = outbox.submit(order("UNDONE"), lambda it: it.signed_by(bob))
+        os.kill(localnet.processes[0], signal.SIGKILL)
+    accept_loss(localnet)
+    with start() as localnet:
+        paid = localnet.client().submit(order("NEW").signed_by(bob))
+        while localnet.client().balance(bob.address, "USD").height < undone.height:
+            time.sleep(0.1)
+        # It has seen one receipt, and the ledger counts one debit.
+        outbox.submit_many([], None)
+        assert outbox.submit(order("NEW"), None) == paid
+        again = outbox.submit(order("UNDONE"), lambda it: it.signed_by(bob))
+        assert again.applied and again.timestamp_us > paid.timestamp_us
 
 
 def accept_loss(localnet):

@@ -83,7 +83,7 @@ impl Hold {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
         let client = self.approvers.connection.client().await?;
         let payer = wallet_file::read(&self.from)?;
-        client.read_with(payer.wallet, &payer.key)?;
+        self.terms.doubting(client.read_with(payer.wallet, &payer.key))?;
         let amount = terms::parse_amount(&client, self.currency, &self.amount).await?;
         let leg = Leg { from: payer.wallet, to: self.to, currency: self.currency, amount };
         let terms =
@@ -94,7 +94,7 @@ impl Hold {
 }
 
 const OWN_REFERENCE: &str = "A name for this order, other than the hold's. Running the command \
-    again under it gives the same receipt, and not the exit code 8 [default: the hold's]";
+    again under it gives the same receipt, and not the exit code 8 [default: a random one]";
 
 #[derive(Args)]
 #[command(mut_arg("reference", |it| it.help(OWN_REFERENCE)), mut_arg("memo", |it| it.hide(true)))]
@@ -133,7 +133,7 @@ impl Decision {
         );
         ensure!(self.terms.memo.is_none(), "this order takes the hold's memo; leave out --memo");
         if self.terms.reference.is_some() {
-            client.read_with(owner.wallet, &owner.key)?;
+            self.terms.doubting(client.read_with(owner.wallet, &owner.key))?;
         }
         if !self.yes {
             let rows = describe::terms(&client.network().committee(), &hold.record.transfer);

@@ -45,7 +45,7 @@ impl Send {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
         let approvers @ Approvers { connection, keep, .. } = &self.approvers;
         let (client, sender) = (connection.client().await?, wallet_file::read(&self.from)?);
-        client.read_with(sender.wallet, &sender.key)?;
+        self.terms.doubting(client.read_with(sender.wallet, &sender.key))?;
         let amount = terms::parse_amount(&client, self.currency, &self.amount).await?;
         let legs = vec![Leg { from: sender.wallet, to: self.to, currency: self.currency, amount }];
         let order = client.order_for(vec![sender.signatory()], Action::Pay { legs }).await;

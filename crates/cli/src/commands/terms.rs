@@ -6,7 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 use clap::Args;
 use tidewater_client::{
-    Client, FullId, Outbox, OutboxError, ReadError, Signer, Stored, SubmitError, sent_ids, unsigned,
+    Client, FullId, Outbox, OutboxError, ReadError, SignError, Signer, Stored, SubmitError,
+    sent_ids, unsigned,
 };
 use tidewater_protocol::{
     Currency, CurrencyRules, Order, Receipt, Reference, Transfer, TransferError, Verified,
@@ -15,7 +16,7 @@ use tidewater_protocol::{
 use super::hold_life;
 use super::verdict::Verdict;
 use crate::connection::Connection;
-use crate::output::{self, Ending};
+use crate::output::{self, Ending, MayBePaid};
 
 /// After this long without an answer, the user is told what is going on.
 const QUIET_WAIT: Duration = Duration::from_secs(3);
@@ -72,6 +73,11 @@ impl Terms {
         order.memo = self.memo.clone().map_or(order.memo, String::into_bytes);
         check(&unsigned(&order)?, client)?;
         Ok(order)
+    }
+
+    /// With a reference, a failure does not mean that nothing was paid.
+    pub fn doubting(&self, result: Result<(), SignError>) -> anyhow::Result<()> {
+        if self.reference.is_some() { result.context(MayBePaid) } else { Ok(result?) }
     }
 
     /// `None` without a reference, since a random one never comes again.
@@ -153,7 +159,7 @@ pub async fn settle(
     let advice = "run the same command again".into();
     let sign = async |transfer: &Transfer| {
         hold_life::check_repeat(order, transfer)?;
-        sign(transfer).inspect(|it| sent_ids::note(genesis, it))
+        sign(transfer).context(MayBePaid).inspect(|it| sent_ids::note(genesis, it))
     };
     match explaining(advice, outbox.submit(order, sign)).await {
         Ok((transfer, result)) => {

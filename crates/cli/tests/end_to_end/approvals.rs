@@ -172,7 +172,8 @@ async fn rivals_with_other_approvers_place_one_hold() {
     let settlement = client.settle(resolver, &hold, hold.terms.part(400), None).await;
     // Under the hold's reference, every desk would get the first one's receipt.
     let desks = Outbox::new(client.clone(), folder.path("desks"));
-    let shared = desks.submit(&settlement, async |it| Ok(sign(it))).await;
+    let named = Order { reference: hold.record.transfer.reference(), ..settlement.clone() };
+    let shared = desks.submit(&named, async |it| Ok(sign(it))).await;
     assert!(matches!(shared, Err(OutboxError::ReferenceInUse(id)) if id == one));
     assert_eq!(outcome(settlement.clone()).await, Outcome::Applied);
     let release = client.release(resolver, &hold).await;

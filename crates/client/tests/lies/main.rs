@@ -7,5 +7,6 @@ mod formulas;
 mod pace;
 mod pressure;
 mod receipts;
+mod records;
 mod script;
 mod time;

@@ -1,6 +1,5 @@
 """The client: paying, and reading the ledger."""
 
-import secrets
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -161,8 +160,8 @@ class Client:
     ) -> Order:
         """An order that pays out what `hold` placed: all of it, or one amount for each leg.
 
-        It has the hold's reference and memo. The ledger ends a hold only once, so it needs no
-        outbox. To use one all the same, give it a reference of its own.
+        It has the hold's memo. The ledger ends a hold only once, so it needs no outbox. Its random
+        reference makes it another order than that of a second desk, which must not get its receipt.
         """
         terms = _terms_of(hold)
         paid = tuple((leg.amount for leg in terms.legs) if amounts is None else amounts)
@@ -173,11 +172,7 @@ class Client:
         return self._end_hold(who, hold, Release(_terms_of(hold), hold.id))
 
     def _end_hold(self, who: Signer | Party, hold: Transfer, action: Action) -> Order:
-        order = self._order([self._meet(who)], action)
-        # Only the deadline tells two desks' orders apart, and their clocks may read alike (K7).
-        deadline_us = not_claiming(order.deadline_us - secrets.randbits(16))
-        order = replace(order, deadline_us=self._lifetimes.note_default(deadline_us))
-        return replace(order, reference=hold.order.reference, memo=hold.order.memo)
+        return replace(self._order([self._meet(who)], action), memo=hold.order.memo)
 
     def _parties(self, legs: Sequence[Leg], resolver: str | None = None) -> list[Party]:
         debited = {leg.sender: leg.currency for leg in legs}
@@ -473,11 +468,14 @@ class Client:
 
     def _look_up(self, id: bytes, committee: Committee) -> Record | Expired | None:
         signatures: dict[int, bytes] = {}
-        pending = 0
+        pending, copies = 0, list[bytes]()
         for member, answer in self._roster.canvass(partial(self._ask_about, id)):
             if isinstance(answer, Record):
-                return answer
-            if answer is None:
+                # An id leaves out the signatures. Validators admit a few that our library does not.
+                copies.append(data := answer.transfer.data)
+                if not answer.transfer.missing() or copies.count(data) == committee.one_honest:
+                    return answer
+            elif answer is None:
                 pending += 1
             elif member in committee.urls:
                 signatures[committee.index_of(member)] = answer

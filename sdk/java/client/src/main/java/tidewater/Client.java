@@ -2,7 +2,6 @@ package tidewater;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -144,9 +143,9 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * An order that pays out all that {@code hold} placed. It has the hold's reference and memo. The
-   * ledger ends a hold only once, so it needs no outbox. To use one all the same, give it a
-   * reference of its own.
+   * An order that pays out all that {@code hold} placed. It has the hold's memo. The ledger ends a hold
+   * only once, so it needs no outbox. Its random reference makes it another order than that of a second
+   * desk, which must not get its receipt.
    */
   public Order settle(Wallet resolver, Transfer hold) {
     return settle(resolver, hold, HoldTerms.of(hold).whole(), Optional.empty());
@@ -164,12 +163,7 @@ public final class Client implements AutoCloseable {
   }
 
   private Order end(Wallet who, Transfer hold, Action.Ending ending) {
-    Order placed = hold.order();
-    Order order = order(List.of(who.party()), ending);
-    // Only the deadline tells two desks' orders apart, and their clocks may read alike (K7).
-    Instant deadline = order.deadline().minusNanos(1000L * new SecureRandom().nextInt(1 << 16));
-    deadline = lifetimes.noteDefault(Layout.notClaiming(deadline));
-    return order.withDeadline(deadline).withReference(placed.reference()).withMemo(placed.memo());
+    return order(List.of(who.party()), ending).withMemo(hold.order().memo());
   }
 
   /** A payee that is the {@code resolver} need not consent yet. */

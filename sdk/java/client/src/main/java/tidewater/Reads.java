@@ -116,10 +116,15 @@ final class Reads {
   private Found find(TransferId id, Canvass<Word> words, Committee committee)
       throws InterruptedException {
     Map<Integer, Bytes> signatures = new HashMap<>();
+    var copies = new HashMap<Bytes, Integer>();
     for (int pending = 0; pending < committee.oneHonest(); ) {
       Word word = words.next();
       if (word.record != null) {
-        return new Found(word.record, null);
+        // An id leaves out the signatures. Validators admit a few that our library does not.
+        Transfer shown = word.record.transfer();
+        if (shown.missing().isEmpty() || copies.merge(shown.bytes(), 1, Integer::sum) == committee.oneHonest()) {
+          return new Found(word.record, null);
+        }
       } else if (word.expired == null) {
         pending++;
       } else {

@@ -64,7 +64,8 @@ class HoldsTest extends NetworkTest {
     Order settlement = client.settle(provider, hold, part, Optional.of(SECRET));
     // Under the hold's reference, every desk would get the first one's receipt.
     var desks = new Outbox(client, folder.resolve("desks"));
-    assertThrows(NoReceiptException.ReferenceInUse.class, () -> desks.submit(settlement, this::sign));
+    Order named = settlement.withReference(hold.order().reference());
+    assertThrows(NoReceiptException.ReferenceInUse.class, () -> desks.submit(named, this::sign));
     assertEquals(APPLIED, outcome(settlement));
     assertEquals(Outcome.NO_HOLD, outcome(client.release(provider, hold)));
     assertFalse(client.holdStatus(hold).isOpen());

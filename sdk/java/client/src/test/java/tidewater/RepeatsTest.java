@@ -1,0 +1,57 @@
+package tidewater;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+
+/** What a second order, or a second look at the first, is told. */
+class RepeatsTest extends NetworkTest {
+  @Test
+  void twoDesksWhoseClocksReadAlikeDoNotShareAReceipt() throws Exception {
+    var legs = List.of(new Leg(alice.address(), bob.address(), cents(900)));
+    var terms = new HoldTerms(legs, bob.address(), client.now().plusSeconds(3600), Optional.empty());
+    Transfer hold = client.hold(terms).signedBy(alice.signer());
+    assertTrue(client.submit(hold).isApplied());
+    Order first = client.settle(bob, hold);
+    Order second = client.settle(bob, hold).withDeadline(first.deadline());
+    assertTrue(client.submit(first.signedBy(bob.signer())).isApplied());
+    assertEquals(Outcome.NO_HOLD, client.submit(second.signedBy(bob.signer())).outcome());
+  }
+
+  @Test
+  void aTransferWhoseSignatureALiarHasAlteredIsNotPassedOn() throws Exception {
+    Transfer paid = aliceToBob(1);
+    assertTrue(client.submit(paid).isApplied());
+    String altered = paid.toString().substring(0, paid.toString().length() - 128) + "07".repeat(64);
+    BiConsumer<String, ObjectNode> lie =
+        (path, said) -> {
+          if (said.path("transfer") instanceof ObjectNode transfer) {
+            transfer.put("bytes", altered);
+          }
+        };
+    try (var liar = new Liar(network.genesis.endpoints().get(0), lie)) {
+      while (liar.lies.get() < 3) {
+        network.client(liar.url()).lookup(paid.id()).ifPresent(it -> assertEquals(paid.bytes(), it.transfer().bytes()));
+      }
+    }
+  }
+
+  /** A liar could make up a count of debits with it, in the place of a payment. */
+  @Test
+  void aRejectionThatTheLedgerHasNotKeptIsNoDebit() throws Exception {
+    Order order = client.order(alice, bob.address(), new Amount("USD", 1L << 50));
+    for (boolean claims : new boolean[] {false, true}) {
+      Transfer unsigned = claims ? Layout.claiming(order, List.of(alice.address())) : order.signedBy();
+      var record = new LogRecord(unsigned, client.submit(unsigned.signedBy(alice.signer())));
+      assertFalse(record.receipt().isApplied());
+      var debited = Finality.debitedCurrencies(alice.address(), record, client.epochs().chain());
+      assertEquals(claims ? List.of("USD") : List.of(), debited);
+    }
+  }
+}
