@@ -13,6 +13,7 @@ from dataclasses import replace
 
 import pytest
 from conftest import BINARY, Localnet, claim_ports
+from expected_failure import expect_failure
 from payers import PROVIDER, Payer, for_each_sdk
 
 from tidewater import Genesis, Outbox, reference
@@ -94,12 +95,29 @@ def test_a_rejection_outlasts_its_outbox(localnet):
     for_each_sdk(localnet, case)
 
 
-def test_a_rejection_that_version_5_cannot_keep_is_not_called_final(start, tmp_path):
+@pytest.fixture
+def version_5(start, tmp_path):
     with start():
         genesis = json.loads((tmp_path / "localnet/genesis.json").read_text())
     (tmp_path / "localnet/genesis.json").write_text(json.dumps(genesis | {"version": 5}))
     for name in "data", "archive":
         shutil.rmtree(tmp_path / "localnet/validator-0" / name)
+    with start() as localnet:
+        yield localnet
+
+
+def test_a_rejection_that_an_earlier_release_called_final_outlasts_its_outbox(version_5):
+    payer = Payer(version_5, "command", "alice")
+    early = file_early(payer, "R", TOO_MUCH, 50).signed_by(payer.wallet)
+    assert not version_5.client().submit(early).applied
+    fund(version_5, payer.key)
+    payer.lose_outbox()
+    with expect_failure("known-9", "it is paid"):
+        assert payer.pay("R", TOO_MUCH) != "applied", "it is paid"
+
+
+def test_a_rejection_that_version_5_cannot_keep_is_not_called_final(version_5):
+    localnet = version_5
 
     def case(payer):
         early = file_early(payer, "EARLY", TOO_MUCH, 50).signed_by(payer.wallet)
@@ -109,8 +127,7 @@ def test_a_rejection_that_version_5_cannot_keep_is_not_called_final(start, tmp_p
         assert [payer.pay("R", TOO_MUCH), payer.pay("EARLY", TOO_MUCH)] == ["applied", "rejected"]
         assert [payer.paid("R"), payer.paid("EARLY")] == [1, 0]
 
-    with start() as localnet:
-        for_each_sdk(localnet, case)
+    for_each_sdk(localnet, case)
 
 
 def test_a_settlement_of_ones_own_money_finds_its_reference_without_the_outbox(localnet):

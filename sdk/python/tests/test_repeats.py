@@ -32,7 +32,9 @@ def order_under(name, client, localnet, cents=700):
 def test_a_paid_reference_is_no_error_on_a_full_disk_or_without_its_signer(localnet):
     assert run(localnet, f"{SEND} {ALICE}")[0] == 0
     assert run(localnet, f"{SEND} {ALICE}", "trap '' XFSZ; ulimit -f 0;")[0] == 0
-    localnet.run("wallet", "new", "down.key", "--signer=false", "--public-key", localnet.alice.key)
+    down = {"wallet": localnet.alice.address, "key": localnet.alice.key, "signer": "false"}
+    (localnet.folder / "down.key").touch(0o600)
+    (localnet.folder / "down.key").write_text(json.dumps(down))
     assert run(localnet, f"{SEND} down.key")[0] == 6
 
 

@@ -1,0 +1,27 @@
+//! An order that is given to an outbox after its deadline.
+
+use std::time::Duration;
+
+use tidewater_client::{Outbox, OutboxError, SubmitError};
+use tidewater_protocol::{Currency, Leg, Outcome, Transfer};
+
+use crate::harness::{ALICE, BOB, Folder};
+
+#[tokio::test]
+async fn a_default_deadline_that_has_passed_is_renewed_and_a_chosen_one_is_not() {
+    let folder = Folder::new();
+    let _network = folder.localnet(1);
+    let (client, key) = (folder.client(), folder.wallet(ALICE));
+    let leg =
+        Leg { from: key.id(), to: folder.wallet(BOB).id(), currency: Currency::USD, amount: 1 };
+    let (usual, mut chosen) =
+        (client.draft(vec![leg]).await.unwrap(), client.draft(vec![leg]).await.unwrap());
+    chosen.deadline = chosen.deadline - Duration::from_secs(10);
+    tokio::time::sleep(usual.deadline.since(client.now().await)).await;
+
+    let outbox = Outbox::new(client, folder.path("outbox"));
+    let sign = async |it: &Transfer| key.cosign(it).map_err(OutboxError::from);
+    assert!(matches!(outbox.submit(&chosen, sign).await.unwrap().1, Err(SubmitError::Expired(_))));
+    let receipt = outbox.submit(&usual, sign).await.unwrap().1.unwrap();
+    assert_eq!(receipt.entry().outcome, Outcome::Applied);
+}

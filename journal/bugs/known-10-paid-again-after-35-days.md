@@ -1,0 +1,15 @@
+# known-10: a reference was paid again 35 days after its outbox was lost
+
+**Found** by a reading of the project's own limits, and then shown on real processes. A test of banks' own uses found the same between `send` and `pay-file`, with nothing lost (banks-1).
+
+**How it showed.** After 36 days, an empty outbox paid a paid reference again.
+
+**Cause.** A new outbox read only 35 days of debits, by design.
+
+**Fix.** It reads all of them. A caller may choose a horizon. A cursor says from when it is complete, so an outbox without a horizon never trusts what one with a horizon has stored.
+
+**Still open** for a program of 0ee91255 with another folder. It reads no debits, and signs a plain transfer. Its bytes are those of a fee that is rightly sent under the same reference, so no rule of the ledger can refuse the one and admit the other. We cannot change that program. Replace the wallet's key to shut it out.
+
+**Tests.** `test_only_a_caller_that_chooses_a_horizon_has_one` in `test_references.py`, through all three outboxes, and the tests in `paid_file.rs`. The 36 days themselves were run with false clocks, outside the repository's tests. The open part is `test_an_outbox_of_version_1…`, which is expected to fail.
+
+**Cost.** A new outbox reads a wallet's whole history before its first payment, and a folder's outbox keeps an entry in memory for each debit. Each existing outbox reads it once.
