@@ -1,7 +1,7 @@
 # epochs-70: a signer believes a thief of `validator.key` (open)
 
 **How it showed.** In [the review of the signer](../review-of-the-signer.md). Whoever had the live `validator.key`, and reached the signer, could have the voting key erased, or a false statement signed.
-The first is mended, unless the thief calls first after a restart of the signer.
+The first is mended.
 
 ## Erasing
 
@@ -15,10 +15,14 @@ We had thought that this would not help, since a thief can found another network
 |---|---|
 | the network in which the key first voted, and it serves no other | One start with a wrong genesis would cost a founder its keys. |
 | a network, if its mark lists no other | After a rehearsal with the same keys, no retired key would ever be erased. |
-| **the first network that this process has served** | Chosen. A thief must be the first to call after a restart of the signer. A network that is founded again needs one restart, and the log says so. |
+| the first network that this process has served | Our first choice. A thief only had to be the first to call after a restart of the signer. |
+| **the network whose `genesis.json` the operator has put in its folder, and it serves no other** | Chosen. A mistake can be corrected. |
+
+A signer without that file goes by the second row, so it needs no new step to start or to erase. It errs toward keeping a key, and its log says what to do.
+Such a signer can still be deceived while it has no mark in the true network: before its first vote, or after its file was lost.
 
 **Tests.** `no_key_is_erased_on_the_word_of_an_invented_committee` has lost its mark, and `nor_for_a_handover_of_another_network_with_the_same_keys` is new.
-`nor_if_that_network_is_the_first_to_call_after_a_start` is expected to fail.
+`nor_if_that_network_is_the_first_to_call_after_a_start` has lost its mark too.
 
 ## False statements
 

@@ -9,6 +9,7 @@ use parking_lot::RwLock;
 use tidewater_protocol::Lane;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpSocket, TcpStream};
+use tokio::sync::watch;
 use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::link::PeerLinks;
@@ -36,11 +37,21 @@ pub(crate) struct Dialer {
     pub(crate) lookups: Lookups,
     /// The first eight bytes of every connection: see [`crate::incumbent`].
     pub(crate) process: u64,
+    /// See [`crate::stray`].
+    pub(crate) is_yielding: watch::Sender<bool>,
     pub(crate) congestion_control: Option<String>,
 }
 
 impl Dialer {
     pub(crate) async fn run(self) {
+        let mut is_yielding = self.is_yielding.subscribe();
+        loop {
+            _ = is_yielding.wait_for(|it| !it).await;
+            tokio::select! { () = self.keep_connected() => {}, _ = is_yielding.wait_for(|&it| it) => {} }
+        }
+    }
+
+    async fn keep_connected(&self) {
         let mut backoff = FIRST_BACKOFF;
         loop {
             let (stream, attempted) = tokio::select! {

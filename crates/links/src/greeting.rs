@@ -31,7 +31,7 @@ use crate::table::SharedTable;
 use crate::{Rate, Receiver, dialer};
 
 /// A TLS handshake begins with 22 instead.
-const FIRST_BYTE: u8 = b'H';
+pub(crate) const FIRST_BYTE: u8 = b'H';
 const INTERVAL: Duration = Duration::from_millis(200);
 /// Of the peers that say they are ahead. Some may be lying.
 const AHEAD_AT_ONCE: usize = 2;
@@ -144,11 +144,6 @@ impl Greeter {
         socket.write_all(&codec::encode(&(FIRST_BYTE, self.network, ours))).await?;
         let theirs = Epoch(socket.read_u32_le().await?);
         self.exchange(socket, ours, theirs).await
-    }
-
-    pub(crate) async fn is_greeting(socket: &TcpStream) -> io::Result<bool> {
-        let mut first = [0];
-        socket.peek(&mut first).await.map(|_| first == [FIRST_BYTE])
     }
 
     pub(crate) async fn answer(&self, mut socket: TcpStream, caller: IpAddr) -> io::Result<()> {

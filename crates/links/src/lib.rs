@@ -15,6 +15,7 @@
 //!   not finished with, or that exceeds its rate, is not read: TCP pushes back on that peer alone.
 //! - **Self-healing.** A silent peer is given up after five seconds and redialled every second.
 //! - **One process for each key.** A second one that dials with a peer's key is refused and counted.
+//!   One that has no quorum of links gives way to the one at the published address.
 //! - **Unbroken by a handover.** A new roster keeps the connections to all peers whose key and
 //!   address stay. Whoever is in an older epoch is told the handovers, even if it knows nobody's key.
 //! - **Closed to strangers,** who can only exchange handovers. Handshakes are limited in number and time, and run on a thread that
@@ -41,6 +42,7 @@ mod rest;
 mod socket;
 mod spare;
 mod statistics;
+mod stray;
 mod table;
 mod tls;
 

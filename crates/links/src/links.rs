@@ -13,6 +13,7 @@ use crate::greeting::Greeter;
 use crate::intake::MAX_OUTSIZE_REPAIRS;
 use crate::listener::Listener;
 use crate::rest::Rest;
+use crate::stray::StrayCheck;
 use crate::table::{SharedTable, TableMaker};
 use crate::{Config, Frame, PeerStatistics, Receiver, Roster};
 
@@ -68,19 +69,27 @@ impl Links {
             outsize_places: Arc::new(Semaphore::new(MAX_OUTSIZE_REPAIRS)),
             congestion_control: congestion_control.clone(),
             process: rand::random(),
+            is_yielding: Default::default(),
             lanes: runtimes.iter().map(|runtime| runtime.handle().clone()).collect(),
             lookups: Default::default(),
         };
         let table = Arc::new(RwLock::new(maker.make(&roster, None)?));
         let greeter = Arc::new(Greeter::new(network, table.clone(), receiver, roster.epochs));
-        let listener =
-            Listener { table: table.clone(), greeter: greeter.clone(), congestion_control };
+        let (process, is_yielding) = (maker.process, maker.is_yielding.clone());
+        let stray_check = Arc::new(StrayCheck { table: table.clone(), process, is_yielding });
+        let listener = Listener {
+            table: table.clone(),
+            greeter: greeter.clone(),
+            stray_check: stray_check.clone(),
+            congestion_control,
+        };
 
         let accepting = thread("link-accept").build()?;
         port.set_nonblocking(true)?;
         let port = accepting.block_on(async { tokio::net::TcpListener::from_std(port) })?;
         accepting.spawn(listener.run(port));
         accepting.spawn(greeter.clone().run(seeds));
+        accepting.spawn(stray_check.run());
         runtimes.push(accepting);
         Ok(Self { table, maker, greeter, rests, _runtimes: runtimes })
     }

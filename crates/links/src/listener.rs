@@ -18,9 +18,10 @@ use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::connection;
-use crate::greeting::Greeter;
+use crate::greeting::{self, Greeter};
 use crate::link::PeerLinks;
 use crate::socket::{self, Stream};
+use crate::stray::{self, StrayCheck};
 use crate::table::SharedTable;
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -34,6 +35,7 @@ pub(crate) const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 pub(crate) struct Listener {
     pub(crate) table: SharedTable,
     pub(crate) greeter: Arc<Greeter>,
+    pub(crate) stray_check: Arc<StrayCheck>,
     pub(crate) congestion_control: Option<String>,
 }
 
@@ -61,10 +63,12 @@ impl Listener {
 
     async fn admit(self: Arc<Self>, socket: TcpStream, address: SocketAddr) {
         let answer = async {
-            if Greeter::is_greeting(&socket).await? {
-                self.greeter.answer(socket, source(address.ip())).await
-            } else {
-                self.authenticate(socket).await
+            let mut first = [0];
+            socket.peek(&mut first).await?;
+            match first {
+                [greeting::FIRST_BYTE] => self.greeter.answer(socket, source(address.ip())).await,
+                [stray::FIRST_BYTE] => self.stray_check.answer(socket).await,
+                _ => self.authenticate(socket).await,
             }
         };
         if let Err(error) =

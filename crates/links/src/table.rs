@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use tidewater_protocol::{Epoch, Lane, ValidatorIndex};
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::AbortHandle;
 
 use crate::dialer::Dialer;
@@ -22,7 +22,9 @@ pub(crate) struct Table {
     pub(crate) me: ValidatorIndex,
     pub(crate) member_count: usize,
     pub(crate) acceptor: Arc<Acceptor>,
-    own_key: [u8; 32],
+    pub(crate) quorum: usize,
+    pub(crate) own: Peer,
+    pub(crate) secret_key: [u8; 32],
     /// By index. Our own place is empty.
     entries: Vec<Option<Arc<Entry>>>,
 }
@@ -86,6 +88,8 @@ pub(crate) struct TableMaker {
     pub(crate) congestion_control: Option<String>,
     /// See [`crate::incumbent`].
     pub(crate) process: u64,
+    /// See [`crate::stray`].
+    pub(crate) is_yielding: watch::Sender<bool>,
     /// In the order of `Lane::ALL`.
     pub(crate) lanes: Vec<Handle>,
     /// In the same order.
@@ -104,7 +108,7 @@ impl TableMaker {
         let acceptor = Arc::new(identity.acceptor(callers.map(|peer| peer.public_key))?);
 
         let (committee, old) =
-            (roster.epochs.newest(), old.filter(|it| it.own_key == own.public_key));
+            (roster.epochs.newest(), old.filter(|it| it.own.public_key == own.public_key));
         let (epoch, mut entries) = (committee.epoch(), Vec::new());
         for (index, peer) in (0..).map(ValidatorIndex).zip(&roster.peers) {
             entries.push(if index == roster.me {
@@ -128,8 +132,18 @@ impl TableMaker {
         for entry in entries.iter().flatten() {
             entry.links.set_guest(!committee.contains(entry.links.id()));
         }
-        let (me, member_count, own_key) = (roster.me, committee.size(), own.public_key);
-        Ok(Table { epoch, me, member_count, acceptor, own_key, entries })
+        let (member_count, quorum) = (committee.size(), committee.quorum());
+        let Roster { me, secret_key, .. } = *roster;
+        Ok(Table {
+            epoch,
+            me,
+            member_count,
+            acceptor,
+            quorum,
+            own: own.clone(),
+            secret_key,
+            entries,
+        })
     }
 
     fn listen(&self, mut entry: Entry) -> Entry {
@@ -151,6 +165,7 @@ impl TableMaker {
                 connector: identity.connector(entry.peer.read().public_key, lane)?,
                 lookups: self.lookups[lane as usize].clone(),
                 process: self.process,
+                is_yielding: self.is_yielding.clone(),
                 congestion_control: self.congestion_control.clone(),
             };
             entry.tasks.push(runtime.spawn(dialer.run()).abort_handle());

@@ -6,6 +6,7 @@ use std::path::Path;
 use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::{LinkKey, NetworkId, ValidatorIndex, ValidatorKey};
 
+use crate::files::named_network;
 use crate::retirement::Retirements;
 use crate::wire::binds_nothing;
 use crate::{Keys, Marks, Reply, Request, Status, Step};
@@ -16,19 +17,26 @@ pub struct Desk {
     /// Held from a check until its sync.
     pub(crate) marks: Mutex<Marks>,
     retirements: Retirements,
+    /// The only network to serve, if its operator has named one.
+    network: Option<NetworkId>,
 }
 
 impl Desk {
     /// A signer with these keys and their marks.
     pub fn new(keys: Keys, marks: Marks) -> Self {
-        Self { keys: keys.into(), marks: marks.into(), retirements: Retirements::default() }
+        Self {
+            keys: keys.into(),
+            marks: marks.into(),
+            retirements: Retirements::default(),
+            network: None,
+        }
     }
 
     /// The signer of a folder. If that runs already, the error is [`io::ErrorKind::ResourceBusy`].
     pub fn open(folder: &Path) -> io::Result<Self> {
         let marks = Marks::open(folder, &Keys::read(folder)?)?;
         // Only now can no other signer be changing the keys.
-        Ok(Self::new(Keys::read(folder)?, marks))
+        Ok(Self { network: named_network(folder)?, ..Self::new(Keys::read(folder)?, marks) })
     }
 
     /// Answers requests in their order, with one sync for each run of those that concern the mark.
@@ -38,13 +46,13 @@ impl Desk {
         network: NetworkId,
         requests: &[Request],
     ) -> io::Result<Vec<Reply>> {
+        if self.network.is_some_and(|own| own != network) {
+            return Err(io::Error::other("the genesis.json in its folder is of another network"));
+        }
         let is_for_mark = |it: &Request| matches!(it, Request::Enter(_) | Request::Status);
         let mut replies = Vec::new();
         for run in requests.chunk_by(|one, next| is_for_mark(one) && is_for_mark(next)) {
             let key = self.keys.read().voting_key(caller);
-            if key.is_some() {
-                self.retirements.note_call_in(network);
-            }
             match (&run[0], key) {
                 (Request::Status | Request::Enter(_), key) => {
                     replies.extend(self.enter(key, network, run)?);
@@ -105,7 +113,8 @@ impl Desk {
 
     /// A failure would close the connection, and cost the votes of the next key.
     fn follow(&self, step: &Step) {
-        let retired = match self.retirements.follow(step) {
+        let own = self.network.or_else(|| self.marks.lock().only_network());
+        let retired = match self.retirements.follow(step, own) {
             Ok(retired) => retired,
             Err(reason) => return tracing::error!(%reason, "the signer refuses to erase a key"),
         };

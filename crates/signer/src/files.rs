@@ -1,11 +1,12 @@
 //! What the key file and the mark's file have in common.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use rustix::process::{getegid, getgroups};
+use tidewater_protocol::{Genesis, NetworkId};
 
 pub(crate) const MARK_FILE: &str = "signer.mark";
 
@@ -21,6 +22,14 @@ pub fn check_private(path: &Path) -> io::Result<()> {
             "other users have access to it; `chmod 600` it, or give a mounted secret the mode 0440",
         )),
     }
+}
+
+/// The network of the genesis that an operator has put in a signer's folder.
+pub(crate) fn named_network(folder: &Path) -> io::Result<Option<NetworkId>> {
+    let path = folder.join("genesis.json");
+    let read = || Genesis::from_json(&fs::read_to_string(&path)?).map_err(io::Error::other);
+    let genesis = fs::exists(&path)?.then(read).transpose().map_err(blame(&path))?;
+    Ok(genesis.map(|it| it.network()))
 }
 
 /// Puts the file's name in front of an error, and keeps its kind.

@@ -13,7 +13,7 @@
 //! - Other statements bind nothing. They need no sync, and have connections and threads of their
 //!   own, so that no vote waits behind them.
 //! - Only the holder of a validator's link key is served, and only with that validator's voting key.
-//! - No request lowers a mark that is not lost, or erases a key without the handovers from genesis
+//! - No request lowers a mark that is not lost, or erases a key without the handovers from its own genesis
 //!   to the one that has retired it.
 //!
 //! It guards against a validator that is old, and not against one that lies. Its own files must

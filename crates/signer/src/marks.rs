@@ -82,6 +82,11 @@ impl Marks {
         }
     }
 
+    /// The network in which the keys have voted, if there is just one.
+    pub(crate) fn only_network(&self) -> Option<NetworkId> {
+        if let [(network, _)] = self.newest.marks[..] { Some(network) } else { None }
+    }
+
     /// Nothing may be said that rests on `mark`, until [`Self::sync`] has succeeded.
     ///
     /// No network gives way to a new one. Its mark would be lost, and a caller could then reset it.

@@ -2,7 +2,7 @@
 //! its seat. An erasure cannot be undone, so no validator's word is enough for one.
 
 use std::error::Error;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
@@ -22,22 +22,20 @@ pub enum Step {
 /// How far the proof has come.
 #[derive(Default)]
 pub(crate) struct Retirements {
-    /// The first that this process has served. Anybody can found another with the same public keys,
-    /// and retire them there.
-    network: OnceLock<NetworkId>,
     committee: Mutex<Option<Arc<Committee>>>,
 }
 
 impl Retirements {
-    pub(crate) fn note_call_in(&self, network: NetworkId) {
-        self.network.get_or_init(|| network);
-    }
-
-    /// Verifies a step, and returns the link keys that lose their seats by it.
-    pub(crate) fn follow(&self, step: &Step) -> Result<Vec<LinkKey>, Box<dyn Error>> {
+    /// Verifies a step, and returns the link keys that lose their seats by it. Only a chain of the
+    /// network `own` counts: anybody can found another with the same public keys, and retire them there.
+    pub(crate) fn follow(
+        &self,
+        step: &Step,
+        own: Option<NetworkId>,
+    ) -> Result<Vec<LinkKey>, Box<dyn Error>> {
         let mut committee = self.committee.lock();
         let next = match step {
-            Step::Genesis(text) => self.founders(&Genesis::from_json(text)?)?,
+            Step::Genesis(text) => founders(&Genesis::from_json(text)?, own)?,
             Step::Handover(handover) => {
                 let mut epochs = Epochs::new(committee.clone().ok_or("genesis must come first")?);
                 epochs.extend((**handover).clone())?;
@@ -48,13 +46,16 @@ impl Retirements {
         let former = committee.replace(next).as_deref().map(link_keys).unwrap_or_default();
         Ok(former.into_iter().filter(|key| !kept.contains(key)).collect())
     }
+}
 
-    fn founders(&self, genesis: &Genesis) -> Result<Arc<Committee>, Box<dyn Error>> {
-        if self.network.get() != Some(&genesis.network()) {
-            return Err("it has served another network first; if that has ended, restart it".into());
-        }
-        Ok(genesis.committee()?)
+fn founders(genesis: &Genesis, own: Option<NetworkId>) -> Result<Arc<Committee>, Box<dyn Error>> {
+    if own != Some(genesis.network()) {
+        return Err(
+            "that may not be its network; put your genesis.json in its folder, and restart it"
+                .into(),
+        );
     }
+    Ok(genesis.committee()?)
 }
 
 fn link_keys(committee: &Committee) -> Vec<LinkKey> {

@@ -45,6 +45,21 @@ struct Signer {
 
 impl Signer {
     fn start() -> Self {
+        let signer = Self::start_untold();
+        let genesis = signer.folder.path().join("signer/genesis.json");
+        std::fs::write(genesis, signer.network.genesis.to_json()).unwrap();
+        signer.restart()
+    }
+
+    fn restart(self) -> Self {
+        drop(self.server);
+        let server =
+            Server::open(&self.folder.path().join("signer"), "127.0.0.1:0".parse().unwrap());
+        Self { server: server.unwrap(), ..self }
+    }
+
+    /// Its operator has not named its network.
+    fn start_untold() -> Self {
         let (folder, mut keys) = (tempfile::tempdir().unwrap(), Keys::new([7; 32]));
         let home = folder.path().join("signer");
         keys.add(link_key(OWN), Some([0xab; 32])).unwrap();
@@ -202,11 +217,9 @@ fn no_key_is_erased_on_the_word_of_an_invented_committee() {
 
 #[test]
 fn nor_for_a_handover_of_another_network_with_the_same_keys() {
-    let (mut signer, other) = (Signer::start(), found("invented"));
+    let (signer, other) = (Signer::start(), found("invented"));
     assert!(signer.signs(OWN, signer.ticket()));
-    let real = std::mem::replace(&mut signer.network, other);
-    signer.retire(OWN, OWN);
-    signer.network = real;
+    signer.show(OWN, &other, retirement(&other, OWN));
     assert!(signer.signs(OWN, signer.ticket()), "the voting key is gone");
     signer.retire(OWN, OWN);
     assert!(!signer.signs(OWN, signer.ticket()), "the thief has kept a retired key alive");
@@ -214,13 +227,20 @@ fn nor_for_a_handover_of_another_network_with_the_same_keys() {
 
 #[test]
 fn nor_if_that_network_is_the_first_to_call_after_a_start() {
-    expect_failure("epochs-70", "the voting key is gone", || {
-        let mut signer = Signer::start();
+    let voted = Signer::start_untold();
+    voted.ask(OWN, Request::Enter(Entry::default().into())).unwrap();
+    for (mut signer, is_told) in [(Signer::start(), true), (voted.restart(), false)] {
         let real = std::mem::replace(&mut signer.network, found("invented"));
-        signer.retire(OWN, OWN);
+        for request in [
+            Request::Enter(Entry::default().into()),
+            Request::Follow(Step::Genesis(signer.network.genesis.to_json())),
+            Request::Follow(Step::Handover(retirement(&signer.network, OWN).into())),
+        ] {
+            assert_eq!(signer.ask(OWN, request).is_err(), is_told);
+        }
         signer.network = real;
         assert!(signer.signs(OWN, signer.ticket()), "the voting key is gone");
-    });
+    }
 }
 
 #[test]

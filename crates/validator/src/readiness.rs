@@ -14,6 +14,8 @@ const MAX_SILENCE: Duration = Duration::from_secs(5);
 const MAX_EXECUTION_LAG: Duration = Duration::from_secs(3);
 /// More blocks than can be in flight between a vote and a commit.
 const MAX_BLOCKS_MISSED: u64 = 100;
+/// A signer that runs has answered by the time that fresh commits have come for this long.
+const SIGNER_PATIENCE: Duration = Duration::from_secs(1);
 /// How long a disk counts as full after a write has failed.
 const FULL_DISK_MEMORY: Duration = Duration::from_secs(2);
 
@@ -52,6 +54,8 @@ impl Readiness {
 pub(crate) struct ReadinessTracker {
     /// The first committed block known to be newer than our start.
     rejoined_at: Option<Height>,
+    /// When the first commit came while the signer was away.
+    first_unsigned_commit_at: Option<Uptime>,
     silent_from: Uptime,
     /// The last silence ends with the execution of a block that is dated no earlier.
     resumes_at: Timestamp,
@@ -89,6 +93,17 @@ impl ReadinessTracker {
         if now.ledger.since(committed.timestamp) < MAX_SILENCE {
             self.on_rejoined(committed.height);
             self.silent_from = now.uptime + MAX_SILENCE;
+        }
+    }
+
+    /// A member whose signer is away sets no fence (S6), so it too can only go by a commit's date.
+    /// That is enough to take transfers, and its reads are confirmed by a quorum of the others (C9).
+    pub fn on_committed_without_signer(&mut self, now: Now, committed: Tip) {
+        let since = *self.first_unsigned_commit_at.get_or_insert(now.uptime);
+        if now.uptime >= since + SIGNER_PATIENCE
+            && now.ledger.since(committed.timestamp) < MAX_SILENCE
+        {
+            self.on_rejoined(committed.height);
         }
     }
 

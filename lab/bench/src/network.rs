@@ -106,6 +106,9 @@ pub(crate) fn configure(layout: &Layout, instance: Instance) -> Result<()> {
     let through_relay = |peer| relay_address(layout, Caller::Peer(instance), peer, Service::Peers);
     config.peers.addresses =
         layout.everyone().map(|peer| (format!("validator-{peer}"), through_relay(peer))).collect();
+    // A liar's twin must not find the other at its published address, and give way to it.
+    let itself = format!("127.0.0.1:{}", layout.port(instance, Service::Peers));
+    config.peers.addresses.insert(format!("validator-{}", instance.validator), itself);
     if !config.peers.seeds.is_empty() {
         config.peers.seeds = layout.everyone().map(through_relay).collect();
     }

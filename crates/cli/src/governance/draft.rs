@@ -135,6 +135,10 @@ pub struct ChangeKeys {
     /// Without this option, the keys stay.
     #[arg(long, value_name = "FILE")]
     new_keys: Option<PathBuf>,
+    /// The signer is lost or stolen: make a new one. The new keys still open the data folder and the
+    /// archive.
+    #[arg(long, requires = "new_keys")]
+    new_signer: bool,
     /// The validator's settings, which name its signer [default: node.toml beside the key file].
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
@@ -194,11 +198,13 @@ impl ChangeKeys {
         match &self.new_keys {
             Some(path) if path.exists() => Ok(ValidatorKeys::read(path)?),
             Some(path) => {
-                if let Some(old) = old {
-                    let keys = Custody::successor(settings, network, &old)?;
+                if let Some(old) = old.as_ref().filter(|_| !self.new_signer) {
+                    let keys = Custody::successor(settings, network, old).context(
+                        "the signer has made no new key; if it is gone for good, add --new-signer",
+                    )?;
                     return Ok(keys.write(path).map(|()| keys)?);
                 }
-                let keys = ValidatorKeys::generate();
+                let keys = old.map_or_else(ValidatorKeys::generate, |old| old.successor());
                 let folder = match &settings.signer {
                     Some(SignerConfig::Folder(folder)) => folder.clone(),
                     _ => path.with_file_name(signer::FOLDER),

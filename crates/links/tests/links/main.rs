@@ -2,6 +2,7 @@
 
 mod epochs;
 mod harness;
+mod strays;
 
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};

@@ -38,6 +38,8 @@ fn after_a_loss(mut testnet: Testnet, lost_blocks: usize) -> (Testnet, Transfer)
     }
     testnet.start_the_rest();
     let last = Vec::from_iter((0..lost_blocks).map(|_| pay(&testnet, 0))).pop().unwrap();
+    // A stop may drop the newest block's signatures, which only peers could give again.
+    pay(&testnet, 0);
     (0..4).for_each(|index| testnet.stop(index));
     for home in &homes {
         fs::rename(home, home.with_extension("lost")).unwrap();

@@ -69,6 +69,25 @@ fn a_signer_that_is_away_costs_only_its_validators_votes() {
     assert_eq!(testnet.metric(3, "tidewater_signer_up"), Some(1.0));
 }
 
+#[test]
+fn c5_a_validator_that_starts_while_its_signer_is_away_serves_its_clients() {
+    let mut testnet = Testnet::write(4);
+    let start_signer = move_signer_out(&mut testnet, 3);
+    (0..4).for_each(|index| testnet.start(index, Hooks::default()));
+    wait_for_absence(&testnet, 3);
+    pay(&testnet, 3);
+    let balance = format!("/v1/wallets/{}/USD/balance", crate::harness::payer().id());
+    wait_until("a balance", || {
+        crate::harness::get(testnet.configs[3].api.listen, &balance).0 == 200
+    });
+
+    testnet.stop(0);
+    fs::remove_file(testnet.folder.path().join("signer-3").join(Marks::FILE)).unwrap();
+    let _signer = start_signer();
+    testnet.wait_for_readiness(3, WITHOUT_MARK);
+    assert_eq!(crate::harness::get(testnet.configs[3].api.listen, &balance).0, 503);
+}
+
 /// Nobody else can make up for a signature that the only validator has missed.
 #[test]
 fn every_transfer_gets_its_receipt_however_often_the_signer_restarts() {

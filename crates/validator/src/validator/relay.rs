@@ -168,6 +168,9 @@ impl Validator {
         };
         let skew = self.committee.parameters().max_clock_skew();
         self.vitals.on_committed(self.now, self.chain.committed(), skew);
+        if !self.signer.is_present() && self.signer.loss().is_none() {
+            self.vitals.on_committed_without_signer(self.now, self.chain.committed());
+        }
         if let Some(own) = ordering.quorum_round_trip() {
             self.dissemination.set_quorum_round_trip(own);
         }
