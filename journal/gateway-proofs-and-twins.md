@@ -22,9 +22,20 @@ The one exception is a transaction that its own text makes invalid, which no gat
 | Make the reference from the terms | Statements and returns go by the UETR, and two true payments may have equal terms. |
 | Only a file in the outbox | Lost with the outbox, and unknown to a second gateway. |
 | Use up each further id by a payment to oneself | Two or three transfers for each payment. Older payments have none, and many true payments share an `EndToEndId`. |
+| Announce each message in the ledger, and read the others' announcements before signing | Not built. It would also stop two outboxes that run at once. But every message would wait for a second receipt, and put a payment to itself in the bank's statements and feeds. |
 | Hashes of the ids in the memo, and an index of the proven debits | Chosen. The memo also lets the other bank find a payment by any id. |
 
 A twin gets `PDNG`, and not `ACSC`: one payment without a UETR can be the twin of two with different UETRs, and only one of those is paid.
 
 The index holds no outcomes. Each hit is looked up in the ledger, and each run checks that the ledger still has the last debit that was read. So an accepted loss costs one more reading.
 Our first version trusted a reading "from the start" even if a line within it was damaged. The test with a hole in the file showed that, and such a reading has a line at each end.
+
+**Cost.** In seconds, on three busy cores that also ran four validators. The builds ran in turn, three times, and the new one has the new outbox too.
+
+| run | b1e7e849 | with the index |
+|---|---|---|
+| 5,000 payments | 8.2, 6.0, 6.4 | 7.4, 8.9, 7.1 |
+| one payment, next after those | 2.2, 1.7, 1.9 | 4.5, 4.7, 3.8 |
+| one more | 1.8, 1.8, 1.7 | 2.9, 2.7, 2.2 |
+
+50,000 took 25 s with `-Xmx1g`, and the next run 12.5 s, once each.

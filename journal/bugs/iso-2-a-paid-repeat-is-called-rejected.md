@@ -11,4 +11,4 @@ Where the gateway cannot tell, it says `PDNG`: for an unlisted name of a bank, a
 
 **Test.** `RepeatsTest.anotherSpellingOfAPaidTransactionIsCalledPaid` and `FinalityTest.whatWasPaidByHandUnderItsUetrIsNotRejected`.
 
-**Cost.** An older memo hashed its message's own spelling, which cannot be recovered. If that was the odd one and the repeat is clean, it still gets `AM05`.
+**Cost.** An older memo hashed its message's own spelling, which cannot be recovered. So if only a name or the free text differs from such a payment, the answer is `PDNG`, and not `AM05`.

@@ -9,7 +9,7 @@
 **Fix.** The gateway keeps an index of the wallet's payments by all their ids, from its own orders and the proven debits. A transaction with the terms and an id of one that is or may be paid stays `PDNG`: see [the design](../gateway-proofs-and-twins.md).
 
 **Still open.** A new wallet with a new outbox cannot be told from a new bank: nothing names the old wallet, and its debits are private. So no fix exists in the gateway.
-Two gateways with separate outboxes also both pay if each gets one of the two forms while the other runs.
+Two gateways with separate outboxes also both pay if each gets one of the two forms while the other runs. The design names a fix for that, which has not been tried.
 
 **Test.** `RepeatsTest`. Its last two tests are expected to fail. `MessagesTest` paid one transaction three times, with a UETR, a `TxId` and neither. Those have their own `EndToEndId`s.
 

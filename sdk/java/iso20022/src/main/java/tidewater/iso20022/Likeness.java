@@ -34,9 +34,14 @@ record Likeness(Bank bank) {
     } else if (!bank.memos().hasMade(paid)) {
       return Optional.of("this UETR was paid with another salt; put that back in the settings");
     }
-    boolean mayBeItsBank = walletsOf(copy).isEmpty() && !hasAnotherBic(copy, payeeOf(paid));
-    return Optional.of("this UETR was paid to a bank of another name; list CdtrAgt in the settings")
-        .filter(it -> mayBeItsBank && bank.memos().agreesButForTheBank(copy, copy.reference(), paid.memo()));
+    List<Address> wallets = walletsOf(copy);
+    if (wallets.isEmpty() ? hasAnotherBic(copy, payeeOf(paid)) : !wallets.contains(payeeOf(paid))) {
+      return Optional.empty();
+    } else if (bank.memos().agreesButForTheBank(copy, copy.reference(), paid.memo())) {
+      return Optional.of("this UETR was paid to a bank of another name; list CdtrAgt in the settings");
+    }
+    return Optional.of("this UETR was paid with other names or text; spell them as then, or give it a new UETR")
+        .filter(it -> bank.memos().mayDifferOnlyInSpelling(copy, paid.memo()));
   }
 
   /** By any name that the transaction or the settings give it. */

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -38,6 +39,7 @@ final class Memo {
   /** That of the EndToEndId, which a date follows where there is no UETR. */
   private static final int ID_PLACE = 8;
   private static final int INSTRUCTED_PLACE = 12;
+  private static final Set<Integer> BIC_AND_TEXT_PLACES = Set.of(BIC_PLACE, 4, 6, 9, 10, 11);
   private static final Pattern OFFSET = Pattern.compile("(?<=\n[0-9-]{10})(Z|[+-][0-9:]{5})\\z");
 
   private final ThreadLocal<Mac> macs;
@@ -127,6 +129,15 @@ final class Memo {
    * under this {@code reference}. Under another than its own, the memo's {@link Ids} stand for the ids.
    */
   boolean agreesButForTheBank(Copy copy, String reference, Bytes memo) {
+    return agreesButFor(Set.of(BIC_PLACE), copy, reference, memo);
+  }
+
+  /** A memo without ids has hashed names and free text in a spelling that cannot be worked out. */
+  boolean mayDifferOnlyInSpelling(Copy copy, Bytes memo) {
+    return memo.size() < FULL_BYTES && agreesButFor(BIC_AND_TEXT_PLACES, copy, copy.reference(), memo);
+  }
+
+  private boolean agreesButFor(Set<Integer> places, Copy copy, String reference, Bytes memo) {
     List<List<String>> given = copy.terms();
     boolean isOwn = reference.equals(copy.reference());
     // An earlier memo says nothing of the terms that came after it.
@@ -138,7 +149,7 @@ final class Memo {
     return tags > 0
         && SIZES.contains(memo.size())
         && IntStream.range(0, tags)
-            .filter(at -> at != BIC_PLACE && (at != ID_PLACE || isOwn || memo.size() < FULL_BYTES))
+            .filter(at -> !places.contains(at) && (at != ID_PLACE || isOwn || memo.size() < FULL_BYTES))
             .allMatch(agrees);
   }
 

@@ -49,7 +49,8 @@ final class Payments {
       it = Instruction.of(transaction);
       conditions = Conditions.of(transaction, "InstdAmt", it.money(), it.creditorCurrency());
     } catch (IllegalArgumentException error) {
-      return () -> verdicts.ofInvalid(transaction, error.getMessage());
+      Settlement verdict = () -> verdicts.ofInvalid(transaction, error.getMessage());
+      return verdict.orIfExpired(() -> verdict);
     }
     var copy = new Copy(transaction, it.uetr(), Optional.of(it));
     return attempt(copy, conditions, group)

@@ -86,6 +86,21 @@ class RepeatsTest extends GatewayFixture {
     assertEquals(25_00L * firsts.size(), dollars());
   }
 
+  /** The gateway of b1e7e849 made this memo. */
+  @Test
+  void aMemoWithoutIdsIsRecognizedAndRejectsNoOtherSpelling() throws Exception {
+    Bytes memo =
+        Bytes.fromHex(
+            "1f939ab7ea1dc74915c0a771f7aec9797c7890c3de317de7dae6c0f81029be88c083025dc9a503445645"
+                + "1333188f1d5ed94e4140e5384ba0a513ee3475f6ae4345ef089fcde57858828f25cce20909c0011047ed");
+    Order order = client.order(alice, network.wallet("maria").address(), cents(25_00));
+    client.submit(order.withReference(Reference.of(UETR)).withMemo(memo).signedBy(alice.signer()));
+    String same = transaction(UETR).replace("MXN", "USD");
+    var copies = List.of(same, same.replace("Maria", "MARIA"), same.replace("INV-42", "INV-43"));
+    assertEquals(List.of("ACSC NARR", "PDNG NARR", "RJCT AM05"), run("17.05\nsalt = s", copies));
+    assertEquals(25_00, dollars());
+  }
+
   @Test
   void aRepeatThatGainsOrLosesAnIdIsNotPaidAgain() throws Exception {
     gainAndLoseEachId();
