@@ -260,7 +260,11 @@ impl Debits {
         if count.checked_sub(known).ok_or(ReadError::Unconfirmed)? == 0 {
             return Ok(Some((present, None)));
         }
-        let opening = cursor.map(|Cursor { height, count, .. }| Checkpoint { height, count });
+        let opening = cursor.map(|Cursor { height, count, .. }| Checkpoint {
+            height,
+            count,
+            timestamp: None,
+        });
         let debits = self.between(payer, opening, since, present).await?;
         let end = Cursor { height, timestamp, count, since: cursor.map_or(since, |it| it.since) };
         Ok(Some((present, Some(Stretch { currency, after, end, debits }))))

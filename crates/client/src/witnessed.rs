@@ -80,7 +80,7 @@ mod tests {
                 debit,
             );
         }
-        let at = |height, count| Checkpoint { height: Height(height), count };
+        let at = |height, count| Checkpoint { height: Height(height), count, timestamp: None };
         let (all, _) = witnessed.all_between(dollars, at(5, 10), at(8, 12)).unwrap();
         assert_eq!(all, [(Reference([8; 16]), TransferId([8; 32]))]);
         assert_eq!(witnessed.all_between(dollars, at(5, 10), at(8, 13)), None);
@@ -97,7 +97,7 @@ mod tests {
                 None,
             );
         }
-        let closing = Checkpoint { height: Height(9), count: 6 };
+        let closing = Checkpoint { height: Height(9), count: 6, timestamp: None };
         let (_, blocks) =
             witnessed.all_between(Currency::USD, Checkpoint::default(), closing).unwrap();
         assert_eq!(Vec::from_iter(blocks.iter().map(|it| it.0.0)), [3, 4, 5, 6]);

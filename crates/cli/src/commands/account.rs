@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use clap::Args;
 use serde_json::json;
-use tidewater_client::{AccountStatement, Checkpoint, Client, StatementLine};
+use tidewater_client::{AccountStatement, Checkpoint, Client, LogRecord, StatementLine};
 use tidewater_protocol::{Currency, Height, Timestamp, WalletId};
 
 use super::proof::{self, ProofFile};
@@ -173,29 +173,38 @@ impl Follow {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
         let (client, Account { wallet, currency, .. }) =
             (self.account.client().await?, self.account);
+        let rules = client.currency(currency).await?;
+        let show = |records: &[LogRecord], latest: tidewater_protocol::Balance| {
+            let since = records.iter().map(|record| record.date()).fold(latest.date(), Ord::min);
+            let news = AccountStatement::new(rules, latest, records, since..Timestamp::NEVER);
+            let rows: Vec<_> = news.lines.iter().map(|line| row(&news, line)).collect();
+            let checkpoint = format!("{}:{}:{}", latest.height, latest.count, latest.timestamp.0);
+            let text = format!("{}\ncheckpoint {checkpoint}", output::table(&rows));
+            output.show(&json!({ "statement": news, "checkpoint": checkpoint }), text.trim_start())
+        };
         let start = match self.after {
             Some(checkpoint) => checkpoint,
-            None => client.confirmed_balance(wallet.id, currency).await?.statement.into(),
+            None => {
+                let now = client.confirmed_balance(wallet.id, currency).await?.statement;
+                show(&[], now).map(|()| now.into())?
+            }
         };
-        output.say(format!("checkpoint {}:{}", start.height, start.count))?;
+        output::show_warnings();
         let mut follower = client.follow_wallet(wallet.id, currency, start).await?;
         loop {
             let (records, latest) = follower.try_next().await?;
-            let since = records.iter().map(|record| record.date()).fold(latest.date(), Ord::min);
-            let period = since..Timestamp::NEVER;
-            let news =
-                AccountStatement::new(client.currency(currency).await?, latest, &records, period);
-            let rows: Vec<_> = news.lines.iter().map(|line| row(&news, line)).collect();
-            let checkpoint = format!("{}:{}", latest.height, latest.count);
-            let text = format!("{}\ncheckpoint {checkpoint}", output::table(&rows));
-            output.show(&json!({ "statement": news, "checkpoint": checkpoint }), text)?;
+            show(&records, latest)?;
         }
     }
 }
 
 fn parse_checkpoint(text: &str) -> Result<Checkpoint, &'static str> {
-    let parse = |(height, count): (&str, &str)| {
-        Some(Checkpoint { height: Height(height.parse().ok()?), count: count.parse().ok()? })
-    };
-    text.split_once(':').and_then(parse).ok_or("give one that this command printed, such as 77:3")
+    match text.split(':').map(str::parse).collect::<Result<Vec<u64>, _>>().as_deref() {
+        Ok(&[height, count, ref time @ ..]) if time.len() <= 1 => Ok(Checkpoint {
+            height: Height(height),
+            count,
+            timestamp: time.first().copied().map(Timestamp),
+        }),
+        _ => Err("give one that this command printed, such as 77:3:1799452800000000"),
+    }
 }

@@ -65,11 +65,7 @@ impl Connect {
         );
         let webhook = self.webhook.zip(self.webhook_secret);
         let webhook = webhook.map(|(url, secret)| Webhook::new(&url, &secret)).transpose()?;
-        tracing_subscriber::fmt()
-            .with_env_filter("warn")
-            .with_writer(std::io::stderr)
-            .with_ansi(false)
-            .init();
+        crate::output::show_warnings();
         // SQLite makes its files itself, and they hold payments.
         rustix::process::umask(0o077.into());
 

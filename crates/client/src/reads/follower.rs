@@ -74,7 +74,7 @@ impl Follower {
         loop {
             match self.try_next().await {
                 Ok(records) => return records,
-                Err(error) => super::wait_for_a_pass(&error).await,
+                Err(error) => super::wait_for_a_cure(&error).await,
             }
         }
     }

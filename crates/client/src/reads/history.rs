@@ -17,25 +17,26 @@ use crate::connection::with_retries;
 use crate::error::expect;
 use crate::roster::Roster;
 use crate::statement::proven_until;
-use crate::waits::POLL_INTERVAL;
 use crate::{AccountStatement, Client, ReadError, Validator};
 
 const PAGE_RECORDS: usize = 100;
 /// Room in a first page for the record before the start, and for a few after the closing balance.
 const SPARE_RECORDS: u64 = 4;
 
-/// The height and the count of a confirmed balance. The default is before an account's first transfer.
+/// The block and the count of a confirmed balance. The default is before an account's first transfer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Checkpoint {
     /// The block after which it holds.
     pub height: Height,
     /// How many applied transfers the account had by then.
     pub count: u64,
+    /// That block's time. Members that accept a loss use heights and counts again, and only this shows that.
+    pub timestamp: Option<Timestamp>,
 }
 
 impl From<Balance> for Checkpoint {
-    fn from(Balance { height, count, .. }: Balance) -> Self {
-        Self { height, count }
+    fn from(Balance { height, count, timestamp, .. }: Balance) -> Self {
+        Self { height, count, timestamp: Some(timestamp) }
     }
 }
 
@@ -136,17 +137,6 @@ impl Client {
         let shown = Vec::from_iter(kept.iter_mut().filter(is_shown));
         self.add_holds(shown).await?;
         Ok(StatementEvidence { opening, closing: closing.unwrap_or(latest), records: kept })
-    }
-
-    /// Follows one account from a checkpoint on, without reading the log.
-    pub async fn follow_wallet(
-        &self,
-        wallet: WalletId,
-        currency: Currency,
-        checkpoint: Checkpoint,
-    ) -> Result<WalletFollower, ReadError> {
-        self.currency(currency).await?;
-        Ok(WalletFollower { client: self.clone(), wallet, currency, checkpoint })
     }
 
     /// What `keep` takes of each record, oldest first.
@@ -263,51 +253,5 @@ async fn walk(
         if query.cursor.is_none() {
             return Ok(None);
         }
-    }
-}
-
-/// Follows one account. No transfer is skipped or repeated.
-pub struct WalletFollower {
-    client: Client,
-    wallet: WalletId,
-    currency: Currency,
-    checkpoint: Checkpoint,
-}
-
-impl WalletFollower {
-    /// Waits, for as long as it takes, for the next applied transfers, oldest first. With them comes
-    /// the balance after the last: to resume later, save that as a [`Checkpoint`].
-    pub async fn next(&mut self) -> (Vec<LogRecord>, Balance) {
-        loop {
-            match self.try_next().await {
-                Ok(news) => return news,
-                Err(error) => super::wait_for_a_pass(&error).await,
-            }
-        }
-    }
-
-    /// The same, but it gives [`ReadError::Forbidden`] in place of waiting for a valid pass.
-    pub async fn try_next(&mut self) -> Result<(Vec<LogRecord>, Balance), ReadError> {
-        loop {
-            match self.poll().await {
-                Ok(Some(news)) => return Ok(news),
-                Err(forbidden @ ReadError::Forbidden(_)) => return Err(forbidden),
-                Ok(None) => {}
-                Err(error) => tracing::debug!(%error, "cannot follow the wallet just now"),
-            }
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
-    }
-
-    async fn poll(&mut self) -> Result<Option<(Vec<LogRecord>, Balance)>, ReadError> {
-        let latest = self.client.confirmed_balance(self.wallet, self.currency).await?.statement;
-        if latest.count <= self.checkpoint.count {
-            return Ok(None);
-        }
-        let mut records =
-            self.client.history(Start::After(self.checkpoint), latest.into(), Some).await?;
-        self.client.add_holds(&mut records).await?;
-        self.checkpoint = latest.into();
-        Ok(Some((records, latest)))
     }
 }

@@ -9,6 +9,7 @@ mod governance;
 mod hedged;
 mod history;
 mod race;
+mod wallet_follower;
 
 use std::sync::Arc;
 
@@ -22,7 +23,8 @@ pub use self::absence::NotInLog;
 pub use self::follower::{Bookmark, Follower};
 use self::hedged::HedgedRead;
 pub(crate) use self::history::Start;
-pub use self::history::{Checkpoint, StatementEvidence, WalletFollower};
+pub use self::history::{Checkpoint, StatementEvidence};
+pub use self::wallet_follower::WalletFollower;
 use crate::roster::Roster;
 use crate::waits::POLL_INTERVAL;
 use crate::{Client, FullId, ReadError, SubmitError, sent_ids};
@@ -125,9 +127,9 @@ impl Client {
     }
 }
 
-/// A follower that cannot report an error goes on once its client has been given a valid pass.
-async fn wait_for_a_pass(error: &ReadError) {
-    tracing::warn!(%error, "the validators refuse to be followed");
+/// A follower that cannot report an error goes on once that has been mended, as with a valid pass.
+async fn wait_for_a_cure(error: &ReadError) {
+    tracing::warn!(%error, "cannot follow");
     tokio::time::sleep(crate::connection::CONNECT_TIMEOUT).await;
 }
 

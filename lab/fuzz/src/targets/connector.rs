@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::LazyLock;
 
 use tidewater_client::{Client, ClientConfig, Network};
-use tidewater_connector::{Connector, Payer, Store};
+use tidewater_connector::{Connector, Payer, Store, Watchlist};
 use tidewater_protocol::{Digest, Position};
 use tidewater_testkit::wallet_key;
 use tokio::net::TcpListener;
@@ -29,7 +29,12 @@ async fn start(validator: &Running) -> SocketAddr {
     let payer = Payer::new(client, store.clone(), vec![(key.id(), key.into())]).expect("it signs");
     let port = TcpListener::bind("127.0.0.1:0").await.expect("a free port");
     let address = port.local_addr().expect("it is bound");
-    tokio::spawn(Connector { payer, store, token: TOKEN.into(), webhook: None }.run(port));
+    let beside = validator.folder.path().join("connector.db");
+    let watchlist =
+        Watchlist::open(store.clone(), &beside, Position(0)).await.expect("there is room");
+    tokio::spawn(
+        Connector { payer, store, watchlist, token: TOKEN.into(), webhook: None }.run(port),
+    );
     address
 }
 

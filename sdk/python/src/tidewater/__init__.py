@@ -39,6 +39,7 @@ from .errors import (
     Refused,
     TidewaterError,
     Unavailable,
+    Undone,
     UnknownOutcome,
 )
 from .genesis import Genesis
@@ -96,6 +97,7 @@ __all__ = [
     "Transfer",
     "TransferId",
     "Unavailable",
+    "Undone",
     "UnknownOutcome",
     "Wallet",
     "address",

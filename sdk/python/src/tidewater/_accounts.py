@@ -106,6 +106,12 @@ class Accounts:
     def _note(self, value: object, shares: dict[str, bytes]) -> None:
         """Takes each confirmed answer, with its signatures by member."""
 
+    def leads_to(self, height: int, timestamp_us: int, present: Balance) -> bool:
+        """Whether the log has this block, by the signatures of f+1 validators."""
+        if height >= present.height and timestamp_us <= present.timestamp_us:
+            return (height, timestamp_us) == (present.height, present.timestamp_us)
+        return self.confirm(Balance, NOBODY, present.currency, height).timestamp_us == timestamp_us
+
     def closing_height(self, currency: str, until_us: int) -> int:
         """A height from which on f+1 validators know no block that is dated before `until_us`."""
         path = f"{self.path(NOBODY, currency)}balance?until={until_us}"

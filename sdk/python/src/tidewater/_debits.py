@@ -24,7 +24,6 @@ from ._codec import Reader, sequence, uint
 from ._finality import debited_accounts
 from ._history import History
 from ._owners import counts_for
-from ._passes import NOBODY
 from .client import Client
 from .errors import Unavailable
 from .proofs import Balance, DebitCount, Record
@@ -236,14 +235,9 @@ class Debits:
         if not (cursor := self._cursors.get(closing.currency)):
             return True
         reaches_back = cursor.since_us <= self._oldest_needed_us(closing.timestamp_us)
-        return reaches_back and self._leads_to(cursor.height, cursor.timestamp_us, closing)
-
-    def _leads_to(self, height: int, timestamp_us: int, present: Balance) -> bool:
-        """Whether the log has this block, by the signatures of f+1 validators."""
-        if height >= present.height and timestamp_us <= present.timestamp_us:
-            return (height, timestamp_us) == (present.height, present.timestamp_us)
-        then = self._client._accounts.confirm(Balance, NOBODY, present.currency, height)
-        return then.timestamp_us == timestamp_us
+        return reaches_back and self._client._accounts.leads_to(
+            cursor.height, cursor.timestamp_us, closing
+        )
 
     def _read(self, closing: Balance) -> _Stretch | None:
         """What the account has paid since its cursor."""
@@ -271,7 +265,9 @@ class Debits:
         lasts = [
             it for it, later in pairwise(new) if not 0 <= later[2] - it[2] < _SHORTEST_RECOVERY_US
         ]
-        if are_all and all(self._leads_to(it[1], it[2], closing) for it in lasts + new[-1:]):
+        if are_all and all(
+            self._client._accounts.leads_to(it[1], it[2], closing) for it in lasts + new[-1:]
+        ):
             return [debit for it in new if (debit := seen[it])]
         return None
 

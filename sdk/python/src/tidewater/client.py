@@ -2,18 +2,16 @@
 
 import time
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import contextmanager, suppress
 from dataclasses import replace
 from datetime import datetime
 from functools import partial
 
 from ._accounts import Accounts
 from ._address import canonical
-from ._codec import untrusted
 from ._endings import Endings
+from ._following import LogFollower, follow_wallet
 from ._history import History
 from ._lifetime import Lifetimes
-from ._pace import Pace
 from ._proving import Prover
 from ._roster import Roster
 from ._sent_ids import SentIds
@@ -36,7 +34,7 @@ from .actions import (
 )
 from .committee import Committee
 from .configuration import Currency
-from .endpoint import Connection, Denied, Endpoint
+from .endpoint import Connection, Endpoint
 from .epochs import Epochs
 from .errors import (
     Expired,
@@ -46,7 +44,6 @@ from .errors import (
     InvalidProof,
     NoReceipt,
     Refused,
-    TidewaterError,
     Unavailable,
     UnknownOutcome,
 )
@@ -352,46 +349,16 @@ class Client:
         """An account's applied transfers as they come, none skipped or repeated, without end.
 
         Each group comes with the balance after it. To resume, save that and give it as `after`.
+        It raises `Undone` if the log has gone back, and logs a warning while a failure lasts.
         """
-        height, count = (after.height, after.count) if after else (0, 0)
-        while True:
-            with suppress(Unavailable):
-                if (latest := self.balance(wallet, currency)).count > count:
-                    records = History(self._accounts, latest, _whole).after(height, count)
-                    yield self.with_holds(records), latest
-                    height, count = latest.height, latest.count
-            time.sleep(_POLL_S)
+        return follow_wallet(self._accounts, (wallet, currency), after, self.with_holds)
 
-    def follow(self, position: int = 0) -> Iterator[Record]:
+    def follow(self, position: int = 0, *, after: Receipt | None = None) -> Iterator[Record]:
         """The log from `position` on, verified, without gaps or repeats, and without end.
 
-        To resume, save `record.receipt.position + 1`.
+        To resume, give the last record's receipt as `after`. It fails as `follow_wallet` does.
         """
-        while True:
-            # A validator that withholds looks like an idle network, so silence ends its turn too.
-            self._roster.stay_current()
-            start, denials = position, list[Denied]()
-            for connection in self._roster.line():
-                with _noting(denials), untrusted("stream"):
-                    pace, began = Pace(self._accounts.now_s), time.monotonic()
-                    for line in connection.lines(f"log/stream?from={position}&proofs=true"):
-                        waited_s = time.monotonic() - began
-                        self._roster.stay_current()
-                        record = self._roster.record(connection, line)
-                        if record.receipt.position != position:
-                            break
-                        keeps_up = pace.keeps_up(record.receipt.timestamp_us / 1e6, waited_s)
-                        position += 1
-                        yield record
-                        if not keeps_up:
-                            break
-                        began = time.monotonic()
-                self.epochs.check_no_forgery()
-                self.epochs.check_saved()
-                time.sleep(_POLL_S)
-            # A validator that knows the client's token needs no pass, and may just have no news.
-            if position == start and not any(it.endpoint.token for it in self._roster.line()):
-                self._roster.check_denials(denials)
+        return iter(LogFollower(self._accounts, position, after))
 
     @property
     def _endings(self) -> Endings:
@@ -498,17 +465,6 @@ class Client:
         if record.transfer.id != id:
             raise InvalidProof("the answer is about another transfer")
         return member, record
-
-
-@contextmanager
-def _noting(denials: list[Denied]) -> Iterator[None]:
-    """Passes over a validator's failure, but keeps it if it is a denial."""
-    try:
-        yield
-    except Denied as denial:
-        denials.append(denial)
-    except TidewaterError:
-        pass
 
 
 def _period(since: datetime | None, until: datetime | None) -> tuple[int, int]:

@@ -35,6 +35,15 @@ class Unavailable(TidewaterError):
     """No validator, or too few, gave an answer that could be verified."""
 
 
+class Undone(TidewaterError):
+    """The log does not lead to where a follower stands. Waiting does not help."""
+
+    def __init__(self) -> None:
+        why = "the members have accepted a loss that undid what it has seen"
+        advice = "Reconcile with a statement, and follow anew"
+        super().__init__(f"the log does not lead to where this follower stands: {why}. {advice}")
+
+
 class Forbidden(TidewaterError):
     """The read takes a pass, or another one. See `Client.read_as` and `Client.show_pass`."""
 

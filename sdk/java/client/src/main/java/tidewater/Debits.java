@@ -253,7 +253,7 @@ final class Debits {
       Balance closing = client.debitCount(wallet, currency);
       Cursor cursor = cursors.get(currency);
       if (cursor != null
-          && (cursor.since.isAfter(oldestNeeded(closing.time())) || !leadsTo(cursor.height, cursor.time, closing))) {
+          && (cursor.since.isAfter(oldestNeeded(closing.time())) || !client.reads.leadsTo(cursor.height, cursor.time, closing))) {
         forgetAll();
       }
       counts.add(closing);
@@ -272,14 +272,6 @@ final class Debits {
     }
     met = new Need(oldest.plus(committee.maxDeadlineAhead()).plus(CLAIM_MARGIN), beganNanos);
     return true;
-  }
-
-  /** Whether the log has this block, by the signatures of f+1 validators. */
-  private boolean leadsTo(long height, Instant time, Balance present) throws InterruptedException {
-    if (height >= present.height() && !time.isAfter(present.time())) {
-      return height == present.height() && time.equals(present.time());
-    }
-    return client.reads.balanceAt(Passes.NOBODY, present.currency(), false, height, "").time().equals(time);
   }
 
   private void forgetAll() throws InterruptedException {
@@ -357,7 +349,7 @@ final class Debits {
       Witnessed it = oldestFirst.get(next - 1);
       boolean isVouchedFor =
           next < oldestFirst.size() && oldestFirst.get(next).time.isBefore(it.time.plus(SHORTEST_RECOVERY));
-      if (!isVouchedFor && !leadsTo(it.height, it.time, present)) {
+      if (!isVouchedFor && !client.reads.leadsTo(it.height, it.time, present)) {
         return false;
       }
     }

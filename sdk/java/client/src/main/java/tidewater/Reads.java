@@ -187,6 +187,14 @@ final class Reads {
     throw new UnavailableException("the network has no currency");
   }
 
+  /** Whether the log has this block, by the signatures of f+1 validators. */
+  boolean leadsTo(long height, Instant time, Balance present) throws InterruptedException {
+    if (height >= present.height() && !time.isAfter(present.time())) {
+      return height == present.height() && time.equals(present.time());
+    }
+    return balanceAt(Passes.NOBODY, present.currency(), false, height, "").time().equals(time);
+  }
+
   /** {@code more} is the rest of the query. */
   Balance balanceAt(Address wallet, String currency, boolean debits, long height, String more)
       throws InterruptedException {
