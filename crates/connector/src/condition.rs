@@ -3,6 +3,7 @@
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
+use tidewater_client::ReadError;
 use tokio::sync::SetOnce;
 
 use crate::FeedError;
@@ -44,7 +45,7 @@ impl Condition {
         tracing::warn!(%error, "cannot file movements just now");
         let mut troubles = self.troubles();
         troubles.feed.get_or_insert((Instant::now(), String::new())).1 = error.to_string();
-        if matches!(error, FeedError::Undone(_)) {
+        if matches!(error, FeedError::Undone(_) | FeedError::Log(ReadError::Forgery(_))) {
             troubles.undone = Some(error.to_string());
         }
         _ = self.has_looked.set(());

@@ -150,6 +150,25 @@ fn a_feed_stops_where_the_log_has_gone_back_and_then_files_every_new_credit() {
     }
 }
 
+#[test]
+fn so_does_one_whose_handover_was_lost() {
+    let folder = Folder::new();
+    let (localnet, go_back) = network_that_can_go_back(&folder);
+    let connector = Connector::start(&folder, "--from 1 --handovers connector.json");
+    watch(&folder, &connector, BOB);
+    let hand_over = |name: &str| {
+        crate::withdrawals::amend(&folder, name, "--set max_deadline_ahead_ms=50000");
+        assert_eq!(folder.run(&format!("governance wait {name}")).code, 0);
+        pay(&folder, BOB, "1");
+    };
+    hand_over("lost");
+    wait_for(&connector, &["1.00"]);
+    shell(&folder, "rm -f known.json* localnet/handovers-*");
+    let _localnet = go_back(localnet);
+    hand_over("again");
+    eventually("it serves no movement", || connector.call("movements", None).0 == 503);
+}
+
 /// Carol is watched after the backup, and is paid 1.00 before the restore and 2.00 after it.
 fn restored(folder: &Folder, files: &str, options: &str) -> Connector {
     let start = || Connector::start(folder, &format!("--from 1 {options}"));
