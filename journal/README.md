@@ -167,6 +167,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [The gateway's final answers rest on the ledger, and it looks for twins](gateway-proofs-and-twins.md)
 - [One key among many wallets, and respelled references, without the database](without-the-database.md)
 - [Telling references apart, in place of guessing their spellings](telling-references-apart.md)
+- [The wallets name their group key](naming-the-group-key.md)
 - [A review of group keys, surveys and respellings](review-of-group-keys.md)
 - [The speed of each interface](speed-of-each-interface.md)
 - [A review of references that pay once, of passes, and of the connector](review-of-references-and-passes.md)

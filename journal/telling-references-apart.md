@@ -29,6 +29,9 @@ What now needs a code, and did not: `2-1` after `1-2`, `Feb-27` after `Jan-27`, 
 | Only odd spellings announce themselves, and wait out the others' orders | 50 s for each such file. |
 | **A turn, marked on the ledger** | Chosen. The log orders two markers, and the ledger's time ends the turn of a killed run. No order of a turn can outlive it. |
 
+At first only files with a row that is no label took turns, since a marker was a cent on the statement. That left `MÜLLER-1` racing `MULLER-1`.
+A rejection that the ledger keeps is a marker that no statement shows, so every file takes turns. The one exception is a file of labels that uses a daily limit to its last unit.
+
 199,001 rows took two turns and 16 s, on three cores beside one validator.
 
 Of the 67 variants of a paid file that we saved as spreadsheets do, each with an empty outbox, 30 were found paid, and 37 were refused with their cause. None had a row to pay.

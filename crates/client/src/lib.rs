@@ -36,6 +36,7 @@ mod durable;
 mod error;
 mod finality;
 mod full_id;
+pub mod hold_life;
 mod holds;
 mod ledger_clock;
 mod lifetime;

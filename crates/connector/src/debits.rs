@@ -138,13 +138,17 @@ pub(crate) async fn add(store: &Store, wallet: WalletId, stretch: Stretch) -> sq
     put(update, stretch.end).execute(&mut *change).in_time().await?;
     let mut debits = stretch.debits;
     // In one order for all copies, or two could wait for each other.
-    debits.sort_by_key(|it| it.0.0);
-    let insert = "INSERT INTO other_debits SELECT * FROM (VALUES ROWS) AS debits \
-        WHERE (SELECT count((SELECT 1 FROM applied WHERE id = orders.id)) FROM orders WHERE reference = column1 AND id = column2) = 0 \
-        ON CONFLICT (reference) DO NOTHING";
-    for_rows(&mut change, insert, &debits, 2, |to, it| {
-        to.bind(it.0.0.to_vec()).bind(it.1.0.to_vec())
+    debits.sort_by_key(|it| (it.0.0, !claims(it.1)));
+    debits.dedup_by_key(|it| it.0);
+    let insert = "INSERT INTO other_debits VALUES ROWS ON CONFLICT (reference) \
+        DO UPDATE SET id = excluded.id, claims = 1 WHERE excluded.claims > other_debits.claims";
+    for_rows(&mut change, insert, &debits, 3, |to, it| {
+        to.bind(it.0.0.to_vec()).bind(it.1.0.to_vec()).bind(i64::from(claims(it.1)))
     })
     .await?;
     change.commit().in_time().await
+}
+
+fn claims(id: TransferId) -> bool {
+    id.deadline().payer_count().is_some()
 }

@@ -34,9 +34,7 @@ impl Payer {
         let select = query(
             "SELECT reference, id, (SELECT count(*) FROM orders \
                 WHERE reference = debits.reference AND id = debits.id AND attempt >= 0) \
-             FROM (SELECT reference, id FROM other_debits WHERE reference BETWEEN $1 AND $2 \
-                UNION SELECT reference, id FROM orders WHERE reference BETWEEN $1 AND $2 \
-                AND EXISTS (SELECT 1 FROM applied WHERE id = orders.id)) AS debits",
+             FROM other_debits AS debits WHERE reference BETWEEN $1 AND $2",
         );
         let select = select.bind(among.start().0.to_vec()).bind(among.end().0.to_vec());
         let debits = select.try_map(|row| {
@@ -46,16 +44,15 @@ impl Payer {
         Ok((debits.fetch_all(&self.orders.store.readers).await.map_err(failure)?, through))
     }
 
-    /// Those of their transfers that were applied, in the order of the log. Each is fetched from the validators only once.
-    pub async fn transfers(&self, debits: &[Debit]) -> Result<Vec<Transfer>, OutboxError> {
-        let find = async |debit: &Debit| match self.orders.applied(debit.reference).await? {
-            Some(it) if it.transfer.id() == debit.id => Ok(it),
-            _ => self.fetch(debit.id).await,
-        };
+    /// Their transfers and outcomes, in the order of the log.
+    pub async fn transfers(
+        &self,
+        debits: &[Debit],
+    ) -> Result<Vec<(Transfer, Outcome)>, OutboxError> {
+        let find = async |it: &Debit| self.debit(it.reference, it.id).await;
         let found = stream::iter(debits).map(&find).buffer_unordered(Self::MAX_LOOKUPS);
         let mut all: Vec<_> = found.try_collect().await?;
-        all.retain(|it| it.outcome == Outcome::Applied);
         all.sort_by_key(|it| it.position);
-        Ok(all.into_iter().map(|it| it.transfer).collect())
+        Ok(all.into_iter().map(|it| (it.transfer, it.outcome)).collect())
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use async_trait::async_trait;
 use sqlx::any::AnyRow;
 use sqlx::{AnyConnection, Row, query};
-use tidewater_client::{Cursors, Filed, Outbox, OutboxError, OutboxStorage, Stretch};
+use tidewater_client::{Cursors, Filed, Outbox, OutboxError, OutboxStorage, Stretch, hold_life};
 use tidewater_protocol::{
     Order, Outcome, Position, Receipt, Reference, Timestamp, Transfer, WalletId,
 };
@@ -43,17 +43,13 @@ impl Applied {
         }
     }
 
-    pub fn is_of(&self, order: &Order) -> Result<bool, OutboxError> {
-        Ok(Outbox::is_repeat(&self.transfer, &order.unsigned()?))
-    }
-
-    /// What a later order with its reference is told.
-    pub fn answer(&self, order: &Order) -> Result<Payment, OutboxError> {
-        let id = self.transfer.id();
-        let payment = self
-            .is_of(order)?
-            .then(|| Payment::settled(id, self.outcome, self.position, self.date));
-        payment.ok_or(OutboxError::ReferenceInUse(id))
+    /// What an order with its reference is told.
+    pub fn answer(&self, order: &Order) -> Payment {
+        let is_repeat = order.unsigned().is_ok_and(|it| Outbox::is_repeat(&self.transfer, &it));
+        match is_repeat && hold_life::is_repeat(order, &self.transfer) {
+            true => Payment::settled(self),
+            false => Payment::conflict(self, OutboxError::ReferenceInUse(self.transfer.id())),
+        }
     }
 }
 
@@ -96,14 +92,20 @@ impl Orders {
         self.noting.ask(None).await
     }
 
-    /// The latest order of each reference, of those that are not known to be applied.
-    pub async fn unapplied(&self) -> Result<HashMap<Reference, Transfer>, OutboxError> {
+    /// Drops all that was learned from the ledger.
+    pub async fn forget_all(&self) -> Result<(), OutboxError> {
+        self.flush().await?;
+        debits::forget_all(&self.store).await.map_err(failure)
+    }
+
+    /// The latest order of each reference that is not among the debits.
+    pub async fn unlisted(&self) -> Result<HashMap<Reference, Filed>, OutboxError> {
         let select = query(
-            "SELECT transfer FROM orders \
-             WHERE NOT EXISTS (SELECT 1 FROM applied WHERE id = orders.id) ORDER BY attempt",
+            "SELECT attempt, transfer, format FROM orders \
+             WHERE NOT EXISTS (SELECT 1 FROM other_debits WHERE reference = orders.reference) ORDER BY attempt",
         );
-        let all = select.try_map(|it| transfer_in(&it)).fetch_all(&self.store.readers).await;
-        Ok(all.map_err(failure)?.into_iter().map(|it| (it.reference(), it)).collect())
+        let all = select.try_map(|it| filed_in(&it)).fetch_all(&self.store.readers).await;
+        Ok(all.map_err(failure)?.into_iter().map(|it| (it.order.reference(), it)).collect())
     }
 
     pub async fn latest(&self, reference: Reference) -> Result<Option<Filed>, OutboxError> {
@@ -158,8 +160,7 @@ impl OutboxStorage for Orders {
     }
 
     async fn forget(&self, _: WalletId) -> Result<(), OutboxError> {
-        self.flush().await?;
-        debits::forget_all(&self.store).await.map_err(failure)
+        self.forget_all().await
     }
 }
 

@@ -3,9 +3,14 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde::Serialize;
-use tidewater_client::SubmitError;
-use tidewater_protocol::{Outcome, Position, Receipt, Rejection, Timestamp, TransferId, Verified};
+use tidewater_client::OutboxError;
+use tidewater_protocol::{Outcome, Rejection, Timestamp, TransferId};
 use utoipa::ToSchema;
+
+use crate::orders::Applied;
+use crate::outcomes::Unused;
+
+const DUPLICATE: &str = "a connector that has a wallet in common with this one has used this key";
 
 /// Only `applied` has moved money. After `rejected`, correct the cause and use a new reference.
 /// After `expired` or `pending`, repeat the call. After `refused`, correct it and keep the reference.
@@ -50,53 +55,101 @@ pub struct Payment {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub time: Option<String>,
+    /// Whether the transfer of its `id` is known to be applied, also in a conflict.
+    #[serde(skip)]
+    pub has_paid: bool,
 }
 
+/// Why one order has not paid. By itself that says nothing of its reference.
+pub(crate) enum Denial {
+    Rejected(Applied),
+    Expired(TransferId),
+    Refused(Option<TransferId>, String),
+    InUse(TransferId),
+}
+
+impl Denial {
+    /// `None` if it was applied. A rejection that is not final leaves the reference free.
+    pub fn of(it: &Applied, is_final: bool) -> Option<Self> {
+        let Outcome::Rejected { reason, .. } = it.outcome else { return None };
+        Some(match is_final || reason == Rejection::DuplicateReference {
+            true => Self::Rejected(it.clone()),
+            false => Self::Refused(Some(it.transfer.id()), it.outcome.to_string()),
+        })
+    }
+}
+
+/// Each answer but `pending` is made from an entry of the log, or from the proof that there is none.
 impl Payment {
-    pub(crate) fn without_receipt(
-        status: Status,
-        id: Option<TransferId>,
-        reason: impl ToString,
-    ) -> Self {
-        Self { status, reason: Some(reason.to_string()), id, position: None, time: None }
+    fn without_receipt(status: Status, id: Option<TransferId>, reason: impl ToString) -> Self {
+        Self {
+            status,
+            reason: Some(reason.to_string()),
+            id,
+            position: None,
+            time: None,
+            has_paid: false,
+        }
     }
 
-    pub(crate) fn applied(id: TransferId, position: Position, date: Timestamp) -> Self {
-        let (position, time) = (Some(position.0), Some(rfc_3339(date)));
-        Self { status: Status::Applied, reason: None, id: Some(id), position, time }
+    pub(crate) fn pending(id: Option<TransferId>, reason: impl ToString) -> Self {
+        Self::without_receipt(Status::Pending, id, reason)
     }
 
-    pub(crate) fn of(id: TransferId, result: &Result<Verified<Receipt>, SubmitError>) -> Self {
-        let open = |status, reason: &str| Self::without_receipt(status, Some(id), reason);
-        let receipt = match result {
-            Ok(receipt) => receipt,
-            Err(SubmitError::Expired(_)) => return open(Status::Expired, "it never took effect"),
-            Err(SubmitError::Refused(why)) => return open(Status::Refused, &why.to_string()),
-            Err(SubmitError::Unknown(_)) => return open(Status::Pending, "there is no answer yet"),
-        };
-        let entry = receipt.entry();
-        Self::settled(id, entry.outcome, entry.position, receipt.results.statement.date())
+    pub(crate) fn unsent() -> Self {
+        Self::pending(None, "it has not been sent yet")
     }
 
-    pub(crate) fn settled(
-        id: TransferId,
-        outcome: Outcome,
-        position: Position,
-        date: Timestamp,
-    ) -> Self {
-        let open = |status, reason: &str| Self::without_receipt(status, Some(id), reason);
-        let settled = Self::applied(id, position, date);
-        match outcome {
-            Outcome::Applied => settled,
-            // After "rejected" the caller would pay anew.
-            Outcome::Rejected { reason: Rejection::DuplicateReference, .. } => {
-                open(Status::Pending, "another transfer has paid this reference")
+    pub(crate) fn conflict(with: &Applied, reason: impl ToString) -> Self {
+        let conflict = Self::without_receipt(Status::Conflict, Some(with.transfer.id()), reason);
+        Self { has_paid: with.outcome == Outcome::Applied, ..conflict }
+    }
+
+    pub(crate) fn denied(denial: Denial, _: Unused) -> Self {
+        match denial {
+            Denial::Rejected(it) => Self::settled(&it),
+            Denial::Expired(id) => {
+                Self::without_receipt(Status::Expired, Some(id), "it never took effect")
             }
-            Outcome::Rejected { reason, .. } => {
-                let code = serde_json::json!(reason).as_str().map(Into::into);
-                Self { status: Status::Rejected, reason: code, ..settled }
+            Denial::Refused(id, why) => Self::without_receipt(Status::Refused, id, why),
+            Denial::InUse(id) => {
+                Self::without_receipt(Status::Conflict, Some(id), OutboxError::ReferenceInUse(id))
             }
         }
+    }
+
+    pub(crate) fn settled(it: &Applied) -> Self {
+        let (status, reason) = match it.outcome {
+            Outcome::Applied => (Status::Applied, None),
+            // After "rejected" the caller would pay anew.
+            Outcome::Rejected { reason: Rejection::DuplicateReference, .. } => {
+                return Self::conflict(it, DUPLICATE);
+            }
+            Outcome::Rejected { reason, .. } => {
+                (Status::Rejected, serde_json::json!(reason).as_str().map(Into::into))
+            }
+        };
+        let (position, time) = (Some(it.position.0), Some(rfc_3339(it.date)));
+        Self {
+            status,
+            reason,
+            id: Some(it.transfer.id()),
+            position,
+            time,
+            has_paid: status == Status::Applied,
+        }
+    }
+
+    /// The ISO 20022 gateway uses up a rejected UETR by a payment to oneself, with the reason in its memo.
+    pub(crate) fn vetoed(it: &Applied) -> Option<Self> {
+        let code =
+            str::from_utf8(it.transfer.memo()).ok()?.strip_prefix("RJCT ")?.split(' ').next()?;
+        let moves_nothing = it.transfer.legs().next().is_some_and(|leg| leg.from == leg.to);
+        moves_nothing.then(|| Self {
+            status: Status::Rejected,
+            reason: Some(code.into()),
+            ..Self::settled(it)
+        })
     }
 }
 

@@ -47,7 +47,7 @@ impl Surveyor {
         Self { outbox, store, wallets, name, finding, last, last_failure }.into()
     }
 
-    /// The transfer that has paid the reference. It may leave out one that is among the stored orders.
+    /// The transfer that has used up the reference.
     pub async fn paid(
         &self,
         reference: Reference,

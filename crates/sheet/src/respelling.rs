@@ -48,10 +48,13 @@ pub fn is_label(text: &str) -> bool {
             && !VALUE_WORDS.contains(&*small)
             && !(text.contains(' ') && WEEKDAYS.contains(&*small))
     };
+    // These letters stand for currencies, but not before a hyphen.
+    let is_prefix = text.starts_with(['K', 'L', 'P', 'Q', 'S']) && text[1..].starts_with('-');
+    let is_letter = text.len() == 1 && !are_digits(text);
     text.is_ascii()
         && !text.contains('?')
         && text.starts_with(char::is_alphanumeric)
-        && (words(text).any(is_telling) || is_uuid(text))
+        && (words(text).any(is_telling) || is_prefix || is_letter || is_uuid(text))
 }
 
 /// Whether it could be a reference of over 16 bytes, of which the ledger has only the hash. A label
@@ -231,7 +234,7 @@ mod tests {
         let changes = "1-1 > 1-27|2027-01 > 2027-02|2027-1 > 2127-1|INV-1 > INV-27|MARIA-1 > MARIO-1|\
             1-2 > INV-2|2027-01-05 10:30 > 2027-01-05 10:31|123 > 124|999 > 1000|27 > 2027|\
             000123 > 000124|202701150009 > 202701150010|100000 > 100001|1/9/2027 > 1/10/2027|\
-            2027-99 > 2027-100|#41 > #42|ЗП-001 > ЗП-002|SAL-JAN-001 > SAL-FEB-001|A > B|INV-7 > 124|\
+            2027-99 > 2027-100|#41 > #42|ЗП-001 > ЗП-002|SAL-JAN-001 > SAL-FEB-001|A > B|X > 7|P-1 > 7|INV-7 > 124|\
             Rent January 2027 > Rent February 2027|Gehalt März 2027 > Gehalt April 2027|\
             2027-01-PAYROLL > 2027-BONUS|e50e8400-e29b-41d4-a716-446655440000 > 7";
         changes.split('|').for_each(|it| assert_eq!(could_be_one(it), [false; 2], "{it}"));

@@ -2,12 +2,13 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use clap::Args;
 use serde_json::json;
 use tidewater_client::Client;
-use tidewater_connector::{Connector, Payer, Store, StoreError, Watchlist, Webhook};
+use tidewater_connector::{Connector, Payer, PayerOptions, Store, StoreError, Watchlist, Webhook};
 use tidewater_protocol::Position;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -27,6 +28,15 @@ pub struct Connect {
     /// The key file of a wallet to pay from. Repeat it for more wallets, or more keys of a policy.
     #[arg(long, value_name = "FILE")]
     key: Vec<PathBuf>,
+    /// A key file that every copy gets, and that needs no money. It takes the place of the group key that
+    /// the wallets name. Stop all copies for a minute before you add or change it.
+    #[arg(long, value_name = "FILE")]
+    group_key: Option<PathBuf>,
+    /// Read only the wallets' debits of this last stretch of time, such as `35d`. An older key is then
+    /// paid again if the database lacks it [default: all debits].
+    #[arg(long, env = "TIDEWATER_HORIZON", value_name = "TIME")]
+    #[arg(value_parser = humantime::parse_duration)]
+    horizon: Option<Duration>,
     /// A sqlite: or postgres: URL. Several connectors may share a PostgreSQL database.
     #[arg(long, env = "TIDEWATER_DATABASE", value_name = "URL", hide_env_values = true)]
     #[arg(default_value = "sqlite:connector.db?mode=rwc")]
@@ -91,7 +101,9 @@ impl Connect {
         })?;
         let keys =
             self.key.iter().map(|path| wallet_file::read(path).map(|it| (it.wallet, it.key)));
-        let payer = Payer::new(client, store.clone(), keys.collect::<Result<_, _>>()?)?;
+        let group_key = self.group_key.as_deref().map(wallet_file::read).transpose()?;
+        let options = PayerOptions { horizon: self.horizon, group_key: group_key.map(|it| it.key) };
+        let payer = Payer::new(client, store.clone(), keys.collect::<Result<_, _>>()?, options)?;
         let port = TcpListener::bind(listen)
             .await
             .with_context(|| format!("cannot listen on {listen}"))?;

@@ -9,8 +9,8 @@ use tidewater_client::{Client, FullId};
 use tidewater_protocol::{Action, Currency, Digest, HoldTerms, Leg, Secret, WalletId};
 
 use super::approvers::Approvers;
+use super::payment;
 use super::terms::{self, Terms};
-use super::{hold_life, payment};
 use crate::output::{self, Ending, Output};
 use crate::wallet_file::{self, KeyFile};
 use crate::{describe, files};
@@ -45,7 +45,7 @@ impl Conditions {
             files::create(path, secret.as_bytes(), files::PRIVATE)?;
         }
         let lock = read_secret(self.secret.as_deref())?.map(|it| it.lock()).or(self.lock);
-        let expiry = hold_life::expiry(client.now().await, life);
+        let expiry = tidewater_client::hold_life::expiry(client.now().await, life);
         Ok(Some(HoldTerms { legs: legs.to_vec(), resolver, expiry, lock }))
     }
 }

@@ -7,7 +7,6 @@ pub mod connect;
 pub mod credential;
 pub mod evidence;
 pub mod hold;
-mod hold_life;
 pub mod hold_status;
 pub mod node;
 pub mod pass;

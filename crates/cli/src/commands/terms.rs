@@ -7,13 +7,12 @@ use anyhow::{Context, anyhow, ensure};
 use clap::Args;
 use tidewater_client::{
     Client, FullId, Outbox, OutboxError, ReadError, SignError, Signer, Stored, SubmitError,
-    sent_ids, unsigned,
+    hold_life, sent_ids, unsigned,
 };
 use tidewater_protocol::{
     Currency, CurrencyRules, Order, Receipt, Reference, Transfer, TransferError, Verified,
 };
 
-use super::hold_life;
 use super::verdict::Verdict;
 use crate::connection::Connection;
 use crate::output::{self, Ending, MayBePaid};
@@ -113,6 +112,12 @@ pub fn sign(transfer: &Transfer, keys: &[&Signer]) -> anyhow::Result<Transfer> {
     Ok(keys.iter().try_fold(transfer.clone(), |transfer, key| key.cosign(&transfer))?)
 }
 
+fn check_life(wanted: &Order, stored: &Transfer) -> anyhow::Result<()> {
+    let in_use = OutboxError::ReferenceInUse(stored.id());
+    ensure!(hold_life::is_repeat(wanted, stored), "{in_use}: another --expires-in");
+    Ok(())
+}
+
 /// The transfer to pass on, with its outcome if the reference has one already.
 pub async fn prepare(
     genesis: &Path,
@@ -123,7 +128,7 @@ pub async fn prepare(
         Some(outbox) => outbox.store(order).await?,
         None => Stored::New(unsigned(order)?),
     };
-    hold_life::check_repeat(order, &stored.clone().into_transfer())?;
+    check_life(order, &stored.clone().into_transfer())?;
     Ok(match stored {
         Stored::Settled(sent, receipt) => {
             let verdict = Verdict::new((&sent).into(), Some(&sent), Ok(receipt));
@@ -158,12 +163,12 @@ pub async fn settle(
     };
     let advice = "run the same command again".into();
     let sign = async |transfer: &Transfer| {
-        hold_life::check_repeat(order, transfer)?;
+        check_life(order, transfer)?;
         sign(transfer).context(MayBePaid).inspect(|it| sent_ids::note(genesis, it))
     };
     match explaining(advice, outbox.submit(order, sign)).await {
         Ok((transfer, result)) => {
-            hold_life::check_repeat(order, &transfer)?;
+            check_life(order, &transfer)?;
             Ok(Verdict::new((&transfer).into(), Some(&transfer), result))
         }
         Err(error) => match error.downcast_ref() {

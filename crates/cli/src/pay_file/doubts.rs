@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::anyhow;
 use tidewater_connector::{Debit, Payee, Payer};
-use tidewater_protocol::{Digest, Leg, Reference, TransferId, codec};
+use tidewater_protocol::{Digest, Leg, Outcome, Reference, TransferId, codec};
 use tidewater_sheet::respelling::{References, could_be_long, is_label, parts};
 use tidewater_sheet::{Row, report};
 
@@ -23,10 +23,21 @@ struct Paid<'a> {
     gone: References<'a>,
     /// Rows of this file that this outbox has paid. It knows which others have been added since.
     kept: References<'a>,
-    /// Those of whose references only a hash is known.
+    /// One of another outbox, of whose reference only a hash is known.
     hidden: Option<TransferId>,
-    /// The same, but for the outbox's own: it has the text of each one that is not plain.
+    /// All of those.
     hidden_legs: HashMap<Leg, TransferId>,
+    /// The same of this outbox, from a release that kept the texts of only numbers and dates.
+    hidden_text: Option<TransferId>,
+}
+
+impl Paid<'_> {
+    /// A payment whose reference is not known, and could be this row's.
+    fn hidden_like(&self, Row { reference, leg, .. }: &Row) -> Option<TransferId> {
+        let text = self.hidden_text.filter(|_| reference.contains(|it: char| !it.is_ascii_digit()));
+        let any = self.hidden.or(text).filter(|_| !is_label(reference));
+        self.hidden_legs.get(leg).copied().or(any).filter(|_| could_be_long(reference))
+    }
 }
 
 /// Names the file by its references, in any order.
@@ -52,7 +63,8 @@ pub async fn check(
     // The code covers no payment that is made after it was shown, and outlasts a run that is killed.
     let (legs, mut covered) = (HashSet::<_>::from_iter(rows.iter().map(|it| it.leg)), Vec::new());
     let payees = HashSet::<_>::from_iter(legs.iter().map(|it| it.to));
-    for transfer in payer.transfers(&Vec::from_iter(gone.values().map(|it| it.0))).await? {
+    let transfers = payer.transfers(&Vec::from_iter(gone.values().map(|it| it.0))).await?;
+    for (transfer, _) in transfers.iter().filter(|it| it.1 == Outcome::Applied) {
         let (id, (debit, text)) = (transfer.id(), gone[&transfer.id()]);
         for leg in transfer.action()?.legs().into_iter().filter(|it| it.from == wallet) {
             if text.map_or(legs.contains(&leg), |_| payees.contains(&leg.to)) {
@@ -62,9 +74,10 @@ pub async fn check(
             let paid: &mut Box<Paid> = paid.get_or_insert_default();
             match text {
                 Some(text) => paid.gone.insert(text),
+                None if debit.is_own => paid.hidden_text = Some(id),
                 None => {
                     paid.hidden = Some(id);
-                    paid.hidden_legs.extend((!debit.is_own).then_some((leg, id)));
+                    paid.hidden_legs.insert(leg, id);
                 }
             }
         }
@@ -81,7 +94,7 @@ pub async fn check(
 
     let (twins, mut needs_code) = (twins(rows), false);
     let doubt = |row: &&Row| {
-        let Row { line, reference, leg, instruction, .. } = row;
+        let Row { line, reference, instruction, .. } = row;
         let paid = paid[&row.payee()].as_deref();
         let is_added = !spellings.contains_key(&instruction.reference);
         let earlier = paid.and_then(|it| {
@@ -91,9 +104,7 @@ pub async fn check(
             (Some(it), _) => format!("{it}, which this payee has been paid"),
             (_, Some(it)) => format!("{} of row {}", it.reference, it.line),
             _ => {
-                let paid = paid.filter(|_| word != Some(None) && could_be_long(reference))?;
-                let any = paid.hidden.as_ref().filter(|_| !is_label(reference));
-                let id = paid.hidden_legs.get(leg).or(any)?;
+                let id = paid.filter(|_| word != Some(None))?.hidden_like(row)?;
                 let why = format!(
                     "transfer {id} has paid this payee under a long reference that this outbox has \
                      not seen, and that may have become {reference}"

@@ -7,7 +7,9 @@ mod run;
 mod turn;
 
 use std::collections::BTreeMap;
+use std::error::Error;
 use std::fs::{self, File};
+use std::io;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use std::time::Instant;
@@ -15,15 +17,15 @@ use std::time::Instant;
 use anyhow::{Context, ensure};
 use clap::Args;
 use serde_json::json;
-use tidewater_client::OutboxError;
-use tidewater_connector::{Payer, Status, Store};
+use tidewater_client::{OutboxError, SignError};
+use tidewater_connector::{Payer, PayerOptions, Status, Store, StoreError};
 use tidewater_protocol::{Committee, Currency, Position, WalletId};
 use tidewater_sheet::{Layout, Row};
 
 use self::run::Run;
 use crate::commands::terms::OutboxFolder;
 use crate::connection::Connection;
-use crate::output::{Ending, Output};
+use crate::output::{Ending, MayBePaid, Output};
 use crate::{files, wallet_file};
 
 #[derive(Args)]
@@ -55,6 +57,13 @@ pub struct PayFile {
 impl PayFile {
     #[tokio::main]
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
+        match self.pay(output).await {
+            Err(error) if error.chain().any(hides_outcome) => Err(error.context(MayBePaid)),
+            ending => ending,
+        }
+    }
+
+    async fn pay(self, output: Output) -> anyhow::Result<Ending> {
         let name = self.file.display();
         let bytes = fs::read(&self.file).with_context(|| format!("cannot read {name}"))?;
         let keys =
@@ -74,7 +83,8 @@ impl PayFile {
 
         let store = self.store(&committee, wallet).await?;
         let signers = keys.iter().map(|it| it.1.id()).collect();
-        let payer = Payer::new(client.clone(), store.clone(), keys)?;
+        let options = PayerOptions { horizon: self.folder.horizon, group_key: None };
+        let payer = Payer::new(client.clone(), store.clone(), keys, options)?;
         let word = self.new.as_ref().map(Option::as_deref);
         let run = Run { rows: &rows, keys: signers, word, payer, client: &client, store };
         let began = Instant::now();
@@ -115,6 +125,7 @@ impl PayFile {
             (0, _) if failed == count(Status::Rejected) => {
                 (Ending::Rejected, "The results say why.")
             }
+            (0, _) if count(Status::Conflict) == 0 => (Ending::Refused, "The results say why."),
             (0, _) => (Ending::Error, "The results say why."),
             _ => (Ending::Unknown, "Run the same command again."),
         };
@@ -135,6 +146,14 @@ impl PayFile {
         let url = format!("sqlite:{}", escaped.replace('?', "%3F").replace('#', "%23"));
         Ok(Store::open(&url, network, Position(0)).await?)
     }
+}
+
+/// Whether it is no fault of the file, whose rows an earlier run may have paid.
+fn hides_outcome(cause: &(dyn Error + 'static)) -> bool {
+    let kind = cause.downcast_ref().map(io::Error::kind);
+    cause.is::<StoreError>()
+        || cause.is::<SignError>()
+        || matches!(kind, Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
 }
 
 fn totals<'a>(rows: impl IntoIterator<Item = &'a Row>) -> anyhow::Result<BTreeMap<Currency, u64>> {

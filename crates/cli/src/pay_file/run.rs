@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use futures_util::TryFutureExt;
 use futures_util::future::try_join_all;
 use indicatif::{ProgressBar, ProgressStyle};
@@ -49,8 +49,12 @@ impl Run<'_> {
             payments = review().await?;
         }
         let having = |status| rows.iter().zip(&payments).filter(move |it| it.1.status == status);
-        let fault = |(row, _): (&Row, _)| {
-            (row.line, format!("{} has been paid with other contents", row.reference))
+        let fault = |(Row { line, reference, .. }, it): (&Row, &Payment)| match it.has_paid {
+            true => (*line, format!("{reference} has been paid with other contents")),
+            false => (
+                *line,
+                format!("{reference} was rejected with other contents; it needs a new reference"),
+            ),
         };
         report(having(Status::Conflict).map(fault).collect())?;
 
@@ -84,9 +88,7 @@ impl Run<'_> {
                     < policy.threshold.into()
             {
                 let limit = policy.daily_limits.iter().find(|it| it.currency == *currency);
-                let marker = needs_turn(&unpaid) && unpaid[0].leg.currency == *currency;
-                let used = it.spent_today.saturating_add(marker.into());
-                let left = limit.map_or(0, |it| it.amount.saturating_sub(used));
+                let left = limit.map_or(0, |limit| limit.amount.saturating_sub(it.spent_today));
                 ensure!(due <= left, "{need}, and these keys can pay {} more today", show(left));
             }
         }
@@ -101,13 +103,16 @@ impl Run<'_> {
     ) -> anyhow::Result<()> {
         let unpaid = self.unpaid(payments);
         let Some(&&Row { leg, .. }) = unpaid.first() else { return Ok(()) };
-        let turns = Turns { payer: &self.payer, file: doubts::name_of(self.rows), leg };
-        if !needs_turn(&unpaid) {
-            if turns.wait().await? {
-                *payments = self.check().await?;
+        let due = totals(unpaid.iter().copied())?;
+        let marker = match self.payer.marker(leg.from, &due).await? {
+            Some(marker) => marker,
+            None if needs_turn(&unpaid) => {
+                bail!("the keys in --from cannot pay these rows and their turn")
             }
-            return self.send(payments, Timestamp::NEVER).await;
-        }
+            None => return self.send(payments, Timestamp::NEVER).await,
+        };
+        let file = doubts::name_of(self.rows);
+        let turns = Turns { payer: &self.payer, file, wallet: leg.from, marker };
         let mut length = TURN_LENGTH + 2 * check_time;
         let mut goes_on = self.pay_in_turn(payments, &turns, &mut length).await?;
         while goes_on {
@@ -140,7 +145,7 @@ impl Run<'_> {
         let granted = std::mem::replace(length, TURN_LENGTH + 2 * began.elapsed());
         self.send(payments, turn.until).await?;
         if self.unpaid(payments).is_empty() {
-            turns.end(turn, true).await;
+            turns.end(turn, payments.iter().all(|it| it.status != Status::Refused)).await;
             return Ok(false);
         }
         // Deadlines that claim are a second apart.
@@ -180,7 +185,7 @@ impl Run<'_> {
     }
 }
 
-/// No spreadsheet makes a second spelling of a label.
+/// Labels may use a daily limit to its last unit, since no spreadsheet changes them.
 fn needs_turn(unpaid: &[&Row]) -> bool {
     !unpaid.iter().all(|it| is_label(&it.reference))
 }

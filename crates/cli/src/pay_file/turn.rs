@@ -1,9 +1,9 @@
 //! Different files of one wallet take turns, whichever machines pay them. Otherwise two spellings of
 //! one file could both pass their check before either has paid a row.
 //!
-//! Runs share only the ledger. So a turn begins and ends with a *marker*: the wallet pays itself one
-//! minor unit, with a memo. Of two turns, that whose marker is earlier in the log goes first. A turn also
-//! ends by the ledger's time, and no order of it has a later deadline, so a run may be killed or paused.
+//! Runs share only the ledger. So a turn begins and ends with a [`Marker`], and of two turns, that whose
+//! marker is earlier in the log goes first. A turn also ends by the ledger's time, and no order of it has
+//! a later deadline, so a run may be killed or paused.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,8 +11,8 @@ use std::time::Duration;
 use anyhow::bail;
 use rand::distr::{Alphanumeric, SampleString};
 use tidewater_client::{OutboxError, ReadError};
-use tidewater_connector::{Instruction, Payer, Payment, Status};
-use tidewater_protocol::{Action, Digest, Leg, Reference, Timestamp};
+use tidewater_connector::{Marker, Payer, Payment, Status};
+use tidewater_protocol::{Digest, Reference, Timestamp, WalletId};
 
 use crate::output;
 
@@ -27,8 +27,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub struct Turns<'a> {
     pub payer: &'a Arc<Payer>,
     pub file: Digest,
-    /// One of its unpaid rows. The markers have its sender and currency.
-    pub leg: Leg,
+    pub wallet: WalletId,
+    pub marker: Marker,
 }
 
 pub struct Turn {
@@ -40,8 +40,8 @@ pub struct Turn {
 }
 
 impl Turns<'_> {
-    /// Waits until no other file has a turn. Says whether one had.
-    pub async fn wait(&self) -> Result<bool, OutboxError> {
+    /// Waits until no other file has a turn.
+    pub async fn wait(&self) -> Result<(), OutboxError> {
         self.wait_before("").await
     }
 
@@ -50,7 +50,7 @@ impl Turns<'_> {
         let length = Duration::from_secs(length.min(MAX_LENGTH).as_secs());
         let (name, payment) = self.mark(format!("begins {} {}", self.file, length.as_secs())).await;
         let until = match (payment.status, payment.id, payment.reason.unwrap_or_default()) {
-            (Status::Applied, Some(id), _) => id.deadline() + length,
+            (Status::Applied | Status::Rejected, Some(id), _) => id.deadline() + length,
             (Status::Pending | Status::Expired, _, why) => {
                 let unknown = anyhow::Error::from(OutboxError::from(ReadError::Unconfirmed));
                 return Err(unknown.context(why));
@@ -71,17 +71,15 @@ impl Turns<'_> {
     async fn mark(&self, memo: String) -> (String, Payment) {
         let name = PREFIX.to_owned() + &Alphanumeric.sample_string(&mut rand::rng(), 7);
         let reference = Reference::from_text(&name).expect("it is plain text");
-        let action = Action::Pay { legs: vec![Leg { to: self.leg.from, amount: 1, ..self.leg }] };
-        let marker = Instruction { wallet: self.leg.from, reference, action, memo: memo.into() };
-        (name, self.payer.start(marker).await.await)
+        (name, self.payer.mark(self.marker, reference, memo).await)
     }
 
-    async fn wait_before(&self, name: &str) -> Result<bool, OutboxError> {
+    async fn wait_before(&self, name: &str) -> Result<(), OutboxError> {
         let mut looks = 0;
         loop {
             let open = self.open().await?;
             if open.iter().take_while(|it| it.name != name).all(|it| it.file == self.file) {
-                return Ok(looks > 0);
+                return Ok(());
             }
             looks += 1;
             if looks == 10 {
@@ -96,10 +94,10 @@ impl Turns<'_> {
         let [first, last] = [0, 0xff].map(|rest| {
             Reference(std::array::from_fn(|it| *PREFIX.as_bytes().get(it).unwrap_or(&rest)))
         });
-        let (mut markers, now) = self.payer.debits(self.leg.from, first..=last).await?;
+        let (mut markers, now) = self.payer.debits(self.wallet, first..=last).await?;
         markers.retain(|it| it.id.deadline() + MAX_LENGTH >= now);
         let mut open = Vec::<Turn>::new();
-        for marker in self.payer.transfers(&markers).await? {
+        for (marker, _) in self.payer.transfers(&markers).await? {
             match Vec::from_iter(String::from_utf8_lossy(marker.memo()).split(' '))[..] {
                 ["begins", file, seconds] => {
                     let (Ok(file), Ok(seconds)) = (file.parse(), seconds.parse()) else { continue };

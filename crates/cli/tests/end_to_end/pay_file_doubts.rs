@@ -72,8 +72,10 @@ fn a_code_covers_one_file_and_no_later_payment() {
     run("1,Jan-27|1,Feb-27|1,2027-02-01", "").assert_fails_with("row 4: the reference");
 }
 
+type Spelling = fn(usize) -> String;
+
 /// Starts a run for each spelling together, with an outbox each.
-fn race(folder: &Folder, spellings: [fn(usize) -> String; 2]) -> [Finished; 2] {
+fn race(folder: &Folder, spellings: [Spelling; 2]) -> [Finished; 2] {
     let bob = folder.wallet(BOB).id();
     std::thread::scope(|scope| {
         let runs = [0, 1].map(|run| {
@@ -93,11 +95,19 @@ fn race(folder: &Folder, spellings: [fn(usize) -> String; 2]) -> [Finished; 2] {
 fn of_two_spellings_at_once_only_one_is_paid() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
-    let before = balance(&folder);
-    let mut runs = race(&folder, [|it| format!("{it:06}"), |it| it.to_string()]);
-    runs.sort_by_key(|it| it.code);
-    assert_eq!((runs[0].code, balance(&folder)), (0, before + 50));
-    runs[1].assert_fails_with("which this payee has been paid");
+    let pairs: [[Spelling; 2]; 2] = [
+        [|it| format!("{it:06}"), |it| it.to_string()],
+        [|it| format!("INV-{it}0"), |it| format!("Inv-{it}0")],
+    ];
+    for spellings in pairs {
+        let before = balance(&folder);
+        let mut runs = race(&folder, spellings);
+        runs.sort_by_key(|it| it.code);
+        assert_eq!((runs[0].code, balance(&folder)), (0, before + 50));
+        runs[1].assert_fails_with("which this payee has been paid");
+    }
+    let statement = folder.run(&format!("--json statement {ALICE}")).json(0);
+    assert!(!statement.to_string().contains("pay-file:"));
 }
 
 #[test]
@@ -141,4 +151,13 @@ fn the_reserves_cover_no_row_and_a_dry_run_names_what_was_rejected() {
     let text = format!("to,amount,reference\n{stranger},0.01,A");
     pay(&folder, &text, "").json(3);
     assert_eq!(pay(&folder, &text, "--dry-run").json(0)["rejected_before"][0], 2);
+    pay(&folder, &text.replace("0.01", "5"), "").assert_fails_with("A was rejected");
+}
+
+#[test]
+fn a_full_disk_leaves_a_paid_file_not_known() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    pay(&folder, &file("1,INV-1"), "").json(0);
+    assert_eq!(folder.run(&format!("pay-file pay.csv --from {ALICE} --results /dev/full")).code, 6);
 }

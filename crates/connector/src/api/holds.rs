@@ -7,7 +7,7 @@ use axum::extract::rejection::{JsonRejection, PathRejection};
 use axum::extract::{Path, State};
 use axum::http::HeaderMap;
 use serde::Deserialize;
-use tidewater_client::Hold;
+use tidewater_client::{Hold, hold_life};
 use tidewater_protocol::{Action, Digest, HoldTerms, Secret, TransferId, WalletId};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
@@ -58,7 +58,7 @@ async fn place_hold(
     let life = life.ok_or_else(|| {
         Problem::invalid("`expires_in` must be a time such as 4h, of at most 30d")
     })?;
-    let expiry = payer.client.now().await + life;
+    let expiry = hold_life::expiry(payer.client.now().await, life);
     let instruction = payment
         .instruction(&payer, Key::of(&headers)?.reference, |legs| {
             let resolver = resolver.unwrap_or(legs[0].from);

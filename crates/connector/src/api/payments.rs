@@ -16,6 +16,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::{Problem, parse_reference};
+use crate::outcomes::Unused;
 use crate::{Instruction, Payee, Payer, Payment, Status};
 
 /// Enough for 10,000 payments with memos of 500 bytes.
@@ -182,7 +183,9 @@ async fn find_payment(
     wanted: Result<Query<Wanted>, QueryRejection>,
 ) -> Result<Json<Payment>, Problem> {
     let found = payer.find(parse_reference(&wanted?.reference)?).await?;
-    found.map(Json).ok_or(Problem::new(StatusCode::NOT_FOUND, "no payment has this reference"))
+    found
+        .map(Json)
+        .map_err(|_: Unused| Problem::new(StatusCode::NOT_FOUND, "no payment has this reference"))
 }
 
 #[derive(Serialize)]

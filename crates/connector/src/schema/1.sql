@@ -35,7 +35,7 @@ CREATE TABLE IF NOT EXISTS orders (
     PRIMARY KEY (reference, attempt)
 );
 
--- Every debit of an account up to its cursor is among the applied orders, or else in `other_debits`.
+-- Every debit of an account up to its cursor is in `other_debits`, whichever outbox has made it.
 -- A row without a currency says the same of a whole set of wallets, up to the ledger's time in `height`.
 CREATE TABLE IF NOT EXISTS cursors (
     wallet TEXT NOT NULL,
@@ -46,7 +46,7 @@ CREATE TABLE IF NOT EXISTS cursors (
 );
 CREATE TABLE IF NOT EXISTS other_debits (reference BYTEA PRIMARY KEY, id BYTEA NOT NULL);
 
--- The orders that are known to be applied, so that a repeat need not ask the validators.
+-- The orders that were seen to be applied. That is believed only of one that is among the debits too.
 -- An id begins with its deadline, so new rows lie together.
 CREATE TABLE IF NOT EXISTS applied (id BYTEA PRIMARY KEY, position BIGINT NOT NULL, date_us BIGINT NOT NULL);
 

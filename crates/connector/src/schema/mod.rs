@@ -12,6 +12,7 @@ const STEPS: &[&str] = &[
     include_str!("2.sql"),
     include_str!("misfiled.sql"),
     include_str!("3.sql"),
+    include_str!("4.sql"),
 ];
 
 impl Store {

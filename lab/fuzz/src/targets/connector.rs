@@ -26,7 +26,8 @@ async fn start(validator: &Running) -> SocketAddr {
     let client = Client::new(network, ClientConfig::of(genesis)).expect("it is sound");
     let url = format!("sqlite:{}/connector.db?mode=rwc", validator.folder.path().display());
     let store = Store::open(&url, genesis.network(), Position(0)).await.expect("there is room");
-    let payer = Payer::new(client, store.clone(), vec![(key.id(), key.into())]).expect("it signs");
+    let payer = Payer::new(client, store.clone(), vec![(key.id(), key.into())], Default::default())
+        .expect("it signs");
     let port = TcpListener::bind("127.0.0.1:0").await.expect("a free port");
     let address = port.local_addr().expect("it is bound");
     let beside = validator.folder.path().join("connector.db");

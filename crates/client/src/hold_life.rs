@@ -1,11 +1,10 @@
-//! Tells the repeat of a hold from one with another `--expires-in`.
+//! Tells the repeat of a hold from one with another life.
 //!
 //! A hold has only its expiry, and a repeat counts that from a later moment. An outbox therefore lets two
-//! lives differ by minutes. So the command writes the life's seconds into the fraction of the expiry's second.
+//! lives differ by minutes. So [`expiry`] writes the life's seconds into the fraction of the expiry's second.
 
 use std::time::Duration;
 
-use anyhow::ensure;
 use tidewater_protocol::{Action, Order, Timestamp, Transfer};
 
 const SECOND_MICROSECONDS: u64 = 1_000_000;
@@ -24,12 +23,12 @@ pub fn expiry(now: Timestamp, life: Duration) -> Timestamp {
     )
 }
 
-/// Fails if `stored`, which an outbox has taken for the same hold, was made with another life.
-pub fn check_repeat(wanted: &Order, stored: &Transfer) -> anyhow::Result<()> {
+/// Whether `stored`, which an outbox has taken for the same order, has the same life if it is a hold.
+pub fn is_repeat(wanted: &Order, stored: &Transfer) -> bool {
     let (Action::Hold { terms }, Ok(Action::Hold { terms: first })) =
         (&wanted.action, stored.action())
     else {
-        return Ok(());
+        return true;
     };
     let [mark, first_mark] = [terms.expiry, first.expiry].map(|it| it.0 % SECOND_MICROSECONDS);
     // An SDK's hold has a mark only by chance.
@@ -37,10 +36,5 @@ pub fn check_repeat(wanted: &Order, stored: &Transfer) -> anyhow::Result<()> {
     let shortfall =
         wanted.deadline.since(terms.expiry).abs_diff(stored.deadline().since(first.expiry));
     let is_marked = (FIRST_MARK..FIRST_MARK + MARKS).contains(&first_mark);
-    ensure!(
-        !is_marked || mark == first_mark || gap + shortfall <= SAME_LIFE,
-        "this reference belongs to transfer {}, which has other contents: another --expires-in",
-        stored.id()
-    );
-    Ok(())
+    !is_marked || mark == first_mark || gap + shortfall <= SAME_LIFE
 }

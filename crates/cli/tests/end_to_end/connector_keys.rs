@@ -1,0 +1,142 @@
+//! Connectors whose key files differ.
+
+use serde_json::{Value, json};
+
+use crate::connector::Connector;
+use crate::harness::{ALICE, BOB, Folder};
+use crate::pay_file::balance;
+
+/// Key files of funded wallets, in the order of their ids.
+fn wallets<const COUNT: usize>(folder: &Folder) -> [String; COUNT] {
+    let mut names = std::array::from_fn(|it| format!("{it}.key"));
+    for name in &names {
+        folder.run(&format!("--json wallet new {name}")).json(0);
+        folder.run(&format!("--json send --from {ALICE} --to {name} --amount 100")).json(0);
+    }
+    names.sort_by_key(|it| folder.wallet(it).id());
+    names
+}
+
+/// With a database of its own.
+fn start(folder: &Folder, keys: &[&str], options: &str) -> Connector {
+    let (keys, name) = (keys.join(" --key "), rand::random::<u64>());
+    Connector::start(folder, &format!("--key {keys} --database sqlite:{name}?mode=rwc {options}"))
+}
+
+pub fn payment(folder: &Folder, from: &str) -> Value {
+    let [from, to] = [from, BOB].map(|it| folder.wallet(it).id());
+    json!({ "from": from, "to": to, "amount": "1", "currency": "USD" })
+}
+
+#[test]
+fn a_key_is_paid_once_while_wallets_are_added_and_removed() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let [added, removed, one, other] = &wallets(&folder);
+    let sets: [&[&str]; 3] = [&[removed, one, other], &[added, removed, one, other], &[one, other]];
+    let copies = sets.map(|keys| start(&folder, keys, ""));
+    for (index, copy) in copies.iter().enumerate() {
+        assert_eq!(copy.order("payments", &format!("WARM-{index}"), payment(&folder, one)).0, 200);
+    }
+    // Each has read the debits by now, so only the ledger can decide between them.
+    let before = balance(&folder);
+    for (round, rival) in copies[1..].iter().enumerate() {
+        std::thread::scope(|scope| {
+            for (copy, from) in [(&copies[0], one), (rival, other)] {
+                let item = |it| json!({ "reference": format!("{round}-{it}"), "payment": payment(&folder, from) });
+                let batch = (0..50).map(item).collect();
+                scope.spawn(|| copy.call("payments/batch", Some(batch)));
+            }
+        });
+    }
+    assert_eq!(balance(&folder), before + 100 * 100);
+}
+
+#[test]
+fn wallets_of_two_groups_pay_together_only_with_a_given_key() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let [a, b, c, d] = &wallets(&folder);
+    let pay = |keys: [&str; 2], options, key| {
+        start(&folder, &keys, options).order("payments", key, payment(&folder, keys[1]))
+    };
+    assert_eq!([pay([a, b], "", "B").0, pay([c, d], "", "D").0], [200; 2]);
+    let (status, refusal) = pay([a, c], "", "NEW");
+    assert!(status == 422 && refusal.to_string().contains("--group-key"), "{refusal}");
+    assert_eq!(pay([a, d], "", "D").1["status"], "applied");
+    assert_eq!(pay([a, c], "--group-key 0.key", "NEW").1["status"], "applied");
+}
+
+#[test]
+fn a_key_that_another_connector_of_the_group_has_claimed_is_a_conflict() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let [common, one, other] = &wallets(&folder);
+    let pay = |own| {
+        start(&folder, &[common, own], "").order("payments", "INV-1", payment(&folder, own)).0
+    };
+    assert_eq!([pay(one), pay(other)], [200, 409]);
+}
+
+#[test]
+fn another_wallets_payment_in_a_shared_database_is_not_called_ours() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let [ours, theirs] = [BOB, ALICE].map(|it| Connector::start(&folder, &format!("--key {it}")));
+    assert_eq!(theirs.order("payments", "INV-1", payment(&folder, ALICE)).0, 200);
+    assert_eq!(ours.call("payments?reference=INV-1", None).1["status"], "conflict");
+}
+
+#[test]
+fn a_copy_with_a_replaced_key_finds_what_another_has_paid() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let [one, other] = [(); 2].map(|()| start(&folder, &[ALICE], ""));
+    let hold = json!({ "payment": payment(&folder, ALICE), "expires_in": "1h" });
+    let settle =
+        format!("holds/{}/settle", other.order("holds", "HOLD", hold).1["id"].as_str().unwrap());
+    let settled = one.order(&settle, "END", json!({}));
+    assert_eq!(settled.1["status"], "applied");
+    let alice = folder.wallet(ALICE).id();
+    folder.run(&format!("--json wallet new new.key --for {alice}")).json(0);
+    folder.run(&format!("--json wallet policy --key {ALICE} --keys new.key --threshold 1")).json(0);
+    // Within one second, it would make the very same order.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    assert_eq!(other.order(&settle, "END", json!({})), settled);
+}
+
+/// Makes `slow.key`, which signs for Alice after this command.
+fn outside_key(folder: &Folder, delay: &str) {
+    let file: Value = serde_json::from_str(&folder.read(ALICE)).unwrap();
+    let pkcs8 = format!("302e020100300506032b657004220420{}", file["seed"].as_str().unwrap());
+    folder.write("alice.der", hex::decode(pkcs8).unwrap());
+    let signer = format!(
+        "cat > m$$; {delay}; openssl pkeyutl -sign -rawin -keyform DER -inkey alice.der -in m$$"
+    );
+    let slow = json!({ "wallet": file["wallet"], "key": file["wallet"], "signer": signer });
+    std::fs::copy(folder.path(ALICE), folder.path("slow.key")).unwrap();
+    folder.write("slow.key", slow.to_string());
+}
+
+#[test]
+fn no_row_expires_while_it_waits_for_a_slow_signer() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    outside_key(&folder, "grep -q ROW- m$$ && sleep 2.2");
+    let rows = (0..16).map(|it| format!("{},1,ROW-{it}\n", folder.wallet(BOB).id()));
+    folder.write("pay.csv", "to,amount,reference\n".to_owned() + &String::from_iter(rows));
+    assert_eq!(
+        folder.run("--json pay-file pay.csv --from slow.key --results out.csv").json(0)["applied"],
+        16
+    );
+}
+
+#[test]
+fn a_signer_that_has_hung_is_asked_for_the_next_order() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    outside_key(&folder, "grep -q HANGS m$$ && exec sleep 40");
+    let connector = start(&folder, &["slow.key"], "");
+    let pay = |key| connector.order("payments", key, payment(&folder, ALICE)).0;
+    assert_eq!(["HANGS", "NEXT"].map(pay), [503, 200]);
+}

@@ -1,0 +1,126 @@
+//! What the connector and `pay-file` say of a key stays true.
+
+use serde_json::json;
+use tidewater_protocol::{Action, Currency, Leg, Reference, Signatory};
+
+use crate::connector::Connector;
+use crate::connector_keys::payment;
+use crate::feed::network_that_can_go_back;
+use crate::harness::{ALICE, BOB, Folder, eventually, signal};
+use crate::pay_file::{balance, pay};
+
+#[test]
+fn nothing_is_paid_after_a_422() {
+    let folder = Folder::new();
+    let localnet = folder.localnet(4);
+    folder.run("--json wallet new new.key").json(0);
+    let connector = Connector::start(&folder, "--key new.key --validator 0");
+    assert_eq!(connector.call("payments?reference=INV-1", None).0, 404);
+    let (before, paused) = (balance(&folder), localnet.validator_processes()[0]);
+    signal("STOP", paused);
+    let status = connector.order("payments", "INV-1", payment(&folder, "new.key")).0;
+    let credit = folder.run(&format!("send --from {ALICE} --to new.key --amount 9 --validator 2"));
+    signal("CONT", paused);
+    assert_eq!((status, credit.code), (422, 0));
+    assert_eq!(connector.call("payments?reference=INV-1", None).1["status"], "expired");
+    assert_eq!(balance(&folder), before);
+}
+
+#[test]
+fn a_request_that_is_corrected_after_a_422_is_paid() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    folder.run("--json wallet new new.key").json(0);
+    let connector = Connector::start(&folder, &format!("--key new.key --key {ALICE}"));
+    let answers =
+        ["new.key", ALICE].map(|it| connector.order("payments", "A", payment(&folder, it)).0);
+    assert_eq!(answers, [422, 200]);
+}
+
+#[test]
+fn a_rejected_key_stays_rejected_without_the_database() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    folder.run("--json wallet new new.key").json(0);
+    let payee = folder.wallet("new.key").id();
+    for name in ["lost", "new"] {
+        let connector = Connector::start(
+            &folder,
+            &format!("--key {ALICE} --database sqlite:{name}.db?mode=rwc"),
+        );
+        let cent = json!({ "to": payee, "amount": "0.01", "currency": "USD" });
+        assert_eq!(connector.order("payments", "KEY", cent).1["reason"], "below_reserve");
+        pay(
+            &folder,
+            &format!("to,amount,reference\n{payee},0.01,ROW"),
+            &format!("--outbox {name}"),
+        )
+        .json(3);
+        folder.run(&format!("--json send --from {ALICE} --to new.key --amount 5")).json(0);
+        // Within one second, it would make the very same order.
+        std::thread::sleep(std::time::Duration::from_secs(1));
+    }
+}
+
+#[test]
+fn a_payment_that_the_ledger_has_lost_is_paid_anew() {
+    let folder = Folder::new();
+    let (localnet, go_back) = network_that_can_go_back(&folder);
+    let (carol, before) = ("localnet/wallets/carol.key", balance(&folder));
+    let connector = Connector::start(&folder, &format!("--key {carol}"));
+    let pay_both = || {
+        let by_key = connector.order("payments", "KEY", payment(&folder, carol)).1;
+        let by_file = pay(&folder, "to,amount,reference\n@,2,ROW", "");
+        by_key["status"] == "applied" && by_file.code == 0
+    };
+    assert!(pay_both() && pay_both());
+    let _localnet = go_back(localnet);
+    assert_ne!(connector.call("payments?reference=KEY", None).1["status"], "applied");
+    eventually("both are paid", pay_both);
+    assert_eq!(balance(&folder), before + 300);
+}
+
+#[test]
+fn a_veto_is_no_payment_and_another_life_is_another_hold() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let connector = Connector::start(&folder, &format!("--key {ALICE}"));
+    let mut veto =
+        folder.command(&format!("send --from {ALICE} --to {ALICE} --amount 0.01 --reference UETR"));
+    assert!(veto.args(["--memo", "RJCT AM04 00"]).output().unwrap().status.success());
+    let found = connector.call("payments?reference=UETR", None).1;
+    assert_eq!([&found["status"], &found["reason"]], ["rejected", "AM04"]);
+
+    let hold = |life| {
+        connector
+            .order(
+                "holds",
+                "HOLD",
+                json!({ "payment": payment(&folder, ALICE), "expires_in": life }),
+            )
+            .0
+    };
+    assert_eq!(["5m", "5m", "15m"].map(hold), [200, 200, 409]);
+}
+
+#[test]
+fn fees_under_a_key_do_not_hide_its_payment() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let (alice, to) = (folder.wallet(ALICE), folder.wallet(BOB).id());
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (client, from) = (folder.client(), alice.id());
+        for amount in [5, 100, 6] {
+            let legs = vec![Leg { from, to, currency: Currency::USD, amount }];
+            let mut order =
+                client.order_for(vec![Signatory::first_key_of(from)], Action::Pay { legs }).await;
+            order.reference = Reference::from_text("KEY").unwrap();
+            if amount == 100 {
+                order.deadline = order.deadline.claiming(1);
+            }
+            client.submit(alice.cosign(&order.unsigned().unwrap()).unwrap()).await.unwrap();
+        }
+    });
+    let connector = Connector::start(&folder, &format!("--key {ALICE}"));
+    assert_eq!(connector.order("payments", "KEY", payment(&folder, ALICE)).1["position"], 2);
+}

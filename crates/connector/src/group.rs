@@ -1,0 +1,223 @@
+//! The key by which several wallets pay a reference once among them (E32).
+//!
+//! Copies must agree on it, also while one has more, fewer or newer key files than another. So each wallet
+//! names its group key in a [marker](crate::marker), once and for good, and no copy pays unless all its
+//! wallets name the same. The marker has the key's secret too, encrypted for each of the wallet's keys.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Instant;
+
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
+use tidewater_client::{Need, OutboxError, SignError, Signer};
+use tidewater_protocol::{Currency, Digest, NetworkId, PublicKey, Reference, WalletId, WalletKey};
+use tokio::sync::Mutex;
+
+use crate::Payer;
+use crate::payer::Failure;
+
+/// The most wallets whose markers are read or made at once.
+const MAX_AT_ONCE: usize = 32;
+
+type Secret = Digest;
+
+pub(crate) struct Group {
+    /// What the wallets name if none has named any.
+    proposal: Secret,
+    agreed: Mutex<Option<Agreed>>,
+}
+
+struct Agreed {
+    secret: Secret,
+    key: Signer,
+    /// The wallets that could make no marker, such as those without an account.
+    unmarked: BTreeSet<WalletId>,
+}
+
+/// What a wallet's marker says.
+struct Naming {
+    wallet: WalletId,
+    key: PublicKey,
+    secrets: Vec<Digest>,
+}
+
+impl Group {
+    /// If the wallets have no group key yet, it is made from this one.
+    pub fn proposed_by(key: &Signer, network: NetworkId) -> Result<Self, SignError> {
+        Ok(Self { proposal: secret_of(key, network)?, agreed: None.into() })
+    }
+
+    /// The operator has given this key to every copy, so no marker counts.
+    pub fn given(key: &Signer, network: NetworkId) -> Result<Self, SignError> {
+        let secret = secret_of(key, network)?;
+        let agreed = Agreed { secret, key: key_of(secret), unmarked: BTreeSet::new() };
+        Ok(Self { proposal: secret, agreed: Some(agreed).into() })
+    }
+
+    /// The key for an order of this wallet, or `None` if the wallets agree on none that this copy has.
+    pub async fn key(
+        &self,
+        payer: &Arc<Payer>,
+        wallet: WalletId,
+    ) -> Result<Option<Signer>, Failure> {
+        let mut agreed = self.agreed.lock().await;
+        let is_due = match &*agreed {
+            Some(it) => {
+                it.unmarked.contains(&wallet)
+                    && payer.marker(wallet, &currencies(payer)).await?.is_some()
+            }
+            None => true,
+        };
+        if is_due {
+            *agreed = Box::pin(self.agree(payer, agreed.as_ref().map(|it| it.secret))).await?;
+        }
+        Ok(agreed.as_ref().map(|it| it.key.clone()))
+    }
+
+    async fn agree(
+        &self,
+        payer: &Arc<Payer>,
+        known: Option<Secret>,
+    ) -> Result<Option<Agreed>, Failure> {
+        let (mut secret, mut tried) = (known.unwrap_or(self.proposal), BTreeSet::new());
+        loop {
+            let (now, mut unmarked) =
+                (Instant::now(), BTreeSet::from_iter(payer.wallets.keys().copied()));
+            let reads = stream::iter(unmarked.clone()).map(|it| naming(payer, it, now).boxed());
+            let namings: Vec<_> = reads.buffer_unordered(MAX_AT_ONCE).try_collect().await?;
+            let namings = Vec::from_iter(namings.into_iter().flatten());
+            for Naming { wallet, key, secrets } in &namings {
+                unmarked.remove(wallet);
+                if *key != namings[0].key {
+                    return Ok(None);
+                }
+                if key_of(secret).id() != *key {
+                    let pads = pads(payer, *wallet, *key).await?;
+                    let mut all =
+                        pads.iter().flat_map(|&pad| secrets.iter().map(move |&it| xor(it, pad)));
+                    secret = all.find(|&it| key_of(it).id() == *key).unwrap_or(secret);
+                }
+            }
+            let key = key_of(secret);
+            if namings.iter().any(|it| it.key != key.id()) {
+                return Ok(None);
+            }
+            let due = Vec::from_iter(unmarked.difference(&tried).copied());
+            if due.is_empty() {
+                return Ok(Some(Agreed { secret, key, unmarked }));
+            }
+            // The first marker is made alone, so that of two copies that start together one follows the other.
+            let at_once = if namings.is_empty() { 1 } else { MAX_AT_ONCE };
+            let marking = stream::iter(due)
+                .map(|it| name(payer, it, secret).map(move |made| (it, made)).boxed());
+            let mut marking = marking.buffer_unordered(at_once);
+            while let Some((wallet, is_made)) = marking.next().await {
+                tried.insert(wallet);
+                if is_made? && namings.is_empty() {
+                    break;
+                }
+            }
+        }
+    }
+}
+
+/// The reference of a wallet's marker. Wallets may share a database, and so their references.
+fn reference_of(wallet: WalletId) -> Reference {
+    let text = format!("group:{}", Digest::sha256(&wallet.0));
+    Reference::from_text(&text[..16]).expect("it is plain text")
+}
+
+async fn naming(
+    payer: &Payer,
+    wallet: WalletId,
+    now: Instant,
+) -> Result<Option<Naming>, OutboxError> {
+    let reference = reference_of(wallet);
+    let Some(id) = payer.surveyor.paid(reference, Need::After(now)).await? else { return Ok(None) };
+    let marker = payer.debit(reference, id).await?.transfer;
+    let memo = String::from_utf8_lossy(marker.memo());
+    let mut words = memo.split(' ');
+    let key = words.next().and_then(|it| it.parse().ok());
+    Ok(key.map(|key| Naming {
+        wallet,
+        key,
+        secrets: words.filter_map(|it| it.parse().ok()).collect(),
+    }))
+}
+
+/// Says whether the wallet can make a marker. Another copy's may have come first.
+async fn name(payer: &Arc<Payer>, wallet: WalletId, secret: Secret) -> Result<bool, Failure> {
+    let Some(marker) = payer.marker(wallet, &currencies(payer)).await? else { return Ok(false) };
+    let key = key_of(secret).id();
+    let secrets =
+        pads(payer, wallet, key).await?.into_iter().map(|pad| format!(" {}", xor(secret, pad)));
+    let made = payer
+        .mark(marker, reference_of(wallet), key.to_string() + &String::from_iter(secrets))
+        .await;
+    if made.status.is_open() {
+        return Err(Failure::Signer(made.reason.unwrap_or_default()));
+    }
+    Ok(true)
+}
+
+fn currencies(payer: &Payer) -> BTreeMap<Currency, u64> {
+    payer.client.network().committee().currencies().iter().map(|it| (it.currency, 0)).collect()
+}
+
+/// A one-time pad for this group key's secret, from each of the wallet's keys that can make one.
+async fn pads(payer: &Payer, wallet: WalletId, key: PublicKey) -> Result<Vec<Digest>, Failure> {
+    let network = payer.client.network().committee().network();
+    let secrets = payer.wallets[&wallet].clone().with(move |signers| {
+        signers.iter().map(|it| steady_secret(it, network)).collect::<Result<Vec<_>, _>>()
+    });
+    let pad = |secret: Secret| Digest::sha256(&[secret.0, key.0].concat());
+    Ok(secrets.await?.into_iter().flatten().map(pad).collect())
+}
+
+fn xor(one: Digest, other: Digest) -> Digest {
+    Digest(std::array::from_fn(|it| one.0[it] ^ other.0[it]))
+}
+
+fn key_of(secret: Secret) -> Signer {
+    WalletKey::from_seed(&secret.0).into()
+}
+
+/// Ed25519 always gives the same signature, so every copy with this key gets the same secret. But
+/// threshold signers draw their nonces at random, and have none.
+fn steady_secret(key: &Signer, network: NetworkId) -> Result<Option<Secret>, SignError> {
+    // The tag is that of no transfer and no document.
+    let sign = || key.signature(&[b"\x11?", &network.0[..], b"tidewater group key"].concat());
+    let signature = sign()?;
+    Ok((sign()? == signature).then(|| Digest::sha256(&signature)))
+}
+
+fn secret_of(key: &Signer, network: NetworkId) -> Result<Secret, SignError> {
+    let why = "it signs one message in several ways, so copies would not agree on a group key; \
+        give every copy the same --group-key";
+    steady_secret(key, network)?.ok_or(SignError::Failed(key.id(), std::io::Error::other(why)))
+}
+
+#[cfg(test)]
+mod tests {
+    use curve25519_dalek::{EdwardsPoint, Scalar};
+    use sha2::{Digest as _, Sha512};
+
+    use super::*;
+
+    #[test]
+    fn a_signer_with_random_nonces_gives_no_group_key() {
+        let point = |scalar| EdwardsPoint::mul_base(&scalar).compress().0;
+        let (secret, network) = (Scalar::from(7_u8), NetworkId(Default::default()));
+        let key_with = |nonce: fn() -> u128| {
+            let signer = Signer::new(WalletId(point(secret)), move |message| {
+                let nonce = Scalar::from(nonce());
+                let hash = Sha512::digest([&point(nonce), &point(secret), message].concat());
+                let response = nonce + Scalar::from_bytes_mod_order_wide(&hash.into()) * secret;
+                Ok([point(nonce), response.to_bytes()].concat())
+            });
+            secret_of(&signer, network)
+        };
+        assert_eq!(key_with(|| 5).unwrap(), key_with(|| 5).unwrap());
+        assert!(matches!(key_with(rand::random), Err(SignError::Failed(..))));
+    }
+}
