@@ -18,10 +18,10 @@ use crate::{ApiConfig, Backend, Caller};
 pub(crate) enum Subject {
     /// Records, blocks or batches of all wallets.
     Log,
-    /// A wallet's balances or movements.
-    Money(WalletId),
-    /// A wallet's keys, and whether this account is frozen. Its issuer needs those to freeze it.
-    Settings(WalletId, Currency),
+    /// A wallet's balances, movements or settings.
+    Wallet(WalletId),
+    /// Whether this account is frozen. Its issuer needs that to freeze it.
+    Freeze(WalletId, Currency),
 }
 
 /// Why a read is not allowed.
@@ -96,7 +96,7 @@ impl Permission {
         caller: &Caller,
     ) -> Result<(), CallError> {
         // No account can have such an id. Clients read its balance to learn the ledger's time (K7).
-        let is_nobodys = matches!(subject, Subject::Money(wallet) if wallet.is_weak());
+        let is_nobodys = matches!(subject, Subject::Wallet(wallet) if wallet.is_weak());
         let committee = backend.committee();
         if is_nobodys || caller.has_credential() || self.openness.holds(committee.configuration()) {
             return Ok(());
@@ -119,8 +119,8 @@ impl Permission {
             Scope::Wallet(wallet) => {
                 let issues = |code| committee.currency(code).is_some_and(|it| it.issuer == wallet);
                 match subject {
-                    Subject::Money(owner) | Subject::Settings(owner, _) if owner == wallet => {}
-                    Subject::Settings(_, currency) if issues(currency) => {}
+                    Subject::Wallet(owner) | Subject::Freeze(owner, _) if owner == wallet => {}
+                    Subject::Freeze(_, currency) if issues(currency) => {}
                     _ => return Err(Denial::TooNarrow.into()),
                 }
                 backend.is_present_key(caller, Signatory { wallet, key }).await?

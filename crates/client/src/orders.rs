@@ -92,7 +92,7 @@ impl Client {
         currency: Currency,
         frozen: bool,
     ) -> Result<Order, ReadError> {
-        let sequence = self.confirmed_settings(wallet, currency).await?.statement.freeze_sequence;
+        let sequence = self.freeze_status(wallet, currency).await?.statement.0.count;
         Ok(self
             .order_for(vec![issuer], Action::Freeze { wallet, currency, sequence, frozen })
             .await)

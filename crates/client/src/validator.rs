@@ -10,9 +10,9 @@ use std::time::Duration;
 use futures_util::{Stream, StreamExt, stream};
 use tidewater_protocol::{
     Batch, BatchDigest, CertifiedHandover, DebitCount, Digest, Epoch, EpochShare, Expired,
-    Governance, Height, LatestGovernance, LatestHeight, Outcome, Position, ProvenResults,
-    PublicKey, Receipt, Signed, Statement, Supply, Transfer, TransferId, ValidatorIndex,
-    check_inclusions,
+    FreezeStatus, Governance, Height, LatestGovernance, LatestHeight, Outcome, Position,
+    ProvenResults, PublicKey, Receipt, Signed, Statement, Supply, Transfer, TransferId,
+    ValidatorIndex, check_inclusions,
 };
 use tidewater_rpc::{
     Answer, BalanceAnswer, BalanceQuery, BlockPage, HoldAnswer, HoldQuery, LogQuery, LogRecord,
@@ -122,12 +122,10 @@ impl Validator {
     /// What it says that a wallet holds.
     pub async fn balance(&self, query: BalanceQuery) -> Result<BalanceAnswer, ReadError> {
         let connection = &self.connection;
+        let issuer = connection.network.committee().currency(query.currency).map(|it| it.issuer);
+        let readers = [query.wallet, issuer.filter(|_| query.freeze).unwrap_or(query.wallet)];
         let message = connection
-            .call(
-                connection
-                    .stub()?
-                    .get_balance(connection.request_as(&[query.wallet], query.into())),
-            )
+            .call(connection.stub()?.get_balance(connection.request_as(&readers, query.into())))
             .await?;
         let answer = BalanceAnswer::decode(&query, message)?;
         let height = answer.balance.height;
@@ -136,6 +134,9 @@ impl Validator {
         match query.challenge {
             Some(challenge) => {
                 self.check_share(LatestHeight { challenge, height }, answer.share).await?
+            }
+            None if query.freeze => {
+                self.check_share(FreezeStatus(answer.balance), answer.share).await?
             }
             None if query.supply => self.check_share(Supply(answer.balance), answer.share).await?,
             None if query.debits => {
@@ -149,10 +150,12 @@ impl Validator {
     /// Who it says controls a wallet.
     pub async fn settings(&self, query: SettingsQuery) -> Result<SettingsAnswer, ReadError> {
         let connection = &self.connection;
-        let issuer = connection.network.committee().currency(query.currency).map(|it| it.issuer);
-        let readers = [query.wallet, issuer.unwrap_or(query.wallet)];
         let message = connection
-            .call(connection.stub()?.get_settings(connection.request_as(&readers, query.into())))
+            .call(
+                connection
+                    .stub()?
+                    .get_settings(connection.request_as(&[query.wallet], query.into())),
+            )
             .await?;
         let answer = SettingsAnswer::decode(&query, message)?;
         let height = answer.settings.height;

@@ -186,6 +186,20 @@ impl Ledger {
         Some((Balance { amount: u64::MAX - unissued(account), ..balance }, latest))
     }
 
+    /// What a [`tidewater_protocol::FreezeStatus`] holds. It shows nothing of the account's money.
+    pub fn freeze_status(
+        &self,
+        wallet: WalletId,
+        currency: Currency,
+        height: Height,
+    ) -> Option<Balance> {
+        let BlockResults { timestamp, date, .. } = *self.results_at(height)?;
+        let freeze =
+            self.control_of(&wallet, height).map(|it| it.freeze(currency)).unwrap_or_default();
+        let (amount, count) = (freeze.is_frozen.into(), freeze.sequence);
+        Some(Balance { wallet, currency, amount, count, height, timestamp, date })
+    }
+
     /// Whether the hold was open after the block at `height`, if that is final and recent.
     pub fn hold_status(&self, id: TransferId, height: Height) -> Option<HoldStatus> {
         let timestamp = self.results_at(height)?.timestamp;

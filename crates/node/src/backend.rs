@@ -12,9 +12,9 @@ use tidewater_api::{
     StatementPage, StatementQuery, Unavailable, async_trait,
 };
 use tidewater_protocol::{
-    Batch, BatchDigest, Committee, DebitCount, EpochShare, Epochs, Genesis, Governance, Height,
-    LatestGovernance, LatestHeight, Position, Signatory, Statement, Supply, Timestamp, Transfer,
-    TransferId, Uptime,
+    Batch, BatchDigest, Committee, DebitCount, EpochShare, Epochs, FreezeStatus, Genesis,
+    Governance, Height, LatestGovernance, LatestHeight, Position, Signatory, Statement, Supply,
+    Timestamp, Transfer, TransferId, Uptime,
 };
 use tidewater_replica::{self as replica, Entry, ReadError, Reader, UnprovenEntry};
 use tidewater_validator::Input;
@@ -139,8 +139,12 @@ impl Backend for NodeBackend {
             query.height = Some(self.closing_height(caller, until).await?);
         }
         self.read(caller, move |reader, seat| {
-            let BalanceQuery { wallet, currency, height, next, debits, supply, .. } = query;
+            let BalanceQuery { wallet, currency, height, next, debits, supply, freeze, .. } = query;
             let (balance, cursor) = match height.zip(next) {
+                _ if freeze => (
+                    reader.recently(height, |it, at| it.freeze_status(wallet, currency, at))?,
+                    None,
+                ),
                 _ if supply => reader.recently(height, |it, at| it.supply(wallet, currency, at))?,
                 _ if debits => (reader.debit_count((wallet, currency), height, next)?.0, None),
                 Some((height, next)) => reader.balance_before(wallet, currency, height, next)?,
@@ -148,6 +152,7 @@ impl Backend for NodeBackend {
             };
             let share = query.signed.then(|| match query.challenge {
                 Some(challenge) => sign(seat, &LatestHeight { challenge, height: balance.height }),
+                None if freeze => sign(seat, &FreezeStatus(balance)),
                 None if supply => sign(seat, &Supply(balance)),
                 None if debits => sign(seat, &DebitCount(balance)),
                 None => sign(seat, &balance),

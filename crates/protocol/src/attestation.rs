@@ -205,6 +205,23 @@ impl Statement for Supply {
     const THRESHOLD: Threshold = Threshold::OneHonest;
 }
 
+/// "After the block at this height, the account had had `count` freezes and thaws." Its `amount` is 1
+/// if it was frozen, or else 0. That is all that an issuer may read of another's account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, Serialize, Deserialize)]
+pub struct FreezeStatus(pub Balance);
+
+impl FreezeStatus {
+    /// Whether the account was frozen.
+    pub fn is_frozen(&self) -> bool {
+        self.0.amount != 0
+    }
+}
+
+impl Statement for FreezeStatus {
+    const KIND: Kind = Kind::FreezeStatus;
+    const THRESHOLD: Threshold = Threshold::OneHonest;
+}
+
 /// "After the block at this height, this hold was open, or was not."
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, Serialize, Deserialize)]
 pub struct HoldStatus {

@@ -61,8 +61,8 @@ pub use added_parameters::{AddedParameter, UnknownParameter};
 pub use address::{AddressError, PublicKey, WalletId};
 pub use anchor::{Anchor, ProvenResults};
 pub use attestation::{
-    Balance, Confirmed, DebitCount, EpochShare, Expired, HoldStatus, LatestGovernance,
-    LatestHeight, Settings, Supply,
+    Balance, Confirmed, DebitCount, EpochShare, Expired, FreezeStatus, HoldStatus,
+    LatestGovernance, LatestHeight, Settings, Supply,
 };
 pub use bans::Bans;
 pub use batch::{Batch, BatchDigest, BatchError, BatchHeader, Certificate, Excused};

@@ -142,6 +142,8 @@ pub struct BalanceQuery {
     pub debits: bool,
     /// Asks for a [`tidewater_protocol::Supply`] instead. The wallet must be the currency's issuer.
     pub supply: bool,
+    /// Asks for a [`tidewater_protocol::FreezeStatus`] instead.
+    pub freeze: bool,
     /// In place of a height: the first block from which on none is dated before this time.
     pub until: Option<Timestamp>,
 }
@@ -159,6 +161,7 @@ impl BalanceQuery {
             challenge: None,
             debits: false,
             supply: false,
+            freeze: false,
         }
     }
 }

@@ -32,6 +32,10 @@ def test_a_stranger_pays_and_reads_a_wallet_only_with_its_key(localnet):
 def test_orders_that_need_settings_read_them_with_the_key_at_hand(localnet):
     client, issuer, bob = localnet.client(), localnet.wallet("issuer"), localnet.bob
     assert client.submit(client.freeze(issuer, bob.address, "USD").signed_by(issuer)).applied
+    assert client.is_frozen(bob.address, "USD")
+    with pytest.raises(Forbidden):
+        client.settings(bob.address, "USD")
+    assert client.submit(client.freeze(issuer, bob.address, "USD", False).signed_by(issuer)).applied
     client = localnet.client()
     assert client.submit(client.change(bob, "USD", Consent(True)).signed_by(bob)).applied
 

@@ -77,6 +77,9 @@ pub(super) struct BalanceOptions {
     /// For the currency's issuer, at a recent height: the amount is all that is in circulation, and
     /// the share is on a supply.
     supply: bool,
+    /// At a recent height, also with the issuer's pass: the amount is 1 if the account is frozen, the
+    /// count is of its freezes and thaws, and the share is on a freeze status.
+    freeze: bool,
 }
 
 /// Read a wallet's balance.
@@ -95,7 +98,7 @@ pub(super) async fn balance(
 ) -> Reply<json::Balance> {
     let (
         Account { wallet, currency },
-        BalanceOptions { height, next, until, signed, challenge, debits, supply },
+        BalanceOptions { height, next, until, signed, challenge, debits, supply, freeze },
     ) = (account?.0, options?.0);
     let query = BalanceQuery {
         until: until.map(Timestamp),
@@ -107,6 +110,7 @@ pub(super) async fn balance(
         challenge,
         debits,
         supply,
+        freeze,
     };
     Ok(Json(service.balance(query).await?.into()))
 }

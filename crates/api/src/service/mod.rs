@@ -191,8 +191,21 @@ impl Service {
             let rule = "`supply` needs the currency's issuer, and neither `next` nor `debits`";
             return Err(CallError::Malformed(rule.into()));
         }
-        self.permitted(Subject::Money(query.wallet), self.backend.balance(&self.caller, query))
-            .await
+        let asks_more = query.supply
+            || query.debits
+            || query.next.is_some()
+            || query.until.is_some()
+            || query.challenge.is_some();
+        let subject = match query.freeze {
+            true if asks_more => {
+                return Err(CallError::Malformed(
+                    "`freeze` allows only `height` and `signed`".into(),
+                ));
+            }
+            true => Subject::Freeze(query.wallet, query.currency),
+            false => Subject::Wallet(query.wallet),
+        };
+        self.permitted(subject, self.backend.balance(&self.caller, query)).await
     }
 
     pub async fn hold(&self, query: HoldQuery) -> Result<HoldAnswer, CallError> {
@@ -203,8 +216,8 @@ impl Service {
     pub async fn settings(&self, query: SettingsQuery) -> Result<SettingsAnswer, CallError> {
         self.call.pay_for_reads(1)?;
         self.check_currency(query.currency).await?;
-        let subject = Subject::Settings(query.wallet, query.currency);
-        self.permitted(subject, self.backend.settings(&self.caller, query)).await
+        self.permitted(Subject::Wallet(query.wallet), self.backend.settings(&self.caller, query))
+            .await
     }
 
     /// A signed 0 in a mistyped currency would look like an empty account. But a validator that
@@ -222,7 +235,7 @@ impl Service {
         self.check_currency(query.currency).await?;
         let page = self.backend.statement(&self.caller, StatementQuery { limit, ..query });
         let mut page = self
-            .paid_in_advance(Subject::Money(query.wallet), limit, page, |page| page.records.len())
+            .paid_in_advance(Subject::Wallet(query.wallet), limit, page, |page| page.records.len())
             .await?;
         keep_period(&mut page, &query);
         Ok(page)

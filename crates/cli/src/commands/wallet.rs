@@ -102,7 +102,20 @@ fn show(file: &KeyFile, output: Output) -> anyhow::Result<Ending> {
 
 async fn settings(account: Account, output: Output) -> anyhow::Result<Ending> {
     let client = account.client().await?;
-    let proof = client.confirmed_settings(account.wallet.id, account.currency).await?;
+    let (wallet, currency) = (account.wallet.id, account.currency);
+    let proof = client.confirmed_settings(wallet, currency).await;
+    if matches!(proof, Err(tidewater_client::ReadError::Forbidden(_)))
+        && let Ok(status) = client.freeze_status(wallet, currency).await
+    {
+        let frozen = status.statement.is_frozen();
+        let text = format!(
+            "frozen  {}\nAn issuer's pass shows no more.",
+            if frozen { "yes" } else { "no" }
+        );
+        output.show(&json!({ "wallet": wallet, "currency": currency, "frozen": frozen }), text)?;
+        return Ok(Ending::Success);
+    }
+    let proof = proof?;
     let (it, committee) = (&proof.statement, &client.network().committee());
     let no_recovery = "none, so a theft would be for good: see `tidewater wallet recovery-key`";
     let amount = |units| describe::amount(committee, it.currency, units);

@@ -79,10 +79,21 @@ fn a_replaced_key_reads_nothing_more_and_an_issuer_sees_no_balance() {
     let issuer = "localnet/wallets/issuer.key";
     let pass = folder.run(&format!("pass --wallet {issuer}")).output;
     let bobs = format!("wallets/{}/", folder.wallet(BOB).id());
-    for (call, status) in [("USD/settings", 200), ("USD/balance", 403), ("USD/statement", 403)] {
+    for (call, status) in [
+        ("USD/balance?freeze=true", 200),
+        ("MXN/balance?freeze=true", 403),
+        ("USD/balance?freeze=true&debits=true", 400),
+        ("USD/settings", 403),
+        ("USD/balance", 403),
+        ("USD/statement", 403),
+    ] {
         assert_eq!(status_of(&localnet, &format!("{bobs}{call}"), Some(&pass)), status, "{call}");
     }
     folder.run(&format!("--json wallet freeze {BOB} --key {issuer}")).json(0);
+    let bob = folder.wallet(BOB).id();
+    let shown = folder.run(&format!("--json wallet settings {bob} --pass {pass}")).json(0);
+    assert_eq!(shown, serde_json::json!({ "wallet": bob, "currency": "USD", "frozen": true }));
+    folder.run(&format!("--json wallet thaw {BOB} --key {issuer}")).json(0);
 
     folder.run(&format!("--json wallet replace-key --key {ALICE} --new next.key")).json(0);
     folder.run("--json balance next.key").json(0);

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use tidewater_protocol::{
-    Balance, Confirmed, Currency, DebitCount, Digest, EpochShare, Height, HoldStatus, Settings,
-    Statement, Supply, Tally, Timestamp, Verified, WalletId,
+    Balance, Confirmed, Currency, DebitCount, Digest, EpochShare, FreezeStatus, Height, HoldStatus,
+    Settings, Statement, Supply, Tally, Timestamp, Verified, WalletId,
 };
 use tidewater_rpc::{BalanceQuery, HoldQuery, SettingsQuery};
 
@@ -95,17 +95,39 @@ impl Client {
         currency: Currency,
     ) -> Result<Verified<Confirmed<Supply>>, ReadError> {
         let latest = BalanceQuery::latest(self.currency(currency).await?.issuer, currency);
+        let proof =
+            self.confirm_present_figure(BalanceQuery { supply: true, ..latest }, Supply).await?;
+        check_age(proof.statement.0.timestamp).map(|()| proof)
+    }
+
+    /// Whether an account is frozen. As recent as a confirmed balance. Its issuer may ask too.
+    pub async fn freeze_status(
+        &self,
+        wallet: WalletId,
+        currency: Currency,
+    ) -> Result<Verified<Confirmed<FreezeStatus>>, ReadError> {
+        self.currency(currency).await?;
+        let latest = BalanceQuery { freeze: true, ..BalanceQuery::latest(wallet, currency) };
+        let proof = self.confirm_present_figure(latest, FreezeStatus).await?;
+        check_age(proof.statement.0.timestamp).map(|()| proof)
+    }
+
+    /// A statement that has the fields of a balance.
+    async fn confirm_present_figure<S: Statement + Clone + Eq + Hash>(
+        &self,
+        latest: BalanceQuery,
+        kind: fn(Balance) -> S,
+    ) -> Result<Verified<Confirmed<S>>, ReadError> {
         let read = |roster: Arc<Roster>| async move {
-            let height = Some(self.present_height(&roster, currency).await?);
-            let query = BalanceQuery { height, signed: true, supply: true, ..latest };
+            let height = Some(self.present_height(&roster, latest.currency).await?);
+            let query = BalanceQuery { height, signed: true, ..latest };
             let proof = confirm(&roster, |validator| async move {
                 let answer = with_retries(|| validator.balance(query)).await?;
-                Ok((Supply(answer.balance), answer.share))
+                Ok((kind(answer.balance), answer.share))
             });
             proof.await
         };
-        let proof = self.in_newest_epoch(read).await?;
-        check_age(proof.statement.0.timestamp).map(|()| proof)
+        self.in_newest_epoch(read).await
     }
 
     /// Whether a hold is still open. As recent as a confirmed balance.

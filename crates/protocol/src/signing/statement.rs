@@ -47,6 +47,8 @@ pub enum Kind {
     Supply = 20,
     /// Whether a hold is open.
     HoldStatus = 21,
+    /// Whether an account is frozen.
+    FreezeStatus = 22,
 }
 
 /// How many signers make a statement certain.

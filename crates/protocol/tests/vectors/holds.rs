@@ -127,6 +127,7 @@ pub fn vectors() -> Value {
         "outcomes": outcomes()[17..],
         "settings": settings.map(|it| statement(&committee, it)),
         "supply": statement(&committee, Supply(Balance { wallet: wallet(9).id(), ..balance })),
+        "freeze": statement(&committee, FreezeStatus(Balance { amount: 1, ..balance })),
         "status": statement(&committee, HoldStatus { id: HOLD, open: true, height, timestamp }),
     })
 }

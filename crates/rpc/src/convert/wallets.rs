@@ -26,6 +26,7 @@ impl From<BalanceQuery> for proto::GetBalanceRequest {
             challenge: query.challenge.map(|challenge| copy(&challenge.0)),
             debits: query.debits,
             supply: query.supply,
+            freeze: query.freeze,
         }
     }
 }
@@ -44,6 +45,7 @@ impl TryFrom<proto::GetBalanceRequest> for BalanceQuery {
             challenge: message.challenge.map(|it| fixed(&it, "challenge")).transpose()?,
             debits: message.debits,
             supply: message.supply,
+            freeze: message.freeze,
         })
     }
 }

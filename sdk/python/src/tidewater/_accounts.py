@@ -17,7 +17,7 @@ from .configuration import Currency
 from .endpoint import Connection
 from .epochs import MAX_AGE_S
 from .errors import InvalidProof, Unavailable
-from .proofs import Balance, DebitCount, HoldStatus, Settings, Supply
+from .proofs import Balance, DebitCount, FreezeStatus, HoldStatus, Settings, Supply
 
 T = TypeVar("T", Balance, Settings)
 S = TypeVar("S", Balance, Settings, HoldStatus)
@@ -26,6 +26,7 @@ _QUERIES = {
     Balance: "balance?",
     DebitCount: "balance?debits=true&",
     Supply: "balance?supply=true&",
+    FreezeStatus: "balance?freeze=true&",
     Settings: "settings?",
 }
 _LATEST_HEIGHT = b"\x11"

@@ -48,7 +48,16 @@ from .errors import (
     UnknownOutcome,
 )
 from .genesis import Genesis
-from .proofs import Balance, HoldStatus, Receipt, Record, Settings, Supply, expired_statement
+from .proofs import (
+    Balance,
+    FreezeStatus,
+    HoldStatus,
+    Receipt,
+    Record,
+    Settings,
+    Supply,
+    expired_statement,
+)
 from .statement import FOREVER_US, Statement, microseconds, with_misdated
 from .transfer import Order, Party, Signer, Transfer, TransferId, deadline_s, not_claiming
 
@@ -215,8 +224,8 @@ class Client:
         """An order by which a currency's issuer freezes or thaws an account."""
         party = self._meet(issuer)
         self._read_for(party)
-        now = self.settings(wallet, currency)
-        action = Freeze(now.wallet, currency, now.freeze_sequence, frozen)
+        now = self._accounts.recent(FreezeStatus, wallet, currency)
+        action = Freeze(now.wallet, currency, now.count, frozen)
         return self._order([party], action)
 
     def submit(self, transfer: Transfer) -> Receipt:
@@ -262,6 +271,10 @@ class Client:
     def settings(self, wallet: str, currency: str) -> Settings:
         """Signed by f+1 validators, and no older than any receipt that anybody holds."""
         return self._accounts.recent(Settings, wallet, currency)
+
+    def is_frozen(self, wallet: str, currency: str) -> bool:
+        """As in the `settings`, but the currency's issuer may ask too."""
+        return self._accounts.recent(FreezeStatus, wallet, currency).amount != 0
 
     def held(self, balance: Balance) -> int:
         """What the account had in open holds, beside a `balance` that has just been read."""

@@ -17,7 +17,7 @@ from .genesis import Genesis
 from .transfer import Transfer
 
 _RESULTS, _EXPIRED, _BALANCE, _SETTINGS = b"\x06", b"\x07", b"\x08", b"\x10"
-_DEBIT_COUNT, _SUPPLY, _HOLD_STATUS = b"\x13", b"\x14", b"\x15"
+_DEBIT_COUNT, _SUPPLY, _HOLD_STATUS, _FREEZE_STATUS = b"\x13", b"\x14", b"\x15", b"\x16"
 _LEAF = b"\x00"
 _BASES = {"committed": b"\x00", "commit_voted": b"\x01"}
 _RESULTS_FIELDS = "height block timestamp date first_position entry_count root basis epoch"
@@ -208,6 +208,13 @@ class DebitCount(Balance):
 
     def statement(self) -> bytes:
         return _DEBIT_COUNT + super().statement().removeprefix(_BALANCE)
+
+
+class FreezeStatus(Balance):
+    """Its amount is 1 if the account is frozen, and its count is of its freezes and thaws."""
+
+    def statement(self) -> bytes:
+        return _FREEZE_STATUS + super().statement().removeprefix(_BALANCE)
 
 
 class Supply(Balance):

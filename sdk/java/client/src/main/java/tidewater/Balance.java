@@ -23,6 +23,7 @@ public record Balance(
   private static final int KIND = 8;
   private static final int DEBIT_COUNT = 19;
   private static final int SUPPLY = 20;
+  private static final int FREEZE_STATUS = 22;
 
   static Balance read(Address wallet, String currency, JsonNode answer) {
     return new Balance(
@@ -54,6 +55,11 @@ public record Balance(
   /** So has a supply. Its wallet is the issuer. */
   Bytes supplyStatement() {
     return encode(SUPPLY);
+  }
+
+  /** So has a freeze status. Its amount is 1 if the account is frozen, and it counts freezes and thaws. */
+  Bytes freezeStatement() {
+    return encode(FREEZE_STATUS);
   }
 
   private Bytes encode(int kind) {

@@ -229,7 +229,7 @@ public final class Client implements AutoCloseable {
   public Order freeze(Wallet issuer, Address wallet, String currency, boolean frozen)
       throws InterruptedException {
     roster.passes.add(issuer);
-    long sequence = settings(wallet, currency).freezeSequence();
+    long sequence = reads.freezeStatus(wallet, currency).count();
     return order(List.of(issuer.party()), new Action.Freeze(wallet, currency, sequence, frozen));
   }
 
@@ -301,6 +301,11 @@ public final class Client implements AutoCloseable {
   /** Signed by f+1 validators, and no older than any receipt that anybody holds. */
   public Settings settings(Address wallet, String currency) throws InterruptedException {
     return reads.settings(wallet, currency);
+  }
+
+  /** As in the {@link #settings}, but the currency's issuer may ask too. */
+  public boolean isFrozen(Address wallet, String currency) throws InterruptedException {
+    return reads.freezeStatus(wallet, currency).minorUnits().signum() != 0;
   }
 
   /** The minor units that the account had in open holds, beside a balance that was just read. */

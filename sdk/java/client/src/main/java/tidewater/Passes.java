@@ -101,7 +101,7 @@ final class Passes {
     }
     var scopes = new ArrayList<>(List.of(LEDGER, steps[1]));
     Currency currency = epochs.newest().currencies().get(steps[2]);
-    if (steps[3].equals("settings") && currency != null) {
+    if (steps[steps.length - 1].startsWith("freeze=true") && currency != null) {
       scopes.add(currency.issuer().toString());
     }
     return scopes;

@@ -216,12 +216,19 @@ final class Reads {
   }
 
   Balance supply(String currency) throws InterruptedException {
-    Address issuer = currency(currency).issuer();
+    return figure(currency(currency).issuer(), currency, "supply", Balance::supplyStatement);
+  }
+
+  Balance freezeStatus(Address wallet, String currency) throws InterruptedException {
+    return figure(wallet, currency, "freeze", Balance::freezeStatement);
+  }
+
+  /** A statement of the present that has the fields of a balance. */
+  private Balance figure(Address wallet, String currency, String kind, Function<Balance, Bytes> statement)
+      throws InterruptedException {
     long height = presentHeight(currency);
-    String path = account(issuer, currency) + "balance?supply=true&height=" + height;
-    Balance supply =
-        confirm(path, height, it -> Balance.read(issuer, currency, it), Balance::supplyStatement);
-    return recent(supply, Balance::time);
+    String path = account(wallet, currency) + "balance?" + kind + "=true&height=" + height;
+    return recent(confirm(path, height, it -> Balance.read(wallet, currency, it), statement), Balance::time);
   }
 
   HoldStatus holdStatus(TransferId id, String currency) throws InterruptedException {

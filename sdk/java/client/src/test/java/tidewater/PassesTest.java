@@ -107,6 +107,9 @@ class PassesTest {
       assertTrue(follower.next().stream().anyMatch(it -> it.transfer().id().equals(transfer.id())));
       Wallet issuer = localnet.wallet("issuer");
       assertTrue(client.submit(client.freeze(issuer, bob, "USD", true).signedBy(issuer.signer())).isApplied());
+      assertTrue(client.isFrozen(bob, "USD"));
+      assertThrows(ForbiddenException.class, () -> client.settings(bob, "USD"));
+      assertTrue(client.submit(client.freeze(issuer, bob, "USD", true).signedBy(issuer.signer())).isApplied());
       assertThrows(ForbiddenException.class, () -> client.balance(bob, "USD"));
 
       String key = "localnet/validator-3/governance.key";
