@@ -215,7 +215,7 @@ groups:
           summary: "The room for {{ $labels.kind }} in {{ $labels.currency }} is four fifths full, or will be full in two weeks."
           description: >-
             Pass an amendment that raises `max_new_accounts`, `max_settings` or `max_holds`, before newcomers,
-            first changes, freezes or holds are rejected. Check the memory (docs/sizing.md) first.
+            policies or holds are rejected. Check the memory (docs/sizing.md) first.
 
       - alert: TidewaterRoundsFailing
         expr: increase(tidewater_failed_rounds_total[5m]) > 10

@@ -34,6 +34,8 @@ impl Ledger {
             ]
             .map(|(kind, used, limit)| Room { currency, kind, used, limit })
         };
-        configuration.currencies.iter().flat_map(rooms).collect()
+        let is_limited =
+            |it: &Room| it.kind != "freezes" || !configuration.gives_accounts_own_places();
+        configuration.currencies.iter().flat_map(rooms).filter(is_limited).collect()
     }
 }

@@ -13,6 +13,8 @@ pub const FIRST_VERSION: u32 = 1;
 pub const FIRST_LIVE_VERSION: u32 = 3;
 /// The newest protocol version in which this build votes, and with which it founds networks.
 pub const NEWEST_VERSION: u32 = 6;
+/// The first in which every account has a place for its settings and its freeze.
+const OWN_PLACES_VERSION: u32 = 6;
 
 /// The most new accounts in all currencies together. The ledger numbers its accounts in 32 bits.
 const MAX_NEW_ACCOUNTS: u64 = 2_000_000_000;
@@ -66,6 +68,11 @@ impl Configuration {
     /// The most accounts that credits may ever open, in all currencies together (E20).
     pub fn most_new_accounts(&self) -> u64 {
         u64::from(self.parameters.account_limit()) * self.currencies.len() as u64
+    }
+
+    /// Whether only a policy needs room, so that a full one keeps nobody from stopping a thief (E20).
+    pub fn gives_accounts_own_places(&self) -> bool {
+        self.version >= OWN_PLACES_VERSION
     }
 
     /// Checks that a network could run with it, and could amend it again (G5). The ceremony and

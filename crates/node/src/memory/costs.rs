@@ -87,9 +87,17 @@ pub(super) fn by_part(sizes: &Sizes, needs: &Needs, guests: u64) -> [(&'static s
 fn accounts_bytes(configuration: &Configuration, opening_accounts: u64) -> u64 {
     let currencies = configuration.currencies.len() as u64;
     let accounts = opening_accounts + currencies + configuration.most_new_accounts();
-    let settings = 2 * currencies * configuration.parameters.get(AddedParameter::MaxSettings);
+    let stated = configuration.parameters.added.get(&AddedParameter::MaxSettings);
+    let settings = match stated.map(|it| currencies * it) {
+        // Three of a policy's four places are beyond its account's own.
+        Some(room) if configuration.gives_accounts_own_places() => {
+            accounts + 3 * accounts.min(room / 4)
+        }
+        Some(room) => accounts.min(2 * room),
+        None => accounts,
+    };
     let holds = currencies * configuration.most_held_legs();
-    ACCOUNT_BYTES * accounts + SETTINGS_BYTES * settings.min(accounts) + HOLD_BYTES * holds
+    ACCOUNT_BYTES * accounts + SETTINGS_BYTES * settings + HOLD_BYTES * holds
 }
 
 /// The most that recent transfers take in any epoch whose ids may live at `now`. A handover frees none.

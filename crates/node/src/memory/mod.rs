@@ -221,7 +221,7 @@ impl Needs {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_protocol::Handover;
+    use tidewater_protocol::{AddedParameter, Handover};
     use tidewater_testkit::{START, TestNetwork};
 
     use super::*;
@@ -417,6 +417,14 @@ mod tests {
         genesis.parameters.max_new_accounts = 100_000_000;
         assert!(fit(0, &genesis).unwrap().bound_bytes >= 204_000_000 * (88 + 208));
         assert!(mib_lacking(&running, &before, &genesis.configuration()).is_some());
+    }
+
+    #[test]
+    fn e20_the_bound_has_every_accounts_own_place_however_small_the_room() {
+        let mut genesis = TestNetwork::new(4).genesis;
+        genesis.parameters = genesis.parameters.with(AddedParameter::MaxSettings, 10_000);
+        genesis.parameters.max_new_accounts = 100_000_000;
+        assert!(fit(0, &genesis).unwrap().bound_bytes >= 204_000_000 * (50 + 208));
     }
 
     #[test]

@@ -538,6 +538,8 @@ impl Replay {
         let by_recovery_key = !is_guarded && wallet.recovery_key == Some(signer.key);
         let count = if by_recovery_key { wallet.recovery_sequence } else { wallet.sequence };
         let account = self.account(id);
+        let is_policy = matches!(setting, Setting::Policy(Some(_)));
+        let needs_room = is_first && (is_policy || self.governance.configuration().version < 6);
         let is_short = is_first && account.balance - account.locked < rules.reserve;
         unless_any(
             0,
@@ -547,7 +549,7 @@ impl Replay {
                 (is_guarded && setting.new_key().is_some(), WrongKey),
                 (count != sequence, WrongSequence),
                 (is_short, InsufficientFunds),
-                (is_first && self.is_full(&self.with_settings, rules.currency), TooManyAccounts),
+                (needs_room && self.is_full(&self.with_settings, rules.currency), TooManyAccounts),
             ],
         )?;
 
@@ -598,6 +600,7 @@ impl Replay {
         is_frozen: bool,
     ) -> Result<(), Failure> {
         let (account, exists) = (self.account(id), self.existing(id).is_some());
+        let needs_room = account.freezes == 0 && self.governance.configuration().version < 6;
         unless_any(
             0,
             [
@@ -605,7 +608,7 @@ impl Replay {
                 (self.is_short_of_keys(issuer, signers), ApprovalRequired),
                 (!exists, NoAccount),
                 (account.freezes != sequence, WrongSequence),
-                (account.freezes == 0 && self.is_full(&self.with_freezes, id.1), TooManyAccounts),
+                (needs_room && self.is_full(&self.with_freezes, id.1), TooManyAccounts),
             ],
         )?;
         *self.with_freezes.entry(id.1).or_default() += u64::from(account.freezes == 0);

@@ -123,7 +123,7 @@ fn settings_for(count: u64) -> Parameters {
 
 #[test]
 fn e20_settings_and_freezes_each_have_a_room_which_undoing_gives_back_and_an_amendment_raises() {
-    let network = TestNetwork::with(4, 16, settings_for(2));
+    let network = TestNetwork::with(4, 16, settings_for(2)).founded_with_version(5);
     let mut it = Council { books: Books::on(network.clone()), network, now_ms: 0 };
     let change = |it: &mut Council, owner, sequence| {
         let (wallet, setting) = (it.network.wallet(owner), Setting::Consent(true));
@@ -157,6 +157,21 @@ fn e20_settings_and_freezes_each_have_a_room_which_undoing_gives_back_and_an_ame
     it.amend(&[Change::SetParameters(settings_for(3))]).unwrap();
     it.all_ready();
     assert_eq!([2, 3].map(|owner| change(&mut it, owner, 0)), [Ok(()), Err(TooManyAccounts)]);
+}
+
+#[test]
+fn e20_a_full_room_keeps_nobody_from_stopping_a_thief() {
+    let network = TestNetwork::with(4, 16, settings_for(1));
+    let mut it = Council { books: Books::on(network.clone()), network, now_ms: 0 };
+    let (key, currency, sequence) = (it.network.wallet(9), USD, 0);
+    let settings = [Setting::SigningKey(key), Setting::SigningKey(key), Setting::RecoveryKey(key)];
+    for (owner, setting) in (0..).zip(settings) {
+        let wallet = it.network.wallet(owner);
+        let change = Action::Change { wallet, currency, sequence, setting };
+        assert_eq!(it.order(&[(owner, owner), (owner, 9)], change), Ok(()));
+        let freeze = Action::Freeze { wallet, currency, sequence, frozen: true };
+        assert_eq!(it.order(&[(ISSUER, ISSUER)], freeze), Ok(()));
+    }
 }
 
 /// Only amendments are held to 256.
