@@ -130,6 +130,30 @@ def test_a_rejection_that_version_5_cannot_keep_is_not_called_final(version_5):
     for_each_sdk(localnet, case)
 
 
+def test_rejections_are_kept_from_the_handover_to_version_6_on(version_5):
+    def amend(name, *changes):
+        key = "localnet/validator-0/governance.key"
+        version_5.run("governance", "draft", *changes, "--out", name)
+        version_5.run("governance", "sign", name, "--key", key, "--out", f"{name}.0")
+        version_5.run("governance", "submit", name, f"{name}.0")
+        version_5.run("governance", "wait", name)
+
+    def expect(answer):
+        def case(payer):
+            assert payer.pay("R", TOO_MUCH) == answer
+            payer.lose_outbox()
+
+        for_each_sdk(version_5, case)
+
+    expect("refused")
+    amend("raise", "--raise-version", "6")
+    expect("rejected")
+    # This one ends the cut, so the rejections are read from a chunk.
+    amend("later", "--set", "max_deadline_ahead_ms=61000")
+    for_each_sdk(version_5, lambda payer: fund(version_5, payer.key))
+    expect("rejected")
+
+
 def test_a_settlement_of_ones_own_money_finds_its_reference_without_the_outbox(localnet):
     def case(payer):
         assert payer.pay("R") == "applied"
@@ -215,7 +239,7 @@ def test_a_stored_order_that_leaves_out_the_payer_is_not_signed(localnet):
 
 def test_other_contents_without_an_outcome_are_no_final_conflict(localnet):
     def case(payer):
-        file_early(payer, "R", 700, 58)
+        file_early(payer, "R", 700, 85)
         assert payer.pay("R") == "contested"
 
     for_each_sdk(localnet, case)
