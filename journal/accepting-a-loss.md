@@ -11,6 +11,10 @@ or [halted](bugs/members-3-returning-member-halts-the-network.md) all the others
 3. **G15.** Each validator declares its loss in the log, and that ends the epoch. In the next, no old certificate verifies, a folder with abandoned blocks stops its validator (H10),
    a mark from the abandoned rounds is out of date, and a void receipt cannot be renewed. Clients see an ordinary handover.
 
+**A lost handover broke our first version.** The members then begin an epoch whose number and keys they have used before, so a late member's certificates verified again, and its next handover too.
+From version 6, each message therefore ends with four bytes of the newest handover's hash. A greeting refuses a handover that is dated before the previous one. The late member then says `left out`.
+That guards against accidents only. It fails if that member returns in the seconds before the new epoch, or if the abandoned ledger's time was far ahead. So the manual still says to wipe such a member first.
+
 **What else we weighed.** None of these was built.
 
 | option | why not |
@@ -26,6 +30,7 @@ or [halted](bugs/members-3-returning-member-halts-the-network.md) all the others
 
 - A recovery waits for every member, or needs `--without`. Before, any quorum went on.
 - G15 needs protocol version 6. In an earlier one, a member stays left out until the members pass an amendment, and a liar can replay abandoned certificates until then.
+- Four bytes in each message, after the first handover.
 - One more handover, and one log entry for each member.
 - A validator that reaches too few peers answers reads only 3 s after its start.
 - A validator that has forgotten answers a ping with its sync info. That counts in no handshake.

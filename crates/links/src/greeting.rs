@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
-use tidewater_protocol::{Digest, Epoch, Epochs, codec};
+use tidewater_protocol::{CertifiedHandover, Digest, Epoch, Epochs, codec};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -197,7 +197,14 @@ impl Greeter {
         }
         // Another greeting may have brought it meanwhile.
         if epoch > epochs.newest().epoch() {
-            let handover = codec::decode(&bytes).map_err(io::Error::other)?;
+            let handover: CertifiedHandover = codec::decode(&bytes).map_err(io::Error::other)?;
+            // Its signatures do not name the handover before it, which may be one that was lost.
+            let newest = epochs.handovers_after(Epoch(0)).last();
+            if newest
+                .is_some_and(|it| handover.statement.last.timestamp < it.statement.last.timestamp)
+            {
+                return Err(io::Error::other("the handover ends its epoch before that began"));
+            }
             epochs.extend(handover).map_err(io::Error::other)?;
         }
         Ok(())

@@ -16,6 +16,7 @@ mod admin;
 mod admission;
 mod archiving;
 mod backend;
+mod chain_tag;
 mod clock;
 mod console;
 mod error;

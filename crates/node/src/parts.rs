@@ -12,6 +12,7 @@ use tokio::sync::watch;
 
 use crate::admission::AdmissionDriver;
 use crate::archiving::Archiving;
+use crate::chain_tag::ChainTag;
 use crate::clock::Clock;
 use crate::evidence::EvidenceLocker;
 use crate::mailboxes::Mailboxes;
@@ -64,6 +65,7 @@ impl Parts {
     pub(crate) fn enter_epoch(&self) -> Result<Arc<Seat>, NodeError> {
         let seat = Arc::new(self.identity.seat_in(self.queries.reader.epochs()));
         self.signer.enter_epoch(&seat);
+        *self.mailboxes.chain_tag.write() = ChainTag::of(&seat.epochs);
         let told = self.roster.lock();
         *self.seat.write() = seat.clone();
         let guests = guests_of(&seat, &self.queries.reader).len();

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, HashMap};
 
 use tidewater_links::{LaneLimits, Peer, Rate, Roster};
-use tidewater_protocol::{Committee, Epoch, Genesis, Lane, LinkKey, Member, Parameters};
+use tidewater_protocol::{Epoch, Genesis, Lane, LinkKey, Member, Parameters};
 
 use crate::PeersConfig;
+use crate::chain_tag::ChainTag;
 use crate::memory::{LaneSizes, Sizes};
 use crate::setup::Seat;
 
@@ -58,7 +59,7 @@ impl Rosters {
             me: seat.me(),
             secret_key: seat.keys.link_secret().to_bytes(),
             peers,
-            limits: Lane::ALL.map(|lane| Self::limits(lane, committee, sizes)),
+            limits: Lane::ALL.map(|lane| Self::limits(lane, seat, sizes)),
         }
     }
 
@@ -91,7 +92,8 @@ impl Rosters {
         seniorities
     }
 
-    fn limits(lane: Lane, committee: &Committee, sizes: &Sizes) -> LaneLimits {
+    fn limits(lane: Lane, seat: &Seat, sizes: &Sizes) -> LaneLimits {
+        let committee = &seat.committee;
         let LaneSizes { outbox_bytes, intake_bytes } = sizes.lanes[lane as usize];
         let intake_rate = match lane {
             Lane::Control => control_rate(committee.size()),
@@ -99,7 +101,7 @@ impl Rosters {
             Lane::Repair => UNINVITED_RATE,
         };
         LaneLimits {
-            frame_bytes: lane.max_message_bytes(),
+            frame_bytes: lane.max_message_bytes() + ChainTag::of(&seat.epochs).bytes().len(),
             outbox_bytes,
             intake_bytes,
             intake_rate,

@@ -26,6 +26,8 @@ pub(crate) struct Mailboxes {
     pub(crate) writes: Fifo<(Write, Hold)>,
     pub(crate) executions: Fifo<(Epoch, Assignment)>,
     pub(crate) reads: Mailbox<Reads>,
+    /// What a message must end with, to reach the core.
+    pub(crate) chain_tag: parking_lot::RwLock<crate::chain_tag::ChainTag>,
     /// Never filled: threads that work by the clock sleep on it, to be woken by a stop.
     rest: Fifo<()>,
 }
@@ -40,6 +42,7 @@ impl Mailboxes {
             writes: Fifo::default(),
             executions: Fifo::default(),
             reads: Mailbox::default(),
+            chain_tag: Default::default(),
             rest: Fifo::default(),
         }
     }

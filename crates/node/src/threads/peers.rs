@@ -9,6 +9,7 @@ use tidewater_scheduler::Priority;
 use tidewater_validator::{Input, Message};
 
 use super::gathering;
+use crate::chain_tag::ChainTag;
 use crate::mailboxes::{Arrival, Mailboxes};
 use crate::metrics::Metrics;
 use crate::parts::Parts;
@@ -26,6 +27,7 @@ pub(crate) fn connect(
     listener: TcpListener,
     decoder: Decoder,
 ) -> Result<Links, NodeError> {
+    *decoder.mailboxes.chain_tag.write() = ChainTag::of(&roster.epochs);
     let committee = roster.epochs.newest().clone();
     let config = Config {
         network: committee.genesis_hash().0,
@@ -46,10 +48,13 @@ pub(super) fn send(parts: &Parts, seat: &Seat, to: &Recipients, message: &Messag
             links.invite(peer, Lane::Repair, answer_bytes);
         }
     }
+    let tag = ChainTag::of(&seat.epochs);
     let encode = |hints: &[u8]| {
-        Frame::encode(seat.committee.epoch(), codec::encoded_size(message) + hints.len(), |bytes| {
+        let size_bytes = codec::encoded_size(message) + hints.len() + tag.bytes().len();
+        Frame::encode(seat.committee.epoch(), size_bytes, |bytes| {
             codec::encode_into(message, bytes);
             bytes.extend_from_slice(hints);
+            bytes.extend_from_slice(tag.bytes());
         })
     };
     let (lane, frame) = (message.lane(), encode(&[]));
@@ -94,6 +99,7 @@ pub(crate) struct Decoder {
 
 impl Receiver for Decoder {
     fn on_delivery(&self, Delivery { epoch, from, lane, bytes, credit }: Delivery) {
+        let Some(bytes) = self.mailboxes.chain_tag.read().strip(bytes) else { return };
         match Message::decode(lane, &bytes) {
             Some(message) => {
                 self.metrics.received.count(&message, 1, bytes.len());

@@ -25,7 +25,15 @@ fn has_receipt(testnet: &Testnet, index: usize, transfer: &Transfer) -> bool {
 }
 
 /// All are stopped, and only member 0 holds the payment that is returned.
-fn after_a_loss(mut testnet: Testnet, lost_blocks: usize) -> (Testnet, Transfer) {
+fn after_a_loss(testnet: Testnet, lost_blocks: usize) -> (Testnet, Transfer) {
+    after_a_loss_of(testnet, 0, lost_blocks)
+}
+
+fn after_a_loss_of(
+    mut testnet: Testnet,
+    lost_handovers: u32,
+    lost_blocks: usize,
+) -> (Testnet, Transfer) {
     let homes = OTHERS.map(|index| testnet.configs[index].data.parent().unwrap().to_owned());
     testnet.start_the_rest();
     pay(&testnet, 0);
@@ -36,6 +44,15 @@ fn after_a_loss(mut testnet: Testnet, lost_blocks: usize) -> (Testnet, Transfer)
             copy.arg("-a").arg(home).arg(home.with_extension("old")).status().unwrap().success()
         );
     }
+    // An accepted loss is the shortest way to a handover.
+    (1..=lost_handovers).fold(testnet.genesis.hash(), |newest, epoch| {
+        testnet.configs.iter().for_each(|it| _ = accept_loss(it, newest).unwrap());
+        testnet.start_the_rest();
+        let next = testnet.wait_for_handover(0, epoch);
+        (0..4).for_each(|index| _ = pay(&testnet, index));
+        (0..4).for_each(|index| testnet.stop(index));
+        next
+    });
     testnet.start_the_rest();
     let last = Vec::from_iter((0..lost_blocks).map(|_| pay(&testnet, 0))).pop().unwrap();
     // A stop may drop the newest block's signatures, which only peers could give again.
@@ -107,6 +124,21 @@ fn h11_a_member_that_returns_with_abandoned_blocks_stops_only_itself_and_votes_a
         wait_until("it has the new log", || has_receipt(&testnet, 0, &paid[0]));
         testnet.stop(3);
         pay(&testnet, 0);
+    }
+}
+
+/// Its epochs have the same numbers and keys as those that the others begin.
+#[test]
+fn h3_a_member_that_returns_with_lost_handovers_harms_nobody_and_gives_no_void_receipt() {
+    for lost_handovers in [1, 2] {
+        let (mut testnet, void) = after_a_loss_of(Testnet::write(4), lost_handovers, 60);
+        OTHERS.into_iter().for_each(|index| fs::remove_file(testnet.mark_path(index)).unwrap());
+        go_on_without_member_0(&mut testnet);
+        OTHERS.into_iter().for_each(|index| _ = testnet.wait_for_handover(index, 1));
+        testnet.start(0, Hooks::default());
+        wait_until("it is left out", || testnet.admin(0, "/ready").1.starts_with("left out"));
+        assert!(!has_receipt(&testnet, 0, &void), "it gives a void receipt");
+        OTHERS.into_iter().for_each(|index| _ = pay(&testnet, index));
     }
 }
 
