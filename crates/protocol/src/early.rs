@@ -3,13 +3,16 @@
 //! Their genesis, handovers and amendments lack that parameter, and their key changes lack
 //! `is_stolen_or_lost`. The network id and every signature rest on those bytes, so they stay.
 
+use std::collections::BTreeMap;
 use std::io::{self, Read};
 
 use borsh::BorshDeserialize;
 use serde::{Deserialize, Deserializer, de};
 
 use crate::{
-    Amendment, Approved, Change, Configuration, GovernanceEntry, KeyChange, Parameters, codec,
+    Amendment, Approved, BlockResults, Change, Configuration, Digest, Epoch, GenesisError,
+    Governance, GovernanceEntry, KeyChange, LinkKey, Member, NetworkId, Parameters,
+    PendingAmendment, PendingKeyChange, PublicKey, Timestamp, codec,
 };
 
 /// Stands for a `max_new_accounts` that is not stated. No configuration could have this limit.
@@ -38,6 +41,14 @@ impl Configuration {
     /// Whether an early build ran this epoch. A few of its rules of execution differed.
     pub fn is_early(&self) -> bool {
         self.version == 1 && is_unstated(&self.parameters.max_new_accounts)
+    }
+
+    /// An early build judged each limit alone, and only if the amendment set parameters.
+    pub(crate) fn check_as_early_build(&self, amendment: &Amendment) -> Result<(), GenesisError> {
+        if amendment.changes.iter().any(|it| matches!(it, Change::SetParameters(_))) {
+            self.parameters.check_fixed_ranges().map_err(GenesisError::Invalid)?;
+        }
+        self.check()
     }
 }
 
@@ -70,6 +81,32 @@ impl BorshDeserialize for Configuration {
         let (currencies, validators) =
             BorshDeserialize::deserialize_reader(&mut read_ahead.as_slice().chain(reader))?;
         Ok(Self { version, parameters, currencies, validators })
+    }
+}
+
+impl Governance {
+    /// Reads the answer of an early build, which lacks all that was added for G13 and G14.
+    pub fn decode_early(bytes: &[u8]) -> Option<Self> {
+        type Start = (NetworkId, Epoch, Configuration, Option<BlockResults>, u64, Digest);
+        type Changes = Vec<(PublicKey, Digest, Member, bool)>;
+        type Counts = (BTreeMap<PublicKey, u64>, Option<Timestamp>);
+        type Early = (Start, Option<PendingAmendment>, Changes, Counts, Vec<Digest>);
+
+        let (start, amendment, changes, counts, used_keys): Early = codec::decode(bytes).ok()?;
+        let changes = Vec::from_iter(changes.into_iter().map(|(key, hash, member, is_ready)| {
+            let change = PendingKeyChange {
+                hash,
+                member,
+                ready_since: is_ready.then_some(Timestamp(0)),
+                is_history_whole: false,
+                is_in_place: true,
+                is_stolen_or_lost: false,
+            };
+            (key, change)
+        }));
+        let added = (Timestamp(0), BTreeMap::<LinkKey, bool>::new());
+        let bytes = codec::encode(&(start, amendment, changes, counts, added, used_keys));
+        codec::decode(&bytes).ok().filter(|it: &Self| it.configuration().is_early())
     }
 }
 

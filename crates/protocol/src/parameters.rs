@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -80,6 +81,16 @@ pub struct Parameters {
     #[borsh(skip)]
     #[serde(flatten)]
     pub added: BTreeMap<AddedParameter, u64>,
+}
+
+/// Each limit is a name, a value and its range.
+fn check_ranges(
+    limits: impl IntoIterator<Item = (&'static str, u64, RangeInclusive<u64>)>,
+) -> Result<(), String> {
+    let broken = limits.into_iter().find(|(_, value, range)| !range.contains(value));
+    broken.map_or(Ok(()), |(name, _, range)| {
+        Err(format!("{name} must be from {} to {}", range.start(), range.end()))
+    })
 }
 
 impl Parameters {
@@ -274,14 +285,6 @@ impl Parameters {
     pub(crate) fn check_room_to_amend(&self, size: usize, former: &Self) -> Result<(), String> {
         let (longest_batch_ms, longest_block_ms) = former.longest_next_intervals_ms();
         let ranges = [
-            ("max_deadline_ahead_ms", self.max_deadline_ahead_ms.into(), 10_000..=600_000),
-            ("max_clock_skew_ms", self.max_clock_skew_ms.into(), 250..=5_000),
-            ("max_batch_lifetime_ms", self.max_batch_lifetime_ms.into(), 10_000..=300_000),
-            ("max_batch_bytes", self.max_batch_bytes.into(), 1 << 16..=2 << 20),
-            ("max_block_certificates", self.max_block_certificates.into(), 64..=2_048),
-            ("author_rate_bytes_per_s", self.author_rate_bytes_per_s, 100_000..=10_000_000_000),
-            ("author_window_bytes", self.author_window_bytes, 1 << 20..=100_000_000_000),
-            ("author_window_batches", self.author_window_batches.into(), 16..=65_536),
             ("batch_interval_ms", self.batch_interval_ms.into(), 1..=longest_batch_ms.into()),
             ("block_interval_ms", self.block_interval_ms.into(), 1..=longest_block_ms.into()),
         ];
@@ -289,10 +292,9 @@ impl Parameters {
             let (least, most) = it.workable().into_inner();
             (it.name(), self.get(it), least.min(former.get(it))..=most)
         });
-        match ranges.into_iter().chain(added).find(|(_, value, range)| !range.contains(value)) {
-            Some((name, _, range)) => {
-                Err(format!("{name} must be from {} to {}", range.start(), range.end()))
-            }
+        self.check_fixed_ranges()?;
+        match check_ranges(ranges.into_iter().chain(added)).err() {
+            Some(rule) => Err(rule),
             None if self.batch_spacing_for_blocks(size).as_millis()
                 > LONGEST_INTERVAL_MS.into() =>
             {
@@ -314,6 +316,20 @@ impl Parameters {
             }
             None => Ok(()),
         }
+    }
+
+    /// The part of that which depends on nothing else.
+    pub(crate) fn check_fixed_ranges(&self) -> Result<(), String> {
+        check_ranges([
+            ("max_deadline_ahead_ms", self.max_deadline_ahead_ms.into(), 10_000..=600_000),
+            ("max_clock_skew_ms", self.max_clock_skew_ms.into(), 250..=5_000),
+            ("max_batch_lifetime_ms", self.max_batch_lifetime_ms.into(), 10_000..=300_000),
+            ("max_batch_bytes", self.max_batch_bytes.into(), 1 << 16..=2 << 20),
+            ("max_block_certificates", self.max_block_certificates.into(), 64..=2_048),
+            ("author_rate_bytes_per_s", self.author_rate_bytes_per_s, 100_000..=10_000_000_000),
+            ("author_window_bytes", self.author_window_bytes, 1 << 20..=100_000_000_000),
+            ("author_window_batches", self.author_window_batches.into(), 16..=65_536),
+        ])
     }
 
     /// Refuses limits under which the network could not make progress.

@@ -106,6 +106,17 @@ fn read_change(reader: &mut impl Read) -> io::Result<Change> {
 }
 
 impl Amendment {
+    /// A parameter that it sets and the `present` validators cannot read, with the version that can.
+    pub(super) fn parameter_unknown_to(&self, present: &Configuration) -> Option<(&str, u32)> {
+        self.changes.iter().find_map(|change| {
+            let Change::SetParameters(set) = change else { return None };
+            let is_new = present.is_early() && !crate::early::is_unstated(&set.max_new_accounts);
+            let mut added = set.added.keys().map(|it| (it.name(), it.first_version()));
+            let unknown = added.find(|(_, version)| *version > present.version);
+            unknown.or(is_new.then_some(("max_new_accounts", 2)))
+        })
+    }
+
     /// Those whom it admits.
     pub fn applicants(&self) -> impl Iterator<Item = &Applicant> {
         self.changes.iter().filter_map(|change| match change {

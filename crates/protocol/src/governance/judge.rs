@@ -96,10 +96,10 @@ impl Governance {
     /// Says why the network could not take these changes, whoever signed them (G5, G6).
     pub fn check_changes(&self, amendment: &Amendment) -> Result<(), GovernanceError> {
         let next = amendment.applied_to(&self.configuration)?;
-        if next.codes_history() && !self.configuration.knows_coding() {
-            return Err(unworkable(
-                "code_after_ms needs protocol version 5; raise the version first",
-            ));
+        if let Some((name, version)) = amendment.parameter_unknown_to(&self.configuration) {
+            return Err(unworkable(format!(
+                "{name} needs protocol version {version}; raise the version first"
+            )));
         }
         let mut taken: BTreeSet<_> =
             self.key_changes.values().flat_map(|it| fingerprints(&it.member)).collect();
@@ -112,7 +112,13 @@ impl Governance {
         let former = &self.configuration.parameters;
         let is_exempt =
             next.parameters == *former && self.configuration.check_workable_after(former).is_err();
-        let verdict = if is_exempt { next.check() } else { next.check_workable_after(former) };
+        let verdict = if is_exempt {
+            next.check()
+        } else if next.is_early() {
+            next.check_as_early_build(amendment)
+        } else {
+            next.check_workable_after(former)
+        };
         verdict.map_err(|error| match error {
             GenesisError::Invalid(rule) => unworkable(rule),
             other => unworkable(other.to_string()),
@@ -193,7 +199,11 @@ impl Governance {
         let (declaration, is_news) = if let Some(pending) =
             self.amendment.as_ref().filter(|it| it.hash == ready.subject)
         {
-            let member = pending.next.validators.iter().find(has_key).ok_or(stranger)?;
+            // An early build let a member's pending keys speak for it too.
+            let changes = self.key_changes.values().filter(|_| self.configuration.is_early());
+            let declarers = pending.next.validators.iter().chain(changes.map(|it| &it.member));
+            let seat = |it: &Member| pending.next.member(it.governance_key);
+            let member = declarers.filter(has_key).find_map(seat).ok_or(stranger)?;
             // Nothing can be taken back, so neither a replay nor a thief can make a member unready.
             let is_news = pending.ready.get(&member.governance_key) < Some(&ready.is_history_whole);
             (Declaration::ForAmendment(member.governance_key), is_news)

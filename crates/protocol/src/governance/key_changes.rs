@@ -124,6 +124,7 @@ impl Governance {
     /// Puts a member's pending change in force, unless an amendment has just dropped it.
     pub(super) fn make_key_change(&mut self, owner: PublicKey, now: Timestamp) {
         let Some(change) = self.key_changes.remove(&owner) else { return };
+        let is_early = self.configuration.is_early();
         let mut members = self.configuration.validators.iter_mut();
         let member = members.find(|it| it.governance_key == owner).expect("only members have one");
         // A thief can say that the new keys are in place, but cannot say that they have the history.
@@ -134,7 +135,8 @@ impl Governance {
             let is_faulty = change.is_stolen_or_lost || refill == Some(true);
             self.refilling.insert(change.member.link_key, is_faulty);
         }
-        if let Some(pending) = self.amendment.as_mut().filter(|_| !is_same_history) {
+        // An early build kept a mover's declaration.
+        if let Some(pending) = self.amendment.as_mut().filter(|_| !is_same_history && !is_early) {
             // The amendment may know the member by another governance key.
             let next = pending.next.validators.iter().find(|it| it.link_key == member.link_key);
             pending.ready.retain(|&key, _| next.is_none_or(|it| it.governance_key != key));

@@ -74,6 +74,7 @@ impl TryFrom<proto::GetGovernanceResponse> for Governance {
     type Error = Malformed;
 
     fn try_from(message: proto::GetGovernanceResponse) -> Result<Self, Malformed> {
-        codec::decode(&message.governance).map_err(|_| Malformed("governance"))
+        let bytes = &message.governance;
+        codec::decode(bytes).or_else(|_| Self::decode_early(bytes).ok_or(Malformed("governance")))
     }
 }
