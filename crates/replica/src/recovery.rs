@@ -49,7 +49,7 @@ impl Replica {
         founders: Arc<Committee>,
         opening: &dyn Opening,
     ) -> Result<Self, Error> {
-        Self::open_among_peers(store, history, founders, opening, None)
+        Self::recover(store, history, founders, opening, false, None)
     }
 
     /// The same for a validator that is about to run. If it would have to replay more than
@@ -59,6 +59,17 @@ impl Replica {
         history: Arc<History>,
         founders: Arc<Committee>,
         opening: &dyn Opening,
+        longest_replay_bytes: Option<u64>,
+    ) -> Result<Self, Error> {
+        Self::recover(store, history, founders, opening, true, longest_replay_bytes)
+    }
+
+    fn recover(
+        store: Store,
+        history: Arc<History>,
+        founders: Arc<Committee>,
+        opening: &dyn Opening,
+        will_run: bool,
         longest_replay_bytes: Option<u64>,
     ) -> Result<Self, Error> {
         let (voting_log, voting_history) = store.open_voting_log()?;
@@ -81,13 +92,15 @@ impl Replica {
             let cutter = Cutter::new(shared.clone(), tail, recent, files);
             Ok((shared, executor, cutter, anchor))
         };
-        let load = || begin(newest_state(&store, &history, epochs.newest(), &prefers_peers)?);
+        // A conversion carries on from checkpoints that have no proof of commit.
+        let newest = epochs.newest().as_ref();
+        let ordering = Some(newest).filter(|it| will_run || !it.configuration().is_former());
+        let load = || begin(newest_state(&store, &history, newest, ordering, &prefers_peers)?);
         for id in Doubts::load(&store, &history).lost() {
             let checkpoints = Checkpoints::read(&store)?;
             let way = way_to_remake(&store, &history, &checkpoints, id);
             let Some((cut, start)) = way.filter(|_| !reads_back(&history, id)) else { continue };
-            let load =
-                |it: Arc<_>| checkpoint::load(&history, store.options(), &it, epochs.newest());
+            let load = |it: Arc<_>| checkpoint::load(&history, store.options(), &it, ordering);
             if let Ok(state) = checkpoints.at(start).map(load).transpose() {
                 let (shared, mut executor, mut cutter, _) = begin((checkpoints, state))?;
                 replay::run(&shared, &mut executor, &mut cutter, cut.last_height)?;
@@ -195,10 +208,11 @@ fn newest_state(
     store: &Store,
     history: &History,
     committee: &Committee,
+    ordering: Option<&Committee>,
     prefers_peers: &dyn Fn(Height) -> bool,
 ) -> Result<(Checkpoints, Option<State>), Error> {
     let load = |checkpoint: &Checkpoint| {
-        let loaded = checkpoint::load(history, store.options(), checkpoint, committee);
+        let loaded = checkpoint::load(history, store.options(), checkpoint, ordering);
         let height = checkpoint.height().0;
         loaded.inspect_err(|error| tracing::warn!(height, %error, "passing over a checkpoint"))
     };

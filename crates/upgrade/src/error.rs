@@ -51,6 +51,9 @@ pub enum Error {
     )]
     Abandoned(Height),
 
+    #[error("the folder `upgrade` knows of block {0}, and neither it nor the old files lead there")]
+    Unreached(Height),
+
     #[error("no member's folder or archive holds all of block {0}")]
     Lost(Height),
 
@@ -67,7 +70,7 @@ pub enum Error {
     Storage(storage::Error),
 
     #[error(transparent)]
-    Node(#[from] NodeError),
+    Node(NodeError),
 
     #[error(transparent)]
     Setting(#[from] FileError),
@@ -81,7 +84,18 @@ impl Error {
 
 impl From<storage::Error> for Error {
     fn from(error: storage::Error) -> Self {
-        if matches!(error, storage::Error::Full) { Self::Full } else { Self::Storage(error) }
+        match error {
+            storage::Error::Full => Self::Full,
+            // Only the conversion has forked, so the old files and the archive must not be emptied.
+            storage::Error::Forked(height) => Self::Abandoned(height),
+            other => Self::Storage(other),
+        }
+    }
+}
+
+impl From<NodeError> for Error {
+    fn from(error: NodeError) -> Self {
+        if let NodeError::Storage(error) = error { error.into() } else { Self::Node(error) }
     }
 }
 

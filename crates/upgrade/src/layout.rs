@@ -12,7 +12,7 @@ use crate::OldFolder;
 use crate::error::{Error, In};
 
 const IDENTITY: &str = "identity";
-const NEW: &str = "upgrade";
+pub(crate) const NEW: &str = "upgrade";
 const INDEX: &str = "upgrade-index";
 /// Holds an ending of the log that counts for nothing until it is renamed to [`NEW`].
 const TRIAL: &str = "upgrade-trial";

@@ -10,6 +10,7 @@
 //! - It may be stopped at any moment, and the next run carries on.
 //! - Memory does not grow with history.
 
+mod audited;
 mod ending;
 mod error;
 pub mod format_2;
@@ -21,6 +22,7 @@ mod replay;
 #[cfg(test)]
 mod tests;
 
+pub use audited::history_to_audit;
 pub use error::Error;
 pub use member::{
     Conversion, Unfinished, convert, may_need_old_program, prepare_first_start, prepare_start,

@@ -48,6 +48,8 @@ pub(crate) struct Replay<'a> {
     progress: &'a mut dyn FnMut(Progress),
     writes: Vec<Write>,
     size_bytes: usize,
+    /// A group is written once it has this size.
+    pub group_bytes: usize,
     due: Vec<Due>,
     /// What follows the last executed block, if that ends its epoch.
     handover: Option<Box<Handover>>,
@@ -68,8 +70,18 @@ impl<'a> Replay<'a> {
         let (handover, epochs) = (replica.restored.handover.take(), log.epochs().clone());
         let (writes, size_bytes, due) = Default::default();
         let archiver = archiver.map(|archiver| (archiver, Instant::now()));
-        let mut replay =
-            Self { replica, archiver, log, progress, writes, size_bytes, due, handover };
+        let group_bytes = GROUP_BYTES;
+        let mut replay = Self {
+            replica,
+            archiver,
+            log,
+            progress,
+            writes,
+            size_bytes,
+            group_bytes,
+            due,
+            handover,
+        };
         replay.enter(&epochs).map(|()| replay)
     }
 
@@ -163,7 +175,7 @@ impl<'a> Replay<'a> {
     }
 
     fn flush_if_full(&mut self) -> Result<(), Error> {
-        let is_full = self.size_bytes >= GROUP_BYTES || self.writes.len() >= GROUP_WRITES;
+        let is_full = self.size_bytes >= self.group_bytes || self.writes.len() >= GROUP_WRITES;
         if is_full { self.flush() } else { Ok(()) }
     }
 
@@ -179,7 +191,10 @@ impl<'a> Replay<'a> {
             // The executor ignores what was ordered beyond an epoch's last block (H1).
             let Some(Executed { results, handover, .. }) = self.execute(block)? else { break };
             let mut stored = own.into_iter().chain(signed.as_ref().map(|it| it.statement.results));
-            if stored.any(|stored| stored != results) {
+            let epochs = self.log.epochs();
+            let ends_epoch =
+                epochs.epoch_at(results.height) < epochs.epoch_at(results.height.next());
+            if stored.any(|stored| stored != results) || (ends_epoch && handover.is_none()) {
                 return Err(Error::Diverged(results.height));
             }
             self.handover = handover;

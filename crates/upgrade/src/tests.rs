@@ -17,7 +17,11 @@ use crate::replay::Replay;
 use crate::{Error, OldLog};
 
 fn unpack() -> (TempDir, NodeConfig) {
-    let sample = concat!(env!("CARGO_MANIFEST_DIR"), "/../../samples/old/0ee91255-halted.tar.xz");
+    unpack_member("0ee91255-halted", 0)
+}
+
+fn unpack_member(sample: &str, member: usize) -> (TempDir, NodeConfig) {
+    let sample = &format!("{}/../../samples/old/{sample}.tar.xz", env!("CARGO_MANIFEST_DIR"));
     let (folder, mut tar) = (tempfile::tempdir().unwrap(), Command::new("tar"));
     assert!(
         tar.args(["--no-same-owner", "-xf", sample])
@@ -26,8 +30,8 @@ fn unpack() -> (TempDir, NodeConfig) {
             .unwrap()
             .success()
     );
-    let config = NodeConfig::read(&folder.path().join("localnet/validator-0/node.toml")).unwrap();
-    (folder, config)
+    let settings = folder.path().join(format!("localnet/validator-{member}/node.toml"));
+    (folder, NodeConfig::read(&settings).unwrap())
 }
 
 /// Converts onto each disk that it is given, and says which seal a start from that disk would sign.
@@ -77,6 +81,47 @@ fn a_full_disk_is_reported_and_the_next_run_ends_with_the_same_seal() {
         assert_eq!(convert(&disk).unwrap(), seal);
     }
     assert!(refusals > 10);
+}
+
+/// Its open epoch has five cuts. With small groups, replay reaches them long before any commit's proof.
+#[test]
+fn old_chunks_of_the_open_epoch_convert_and_a_run_carries_on_from_any_of_their_cuts() {
+    let (folder, config) = unpack_member("a697ce8b-halted", 3);
+    let member = Member::open(&config).unwrap().unwrap();
+    let (files, founders) = ([member.old_files().unwrap()], member.node.founders().clone());
+    let mut log = OldLog::open(&files, founders, &folder.path().join("index"), &mut drop).unwrap();
+    let mut convert = |disk: &MemoryDisk, group_bytes| -> Result<_, Error> {
+        let (open, progress) = (|| member.node.open_replica(Arc::new(disk.clone())), &mut drop);
+        let mut replay = Replay::new(open()?.0, None, &mut log, progress)?;
+        let from = replay.head().height;
+        replay.group_bytes = group_bytes;
+        replay.run()?;
+        assert_eq!(replay.gap(), None);
+        drop(replay);
+        Ok((from, open()?.0.restored.newest_cut))
+    };
+    let (_, seal) = convert(&MemoryDisk::new(0), usize::MAX).unwrap();
+    let mut starts = std::collections::BTreeSet::new();
+    for operations in (0..).step_by(7) {
+        let disk = MemoryDisk::new(operations);
+        disk.fail_after(Some(operations));
+        let has_finished = convert(&disk, 1).is_ok();
+        disk.power_loss(operations);
+        let (from, found) = convert(&disk, 1).unwrap();
+        assert_eq!(found, seal, "after {operations} operations");
+        starts.insert(from);
+        if has_finished {
+            break;
+        }
+    }
+    assert_eq!(starts.len() as u64, seal.unwrap().cut.0 + 2, "genesis, and each cut");
+}
+
+#[test]
+fn an_index_whose_header_was_never_written_is_made_anew() {
+    let (_folder, config) = unpack();
+    fs::write(config.data.join("upgrade-index"), vec![0; 1 << 20]).unwrap();
+    assert!(crate::convert(&config, &mut drop).unwrap().unwrap().is_finished());
 }
 
 #[test]

@@ -21,8 +21,9 @@ use tidewater_node::NodeConfig;
 use tidewater_protocol::{
     Batch, BatchDigest, CertifiedHandover, Epoch, Genesis, Height, NetworkId, OpeningBalances,
 };
+use tidewater_storage::disk::Disk;
 use tidewater_storage::{Folder, Identity, Options, Store};
-use tidewater_upgrade::{OldFolder, OldLog};
+use tidewater_upgrade::{OldFolder, OldLog, history_to_audit};
 use tokio::runtime::Runtime;
 
 use crate::connection::Connection;
@@ -147,6 +148,12 @@ impl Audit {
         if let Some(location) = &self.archive {
             let genesis = self.connection.chain.genesis.read()?;
             let archive = find_archive(location, genesis.network())?;
+            // Endings come first, because a running validator's next seal removes them.
+            ensure!(
+                !archive.endings()?.is_empty() || archive.seals()?.next().is_some(),
+                "{INCOMPLETE}: {location} holds no seal and no ending, so it shows no history. \
+                 An archive of version 1 is audited together with its data folder, by --config"
+            );
             let history =
                 ArchivedHistory::open(with_pieces(archive, &self.pieces, genesis.network())?);
             return Ok((genesis, opening_path, Box::new(history.context(INCOMPLETE)?)));
@@ -215,22 +222,41 @@ fn open_folder(
 ) -> anyhow::Result<Box<dyn Source>> {
     ensure!(path.is_dir(), "there is no folder {}", path.display());
     let folder = Folder::open_to_read(path)?;
-    let (archive, pieces) = archive.unzip();
-    let objects = archive.map(ArchiveConfig::objects).transpose()?;
-    if let Some(old) = OldFolder::open(path)? {
-        // The index stays open after its name is gone.
-        let index = tempfile::NamedTempFile::new()?;
-        let log = OldLog::open(&[(old, objects)], genesis.committee()?, index.path(), &mut drop);
-        return Ok(Box::new(log.context(INCOMPLETE)?));
-    }
-    let owner = Identity::of(&folder)?
-        .with_context(|| format!("{} is not a data folder", path.display()))?;
+    let Some(old) = OldFolder::open(path)? else {
+        let current = open_current(folder, genesis, archive)?;
+        return Ok(Box::new(
+            current.with_context(|| format!("{} is not a data folder", path.display()))?,
+        ));
+    };
+    let inner = Some(old.converted()).filter(|it| it.is_dir()).map(Folder::open_to_read);
+    let converted = inner.transpose()?.map(|it| open_current(it, genesis, archive)).transpose();
+    let converted = converted.with_context(|| format!("cannot use {}", old.converted().display()));
+
+    // The index stays open after its name is gone.
+    let (index, founders) = (tempfile::NamedTempFile::new()?, genesis.committee()?);
+    let objects = archive.map(|(config, _)| config.objects()).transpose()?;
+    let open_old = || OldLog::open(&[(old, objects)], founders, index.path(), &mut drop);
+    let Some(converted) = converted.context(INCOMPLETE)?.flatten() else {
+        return Ok(Box::new(open_old().context(INCOMPLETE)?));
+    };
+    history_to_audit(converted, open_old).map_err(anyhow::Error::from_boxed).context(INCOMPLETE)
+}
+
+/// A data folder of this build's format, unless it has never been used.
+fn open_current(
+    folder: impl Disk + 'static,
+    genesis: &Genesis,
+    archive: Option<(&ArchiveConfig, &[String])>,
+) -> anyhow::Result<Option<DataFolder>> {
+    let Some(owner) = Identity::of(&folder)? else { return Ok(None) };
     let identity = Identity { network: genesis.network(), ..owner };
     let store =
         Store::open(Arc::new(folder), identity, Options { cache_bytes: 0, ..Options::default() })?;
-    let archive = objects.map(|it| Archive::new(it, identity, Default::default()));
-    let archive = archive.map(|it| with_pieces(it, pieces.unwrap_or_default(), genesis.network()));
-    Ok(Box::new(DataFolder::new(store, archive.transpose()?)))
+    let archive = archive.map(|(config, pieces)| {
+        let own = Archive::new(config.objects()?, identity, Default::default());
+        with_pieces(own, pieces, genesis.network())
+    });
+    Ok(Some(DataFolder::new(store, archive.transpose()?)))
 }
 
 fn report(

@@ -57,7 +57,7 @@ impl Upgrade {
 
         let Conversion { height, gap, .. } = conversion;
         let next = if conversion.has_handover() {
-            "The old validators have handed over. Stop the old program, and start this one."
+            "The old validators have handed over. Stop the old program if it runs, and start this one."
         } else if declares {
             "This member is ready. Once all are, the old validators halt: start this program then."
         } else {

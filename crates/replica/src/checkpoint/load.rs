@@ -42,19 +42,17 @@ pub(crate) enum LoadError {
     Malformed(#[from] Malformed),
 }
 
+/// `newest` is the committee whose ordering is to start from it, if any is.
 pub(crate) fn load(
     history: &History,
     options: &Options,
     checkpoint: &Checkpoint,
-    newest: &Committee,
+    newest: Option<&Committee>,
 ) -> Result<State, LoadError> {
     let Description { manifest, anchor } = &checkpoint.description;
-    let anchor = if manifest.head.height <= newest.root().height {
-        None
-    } else {
-        let verified = anchor.clone().and_then(|anchor| anchor.verify(newest).ok());
-        Some(verified.ok_or(LoadError::OtherEpoch)?.into_inner())
-    };
+    let verify = |newest| anchor.clone()?.verify(newest).ok().map(|it| it.into_inner());
+    let open = newest.filter(|it| manifest.head.height > it.root().height);
+    let anchor = open.map(|it| verify(it).ok_or(LoadError::OtherEpoch)).transpose()?;
     let Root { files, first_recent, mut tail, cut } =
         read(history, *manifest.files.last().ok_or(Malformed)?)?;
     tail.push(Cut { checkpoint: manifest.offer().manifest, ..cut });

@@ -162,7 +162,9 @@ impl Cutter {
         let Some(cut) = self.between.lock().chunked.front().copied().filter(|_| is_durable) else {
             return Ok(Step::Waiting);
         };
-        let anchor = self.shared.anchor(height);
+        // Converted chunks hold no proofs, and this build orders nothing in a former version.
+        let is_former = self.shared.epochs.read().configuration_at(height).is_former();
+        let anchor = self.shared.anchor(height).or_else(|why| is_former.then_some(None).ok_or(why));
         if anchor.is_err() && !is_known {
             self.shared.report_damaged_commit(height);
             return Ok(Step::Waiting);

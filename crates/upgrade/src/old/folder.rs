@@ -85,6 +85,11 @@ impl OldFolder {
         if self.has_chunks() { "before-upgrade-5" } else { "before-upgrade" }
     }
 
+    /// The folder inside it that holds its conversion. The validator runs there until that is finished.
+    pub fn converted(&self) -> PathBuf {
+        self.path.join(crate::layout::NEW)
+    }
+
     pub(crate) fn check_network(&self, expected: NetworkId) -> Result<(), Error> {
         let wrong = storage::Error::WrongNetwork { found: self.network, expected };
         if self.network == expected { Ok(()) } else { Err(wrong.into()) }

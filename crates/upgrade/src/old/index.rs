@@ -93,10 +93,19 @@ impl Index {
     }
 }
 
+/// An index that does not open is made anew. A run that was cut short may have left half of one.
 fn create(path: &Path) -> Result<Database, redb::Error> {
-    let database = Database::builder().set_cache_size(CACHE_BYTES).create(path)?;
-    add(&database, 0, Vec::new())?;
-    Ok(database)
+    let open = || {
+        let database = Database::builder().set_cache_size(CACHE_BYTES).create(path)?;
+        add(&database, 0, Vec::new()).map(|()| database)
+    };
+    match open() {
+        Err(error) if path.exists() && !matches!(error, redb::Error::DatabaseAlreadyOpen) => {
+            std::fs::remove_file(path)?;
+            open()
+        }
+        opened => opened,
+    }
 }
 
 fn unscanned(
