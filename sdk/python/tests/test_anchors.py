@@ -108,6 +108,7 @@ def test_a_saved_receipt_is_renewed_once_and_then_outlasts_handovers(localnet: L
     localnet.amend("--set", "cut_interval_ms=10000")
     later = localnet.client()
     renewed = later.resolve(saved.id)
+    assert (saved.lasting, renewed.lasting) == (False, True)
     with pytest.raises(NeedsRenewal):
         Receipt.verify(saved.proof, saved.id, later.epochs)
     stranger = Epochs(localnet.genesis, localnet.folder / "none.json")

@@ -14,6 +14,8 @@ use crate::connection::{Chain, Connection};
 use crate::files;
 use crate::output::{self, Ending, Output};
 
+const RENEW_AGAIN: &str = "\nThis proof lasts only until the next handover. Renew it again then.";
+
 #[derive(Subcommand)]
 pub enum Receipt {
     /// Ask what became of a transfer.
@@ -44,7 +46,8 @@ pub enum Receipt {
     /// Replace a saved receipt by today's proof of the same outcome.
     ///
     /// Do this once after the receipt's epoch has ended. It then lies under a handover's root, and
-    /// never needs renewal again.
+    /// never needs renewal again. The handovers of protocol version 1 have no root: until a later
+    /// one has come, it exits with 6. A proof of expiry lasts only until the next handover.
     Renew {
         /// A file from `--receipt`, or the HTTP API's answer for one transfer.
         file: PathBuf,
@@ -77,6 +80,13 @@ struct Saved<V> {
     verdict: V,
     #[serde(flatten)]
     chain: SavedHandovers,
+}
+
+#[derive(Serialize)]
+struct Renewed<'a> {
+    #[serde(flatten)]
+    verdict: &'a Verdict,
+    lasting: bool,
 }
 
 /// The handovers that this machine has kept come first. The file's own can only add later ones.
@@ -131,7 +141,12 @@ async fn renew(file: &Path, connection: &Connection, output: Output) -> anyhow::
         );
     };
     save(&verdict, file, &client)?;
-    verdict.show(&client.network().committee(), output)
+    let (epochs, lasting) = (client.network().epochs(), verdict.is_lasting());
+    let text = verdict.text(epochs.newest()) + if lasting { "" } else { RENEW_AGAIN };
+    output.show(&Renewed { verdict: &verdict, lasting }, text)?;
+    // After a handover, the caller would take this renewal for the last.
+    let has_ended = verdict.height().is_some_and(|it| it <= epochs.newest().root().height);
+    Ok(if has_ended && !lasting { Ending::Unknown } else { verdict.ending() })
 }
 
 fn save(verdict: &Verdict, file: &Path, client: &Client) -> anyhow::Result<()> {

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_api::json::{self, Status};
 use tidewater_client::{Answer, FullId, Reason, SavedHandovers, SubmitError};
 use tidewater_protocol::{
-    Committee, Confirmed, Epoch, Epochs, Expired, LogEntry, NetworkId, Outcome, Receipt, Rejection,
-    Transfer, TransferId, Verified,
+    Committee, Confirmed, Epoch, Epochs, Expired, Height, LogEntry, NetworkId, Outcome, Receipt,
+    Rejection, Transfer, TransferId, Verified,
 };
 
 use crate::describe;
@@ -125,6 +125,16 @@ impl Verdict {
         of_receipt.or(self.expired.as_ref().map(|proof| proof.epoch))
     }
 
+    /// The height of its receipt's block.
+    pub fn height(&self) -> Option<Height> {
+        self.answer.receipt.as_ref().map(|it| it.results.statement.height)
+    }
+
+    /// Whether its proof stays valid after every later handover.
+    pub fn is_lasting(&self) -> bool {
+        self.answer.receipt.iter().any(|it| it.results.is_under_handover())
+    }
+
     /// The handovers to save with it.
     pub fn handovers(&self, epochs: &Epochs) -> SavedHandovers {
         match &self.answer.receipt {
@@ -161,7 +171,7 @@ impl Verdict {
             rows.extend([("position", receipt.entry().position.to_string()), ("block", block)]);
         }
         let signers = self.answer.receipt.as_ref().map(|receipt| &receipt.results.signers);
-        let is_lasting = self.answer.receipt.iter().any(|it| it.results.is_under_handover());
+        let is_lasting = self.is_lasting();
         if is_lasting {
             rows.push(("verified", "under the root of a handover".into()));
         } else if let Some(signers) = signers.or(self.expired.as_ref().map(|proof| &proof.signers))

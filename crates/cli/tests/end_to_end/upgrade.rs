@@ -16,7 +16,7 @@ use crate::harness::{ALICE, Folder, Process, curl, eventually};
 
 const MARIA: &str = "localnet/wallets/maria.key";
 pub const HALTED: &str = "0ee91255-halted";
-const WITH_CHUNKS: &str = "a697ce8b-halted";
+pub const WITH_CHUNKS: &str = "a697ce8b-halted";
 
 /// Waits until no other test uses the ports that a sample's genesis names.
 pub fn take_turn(first_port: u16) -> UdpSocket {
@@ -45,7 +45,7 @@ pub fn home(folder: &Folder, member: usize, name: &str) -> PathBuf {
     folder.path(format!("localnet/validator-{member}/{name}"))
 }
 
-fn upgrade(folder: &Folder, member: usize, code: i32) -> Value {
+pub fn upgrade(folder: &Folder, member: usize, code: i32) -> Value {
     folder.run(&format!("--json upgrade {}", config(member))).json(code)
 }
 

@@ -78,6 +78,11 @@ class Receipt:
     def applied(self) -> bool:
         return self.outcome is Outcome.APPLIED
 
+    @property
+    def lasting(self) -> bool:
+        """Whether `proof` outlasts every handover. Otherwise, renew it after the next."""
+        return is_under_handover(self.proof["results"])
+
     @classmethod
     def verify(cls, proof: Json, id: bytes, known: Genesis | Epochs) -> Self:
         """Checks that a saved `proof` is the outcome of transfer `id`, or raises `InvalidProof`.

@@ -133,6 +133,11 @@ public final class Receipt {
     return Json.epoch(results.path("statement"));
   }
 
+  /** Whether this proof outlasts every handover. Otherwise, renew it after the next. */
+  public boolean isLasting() {
+    return Anchor.isUnderHandover(results);
+  }
+
   /** The proof with its handovers, to store or to show to anyone who has genesis. */
   public String toJson() {
     ObjectNode proof = withoutHandovers();

@@ -48,6 +48,7 @@ class HandoversTest extends NetworkTest {
 
     Receipt again = client.resolve(first.id());
     assertEquals(List.of(0, 1), List.of(first.epoch(), again.epoch()));
+    assertEquals(List.of(false, true), List.of(first.isLasting(), again.isLasting()));
     Epochs stranger = Epochs.open(network.genesis, null, null);
     for (Receipt saved : List.of(first, again)) {
       Receipt verified = Receipt.verify(saved.toJson(), first.id(), stranger);

@@ -1,0 +1,187 @@
+//! What the audit, the conversion and a renewal say in the middle of an upgrade.
+
+use std::fs;
+use std::path::Path;
+
+use prost::Message;
+use serde_json::json;
+use tidewater_node::NodeConfig;
+use tidewater_protocol::{Change, Governance, Timestamp};
+use tidewater_rpc::proto::GetGovernanceResponse;
+
+use crate::harness::{ALICE, Folder, Process, eventually};
+use crate::upgrade::{
+    HALTED, WITH_CHUNKS, assert_carries_on, config, files, forget_creation_of_mark, give_signer,
+    home, renew_receipts, start, take_turn, unpack, upgrade, wait_for_at,
+};
+
+fn start_all(folder: &Folder, first_port: usize) -> [Process; 4] {
+    let nodes = [0, 1, 2, 3].map(|member| start(folder, member));
+    for page in ["ready", "whole"] {
+        (0..4).for_each(|member| wait_for_at(first_port, page, member));
+    }
+    nodes
+}
+
+/// Step 4 of the upgrade from version 1. Validator 3 has missed the handover.
+fn switch_all(folder: &Folder) -> [Process; 4] {
+    for member in 0..4 {
+        forget_creation_of_mark(folder, member);
+        give_signer(folder, member);
+    }
+    start_all(folder, 6800)
+}
+
+fn overwrite(folder: &Path, prefix: &str) {
+    let chosen = Vec::from_iter(files(folder).into_iter().filter(|it| it.0.starts_with(prefix)));
+    assert!(!chosen.is_empty());
+    for (name, bytes) in chosen {
+        fs::write(folder.join(name), vec![7; bytes.len()]).unwrap();
+    }
+}
+
+#[test]
+fn the_audit_of_a_member_that_missed_the_handover_reads_the_files_on_which_it_has_run() {
+    let (_turn, folder) = (take_turn(6800), unpack(HALTED));
+    let nodes = switch_all(&folder);
+    let audit = |source: &str| folder.run(&format!("--json audit {source}"));
+    let applied = |source: &str| audit(source).json(0)["applied"].as_u64().unwrap();
+    let before = applied("--validator 0");
+    folder
+        .run(&format!("--json send --from {ALICE} --to localnet/wallets/bob.key --amount 1"))
+        .json(0);
+    eventually("it has executed the payment", || applied("--validator 3") > before);
+    let last =
+        format!("checkpoint-{:020}", upgrade(&unpack(HALTED), 0, 0)["height"].as_u64().unwrap());
+    eventually("it has cut the old log", || home(&folder, 3, "data/upgrade").join(&last).exists());
+    drop(nodes);
+    let sources = [config(3), "--data localnet/validator-3/data".into()];
+    for source in &sources {
+        assert_eq!(audit(source).json(0)["epoch"], 2);
+        assert!(applied(source) >= before);
+    }
+    overwrite(&home(&folder, 3, "data/upgrade"), "chunk-");
+    for prefix in ["segment-", "handover-", "identity"] {
+        overwrite(&home(&folder, 3, "data/upgrade"), prefix);
+        sources.iter().for_each(|it| audit(it).assert_fails_with("the audit is incomplete"));
+    }
+}
+
+#[test]
+fn an_archive_that_shows_no_history_is_not_called_sound() {
+    let folder = unpack(HALTED);
+    upgrade(&folder, 3, 0);
+    let audit = folder.run("audit --archive localnet/validator-3/archive");
+    audit.assert_fails_with("holds no seal and no ending");
+}
+
+/// A mover's declaration was kept, pending keys declared for their member, and an interval is too long.
+#[test]
+fn an_early_history_is_replayed_by_the_early_rules_of_governance() {
+    let folder = unpack("eaedd3b-moves");
+    let audited = folder.run(&format!("--json audit {}", config(0))).json(0);
+    assert_eq!(audited["epoch"], 4);
+    assert!(upgrade(&folder, 0, 0)["height"].as_u64() >= audited["height"].as_u64());
+}
+
+fn early_governance() -> Governance {
+    let frame = fs::read(unpack("eaedd3b-moves").path("governance.grpc")).unwrap();
+    GetGovernanceResponse::decode(&frame[5..]).unwrap().try_into().unwrap()
+}
+
+/// A member with a gap learns from it what to declare.
+#[test]
+fn an_early_validators_state_of_governance_is_read() {
+    let governance = early_governance();
+    let pending = governance.pending_amendment().unwrap();
+    assert_eq!((pending.next.version, governance.pending_key_changes().count()), (6, 1));
+    let due = governance.declarations_due(pending.next.validators[0].link_key, false, 6);
+    assert_eq!(Vec::from_iter(due.iter().map(|it| it.subject)), [pending.hash]);
+}
+
+#[test]
+fn an_amendment_sets_no_parameter_that_the_present_validators_cannot_read() {
+    let converted = |sample| {
+        let folder = unpack(sample);
+        let settings = NodeConfig::read(&home(&folder, 3, "node.toml")).unwrap();
+        tidewater_upgrade::convert(&settings, &mut drop).unwrap().unwrap().governance
+    };
+    let [early, first, second] =
+        [early_governance().into(), converted(HALTED), converted(WITH_CHUNKS)];
+    for (governance, name, value, is_known) in [
+        (&early, "max_batch_lifetime_ms", 40_000, true),
+        (&early, "max_new_accounts", 5_000_000, false),
+        (&first, "max_new_accounts", 5_000_000, true),
+        (&first, "cut_interval_ms", 20_000, false),
+        (&first, "max_settings", 1_000_000, false),
+        (&second, "cut_interval_ms", 20_000, true),
+        (&second, "max_settings", 1_000_000, false),
+        (&second, "max_holds", 200_000, false),
+    ] {
+        let mut parameters = json!(governance.configuration().parameters);
+        parameters[name] = json!(value);
+        let set = Change::SetParameters(serde_json::from_value(parameters).unwrap());
+        let amendment = governance.draft(vec![set, Change::RaiseVersion(6)], Timestamp(0));
+        match governance.check_changes(&amendment) {
+            Ok(()) => assert!(is_known, "{name}"),
+            Err(why) => {
+                assert!(!is_known && why.to_string().contains("raise the version first"), "{why}")
+            }
+        }
+    }
+}
+
+/// No proof of commit follows the cuts before the gap, and this member lacks the handover too.
+#[test]
+fn a_lost_chunk_of_the_open_epoch_is_a_gap_that_peers_fill() {
+    let (_turn, folder) = (take_turn(6880), unpack(WITH_CHUNKS));
+    let own = fs::read_dir(home(&folder, 3, "archive")).unwrap().flatten();
+    let chunks = own.map(|it| it.path().join("chunks/000000000")).find(|it| it.exists()).unwrap();
+    let name = files(&chunks).pop().unwrap().0;
+    overwrite(&chunks, &name);
+    for prefix in ["chunk-", "segment-"] {
+        overwrite(&home(&folder, 3, "data"), prefix);
+    }
+    let converted = upgrade(&folder, 3, 1);
+    assert!(converted["gap"].is_u64());
+    assert_eq!(upgrade(&folder, 3, 1), converted);
+    let _nodes = start_all(&folder, 6880);
+    renew_receipts(&folder);
+    assert_carries_on(&folder);
+}
+
+#[test]
+fn a_renewal_after_the_upgrade_from_version_1_succeeds_only_once_it_lasts() {
+    let (_turn, folder) = (take_turn(6800), unpack(HALTED));
+    let _nodes = switch_all(&folder);
+    let renew = |code| folder.run("--json receipt renew first.json").json(code)["lasting"].clone();
+    assert_eq!(renew(6), false);
+    folder.run("--json receipt verify first.json").json(0);
+    hand_over(&folder, 35_000);
+    assert_eq!(renew(0), true);
+    hand_over(&folder, 40_000);
+    folder.run("--json receipt verify first.json").json(0);
+}
+
+fn hand_over(folder: &Folder, lifetime_ms: u32) {
+    let govern = |arguments: String| folder.run(&format!("--json governance {arguments}")).json(0);
+    let file = format!("{lifetime_ms}.json");
+    govern(format!("draft --set max_batch_lifetime_ms={lifetime_ms} --out {file}"));
+    for member in 0..3 {
+        let key = format!("localnet/validator-{member}/governance.key");
+        govern(format!("sign {file} --key {key} --out {file}.{member}"));
+    }
+    govern(format!("submit {file} {file}.0 {file}.1 {file}.2"));
+    govern(format!("wait {file}"));
+}
+
+#[test]
+fn the_first_renewal_after_the_upgrade_from_version_1_outlasts_the_next_handover() {
+    let (_turn, folder) = (take_turn(6800), unpack(HALTED));
+    let _nodes = switch_all(&folder);
+    folder.run("receipt renew first.json");
+    hand_over(&folder, 35_000);
+    tidewater_testkit::expect_failure("known-38", "it needs a second renewal", || {
+        assert_eq!(folder.run("receipt verify first.json").code, 0, "it needs a second renewal");
+    });
+}
