@@ -75,6 +75,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [A wiped validator never quite stops counting as faulty](wiped-disks.md), revised by the next entry
 - [A signer outside the validator's disk](signer.md)
 - [A review of the signer](review-of-the-signer.md)
+- [Who can take part](who-can-take-part.md)
 - [Three clocks: uptime, the date and the ledger's time](three-clocks.md)
 
 ## Signatures and CPU

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_replica::Reader;
-use tidewater_validator::Status;
+use tidewater_validator::{Hindrance, Status};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
@@ -28,7 +28,8 @@ impl Progress {
     }
 
     pub(crate) fn at_start() -> Self {
-        Self::new(Status::default(), false, Reception::Unknown)
+        let status = Status { hindrance: Some(Hindrance::Starting), ..Status::default() };
+        Self::new(status, false, Reception::Unknown)
     }
 
     pub(crate) fn is_stuck(&self) -> bool {

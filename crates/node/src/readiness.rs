@@ -1,6 +1,6 @@
 //! Why clients should not be sent here. `/ready` and the console say the same.
 
-use tidewater_validator::Readiness;
+use tidewater_validator::Hindrance;
 
 use crate::parts::Parts;
 use crate::reception::Reception;
@@ -20,33 +20,34 @@ pub(crate) fn obstacle(parts: &Parts) -> Option<String> {
         return Some(format!("signer: {problem}"));
     }
     let progress = parts.queries.progress.borrow();
-    let (readiness, is_stuck) = (progress.status.readiness, progress.is_stuck());
-    let has_forgotten = progress.status.ordering.has_forgotten;
+    let (hindrance, is_stuck) = (progress.status.hindrance, progress.is_stuck());
     let (awaited, reception) = (progress.status.ordering.awaited.clone(), progress.reception);
     drop(progress);
-    let obstacle = match readiness {
+    let obstacle = match hindrance {
         _ if is_stuck => "stuck",
         _ if reception == Reception::Shunned => {
             "left out: members are connected, but do not speak to it in its epoch"
         }
-        _ if !awaited.is_empty() => {
+        Some(Hindrance::Recovering) => {
             let members = &seat.committee.configuration().validators;
             let names = awaited.iter().filter_map(|it| Some(&*members.get(it.as_usize())?.name));
             return Some(format!("recovering: it waits for {}", Vec::from_iter(names).join(", ")));
         }
-        _ if has_forgotten && signer.contact.loss().is_some() => {
+        Some(Hindrance::MarkLost) => {
             "forgot: its mark is lost, so it waits for a quorum of the other members"
         }
-        _ if has_forgotten && signer.contact.is_present() => {
+        Some(Hindrance::BehindMark) => {
             "forgot: its data folder is behind its mark, so it waits for peers"
         }
-        Readiness::Starting => "starting",
-        Readiness::Behind => "behind",
-        Readiness::DiskFull => "disk full",
-        Readiness::Ready if !parts.queries.is_caught_up() => "behind",
-        Readiness::Ready if !seat.is_member() => "following",
-        Readiness::Ready if parts.queries.reader.is_refilling() => "refilling",
-        Readiness::Ready => return None,
+        Some(Hindrance::Starting) => "starting",
+        Some(Hindrance::Behind) => "behind",
+        Some(Hindrance::DiskFull) => "disk full",
+        Some(Hindrance::VotesUnwritten) => "disk: it cannot write its votes",
+        _ if !parts.queries.is_caught_up() => "behind",
+        _ if !seat.is_member() => "following",
+        Some(Hindrance::SignerAway) => "signer: it has not answered yet",
+        None if parts.queries.reader.is_refilling() => "refilling",
+        None => return None,
     };
     Some(obstacle.into())
 }

@@ -21,7 +21,7 @@ pub(crate) struct Standing {
     pub(crate) contact: Contact,
     /// Why it does not sign, unless it does.
     pub(crate) problem: Option<String>,
-    /// The link keys for which it has a voting key.
+    /// The link keys for which it has a voting key. There are none while it does not answer.
     pub(crate) voters: Vec<LinkKey>,
     own_key: LinkKey,
     /// The epoch up to which it has been shown the handovers, on the present connection.
@@ -156,7 +156,8 @@ impl Standing {
                 "the mark is lost; this validator votes once a quorum of the others has gone on without it"
             );
         }
-        news.iter().for_each(|status| self.voters.clone_from(&status.voters));
+        self.voters.clear();
+        self.voters.extend(news.iter().flat_map(|status| &status.voters));
         self.problem = problem;
         (std::mem::replace(&mut self.contact, contact) != contact).then_some(contact)
     }

@@ -79,8 +79,8 @@ pub use digest::Digest;
 pub use genesis::{CurrencyRules, Genesis, GenesisError, LinkKey, Member, NetworkId};
 pub use governance::{
     Amendment, Applicant, Approval, Approved, Change, Document, Ed25519Signature, GoWithout,
-    Governance, GovernanceEntry, GovernanceError, KeyChange, KeyProof, PendingAmendment,
-    PendingKeyChange, Ready,
+    Governance, GovernanceEntry, GovernanceError, KeyChange, KeyProof, NextQuorum,
+    PendingAmendment, PendingKeyChange, Ready,
 };
 pub use handover::{CertifiedHandover, Epochs, Handover, HandoverError};
 pub use hold::{HoldTerms, Secret};

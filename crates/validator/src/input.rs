@@ -1,7 +1,8 @@
 //! Everything that can happen to a validator.
 
 use tidewater_protocol::{
-    BatchHeader, Epochs, Seal, Signature, Transfer, TransferId, Uptime, ValidatorIndex, Verified,
+    BatchHeader, Epochs, NextQuorum, Seal, Signature, Transfer, TransferId, Uptime, ValidatorIndex,
+    Verified,
 };
 
 use crate::{
@@ -46,7 +47,8 @@ pub enum Input {
     /// Somebody waits for an [`Event::Current`](crate::Event) as of now, or later.
     ConfirmCurrent,
     /// The operator wants to stop this validator, and asks for a turn at maintenance (C10).
-    TurnWanted,
+    /// Those who stay must also be enough for the next committee.
+    TurnWanted(Box<NextQuorum>),
     /// A job finished.
     Done(JobOutcome),
     /// The voting records up to this sequence number are synced.

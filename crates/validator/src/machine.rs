@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use tidewater_dissemination as dissemination;
 use tidewater_ordering as ordering;
-use tidewater_protocol::{Commit, Now, Uptime, ValidatorIndex, Verified};
+use tidewater_protocol::{Commit, Now, SignerSet, Uptime, ValidatorIndex, Verified};
 
-use crate::{Action, HistoryStatus, Input, Readiness, Tip};
+use crate::{Action, Hindrance, HistoryStatus, Input, Readiness, Tip};
 
 /// Something that behaves, to its driver, like a validator.
 pub trait Machine: Send {
@@ -53,6 +53,10 @@ impl Default for Config {
 pub struct Status {
     /// Whether it takes transfers.
     pub readiness: Readiness,
+    /// Why it cannot take part, unless it can (C11).
+    pub hindrance: Option<Hindrance>,
+    /// The peers whose votes have lately come. A guest hears none.
+    pub voting_peers: SignerSet,
     /// From this time on it is behind, unless it has seen another commit.
     pub silent_from: Uptime,
     /// The newest final block.

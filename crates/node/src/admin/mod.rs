@@ -2,6 +2,7 @@
 //! turn at maintenance.
 
 mod server;
+mod turns;
 
 use std::sync::Arc;
 
@@ -12,14 +13,13 @@ use axum::routing::get;
 use axum::{Json, Router};
 use prometheus_client::registry::Registry;
 use tidewater_api::{Backend, NodeStatus};
-use tidewater_validator::{Evidence, Input, LONGEST_ATTEMPT, TIME_TO_STOP};
+use tidewater_validator::Evidence;
 use tokio::sync::Mutex;
 
 pub(crate) use self::server::start;
 use crate::backend::NodeBackend;
 use crate::metrics::Readings;
 use crate::parts::Parts;
-use crate::setup::FileError;
 use crate::{console, readiness};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -38,7 +38,7 @@ fn routes(parts: Arc<Parts>) -> Router {
         .route("/health", get(health))
         .route("/ready", get(ready))
         .route("/whole", get(whole))
-        .route("/safe-to-stop", get(point_to_post).post(safe_to_stop))
+        .route("/safe-to-stop", get(turns::point_to_post).post(turns::safe_to_stop))
         .route("/status", get(status))
         .route("/evidence", get(evidence))
         .with_state(Arc::new(Admin {
@@ -99,51 +99,6 @@ async fn whole(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
         blocks => format!("refilling: {blocks} blocks left\n"),
     };
     (StatusCode::SERVICE_UNAVAILABLE, obstacle)
-}
-
-/// A `GET` takes no turn, so it is never told "safe". It gets 503 and not 405, because a script
-/// may take any other status than 503 as leave to stop.
-async fn point_to_post() -> (StatusCode, &'static str) {
-    (StatusCode::SERVICE_UNAVAILABLE, "not safe: a GET takes no turn, so send a POST\n")
-}
-
-/// Succeeds if a quorum of other members is whole, and none of those has been given a turn (C10).
-/// Even if f of them lie, f+1 copies remain.
-async fn safe_to_stop(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
-    let whole = admin.parts.history().whole_peers.len();
-    let quorum = admin.parts.seat().committee.quorum();
-    let count = format!("{whole} other members are whole, and {quorum} are needed");
-    let refusal = if whole < quorum {
-        format!("not safe: {count}\n")
-    } else if !take_turn(&admin.parts).await {
-        let reason = match admin.parts.history().awaits_reviews {
-            true => "the other members are reading their copies, so ask again",
-            false => "too few members stay, as when it is another's turn",
-        };
-        format!("not safe: {reason}\n")
-    } else if let Err(error) = record_turn(admin.parts.clone()).await {
-        format!("not safe: a crash would lose the turn: {error}\n")
-    } else {
-        let seconds = TIME_TO_STOP.as_secs();
-        return (StatusCode::OK, format!("safe: {count}. Stop it within {seconds} s\n"));
-    };
-    (StatusCode::SERVICE_UNAVAILABLE, refusal)
-}
-
-async fn take_turn(parts: &Parts) -> bool {
-    let mut progress = parts.queries.progress.clone();
-    progress.mark_unchanged();
-    parts.mailboxes.tell_core(Input::TurnWanted);
-    // What was published before may be stale, as after a freeze.
-    let offered = async {
-        progress.changed().await?;
-        progress.wait_for(|it| it.status.history.has_turn).await.map(drop)
-    };
-    matches!(tokio::time::timeout(LONGEST_ATTEMPT, offered).await, Ok(Ok(())))
-}
-
-async fn record_turn(parts: Arc<Parts>) -> Result<(), FileError> {
-    run_blocking(move || parts.turn.on_turn(parts.clock.now().ledger)).await
 }
 
 /// Does something that waits for the disk. If a stop cancels it, the caller gets no answer.

@@ -23,7 +23,8 @@ pub(crate) fn persist_votes(parts: &Parts, mut writer: VoteWriter) -> Result<(),
     let Parts { mailboxes, metrics, .. } = parts;
     let mut epoch = Epoch(0);
     loop {
-        let (records, queued) = if writer.is_waiting() {
+        let was_waiting = writer.is_waiting();
+        let (records, queued) = if was_waiting {
             let record = mailboxes.votes.pop_before(Instant::now() + FULL_DISK_RETRY)?;
             (Vec::from_iter(record), Instant::now())
         } else {
@@ -33,6 +34,13 @@ pub(crate) fn persist_votes(parts: &Parts, mut writer: VoteWriter) -> Result<(),
         let sync = || writer.persist(records);
         if let Some(sequence) = metrics.time_work("sync-votes", queued, sync)? {
             mailboxes.answer_core(epoch, Input::Persisted(sequence), None);
+        }
+        match (was_waiting, writer.is_waiting()) {
+            (false, true) => tracing::warn!(
+                "the disk has no room or no inode for the voting log, so this validator does not vote"
+            ),
+            (true, false) => tracing::info!("no vote waits for room on the disk any more"),
+            _ => {}
         }
     }
 }

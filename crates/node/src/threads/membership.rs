@@ -58,6 +58,11 @@ fn declare(parts: &Parts, governance: &Governance) -> bool {
     // A seat is of no use without its voting key.
     let voters = parts.signer.standing().voters;
     due.retain(|(link_key, _)| voters.contains(link_key));
+    if let Some(pending) = governance.pending_amendment()
+        && !can_be_counted_on(parts)
+    {
+        due.retain(|(_, ready)| ready.subject != pending.hash);
+    }
     let (was_any_due, seat, now) = (!due.is_empty(), parts.seat(), parts.clock.now().ledger);
     if let Some(pending) = governance.pending_amendment()
         && let Some(least_mib) = parts.memory.read().mib_lacking_for(
@@ -72,6 +77,15 @@ fn declare(parts: &Parts, governance: &Governance) -> bool {
              {least_mib} or more, and restart it"
         );
     }
+    if let Some(pending) = governance.pending_amendment()
+        && has_next_quorum_failed(parts, governance)
+        && due.extract_if(.., |(_, ready)| ready.subject == pending.hash).count() > 0
+    {
+        tracing::warn!(
+            "this validator holds the pending amendment back: members that were ready for it do not \
+             vote, and its committee would have no quorum"
+        );
+    }
     for &(link_key, ready) in &due {
         tracing::info!(change = %ready.subject, is_whole, "declaring this validator ready");
         let keys = keyring.iter().find(|it| it.link_key() == link_key).expect("it is one of ours");
@@ -80,10 +94,29 @@ fn declare(parts: &Parts, governance: &Governance) -> bool {
     was_any_due
 }
 
+/// G9: whether this validator can take part, and is not about to be stopped. A member's own change of
+/// keys does not wait for that, since it may be the cure.
+fn can_be_counted_on(parts: &Parts) -> bool {
+    let status = &parts.queries.progress.borrow().status;
+    status.hindrance.is_none() && !status.history.has_turn
+}
+
+/// G9: whether our declaration could hand over to a committee without a quorum, since the amendment
+/// would not wait for members that have failed after declaring.
+fn has_next_quorum_failed(parts: &Parts, governance: &Governance) -> bool {
+    let (seat, next) = (parts.seat(), governance.next_quorum());
+    let mut voters = parts.queries.progress.borrow().status.voting_peers.clone();
+    voters.insert(seat.me());
+    seat.is_member() && !next.is_met_by(&voters) && next.ready.iter().any(|it| !voters.contains(it))
+}
+
 /// Tells the log which pieces we keep, under each of our keys for which it knows otherwise (X3).
 fn declare_pieces(parts: &Parts, governance: &Governance) -> bool {
     let kept = governance.coding().and_then(|_| parts.queries.reader.kept_pieces());
-    let Some(kept) = kept else { return false };
+    // Pieces may be the last thing that an amendment waits for.
+    let Some(kept) = kept.filter(|_| !has_next_quorum_failed(parts, governance)) else {
+        return false;
+    };
     let mut due = parts.identity.keyring.scan();
     due.retain(|keys| governance.is_news(keys.link_key(), kept));
     due.iter().for_each(|keys| submit(parts, governance, keys, GovernanceEntry::Keeps(kept)));

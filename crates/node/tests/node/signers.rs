@@ -25,7 +25,7 @@ fn signers_folder(testnet: &Testnet, index: usize) -> PathBuf {
 }
 
 /// Gives a validator's signer an address, and returns what starts it there.
-fn move_signer_out(testnet: &mut Testnet, index: usize) -> impl Fn() -> Server + use<> {
+pub fn move_signer_out(testnet: &mut Testnet, index: usize) -> impl Fn() -> Server + use<> {
     let address = format!("127.0.0.1:{}", claim_ports(1).unwrap().start);
     testnet.configs[index].signer = Some(SignerConfig::Address(address.clone()));
     let folder = signers_folder(testnet, index);
@@ -40,7 +40,7 @@ fn move_signer_out(testnet: &mut Testnet, index: usize) -> impl Fn() -> Server +
     }
 }
 
-fn wait_for_absence(testnet: &Testnet, index: usize) {
+pub fn wait_for_absence(testnet: &Testnet, index: usize) {
     wait_until("it misses its signer", || testnet.admin(index, "/ready").1.starts_with("signer: "));
     assert_eq!((testnet.admin(index, "/ready").0, testnet.admin(index, "/health").0), (503, 200));
     assert_eq!(testnet.metric(index, "tidewater_signer_up"), Some(0.0));

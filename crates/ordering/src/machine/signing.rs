@@ -59,6 +59,11 @@ impl Ordering {
         self.view.safety.has_forgotten()
     }
 
+    /// Whether it has accepted a loss, and waits for other members (S11).
+    pub fn is_recovering(&self) -> bool {
+        self.roll_call.awaited(&self.view).next().is_some()
+    }
+
     /// Sends a signed pledge, and counts it like anyone else's.
     fn publish(&mut self, pledge: Pledge, share: Share) {
         let (view, out) = (&self.view, &mut self.out);

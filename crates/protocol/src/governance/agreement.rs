@@ -44,7 +44,10 @@ impl Governance {
 
     /// Greater for a later state.
     fn progress(&self) -> impl Ord + use<> {
-        let declarations = self.amendment.as_ref().map_or(usize::MAX, |it| it.ready.len());
+        let declarations = self
+            .amendment
+            .as_ref()
+            .map_or((true, None, 0), |it| (false, self.called_at, it.ready.len()));
         (self.epoch(), self.amendment_count, declarations, self.coding().map(|it| it.coded()))
     }
 }

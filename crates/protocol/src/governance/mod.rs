@@ -12,7 +12,9 @@ mod error;
 mod judge;
 mod key_changes;
 mod losses;
+mod next_quorum;
 mod proof;
+mod renewal;
 mod state;
 mod words;
 
@@ -20,5 +22,6 @@ pub use amendment::{Amendment, Change};
 pub use entry::{GoWithout, GovernanceEntry, KeyChange, Ready};
 pub use error::GovernanceError;
 pub use key_changes::PendingKeyChange;
+pub use next_quorum::NextQuorum;
 pub use proof::{Applicant, Approval, Approved, Document, Ed25519Signature, KeyProof};
 pub use state::{Governance, PendingAmendment};

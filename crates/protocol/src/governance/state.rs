@@ -44,10 +44,15 @@ pub struct Governance {
     #[borsh(serialize_with = "write_if_any")]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) coding: Option<Coding>,
+    /// When the pending amendment last called for declarations (G16). Without one, or before
+    /// version 6, it takes no bytes.
+    #[borsh(serialize_with = "write_if_any")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) called_at: Option<Timestamp>,
 }
 
-fn write_if_any(coding: &Option<Coding>, writer: &mut impl Write) -> io::Result<()> {
-    coding.iter().try_for_each(|it| BorshSerialize::serialize(it, writer))
+fn write_if_any(value: &Option<impl BorshSerialize>, writer: &mut impl Write) -> io::Result<()> {
+    value.iter().try_for_each(|it| BorshSerialize::serialize(it, writer))
 }
 
 impl BorshDeserialize for Governance {
@@ -70,9 +75,11 @@ impl BorshDeserialize for Governance {
             refilling: read(reader)?,
             used_keys: read(reader)?,
             coding: None,
+            called_at: None,
         };
         let coding = rest.configuration.codes_history().then(|| read(reader)).transpose()?;
-        Ok(Self { coding, ..rest })
+        let called_at = rest.has_call().then(|| read(reader)).transpose()?;
+        Ok(Self { coding, called_at, ..rest })
     }
 }
 
@@ -112,6 +119,7 @@ impl Governance {
             amendment_count: 0,
             previous: committee.genesis_hash(),
             amendment: None,
+            called_at: None,
             key_changes: BTreeMap::new(),
             key_change_counts: BTreeMap::new(),
             keys_changed_at: None,
@@ -253,7 +261,7 @@ impl Governance {
 
     /// Forgets the pending amendment.
     pub fn drop_amendment(&mut self) {
-        self.amendment = None;
+        (self.amendment, self.called_at) = (None, None);
     }
 
     /// Carries out an entry in a block dated `now`, or says why not and changes nothing.
@@ -279,6 +287,7 @@ impl Governance {
                     ready: BTreeMap::new(),
                     excused: BTreeSet::new(),
                 });
+                self.call_for_declarations(now);
             }
             GovernanceEntry::GoWithout(approved) => {
                 let pending = self.amendment.as_mut().expect("it was checked");
@@ -309,10 +318,12 @@ impl Governance {
             }
             &GovernanceEntry::Keeps(kept) => {
                 self.record_kept(submitter.into(), self.check_kept(submitter.into(), kept)?, now);
+                self.renew_old_declarations(now);
                 return Ok(());
             }
         }
         self.forget_strangers_pieces();
+        self.renew_old_declarations(now);
         Ok(())
     }
 
@@ -341,7 +352,7 @@ impl Governance {
             || (self.is_loss_certain() && now >= self.lasts_until)
     }
 
-    fn is_amendment_ready(&self) -> bool {
+    pub(super) fn is_amendment_ready(&self) -> bool {
         // The first test spares nearly every block the rest.
         self.amendment.as_ref().is_some_and(|it| it.ready.len() >= self.configuration.quorum())
             && self.obstacle().is_none()
@@ -358,6 +369,7 @@ impl Governance {
         let owners: Vec<_> = taken.map(|it| it.member.governance_key).collect();
         if is_amended {
             let pending = self.amendment.take().expect("it is ready");
+            self.called_at = None;
             let stays_whole =
                 |key| pending.ready.get(&key) == Some(&true) && !pending.amendment.admits(key);
             let others =
@@ -385,6 +397,7 @@ impl Governance {
         self.forget_strangers_pieces();
         // Only a declaration takes a step. If a move completed its quorum, none might be left to make.
         self.coding.iter_mut().for_each(Coding::forget_step);
+        self.renew_old_declarations(last.timestamp);
         (self.epoch, self.root) = (self.epoch.next(), Some(last));
         changes
     }

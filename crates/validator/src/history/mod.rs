@@ -58,7 +58,8 @@ pub enum HistoryMessage {
         /// When the first began, of the attempts that have waited for the same reviews.
         first: Uptime,
     },
-    /// Answers that, and repeats the attempt: I am whole, and neither have a turn nor ask for one.
+    /// Answers that, and repeats the attempt: I am whole, can take part, and neither have a turn nor
+    /// ask for one.
     Staying(Uptime),
     /// Answers it too: I am looking whether my copy is still whole.
     Reviewing(Uptime),

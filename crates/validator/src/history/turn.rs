@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{Recipients, SignerSet, Uptime, ValidatorIndex};
+use tidewater_protocol::{NextQuorum, Recipients, SignerSet, Uptime, ValidatorIndex};
 
 use super::HistoryMessage;
 use crate::Action;
@@ -37,8 +37,10 @@ pub(crate) struct Turn {
     attempt: Option<Attempt>,
     /// When the first attempt began, if all since have only had to wait for reviews.
     waiting_since: Option<Uptime>,
-    /// Until when the operator is told that it may stop this validator.
-    offered_until: Option<Uptime>,
+    /// Until when the operator is told that it may stop this validator, and who stays meanwhile.
+    offer: Option<(Uptime, SignerSet)>,
+    /// What a pending amendment needed when the operator last asked.
+    next: NextQuorum,
     held_until: Option<Uptime>,
     /// Whether a peer has asked during this turn. It is then not renewed, so that a monitor which
     /// polls one validator cannot keep the others' operators waiting for ever.
@@ -53,11 +55,16 @@ impl Turn {
 
     /// The answers of one epoch offer nothing in the next. But an operator may have been told already.
     pub fn end_epoch(&mut self) {
-        (self.attempt, self.waiting_since, self.offered_until) = (None, None, None);
+        (self.attempt, self.waiting_since, self.offer) = (None, None, None);
     }
 
     pub fn is_offered(&self) -> bool {
-        self.offered_until.is_some()
+        self.offer.is_some()
+    }
+
+    /// The members on whose word the turn is offered.
+    pub fn staying(&self) -> Option<SignerSet> {
+        self.offer.as_ref().map(|(_, staying)| staying.clone())
     }
 
     pub fn awaits_reviews(&self) -> bool {
@@ -72,6 +79,12 @@ impl Turn {
     /// Whether it may tell a peer that it stays.
     pub fn is_staying(&self) -> bool {
         self.attempt.is_none() && !self.is_held()
+    }
+
+    /// Makes the turn depend on the next committee too. An offer that falls short of that ends.
+    pub fn require(&mut self, next: NextQuorum) {
+        self.offer.take_if(|(_, staying)| !next.is_met_by(staying));
+        self.next = next;
     }
 
     pub fn on_wanted(&mut self, now: Uptime) {
@@ -101,18 +114,19 @@ impl Turn {
     }
 
     pub fn advance(&mut self, now: Uptime, quorum: usize, actions: &mut Vec<Action>) {
-        self.offered_until.take_if(|end| *end <= now);
+        let suffice = |peers: &SignerSet| peers.len() >= quorum && self.next.is_met_by(peers);
+        self.offer.take_if(|(end, _)| *end <= now);
         self.held_until.take_if(|end| *end <= now);
         self.is_contested &= self.is_held();
-        if let Some(attempt) = self.attempt.as_ref().filter(|it| it.willing.len() >= quorum) {
+        if let Some(attempt) = self.attempt.as_ref().filter(|it| suffice(&it.willing)) {
             self.waiting_since.get_or_insert(attempt.began_at);
         }
         if let Some(ended) = self.attempt.take_if(|attempt| attempt.ends_at <= now) {
-            self.waiting_since.take_if(|_| ended.willing.len() < quorum);
+            self.waiting_since.take_if(|_| !suffice(&ended.willing));
         }
-        if self.attempt.take_if(|attempt| attempt.staying.len() >= quorum).is_some() {
+        if let Some(won) = self.attempt.take_if(|attempt| suffice(&attempt.staying)) {
             self.waiting_since = None;
-            self.offered_until = Some(now + OFFER_TIME);
+            self.offer = Some((now + OFFER_TIME, won.staying));
             self.held_until = Some(now + OFFER_TIME + TIME_TO_STOP);
         }
         if let Some(attempt) = self.attempt.as_mut().filter(|it| it.ask_at <= now) {
@@ -125,7 +139,7 @@ impl Turn {
 
     pub fn next_wake(&self) -> Uptime {
         let attempt = self.attempt.as_ref().map(|it| it.ask_at.min(it.ends_at));
-        let times = [attempt, self.offered_until, self.held_until];
+        let times = [attempt, self.offer.as_ref().map(|(end, _)| *end), self.held_until];
         times.into_iter().flatten().min().unwrap_or(Uptime::NEVER)
     }
 }

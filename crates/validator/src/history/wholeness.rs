@@ -26,7 +26,9 @@ pub struct HistoryStatus {
     pub refill_blocks: u64,
     /// The peers that have lately said that their history is whole. Up to f of them may lie.
     pub whole_peers: SignerSet,
-    /// Whether it is this validator's turn to be stopped (C10).
+    /// The members that stay, while the operator may be told that it is this validator's turn (C10).
+    pub staying: Option<SignerSet>,
+    /// Whether its operator may stop it at any moment.
     pub has_turn: bool,
     /// Whether its turn only waits for peers to review their copies (W15).
     pub awaits_reviews: bool,
@@ -93,10 +95,11 @@ impl Wholeness {
         now: Uptime,
         peer: ValidatorIndex,
         (attempt, first): (Uptime, Uptime),
+        can_take_part: bool,
         actions: &mut Vec<Action>,
     ) {
         self.turn.on_wanted_by_peer();
-        if self.is_whole && !self.turn.is_held() {
+        if self.is_whole && can_take_part && !self.turn.is_held() {
             // A rival says "not yet". After a no, the next attempt would need new reviews from all.
             let stays = self.reviews.is_fresh(now, peer, first, actions) && self.turn.is_staying();
             let answer = if stays { HistoryMessage::Staying } else { HistoryMessage::Reviewing };
@@ -123,7 +126,8 @@ impl Wholeness {
             is_whole: self.is_whole(),
             refill_blocks: self.refill_blocks.unwrap_or(0),
             whole_peers: self.claims.keys().copied().collect(),
-            has_turn: self.turn.is_offered(),
+            staying: self.turn.staying(),
+            has_turn: self.turn.is_held(),
             awaits_reviews: self.turn.awaits_reviews(),
         }
     }
@@ -197,7 +201,7 @@ mod tests {
     ) {
         match *message {
             HistoryMessage::TurnWanted { attempt, first } => {
-                member.on_turn_wanted(now, peer, (attempt, first), actions);
+                member.on_turn_wanted(now, peer, (attempt, first), true, actions);
             }
             HistoryMessage::Staying(attempt) => member.turn.on_staying(peer, attempt),
             HistoryMessage::Reviewing(attempt) => member.turn.on_reviewing(peer, attempt),

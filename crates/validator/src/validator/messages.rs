@@ -82,8 +82,12 @@ impl Validator {
             }
             HistoryMessage::Whole(is_whole) => self.wholeness.on_claim(now, peer, is_whole),
             HistoryMessage::TurnWanted { attempt, first } => {
-                self.wholeness.on_turn_wanted(now, peer, (attempt, first), actions);
+                let can_take_part = self.hindrance().is_none();
+                self.wholeness.on_turn_wanted(now, peer, (attempt, first), can_take_part, actions);
             }
+            // C11: a peer may not know that its votes fail.
+            HistoryMessage::Staying(_) | HistoryMessage::Reviewing(_)
+                if !self.votes.voters(now).contains(peer) => {}
             HistoryMessage::Staying(attempt) => self.wholeness.turn.on_staying(peer, attempt),
             HistoryMessage::Reviewing(attempt) => self.wholeness.turn.on_reviewing(peer, attempt),
             HistoryMessage::Request(_)
@@ -100,6 +104,7 @@ impl Validator {
         actions: &mut Vec<Action>,
     ) {
         use dissemination::Message::Served;
+        use tidewater_ordering::Message::{CommitVote, Vote};
         match message {
             Message::Dissemination(it)
                 if self.ordering.is_some() || matches!(it, Served { .. }) =>
@@ -109,6 +114,9 @@ impl Validator {
             // With no room for more commits we act as if cut off, and catch up later.
             Message::Ordering(message) if self.has_room() => {
                 self.dissemination.on_heard(now, peer);
+                if matches!(message, Vote(_) | CommitVote(_)) {
+                    self.votes.on_vote(now, peer);
+                }
                 self.order(|ordering, now, out| ordering.on_message(now, peer, message, out));
             }
             Message::CatchUp(CatchUpMessage::Reply(commits)) => {

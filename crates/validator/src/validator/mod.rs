@@ -17,11 +17,13 @@ use tidewater_protocol::{
 };
 
 use crate::chain::{Chain, EarlyCommits};
+use crate::participation::VoteWatch;
 use crate::read_index::ReadIndex;
 use crate::readiness::ReadinessTracker;
 use crate::{
-    Action, Contact, Event, Execution, HandoverMessage, Input, JobOutcome, Loaded, Machine,
-    Missing, Refusal, Room, Status, Written, catch_up, handover, history, results, seals,
+    Action, Contact, Event, Execution, HandoverMessage, Hindrance, Input, JobOutcome, Loaded,
+    Machine, Missing, Readiness, Refusal, Room, Status, Written, catch_up, handover, history,
+    results, seals,
 };
 
 /// An honest validator, for the length of one epoch.
@@ -48,6 +50,7 @@ pub struct Validator {
     history_server: history::Server,
     wholeness: history::Wholeness,
     vitals: ReadinessTracker,
+    votes: VoteWatch,
     reported_room: Option<(Room, Option<Refusal>)>,
     read_index: ReadIndex,
     signer: Contact,
@@ -114,6 +117,8 @@ impl Machine for Validator {
         let ordering = self.ordering.as_ref();
         Status {
             readiness: self.vitals.readiness(),
+            hindrance: self.hindrance(),
+            voting_peers: self.votes.voters(self.now.uptime),
             silent_from: self.vitals.silent_from(),
             committed: self.chain.committed(),
             executed: self.chain.executed(),
@@ -163,9 +168,13 @@ impl Validator {
             }
             Input::Declare(declaration) => self.declare(declaration, actions),
             Input::ConfirmCurrent => self.read_index.request(),
-            Input::TurnWanted => self.wholeness.turn.on_wanted(now),
+            Input::TurnWanted(next) => {
+                self.wholeness.turn.require(*next);
+                self.wholeness.turn.on_wanted(now);
+            }
             Input::Done(outcome) => self.on_done(now, outcome, actions),
             Input::Persisted(sequence) => {
+                self.votes.on_persisted(now, sequence);
                 self.order(|ordering, now, out| ordering.on_persisted(now, sequence, out));
             }
             Input::Signed(it, signatures) => self.on_signed(it, signatures, actions),
@@ -223,6 +232,25 @@ impl Validator {
             // To every member, so that no liar can hold it back. Its copies take effect once (H7).
             actions.push(Action::send(Recipients::All, HandoverMessage::Declaration(declaration)));
         }
+    }
+
+    /// C11: the one test of whether it can take part, for turns, declarations and readiness.
+    fn hindrance(&self) -> Option<Hindrance> {
+        let ordering = self.ordering.as_ref();
+        let has_forgotten = ordering.is_some_and(Ordering::has_forgotten);
+        Some(match self.vitals.readiness() {
+            _ if ordering.is_some_and(Ordering::is_recovering) => Hindrance::Recovering,
+            _ if has_forgotten && self.signer.loss().is_some() => Hindrance::MarkLost,
+            _ if has_forgotten && self.signer.is_present() => Hindrance::BehindMark,
+            Readiness::Starting => Hindrance::Starting,
+            Readiness::Behind => Hindrance::Behind,
+            Readiness::DiskFull => Hindrance::DiskFull,
+            _ if self.dissemination.is_disk_full() => Hindrance::DiskFull,
+            _ if self.votes.is_stalled(self.now.uptime) => Hindrance::VotesUnwritten,
+            _ if !self.signer.is_present() => Hindrance::SignerAway,
+            _ if !self.signer.has_mark() => Hindrance::MarkLost,
+            Readiness::Ready => return None,
+        })
     }
 
     /// Why no transfer is taken now, if so.

@@ -105,6 +105,7 @@ impl Validator {
             }
             Asked::Run(job) => actions.push(Action::Run(Job::Ordering(job))),
             Asked::Persist(record) => {
+                self.votes.on_record(now, record.sequence);
                 let record = VotingRecord {
                     epoch: self.committee.epoch(),
                     sequence: record.sequence,

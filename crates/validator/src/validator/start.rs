@@ -8,6 +8,7 @@ use tidewater_protocol::{Committee, Epoch, LinkSigner, Now, Uptime, ValidatorInd
 
 use super::Validator;
 use crate::chain::{Chain, EarlyCommits};
+use crate::participation::VoteWatch;
 use crate::read_index::ReadIndex;
 use crate::{Config, Restored, catch_up, handover, history, results, seals};
 
@@ -67,6 +68,7 @@ impl Validator {
                 restored.carryover.turn.clone(),
             ),
             vitals: restored.carryover.vitals.clone(),
+            votes: VoteWatch::new(&committee),
             reported_room: None,
             read_index: ReadIndex::new(&committee, me),
             signer: restored.signer,

@@ -107,7 +107,11 @@ fn g11_a_change_that_is_ready_waits_for_the_others_but_only_for_a_few_seconds() 
 
 #[test]
 fn a_key_change_voids_no_amendment_no_signature_and_no_declaration() {
-    let mut it = Council::of(4);
+    [5, 6].into_iter().for_each(change_keys_beside_an_amendment);
+}
+
+fn change_keys_beside_an_amendment(version: u32) {
+    let mut it = Council::on(TestNetwork::new(4).founded_with_version(version));
     let signed_early = it.network.amend(it.state(), RAISE.into());
     it.change_keys(0, 1).unwrap();
     it.all_ready();
@@ -118,6 +122,10 @@ fn a_key_change_voids_no_amendment_no_signature_and_no_declaration() {
     it.wait(KEY_CHANGE_INTERVAL_MS);
     assert_eq!((it.epoch(), it.state().awaited()), (2, vec![it.member(0, 1)]));
     it.ready_with_new_keys(0, 1);
+    if version == 6 {
+        assert_eq!((it.epoch(), it.state().awaited().len()), (2, 4), "G16: they are too old");
+        it.all_ready();
+    }
     assert_eq!((it.epoch(), it.state().configuration().version), (3, 7));
     assert_eq!(
         it.state().configuration().validators[1],

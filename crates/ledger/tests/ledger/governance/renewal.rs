@@ -1,0 +1,53 @@
+//! G16: an amendment counts on no member that has failed since it declared.
+
+use tidewater_protocol::{SignerSet, ValidatorIndex, codec};
+
+use super::*;
+
+/// Member 0 declares and fails. An hour later the others go without a newcomer that never came.
+fn assert_waits_for_a_failed_member(mut it: Council) -> Council {
+    it.amend(&[it.network.admit(4)]).unwrap();
+    it.ready(&[0, 1, 2, 3], true);
+    it.wait(3_600_000);
+    it.go_without(&[4]).unwrap();
+    assert_eq!(it.epoch(), 0, "it has counted on an old declaration");
+    it
+}
+
+#[test]
+fn g16_old_declarations_are_made_again_before_an_amendment_takes_effect() {
+    let mut it = assert_waits_for_a_failed_member(Council::of(4));
+    it.ready(&[1, 2, 3], true);
+    it.wait(60_000);
+    assert_eq!(it.state().awaited().len(), 1, "nothing lapses while it waits anyway");
+    assert_eq!(codec::decode::<Governance>(&codec::encode(it.state())).unwrap(), *it.state());
+    it.ready(&[0], true);
+    assert_eq!((it.epoch(), it.state().awaited().len()), (0, 4));
+    it.wait(9_000);
+    it.ready(&[0, 1, 2, 3], true);
+    assert_eq!(it.epoch(), 1);
+    assert_eq!(codec::decode::<Governance>(&codec::encode(it.state())).unwrap(), *it.state());
+}
+
+#[test]
+fn g16_does_not_hold_on_version_5() {
+    tidewater_testkit::expect_failure("turns-1", "counted on an old declaration", || {
+        assert_waits_for_a_failed_member(Council::on(TestNetwork::new(4).founded_with_version(5)));
+    });
+}
+
+#[test]
+fn c10_the_next_quorum_counts_neither_leavers_nor_those_that_it_goes_without() {
+    let mut it = Council::of(7);
+    let is_met_by = |it: &Council, members: &[u16]| {
+        let present = SignerSet::from_iter(members.iter().copied().map(ValidatorIndex));
+        it.state().next_quorum().is_met_by(&present)
+    };
+    assert!(is_met_by(&it, &[]));
+    it.amend(&[it.remove(5), it.remove(6), it.network.admit(7), it.network.admit(8)]).unwrap();
+    assert!(is_met_by(&it, &[0, 1, 2]) && !is_met_by(&it, &[0, 1, 5, 6]));
+    it.go_without(&[0, 7]).unwrap();
+    assert!(is_met_by(&it, &[1, 2, 3, 4]) && !is_met_by(&it, &[0, 1, 2, 3]));
+    it.ready(&[0], true);
+    assert!(is_met_by(&it, &[0, 1, 2, 3]));
+}

@@ -1,0 +1,91 @@
+//! `/safe-to-stop`, which takes a turn at maintenance (C10).
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use tidewater_protocol::{Committee, NextQuorum, SignerSet};
+use tidewater_validator::{Input, LONGEST_ATTEMPT, TIME_TO_STOP};
+
+use super::{Admin, run_blocking};
+use crate::parts::Parts;
+
+const AMENDMENT_NEEDS_IT: &str = "the committee of the pending amendment would have no quorum";
+
+/// A `GET` takes no turn, so it is never told "safe". It gets 503 and not 405, because a script
+/// may take any other status than 503 as leave to stop.
+pub(super) async fn point_to_post() -> (StatusCode, &'static str) {
+    (StatusCode::SERVICE_UNAVAILABLE, "not safe: a GET takes no turn, so send a POST\n")
+}
+
+/// Succeeds if a quorum of other members is whole and votes, and none of those has been given a turn.
+/// Even if f of them lie, f+1 copies remain.
+pub(super) async fn safe_to_stop(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
+    let seconds = TIME_TO_STOP.as_secs();
+    match take_turn(&admin).await {
+        Ok(count) => (StatusCode::OK, format!("safe: {count}. Stop it within {seconds} s\n")),
+        Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("not safe: {reason}\n")),
+    }
+}
+
+async fn take_turn(admin: &Arc<Admin>) -> Result<String, String> {
+    let parts = admin.parts.clone();
+    let committee = &parts.seat().committee;
+    let next = next_quorum(admin, committee).await?;
+    let (whole, quorum) = (parts.history().whole_peers, committee.quorum());
+    let count = format!("{} other members are whole, and {quorum} are needed", whole.len());
+    if whole.len() < quorum {
+        return Err(count);
+    }
+    let voters = parts.queries.progress.borrow().status.voting_peers.clone();
+    let able = SignerSet::from_iter(whole.iter().filter(|&it| voters.contains(it)));
+    if able.len() < quorum {
+        let members = &committee.configuration().validators;
+        let silent = whole.iter().filter(|&it| !voters.contains(it));
+        let names =
+            Vec::from_iter(silent.filter_map(|it| Some(&*members.get(it.as_usize())?.name)));
+        return Err(format!("{count}, but no votes come from {}", names.join(", ")));
+    }
+    if !next.is_met_by(&able) {
+        return Err(AMENDMENT_NEEDS_IT.into());
+    }
+    let staying =
+        ask_peers(&parts, next).await.ok_or_else(|| match parts.history().awaits_reviews {
+            true => "the other members are reading their copies, so ask again",
+            false => "too few members stay, as when it is another's turn",
+        })?;
+    // From here on it declares nothing. But it may just have, for an amendment that came meanwhile.
+    if !next_quorum(admin, committee).await?.is_met_by(&staying) {
+        return Err(AMENDMENT_NEEDS_IT.into());
+    }
+    let recorded = run_blocking(move || parts.turn.on_turn(parts.clock.now().ledger)).await;
+    recorded.map(|()| count).map_err(|error| format!("a crash would lose the turn: {error}"))
+}
+
+/// What a pending amendment needs of the others, if it counts on this validator.
+async fn next_quorum(admin: &Arc<Admin>, committee: &Committee) -> Result<NextQuorum, String> {
+    let governance = admin.clone().read(|it| it.parts.queries.reader.governance()).await;
+    if governance.epoch() > committee.epoch() {
+        return Err("a handover is under way, so ask again".into());
+    }
+    let (next, me) = (governance.next_quorum(), admin.parts.seat().me());
+    // The amendment waits for a validator that cannot take part, and mending it may take a turn.
+    let is_hindered = admin.parts.queries.progress.borrow().status.hindrance.is_some();
+    let is_counted = governance.epoch() == committee.epoch()
+        && (next.ready.contains(me) || (next.members.contains(me) && !is_hindered));
+    Ok(if is_counted { next } else { NextQuorum::default() })
+}
+
+/// Returns the members that stay, if they are enough.
+async fn ask_peers(parts: &Parts, next: NextQuorum) -> Option<SignerSet> {
+    let mut progress = parts.queries.progress.clone();
+    progress.mark_unchanged();
+    parts.mailboxes.tell_core(Input::TurnWanted(next.into()));
+    // What was published before may be stale, as after a freeze.
+    let offered = async {
+        progress.changed().await.ok()?;
+        let offer = progress.wait_for(|it| it.status.history.staying.is_some()).await;
+        offer.ok()?.status.history.staying.clone()
+    };
+    tokio::time::timeout(LONGEST_ATTEMPT, offered).await.ok()?
+}

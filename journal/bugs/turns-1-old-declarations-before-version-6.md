@@ -1,0 +1,13 @@
+# turns-1: before version 6, an amendment can count on a member that has failed (open)
+
+**Found** by reading, while [core-3](core-3-ready-without-a-signer.md) was mended.
+
+**How it shows.** A member declares itself ready, and then fails or is stopped. An order to go without another, or a newcomer's declaration, then completes the amendment. If more than f of the next committee are out, payments wait until one is back. Nothing is lost.
+A newcomer that has declared and failed does the same, and so does the last declaration if a member of the earlier release makes it.
+
+**Cause.** In versions 3 to 5, a declaration counts for ever.
+
+**Why it is open.** That is a rule of execution, and validators of the earlier release execute it too. Members hold their own declarations back, which covers an amendment that the last member completes. But anybody may submit an order to go without, and guests neither cast nor hear votes.
+G16 ends it in version 6.
+
+**Test.** `g16_does_not_hold_on_version_5`, which is expected to fail.
