@@ -32,13 +32,13 @@ pub enum OutboxError {
     /// A statement could not be read, so the reference may have been paid. Call again.
     #[error("cannot learn whether this reference has been paid; try again with the same reference")]
     Unchecked(#[source] ReadError),
-    /// The client may not read a payer's wallet. See [`Client::read_as`].
+    /// The client may not read a payer's wallet. See [`Client::read_as`](crate::Client::read_as).
     #[error("an outbox must read the statements of the wallet that pays: {0}")]
     Forbidden(String),
     /// The folder cannot be used.
     #[error("cannot keep the order in {}", .0.display())]
     Disk(PathBuf, #[source] io::Error),
-    /// Another [`OutboxStorage`] has failed.
+    /// Another [`OutboxStorage`](crate::OutboxStorage) has failed.
     #[error("the outbox's database has failed: {0}")]
     Database(String),
 }
