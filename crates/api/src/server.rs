@@ -14,7 +14,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tidewater_scheduler::Readers;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -32,6 +32,9 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 /// For the next piece of a request. HTTP/1 has no ping that would show a client to be gone.
 const BODY_TIMEOUT: Duration = Duration::from_secs(20);
+/// For how long, and up to what size, the rest of a request is read after its answer.
+const LINGER_TIME: Duration = Duration::from_secs(20);
+const MAX_LINGER_BYTES: u64 = 32 << 20;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// Why the API could not start.
@@ -187,7 +190,7 @@ async fn converse(
 }
 
 async fn serve_http1(
-    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    mut stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     door: Arc<Door>,
     connection: Arc<Connection>,
 ) -> Result<(), BoxError> {
@@ -201,7 +204,19 @@ async fn serve_http1(
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT);
     builder.max_buf_size(MAX_READ_BYTES);
-    Ok(builder.serve_connection(TokioIo::new(Explained::new(stream)), service_fn(answer)).await?)
+    let explained = TokioIo::new(Explained::new(&mut stream));
+    let ended = builder.serve_connection(explained, service_fn(answer)).await;
+    if ended.as_ref().err().is_none_or(hyper::Error::is_parse) {
+        _ = tokio::time::timeout(LINGER_TIME, linger(stream)).await;
+    }
+    Ok(ended?)
+}
+
+/// Closing a socket with unread bytes resets it, so a client that is still sending would never see
+/// its refusal. These bytes are paid for like any others, and the connection can be evicted meanwhile.
+async fn linger(mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<u64> {
+    stream.shutdown().await?;
+    tokio::io::copy(&mut stream.take(MAX_LINGER_BYTES), &mut tokio::io::sink()).await
 }
 
 /// Only the time for which a piece is waited for counts, and not the server's own pacing.

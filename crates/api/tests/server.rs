@@ -311,6 +311,29 @@ async fn without_room_an_http_submission_hears_busy_before_it_is_decoded() {
     assert_eq!(call(&mut socket, "POST /v1/transfers", &junk).await, 400);
 }
 
+/// Most libraries read the answer only when they have sent all of the request.
+#[tokio::test]
+async fn a_client_that_is_still_sending_hears_why_it_was_refused() {
+    let (address, _) = serve_strangers_and_a_bank().await;
+    let long_header = format!("padding: {}\r\n", "x".repeat(80 << 10));
+    for (path, header, code) in [
+        ("/v1/transfers", "authorization: Bearer wrong\r\n", "401"),
+        ("/nothing", "authorization: Bearer secret\r\n", "404"),
+        ("/v1/transfers", long_header.as_str(), "431"),
+    ] {
+        let (mut socket, piece) = (TcpStream::connect(address).await.unwrap(), [b' '; 8 << 10]);
+        let head = format!("POST {path} HTTP/1.1\r\n{header}content-length: 491520\r\n\r\n");
+        socket.write_all(head.as_bytes()).await.unwrap();
+        for _ in 0..60 {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+            socket.write_all(&piece).await.expect("the connection is not reset");
+        }
+        let mut answer = [0; 12];
+        socket.read_exact(&mut answer).await.unwrap();
+        assert_eq!(str::from_utf8(&answer[9..]), Ok(code));
+    }
+}
+
 /// As when the client's machine loses power.
 #[tokio::test]
 async fn an_upload_that_stands_still_does_not_stay_an_open_call() {
