@@ -303,3 +303,6 @@ pub(crate) fn open_store(
     }
     Ok(store)
 }
+
+#[cfg(test)]
+mod tests;

@@ -21,6 +21,8 @@ use crate::{Hooks, LogConfig, Node, NodeConfig, NodeError};
 
 /// How long a validator that has failed may take to say why. Nobody may be reading.
 const LAST_WORDS_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a stop may take: more than the archive gets, and less than a service manager waits.
+const STOP_LIMIT: Duration = Duration::from_secs(28);
 /// How often a start looks for a signal.
 const SIGNAL_INTERVAL: Duration = Duration::from_millis(10);
 /// Clearing the unused parts of huge pages takes seconds of a small share of a machine.
@@ -59,6 +61,7 @@ fn serve(
     has_come: Arc<AtomicBool>,
 ) -> Result<(), NodeError> {
     let starting = watch_the_start(has_come.clone(), log.clone()).map_err(NodeError::System)?;
+    limit_the_stop(has_come.clone(), log.clone()).map_err(NodeError::System)?;
     allow_many_files();
     let wants_huge_pages = config.resources.planned_cores() >= MIN_CORES_FOR_HUGE_PAGES;
     allow_huge_pages(wants_huge_pages);
@@ -114,6 +117,22 @@ fn watch_the_start(has_come: Arc<AtomicBool>, log: Arc<Log>) -> io::Result<SyncS
         }
     })?;
     Ok(starting)
+}
+
+/// A stop waits for every thread, and one may wait for a disk that hangs. Ending is as safe as a crash.
+fn limit_the_stop(has_come: Arc<AtomicBool>, log: Arc<Log>) -> io::Result<()> {
+    let watch = move || {
+        while !has_come.load(SeqCst) {
+            thread::sleep(STOP_LIMIT / 100);
+        }
+        thread::sleep(STOP_LIMIT);
+        let reason =
+            format!("the stop took longer than {} s, as when a disk hangs", STOP_LIMIT.as_secs());
+        tracing::error!("{}", NodeError::Unarchived(reason));
+        log.flush();
+        signal_hook::low_level::exit(1);
+    };
+    thread::Builder::new().spawn(watch).map(drop)
 }
 
 fn stopped_in_a_start() -> NodeError {

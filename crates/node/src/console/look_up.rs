@@ -121,11 +121,13 @@ impl Finder {
         height: Height,
         cursor: Option<Position>,
     ) -> Result<Finding, Unavailable> {
-        let is_unknown = || height > self.backend.status().executed_height;
-        if is_unknown() {
+        // The head takes the ledger's lock, for which the admin port's one thread must not wait.
+        let is_unknown =
+            || self.backend.read(&self.caller, move |reader, _| Ok(height > reader.head().height));
+        if is_unknown().await? {
             self.backend.confirm_current(self.backend.now()).await?;
         }
-        if height == Height(0) || is_unknown() {
+        if height == Height(0) || is_unknown().await? {
             return Ok(Finding::Nothing);
         }
         let read = self.backend.read(&self.caller, move |reader, _| reader.results_at(height));
