@@ -28,7 +28,12 @@ pub(crate) struct Keys<'a> {
 impl Keys<'_> {
     /// Carries on from the last stored commit. What it adds depends only on the old files, so it is
     /// the same for every member.
-    pub fn end_log(&self, replay: &mut Replay<'_>, folders: &[OldFolder]) -> Result<(), Error> {
+    pub fn end_log(
+        &self,
+        replay: &mut Replay<'_>,
+        folders: &[OldFolder],
+        now: Timestamp,
+    ) -> Result<(), Error> {
         let committee = replay.epochs().newest().clone();
         if replay.unsigned_handover().is_none() {
             self.check_voting_logs(&committee, folders)?;
@@ -40,7 +45,7 @@ impl Keys<'_> {
         }
         while !has_ended(&replay.epochs()) {
             if replay.unsigned_handover().is_none() {
-                self.amend(replay)?;
+                self.amend(replay, now)?;
             }
             let (handover, mut epochs) = (replay.unsigned_handover().cloned(), replay.epochs());
             epochs.extend(self.certify(epochs.newest(), handover.ok_or(Error::NotAmended)?)?)?;
@@ -58,9 +63,14 @@ impl Keys<'_> {
     }
 
     /// Adds a block that raises the version, and in which everybody is ready for that.
-    fn amend(&self, replay: &mut Replay<'_>) -> Result<(), Error> {
+    fn amend(&self, replay: &mut Replay<'_>, now: Timestamp) -> Result<(), Error> {
         let (committee, head) = (replay.epochs().newest().clone(), replay.head());
         let governance = replay.governance();
+        // G14. A block that is dated ahead of the clocks would let new transfers expire.
+        let wait = governance.lasts_until().since(now.max(head.timestamp));
+        if !wait.is_zero() {
+            return Err(Error::TooSoon(wait.as_secs() + 1));
+        }
         let timestamp = (head.timestamp + Duration::from_micros(1)).max(governance.lasts_until());
         let amendment = governance.draft(vec![Change::RaiseVersion(NEWEST_VERSION)], timestamp);
         let (network, configuration) = (committee.network(), committee.configuration());

@@ -60,6 +60,9 @@ pub enum Error {
     #[error("it takes the {0} of {1} members to end the old protocol, and fewer are here")]
     TooFew(&'static str, usize),
 
+    #[error("the former max_deadline_ahead_ms is still honoured; run this again in {0} s")]
+    TooSoon(u64),
+
     #[error("the ledger has rejected the amendment that raises the version")]
     NotAmended,
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_node::{NodeConfig, SignerConfig, Stopped};
-use tidewater_protocol::{FIRST_LIVE_VERSION, WalletKey};
+use tidewater_protocol::{FIRST_LIVE_VERSION, Timestamp, WalletKey};
 use tidewater_storage::Folder;
 
 use crate::ending::Keys;
@@ -18,6 +18,7 @@ use crate::{Error, OldLog, Progress};
 pub fn end_old_protocol(
     configs: &[NodeConfig],
     governance_keys: &[WalletKey],
+    now: Timestamp,
     progress: &mut dyn FnMut(Progress),
 ) -> Result<(), Error> {
     let (mut members, mut locks) = (Vec::new(), Vec::new());
@@ -55,7 +56,7 @@ pub fn end_old_protocol(
         let (replica, _) = member.node.open_replica(Arc::new(Folder::open(trial)?))?;
         let mut replay = Replay::new(replica, None, &mut log, progress)?;
         replay.run()?;
-        keys.end_log(&mut replay, &folders)?;
+        keys.end_log(&mut replay, &folders, now)?;
     }
     members.iter().try_for_each(|member| Layout::of(&member.folder)?.accept_trial())
 }

@@ -259,11 +259,8 @@ fn write(
     path: &Path,
     output: Output,
 ) -> anyhow::Result<Ending> {
-    ensure!(
-        !(governance.configuration().is_early() && matches!(entry, GovernanceEntry::ChangeKeys(_))),
-        "the validators of an early network cannot read this change; draft it with their own program"
-    );
     let proposal = Proposal { network: governance.network(), entry };
+    proposal.check_network(governance)?;
     proposal.check_proofs()?;
     proposal.transfer(Timestamp(0))?;
     files::create_json(path, &proposal, files::PUBLIC)?;

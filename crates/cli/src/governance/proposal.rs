@@ -53,6 +53,10 @@ impl Proposal {
     pub fn check_network(&self, governance: &Governance) -> anyhow::Result<()> {
         let network = self.network;
         ensure!(network == governance.network(), "it is for another network, {network}");
+        ensure!(
+            !governance.configuration().is_early(),
+            "an early network's proposals have other bytes; use its validators' own program for them"
+        );
         Ok(())
     }
 
@@ -126,5 +130,23 @@ impl Sign {
         let (text, out) = (proposal.text(None), self.out.display());
         output.show(&file, format!("{text}\nSigned with {}, in {out}", file.key))?;
         Ok(Ending::Success)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::{Approved, Change, Genesis, Timestamp};
+
+    use super::*;
+
+    #[test]
+    fn no_proposal_is_for_an_early_network() {
+        let genesis = include_str!("../../../../samples/old/eaedd3b-genesis.json");
+        let governance =
+            Governance::new(&Genesis::from_json(genesis).unwrap().committee().unwrap());
+        let amendment = governance.draft(vec![Change::RaiseVersion(6)], Timestamp(0));
+        let entry = GovernanceEntry::Amend(Approved::new(amendment));
+        let refusal = Proposal { network: governance.network(), entry }.check_network(&governance);
+        assert!(refusal.unwrap_err().to_string().contains("its validators' own program"));
     }
 }

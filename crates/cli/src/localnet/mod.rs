@@ -96,11 +96,19 @@ impl Localnet {
 
     /// It has a reference, so a later start finds its receipt and pays nothing.
     async fn first_transfer(&self, client: &Client) -> anyhow::Result<Verdict> {
-        let all_ready = async {
+        // Each round takes the newest committee, since a founder that has left never gets ready.
+        let are_all_ready = async || {
             for validator in client.validators() {
-                while !validator.status().await.is_ok_and(|status| status.caught_up) {
-                    tokio::time::sleep(POLL_INTERVAL).await;
+                if !validator.status().await.is_ok_and(|status| status.caught_up) {
+                    return false;
                 }
+            }
+            true
+        };
+        let all_ready = async {
+            while !are_all_ready().await {
+                tokio::time::sleep(POLL_INTERVAL).await;
+                let _ = client.refresh().await;
             }
         };
         let started = tokio::time::timeout(START_TIMEOUT, all_ready).await;

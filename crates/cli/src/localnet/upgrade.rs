@@ -2,6 +2,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
 use tidewater_node::{Network, NodeConfig, set_up_signer};
@@ -37,7 +38,7 @@ pub fn run(folder: &Path, output: Output) -> anyhow::Result<()> {
         .filter(|path| path.exists())
         .filter_map(|path| wallet_file::read_secret(&path).transpose());
     let (keys, mut progress) = (keys.collect::<anyhow::Result<Vec<_>>>()?, progress(output));
-    end_old_protocol(&configs, &keys, &mut progress)
+    end_old_protocol(&configs, &keys, SystemTime::now().into(), &mut progress)
         .context("cannot upgrade the network, whose old files are unchanged")?;
     for (path, config) in paths.iter().zip(configs) {
         if config.signer.is_none() {

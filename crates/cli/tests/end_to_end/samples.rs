@@ -71,7 +71,13 @@ fn a_validator_carries_on_from_the_data_folder_of_every_release() {
 
         let config = NodeConfig::read(&folder.path(CONFIG)).unwrap();
         let governance_key = folder.wallet("localnet/validator-0/governance.key");
-        end_old_protocol(std::slice::from_ref(&config), &[governance_key], &mut drop).unwrap();
+        end_old_protocol(
+            std::slice::from_ref(&config),
+            &[governance_key],
+            std::time::SystemTime::now().into(),
+            &mut drop,
+        )
+        .unwrap();
         tidewater_node::set_up_signer(&folder.path(CONFIG), &folder.path("signer"), None).unwrap();
         prepare_first_start(&NodeConfig::read(&folder.path(CONFIG)).unwrap(), &mut drop).unwrap();
         let (_node, url) = start(&folder, 200);

@@ -437,7 +437,8 @@ fn an_ending_that_the_old_program_has_gone_past_is_refused() {
         configs.push(NodeConfig::read(&home(&earlier, member, "node.toml")).unwrap());
         keys.push(earlier.wallet(&format!("localnet/validator-{member}/governance.key")));
     }
-    tidewater_upgrade::end_old_protocol(&configs, &keys, &mut drop).unwrap();
+    tidewater_upgrade::end_old_protocol(&configs, &keys, SystemTime::now().into(), &mut drop)
+        .unwrap();
     fs::rename(home(&earlier, 0, "data/upgrade"), home(&later, 0, "data/upgrade")).unwrap();
     later.run(&format!("upgrade {}", config(0))).assert_fails_with("an earlier conversion");
 }

@@ -2,9 +2,10 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
 use prost::Message;
-use serde_json::json;
+use serde_json::{Value, json};
 use tidewater_node::NodeConfig;
 use tidewater_protocol::{Change, Governance, Timestamp};
 use tidewater_rpc::proto::GetGovernanceResponse;
@@ -110,7 +111,7 @@ fn an_amendment_sets_no_parameter_that_the_present_validators_cannot_read() {
         [early_governance().into(), converted(HALTED), converted(WITH_CHUNKS)];
     for (governance, name, value, is_known) in [
         (&early, "max_batch_lifetime_ms", 40_000, true),
-        (&early, "max_new_accounts", 5_000_000, false),
+        (&early, "cut_weight", 30_000, false),
         (&first, "max_new_accounts", 5_000_000, true),
         (&first, "cut_interval_ms", 20_000, false),
         (&first, "max_settings", 1_000_000, false),
@@ -129,6 +130,34 @@ fn an_amendment_sets_no_parameter_that_the_present_validators_cannot_read() {
             }
         }
     }
+}
+
+#[test]
+fn localnet_upgrades_a_network_that_has_removed_a_founder() {
+    let (_turn, folder) = (take_turn(6820), unpack("0ee91255-shrunk"));
+    let _network = folder.localnet(4);
+    folder.assert_balance("localnet/wallets/maria.key", marias_balance(&folder));
+}
+
+fn marias_balance(folder: &Folder) -> u64 {
+    let old: Value = serde_json::from_str(&folder.read("answers.json")).unwrap();
+    old["balances"]["maria"].as_str().unwrap().parse().unwrap()
+}
+
+#[test]
+fn g14_the_old_log_is_not_ended_with_a_block_that_is_dated_ahead_of_the_clock() {
+    let folder = unpack("0ee91255-shrunk");
+    let saved: Value = serde_json::from_str(&folder.read("last.json")).unwrap();
+    let stopped =
+        Timestamp(saved["receipt"]["results"]["statement"]["timestamp"].as_u64().unwrap());
+    let configs = [0, 1, 2].map(|it| NodeConfig::read(&home(&folder, it, "node.toml")).unwrap());
+    let keys =
+        [0, 1, 2].map(|it| folder.wallet(&format!("localnet/validator-{it}/governance.key")));
+    let end = |now| tidewater_upgrade::end_old_protocol(&configs, &keys, now, &mut drop);
+    let Err(tidewater_upgrade::Error::TooSoon(wait_s)) = end(stopped) else {
+        panic!("it did not wait")
+    };
+    end(stopped + Duration::from_secs(wait_s)).unwrap();
 }
 
 /// No proof of commit follows the cuts before the gap, and this member lacks the handover too.

@@ -110,10 +110,8 @@ impl Amendment {
     pub(super) fn parameter_unknown_to(&self, present: &Configuration) -> Option<(&str, u32)> {
         self.changes.iter().find_map(|change| {
             let Change::SetParameters(set) = change else { return None };
-            let is_new = present.is_early() && !crate::early::is_unstated(&set.max_new_accounts);
             let mut added = set.added.keys().map(|it| (it.name(), it.first_version()));
-            let unknown = added.find(|(_, version)| *version > present.version);
-            unknown.or(is_new.then_some(("max_new_accounts", 2)))
+            added.find(|(_, version)| *version > present.version)
         })
     }
 
