@@ -172,8 +172,8 @@ impl<C: Clone> Admission<C> {
         let half_bytes = self.queue_bytes.div_ceil(2);
         let own =
             Room { free_bytes: half_bytes as i64, reserve_bytes: half_bytes as u64, ..self.room };
-        let most_bytes = self.shares.of(client, &self.room).min(self.shares.of(client, &own));
-        most_bytes - self.queue.used_bytes() as i64
+        let room_bytes = self.shares.of(client, &self.room) - self.queue.bytes_ahead_of(client) as i64;
+        room_bytes.min(self.shares.of(client, &own) - self.queue.used_bytes() as i64)
     }
 
     /// The validator has this much room, beside what it has yet to give its verdict on. If it would
@@ -225,6 +225,7 @@ impl<C: Clone> Admission<C> {
     /// The ledger has been asked. Those that could still enter the log go to the validator.
     pub fn on_screened(&mut self, now: Now, Screened { screen, screenings }: Screened<C>) {
         let Screen { ticket, mut origin, transfers: sound, is_current } = screen;
+        let has_room = !is_current || self.take_room_again(&mut origin);
         let (mut new, mut repeats, mut doubted) = (Vec::new(), Vec::new(), Vec::new());
         for ((id, transfer), screening) in sound.into_iter().zip(screenings) {
             match (screening, objection(screening, id.deadline() < now.ledger)) {
@@ -232,7 +233,8 @@ impl<C: Clone> Admission<C> {
                 (Screening::Late, _) => repeats.push((id, Clue::None)),
                 (_, Some(reason)) if is_current => self.withdraw(id, ticket, reason.into()),
                 (_, Some(_)) => doubted.push((id, transfer)),
-                (_, None) => new.push((id, transfer)),
+                (_, None) if has_room => new.push((id, transfer)),
+                (_, None) => self.withdraw(id, ticket, self.refusal),
             }
         }
         if !repeats.is_empty() {
@@ -240,7 +242,8 @@ impl<C: Clone> Admission<C> {
             self.actions.push(Action::LookUp(origin.connection.clone(), look_up));
         }
         if !doubted.is_empty() {
-            let origin = origin.split_off(doubted.iter().map(|(_, it)| Room::bytes_for(it)).sum());
+            let mut origin = origin.split_off(doubted.iter().map(|(_, it)| Room::bytes_for(it)).sum());
+            self.queue.set_aside(&mut origin);
             let screen = Screen { ticket, origin, transfers: doubted, is_current };
             self.hold(now.uptime, Doubt::Screened(screen));
         }
@@ -251,6 +254,14 @@ impl<C: Clone> Admission<C> {
         let (ids, transfers) = (new.iter().map(|(id, _)| *id).collect(), new);
         self.submitted.insert(ticket, (origin, ids));
         self.actions.push(Action::Submit { ticket, client, arrived_at, transfers });
+    }
+
+    /// Says whether the room of a submission that was set aside is still there.
+    fn take_room_again(&mut self, origin: &mut Origin<C>) -> bool {
+        self.queue.release(origin);
+        let has_room = self.free_bytes(origin.client) > 0;
+        self.queue.readmit(origin);
+        has_room
     }
 
     /// The validator, which is in `epoch`, has executed all that had been acked by `as_of`.

@@ -32,7 +32,7 @@ impl<C> Doubt<C> {
     }
 }
 
-/// Oldest first. The waiters' limit and the queue's room bound it.
+/// Oldest first. The waiters' limit and the queue's memory bound it.
 pub(crate) struct Held<C>(VecDeque<(Uptime, Doubt<C>)>);
 
 impl<C> Held<C> {

@@ -1,5 +1,6 @@
 //! Transfers that wait for their signatures to be checked: bounded, and fair among clients.
 
+use hashbrown::HashMap;
 use tidewater_protocol::{Transfer, TransferId, Uptime};
 use tidewater_scheduler::Turns;
 use tidewater_validator::{ClientId, Room};
@@ -19,6 +20,7 @@ pub(crate) struct Origin<C> {
     pub connection: C,
     pub arrived_at: Uptime,
     size_bytes: usize,
+    is_aside: bool,
 }
 
 impl<C: Clone> Origin<C> {
@@ -51,6 +53,9 @@ pub(crate) struct Queue<C> {
     group_transfers: usize,
     /// Of all that has joined, and has not been released.
     used_bytes: usize,
+    /// The part of that which is [set aside](Self::set_aside), in all and by client. Never iterated.
+    aside_bytes: usize,
+    aside_bytes_of: HashMap<ClientId, usize>,
     waiting: Turns<ClientId, Submission<C>>,
     waiting_weight: usize,
     is_worker_called: bool,
@@ -59,11 +64,17 @@ pub(crate) struct Queue<C> {
 impl<C: Clone> Queue<C> {
     pub fn new(group_transfers: usize) -> Self {
         let (used_bytes, waiting, waiting_weight, is_worker_called) = Default::default();
-        Self { group_transfers, used_bytes, waiting, waiting_weight, is_worker_called }
+        let (aside_bytes, aside_bytes_of) = Default::default();
+        Self { group_transfers, used_bytes, aside_bytes, aside_bytes_of, waiting, waiting_weight, is_worker_called }
     }
 
     pub fn used_bytes(&self) -> usize {
         self.used_bytes
+    }
+
+    /// What counts against this client's share of the validator's room.
+    pub fn bytes_ahead_of(&self, client: ClientId) -> usize {
+        self.used_bytes - self.aside_bytes + self.aside_bytes_of.get(&client).unwrap_or(&0)
     }
 
     /// Queues transfers that have been given room.
@@ -82,7 +93,7 @@ impl<C: Clone> Queue<C> {
             self.used_bytes += size_bytes;
             self.waiting_weight += weight(part);
             let origin =
-                Origin { client, connection: connection.clone(), arrived_at: now, size_bytes };
+                Origin { client, connection: connection.clone(), arrived_at: now, size_bytes, is_aside: false };
             let count = part.len();
             let transfers = rest.by_ref().take(count).collect();
             self.waiting.push(client, Submission { origin, transfers });
@@ -92,6 +103,27 @@ impl<C: Clone> Queue<C> {
     /// Gives back the room of a submission that has been dealt with.
     pub fn release(&mut self, origin: &Origin<C>) {
         self.used_bytes -= origin.size_bytes;
+        if origin.is_aside {
+            self.aside_bytes -= origin.size_bytes;
+            let own_bytes = self.aside_bytes_of.get_mut(&origin.client).expect("it was set aside");
+            *own_bytes -= origin.size_bytes;
+            if *own_bytes == 0 {
+                self.aside_bytes_of.remove(&origin.client);
+            }
+        }
+    }
+
+    /// Lets other clients have the room of a submission that will most likely be refused (D1).
+    pub fn set_aside(&mut self, origin: &mut Origin<C>) {
+        origin.is_aside = true;
+        self.aside_bytes += origin.size_bytes;
+        *self.aside_bytes_of.entry(origin.client).or_default() += origin.size_bytes;
+    }
+
+    /// Gives room again to a submission that has been released.
+    pub fn readmit(&mut self, origin: &mut Origin<C>) {
+        origin.is_aside = false;
+        self.used_bytes += origin.size_bytes;
     }
 
     /// Whether something waits that no worker has been called for. The caller must then call one.
