@@ -90,7 +90,6 @@ impl World<'_> {
     fn read_back(&mut self, lookups: &mut Vec<Lookup>, load: &mut Load) -> Vec<Log> {
         let acked = [load.clients.acked(), load.clients.acked_late()];
         let height = self.around.watch.chain.len();
-        let length = self.around.watch.log_length_at(height);
         let running =
             self.honest_hosts().filter(|host| host.process.is_some() && self.is_member(host.id));
         let stride = running.clone().count().div_ceil(self.around.scenario.most_logs_read);
@@ -100,6 +99,8 @@ impl World<'_> {
             .collect();
         let (mut logs, mut transfers) = (Vec::new(), Vec::new());
         while self.is_sound() && !unfinished.is_empty() {
+            // At first the last block may be committed, and not yet executed anywhere.
+            let length = self.around.watch.log_length_at(height);
             let mut waiting = VecDeque::from(std::mem::take(&mut unfinished));
             for turn in 0..waiting.len() {
                 if turn % READERS == 0 && length > LONG_LOG {
