@@ -55,6 +55,15 @@ impl Shared {
         self.follow_duty();
     }
 
+    /// How many members of the newest committee come before this validator. One that is no member shares
+    /// the last place.
+    pub fn place_in_committee(&self) -> usize {
+        let link_keys = self.coding.0.lock().link_keys.clone();
+        let epochs = self.epochs.read();
+        let members = epochs.newest().configuration().validators.as_slice();
+        members.iter().position(|it| link_keys.contains(&it.link_key)).unwrap_or(members.len() - 1)
+    }
+
     /// Takes the duty from the last executed block.
     pub fn follow_duty(&self) {
         let (epoch, size) = {

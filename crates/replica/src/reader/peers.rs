@@ -10,6 +10,8 @@ use tidewater_validator::{Assignment, HistoryReply, HistoryRequest, Loaded, OwnL
 
 use super::Reader;
 use crate::Prepared;
+use crate::doubts::Cause;
+use crate::shared::Shared;
 
 /// How much of its own log a validator is given at a time.
 const OWN_LOG_BYTES: usize = 64 << 10;
@@ -142,8 +144,16 @@ impl Reader {
     }
 
     fn part(&self, part: Part) -> Option<Excerpt> {
-        let read = || self.shared.history.excerpt(part.file, part.range()).ok();
-        (u64::from(part.size_bytes) <= Part::MAX_BYTES).then(read)?
+        let Shared { history, checkpoints, doubts, .. } = &*self.shared;
+        let (file, range) = (part.file, part.range());
+        let exists = !range.is_empty() && range.end <= file.size_bytes;
+        let read = || history.excerpt(file, range).ok();
+        let excerpt = (u64::from(part.size_bytes) <= Part::MAX_BYTES).then(read)?;
+        // The peer may have joined later, and then only we can make the file again (W17).
+        if excerpt.is_none() && exists && checkpoints.name(file) {
+            doubts.raise(history, file, Cause::FailedRead);
+        }
+        excerpt
     }
 
     fn ancestors(

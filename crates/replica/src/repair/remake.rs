@@ -1,32 +1,43 @@
-//! Making a chunk again from the write log, when nobody has a copy (W17).
+//! Making a chunk or a file of state again, when nobody has a copy (W17).
 //!
 //! That takes the state before its cut, and memory has no room for a second ledger. So the validator
-//! starts again, and executes that cut before it loads its newest checkpoint.
+//! starts again, and executes that cut before it loads its newest checkpoint. If that checkpoint is
+//! what lacks the file, the start falls back on an older one, and the cuts that follow make it again.
 
 use std::time::Duration;
 
 use tidewater_history::{FileId, FileKind, GROUP_CUTS, History, in_waves};
-use tidewater_protocol::{Cut, Digest, Height};
+use tidewater_protocol::{Cut, Height};
 use tidewater_storage::{Error, Store};
 
-use super::GIVE_WAY_AFTER;
+use super::check::{Depth, Verdict, check, home_of};
+use super::{GIVE_WAY_AFTER, reads_back};
 use crate::checkpoint::Checkpoints;
 use crate::doubts::Cause;
+use crate::replay;
 use crate::shared::{Shared, unless_fatal};
 
-/// A start loads about so much state in [`GIVE_WAY_AFTER`], with time to spare.
-const STATE_BYTES_PER_TURN: u64 = 4 << 30;
+/// A start loads about so much state in a second, with time to spare.
+const STATE_BYTES_PER_S: u64 = 200 << 20;
+/// Beside that, the time for a start that loads the state once, and replays little.
+const SHORT_TURN: Duration = Duration::from_secs(5);
+/// The most chunks that are executed again for a file of state. A longer replay could outlast its turn,
+/// and the members that follow would then be down together.
+const LONGEST_REPLAY_BYTES: u64 = 32 << 20;
+/// How often to find out whether such a replay would work, which reads the whole write log.
+const JUDGING_INTERVAL: Duration = Duration::from_secs(20);
 
 pub(super) struct Remaker {
     /// What the start could not make.
     tried: Vec<FileId>,
     /// Since when files are being fetched, and none has been completed.
     quiet_since: Option<Duration>,
+    judge_replay_at: Duration,
 }
 
 impl Remaker {
     pub fn new(shared: &Shared) -> Self {
-        Self { tried: shared.doubts.lost(), quiet_since: None }
+        Self { tried: shared.doubts.lost(), quiet_since: None, judge_replay_at: Duration::ZERO }
     }
 
     pub fn on_progress(&mut self) {
@@ -37,24 +48,34 @@ impl Remaker {
     pub fn on_idle(&mut self, shared: &Shared, id: FileId, now: Duration) -> Result<(), Error> {
         let quiet = now - *self.quiet_since.get_or_insert(now);
         if quiet >= GIVE_WAY_AFTER / 2 && id.kind == FileKind::State {
-            return unless_fatal(shared.do_without(id)).map(drop);
+            unless_fatal(shared.do_without(id))?;
         }
         if quiet >= GIVE_WAY_AFTER / 2 && id.kind == FileKind::Sheet {
             self.quiet_since = None;
             return unless_fatal(remake_sheets(shared)).map(drop);
         }
-        if quiet < GIVE_WAY_AFTER || self.tried.contains(&id) || quiet < patience(shared) {
+        if quiet < GIVE_WAY_AFTER / 2
+            || self.tried.contains(&id)
+            || quiet < patience(shared, id.kind)
+        {
             return Ok(());
         }
-        // Otherwise the state in memory may be the only one.
-        let newest =
-            shared.checkpoints.up_to(shared.executed_height()).first().map(|it| it.height());
-        if newest == shared.newest_sound_checkpoint()
-            && way_to_remake(&shared.store, &shared.history, &shared.checkpoints, id).is_some()
-        {
+        let would_bring_it = if id.kind == FileKind::State {
+            if now < self.judge_replay_at || !is_in_newest_checkpoint(shared, id) {
+                return Ok(());
+            }
+            self.judge_replay_at = now + JUDGING_INTERVAL;
+            can_replay_state(shared)
+        } else {
+            can_remake_chunk(shared, id)
+        };
+        if would_bring_it {
             shared.doubts.raise(&shared.history, id, Cause::FailedCheck);
+            if id.kind == FileKind::State {
+                shared.doubts.give_up_on_peers();
+            }
             if unless_fatal(shared.doubts.save(&shared.store))?.is_some() {
-                tracing::warn!(file = id.name(), "starting again, to make a lost chunk");
+                tracing::warn!(file = id.name(), "starting again, to make a lost file");
                 self.tried.push(id);
                 *shared.restart_below.lock() = Height(u64::MAX);
             }
@@ -71,13 +92,62 @@ fn remake_sheets(shared: &Shared) -> Result<(), Error> {
     table.mend(groups.map_while(Result::ok).flatten())
 }
 
-/// Each member draws a turn, so that few start again at once. The first supplies the others.
-fn patience(shared: &Shared) -> Duration {
-    let lot = Digest::of("turn to remake", &shared.store.options().secret).0.as_chunks().0[0];
-    let turn = u32::from_le_bytes(lot) % shared.epochs.read().newest().size() as u32;
+/// Members take turns in the committee's order, so that one starts again at a time. The first that can
+/// make the file supplies the others.
+fn patience(shared: &Shared, kind: FileKind) -> Duration {
     let newest = shared.checkpoints.up_to(Height(u64::MAX)).into_iter().next();
     let state_bytes: u64 = newest.iter().flat_map(|it| it.files()).map(|it| it.size_bytes).sum();
-    GIVE_WAY_AFTER * (1 + turn * (1 + (state_bytes / STATE_BYTES_PER_TURN) as u32))
+    let loading = Duration::from_secs(state_bytes / STATE_BYTES_PER_S);
+    let (first, turn) = match kind {
+        FileKind::State => (GIVE_WAY_AFTER / 2, SHORT_TURN),
+        _ => (GIVE_WAY_AFTER, GIVE_WAY_AFTER),
+    };
+    first + (turn + loading) * shared.place_in_committee() as u32
+}
+
+fn can_remake_chunk(shared: &Shared, id: FileId) -> bool {
+    // Otherwise the state in memory may be the only one.
+    let newest = shared.checkpoints.up_to(shared.executed_height()).first().map(|it| it.height());
+    newest == shared.newest_sound_checkpoint()
+        && way_to_remake(&shared.store, &shared.history, &shared.checkpoints, id).is_some()
+}
+
+fn is_in_newest_checkpoint(shared: &Shared, id: FileId) -> bool {
+    let own = shared.checkpoints.up_to(shared.executed_height());
+    own.first().is_some_and(|it| it.files().contains(&id))
+}
+
+/// Whether a start would soon get back to the state in memory, from a sound checkpoint or from genesis.
+/// That state may be the only one, so all that the start needs is read first.
+fn can_replay_state(shared: &Shared) -> bool {
+    let Shared { store, history, checkpoints, .. } = shared;
+    let start = shared.newest_sound_checkpoint().unwrap_or_default();
+    !replay::is_long(history, start, LONGEST_REPLAY_BYTES)
+        // The log forgets the records that this finds damaged.
+        && store.segments().into_iter().all(|it| store.check_segment(it).is_ok())
+        && has_blocks_after(shared, start)
+        && checkpoints.at(start).is_none_or(|it| {
+            it.files().iter().all(|&file| reads_back(history, file))
+                && checkpoints.read_back(store, start).unwrap_or(false)
+        })
+}
+
+/// Whether each later block is in the write log, or in a chunk that can be read without peers.
+fn has_blocks_after(shared: &Shared, mut height: Height) -> bool {
+    let (history, executed) = (&shared.history, shared.executed_height());
+    while height < executed {
+        let cut = shared.found(history.table().by_height(height.next()));
+        let last = cut.map_or(executed, |it| it.last_height);
+        let is_in_log = |height| shared.is_in_log(Height(height)).unwrap_or(false);
+        let is_sound = |id| check(history, id, home_of(history, id), Depth::Full) == Verdict::Sound;
+        if !(height.next().0..=last.0).all(is_in_log)
+            && !cut.is_some_and(|it| is_sound(FileId::chunk(&it)))
+        {
+            return false;
+        }
+        height = last;
+    }
+    true
 }
 
 /// A chunk's cut, and the height of a state from which the write log leads through that cut.

@@ -108,12 +108,10 @@ impl Seat {
 
     /// A simulated validator has every key that bears its number.
     pub fn tell_link_keys(&self, reader: &Reader) {
-        if self.roster.committee.configuration().codes_history() {
-            let governance = reader.governance();
-            let entries = governance.configuration().validators.iter().chain(governance.invited());
-            let own = entries.filter(|it| number_of(it) == self.id.validator);
-            reader.set_link_keys(own.map(|it| it.link_key).collect());
-        }
+        let governance = reader.governance();
+        let entries = governance.configuration().validators.iter().chain(governance.invited());
+        let own = entries.filter(|it| number_of(it) == self.id.validator);
+        reader.set_link_keys(own.map(|it| it.link_key).collect());
     }
 
     /// What a validator that has caught up declares by itself (H7).
