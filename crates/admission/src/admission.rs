@@ -172,7 +172,8 @@ impl<C: Clone> Admission<C> {
         let half_bytes = self.queue_bytes.div_ceil(2);
         let own =
             Room { free_bytes: half_bytes as i64, reserve_bytes: half_bytes as u64, ..self.room };
-        let room_bytes = self.shares.of(client, &self.room) - self.queue.bytes_ahead_of(client) as i64;
+        let room_bytes =
+            self.shares.of(client, &self.room) - self.queue.bytes_ahead_of(client) as i64;
         room_bytes.min(self.shares.of(client, &own) - self.queue.used_bytes() as i64)
     }
 
@@ -242,7 +243,8 @@ impl<C: Clone> Admission<C> {
             self.actions.push(Action::LookUp(origin.connection.clone(), look_up));
         }
         if !doubted.is_empty() {
-            let mut origin = origin.split_off(doubted.iter().map(|(_, it)| Room::bytes_for(it)).sum());
+            let mut origin =
+                origin.split_off(doubted.iter().map(|(_, it)| Room::bytes_for(it)).sum());
             self.queue.set_aside(&mut origin);
             let screen = Screen { ticket, origin, transfers: doubted, is_current };
             self.hold(now.uptime, Doubt::Screened(screen));
@@ -450,5 +452,7 @@ fn explain(refusal: validator::Refusal) -> Refusal {
     }
 }
 
+#[cfg(test)]
+mod held_tests;
 #[cfg(test)]
 mod tests;

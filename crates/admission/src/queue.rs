@@ -65,7 +65,15 @@ impl<C: Clone> Queue<C> {
     pub fn new(group_transfers: usize) -> Self {
         let (used_bytes, waiting, waiting_weight, is_worker_called) = Default::default();
         let (aside_bytes, aside_bytes_of) = Default::default();
-        Self { group_transfers, used_bytes, aside_bytes, aside_bytes_of, waiting, waiting_weight, is_worker_called }
+        Self {
+            group_transfers,
+            used_bytes,
+            aside_bytes,
+            aside_bytes_of,
+            waiting,
+            waiting_weight,
+            is_worker_called,
+        }
     }
 
     pub fn used_bytes(&self) -> usize {
@@ -92,8 +100,13 @@ impl<C: Clone> Queue<C> {
                 part.iter().map(|(_, transfer)| Room::bytes_for(transfer)).sum();
             self.used_bytes += size_bytes;
             self.waiting_weight += weight(part);
-            let origin =
-                Origin { client, connection: connection.clone(), arrived_at: now, size_bytes, is_aside: false };
+            let origin = Origin {
+                client,
+                connection: connection.clone(),
+                arrived_at: now,
+                size_bytes,
+                is_aside: false,
+            };
             let count = part.len();
             let transfers = rest.by_ref().take(count).collect();
             self.waiting.push(client, Submission { origin, transfers });

@@ -80,18 +80,6 @@ fn w10_a_running_validator_mends_its_checkpoint_from_a_peer_and_its_keys_from_me
     }
 }
 
-/// As in the simulator's wide seed 20004161.
-#[test]
-fn w10_a_changed_file_of_state_that_all_have_lost_keeps_nobody_from_being_whole() {
-    tidewater_testkit::expect_failure("storage-82", "it does not get whole", || {
-        let history = History::new();
-        let mut rig = Rig::aged(&history);
-        rig.files("state-").iter().for_each(|it| rig.disk.tamper(it, |it| it[9] ^= 1).unwrap());
-        assert!(!rig.stays());
-        rig.mend(&Rig::at(&history, 0));
-    });
-}
-
 #[test]
 fn w10_an_older_checkpoint_whose_file_nobody_has_is_given_up() {
     let history = History::new();

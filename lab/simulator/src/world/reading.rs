@@ -11,7 +11,7 @@ use crate::event::HostId;
 use crate::read_back::ReadBack;
 
 /// How long an honest validator may go without getting any closer to having everything.
-const REPAIR_LIMIT: Duration = Duration::from_secs(30);
+pub(super) const REPAIR_LIMIT: Duration = Duration::from_secs(30);
 /// Logs with more entries than this are read from so many validators at once.
 const LONG_LOG: u64 = 100_000;
 const READERS: usize = 6;
@@ -87,7 +87,7 @@ impl World<'_> {
     }
 
     /// Waits until every sound validator serves all that was committed, and reads it.
-    fn read_back(&mut self, lookups: &mut Vec<Lookup>, load: &mut Load) -> Vec<Log> {
+    pub(super) fn read_back(&mut self, lookups: &mut Vec<Lookup>, load: &mut Load) -> Vec<Log> {
         let acked = [load.clients.acked(), load.clients.acked_late()];
         let height = self.around.watch.chain.len();
         let running =

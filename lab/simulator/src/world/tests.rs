@@ -1,6 +1,6 @@
 //! Wrongs that show only at the very end of a run, and only for a moment.
 
-use tidewater_protocol::{Position, ValidatorIndex};
+use tidewater_protocol::{AddedParameter, Position, ValidatorIndex};
 use tidewater_validator::ClientId;
 
 use super::*;
@@ -112,4 +112,24 @@ fn a_receipt_beyond_every_log_is_found_out_even_without_a_sound_quorum() {
 
     let violations = world.judge(load).violations;
     assert!(violations.iter().any(|it| it.detail.contains("the log ends at")), "{violations:?}");
+}
+
+/// Each coded chunk takes some round trips, so the whole log takes longer than a reading may stand still.
+#[test]
+fn a_slow_reading_is_not_stuck_although_it_began_between_a_commit_and_its_execution() {
+    let mut scenario =
+        Scenario::coded_with(4, 0, [Widening::FarApart].into()).with_faults(Default::default());
+    scenario.parameters = (scenario.parameters)
+        .with(AddedParameter::CodeAfterMs, 1)
+        .with(AddedParameter::CutWeight, 1);
+    (scenario.workload.rate_per_s, scenario.workload.seconds) = (4.0, 30.0);
+    let (mut world, mut load) = loaded(&scenario);
+    while world.around.watch.log_length_at(world.around.watch.chain.len()) > 0 {
+        world.advance(Duration::from_micros(20), Some(&mut load));
+    }
+    let began_at = world.around.now();
+    world.read_back(&mut Vec::new(), &mut load);
+    assert_eq!(world.around.watch.violations, []);
+    let took = world.around.now().since(began_at);
+    assert!(took > reading::REPAIR_LIMIT, "it took only {took:?}");
 }
