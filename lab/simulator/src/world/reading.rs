@@ -11,7 +11,7 @@ use crate::event::HostId;
 use crate::read_back::ReadBack;
 
 /// How long an honest validator may go without getting any closer to having everything.
-pub(super) const REPAIR_LIMIT: Duration = Duration::from_secs(30);
+const REPAIR_LIMIT: Duration = Duration::from_secs(30);
 /// Logs with more entries than this are read from so many validators at once.
 const LONG_LOG: u64 = 100_000;
 const READERS: usize = 6;
@@ -32,7 +32,7 @@ impl World<'_> {
             judged_receipt_count = late_receipt_count;
             let mut record = load.clients.record();
             self.await_execution(record.acked_length(), load);
-            let logs = self.read_back(&mut lookups, load);
+            let logs = self.read_back(REPAIR_LIMIT, &mut lookups, load);
             record.lookups.extend(&lookups);
             if self.is_sound() {
                 let (keys, handovers) = (&self.around.keys, self.around.watch.handovers());
@@ -86,8 +86,14 @@ impl World<'_> {
         });
     }
 
-    /// Waits until every sound validator serves all that was committed, and reads it.
-    pub(super) fn read_back(&mut self, lookups: &mut Vec<Lookup>, load: &mut Load) -> Vec<Log> {
+    /// Waits until every sound validator serves all that was committed, and reads it. None may stand
+    /// still for longer than `limit`.
+    pub(super) fn read_back(
+        &mut self,
+        limit: Duration,
+        lookups: &mut Vec<Lookup>,
+        load: &mut Load,
+    ) -> Vec<Log> {
         let acked = [load.clients.acked(), load.clients.acked_late()];
         let height = self.around.watch.chain.len();
         let running =
@@ -121,7 +127,7 @@ impl World<'_> {
                         lookups.append(&mut reading.lookups);
                         logs.push(reading.into_log(lack.is_none()));
                     }
-                    Some(lack) if self.around.now().since(advanced_at) > REPAIR_LIMIT => {
+                    Some(lack) if self.around.now().since(advanced_at) > limit => {
                         self.around.watch.accuse(host.validator, Promise::AckedIsSaved, lack);
                     }
                     Some(_) => unfinished.push((host, reading, advanced_at)),

@@ -122,14 +122,15 @@ fn a_slow_reading_is_not_stuck_although_it_began_between_a_commit_and_its_execut
     scenario.parameters = (scenario.parameters)
         .with(AddedParameter::CodeAfterMs, 1)
         .with(AddedParameter::CutWeight, 1);
-    (scenario.workload.rate_per_s, scenario.workload.seconds) = (4.0, 30.0);
+    (scenario.workload.rate_per_s, scenario.workload.seconds) = (3.0, 4.0);
+    scenario.has_odd_clients = false;
     let (mut world, mut load) = loaded(&scenario);
     while world.around.watch.log_length_at(world.around.watch.chain.len()) > 0 {
         world.advance(Duration::from_micros(20), Some(&mut load));
     }
-    let began_at = world.around.now();
-    world.read_back(&mut Vec::new(), &mut load);
+    let (began_at, limit) = (world.around.now(), Duration::from_secs(2));
+    world.read_back(limit, &mut Vec::new(), &mut load);
     assert_eq!(world.around.watch.violations, []);
     let took = world.around.now().since(began_at);
-    assert!(took > reading::REPAIR_LIMIT, "it took only {took:?}");
+    assert!(took > limit, "it took only {took:?}");
 }
