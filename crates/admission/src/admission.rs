@@ -453,6 +453,8 @@ fn explain(refusal: validator::Refusal) -> Refusal {
 }
 
 #[cfg(test)]
+mod crowd_tests;
+#[cfg(test)]
 mod held_tests;
 #[cfg(test)]
 mod tests;

@@ -122,7 +122,7 @@ fn a_slow_reading_is_not_stuck_although_it_began_between_a_commit_and_its_execut
     scenario.parameters = (scenario.parameters)
         .with(AddedParameter::CodeAfterMs, 1)
         .with(AddedParameter::CutWeight, 1);
-    (scenario.workload.rate_per_s, scenario.workload.seconds) = (3.0, 4.0);
+    (scenario.workload.rate_per_s, scenario.workload.seconds) = (3.0, 9.0);
     scenario.has_odd_clients = false;
     let (mut world, mut load) = loaded(&scenario);
     while world.around.watch.log_length_at(world.around.watch.chain.len()) > 0 {
