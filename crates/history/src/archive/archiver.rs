@@ -27,8 +27,6 @@ const LONGEST_WAIT: Duration = Duration::from_secs(9 * 60);
 const READ_GROUPS: u64 = 16;
 /// While a lack cannot be mended, the rest between two tries doubles up to this.
 const LONGEST_MENDING_REST: Duration = Duration::from_secs(32);
-/// A stop reads so much of the files that a rebuild needs, and lists the others. It has only seconds.
-const STOP_READ_BYTES: u64 = 64 << 20;
 
 /// What a step did.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -279,8 +277,8 @@ impl Archiver {
             // A chunk is on the shelf a moment before it is in the table.
             let Ok(Some(cut)) = history.table().get(file.number) else { continue };
             let id = FileId::chunk(&cut);
-            // The coder drops a spare copy, once its pieces are archived.
-            if id.hash != file.hash || history.is_spare(id) {
+            // The coder drops a spare copy, once its pieces are archived. A stop cannot wait for that.
+            if id.hash != file.hash || (history.is_spare(id) && !self.is_stopping) {
                 continue;
             }
             if !plan.chunks.contains(&id) && !plan.is_copying(id) {
@@ -341,7 +339,7 @@ impl Archiver {
                     copier.ending(false)?;
                 }
             }
-            Task::Check => copier.check(STOP_READ_BYTES * u64::from(self.is_stopping))?,
+            Task::Check => copier.check(self.is_stopping)?,
         }
         Ok(Work::Other)
     }

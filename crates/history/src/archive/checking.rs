@@ -1,21 +1,26 @@
 //! The archiver's last word: whether the archive has all that a rebuild needs (A6).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
+use tidewater_protocol::Height;
 use tidewater_storage::Error;
 
 use super::copying::{Copier, Failure};
 use super::{Inventory, Lack};
-use crate::{FileId, FileKind};
+use crate::{FileId, FileKind, GROUP_CUTS};
+
+/// A stop reads so much of the files that a rebuild needs, and lists the others. It has only seconds.
+const STOP_READ_BYTES: u64 = 64 << 20;
 
 impl Copier {
-    /// Takes an inventory, reads the files that are suspected and `read_bytes` of the others, and
+    /// Takes an inventory, reads the files that are suspected, and at a stop some others, and
     /// tells the [standing](super::Standing). What is still lacking then is a failure.
     ///
     /// No other task stores the files of the base again, or can replace what the data folder no
     /// longer has. So this does, the latter with a newer checkpoint.
-    pub fn check(&self, read_bytes: u64) -> Result<(), Failure> {
+    pub fn check(&self, is_stopping: bool) -> Result<(), Failure> {
+        let read_bytes = STOP_READ_BYTES * u64::from(is_stopping);
         let suspects = self.history.standing().lacks();
         let mut inventory = self.read_inventory(&suspects, read_bytes)?;
         let lost = Vec::from_iter(files_in(&inventory.lacks).filter(|&it| !self.is_copied(it)));
@@ -29,8 +34,29 @@ impl Copier {
             }
             inventory = self.read_inventory(&inventory.lacks, 0)?;
         }
+        if is_stopping {
+            inventory.lacks.extend(self.only_in_the_log()?.into_iter().map(Lack::File));
+        }
         self.history.standing().on_checked(&suspects, &inventory);
         inventory.lacks.first().map_or(Ok(()), |&lack| Err(Failure::Lacking(lack)))
+    }
+
+    /// The lost chunks that could be made again from the write log (W17). A wipe would end that.
+    fn only_in_the_log(&self) -> Result<Vec<FileId>, Error> {
+        let Self { archive, history, store } = self;
+        let (mut logged, mut next) = (BTreeMap::<_, BTreeSet<_>>::new(), Height(1));
+        while let Some(first) = store.first_block_from(next)
+            && let Some(cut) = history.table().by_height(first)?
+        {
+            let id = FileId::chunk(&cut);
+            let mut heights = (cut.first_height.0..=cut.last_height.0).map(Height);
+            if !history.is_coded(id) && heights.all(|it| store.holds_block(it)) {
+                logged.entry(id.number.0 / GROUP_CUTS).or_default().insert(id);
+            }
+            next = cut.last_height.next();
+        }
+        let unlisted = |(&group, ids): (_, &BTreeSet<_>)| Ok(ids - &archive.list_chunks(group)?);
+        logged.iter().map(unlisted).flatten_ok().collect()
     }
 
     /// Whether it is a chunk that has a task of its own.

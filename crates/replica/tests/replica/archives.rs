@@ -332,3 +332,17 @@ fn w15_a_review_that_cannot_go_on_ends_whole() {
     assert!(rig.is_whole());
     rig.assert_stands_alone();
 }
+
+/// The next start could make it again (W17).
+#[test]
+fn a1_a_stop_is_not_clean_while_only_the_write_log_has_a_lost_chunk() {
+    let history = History::new();
+    let mut rig = voter(&history, HEIGHT);
+    let name = rig.chunk_name(rig.cuts().len() - 1);
+    harm(&rig, &name, true);
+    rig.disk.remove(&name).unwrap();
+    assert!(!stops(&rig));
+    assert!(!rig.stays());
+    rig.mend(&voter(&history, HEIGHT));
+    assert!(stops(&rig));
+}

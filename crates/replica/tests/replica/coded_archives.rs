@@ -172,3 +172,14 @@ fn coded_history_outlives_the_loss_of_all_but_nineteen_pieces() {
         assert!(member.rig.is_whole(), "a chunk is lost")
     });
 }
+
+#[test]
+fn a1_a_stop_archives_a_local_copy_that_has_yet_to_be_dropped() {
+    let history = history();
+    let member = Member::coded(&history, 0);
+    let (whole, chunk) = (Member::new(&history, 0, 1).rig, FileId::chunk(&member.rig.cuts()[0]));
+    let copy = whole.archive().pages(chunk, Caching::Bypassed);
+    member.rig.reader().history().shelf().copy_from(&copy).unwrap();
+    harm(&member.rig, "/pieces/", true);
+    assert!(stops(&member.rig) && member.rig.archive().gives_back(chunk).unwrap());
+}

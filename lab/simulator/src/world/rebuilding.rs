@@ -19,8 +19,8 @@ use crate::surroundings::Surroundings;
 
 /// Chunks and pieces are left alone, since only f members may lose those at once.
 const KINDS: [&str; 5] = ["/handovers/", "/seals/", "/checkpoints/", "/state/", "/endings/"];
-/// A review for a turn has ended by then.
-const REVIEW_TIME: Duration = Duration::from_secs(3);
+/// For the drill's review. No validator's own ticket is as high.
+const TICKET: u64 = u64::MAX;
 const MENDING_LIMIT: Duration = Duration::from_secs(90);
 /// A stop gives up after so many failures.
 const MOST_FAILURES: usize = 3;
@@ -29,7 +29,7 @@ const MOST_FAILURES: usize = 3;
 type Reach = (Epoch, Height);
 
 impl World<'_> {
-    /// Every whole member's archive loses objects while it runs. It must get whole again, and can then
+    /// Every whole member's archive loses objects while it runs. It must be whole after a review, and can then
     /// be rebuilt up to its seal. Then it loses more, and stops with a read that fails. If that stop is
     /// clean, it can be rebuilt up to its last block.
     pub(super) fn drill_rebuilds(&mut self, load: &mut Load) {
@@ -44,12 +44,11 @@ impl World<'_> {
         for &(id, _) in &due {
             let host = &self.hosts[id.index()];
             harm(&host.archive, id, &mut self.around);
-            host.awake().into_iter().for_each(|it| it.reader.want_review(u64::MAX));
+            host.awake().into_iter().for_each(|it| it.reader.want_review(TICKET));
         }
         let limit = self.around.now() + MENDING_LIMIT;
-        self.advance(REVIEW_TIME, Some(load));
         while self.is_sound() && !due.is_empty() {
-            for (id, reach) in due.extract_if(.., |it| is_whole(&self.hosts[it.0.index()])) {
+            for (id, reach) in due.extract_if(.., |it| vouches(&self.hosts[it.0.index()])) {
                 let (host, world) = (&self.hosts[id.index()], &mut self.around);
                 check(copy_of(host), (id, reach), "is whole", world);
                 stop(host, world);
@@ -65,6 +64,11 @@ impl World<'_> {
 
 fn is_whole(host: &Host) -> bool {
     host.awake().is_some_and(|it| it.status().history.is_whole)
+}
+
+/// As it would for a peer's turn.
+fn vouches(host: &Host) -> bool {
+    is_whole(host) && host.awake().is_some_and(|it| it.reviewed == TICKET)
 }
 
 fn identity(id: HostId, world: &Surroundings<'_>) -> Identity {
