@@ -27,3 +27,5 @@ So a shallow look cannot undo what a deep one has found. `/whole`, the stop, the
 
 **The simulator** ends every seed that has archives with a drill. Each whole member's archive loses objects of one kind. Once the member is whole again, a real rebuild must reach its seal.
 It then loses more, and stops while a read fails. If that stop is clean, a rebuild must reach its last signed block.
+With the inventory made blind to the base, 3 of 5 coded seeds fail it. Its first form took a review for ended after 3 s, and so failed wide seeds 32000008, 32000102, 32000104 and 32000173 of four validators.
+In their replays the accused member's review ended after 3.3 to 3.5 s, and the rebuild then worked. The drill now waits for the review's ticket, as a peer's turn does.

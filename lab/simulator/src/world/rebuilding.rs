@@ -42,12 +42,13 @@ impl World<'_> {
         let mut due: Vec<(HostId, Reach)> =
             whole.filter_map(|it| Some((it.id, archived(it, &self.around)?))).collect();
         for &(id, _) in &due {
-            let host = &self.hosts[id.index()];
-            harm(&host.archive, id, &mut self.around);
-            host.awake().into_iter().for_each(|it| it.reader.want_review(TICKET));
+            harm(&self.hosts[id.index()].archive, id, &mut self.around);
         }
         let limit = self.around.now() + MENDING_LIMIT;
         while self.is_sound() && !due.is_empty() {
+            // One that restarts forgets the ticket.
+            let running = due.iter().filter_map(|it| self.hosts[it.0.index()].awake());
+            running.for_each(|it| it.reader.want_review(TICKET));
             for (id, reach) in due.extract_if(.., |it| vouches(&self.hosts[it.0.index()])) {
                 let (host, world) = (&self.hosts[id.index()], &mut self.around);
                 check(copy_of(host), (id, reach), "is whole", world);
