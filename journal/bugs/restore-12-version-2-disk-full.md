@@ -16,4 +16,6 @@ The stored samples are so small that their first group of writes reached the old
 
 **Tests.** `old_chunks_of_the_open_epoch_convert_and_a_run_carries_on_from_any_of_their_cuts` in `crates/upgrade`, with small groups and power losses, and `upgrade_verdicts::a_lost_chunk_of_the_open_epoch_is_a_gap_that_peers_fill`.
 
+The first of these passed without the fix while the sample kept its write log, so it deletes that.
+
 **Cost.** None in format: the proof was optional already.

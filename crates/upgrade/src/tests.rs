@@ -83,10 +83,11 @@ fn a_full_disk_is_reported_and_the_next_run_ends_with_the_same_seal() {
     assert!(refusals > 10);
 }
 
-/// Its open epoch has five cuts. With small groups, replay reaches them long before any commit's proof.
+/// Its open epoch has five cuts. Without its write log, no commit's proof is near them, as in a long history.
 #[test]
 fn old_chunks_of_the_open_epoch_convert_and_a_run_carries_on_from_any_of_their_cuts() {
     let (folder, config) = unpack_member("a697ce8b-halted", 3);
+    (3..=6).for_each(|it| fs::remove_file(config.data.join(format!("segment-{it:010}"))).unwrap());
     let member = Member::open(&config).unwrap().unwrap();
     let (files, founders) = ([member.old_files().unwrap()], member.node.founders().clone());
     let mut log = OldLog::open(&files, founders, &folder.path().join("index"), &mut drop).unwrap();
