@@ -33,4 +33,4 @@ That guards against accidents only. It fails if that member returns in the secon
 - Four bytes in each message, after the first handover.
 - One more handover, and one log entry for each member.
 - A validator that reaches too few peers answers reads only 3 s after its start.
-- A validator that has forgotten answers a ping with its sync info. That counts in no handshake.
+- Every member that has forgotten [must run the command](bugs/loss-1-a-member-answers-without-its-archive.md), or be left out.

@@ -9,5 +9,4 @@ If the fourth was wiped first, it said `forgot: its data folder is behind its ma
 
 **Fix.** As for [known-101](known-101-late-member-stops-the-quorum.md). The new epoch also ends the wait for the old mark.
 
-**Tests.** `losses::h11_a_member_that_returns_with_abandoned_blocks_stops_only_itself_and_votes_after_a_wipe`, with either log the longer, and
-`losses::s11_a_member_that_has_forgotten_too_is_heard_and_the_new_epoch_frees_it_of_its_mark`.
+**Tests.** `losses::h11_a_member_that_returns_with_abandoned_blocks_stops_only_itself_and_votes_after_a_wipe`, with either log the longer.

@@ -21,7 +21,8 @@ impl RollCall {
         Self { claims: called.iter().map(|peer| (peer, None)).collect() }
     }
 
-    pub fn on_shown(&mut self, from: ValidatorIndex, shown: &SyncInfo) {
+    /// A peer that has forgotten sends none. Its archive may hold more than it could show.
+    pub fn on_pong(&mut self, from: ValidatorIndex, shown: &SyncInfo) {
         if let Some(claim) = self.claims.get_mut(&from) {
             claim.get_or_insert((shown.reach(), shown.committed_rank()));
         }

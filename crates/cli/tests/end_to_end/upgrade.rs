@@ -60,6 +60,19 @@ pub fn give_signer(folder: &Folder, member: usize) {
     set_up_signer(&home(folder, member, "node.toml"), &signer, None).unwrap();
 }
 
+/// For a member that has forgotten, and that the others wait for (S11).
+pub fn learn_handover_and_accept_loss(folder: &Folder, member: usize, handover: &str) -> Process {
+    let (learning, settings) = (start(folder, member), home(folder, member, "node.toml"));
+    let status = format!("http://{}/v1/status", NodeConfig::read(&settings).unwrap().api.listen);
+    eventually("it has the handover", || curl(&status, &[], None).1["handover"] == handover);
+    crate::signers::wait_for(folder, settings.to_str().unwrap(), "forgot");
+    drop(learning);
+    folder
+        .run(&format!("--json accept-loss {} --newest-handover {handover}", config(member)))
+        .json(0);
+    start(folder, member)
+}
+
 fn wait_for(page: &str, member: usize) {
     wait_for_at(6800, page, member);
 }
@@ -352,7 +365,8 @@ fn a_halted_network_carries_on_with_a_member_that_has_a_gap_and_one_that_missed_
     (0..4).for_each(|member| give_signer(&folder, member));
     let handover = upgrade(&folder, 0, 0)["handover"].as_str().unwrap().to_owned();
     folder.run(&format!("--json accept-loss {} --newest-handover {handover}", config(2))).json(0);
-    let mut nodes: Vec<_> = (0..4).map(|member| start(&folder, member)).collect();
+    let mut nodes: Vec<_> = (0..3).map(|member| start(&folder, member)).collect();
+    nodes.push(learn_handover_and_accept_loss(&folder, 3, &handover));
     (0..4).for_each(|member| wait_for("whole", member));
     assert_carries_on(&folder);
     assert!(files(&home(&folder, 0, "data/before-upgrade")) == before);

@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use crate::harness::{ALICE, BOB, Folder, Process, eventually};
 use crate::upgrade::{
     HALTED, assert_carries_on, config, files, forget_creation_of_mark, give_signer, home,
-    renew_receipts, start, take_turn, unpack, wait_for_at,
+    learn_handover_and_accept_loss, renew_receipts, start, take_turn, unpack, wait_for_at,
 };
 
 const WITHOUT_SIGNERS: &str = "b1e7e849-without-signers";
@@ -87,7 +87,8 @@ fn a_network_that_has_run_without_signers_carries_on_with_them() {
     }
     accept(3, folder.genesis().hash().to_string()).assert_fails_with("has signed in a later one");
     (0..3).for_each(|member| _ = accept(member, folder.read("handover")).json(0));
-    let _nodes = [0, 1, 2, 3].map(|member| start(&folder, member));
+    let _nodes = [0, 1, 2].map(|member| start(&folder, member));
+    let _wiped = learn_handover_and_accept_loss(&folder, 3, &folder.read("handover"));
     for page in ["ready", "whole"] {
         (0..4).for_each(|member| wait_for_at(6980, page, member));
     }

@@ -94,16 +94,26 @@ fn s11_the_member_with_the_furthest_archive_may_start_last() {
 }
 
 #[test]
-fn s11_a_member_that_has_forgotten_too_is_heard_and_the_new_epoch_frees_it_of_its_mark() {
-    let (mut testnet, _) = after_a_loss(Testnet::write(4), 5);
-    testnet.wipe(0);
+fn s11_a_member_that_has_forgotten_counts_only_once_it_has_taken_up_its_archive() {
+    let mut testnet = Testnet::running(4);
+    let (config, backup) = (testnet.configs[0].clone(), testnet.folder.path().join("backup"));
+    testnet.stop(0);
+    crate::forgetting::copy_folder(&config.data, &backup);
+    let (mut testnet, archived) = after_a_loss(testnet, 5);
+    fs::remove_dir_all(&config.data).unwrap();
+    fs::rename(backup, &config.data).unwrap();
     for index in OTHERS {
         accept_loss(&testnet.configs[index], testnet.genesis.hash()).unwrap();
     }
+    (0..4).for_each(|index| testnet.start(index, Hooks::default()));
+    testnet.wait_for_readiness(0, crate::forgetting::BEHIND_MARK);
+    std::thread::sleep(Duration::from_secs(3));
+    testnet.wait_for_readiness(1, "recovering: it waits for validator-0");
+
+    testnet.nodes[0] = None;
+    accept_loss(&config, testnet.genesis.hash()).unwrap();
     testnet.start_the_rest();
-    testnet.wait_for_handover(1, 1);
-    testnet.stop(3);
-    pay(&testnet, 0);
+    wait_until("all have it", || (0..4).all(|index| has_receipt(&testnet, index, &archived)));
 }
 
 #[test]

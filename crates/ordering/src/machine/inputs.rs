@@ -207,7 +207,6 @@ impl Ordering {
     }
 
     fn on_sync_info(&mut self, from: ValidatorIndex, sync_info: Arc<SyncInfo>) {
-        self.roll_call.on_shown(from, &sync_info);
         self.sync_inbox.add(from, sync_info, &self.votes, &self.view);
     }
 
@@ -219,11 +218,9 @@ impl Ordering {
         if has_just_handed_over && !self.view.peers.has_greeted(from) {
             self.view.peers.greet(from, self.view.clocks, &mut self.out);
         }
-        // S7, S8: too low an answer could set another validator's fence too low. Certificates alone
-        // count in no handshake, and a peer that has accepted a loss waits for them (S11).
+        // S7, S8: too low an answer could set another validator's fence too low.
         if self.view.safety.has_forgotten() {
-            let held = Message::SyncInfo(self.view.sync_info().clone());
-            return self.out.send(Recipients::One(from), held);
+            return;
         }
         let claim = own_claim(&self.blocks, &self.view);
         let microseconds = |time: Duration| time.as_micros().try_into().ok();
@@ -247,6 +244,7 @@ impl Ordering {
         if let Some(handshake) = &mut self.handshake {
             handshake.on_answer(from, &pong.sync_info);
         }
+        self.roll_call.on_pong(from, &pong.sync_info);
         self.votes.on_pong(from, &pong.sync_info, &self.view);
         self.on_sync_info(from, pong.sync_info);
     }
