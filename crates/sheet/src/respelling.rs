@@ -124,7 +124,10 @@ fn series(text: &str) -> Option<String> {
     let runs = Vec::from_iter(digit_runs(text));
     let is_year = |it: &&str| it.parse().is_ok_and(|it| YEARS.contains(&it));
     let is_date = runs.len() >= 3 && runs.iter().any(is_year);
+    let fraction = split_fraction(text).1;
+    // It may have been rounded up to the next second.
     if runs.is_empty()
+        || fraction.parse() == Ok(0_u8)
         || !is_date && (text.contains(':') || text.contains(' ') && text.contains('/'))
     {
         return None;
@@ -136,7 +139,7 @@ fn series(text: &str) -> Option<String> {
     Some(match runs[..] {
         // With fewer decimals it may have been rounded.
         [_, .., decimals] if is_number(bare(text)) => format!("{form}\n{}", decimals.len()),
-        _ if is_date => form.replace(['/', '.'], "-") + "\ndate",
+        _ if is_date => format!("{}\ndate {}", form.replace(['/', '.'], "-"), fraction.len()),
         _ => form,
     })
 }
@@ -155,9 +158,21 @@ fn place(text: &str) -> (Vec<u128>, Vec<Vec<u128>>) {
         return (vec![down(KEPT_DIGITS)], shorter.flat_map(both).collect());
     }
     let shorten = |it| if YEARS.contains(&it) && !are_digits(text) { it % 100 } else { it };
-    let mut all = Vec::from_iter(digit_runs(text).map(value).map(shorten));
+    let mut all = Vec::from_iter(
+        split_fraction(text).0.into_iter().flat_map(digit_runs).map(value).map(shorten),
+    );
     all.sort_unstable();
     (all, Vec::new())
+}
+
+/// What stands around a time's fraction of a second, and that fraction. A spreadsheet rounds or pads it.
+fn split_fraction(text: &str) -> ([&str; 2], &str) {
+    let time = text.find(':').unwrap_or(text.len());
+    let Some(mark) = text[time..].find(['.', ',']) else { return ([text, ""], "") };
+    let (before, rest) = text.split_at(time + mark + 1);
+    let (fraction, after) =
+        rest.split_at(rest.find(|it: char| !it.is_ascii_digit()).unwrap_or(rest.len()));
+    ([before, after], fraction)
 }
 
 /// An encoding keeps the letters of ASCII, and may make more of those with accents.
@@ -225,6 +240,8 @@ mod tests {
             ЗП-002 > Р—Рџ-002|MÜLLER-01 > M√úLLER-01|MÜLLER-01 > MULLER-01|1 1/2 > 1.5|1 2/4 > 1 1/2|\
             5% > 0.05|10 AM > 10:00 AM|25:30 > 01:30|true > WAHR|Jan-27 > sty-27|1-2 > 2.I|R123 > R 123.00|\
             2027-01-15 > 15/1/2570|2027-01-15 > Friday, January 15, 2027|-A > #NAME?|=1+1 > 2|\
+            2027-01-15 10:30:15.123456 > 2027/01/15 10:30:15.123|2027-01-15 1:2:3.1234 > 2027-01-15 1:2:3.1230|\
+            2027-01-15 1:2:3.9999 > 2027-01-15 1:2:4.0000|\
             ١٢٣ > 123|inv-1 > Inv-1|INV-0123 > 123|EUR100 > 100,00 €";
         changes.split('|').for_each(|it| assert_eq!(could_be_one(it), [true; 2], "{it}"));
     }
@@ -236,6 +253,7 @@ mod tests {
             000123 > 000124|202701150009 > 202701150010|100000 > 100001|1/9/2027 > 1/10/2027|\
             2027-99 > 2027-100|#41 > #42|ЗП-001 > ЗП-002|SAL-JAN-001 > SAL-FEB-001|A > B|X > 7|P-1 > 7|INV-7 > 124|\
             Rent January 2027 > Rent February 2027|Gehalt März 2027 > Gehalt April 2027|\
+            2027-01-15 10:30:15.123 > 2027-01-15 10:30:16.456|\
             2027-01-PAYROLL > 2027-BONUS|e50e8400-e29b-41d4-a716-446655440000 > 7";
         changes.split('|').for_each(|it| assert_eq!(could_be_one(it), [false; 2], "{it}"));
     }

@@ -1,5 +1,6 @@
 //! `tidewater connect`.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -73,6 +74,13 @@ impl Connect {
             listen.ip().is_loopback() || self.allow_plaintext,
             "the API would listen on {listen} without TLS; add --allow-plaintext if a proxy protects it"
         );
+        if self.horizon.is_some() && self.group_key.is_none() {
+            let wallets = self.key.iter().map(|path| wallet_file::read(path).map(|it| it.wallet));
+            ensure!(
+                wallets.collect::<Result<BTreeSet<_>, _>>()?.len() <= 1,
+                "--horizon would hide the markers by which several wallets agree; give every copy the same --group-key"
+            );
+        }
         let webhook = self.webhook.zip(self.webhook_secret);
         let webhook = webhook.map(|(url, secret)| Webhook::new(&url, &secret)).transpose()?;
         crate::output::show_warnings();

@@ -26,10 +26,10 @@ pub struct OutboxFolder {
     #[arg(long, env = "TIDEWATER_OUTBOX", value_name = "FOLDER")]
     outbox: Option<PathBuf>,
     /// Read only the wallet's debits of this last stretch of time, such as `35d`. An older reference
-    /// is then paid again if the folder lacks it [default: all debits].
+    /// is then paid again if the folder lacks it. `pay-file` always reads all [default: all debits].
     #[arg(long, env = "TIDEWATER_HORIZON", value_name = "TIME")]
     #[arg(value_parser = humantime::parse_duration)]
-    pub horizon: Option<Duration>,
+    horizon: Option<Duration>,
 }
 
 impl OutboxFolder {

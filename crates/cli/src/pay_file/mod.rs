@@ -83,7 +83,8 @@ impl PayFile {
 
         let store = self.store(&committee, wallet).await?;
         let signers = keys.iter().map(|it| it.1.id()).collect();
-        let options = PayerOptions { horizon: self.folder.horizon, group_key: None };
+        // A row must be told apart from every earlier payment, however old.
+        let options = PayerOptions::default();
         let payer = Payer::new(client.clone(), store.clone(), keys, options)?;
         let word = self.new.as_ref().map(Option::as_deref);
         let run = Run { rows: &rows, keys: signers, word, payer, client: &client, store };

@@ -1,5 +1,6 @@
 //! `tidewater pay-file` pays nothing when it cannot be sure, and asks nothing when it can.
 
+use crate::connector::TOKEN;
 use crate::harness::{ALICE, BOB, Finished, Folder};
 use crate::pay_file::{balance, pay, word};
 
@@ -29,6 +30,7 @@ fn no_respelling_is_paid_again_with_or_without_the_outbox() {
         ("1,ЗП-001", "1,??-001"),
         ("1,WYPŁATA-STYCZEŃ-2027", "1,WYPLATA-STYCZEN-2027"),
         ("1,5%", "1,0.05"),
+        ("1,1/5/2027 1:2:3.5", "1,1/5/2027 1:2:3.500"),
         ("1,0042", "1,0042|1,42"),
     ];
     for (index, (paid, saved)) in cases.into_iter().enumerate() {
@@ -39,6 +41,20 @@ fn no_respelling_is_paid_again_with_or_without_the_outbox() {
             run(saved, options).assert_fails_with("If a spreadsheet has changed");
         }
     }
+}
+
+#[test]
+fn a_horizon_hides_no_spelling_and_no_group_key() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    pay(&folder, &file("1,000123"), "").json(0);
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    pay(&folder, &file("1,123"), "--outbox lost --horizon 1s")
+        .assert_fails_with("If a spreadsheet has changed");
+    let connect = format!(
+        "connect --api-token {TOKEN} --database none --horizon 1s --key {ALICE} --key {BOB}"
+    );
+    folder.run(&connect).assert_fails_with("--group-key");
 }
 
 #[test]
@@ -122,6 +138,8 @@ fn an_amount_that_a_comma_may_have_split_is_refused() {
         "to,reference,amount,note\n@,INV-3,2,400.00",
         "to,reference,amount,memo\n@,INV-4,1 250,50",
         "to,reference,amount,memo\n@,INV-5,1,250.00 USD",
+        "to,reference,amount,memo\n@,INV-5,1,250.00 usd",
+        "to,reference,amount,memo\n@,INV-5,12,50 zł",
         "to,reference,memo,amount,note\n@,INV-6,orders 12,13,100.00",
     ] {
         run(text).assert_fails_with("row 2: the amount could be");
