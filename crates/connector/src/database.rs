@@ -11,7 +11,7 @@ use sqlx::{
     Any, AnyConnection, AnyPool, AssertSqlSafe, Connection, Executor, Row, Transaction, query,
     raw_sql,
 };
-use tidewater_protocol::{NetworkId, Position};
+use tidewater_protocol::{Digest, NetworkId, Position};
 
 use crate::{RETRY_DELAY, database_url};
 
@@ -66,6 +66,8 @@ pub struct Store {
     /// SQLite gets only one, since a second would poll for its lock.
     pub(crate) writers: AnyPool,
     pub(crate) is_sqlite: bool,
+    /// The hash of where it is now.
+    pub(crate) place: Digest,
 }
 
 impl Store {
@@ -77,7 +79,7 @@ impl Store {
     ) -> Result<Self, StoreError> {
         sqlx::any::install_default_drivers();
         let is_sqlite = url.starts_with("sqlite:");
-        let name = if is_sqlite {
+        let place = if is_sqlite {
             database_url::name_sqlite(url)
         } else {
             database_url::check_postgres(url)
@@ -107,9 +109,9 @@ impl Store {
                 .await?;
             raw_sql(include_str!("sqlite.sql")).execute(&writers).await?;
         }
-        let (store, first) = (Self { readers, writers, is_sqlite }, first.into());
+        let (store, first) = (Self { readers, writers, is_sqlite, place }, first.into());
         loop {
-            match store.migrate(name, network, first).await {
+            match store.migrate(network, first).await {
                 Err(StoreError::Database(sqlx::Error::Database(error)))
                     if error.code().is_some_and(|it| IN_USE.contains(&&*it)) =>
                 {

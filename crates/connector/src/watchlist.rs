@@ -1,7 +1,7 @@
 //! Which wallets are watched. A database that was restored cannot know what it has lost, so each copy
 //! also keeps them in a file of its own, and puts back those that are missing before it files anything.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -21,13 +21,14 @@ type Watches = HashMap<WalletId, Position>;
 /// The watched wallets of one database.
 pub struct Watchlist {
     store: Store,
-    file: SqlitePool,
+    /// One under the database's name, and one under its place if it has moved.
+    files: Vec<SqlitePool>,
     known: Mutex<Known>,
 }
 
 #[derive(Default)]
 pub(crate) struct Known {
-    /// All of them are in the file.
+    /// All of them are in the files.
     wanted: Watches,
     /// Those that have yet to be seen in the database.
     unseen: Watches,
@@ -44,27 +45,31 @@ impl Known {
 }
 
 impl Watchlist {
-    /// Its file lies beside `neighbour`. No wallet is put back from before `first`.
+    /// Its files lie beside `neighbour`. No wallet is put back from before `first`.
     pub async fn open(store: Store, neighbour: &Path, first: Position) -> sqlx::Result<Arc<Self>> {
         let name: String =
             query_scalar("SELECT name FROM feed").fetch_one(&store.readers).in_time().await?;
-        let path = neighbour.with_file_name(format!("watched-{name:.16}.db"));
-        let options = SqliteConnectOptions::new().filename(path).create_if_missing(true);
-        let file = SqlitePoolOptions::new().max_connections(1).connect_with(options).await?;
-        query("CREATE TABLE IF NOT EXISTS watched (wallet TEXT PRIMARY KEY, since BIGINT NOT NULL) WITHOUT ROWID")
-            .execute(&file)
-            .await?;
-        let rows: Vec<(String, i64)> =
-            query_as("SELECT wallet, since FROM watched").fetch_all(&file).await?;
-        let watch = |(wallet, since): (String, i64)| {
-            Ok((
-                wallet.parse().map_err(sqlx::Error::decode)?,
-                first.max(Position(since.cast_unsigned())),
-            ))
-        };
-        let wanted: Watches = rows.into_iter().map(watch).collect::<sqlx::Result<_>>()?;
-        let known = Known { unseen: wanted.clone(), wanted, ..Known::default() };
-        Ok(Arc::new(Self { store, file, known: known.into() }))
+        let (mut files, mut watches) = (Vec::new(), Vec::new());
+        for name in BTreeSet::from([name, store.place.to_string()]) {
+            let path = neighbour.with_file_name(format!("watched-{name:.16}.db"));
+            let options = SqliteConnectOptions::new().filename(path).create_if_missing(true);
+            let file = SqlitePoolOptions::new().max_connections(1).connect_with(options).await?;
+            query("CREATE TABLE IF NOT EXISTS watched (wallet TEXT PRIMARY KEY, since BIGINT NOT NULL) WITHOUT ROWID")
+                .execute(&file)
+                .await?;
+            let rows: Vec<(String, i64)> =
+                query_as("SELECT wallet, since FROM watched").fetch_all(&file).await?;
+            for (wallet, since) in rows {
+                let wallet = wallet.parse().map_err(sqlx::Error::decode)?;
+                watches.push((wallet, first.max(Position(since.cast_unsigned()))));
+            }
+            files.push(file);
+        }
+        // Of a wallet's positions, the last counts.
+        watches.sort_unstable_by_key(|it| std::cmp::Reverse(it.1));
+        let list = Self { store, files, known: Mutex::default() };
+        list.remember(&mut *list.known.lock().await, watches.into_iter()).await?;
+        Ok(Arc::new(list))
     }
 
     /// Gives the position from which every movement of these wallets is filed.
@@ -120,14 +125,14 @@ impl Watchlist {
     ) -> sqlx::Result<()> {
         let new: Watches =
             watches.filter(|(wallet, since)| !known.includes(wallet, *since)).collect();
-        if !new.is_empty() {
+        for file in self.files.iter().filter(|_| !new.is_empty()) {
             let object =
                 serde_json::Value::from_iter(new.iter().map(|it| (it.0.to_string(), it.1.0)));
             let insert = query(
                 "INSERT INTO watched SELECT key, value FROM json_each($1) WHERE true \
-                ON CONFLICT DO UPDATE SET since = min(since, excluded.since)",
+                ON CONFLICT DO UPDATE SET since = excluded.since WHERE excluded.since < since",
             );
-            insert.bind(object.to_string()).execute(&self.file).await?;
+            insert.bind(object.to_string()).execute(file).await?;
         }
         known.unseen.extend(&new);
         known.wanted.extend(new);

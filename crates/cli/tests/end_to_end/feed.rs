@@ -195,6 +195,13 @@ fn a_database_that_is_restored_or_lost_gets_its_watched_wallets_back() {
     assert_eq!(amounts_of(&restored(&folder, "connector.db*", "").movements("")), credits);
     shell(&folder, "rm connector.db*");
     wait_for(&Connector::start(&folder, ""), &credits);
+    for step in ["for it in connector.db*; do mv $it moved-$it; done", "rm moved-*"] {
+        shell(&folder, step);
+        wait_for(
+            &Connector::start(&folder, "--database sqlite:moved-connector.db?mode=rwc"),
+            &credits,
+        );
+    }
 }
 
 const WHOLE_MACHINE: &str = "connector.db* localnet/watched-*";
@@ -403,4 +410,6 @@ fn a_database_of_b1e7e849_carries_on() {
     assert_eq!([order("OLD-1", "1"), order("OLD-2", "2"), order("NEW", "3")], [1, 2, 3]);
     wait_for(&connector, &["1.00", "2.00", "3.00"]);
     receiver.wait_for(&["2.00", "3.00"]);
+    connector.call("watched", Some(json!({ "wallets": [folder.wallet(BOB).id()], "from": 0 })));
+    wait_for(&connector, &["25.00", "1.00", "2.00", "3.00"]);
 }

@@ -1,7 +1,7 @@
 //! Brings a database's tables up to date. One that is up to date is only read, so a start takes no lock.
 
 use sqlx::{AnyConnection, Row, query, query_scalar, raw_sql};
-use tidewater_protocol::{Digest, NetworkId, Position};
+use tidewater_protocol::{NetworkId, Position};
 
 use crate::database::InTime;
 use crate::{Store, StoreError};
@@ -16,10 +16,9 @@ const STEPS: &[&str] = &[
 ];
 
 impl Store {
-    /// All or nothing. A database that has no name gets `name`.
+    /// All or nothing. A database that has no name is named after its place.
     pub(crate) async fn migrate(
         &self,
-        name: Digest,
         network: NetworkId,
         first: Option<Position>,
     ) -> Result<(), StoreError> {
@@ -58,7 +57,7 @@ impl Store {
         if done < STEPS.len() {
             query("UPDATE feed SET steps = $1, name = COALESCE(name, $2)")
                 .bind(STEPS.len() as i64)
-                .bind(name.to_string())
+                .bind(self.place.to_string())
                 .execute(&mut *change)
                 .in_time()
                 .await?;

@@ -1,0 +1,13 @@
+# credits-1: `from` was ignored for wallets that an older build had watched
+
+**Found** by a tester who tried to break the fixes of the feed.
+
+**How it showed.** After the upgrade, `/v1/watched` with `from` answered 200, and filed nothing earlier.
+
+**Cause.** The migration took those wallets to be filed from position 0.
+
+**Fix.** It takes them to be filed from where the feed stands, which is all that is known.
+
+**Test.** `a_database_of_b1e7e849_carries_on`.
+
+**Cost.** None.
