@@ -19,7 +19,7 @@ So a shallow look cannot undo what a deep one has found. `/whole`, the stop, the
 **Wrong guesses.**
 
 - We first ended "whole" for any lack. A fault test showed a member that had fetched all history, beside an archive that took nothing, and that never counted as a copy. Peers now count such a member. Its own `/whole` still says what is wrong.
-- The archiver's check first waited for every earlier task. Seed 20 of the replica's ordeal had an ending with a lasting flaw, so a mended lack was never taken back. The check now waits for one try of an ending.
+- The archiver's check first waited for every earlier task. Seed 20 of the replica's ordeal had an ending with a lasting flaw, so a mended lack was never taken back. The check now waits for one try of an object that does not read back.
 - The first run on real processes lost everything after stops with status 0. The test had closed their input, which was one more way to exit with 0 without archiving.
 - That an archive rebuilds the state is not enough for a stop. A newer base can hide a lost chunk that only the write log could make again, and a coded chunk's local copy may be all that is left of it. A stop now fails for the first, and archives the second.
 

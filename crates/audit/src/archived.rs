@@ -36,11 +36,19 @@ impl ArchivedHistory {
         let mut history =
             Self { archive: archive.into(), handovers, cuts, seal, ending, batches, chunk };
         seal_name.iter().try_for_each(|(_, name)| history.read(name))?;
-        endings.retain(|(height, _)| *height >= history.chunked_height());
+        endings.retain(|(height, name)| {
+            *height >= history.chunked_height() && !history.is_undone(name)
+        });
         let mut names = endings.iter().map(|(_, name)| name);
         names.next().into_iter().try_for_each(|name| history.read(name))?;
         names.try_for_each(|name| history.add_batches(name))?;
         Ok(history)
+    }
+
+    /// Whether an ending has other cuts than the seal, as after `accept-loss`. No rebuild takes it either.
+    fn is_undone(&self, ending: &str) -> bool {
+        let Some(Ok(Item::Cuts(cuts))) = self.archive.items(ending).next() else { return false };
+        cuts.iter().any(|cut| self.cuts.get(cut.number.0 as usize).is_some_and(|it| it != cut))
     }
 
     /// Takes from an older ending the batches that the furthest lacks.

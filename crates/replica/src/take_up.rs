@@ -9,7 +9,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidewater_history::{Archive, Caching, Chunk, GROUP_CUTS, Item, Shelf, Table, in_waves};
+use tidewater_history::{
+    Archive, Caching, Chunk, FileId, GROUP_CUTS, Item, Shelf, Table, in_waves,
+};
 use tidewater_protocol::{
     Batch, BatchDigest, Block, BlockDigest, CertifiedSeal, Commit, CommitCertificate, Committee,
     Cut, CutNumber, CutRanges, Digest, Epochs, Height, Seal, codec,
@@ -56,8 +58,9 @@ pub fn take_up_all(
     }
     let epochs = take_handovers(store, archive, founders)?;
     let endings = archive.endings_up_to(store.epoch())?;
-    let (named, votes, bridged, spoiled) = Default::default();
-    let mut folder = Folder { store, table, archive, epochs, named, votes, bridged, spoiled };
+    let (named, votes, bridged, spoiled, is_unsure) = Default::default();
+    let mut folder =
+        Folder { store, table, archive, epochs, named, votes, bridged, spoiled, is_unsure };
     for seal in archive.seals()?.take(MOST_TRIES) {
         let (cut, name) = seal?;
         let is_known = store.newest_seal().is_some_and(|it| it.statement.seal.cut >= cut);
@@ -65,8 +68,10 @@ pub fn take_up_all(
             break;
         }
         folder.spoiled.push(name);
+        folder.is_unsure = true;
     }
-    unless_spoiled(folder.take_unsealed_chunks())?;
+    let root = folder.epochs.newest().root();
+    unless_spoiled(folder.take_unsealed_chunks((root.height, root.digest)))?;
     folder.take_endings(&endings)?;
     store.sync()?;
     // An ending's votes must not replace newer ones.
@@ -114,12 +119,19 @@ struct Folder<'a> {
     bridged: Option<(Height, BlockDigest)>,
     /// The seals and endings that have been passed over.
     spoiled: Vec<String>,
+    /// Whether a seal or an ending could not be read. An ending of another log leaves no such doubt.
+    is_unsure: bool,
 }
 
 impl Folder<'_> {
     fn last_cut(&self) -> (Height, BlockDigest) {
         let root = self.epochs.first().root();
         self.table.newest().map_or((root.height, root.digest), |it| (it.last_height, it.last_block))
+    }
+
+    /// Where the blocks of an ending go on from.
+    fn start(&self) -> (Height, BlockDigest) {
+        self.bridged.unwrap_or(self.last_cut())
     }
 
     /// An ending may be short of blocks, batches or votes, and must not hide one that has them.
@@ -130,7 +142,9 @@ impl Folder<'_> {
             if Some(*height) <= taken && self.is_complete() {
                 continue;
             }
-            if unless_spoiled(self.take_log(name))?.is_some() {
+            let is_ours = unless_spoiled(self.take_log(name))?;
+            self.is_unsure |= is_ours.is_none();
+            if is_ours == Some(true) {
                 tracing::info!(ending = name, "took up the archive");
                 taken = taken.max(Some(*height));
             } else {
@@ -144,13 +158,18 @@ impl Folder<'_> {
         !self.votes.is_empty() && self.named.iter().all(|&it| self.store.holds_batch(it))
     }
 
-    /// Fills the write log from the last cut to the newest handover, out of chunks (A5). The handover
-    /// proves its last block, and each block its parent, so they are taken from the last on.
-    fn take_unsealed_chunks(&mut self) -> Result<(), Error> {
+    /// Fills the write log from the last cut to the block `last`, out of chunks (A5). A handover or a
+    /// commit must prove that block. Each block proves its parent, so they are taken from the last on.
+    fn take_unsealed_chunks(&mut self, last: (Height, BlockDigest)) -> Result<(), Error> {
         let (store, start) = (self.store, self.last_cut());
-        let last = store.handovers().pop().map(|it| it.statement.last);
-        let Some(last) = last.filter(|it| it.height > start.0) else { return Ok(()) };
-        let chunks = self.archive.chunks_up_to(CutNumber(self.table.count()), &last)?;
+        if last.0 <= self.start().0 {
+            return Ok(());
+        }
+        let chunks = self.archive.chunks_up_to(CutNumber(self.table.count()), last)?;
+        // They may be of a log that has been undone.
+        if self.ancestor_before(&chunks, last)? != start {
+            return Ok(());
+        }
         // Without room, an ending or the peers may still lead there.
         let size_bytes = chunks.iter().map(|it| it.size_bytes).fold(0, u64::saturating_add);
         if let Err(error) = store.require_room_for_bulk(size_bytes) {
@@ -158,7 +177,7 @@ impl Folder<'_> {
             return Ok(());
         }
         let shelf = Shelf::new(store.disk(), store.options().reserve_bytes);
-        let mut wanted = (last.height, last.block);
+        let mut wanted = last;
         for id in chunks {
             // Each block and batch would take several requests.
             shelf.copy_from(&self.archive.pages(id, Caching::Bypassed))?;
@@ -167,8 +186,24 @@ impl Folder<'_> {
             shelf.remove(id)?;
             wanted = taken?;
         }
-        self.bridged = (wanted == start).then_some((last.height, last.block));
+        self.bridged = (wanted == start).then_some(last).or(self.bridged);
         Ok(())
+    }
+
+    /// The block from which these chunks claim to lead to `wanted`.
+    fn ancestor_before(
+        &self,
+        chunks: &[FileId],
+        mut wanted: (Height, BlockDigest),
+    ) -> Result<(Height, BlockDigest), Error> {
+        for &id in chunks {
+            let chunk = Chunk::open(self.archive.pages(id, Caching::Bypassed))?;
+            if chunk.heights().contains(&wanted.0) && chunk.block(wanted.0)?.digest() == wanted.1 {
+                let first = chunk.block(*chunk.heights().start())?;
+                wanted = (Height(first.height().0.saturating_sub(1)), first.header().parent);
+            }
+        }
+        Ok(wanted)
     }
 
     /// The table may not fit in memory. So it is read twice: to verify it, and to store it.
@@ -228,10 +263,10 @@ impl Folder<'_> {
     }
 
     /// Stores the blocks that follow the last cut, as far as they are proven. What no quorum has signed
-    /// is taken only from an object that this validator wrote.
-    fn take_log(&mut self, name: &str) -> Result<(), Error> {
+    /// is taken only from an object that this validator wrote. Says whether the object is of this log.
+    fn take_log(&mut self, name: &str) -> Result<bool, Error> {
         let (mut items, mut unnamed) = (self.archive.items(name), BTreeSet::new());
-        let (mut tip, mut unproven) = (self.bridged.unwrap_or(self.last_cut()), Vec::new());
+        let (mut tip, mut unproven) = (self.start(), Vec::new());
         let (mut batches, mut is_sound) = (Batches::default(), true);
         while let Some(item) = items.next() {
             if !matches!(item, Ok(Item::Batch(_) | Item::Results(_))) {
@@ -249,7 +284,7 @@ impl Folder<'_> {
                 Item::Batch(batch) => _ = unnamed.insert(batch.digest()),
                 Item::Results(results) if is_own => self.store.put_results(&results)?,
                 // After a vote no start looks again, and what seemed spoiled may be readable then.
-                Item::Votes(_) if !self.spoiled.is_empty() => {}
+                Item::Votes(_) if self.is_unsure => {}
                 Item::Votes(votes) if is_own && unproven.is_empty() && self.votes.is_empty() => {
                     let entry = |(epoch, keep_until, body)| VotingEntry { epoch, keep_until, body };
                     self.votes = votes.into_iter().map(entry).collect();
@@ -273,7 +308,7 @@ impl Folder<'_> {
         // Ordering runs ahead, so an ending may go on beyond the last block of its epoch.
         let has_overrun = tip.0 >= self.epochs.newest().root().height
             && Archive::epoch_of_ending(name).is_some_and(|it| it < self.store.epoch());
-        (is_sound || has_overrun).then_some(()).ok_or_else(|| Error::damaged(name, 0))
+        Ok(is_sound || has_overrun)
     }
 
     /// Says whether they are in the log. Blocks of an ended epoch wait until they reach its handover.
@@ -284,6 +319,15 @@ impl Folder<'_> {
         blocks: Vec<Arc<Block>>,
         proof: Option<CommitCertificate>,
     ) -> Result<bool, Error> {
+        // An ending begins with the last block of a cut, whose seal may be lost.
+        if let Some((first, proof)) = blocks.first().zip(proof.clone())
+            && *tip == self.start()
+            && first.height() > tip.0.max(self.epochs.newest().root().height.next())
+            && (Commit { blocks: blocks.clone(), proof }).verify(self.epochs.newest()).is_ok()
+        {
+            self.take_unsealed_chunks((first.height(), first.digest()))?;
+            *tip = self.start();
+        }
         let (root, first) = (self.epochs.newest().root(), tip.0);
         for block in blocks.into_iter().filter(|block| block.height() >= first) {
             let own = (block.height(), block.digest());

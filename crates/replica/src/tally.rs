@@ -75,7 +75,7 @@ impl Tally {
             self.shared.duty().coded == 0
                 && first.is_none_or(|cut| history.shelf().has(FileId::chunk(&cut)))
         };
-        history.standing().reached_epoch().is_none()
+        history.standing().lacks_more_than_copies()
             && !(history.standing().is_refused() && stands_alone())
     }
 }

@@ -112,7 +112,7 @@ impl Audit {
         });
         bar.finish_and_clear();
         if let Some(archive) = source.archive().filter(|_| outcome.is_ok() && self.until.is_none())
-            && let Some(lack) = archive.inventory().context(INCOMPLETE)?.lacks.first()
+            && let Some(lack) = archive.first_lack().context(INCOMPLETE)?
         {
             anyhow::bail!(
                 "{INCOMPLETE}: the history is genuine up to block {last}, but the archive could not \

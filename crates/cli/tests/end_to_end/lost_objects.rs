@@ -36,7 +36,10 @@ fn a6_clean_stops_leave_archives_that_rebuild_whatever_those_had_lost() {
     bank.stop_all_and_wipe();
     let audit = "audit --archive localnet/validator-0/archive --parts 1";
     assert_eq!(bank.folder.run(audit).code, 0);
-    fs::remove_dir_all(objects(&bank, "validator-0", "state")).unwrap();
+    for file in fs::read_dir(objects(&bank, "validator-0", "state/000000000")).unwrap() {
+        let path = file.unwrap().path();
+        fs::write(&path, Vec::from_iter(fs::read(&path).unwrap().iter().map(|it| !it))).unwrap();
+    }
     bank.folder.run(audit).assert_fails_with("could not rebuild its validator");
     fs::remove_dir_all(objects(&bank, "validator-0", "handovers")).unwrap();
     bank.folder.run(audit).assert_fails_with("the handover to epoch 1 is missing");

@@ -51,7 +51,7 @@ enum Task {
     Seal,
     /// It was planned when the write log reached this epoch.
     Ending(Epoch),
-    /// An ending, unless one reaches this block, which the last run has left in the write log.
+    /// An ending, unless one ends at this block, which the last run has left in the write log.
     Leftover(Height),
     Chunk(FileId),
     /// Whether a rebuild would lack anything (A6).
@@ -120,6 +120,10 @@ impl Archiver {
         let time_us = history.table().newest().map_or(0, |cut| cut.last_timestamp.0);
         let reviews = time_us / REVIEW_INTERVAL.as_micros() as u64;
         let mut plan = Plan { reviews, checked: Some(Epoch(0)), ..Plan::default() };
+        // An empty archive lacks nothing by itself.
+        if let Some(seal) = store.newest_seal() {
+            history.standing().expect_seal(seal.statement.seal.cut);
+        }
         // Those blocks may have waited for nearly as long as they may (A1).
         if let Ok(Some(height)) = store.last_commit_height() {
             plan.add(Task::Leftover(height));
@@ -152,8 +156,8 @@ impl Archiver {
                 self.copier.archive.doubt(id);
             }
             (Err(Failure::Unreadable(_)), _) => {
-                // An ending may keep its flaw until the next seal. The check finds out whether that matters.
-                plan.awaited.retain(|it| *it != task || !matches!(it, Task::Ending(_)));
+                // It may fail for good. The check finds out whether that matters.
+                plan.awaited.remove(&task);
                 let strikes = plan.strikes.entry(task).or_default();
                 *strikes += 1;
                 let rest = PAUSE.saturating_mul(2u32.saturating_pow(*strikes));
@@ -303,6 +307,7 @@ impl Archiver {
             Task::Chunk(id) | Task::OldChunk(id) => {
                 let copied = if self.is_listed(id)? { Ok(false) } else { copier.file(id) };
                 history.on_archived(id);
+                history.standing().on_copied(id, matches!(copied, Err(Failure::Unreadable(_))));
                 let is_copied = copied?;
                 self.plan.lock().doubts.remove(&id);
                 return Ok(if is_copied { Work::Copied } else { Work::Other });
@@ -323,7 +328,7 @@ impl Archiver {
             Task::Seal => {
                 let (cut, items) = self.plan.lock().seal.clone().expect("it came with its task");
                 copier.seal(&numbered(SEALS, cut), items)?;
-                history.standing().on_seal_stored(cut);
+                history.standing().expect_seal(cut);
             }
             Task::Checkpoint => {
                 let number = self.plan.lock().checkpoint.expect("it came with its task");
@@ -334,7 +339,7 @@ impl Archiver {
             Task::Ending(_) => copier.ending(self.is_stopping)?,
             Task::Leftover(height) => {
                 if store.newest_seal().is_none_or(|it| it.statement.seal.height < height)
-                    && copier.archive.endings_up_to(store.epoch())?.iter().all(|it| it.0 < height)
+                    && copier.archive.endings_up_to(store.epoch())?.iter().all(|it| it.0 != height)
                 {
                     copier.ending(false)?;
                 }
@@ -375,7 +380,9 @@ impl Plan {
 
     /// Damage seldom comes alone, so all is compared anew, and then checked.
     fn mend(&mut self, lacks: BTreeSet<Lack>, now: Duration) {
+        let strikes = std::mem::take(&mut self.strikes);
         self.review(now);
+        self.strikes = strikes;
         for lack in lacks {
             if let Lack::File(id @ FileId { kind: FileKind::Chunk, .. }) = lack {
                 self.doubt(id);

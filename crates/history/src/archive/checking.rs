@@ -77,7 +77,12 @@ impl Copier {
             *left_bytes = left_bytes.checked_sub(file.size_bytes)?;
             Some(file)
         };
-        let mut due = BTreeSet::from_iter(inventory.files().scan(read_bytes, within));
+        // A wipe deletes the local copies of older chunks too (A2).
+        let mut local = if read_bytes > 0 { self.history.shelf().list()? } else { Vec::new() };
+        let is_named = |id: &FileId| matches!(self.history.table().get(id.number), Ok(Some(cut)) if FileId::chunk(&cut) == *id);
+        local.retain(|id| self.is_copied(*id) && is_named(id));
+        let files = inventory.files().chain(local.into_iter().rev()).unique();
+        let mut due = BTreeSet::from_iter(files.scan(read_bytes, within));
         due.extend(inventory.files().filter(|&it| suspects.contains(&Lack::File(it))));
         due.extend(files_in(suspects).filter(|&it| self.is_copied(it)));
         for file in due {

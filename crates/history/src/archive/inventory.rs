@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use itertools::Itertools;
-use tidewater_protocol::{BlockResults, Cut, CutNumber, Epoch, Height, Seal};
+use tidewater_protocol::{BlockDigest, Cut, CutNumber, Epoch, Height, Seal};
 use tidewater_storage::Error;
 use tidewater_storage::disk::Caching;
 
@@ -97,6 +97,17 @@ impl Archive {
         Ok(inventory)
     }
 
+    /// For an auditor, who reads the chunks anyway: takes an inventory, and reads all of the base.
+    pub fn first_lack(&self) -> Result<Option<Lack>, Error> {
+        let Inventory { base, mut lacks, .. } = self.inventory()?;
+        for file in base.into_iter().flat_map(|it| it.1) {
+            if lacks.is_empty() && !self.gives_back(file)? {
+                lacks.insert(Lack::File(file));
+            }
+        }
+        Ok(lacks.pop_first())
+    }
+
     /// Reads all of a file, past the cache, and says whether it is sound. An outage is an error.
     pub fn gives_back(&self, file: FileId) -> Result<bool, Error> {
         match self.pages(file, Caching::Bypassed).check() {
@@ -106,7 +117,7 @@ impl Archive {
     }
 
     /// A bad sector or cold storage gives errors as an outage does. But in an outage listings fail too.
-    fn require_an_answer(&self) -> Result<(), Error> {
+    pub(super) fn require_an_answer(&self) -> Result<(), Error> {
         self.list(HANDOVERS).map(drop)
     }
 
@@ -177,19 +188,19 @@ impl Archive {
                 && self.contents_of(name).is_ok_and(|it| it.spans(sealed, last.height))
         };
         if !self.endings_up_to(*epoch)?.iter().any(leads_there)
-            && self.chunks_up_to(first, &last)?.is_empty()
+            && self.chunks_up_to(first, (last.height, last.block))?.is_empty()
         {
             lacks.insert(Lack::Blocks);
         }
         Ok(())
     }
 
-    /// The chunk that holds the block of `last`, and those before it down to cut `first`. None unless
-    /// each of those cuts has one. They need no seal if `last` is a handover's, whose hashes prove them.
+    /// The chunk that holds the block `last`, and those before it down to cut `first`. None unless
+    /// each of those cuts has one. They need no seal if a quorum has signed `last`.
     pub fn chunks_up_to(
         &self,
         first: CutNumber,
-        last: &BlockResults,
+        last: (Height, BlockDigest),
     ) -> Result<Vec<FileId>, Error> {
         let groups = (first.0 / GROUP_CUTS..).map(|group| self.list_chunks(group));
         let listed = groups.take_while(|it| !it.as_ref().is_ok_and(BTreeSet::is_empty));
@@ -197,8 +208,8 @@ impl Archive {
             listed.flatten_ok().filter_ok(|id| id.number >= first).try_collect()?;
         while let Some(&id) = chunks.last() {
             let chunk = Chunk::open(self.pages(id, Caching::Bypassed));
-            match chunk.and_then(|chunk| chunk.block(last.height)) {
-                Ok(block) if block.digest() == last.block => break,
+            match chunk.and_then(|chunk| chunk.block(last.0)) {
+                Ok(block) if block.digest() == last.1 => break,
                 Ok(_) | Err(Error::Damaged { .. }) => _ = chunks.pop(),
                 Err(error) => return Err(error),
             }

@@ -296,10 +296,17 @@ impl Remote for Archive {
     fn checkpoint_before(&self, end: CutNumber) -> Result<Option<(CutNumber, Description)>, Error> {
         for listed in self.checkpoints()? {
             let (number, _) = listed?;
-            match (number < end).then(|| self.checkpoint(number)) {
-                Some(Ok(description)) => return Ok(Some((number, description))),
-                Some(Err(error @ Error::Unavailable(_))) => return Err(error),
-                _ => {}
+            let read = match (number < end).then(|| self.checkpoint(number)) {
+                // If it fails again while listings work, it is as good as spoiled.
+                Some(Err(Error::Unavailable(_))) => {
+                    self.require_an_answer()?;
+                    let again = self.checkpoint(number).ok();
+                    self.require_an_answer().map(|()| again)?
+                }
+                read => read.and_then(Result::ok),
+            };
+            if let Some(description) = read {
+                return Ok(Some((number, description)));
             }
         }
         Ok(None)

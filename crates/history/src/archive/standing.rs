@@ -10,7 +10,7 @@ use tidewater_protocol::{CutNumber, Epoch};
 use tidewater_storage::Error;
 
 use super::{Archive, Inventory, Lack, MAX_DOUBTS};
-use crate::Table;
+use crate::{FileId, Table};
 
 /// For use on any thread.
 #[derive(Default)]
@@ -18,14 +18,16 @@ pub struct Standing(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    /// The newest handover and seal that the archiver has stored. An archive that has lost its newest
-    /// objects, or all, looks sound by itself.
+    /// The newest handover and seal that the archiver has stored, or that seal at the start. An archive
+    /// that has lost its newest objects, or all, looks sound by itself.
     stored: (Epoch, Option<CutNumber>),
     /// How far the last inventory reached that the archiver has found complete.
     reached: Epoch,
     lacks: BTreeSet<Lack>,
     /// Whether the archiver has failed to store anything since the first of those was noted.
     is_refused: bool,
+    /// The local chunks that the archive took at the last try, and did not give back.
+    unreadable: BTreeSet<Lack>,
 }
 
 impl Standing {
@@ -54,6 +56,21 @@ impl Standing {
     /// Whether a lack stays because the archive is out of reach, or takes nothing.
     pub fn is_refused(&self) -> bool {
         self.0.lock().is_refused
+    }
+
+    /// Whether anything is lacking, apart from local chunks that the archive will not give back. Those
+    /// stay in the data folder (A2).
+    pub fn lacks_more_than_copies(&self) -> bool {
+        let state = self.0.lock();
+        !state.lacks.is_subset(&state.unreadable)
+    }
+
+    pub(super) fn on_copied(&self, chunk: FileId, is_unreadable: bool) {
+        let unreadable = &mut self.0.lock().unreadable;
+        unreadable.remove(&Lack::File(chunk));
+        if is_unreadable && unreadable.len() < MAX_DOUBTS {
+            unreadable.insert(Lack::File(chunk));
+        }
     }
 
     pub(super) fn on_refused(&self) {
@@ -90,7 +107,7 @@ impl Standing {
         stored.0 = stored.0.max(epoch);
     }
 
-    pub(super) fn on_seal_stored(&self, cut: CutNumber) {
+    pub(super) fn expect_seal(&self, cut: CutNumber) {
         self.0.lock().stored.1 = Some(cut);
     }
 

@@ -49,11 +49,18 @@ pub(super) struct Reviewer {
     known_cuts: u64,
 }
 
-/// The last file of state that has been read in each place.
+/// The last file of state that has been read in each place, and the last archived copy of a local chunk.
 #[derive(Default)]
 struct LastState {
     local: Option<FileId>,
     archived: Option<FileId>,
+    copy: Option<FileId>,
+}
+
+impl LastState {
+    fn in_the_archive(&mut self, kind: FileKind) -> &mut Option<FileId> {
+        if kind == FileKind::Chunk { &mut self.copy } else { &mut self.archived }
+    }
 }
 
 struct Review {
@@ -84,7 +91,7 @@ enum Stage {
         end: u64,
         in_full_until: Duration,
     },
-    /// The files of the archive's base that are left to read.
+    /// The files of the archive's base, and its copies of local chunks, that are left to read.
     Base(Vec<FileId>),
     Done,
 }
@@ -188,17 +195,22 @@ impl Review {
             Stage::Reading { end: 0, .. } => {
                 doubts.on_history_passed(self.meets);
                 let base = shared.archive().map(|it| inspect(shared, it, &self.local)).transpose();
-                let base = unless_fatal(base)?.flatten().unwrap_or_default();
-                self.stage = Stage::Base(next_turn(&base, last_state.archived));
+                let mut due = Vec::new();
+                if let Some(base) = unless_fatal(base)?.flatten() {
+                    due = next_turn(&self.local.drain(..).collect(), last_state.copy);
+                    due.extend(next_turn(&base, last_state.archived));
+                }
+                self.stage = Stage::Base(due);
             }
             Stage::Base(left) if let Some((&file, archive)) = left.last().zip(shared.archive()) => {
                 left.pop();
                 match unless_fatal(archive.gives_back(file))? {
                     Some(true) => {}
+                    Some(false) if file.kind == FileKind::Chunk => history.note_unarchived([file]),
                     Some(false) => history.standing().note([Lack::File(file)]),
                     None => left.clear(),
                 }
-                last_state.archived = Some(file);
+                *last_state.in_the_archive(file.kind) = Some(file);
             }
             Stage::Base(_) | Stage::Done => self.stage = Stage::Done,
             Stage::Reading { end, in_full_until } if now < *in_full_until => {

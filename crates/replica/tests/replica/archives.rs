@@ -16,7 +16,7 @@ use crate::history::{BLOCKS, History};
 use crate::rig::Rig;
 
 /// Three blocks beyond a cut.
-const HEIGHT: u64 = 24;
+pub const HEIGHT: u64 = 24;
 
 /// Whether a stop is clean.
 pub fn stops(rig: &Rig) -> bool {
@@ -28,7 +28,7 @@ pub fn stops(rig: &Rig) -> bool {
     })
 }
 
-fn open(rig: &Rig, disk: &MemoryDisk) -> (Store, Arc<tidewater_history::History>) {
+pub fn open(rig: &Rig, disk: &MemoryDisk) -> (Store, Arc<tidewater_history::History>) {
     let identity = Identity { network: rig.history.network.committee.network(), owner: 0 };
     let store = Store::open(Arc::new(disk.clone()), identity, Options::tiny()).unwrap();
     (store.clone(), tidewater_history::History::beside(&store, None))
@@ -74,7 +74,7 @@ fn vote(rig: &mut Rig) {
 }
 
 /// It archives every checkpoint.
-fn voter(history: &History, height: u64) -> Rig<'_> {
+pub fn voter(history: &History, height: u64) -> Rig<'_> {
     let options =
         Options { cache_bytes: 0, kept_segments: 1, history_per_checkpoint: 0, ..Options::tiny() };
     let mut rig = Rig::open_archiving(history, MemoryDisk::new(0), options, Some(Arc::default()));
