@@ -6,7 +6,7 @@
 
 **Cause.** A memo belongs to the whole payment, and its customer went on every leg.
 
-**Fix.** It goes only on legs to the one wallet that is paid and pays nobody else. If there are several such wallets, no movement has a customer, and the memo is still there to read.
+**Fix.** It goes only on legs to the one wallet that is paid and is no provider (see [credits-6](credits-6-a-fee-takes-the-customer.md)). If there are several such wallets, no movement has a customer, and the memo is still there to read.
 
 **Test.** `a_customer_is_only_that_of_a_payments_one_payee`.
 

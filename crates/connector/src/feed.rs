@@ -33,6 +33,14 @@ impl Feed<'_> {
         loop {
             match self.follow_from_the_cursor().await {
                 Err(FeedError::Log(forbidden @ ReadError::Forbidden(_))) => return forbidden,
+                Err(error @ FeedError::Database(sqlx::Error::Database(_))) => {
+                    self.condition.note_failure(&error);
+                    // If this fails too, the next attempt reports the same error.
+                    _ = self
+                        .store
+                        .migrate_again(self.payer.client.network().committee().network())
+                        .await;
+                }
                 Err(error) => self.condition.note_failure(&error),
             }
             tokio::time::sleep(RETRY_DELAY).await;

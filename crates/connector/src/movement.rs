@@ -148,11 +148,17 @@ impl Entry {
     }
 }
 
-/// The one wallet that is paid and passes nothing on, as a provider does. Among several, nobody can
-/// tell whose customer the memo names.
+/// The one wallet that keeps most of what it is paid, apart from those to which it pays fees. Among
+/// several, nobody can tell whose customer the memo names.
 fn payee_of(transfer: &Transfer) -> Option<WalletId> {
     let legs = || transfer.legs().filter(|it| it.from != WalletId::HELD);
-    let passes_on = |wallet| legs().any(|it| it.from == wallet && it.to != wallet);
-    let mut payees = legs().map(|it| it.to).filter(|&it| !passes_on(it));
+    let follows = |it: &Leg, paid: &Leg| it.from == paid.to && it.to != paid.to;
+    let is_kept = |paid: &Leg| {
+        legs()
+            .filter(|it| follows(it, paid))
+            .all(|it| it.currency == paid.currency && it.amount < paid.amount / 2)
+    };
+    let kept = || legs().filter(is_kept);
+    let mut payees = kept().filter(|it| !kept().any(|paid| follows(it, &paid))).map(|it| it.to);
     payees.next().filter(|&first| payees.all(|it| it == first))
 }

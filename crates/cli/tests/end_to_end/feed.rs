@@ -314,9 +314,10 @@ fn a_customer_is_only_that_of_a_payments_one_payee() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
     let connector = Connector::start(&folder, "--from 1");
-    [BOB, CAROL].into_iter().for_each(|it| watch(&folder, &connector, it));
-    for payer in [BOB, ALICE] {
-        let legs = format!("--leg {ALICE} {BOB} 1 USD --leg {payer} {CAROL} 2 USD");
+    let provider = "localnet/wallets/provider.key";
+    [provider, CAROL].into_iter().for_each(|it| watch(&folder, &connector, it));
+    for (payer, currency) in [(provider, "MXN"), (ALICE, "USD"), (provider, "USD")] {
+        let legs = format!("--leg {ALICE} {provider} 9 USD --leg {payer} {CAROL} 2 {currency}");
         folder
             .run(&format!("--json payment draft {legs} --memo customer:007-84 --out order"))
             .json(0);
@@ -326,9 +327,29 @@ fn a_customer_is_only_that_of_a_payments_one_payee() {
         folder.run("--json submit order").json(0);
         shell(&folder, "rm order");
     }
-    wait_for(&connector, &["1.00", "2.00", "2.00", "1.00", "2.00"]);
+    wait_for(&connector, &["9.00", "2.00", "2.00", "9.00", "2.00", "9.00", "2.00", "2.00"]);
     let customers = connector.movements("").into_iter().map(|it| it["customer"].clone());
-    assert_eq!(Value::from_iter(customers), json!([null, "007", "007", null, null]));
+    assert_eq!(
+        Value::from_iter(customers),
+        json!([null, "007", "007", null, null, "007", null, null])
+    );
+}
+
+#[test]
+fn a_backup_from_before_the_upgrade_is_migrated_under_a_running_connector() {
+    let (folder, postgres) = (Folder::new(), Postgres::start());
+    let _localnet = folder.localnet(1);
+    let (tables, network) =
+        (include_str!("../../../connector/src/schema/1.sql"), folder.genesis().network());
+    postgres.ask(&format!("; {tables} INSERT INTO feed VALUES (1, '{network}', 1)"));
+    let restore = postgres.back_up();
+    let connector = Connector::start(&folder, &format!("--database {}", postgres.url));
+    watch(&folder, &connector, BOB);
+    pay(&folder, BOB, "1");
+    wait_for(&connector, &["1.00"]);
+    restore("--exit-on-error");
+    pay(&folder, BOB, "2");
+    wait_for(&connector, &["1.00", "2.00"]);
 }
 
 #[test]

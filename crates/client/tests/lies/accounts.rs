@@ -41,6 +41,7 @@ pub fn validator(
     script.on("GetBalance", move |request: proto::GetBalanceRequest| {
         let query = BalanceQuery::try_from(request).unwrap();
         let mut balance = balance_at(&keys, query.height.map_or(height, |it| it.0), now);
+        balance.wallet = query.wallet;
         change(&mut balance);
         let share = query.signed.then(|| share(&keys, index, &balance));
         vec![proto::GetBalanceResponse::from(BalanceAnswer { balance, cursor: None, share })]

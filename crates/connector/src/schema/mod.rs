@@ -65,6 +65,15 @@ impl Store {
         Ok(change.commit().in_time().await?)
     }
 
+    /// Takes a backup of an older release, once PostgreSQL has restored its indexes, which come last.
+    pub(crate) async fn migrate_again(&self, network: NetworkId) -> Result<(), StoreError> {
+        let indexes = raw_sql(
+            "SELECT 'movements_by_wallet'::regclass::text, 'movements_by_reference'::regclass::text",
+        );
+        indexes.execute(&self.readers).in_time().await?;
+        self.migrate(network, None).await
+    }
+
     async fn has_feed(&self, connection: &mut AnyConnection) -> sqlx::Result<bool> {
         let count = query_scalar::<_, i64>(match self.is_sqlite {
             true => "SELECT count(*) FROM sqlite_master WHERE name = 'feed'",

@@ -1,0 +1,13 @@
+# credits-6: a fee's credit got the payee's customer
+
+**Found** by a tester who tried to break the fixes of the feed.
+
+**How it showed.** Bob was paid for customer 007, and paid Carol a fee in the same payment. Only Carol's credit named the customer.
+
+**Cause.** The fix of banks-4 took any wallet that pays on for a provider.
+
+**Fix.** A provider pays on in another currency, or at least half of what it gets. Whoever keeps more is the payee, and what it pays on is a fee.
+
+**Test.** `a_customer_is_only_that_of_a_payments_one_payee`.
+
+**Cost.** None.
