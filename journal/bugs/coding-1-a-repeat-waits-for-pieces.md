@@ -9,3 +9,11 @@ so each try gets one round trip further and answers "behind". A real validator w
 **What would mend it.** No cut is coded until its deadlines have passed. Until then, vote an age far above `max_deadline_ahead_ms`.
 
 **Tests.** `x2_no_cut_is_coded_while_clients_may_still_repeat_its_transfers` is marked, and so is the campaign's `coded-4`.
+
+## A trial of that fix
+
+We put coding off by `max_deadline_ahead_ms`, on b1e7e849. Seeds 0 to 11 of `coded-4` still held, but they dropped 181 copies in place of 997, and asked for pieces 138 times in place of 3,170.
+Their faults are over before most deadlines pass, so they would hardly test deletion under faults any more. That guards against lost data, and this bug is a delay. We left the fix out: it needs coded seeds that first run for a deadline's length.
+
+The one seed that the campaign's mark excused at 52f5ae93, 22001388, looks like another bug. One member was down, and the other three lost power after damage to every disk, during an outage of their archives.
+They answered "behind" to new transfers too, until they restarted themselves 10 s later. We traced it no further.

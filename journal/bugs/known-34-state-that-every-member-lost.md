@@ -19,8 +19,9 @@ The last seed had a second cause. Only a member that had joined later knew of th
   The simulator now tells every replica its link keys, as the node does. It did so only in coded seeds.
 
 **What we tried.** With lots and turns of 20 s, one seed of the five held. With turns of 5 s in order, four did. The fifth needed blocks that had left the write log, so chunks count too.
+With four real processes whose state was spoiled in every folder and archive, all were whole 18 s later. But the second restarted needlessly, since the first took 6 s to supply the others. So a turn lasts 10 s.
 
-**Tests.** Those of `lost_state.rs`, of which three failed before. The five seeds hold on b1e7e849 with the fix, and so does storage-82's 20004161. One member restarts in each.
+**Tests.** Those of `lost_state.rs`, of which three failed before. The five seeds hold on b1e7e849 with the fix, and so does storage-82's 20004161.
 
 **Cost.** A member restarts unasked, which pauses payments for some seconds if f others are down. If the first member is down, a lost chunk waits 20 s longer.
 **A replay of more than 32 MB of chunks is still not begun,** so storage-82 stays open. We have not timed such a replay on real machines.

@@ -19,8 +19,6 @@ use crate::shared::{Shared, unless_fatal};
 
 /// A start loads about so much state in a second, with time to spare.
 const STATE_BYTES_PER_S: u64 = 200 << 20;
-/// Beside that, the time for a start that loads the state once, and replays little.
-const SHORT_TURN: Duration = Duration::from_secs(5);
 /// The most chunks that are executed again for a file of state. A longer replay could outlast its turn,
 /// and the members that follow would then be down together.
 const LONGEST_REPLAY_BYTES: u64 = 32 << 20;
@@ -98,11 +96,9 @@ fn patience(shared: &Shared, kind: FileKind) -> Duration {
     let newest = shared.checkpoints.up_to(Height(u64::MAX)).into_iter().next();
     let state_bytes: u64 = newest.iter().flat_map(|it| it.files()).map(|it| it.size_bytes).sum();
     let loading = Duration::from_secs(state_bytes / STATE_BYTES_PER_S);
-    let (first, turn) = match kind {
-        FileKind::State => (GIVE_WAY_AFTER / 2, SHORT_TURN),
-        _ => (GIVE_WAY_AFTER, GIVE_WAY_AFTER),
-    };
-    first + (turn + loading) * shared.place_in_committee() as u32
+    // For a chunk, a start loads the state twice.
+    let turn = if kind == FileKind::State { GIVE_WAY_AFTER / 2 } else { GIVE_WAY_AFTER };
+    turn + (turn + loading) * shared.place_in_committee() as u32
 }
 
 fn can_remake_chunk(shared: &Shared, id: FileId) -> bool {

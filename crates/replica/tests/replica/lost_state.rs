@@ -60,7 +60,7 @@ fn w17_members_start_again_one_at_a_time() {
         spoil_all_state(&mut rig);
         seconds_to_restart(&mut rig).unwrap()
     }));
-    assert!(turns[0] >= 9 && turns.is_sorted_by(|one, next| one + 5 <= *next), "{turns:?}");
+    assert!(turns[0] >= 9 && turns.is_sorted_by(|one, next| one + 10 <= *next), "{turns:?}");
 }
 
 #[test]
