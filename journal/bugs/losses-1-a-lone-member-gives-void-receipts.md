@@ -3,6 +3,7 @@
 **Found** while mending [known-101](known-101-late-member-stops-the-quorum.md).
 
 **How it shows.** The members accept a loss without one of them. That one starts with its old folder, and at most f of them are in its reach. After 3 s it answers look-ups from its log, with the abandoned receipts.
+One that was running or paused all along does so too, for the few seconds until it notices.
 A client that knows the next handover refuses them. One that asks only this validator cannot tell.
 
 **Why there is no fix.** Its files and all that it hears are the same as if the others were merely down. It must then give its receipts, since its archive may be the only one left (A3).

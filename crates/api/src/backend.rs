@@ -81,6 +81,11 @@ pub trait Backend: Send + Sync + 'static {
     async fn is_present_key(&self, caller: &Caller, signer: Signatory)
     -> Result<bool, Unavailable>;
 
+    /// Fails if the other members may have gone on without it. Its handovers may then be void (H11).
+    async fn confirm_not_left_out(&self) -> Result<(), Unavailable> {
+        Ok(())
+    }
+
     /// Every handover that it has synced.
     fn epochs(&self) -> Epochs;
 

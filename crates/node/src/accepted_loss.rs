@@ -1,16 +1,19 @@
-//! What `accept-loss` leaves in the data folder for the validator. It holds for one epoch (S11, H11).
+//! What `accept-loss` leaves in the data folder and the archive. It holds for one epoch (S11, H11).
 
 use std::fs;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
+use tidewater_history::Archive;
 use tidewater_protocol::{Digest, SignerSet};
-use tidewater_storage::disk::create_folder;
+use tidewater_storage::disk::{Caching, create_folder};
 
-use crate::setup::{InFile, Seat, parse_file, write_file};
-use crate::{FileError, NodeError};
+use crate::setup::{Identity, InFile, Seat, parse_file, write_file};
+use crate::{FileError, NodeConfig, NodeError};
 
 const FILE: &str = "accepted-loss";
+/// Room for a third of the largest committee.
+const MOST_BYTES: u64 = 64 << 10;
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -42,7 +45,34 @@ impl AcceptedLoss {
         fs::exists(&path).in_file(&path)?.then(parse).transpose()
     }
 
-    pub(crate) fn write(&self, data: &Path) -> Result<(), FileError> {
+    /// The archive gets a copy, so that a wipe does not let in those who are left out.
+    pub(crate) fn store(&self, config: &NodeConfig, identity: &Identity) -> Result<(), NodeError> {
+        let (name, copy) = (object_name(identity), (self.checksum(identity), self));
+        let bytes = serde_json::to_vec(&copy).map(Into::into).map_err(Into::into);
+        config.archive.objects()?.put(&name, &mut [bytes].into_iter()).in_file(name.as_ref())?;
+        Ok(self.write(&config.data)?)
+    }
+
+    /// Gives a folder that is being rebuilt the archive's copy. An archive that is down stops no start.
+    pub(crate) fn take_up(
+        config: &NodeConfig,
+        identity: &Identity,
+    ) -> Result<Option<Self>, NodeError> {
+        let read =
+            config.archive.objects()?.get(&object_name(identity), 0..MOST_BYTES, Caching::Bypassed);
+        let copy = read.ok().and_then(|it| serde_json::from_slice::<(Digest, Self)>(&it).ok());
+        let own = copy.filter(|(checksum, loss)| *checksum == loss.checksum(identity));
+        Ok(own.map(|(_, loss)| loss.write(&config.data).map(|()| loss)).transpose()?)
+    }
+
+    fn checksum(&self, identity: &Identity) -> Digest {
+        Digest::of(
+            FILE,
+            &(identity.keyring.first().storage_secret(), self.handover, &self.left_out),
+        )
+    }
+
+    fn write(&self, data: &Path) -> Result<(), FileError> {
         let (path, new) = (data.join(FILE), data.join(FILE).with_extension("new"));
         write_file(&new, serde_json::to_string(self).in_file(&path)?)?;
         fs::rename(new, &path).and_then(|()| create_folder(data)).in_file(&path)
@@ -51,4 +81,8 @@ impl AcceptedLoss {
     pub(crate) fn holds_in(&self, seat: &Seat) -> bool {
         self.handover == seat.handover_hash()
     }
+}
+
+fn object_name(identity: &Identity) -> String {
+    format!("{}/{FILE}", Archive::prefix_of(identity.of_folder()))
 }

@@ -16,6 +16,7 @@ use tidewater_protocol::{
 use tidewater_validator::{ClientId, Input, Refusal, Room};
 use tokio::sync::Semaphore;
 
+use crate::MemoryPlan;
 use crate::clock::Clock;
 use crate::mailboxes::{Arrival, Mailboxes};
 use crate::metrics::Metrics;
@@ -49,14 +50,14 @@ pub(crate) struct AdmissionDriver {
 
 impl AdmissionDriver {
     pub(crate) fn new(
-        machine: Admission<Answers>,
+        memory: &MemoryPlan,
         clock: &Arc<Clock>,
         queries: &Queries,
         mailboxes: &Arc<Mailboxes>,
         metrics: &Arc<Metrics>,
     ) -> Arc<Self> {
         Arc::new(Self {
-            machine: Mutex::new(machine),
+            machine: Mutex::new(Admission::new(memory.sizes.admission)),
             news: Mutex::default(),
             clock: clock.clone(),
             queries: queries.clone(),

@@ -100,6 +100,10 @@ impl Backend for NodeBackend {
         look().await
     }
 
+    async fn confirm_not_left_out(&self) -> Result<(), Unavailable> {
+        self.0.queries.may_tell_of_log().await.then_some(()).ok_or(Unavailable::Behind)
+    }
+
     fn epochs(&self) -> Epochs {
         self.0.queries.reader.epochs()
     }
@@ -348,9 +352,7 @@ impl NodeBackend {
         caller: &Caller,
         read: impl FnOnce(&Reader, &Pen) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, Unavailable> {
-        if !self.0.queries.may_tell_of_log().await {
-            return Err(Unavailable::Behind);
-        }
+        self.confirm_not_left_out().await?;
         let (parts, reader) = (self.0.clone(), self.0.queries.reader.clone());
         caller.read(move || read(&reader, &Pen(parts.seat(), parts))).await?.map_err(explain)
     }

@@ -84,7 +84,7 @@ fn reset_mark(
         custody.give_up_mark()?;
     }
     // This comes first, or a run that is cut short could let the validator sign without waiting.
-    accepted.iter().try_for_each(|it| it.write(&config.data))?;
+    accepted.iter().try_for_each(|it| it.store(config, &identity))?;
     let mark = match mark_after(Request::Status)? {
         Mark { loss: Some(loss), .. } => mark_after(Request::AcceptLoss(loss, anchor))?,
         standing => standing,

@@ -5,7 +5,6 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
-use tidewater_admission::Admission;
 use tidewater_protocol::Epochs;
 use tidewater_replica::{Cutter, Keeper, LogWriter, Prepared, Replica, VoteWriter};
 use tidewater_scheduler::Priority;
@@ -54,7 +53,7 @@ impl Node {
         hooks: Hooks,
         before_joining: impl FnOnce() -> std::io::Result<T>,
     ) -> Result<(Self, T), NodeError> {
-        let (identity, mut opening) = Identity::read(config)?;
+        let (mut identity, mut opening) = Identity::read(config)?;
         opening.wrap = Some(hooks.first_ledger);
         let founding = identity.seat_in(Epochs::new(identity.founders.clone()));
         // The folder's lock comes before the ports, because it tells a second process more.
@@ -67,6 +66,7 @@ impl Node {
         let ports = runtime.block_on(Ports::bind(config, &memory.sizes, &mailboxes))?;
 
         let store = open_store(disk.clone(), &identity, config, memory.sizes.cache_bytes)?;
+        identity.take_up_loss(config, &store)?;
         let archiving = Archiving::open(&config.archive, &identity, &store)?.taken_up()?;
         let Replica { mut restored, votes, writer, executor, reader, cutter, keeper } =
             recover(&store, &archiving, &identity, &opening)?;
@@ -88,8 +88,7 @@ impl Node {
         let signer = Signer::connect(custody, &seat, &mailboxes, &metrics)?;
         let (publisher, progress) = watch::channel(Progress::at_start());
         let queries = Queries::new(reader, progress, &clock, runtime.handle().clone());
-        let admission = Admission::new(memory.sizes.admission);
-        let admission = AdmissionDriver::new(admission, &clock, &queries, &mailboxes, &metrics);
+        let admission = AdmissionDriver::new(&memory, &clock, &queries, &mailboxes, &metrics);
         let decoder = Decoder { mailboxes: mailboxes.clone(), metrics: metrics.clone() };
         let rosters = Rosters::new(&identity.genesis, &config.peers);
         let roster = rosters.make(&seat, &[], &memory.sizes);

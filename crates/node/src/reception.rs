@@ -35,7 +35,7 @@ impl Listener {
         self.heard.insert(from);
     }
 
-    /// Judges a member that has not caught up.
+    /// Forgets peers whose links are down, and judges by the rest.
     pub(crate) fn reception(&mut self, committee: &Committee, links: &Links) -> Reception {
         let connected = links.statistics().filter(|(_, link)| link.is_connected());
         let connected: SignerSet = connected.map(|(peer, _)| peer).collect();

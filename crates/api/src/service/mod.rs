@@ -131,6 +131,7 @@ impl Service {
 
     /// The next few handovers. A validator serves them even while it is behind, or is no member.
     pub async fn handovers(&self, after: Epoch) -> Result<Vec<Arc<CertifiedHandover>>, CallError> {
+        self.backend.confirm_not_left_out().await?;
         let (mut page, mut size_bytes) = (Vec::new(), 0);
         for handover in self.backend.epochs().handovers_after(after) {
             if size_bytes >= FULL_HANDOVER_PAGE_BYTES {

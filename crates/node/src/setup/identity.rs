@@ -7,11 +7,13 @@ use tidewater_protocol::{
     Committee, Configuration, Digest, Epoch, Epochs, Genesis, LinkKey, SignerSet, ValidatorIndex,
 };
 use tidewater_signer::Caller;
+use tidewater_storage::Store;
 
 use super::OpeningFile;
 use super::files::{FileError, InFile, parse_file};
 use super::keyring::Keyring;
 use super::{Custody, NodeConfig, ValidatorKeys};
+use crate::NodeError;
 use crate::accepted_loss::AcceptedLoss;
 
 /// Genesis and this validator's keys, which last through every epoch.
@@ -62,6 +64,18 @@ impl Identity {
         let opening = OpeningFile::open(config, &genesis, !has_run_before)?;
         let loss = if has_run_before { AcceptedLoss::read(&config.data)? } else { None };
         Ok((Self { genesis, founders, keyring, loss }, opening))
+    }
+
+    /// Recalls an accepted loss, if the data folder has been emptied since.
+    pub(crate) fn take_up_loss(
+        &mut self,
+        config: &NodeConfig,
+        store: &Store,
+    ) -> Result<(), NodeError> {
+        if self.loss.is_none() && store.votes().is_ok_and(|it| it.is_empty()) {
+            self.loss = AcceptedLoss::take_up(config, self)?;
+        }
+        Ok(())
     }
 
     /// Under the keys that the newest committee names, or else as a follower with the latest keys.

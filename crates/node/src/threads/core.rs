@@ -320,11 +320,10 @@ impl<'a> Core<'a> {
         }
         let (committee, is_member) = (&self.seat.committee, self.seat.is_member());
         let is_too_old = TooOld::for_epoch(committee, self.machines.newest_version).is_some();
-        let reception = if status.readiness.is_caught_up() || !is_member || is_too_old {
-            Reception::Usual
-        } else {
-            self.listener.reception(committee, &self.parts.links)
-        };
+        // It is asked in any case, so that it sees every link that goes down.
+        let judged = self.listener.reception(committee, &self.parts.links);
+        let is_exempt = status.readiness.is_caught_up() || !is_member || is_too_old;
+        let reception = if is_exempt { Reception::Usual } else { judged };
         self.progress.send_replace(Progress::new(status, is_member, reception));
         (self.published_at, self.publish_at) = (now, now + LONGEST_SLEEP);
     }

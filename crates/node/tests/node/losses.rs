@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use tidewater_client::Lookup;
 use tidewater_node::{Hooks, NodeError, accept_loss, accept_loss_without};
-use tidewater_protocol::Transfer;
+use tidewater_ordering::Message::Pong;
+use tidewater_protocol::{Now, Transfer, Uptime};
 use tidewater_storage::Error::Forked;
+use tidewater_validator::{Action, Input, Machine, Message, Status};
 
 use crate::harness::{Testnet, wait_until};
 
@@ -65,12 +67,16 @@ fn after_a_loss_of(
     (testnet, last)
 }
 
-fn go_on_without_member_0(testnet: &mut Testnet) {
+fn start_without_member_0(testnet: &mut Testnet) {
     for index in OTHERS {
         let absent = ["validator-0".into()];
         accept_loss_without(&testnet.configs[index], testnet.genesis.hash(), &absent).unwrap();
         testnet.start(index, Hooks::default());
     }
+}
+
+fn go_on_without_member_0(testnet: &mut Testnet) {
+    start_without_member_0(testnet);
     OTHERS.into_iter().for_each(|index| testnet.wait_for_readiness(index, "ready"));
 }
 
@@ -148,6 +154,7 @@ fn h3_a_member_that_returns_with_lost_handovers_harms_nobody_and_gives_no_void_r
         testnet.start(0, Hooks::default());
         wait_until("it is left out", || testnet.admin(0, "/ready").1.starts_with("left out"));
         assert!(!has_receipt(&testnet, 0, &void), "it gives a void receipt");
+        assert_eq!(crate::harness::get(testnet.configs[0].api.listen, "/v1/handovers").0, 503);
         OTHERS.into_iter().for_each(|index| _ = pay(&testnet, index));
     }
 }
@@ -170,7 +177,7 @@ fn g15_a_later_rebuild_does_not_revive_abandoned_blocks_that_turn_up_in_the_arch
 }
 
 #[test]
-fn h11_before_version_6_a_member_stays_left_out_through_restarts_and_gives_no_void_receipt() {
+fn h11_before_version_6_a_member_stays_left_out_through_wipes_and_gives_no_void_receipt() {
     let mut testnet = Testnet::write(4);
     testnet.genesis.version = 5;
     fs::write(&testnet.configs[0].genesis, testnet.genesis.to_json()).unwrap();
@@ -179,9 +186,15 @@ fn h11_before_version_6_a_member_stays_left_out_through_restarts_and_gives_no_vo
     testnet.start(0, Hooks::default());
     assert!(!has_receipt(&testnet, 0, &void) && testnet.pay(0, &void).is_err());
     assert!(testnet.admin(0, "/ready").1.starts_with("left out"));
-    testnet.stop(1);
-    testnet.start(1, Hooks::default());
-    OTHERS.into_iter().for_each(|index| _ = pay(&testnet, index));
+    for (restarted, is_wiped) in [(1, false), (2, true)] {
+        testnet.stop(restarted);
+        if is_wiped {
+            fs::remove_dir_all(&testnet.configs[restarted].data).unwrap();
+        }
+        testnet.start(restarted, Hooks::default());
+        OTHERS.into_iter().for_each(|index| _ = pay(&testnet, index));
+        wait_until("it is left out", || testnet.admin(0, "/ready").1.starts_with("left out"));
+    }
 }
 
 #[test]
@@ -208,4 +221,45 @@ fn a_loss_is_accepted_only_without_other_members_and_only_if_a_quorum_is_left() 
         let refusal = accept_loss_without(&testnet.configs[0], testnet.genesis.hash(), &names);
         assert!(refusal.unwrap_err().to_string().contains(reason));
     }
+}
+
+/// As if it died as soon as it had answered the roll call.
+struct OnlyPongs(Box<dyn Machine>);
+
+impl Machine for OnlyPongs {
+    fn handle(&mut self, now: Now, input: Input, actions: &mut Vec<Action>) {
+        self.0.handle(now, input, actions);
+        actions.retain(|action| match action {
+            Action::Send { message, .. } => matches!(message, Message::Ordering(Pong(_))),
+            _ => true,
+        });
+    }
+
+    fn next_wake(&self) -> Uptime {
+        self.0.next_wake()
+    }
+
+    fn status(&self) -> Status {
+        self.0.status()
+    }
+}
+
+#[test]
+fn s11_the_members_can_go_on_without_one_that_dies_before_its_blocks_are_fetched() {
+    let (mut testnet, _) = after_a_loss(Testnet::write(4), 5);
+    let machine = Box::new(|honest, _: &_, _| Box::new(OnlyPongs(honest)) as Box<dyn Machine>);
+    testnet.start(0, Hooks { machine, ..Hooks::default() });
+    for index in OTHERS {
+        accept_loss(&testnet.configs[index], testnet.genesis.hash()).unwrap();
+    }
+    let read_mark = |testnet: &Testnet| fs::read(testnet.mark_path(1)).unwrap();
+    let blank = read_mark(&testnet);
+    OTHERS.into_iter().for_each(|index| testnet.start(index, Hooks::default()));
+    wait_until("one has signed", || read_mark(&testnet) != blank);
+    testnet.nodes.iter_mut().for_each(|node| *node = None);
+    start_without_member_0(&mut testnet);
+    std::thread::sleep(Duration::from_secs(10));
+    tidewater_testkit::expect_failure("loss-2", "stands still", || {
+        assert_eq!(testnet.admin(1, "/ready").0, 200, "the network stands still");
+    });
 }
