@@ -68,8 +68,8 @@ record Instruction(
   }
 
   /** The references that a transaction would have with fewer of its ids. */
-  static List<String> standIns(Part transaction) {
-    return standIns(texts(transaction, "PmtId/TxId", "PmtId/EndToEndId")).toList();
+  static List<String> standIns(Part transaction, String... paths) {
+    return standIns(texts(transaction, paths).flatMap(id -> Stream.of(id, Spelling.plain(id))).distinct()).toList();
   }
 
   private static Stream<String> standIns(Stream<String> ids) {

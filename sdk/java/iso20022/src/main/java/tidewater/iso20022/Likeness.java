@@ -25,6 +25,11 @@ record Likeness(Bank bank) {
         || (reference.equals(copy.reference()) && copy.instruction().filter(it -> memos.isOf(it, memo)).isPresent());
   }
 
+  /** The same, whatever its ids and its date. */
+  boolean hasTermsOf(Copy copy, String reference, Bytes memo) {
+    return bank.memos().agreesButForBankAndId(copy, reference, memo) && namesItsBank(copy, reference, memo);
+  }
+
   /** Why a payment that is not known as the transaction's own may be that all the same. */
   Optional<String> doubt(Copy copy, Order paid) throws InterruptedException {
     if (!Memo.showsASalt(paid)) {

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +32,7 @@ final class Memo {
   private static final int HASH_BYTES = 32;
   private static final int TAG_BYTES = 4;
   private static final int MOST_TAGS = 13;
+  private static final int MOST_DAYS_LATE = 35;
   static final int FULL_BYTES = HASH_BYTES + MOST_TAGS * TAG_BYTES + Ids.BYTES;
   /** The sizes of memos with 0, 8, 10 and 13 short hashes, and of one that ends with its {@link Ids}. */
   private static final List<Integer> SIZES = List.of(32, 64, 72, 84, FULL_BYTES);
@@ -130,6 +134,26 @@ final class Memo {
    */
   boolean agreesButForTheBank(Copy copy, String reference, Bytes memo) {
     return agreesButFor(Set.of(BIC_PLACE), copy, reference, memo);
+  }
+
+  boolean agreesButForBankAndId(Copy copy, String reference, Bytes memo) {
+    return agreesButFor(Set.of(BIC_PLACE, ID_PLACE), copy, reference, memo);
+  }
+
+  /** A memo without ids may have hashed it with a date: the transaction's, or one near the time it was paid. */
+  boolean mayHaveEndToEndId(Copy copy, String reference, Bytes memo, Instant paid) {
+    LocalDate day = LocalDate.ofInstant(paid, ZoneOffset.UTC);
+    var redated =
+        Instruction.texts(copy.transaction(), "PmtId/EndToEndId")
+            .flatMap(id -> day.minusDays(MOST_DAYS_LATE).datesUntil(day.plusDays(2)).map(it -> id + "\n" + it));
+    List<String> given = copy.terms().get(ID_PLACE);
+    var forms =
+        Stream.concat(
+            given.stream().flatMap(it -> spellings(copy, ID_PLACE, it, false)),
+            redated.flatMap(it -> spellings(copy, ID_PLACE, it, true)));
+    return given.isEmpty()
+        || memo.size() <= HASH_BYTES + TAG_BYTES * ID_PLACE
+        || hasTag(memo, reference, ID_PLACE, forms);
   }
 
   /** A memo without ids has hashed names and free text in a spelling that cannot be worked out. */

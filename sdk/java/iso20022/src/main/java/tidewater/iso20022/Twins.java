@@ -31,6 +31,8 @@ final class Twins {
   /** The size of the filter by which only those entries stay in memory that the message may ask for. */
   private static final int FILTER_BITS = 1 << 26;
 
+  private static final String[] ID_PATHS = {"PmtId/TxId", "PmtId/EndToEndId"};
+
   private final Bank bank;
   private final PaymentIndex index;
   private final BitSet wanted = new BitSet(FILTER_BITS);
@@ -92,11 +94,19 @@ final class Twins {
   }
 
   private boolean isTwin(Copy copy, Entry it, TransferId id) {
-    if (it.reference().equals(copy.reference()) || !new Likeness(bank).isOf(copy, it.reference(), it.memo())) {
-      return false;
-    }
     // An EndToEndId may come again with next month's rent.
-    return bothHaveTxIds(copy, it) || !Conditions.isDatedAfter(copy.transaction(), id.deadline());
+    boolean mayRepeat = bothHaveTxIds(copy, it) || !Conditions.isDatedAfter(copy.transaction(), id.deadline());
+    var likeness = new Likeness(bank);
+    if (it.reference().equals(copy.reference())) {
+      return false;
+    } else if (Ids.in(it.memo()).isPresent()) {
+      return mayRepeat && likeness.isOf(copy, it.reference(), it.memo());
+    }
+    // Its ids show only in its reference, and in a hash of its EndToEndId and date.
+    return (mayRepeat || Instruction.standIns(copy.transaction(), "PmtId/TxId").contains(it.reference()))
+        && likeness.hasTermsOf(copy, it.reference(), it.memo())
+        && (Instruction.standIns(copy.transaction(), ID_PATHS).contains(it.reference())
+            || bank.memos().mayHaveEndToEndId(copy, it.reference(), it.memo(), id.deadline()));
   }
 
   /** A rejected twin holds back only a sound transaction without a new id, which is the way to pay it after all. */
@@ -135,7 +145,7 @@ final class Twins {
   private static Stream<String> keysOfTwins(Part transaction) {
     Ids ids = Copy.idsOf(transaction);
     boolean hasUetr = transaction.has("PmtId/UETR");
-    var keys = new ArrayList<>(Instruction.standIns(transaction));
+    var keys = new ArrayList<>(Instruction.standIns(transaction, ID_PATHS));
     for (boolean twinHasUetr : hasUetr ? List.of(false) : List.of(false, true)) {
       if (ids.hasTransaction()) {
         keys.add(byTxId(ids, twinHasUetr));
@@ -146,7 +156,7 @@ final class Twins {
       if (ids.hasEndToEnd() && !ids.hasTransaction()) {
         keys.add(byEndToEndId(ids, twinHasUetr, true));
       }
-      if (twinHasUetr || !(hasUetr || ids.hasTransaction())) {
+      if (twinHasUetr || ids.hasEndToEnd() || !(hasUetr || ids.hasTransaction())) {
         keys.add(withUnknownIds(twinHasUetr));
       }
     }

@@ -6,6 +6,8 @@ import static tidewater.ExpectedFailure.expectFailure;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -129,6 +131,18 @@ class RepeatsTest extends GatewayFixture {
   @Test
   void norIfTheFirstHasAMemoWithoutIds() throws Exception {
     gainAndLoseEachId();
+    changeIds("<TxId>6</TxId>", uetr());
+    changeIds("<TxId>T 7</TxId>", "<TxId>T\u00a07</TxId>");
+    changeIds("<TxId>T\u00a08</TxId>", "<TxId>T 8</TxId>");
+    LocalDate today = LocalDate.now(ZoneOffset.UTC);
+    for (String date : List.of(dated(today.toString()), "<ChrgBr>")) {
+      for (boolean keepsTxId : List.of(true, false)) {
+        String invoice = "INV-" + firsts.size();
+        String id = "<TxId>T" + firsts.size() + "</TxId>";
+        firsts.add(withIds(invoice, id).replace("<ChrgBr>", dated(today.minusDays(1).toString())));
+        repeats.add(withIds(invoice, (keepsTxId ? id : "") + uetr()).replace("<ChrgBr>", date));
+      }
+    }
     for (Part transaction : parts(firsts)) {
       Instruction it = Instruction.of(transaction);
       Bytes memo = new Memo("s").of(it);
