@@ -30,12 +30,17 @@ impl DefaultDeadlines {
 }
 
 impl Client {
+    /// The order's deadline, if its caller has chosen that.
+    pub(crate) fn cut_off_of(&self, order: &Order) -> Option<Timestamp> {
+        Some(order.deadline).filter(|it| !self.network().default_deadlines.0.lock().contains(it))
+    }
+
     /// The time that the order has left, or a new life if its default deadline has passed. It is no more
     /// than the network allows, since the order may have been dated by a later time than this client knows (K7).
     pub(crate) async fn lifetime_of(&self, order: &Order) -> Duration {
         let left = order.deadline.since(self.now().await);
         let longest = self.network().committee().parameters().max_deadline_ahead();
-        let is_default = || self.network().default_deadlines.0.lock().contains(&order.deadline);
+        let is_default = || self.cut_off_of(order).is_none();
         if left < LEAST_LIFETIME && is_default() { longest / 2 } else { left.min(longest) }
     }
 }

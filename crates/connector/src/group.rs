@@ -10,7 +10,9 @@ use std::time::Instant;
 
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use tidewater_client::{Need, OutboxError, SignError, Signer};
-use tidewater_protocol::{Currency, Digest, NetworkId, PublicKey, Reference, WalletId, WalletKey};
+use tidewater_protocol::{
+    Currency, Digest, NetworkId, PublicKey, Reference, Transfer, WalletId, WalletKey,
+};
 use tokio::sync::Mutex;
 
 use crate::Payer;
@@ -39,6 +41,37 @@ struct Naming {
     wallet: WalletId,
     key: PublicKey,
     secrets: Vec<Digest>,
+}
+
+impl Naming {
+    fn in_marker(wallet: WalletId, marker: &Transfer) -> Option<Self> {
+        let memo = String::from_utf8_lossy(marker.memo());
+        let mut words = memo.split(' ');
+        let key = words.next()?.parse().ok()?;
+        Some(Self { wallet, key, secrets: words.filter_map(|it| it.parse().ok()).collect() })
+    }
+
+    /// It is `None` if this copy has none of the keys that made the marker.
+    async fn secret(&self, payer: &Payer) -> Result<Option<Secret>, Failure> {
+        let pads = pads(payer, self.wallet, self.key).await?;
+        let mut all = pads.iter().flat_map(|&pad| self.secrets.iter().map(move |&it| xor(it, pad)));
+        Ok(all.find(|&it| key_of(it).id() == self.key))
+    }
+}
+
+/// The group key that a copy's only wallet has named. Another copy may still have the other wallets.
+pub(crate) async fn inherited_key(
+    payer: &Payer,
+    wallet: WalletId,
+) -> Result<Option<Signer>, Failure> {
+    let reference = reference_of(wallet);
+    let Some(id) = payer.outbox.paid(wallet, reference, Instant::now()).await? else {
+        return Ok(None);
+    };
+    match Naming::in_marker(wallet, &payer.debit(reference, id).await?.transfer) {
+        Some(naming) => Ok(naming.secret(payer).await?.map(key_of)),
+        None => Ok(None),
+    }
 }
 
 impl Group {
@@ -86,16 +119,13 @@ impl Group {
             let reads = stream::iter(unmarked.clone()).map(|it| naming(payer, it, now).boxed());
             let namings: Vec<_> = reads.buffer_unordered(MAX_AT_ONCE).try_collect().await?;
             let namings = Vec::from_iter(namings.into_iter().flatten());
-            for Naming { wallet, key, secrets } in &namings {
+            for naming @ Naming { wallet, key, .. } in &namings {
                 unmarked.remove(wallet);
                 if *key != namings[0].key {
                     return Ok(None);
                 }
                 if key_of(secret).id() != *key {
-                    let pads = pads(payer, *wallet, *key).await?;
-                    let mut all =
-                        pads.iter().flat_map(|&pad| secrets.iter().map(move |&it| xor(it, pad)));
-                    secret = all.find(|&it| key_of(it).id() == *key).unwrap_or(secret);
+                    secret = naming.secret(payer).await?.unwrap_or(secret);
                 }
             }
             let key = key_of(secret);
@@ -134,15 +164,7 @@ async fn naming(
 ) -> Result<Option<Naming>, OutboxError> {
     let reference = reference_of(wallet);
     let Some(id) = payer.surveyor.paid(reference, Need::After(now)).await? else { return Ok(None) };
-    let marker = payer.debit(reference, id).await?.transfer;
-    let memo = String::from_utf8_lossy(marker.memo());
-    let mut words = memo.split(' ');
-    let key = words.next().and_then(|it| it.parse().ok());
-    Ok(key.map(|key| Naming {
-        wallet,
-        key,
-        secrets: words.filter_map(|it| it.parse().ok()).collect(),
-    }))
+    Ok(Naming::in_marker(wallet, &payer.debit(reference, id).await?.transfer))
 }
 
 /// Says whether the wallet can make a marker. Another copy's may have come first.

@@ -1,11 +1,14 @@
 //! The outbox's tables. The rules by which it pays once are the client's.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use sqlx::any::AnyRow;
 use sqlx::{AnyConnection, Row, query};
-use tidewater_client::{Cursors, Filed, Outbox, OutboxError, OutboxStorage, Stretch, hold_life};
+use tidewater_client::{
+    Client, Cursors, Filed, Outbox, OutboxError, OutboxStorage, Stretch, hold_life,
+};
 use tidewater_protocol::{
     Order, Outcome, Position, Receipt, Reference, Timestamp, Transfer, WalletId,
 };
@@ -60,6 +63,13 @@ pub(crate) struct Orders {
     finding: Grouped<Name, Option<Applied>>,
     noting: Grouped<Option<Note>, ()>,
     debits: Grouped<(WalletId, Reference), Found>,
+}
+
+impl Store {
+    /// The outbox that a wallet has in this database.
+    pub fn outbox(self, client: Client, wallet: WalletId) -> Outbox {
+        Outbox::with_storage(client, Arc::new(Orders::new(self, [wallet].into())))
+    }
 }
 
 impl Orders {

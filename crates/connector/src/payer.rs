@@ -13,7 +13,7 @@ use tidewater_protocol::{
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::group::Group;
+use crate::group::{Group, inherited_key};
 use crate::keys::Keys;
 use crate::orders::{Applied, Orders};
 use crate::payment::Denial;
@@ -39,6 +39,8 @@ pub struct PayerOptions {
     pub horizon: Option<Duration>,
     /// What the group key is made from, in place of the one that the wallets name.
     pub group_key: Option<Signer>,
+    /// Another outbox [to heed](Outbox::heeding).
+    pub heeded: Option<Outbox>,
 }
 
 /// What a wallet is to do, once.
@@ -63,6 +65,8 @@ pub struct Payer {
     pub(crate) surveyor: Arc<Surveyor>,
     /// If there are several wallets, its key too signs each order that debits one (E32).
     group: Option<Group>,
+    /// Takes the place of that key if the only wallet has been one of several.
+    inherited: OnceLock<Option<Signer>>,
     open: Arc<Semaphore>,
 }
 
@@ -107,9 +111,19 @@ impl Payer {
         let orders = Arc::new(Orders::new(store.clone(), all.iter().copied().collect()));
         let outbox = Outbox::with_storage(client.clone(), orders.clone());
         let outbox = options.horizon.into_iter().fold(outbox, Outbox::with_horizon);
+        let outbox = options.heeded.into_iter().fold(outbox, Outbox::heeding);
         let surveyor = Surveyor::new(outbox.clone(), store, all);
         let (wallets, open) = (wallets.collect(), Semaphore::new(MAX_OPEN).into());
-        let payer = Arc::new(Self { client, outbox, orders, wallets, group, surveyor, open });
+        let payer = Arc::new(Self {
+            client,
+            outbox,
+            orders,
+            wallets,
+            group,
+            inherited: OnceLock::new(),
+            surveyor,
+            open,
+        });
         tokio::spawn(keep_caught_up(Arc::downgrade(&payer)));
         Ok(payer)
     }
@@ -171,20 +185,30 @@ impl Payer {
                 return self.deny(&order, Denial::Refused(None, why)).await;
             }
         }
-        let Some(group) = &self.group else {
-            return self.submit(wallet, &order, None, until, unsigned).await;
+        let is_claimed = self.client.network().committee().configuration().has_group_keys()
+            && order.action.legs().iter().any(|leg| self.wallets.contains_key(&leg.from));
+        let group_key = match &self.group {
+            _ if !is_claimed => None,
+            None => match self.inherited.get() {
+                Some(key) => key.clone(),
+                None => {
+                    let key = inherited_key(self, wallet).boxed().await?;
+                    self.inherited.get_or_init(|| key).clone()
+                }
+            },
+            Some(group) => match Box::pin(group.key(self, wallet)).await? {
+                None => {
+                    return self
+                        .deny(&order, Denial::Refused(None, NO_COMMON_GROUP_KEY.into()))
+                        .await;
+                }
+                key => key,
+            },
         };
-        let mut group_key = None;
-        if self.client.network().committee().configuration().has_group_keys()
-            && order.action.legs().iter().any(|leg| self.wallets.contains_key(&leg.from))
-        {
-            group_key = Box::pin(group.key(self, wallet)).await?;
-            if group_key.is_none() {
-                return self.deny(&order, Denial::Refused(None, NO_COMMON_GROUP_KEY.into())).await;
-            }
+        if self.group.is_some() {
+            // A survey must not use up the order's time.
+            self.surveyor.prepare(self.order(&instruction).await.deadline).await?;
         }
-        // A survey must not use up the order's time.
-        self.surveyor.prepare(self.order(&instruction).await.deadline).await?;
         let mut order = self.order(&instruction).await;
         order.signers.extend(group_key.iter().map(|it| Signatory::first_key_of(it.id())));
         self.submit(wallet, &order, group_key, until, unsigned).await

@@ -117,7 +117,8 @@ def test_an_order_in_flight_from_a_lost_outbox_is_the_only_one_paid(localnet: Lo
 
 
 def test_payments_share_a_reading_and_a_slow_one_makes_none_expire(localnet: Localnet) -> None:
-    outbox, catch_up = Outbox(localnet.client(), localnet.folder / "new"), Debits._catch_up
+    client = localnet.client()
+    outbox, catch_up = Outbox(client, localnet.folder / "new"), Debits._catch_up
 
     def slowly(debits: Debits) -> None:
         catch_up(debits)
@@ -126,6 +127,8 @@ def test_payments_share_a_reading_and_a_slow_one_makes_none_expire(localnet: Loc
     with mock.patch.object(Debits, "_catch_up", autospec=True, side_effect=slowly) as reading:
         for name in "ABC":
             order = invoice(localnet, name, 1, 5)
+            # A short default, since a chosen deadline is a cut-off.
+            client._lifetimes.note_default(order.deadline_us)
             assert outbox.submit(order, lambda it: it.signed_by(localnet.alice)).applied
     assert reading.call_count == 1
 
@@ -221,6 +224,19 @@ def test_an_order_of_one_second_keeps_most_of_its_life(localnet: Localnet) -> No
             Outbox(client, localnet.folder / "outbox").submit(order, stop)
         assert stop.call_args.args[0].order.deadline_us >= order.deadline_us - 250_000
         time.sleep(0.3)
+
+
+def test_a_slow_reading_moves_a_default_deadline_and_no_chosen_one(localnet: Localnet) -> None:
+    client, stop, find = localnet.client(), mock.Mock(side_effect=InterruptedError), Debits.find
+
+    def is_moved(order):
+        slow = mock.patch.object(Debits, "find", lambda *it: time.sleep(1) or find(*it))
+        with slow, pytest.raises(InterruptedError):
+            Outbox(client, localnet.folder / order.reference.hex()).submit(order, stop)
+        return stop.call_args.args[0].order.deadline_us > order.deadline_us
+
+    assert is_moved(client.order(localnet.alice, localnet.bob.address, "USD", 1))
+    assert not is_moved(invoice(localnet, "R", 1))
 
 
 def test_a_long_file_of_debits_is_cut_back_to_the_horizon(localnet: Localnet) -> None:

@@ -4,11 +4,12 @@ import json
 import os
 import shutil
 import signal
+import sqlite3
 import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from dataclasses import replace
 
 import pytest
@@ -114,6 +115,26 @@ def test_a_rejection_that_an_earlier_release_called_final_outlasts_its_outbox(ve
     payer.lose_outbox()
     with expect_failure("known-9", "it is paid"):
         assert payer.pay("R", TOO_MUCH) != "applied", "it is paid"
+
+
+def test_send_and_pay_file_heed_each_others_early_rejections(version_5):
+    payer = Payer(version_5, "command", "alice")
+    # A cent is too little to open an account.
+    payer.to = json.loads(version_5.run("--json", "wallet", "new", "new.key"))["wallet"]
+
+    def pay_file(name):
+        (version_5.folder / "pay.csv").write_text(f"to,amount,reference\n{payer.to},0.01,{name}\n")
+        words = f"pay-file pay.csv --from {payer.key} --outbox command --results out.csv"
+        return subprocess.run([BINARY, *words.split()], cwd=version_5.folder).returncode
+
+    early = file_early(payer, "SENT", 1, 50).signed_by(payer.wallet)
+    assert not version_5.client().submit(early).applied
+    assert pay_file("ROW") == 5
+    with closing(sqlite3.connect(next(payer.folder.glob("*.db")))) as database, database:
+        database.execute("UPDATE orders SET format = NULL")
+    fund(version_5, payer.to)
+    assert (pay_file("SENT"), payer.pay("ROW", 1)) == (3, "rejected")
+    assert (pay_file("ANEW"), payer.pay("AGAIN", 1)) == (0, "applied")
 
 
 def test_a_rejection_that_version_5_cannot_keep_is_not_called_final(version_5):

@@ -71,7 +71,8 @@ impl Approvers {
         let order = terms.apply(order, client).await?;
         let own = Vec::from_iter([owner].into_iter().chain(new).map(|file| &file.key));
         let keys = self.keys(&order, &own)?;
-        let (genesis, outbox) = (self.connection.genesis(), terms.outbox(client, &self.connection));
+        let (genesis, outbox) =
+            (self.connection.genesis(), terms.outbox(client, &self.connection, &order).await?);
         if self.out.is_some() {
             let prepared = terms::prepare(genesis, outbox, &order).await?;
             return payment::hand_over(prepared, &keys, self.out.as_deref(), client, output).await;

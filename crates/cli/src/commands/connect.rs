@@ -110,7 +110,11 @@ impl Connect {
         let keys =
             self.key.iter().map(|path| wallet_file::read(path).map(|it| (it.wallet, it.key)));
         let group_key = self.group_key.as_deref().map(wallet_file::read).transpose()?;
-        let options = PayerOptions { horizon: self.horizon, group_key: group_key.map(|it| it.key) };
+        let options = PayerOptions {
+            horizon: self.horizon,
+            group_key: group_key.map(|it| it.key),
+            heeded: None,
+        };
         let payer = Payer::new(client, store.clone(), keys.collect::<Result<_, _>>()?, options)?;
         let port = TcpListener::bind(listen)
             .await

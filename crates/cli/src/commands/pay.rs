@@ -54,7 +54,7 @@ impl Send {
         }
         let order = self.terms.apply(approvers.list(order, sender.signatory()), &client).await?;
         let keys = approvers.keys(&order, &[&sender.key])?;
-        let outbox = self.terms.outbox(&client, connection);
+        let outbox = self.terms.outbox(&client, connection, &order).await?;
         let sign = |transfer: &Transfer| {
             let signed = terms::sign(transfer, &keys)?;
             if let Some(path) = &self.save {

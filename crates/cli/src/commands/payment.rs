@@ -122,7 +122,7 @@ impl Draft {
         }
         order.deadline = deadline_for_people(&client).await;
         let order = self.terms.apply(order, &client).await?;
-        let outbox = self.terms.outbox(&client, &self.connection);
+        let outbox = self.terms.outbox(&client, &self.connection, &order).await?;
         let prepared = terms::prepare(self.connection.genesis(), outbox, &order).await?;
         hand_over(prepared, &[], self.out.as_deref(), &client, output).await
     }

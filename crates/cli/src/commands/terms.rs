@@ -1,5 +1,8 @@
 //! The options that every payment has, and the one way in which an order is signed and sent.
 
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -9,12 +12,15 @@ use tidewater_client::{
     Client, FullId, Outbox, OutboxError, ReadError, SignError, Signer, Stored, SubmitError,
     hold_life, sent_ids, unsigned,
 };
+use tidewater_connector::Store;
 use tidewater_protocol::{
-    Currency, CurrencyRules, Order, Receipt, Reference, Transfer, TransferError, Verified,
+    Currency, CurrencyRules, Order, Position, Receipt, Reference, Transfer, TransferError,
+    Verified, WalletId,
 };
 
 use super::verdict::Verdict;
 use crate::connection::Connection;
+use crate::files;
 use crate::output::{self, Ending, MayBePaid};
 
 /// After this long without an answer, the user is told what is going on.
@@ -40,6 +46,29 @@ impl OutboxFolder {
 
     pub fn path(&self, connection: &Connection) -> PathBuf {
         self.outbox.clone().unwrap_or_else(|| connection.outbox())
+    }
+
+    fn database(&self, client: &Client, connection: &Connection, wallet: WalletId) -> PathBuf {
+        self.path(connection)
+            .join(format!("{}-{wallet}.db", client.network().committee().network()))
+    }
+
+    /// The database in which `pay-file` keeps a wallet's orders.
+    pub async fn store(
+        &self,
+        client: &Client,
+        connection: &Connection,
+        wallet: WalletId,
+    ) -> anyhow::Result<Store> {
+        let (folder, network) = (self.path(connection), client.network().committee().network());
+        let path = std::path::absolute(self.database(client, connection, wallet))?;
+        let create = || File::options().append(true).create(true).mode(files::PRIVATE).open(&path);
+        let made =
+            fs::create_dir_all(&folder).and_then(|()| create()).and_then(|_| files::sync(&path));
+        made.with_context(|| format!("cannot keep the orders in {}", folder.display()))?;
+        let escaped = path.to_str().context("the outbox's path is not UTF-8")?.replace('%', "%25");
+        let url = format!("sqlite:{}", escaped.replace('?', "%3F").replace('#', "%23"));
+        Ok(Store::open(&url, network, Position(0)).await?)
     }
 }
 
@@ -80,8 +109,24 @@ impl Terms {
     }
 
     /// `None` without a reference, since a random one never comes again.
-    pub fn outbox(&self, client: &Client, connection: &Connection) -> Option<Outbox> {
-        self.reference.map(|_| self.folder.open(client, connection))
+    pub async fn outbox(
+        &self,
+        client: &Client,
+        connection: &Connection,
+        order: &Order,
+    ) -> anyhow::Result<Option<Outbox>> {
+        if self.reference.is_none() {
+            return Ok(None);
+        }
+        let mut outbox = self.folder.open(client, connection);
+        for wallet in BTreeSet::from_iter(order.signers.iter().map(|it| it.wallet)) {
+            if self.folder.database(client, connection, wallet).exists() {
+                let store =
+                    self.folder.store(client, connection, wallet).await.context(MayBePaid)?;
+                outbox = outbox.heeding(store.outbox(client.clone(), wallet));
+            }
+        }
+        Ok(Some(outbox))
     }
 }
 

@@ -8,25 +8,23 @@ mod turn;
 
 use std::collections::BTreeMap;
 use std::error::Error;
-use std::fs::{self, File};
-use std::io;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use std::time::Instant;
+use std::{fs, io};
 
 use anyhow::{Context, ensure};
 use clap::Args;
 use serde_json::json;
 use tidewater_client::{OutboxError, SignError};
-use tidewater_connector::{Payer, PayerOptions, Status, Store, StoreError};
-use tidewater_protocol::{Committee, Currency, Position, WalletId};
+use tidewater_connector::{Payer, PayerOptions, Status, StoreError};
+use tidewater_protocol::{Committee, Currency};
 use tidewater_sheet::{Layout, Row};
 
 use self::run::Run;
 use crate::commands::terms::OutboxFolder;
 use crate::connection::Connection;
 use crate::output::{Ending, MayBePaid, Output};
-use crate::{files, wallet_file};
+use crate::wallet_file;
 
 #[derive(Args)]
 pub struct PayFile {
@@ -81,10 +79,11 @@ impl PayFile {
             total.iter().map(|(currency, sum)| format!("{sum} {currency}")).collect();
         output.say(format_args!("rows     {}\ntotal    {}", rows.len(), sums.join(", ")))?;
 
-        let store = self.store(&committee, wallet).await?;
+        let store = self.folder.store(&client, &self.connection, wallet).await?;
         let signers = keys.iter().map(|it| it.1.id()).collect();
+        let heeded = Some(self.folder.open(&client, &self.connection));
         // A row must be told apart from every earlier payment, however old.
-        let options = PayerOptions::default();
+        let options = PayerOptions { heeded, ..PayerOptions::default() };
         let payer = Payer::new(client.clone(), store.clone(), keys, options)?;
         let word = self.new.as_ref().map(Option::as_deref);
         let run = Run { rows: &rows, keys: signers, word, payer, client: &client, store };
@@ -134,18 +133,6 @@ impl PayFile {
             [applied, failed, open].map(Into::into);
         let text = format!("applied  {applied}\nfailed   {failed}\nopen     {open}\n{advice}");
         output.show(&summary, text).map(|()| ending)
-    }
-
-    async fn store(&self, committee: &Committee, wallet: WalletId) -> anyhow::Result<Store> {
-        let (folder, network) = (self.folder.path(&self.connection), committee.network());
-        let path = std::path::absolute(folder.join(format!("{network}-{wallet}.db")))?;
-        let create = || File::options().append(true).create(true).mode(files::PRIVATE).open(&path);
-        let made =
-            fs::create_dir_all(&folder).and_then(|()| create()).and_then(|_| files::sync(&path));
-        made.with_context(|| format!("cannot keep the orders in {}", folder.display()))?;
-        let escaped = path.to_str().context("the outbox's path is not UTF-8")?.replace('%', "%25");
-        let url = format!("sqlite:{}", escaped.replace('?', "%3F").replace('#', "%23"));
-        Ok(Store::open(&url, network, Position(0)).await?)
     }
 }
 

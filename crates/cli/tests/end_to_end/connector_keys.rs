@@ -52,6 +52,33 @@ fn a_key_is_paid_once_while_wallets_are_added_and_removed() {
     assert_eq!(balance(&folder), before + 100 * 100);
 }
 
+/// What Bob gets if a copy with one wallet pays a key, and then a busy copy with two.
+fn paid_by_one_wallet_and_by_two(was_alone_first: bool) -> u64 {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let [common, other] = &wallets(&folder);
+    let (alone, both) = (start(&folder, &[common], ""), start(&folder, &[common, other], ""));
+    if was_alone_first {
+        assert_eq!(alone.order("payments", "FIRST", payment(&folder, common)).0, 200);
+    }
+    assert_eq!(both.order("payments", "WARM", payment(&folder, common)).0, 200);
+    let before = balance(&folder);
+    assert_eq!(alone.order("payments", "INV-42", payment(&folder, common)).0, 200);
+    both.order("payments", "INV-42", payment(&folder, other));
+    balance(&folder) - before
+}
+
+#[test]
+fn a_key_is_paid_once_while_two_wallets_become_one() {
+    assert_eq!(paid_by_one_wallet_and_by_two(false), 100);
+}
+
+#[test]
+fn a_key_is_paid_once_while_one_wallet_becomes_two() {
+    let paid = paid_by_one_wallet_and_by_two(true);
+    tidewater_testkit::expect_failure("once-2", "left: 200", || assert_eq!(paid, 100));
+}
+
 #[test]
 fn wallets_of_two_groups_pay_together_only_with_a_given_key() {
     let folder = Folder::new();
@@ -106,7 +133,7 @@ fn a_copy_with_a_replaced_key_finds_what_another_has_paid() {
 }
 
 /// Makes `slow.key`, which signs for Alice after this command.
-fn outside_key(folder: &Folder, delay: &str) {
+pub fn outside_key(folder: &Folder, delay: &str) {
     let file: Value = serde_json::from_str(&folder.read(ALICE)).unwrap();
     let pkcs8 = format!("302e020100300506032b657004220420{}", file["seed"].as_str().unwrap());
     folder.write("alice.der", hex::decode(pkcs8).unwrap());

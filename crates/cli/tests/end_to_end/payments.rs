@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 use serde_json::{Value, json};
 use tidewater_node::{Hooks, Node, NodeConfig};
 
+use crate::connector_keys::outside_key;
 use crate::harness::{ALICE, BOB, Folder, Process, eventually, signal};
 
 const PROVIDER: &str = "localnet/wallets/provider.key";
@@ -150,18 +151,23 @@ fn a_reference_is_paid_once_by_rivals_and_after_a_kill() {
     let network = folder.localnet(4);
     let send = format!("--json send --from {ALICE} --to {BOB} --reference INV-42 --amount");
     let validators = network.validator_processes();
-    validators.iter().for_each(|&process| signal("STOP", process));
-    let start =
-        || Process(folder.command(&format!("{send} 7")).stdout(Stdio::null()).spawn().unwrap());
-    let (victim, rivals) = (start(), [(); 3].map(|()| start()));
+    // Nothing is stored before the ledger has told its time, so the signer holds all four until the pause.
+    let hold = "grep -q INV-42 m$$ && { echo >> held; while [ -e gate ]; do sleep 0.05; done; echo >> freed; }";
+    outside_key(&folder, hold);
+    ["gate", "held", "freed"].into_iter().for_each(|name| folder.write(name, ""));
+    let slow = format!("{send} 7").replace(ALICE, "slow.key");
+    let start = || Process(folder.command(&slow).stdout(Stdio::null()).spawn().unwrap());
+    let (mut victim, rivals) = (start(), [(); 3].map(|()| start()));
     let stored = || {
         let files = std::fs::read_dir(folder.path("localnet/outbox")).unwrap();
         files.filter(|file| file.as_ref().unwrap().path().extension().is_some()).count()
     };
-    // Nothing is stored before the ledger has told its time. All four then race to store theirs.
-    validators.iter().for_each(|&process| signal("CONT", process));
-    eventually("the order is stored beside localnet's own", || stored() == 2);
+    eventually("all four are about to sign", || folder.read("held").len() == 4);
+    assert_eq!(stored(), 2, "one order is stored beside localnet's own");
     validators.iter().for_each(|&process| signal("STOP", process));
+    std::fs::remove_file(folder.path("gate")).unwrap();
+    eventually("all four sign", || folder.read("freed").len() == 4);
+    assert!(victim.0.try_wait().unwrap().is_none(), "the victim's order is open");
     drop(victim);
     validators.iter().for_each(|&process| signal("CONT", process));
     assert!(rivals.into_iter().all(|mut rival| rival.0.wait().unwrap().success()));

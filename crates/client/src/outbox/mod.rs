@@ -40,6 +40,8 @@ pub struct Outbox {
     /// Whether its transfers are noted in [`crate::sent_ids`].
     notes_ids: bool,
     debits: Arc<Debits>,
+    /// Other stores, whose [early](crate::Filed::is_early) rejections stand here too.
+    heeded: Vec<Arc<dyn OutboxStorage>>,
 }
 
 /// What an outbox holds under a reference. Only a settled transfer has its signatures.
@@ -84,7 +86,7 @@ impl Outbox {
     /// An outbox in a database. Like a pipeline, it notes nothing in [`crate::sent_ids`].
     pub fn with_storage(client: Client, storage: Arc<dyn OutboxStorage>) -> Self {
         let debits = Debits::new(client.clone(), storage.clone(), None).into();
-        Self { client, storage, notes_ids: false, debits }
+        Self { client, storage, notes_ids: false, debits, heeded: Vec::new() }
     }
 
     /// Reads and remembers only the debits of this last stretch of time, which bounds its memory.
@@ -92,6 +94,12 @@ impl Outbox {
     pub fn with_horizon(self, horizon: Duration) -> Self {
         let debits = Debits::new(self.client.clone(), self.storage.clone(), Some(horizon)).into();
         Self { debits, ..self }
+    }
+
+    /// Lets the other's [early](crate::Filed::is_early) rejections stand, which the ledger has not kept.
+    pub fn heeding(mut self, other: Self) -> Self {
+        self.heeded.push(other.storage);
+        self
     }
 
     /// Takes verified records, as a [`Follower`](crate::Follower) gives them. An outbox that has seen

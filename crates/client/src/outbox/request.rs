@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use tidewater_protocol::{
-    Order, Outcome, Receipt, Rejection, Transfer, TransferError, Verified, WalletId,
+    Order, Outcome, Receipt, Rejection, Timestamp, Transfer, TransferError, Verified, WalletId,
 };
 
 use super::owners::{debited_by, filing_wallets, is_owner, owners_of};
@@ -26,6 +26,8 @@ pub(super) struct Request<'a> {
     wanted: Transfer,
     owners: BTreeSet<WalletId>,
     lifetime: Duration,
+    /// No wait moves a deadline that the caller has chosen.
+    cut_off: Option<Timestamp>,
     /// The latest attempt that this call knows of.
     pub attempt: Transfer,
 }
@@ -39,7 +41,17 @@ impl<'a> Request<'a> {
         }
         let (owners, lifetime) =
             (owners_of(&wanted, |it| client.acts_for(it)), client.lifetime_of(order).await);
-        Ok(Self { outbox, client, order, attempt: wanted.clone(), wanted, owners, lifetime })
+        let cut_off = client.cut_off_of(order);
+        Ok(Self {
+            outbox,
+            client,
+            order,
+            attempt: wanted.clone(),
+            wanted,
+            owners,
+            lifetime,
+            cut_off,
+        })
     }
 
     /// The reference's outcome, or else an order that is stored and safe to sign.
@@ -50,6 +62,7 @@ impl<'a> Request<'a> {
                 return self.if_same(paid);
             }
             let Some(filed) = self.file().await? else {
+                self.cut_off = self.cut_off.map(|it| it - SECOND);
                 tokio::time::sleep(SECOND).await;
                 continue;
             };
@@ -206,6 +219,7 @@ impl<'a> Request<'a> {
     /// There is one such deadline in each second, so a short-lived order may have to wait for the next.
     async fn date(&self) -> Result<Transfer, TransferError> {
         let latest = self.client.now().await + self.lifetime;
+        let latest = self.cut_off.map_or(latest, |it| it.min(latest));
         let is_named = self.client.network().committee().configuration().has_named_payers()
             && debited_by(&self.wanted).next().is_some();
         let payers = self.owners.iter().filter(|_| is_named);
@@ -226,6 +240,9 @@ impl<'a> Request<'a> {
     ///
     /// It gives `None` if the order of this second has been made before, and rejected.
     async fn file(&self) -> Result<Option<Stored>, OutboxError> {
+        if let Some(rejected) = Box::pin(self.rejected_elsewhere()).await? {
+            return Ok(Some(rejected));
+        }
         let mut chosen = Stored::New(self.date().await?);
         for wallet in filing_wallets(&self.wanted) {
             let (order, mut attempt) = (chosen.transfer().clone(), 0);
@@ -251,6 +268,23 @@ impl<'a> Request<'a> {
             }
         }
         Ok(Some(chosen))
+    }
+
+    async fn rejected_elsewhere(&self) -> Result<Option<Stored>, OutboxError> {
+        for storage in &self.outbox.heeded {
+            for &wallet in &self.owners {
+                if let Some(filed) = storage.latest(wallet, self.order.reference).await?
+                    && filed.is_early
+                    && is_owner(wallet, &filed.order)
+                    && let Resolution::Settled(sent, receipt) =
+                        self.client.lookup(&filed.order).await?
+                    && receipt.entry().outcome != Outcome::Applied
+                {
+                    return Ok(Some(Stored::Settled(sent, receipt)));
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// Whether an order that is filed under `wallet` is this one, or competes with it for that wallet's

@@ -1,6 +1,6 @@
 """How long an outbox lets each attempt at an order live."""
 
-from collections import deque
+from collections import OrderedDict
 
 # An order that was made before so many counts as having its caller's deadline.
 _MAX_DEFAULT_DEADLINES = 1 << 18
@@ -12,11 +12,17 @@ class Lifetimes:
     """Knows the client's own deadlines. A caller may have chosen any other as a cut-off."""
 
     def __init__(self) -> None:
-        self._defaults = deque[int](maxlen=_MAX_DEFAULT_DEADLINES)
+        self._defaults = OrderedDict[int, None]()
 
     def note_default(self, deadline_us: int) -> int:
-        self._defaults.append(deadline_us)
+        self._defaults[deadline_us] = None
+        if len(self._defaults) > _MAX_DEFAULT_DEADLINES:
+            self._defaults.popitem(last=False)
         return deadline_us
+
+    def cut_off_us(self, deadline_us: int) -> int | None:
+        """The deadline, if a caller has chosen it."""
+        return None if deadline_us in self._defaults else deadline_us
 
     def lifetime_us(self, deadline_us: int, now_us: int, longest_us: int) -> int:
         """The time that is left, or a new life if a default deadline has passed.

@@ -58,6 +58,8 @@ class Request:
         self._wallets_to_read = sorted(self._owners & readable)
         now_us, longest_us = client.now_us(), int(client.epochs.newest.max_deadline_ahead_s * 1e6)
         self._lifetime_us = client._lifetimes.lifetime_us(order.deadline_us, now_us, longest_us)
+        # No wait moves a deadline that the caller has chosen.
+        self._cut_off_us = client._lifetimes.cut_off_us(order.deadline_us)
         self._patience_s = max(self._lifetime_us, 0) / 1e6 + client._resolve_timeout_s
         # The attempts that have left the reference free, since each proof takes f+1 signatures.
         self._freed = set[bytes]()
@@ -149,6 +151,8 @@ class Request:
     def date(self) -> Transfer:
         """One deadline in each second claims. A short-lived order may have to wait for the next."""
         latest_us = self._client.now_us() + self._lifetime_us
+        if self._cut_off_us is not None:
+            latest_us = min(latest_us, self._cut_off_us)
         is_named = self._client.epochs.newest.has_named_payers and debited_by(self._order)
         named = self._owners if is_named else set()
         fresh = claiming(replace(self._order, deadline_us=latest_us), named)
@@ -222,6 +226,8 @@ class Request:
                 if not (held := self._holder(filed, chosen.transfer)):
                     # A repeat within a second makes the very same order.
                     time.sleep(1 if is_this else 0)
+                    if is_this and self._cut_off_us is not None:
+                        self._cut_off_us -= 10**6
                     return None
                 if held.receipt or not self._is_same(held.transfer):
                     return held

@@ -5,6 +5,7 @@ import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -446,6 +447,11 @@ public final class Client implements AutoCloseable {
 
   Duration resolveTimeout() {
     return reads.resolveTimeout;
+  }
+
+  /** A deadline that is no cut-off. Like the default, an outbox moves it by the time that it has to wait. */
+  public Instant deadlineIn(Duration life) {
+    return lifetimes.noteDefault(now().plus(life).truncatedTo(ChronoUnit.MICROS));
   }
 
   private Order order(List<Party> signers, Action action) {

@@ -2,8 +2,9 @@ package tidewater;
 
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.Set;
 
 /** How long an outbox lets each attempt at an order live. */
 final class Lifetimes {
@@ -13,14 +14,19 @@ final class Lifetimes {
   private static final Duration LEAST = Duration.ofSeconds(1);
 
   /** The client's own. A caller may have chosen any other for a reason, such as a cut-off. */
-  private final Deque<Instant> defaults = new ArrayDeque<>();
+  private final Set<Instant> defaults = new LinkedHashSet<>();
 
   synchronized Instant noteDefault(Instant deadline) {
     if (defaults.size() == MAX_DEFAULT_DEADLINES) {
-      defaults.removeLast();
+      defaults.remove(defaults.iterator().next());
     }
-    defaults.addFirst(deadline);
+    defaults.add(deadline);
     return deadline;
+  }
+
+  /** The deadline, if a caller has chosen it. */
+  synchronized Optional<Instant> cutOff(Instant deadline) {
+    return Optional.of(deadline).filter(it -> !defaults.contains(it));
   }
 
   /**

@@ -36,6 +36,8 @@ final class OutboxRequest {
   private final Duration patience;
   /** The attempts that have left the reference free, since each proof takes f+1 signature checks. */
   private final Set<TransferId> freed = new HashSet<>();
+  /** No wait moves a deadline that the caller has chosen. */
+  private Optional<Instant> cutOff;
 
   /** The order that holds a reference. */
   private record Held(Transfer transfer, Optional<Receipt> receipt, boolean isNew) {
@@ -71,6 +73,7 @@ final class OutboxRequest {
     debits =
         owners.stream().filter(it -> senders.contains(it) || client.actsFor(it)).map(debitsOf).toList();
     lifetime = client.lifetimes.of(order.deadline(), client.now(), client.maxDeadlineAhead());
+    cutOff = client.lifetimes.cutOff(order.deadline());
     patience = client.resolveTimeout().plus(lifetime.isNegative() ? Duration.ZERO : lifetime);
   }
 
@@ -280,7 +283,8 @@ final class OutboxRequest {
 
   /** One deadline in each second claims. A short-lived order may have to wait for the next. */
   private Transfer date() throws InterruptedException {
-    Instant latest = client.now().plus(lifetime);
+    Instant renewed = client.now().plus(lifetime);
+    Instant latest = cutOff.filter(renewed::isAfter).orElse(renewed);
     boolean isNamed = client.hasNamedPayers() && !Layout.debitedBy(order).isEmpty();
     List<Address> named = isNamed ? owners : List.of();
     Transfer fresh = Layout.claiming(order.withDeadline(latest), named);
@@ -315,6 +319,7 @@ final class OutboxRequest {
         Optional<Held> held = holder(filed, chosen.transfer);
         if (held.isEmpty() && isThis) {
           Thread.sleep(1000); // A repeat within a second makes the very same order.
+          cutOff = cutOff.map(it -> it.minusSeconds(1));
         }
         if (held.isEmpty() || held.get().receipt.isPresent() || !isSame(filed.transfer())) {
           return held;

@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.Assertions.fail;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -116,13 +118,24 @@ class OutboxTest extends NetworkTest {
   /** Otherwise each run of a large batch would only leave another expired order behind. */
   @Test
   void aSlowProofOfExpiryTakesNothingOffTheNextOrdersLife() throws Exception {
+    Instant deadline = client.deadlineIn(Duration.ofSeconds(50));
+    assertTrue(deadlineAfterASlowProof(deadline).isAfter(deadline.plusSeconds(1)));
+  }
+
+  @Test
+  void butItDoesNotMoveACutOff() throws Exception {
+    Instant cutOff = client.now().plusSeconds(50);
+    assertTrue(deadlineAfterASlowProof(cutOff).compareTo(cutOff) <= 0);
+  }
+
+  private Instant deadlineAfterASlowProof(Instant given) throws Exception {
     var outbox = new Outbox(client, folder.resolve("outbox"));
     UnaryOperator<Transfer> sign = it -> it.signedBy(alice.signer());
     Order late = aliceToBob(1).order().withDeadline(client.now().minusSeconds(5));
     assertThrows(NoReceiptException.Expired.class, () -> outbox.submit(late, sign));
 
     int turns = client.reads.expiryChecks.drainPermits();
-    Order repeat = late.withDeadline(client.now().plusSeconds(50));
+    Order repeat = late.withDeadline(given);
     var payment = new FutureTask<>(() -> outbox.submit(repeat, sign));
     new Thread(payment).start();
     while (!client.reads.expiryChecks.hasQueuedThreads() && !payment.isDone()) {
@@ -130,8 +143,9 @@ class OutboxTest extends NetworkTest {
     }
     Thread.sleep(2000);
     client.reads.expiryChecks.release(turns);
-    assertTrue(payment.get().id().deadline().isAfter(repeat.deadline().plusSeconds(1)));
+    Instant deadline = payment.get().id().deadline();
     assertEquals(BOBS_BALANCE + 1, balance(bob, "USD"));
+    return deadline;
   }
 
   @Test

@@ -72,7 +72,7 @@ final class Payer {
       throws InterruptedException {
     Order draft = draft(legs);
     Duration usual = provider.map(Provider::quoteLife).orElse(client.maxDeadlineAhead().dividedBy(2));
-    Instant deadline = Collections.min(List.of(client.now().plus(usual), latest));
+    Instant deadline = Collections.min(List.of(client.deadlineIn(usual), latest));
     return new Order(draft.network(), reference, deadline, memo, draft.signers(), new Action.Pay(legs));
   }
 
@@ -80,7 +80,7 @@ final class Payer {
   Order toItself(String currency, Reference reference, Bytes memo) throws InterruptedException {
     var legs = List.of(new Leg(address(), address(), new Amount(currency, 1)));
     Order order = order(legs, reference, memo, Instant.MAX);
-    return order.withDeadline(client.now().plus(client.maxDeadlineAhead().dividedBy(2)));
+    return order.withDeadline(client.deadlineIn(client.maxDeadlineAhead().dividedBy(2)));
   }
 
   /** Throws CancellationException if the order could take effect after {@code latest}. */
