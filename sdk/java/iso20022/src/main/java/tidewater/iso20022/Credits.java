@@ -93,9 +93,7 @@ final class Credits {
   }
 
   private static List<String> sureKeys(Return it) {
-    Ids ids = it.ids();
-    String byId = ids.hasTransaction() ? "TxId " + ids.transaction() : "EndToEndId " + ids.endToEnd();
-    return it.isExact() ? List.of(it.original().toString()) : List.of(it.original().toString(), byId);
+    return it.isExact() ? List.of(it.original().toString()) : List.of(it.original().toString(), it.idKey());
   }
 
   private static List<String> doubtfulKeys(Return it) {

@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tidewater.Bytes;
 import tidewater.Order;
+import tidewater.Order;
 import tidewater.Reference;
 
 /**
@@ -39,6 +40,7 @@ record Return(
     List<Agent> payees) {
   /** How far back to search for a UETR whose date is not given. Any other id may have been used again since. */
   private static final Duration USUAL_AGE = Duration.ofDays(35);
+  private static final Duration ANY_ZONE = Duration.ofDays(1);
   private static final String INSTRUCTED = "RtrdInstdAmt";
 
   /** Throws IllegalArgumentException if a field is missing, refused or malformed. */
@@ -60,7 +62,7 @@ record Return(
     // The date may be of any time zone.
     var since =
         given(it, "OrgnlIntrBkSttlmDt", "OrgnlTxRef/IntrBkSttlmDt")
-            .map(path -> Conditions.day(it, path).toInstant().minus(Duration.ofDays(1)));
+            .map(path -> Conditions.day(it, path).toInstant().minus(ANY_ZONE));
     var reasons = it.all("RtrRsnInf/Rsn/Cd").stream().map(Part::text);
     return new Return(
         it,
@@ -86,16 +88,31 @@ record Return(
     return Conditions.of(transaction, INSTRUCTED, amount, wanted);
   }
 
+  /** Its id is hashed with the key that has found the payment, which a later payment may have too. */
   Note note(Reference payment) {
-    return new Note(payment, reason, hash(payment, Spelling.plain(id)));
+    return new Note(payment, reason, hash(payment.equals(original) ? payment.toString() : idKey(), Spelling.plain(id)));
   }
 
-  boolean hasIdOf(Note note) {
-    return Stream.of(Spelling.plain(id), id).anyMatch(it -> hash(note.original(), it).equals(note.idHash()));
+  /** Finds a payment that has a further id. */
+  String idKey() {
+    return ids.hasTransaction() ? "TxId " + ids.transaction() : "EndToEndId " + ids.endToEnd();
   }
 
-  private static Bytes hash(Reference payment, String id) {
-    return Bytes.fromText(payment + " " + id).sha256();
+  /** Those that its note has, by whichever id it has named this payment before. */
+  List<Bytes> idHashes(Order payment) {
+    var standIns = Instruction.standIns(transaction, "OrgnlTxId", "OrgnlEndToEndId");
+    return Stream.concat(Credits.keysOf(payment), standIns.stream())
+        .flatMap(key -> Stream.of(Spelling.plain(id), id).distinct().map(it -> hash(key, it)))
+        .toList();
+  }
+
+  /** No payment is made before its date, so one that is older than the date given only shares an id. */
+  boolean mayMean(Reference payment, Instant paid) {
+    return payment.equals(original) || !paid.isBefore(since.plus(ANY_ZONE));
+  }
+
+  private static Bytes hash(String key, String id) {
+    return Bytes.fromText(key + " " + id).sha256();
   }
 
   private static Stream<String> given(Part it, String... paths) {

@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import tidewater.Action;
 import tidewater.Address;
 import tidewater.Amount;
+import tidewater.Bytes;
 import tidewater.Client;
 import tidewater.Leg;
 import tidewater.LogRecord;
@@ -50,6 +51,10 @@ final class Returns {
   private final Map<String, List<Proof>> returned = new ConcurrentHashMap<>();
   /** The numbers of those, and of any whose rejection the ledger has kept. */
   private final Set<Reference> usedUp = ConcurrentHashMap.newKeySet();
+  /** Those of all returns on the statement, whatever their payments. */
+  private final Set<UsedId> usedIds = ConcurrentHashMap.newKeySet();
+
+  private record UsedId(Address payee, Bytes hash) {}
 
   /** The returns of one {@code payment} are started one after another. */
   private record Task(Reference payment, Settlement.Start start) {}
@@ -94,6 +99,9 @@ final class Returns {
     Predicate<LogRecord> isWanted =
         record -> {
           Order order = record.transfer().order();
+          if (order.action() instanceof Action.Pay && first(order).from().equals(own)) {
+            Return.Note.of(order).ifPresent(it -> usedIds.add(new UsedId(last(order).to(), it.idHash())));
+          }
           return order.action() instanceof Action.Pay
               && Veto.of(order).isEmpty()
               && Return.Note.of(order)
@@ -133,9 +141,10 @@ final class Returns {
     Order original = credit.order();
     BigInteger left = last(original).amount().minorUnits();
     String name = name(first(original).from(), original.reference(), amount.currency());
+    List<Bytes> idHashes = it.idHashes(original);
     for (Proof earlier : returned.getOrDefault(name, List.of())) {
       Amount paid = first(earlier.order()).amount();
-      if (Return.Note.of(earlier.order()).filter(it::hasIdOf).isEmpty()) {
+      if (Return.Note.of(earlier.order()).map(Return.Note::idHash).filter(idHashes::contains).isEmpty()) {
         left = left.subtract(paid.minorUnits());
       } else if (paid.equals(amount)) {
         return Settlement.ended(Status.settled(earlier));
@@ -146,6 +155,12 @@ final class Returns {
       }
     }
     credits.checkNoOther(it, original);
+    check(
+        idHashes.stream().noneMatch(hash -> usedIds.contains(new UsedId(first(original).from(), hash))),
+        "this RtrId has returned another payment with these ids; if this is a new return, give it a new RtrId");
+    check(
+        it.mayMean(original.reference(), original.deadline()),
+        "the only payment with this id is older than its date; give OrgnlUETR");
     if (amount.minorUnits().compareTo(left) > 0) {
       String rest = client.currency(amount.currency()).decimal(left).toPlainString() + " " + amount.currency();
       return Settlement.ended(Status.rejected(credit, new Refusal("AM09", "only " + rest + " is left to return")));

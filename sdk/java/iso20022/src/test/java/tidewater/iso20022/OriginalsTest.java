@@ -2,6 +2,7 @@ package tidewater.iso20022;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tidewater.ExpectedFailure.expectFailure;
 
 import java.nio.file.Files;
 import java.time.LocalDate;
@@ -74,6 +75,26 @@ class OriginalsTest extends GatewayFixture {
     Order order = client.order(alice, network.wallet("maria").address(), cents(25_00));
     client.submit(order.withReference(Reference.of(UETR)).withMemo(Bytes.of(new byte[84])).signedBy(alice.signer()));
     returnOneOfTwo();
+  }
+
+  @Test
+  void aReturnThatComesBeforeItsPaymentPaysOnceAndTakesNoOlderOne() throws Exception {
+    assertEquals(PAID, run("17.05", List.of(inDollars().replace("INV-42", "INV-1"))));
+    String later = "<OrgnlIntrBkSttlmDt>" + tomorrowAtNoon() + "</OrgnlIntrBkSttlmDt>";
+    assertEquals(PENDING, giveBack(BY_INVOICE + later, TO_ALICE));
+    List<String> undated = giveBack(BY_INVOICE, TO_ALICE);
+    assertEquals(PAID, run("17.05", List.of(withIds("INV-1", OWN_UETR))));
+    giveBack(BY_INVOICE + BY_UETR, TO_ALICE);
+    giveBack(BY_UETR, "");
+    assertEquals(40_00, dollars());
+    assertEquals(PAID, run(MARIAS, returns(refund(BY_UETR, "").replace("R-1", "R-2"))));
+    expectFailure("credits-5", "ACSC", () -> assertEquals(PENDING, undated));
+  }
+
+  /** The next day, in the zone where it is noon. */
+  private static String tomorrowAtNoon() {
+    var noon = ZoneOffset.ofHours(12 - OffsetDateTime.now(ZoneOffset.UTC).getHour());
+    return LocalDate.now(noon).plusDays(1) + noon.toString();
   }
 
   private void returnOneOfTwo() throws Exception {

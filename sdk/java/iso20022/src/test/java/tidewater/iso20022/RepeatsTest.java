@@ -143,15 +143,27 @@ class RepeatsTest extends GatewayFixture {
         repeats.add(withIds(invoice, (keepsTxId ? id : "") + uetr()).replace("<ChrgBr>", date));
       }
     }
+    payWithoutIds();
+    assertAll("PDNG NARR", "17.05\nsalt = s", repeats);
+    assertAll("ACSC NARR", "17.05\nsalt = s", firsts);
+    assertEquals(25_00L * firsts.size(), dollars());
+  }
+
+  @Test
+  void norIfThatWasPaidLongAfterItsDate() throws Exception {
+    firsts.add(withIds("INV-1", "<TxId>1</TxId>").replace("<ChrgBr>", dated("2020-01-02")));
+    payWithoutIds();
+    run("17.05\nsalt = s", List.of(withIds("INV-1", uetr())));
+    expectFailure("credits-3", "<5000>", () -> assertEquals(25_00, dollars()));
+  }
+
+  private void payWithoutIds() throws Exception {
     for (Part transaction : parts(firsts)) {
       Instruction it = Instruction.of(transaction);
       Bytes memo = new Memo("s").of(it);
       Order order = client.order(alice, network.wallet("maria").address(), cents(25_00));
       client.submit(order.withReference(Reference.of(it.uetr())).withMemo(memo).signedBy(alice.signer()));
     }
-    assertAll("PDNG NARR", "17.05\nsalt = s", repeats);
-    assertAll("ACSC NARR", "17.05\nsalt = s", firsts);
-    assertEquals(25_00L * firsts.size(), dollars());
   }
 
   @Test
