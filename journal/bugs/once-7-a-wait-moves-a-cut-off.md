@@ -12,4 +12,5 @@
 
 **Cost.** An order with a chosen deadline can expire during a long first reading, and must then be repeated.
 
-**What is left.** The deadline of an order that lives under 4 s may still be rounded up by less than a second, by rule 4 of the outbox.
+**What is left.** The command still counts `--valid-for` from the end of a wait, and `nor_does_a_wait_for_an_earlier_order_move_the_end_of_valid_for` is expected to fail. To drop `without_cut_offs` there mends it. But the independent check must pay with `--valid-for 1s` past liars, and there was no time to learn whether a reading is then quick enough.
+The deadline of an order that lives under 4 s may still be rounded up by less than a second, by rule 4 of the outbox.

@@ -118,7 +118,7 @@ impl Terms {
         if self.reference.is_none() {
             return Ok(None);
         }
-        let mut outbox = self.folder.open(client, connection);
+        let mut outbox = self.folder.open(client, connection).without_cut_offs();
         for wallet in BTreeSet::from_iter(order.signers.iter().map(|it| it.wallet)) {
             if self.folder.database(client, connection, wallet).exists() {
                 let store =

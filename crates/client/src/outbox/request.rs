@@ -41,7 +41,7 @@ impl<'a> Request<'a> {
         }
         let (owners, lifetime) =
             (owners_of(&wanted, |it| client.acts_for(it)), client.lifetime_of(order).await);
-        let cut_off = client.cut_off_of(order);
+        let cut_off = client.cut_off_of(order).filter(|_| outbox.has_cut_offs);
         Ok(Self {
             outbox,
             client,

@@ -451,14 +451,15 @@ public final class Client implements AutoCloseable {
 
   /** A deadline that is no cut-off. Like the default, an outbox moves it by the time that it has to wait. */
   public Instant deadlineIn(Duration life) {
-    return lifetimes.noteDefault(now().plus(life).truncatedTo(ChronoUnit.MICROS));
+    return lifetimes.noteDefault(now().plus(life).truncatedTo(ChronoUnit.MICROS), life);
   }
 
   private Order order(List<Party> signers, Action action) {
-    Instant deadline = Layout.notClaiming(now().plus(maxDeadlineAhead().dividedBy(2)));
+    Duration life = maxDeadlineAhead().dividedBy(2);
+    Instant deadline = Layout.notClaiming(now().plus(life));
     roster.epochs.checkSaved();
     Bytes network = genesis().network();
-    return new Order(network, Reference.random(), lifetimes.noteDefault(deadline), Bytes.EMPTY, signers, action);
+    return new Order(network, Reference.random(), lifetimes.noteDefault(deadline, life), Bytes.EMPTY, signers, action);
   }
 
   static Thread daemon(Runnable task) {

@@ -2,9 +2,9 @@ package tidewater;
 
 import java.time.Duration;
 import java.time.Instant;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /** How long an outbox lets each attempt at an order live. */
 final class Lifetimes {
@@ -13,20 +13,20 @@ final class Lifetimes {
   /** An order with less time left has little chance. */
   private static final Duration LEAST = Duration.ofSeconds(1);
 
-  /** The client's own. A caller may have chosen any other for a reason, such as a cut-off. */
-  private final Set<Instant> defaults = new LinkedHashSet<>();
+  /** The client's own, with their lives. A caller may have chosen any other for a reason, such as a cut-off. */
+  private final Map<Instant, Duration> defaults = new LinkedHashMap<>();
 
-  synchronized Instant noteDefault(Instant deadline) {
+  synchronized Instant noteDefault(Instant deadline, Duration life) {
     if (defaults.size() == MAX_DEFAULT_DEADLINES) {
-      defaults.remove(defaults.iterator().next());
+      defaults.remove(defaults.keySet().iterator().next());
     }
-    defaults.add(deadline);
+    defaults.put(deadline, life);
     return deadline;
   }
 
   /** The deadline, if a caller has chosen it. */
   synchronized Optional<Instant> cutOff(Instant deadline) {
-    return Optional.of(deadline).filter(it -> !defaults.contains(it));
+    return Optional.of(deadline).filter(it -> !defaults.containsKey(it));
   }
 
   /**
@@ -35,8 +35,8 @@ final class Lifetimes {
    */
   synchronized Duration of(Instant deadline, Instant now, Duration longest) {
     Duration left = Duration.between(now, deadline);
-    if (left.compareTo(LEAST) < 0 && defaults.contains(deadline)) {
-      return longest.dividedBy(2);
+    if (left.compareTo(LEAST) < 0 && defaults.containsKey(deadline)) {
+      left = defaults.get(deadline);
     }
     return left.compareTo(longest) < 0 ? left : longest;
   }
