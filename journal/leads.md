@@ -1,0 +1,37 @@
+# Leads that nobody has followed up
+
+Tests from outside, and the authors of the fixes, left these. Each was seen once, or comes from reading. None has a script that repeats it.
+
+## Paying
+
+- `send --save` may sign twice in one run, after a stored order has expired.
+- A wallet without a marker may leave two overlapping connectors with different group keys, since each caches its agreement.
+- `pay-file` knows the months of 40 languages. Another language's could pass for a new reference.
+- A file that uses its daily limit to the last unit takes no turn.
+- The connector fixes a hold's expiry before it waits for room.
+- An outside signer is tried again with a stale PIN, which could lock an HSM.
+- In the gateway, two credits from one bank under one reference share the numbers of their returns. An amount of 19 digits makes a camt.053 that the schema refuses.
+
+## Reading
+
+- After an accepted loss, a connector's new database takes each wallet's first position from `watched-….db`. That may lie beyond the shortened log.
+- A database of b1e7e849 has no bookmark, so a loss from before its migration goes unnoticed once the log has grown past it.
+- Transfers' own signatures are not checked in pages of the log, nor in Python's and Java's statements.
+- `--at 2027-01-08T09:30:00Z+02` is taken for UTC. `authorization: bearer` in lower case gets 401.
+- While all archives are out, `balance?until=` answers 410 for a time that it answered before.
+- Each new connection from loopback counts as the most modest client. Beside such strangers, 17% of a light token's tries were paid.
+
+## Recovering and upgrading
+
+- A member that is left out of a recovery of under 5 s says `behind`, and goes on calling undone payments applied.
+- A stop may archive onto a bare mount point that has the validator's folder from a first start. A member in `forgot` after a failed rebuild stops with 0.
+- A member that has yet to learn of its change of keys may answer `/whole` after `governance wait`.
+- A declaration for a change of keys never lapses, so a move can go to a machine that has failed since.
+- Version 6 raises the memory bound. A member that the others went without may not start again until its setting is raised. Without a stated `max_settings`, the bound leaves out policies.
+- If b1e7e849 has upgraded an early network on which a member moved during an amendment that then lapsed, a replay gives other checkpoints.
+- With all archives unmounted at step 4 of the upgrade from version 1, validators stayed in `starting` until they were restarted.
+- A refilled member of version 1 converts to very long lists of checkpoints.
+
+## Not tried since the fixes
+
+Lying validators, wrong clocks and policies against the new outboxes. `signer set-up` on real processes, by anybody but its author. A loss among more than four members, or with coded history. A real S3 service. The gateway's pacs.002 against its schema.
