@@ -6,7 +6,7 @@
 
 **Cause.** The migration took those wallets to be filed from position 0.
 
-**Fix.** It takes them to be filed from where the feed stands, which is all that is known.
+**Fix.** A `from` always takes the feed back. A first fix changed the migration, and caused [twice-1](twice-1-a-lost-database-skips-old-credits.md).
 
 **Test.** `a_database_of_b1e7e849_carries_on`.
 

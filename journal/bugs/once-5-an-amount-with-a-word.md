@@ -6,7 +6,7 @@
 
 **Cause.** The check of a split amount passed over capitals after the number, and no small letters.
 
-**Fix.** It passes over any word, unless the cell has just one digit.
+**Fix.** It passes over any word. See also [twice-3](twice-3-an-amount-before-more-words.md).
 
 **Test.** Two rows in `pay_file_doubts.rs`.
 

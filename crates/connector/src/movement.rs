@@ -154,9 +154,9 @@ fn payee_of(transfer: &Transfer) -> Option<WalletId> {
     let legs = || transfer.legs().filter(|it| it.from != WalletId::HELD);
     let follows = |it: &Leg, paid: &Leg| it.from == paid.to && it.to != paid.to;
     let is_kept = |paid: &Leg| {
-        legs()
-            .filter(|it| follows(it, paid))
-            .all(|it| it.currency == paid.currency && it.amount < paid.amount / 2)
+        let onward = || legs().filter(|it| follows(it, paid));
+        let sum = onward().fold(0, |sum, it| it.amount.saturating_add(sum));
+        onward().all(|it| it.currency == paid.currency) && sum < paid.amount.div_ceil(2)
     };
     let kept = || legs().filter(is_kept);
     let mut payees = kept().filter(|it| !kept().any(|paid| follows(it, &paid))).map(|it| it.to);

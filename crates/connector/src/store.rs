@@ -29,10 +29,11 @@ pub(crate) struct Filter {
 }
 
 impl Store {
+    /// It fails on the tables of an older release.
     pub(crate) async fn cursor(&self) -> sqlx::Result<Cursor> {
         let select = query(
             "SELECT position, block, next_position, last_watched FROM feed LEFT JOIN bookmarks ON true \
-            GROUP BY only_row, slot ORDER BY position DESC LIMIT 1",
+            WHERE steps > 0 GROUP BY only_row, slot ORDER BY position DESC LIMIT 1",
         );
         let row = select.fetch_one(&self.readers).in_time().await?;
         let has_bookmark = row.try_get::<Option<i64>, _>(0)?.is_some();

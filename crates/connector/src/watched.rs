@@ -62,16 +62,14 @@ impl Store {
         let row = |(number, &wallet)| Watch { number, wallet, since: since(&wallet, reached) };
         let rows: Vec<_> = (last - count + 1..).zip(wallets).map(row).collect();
         let insert = "INSERT INTO watched VALUES ROWS ON CONFLICT (wallet) \
-            DO UPDATE SET number = excluded.number, since = excluded.since WHERE excluded.since < watched.since \
-            RETURNING since";
-        let changed = for_rows(&mut change, insert, &rows, 3, |to, it| {
+            DO UPDATE SET number = excluded.number, since = excluded.since WHERE excluded.since < watched.since";
+        let inserted = for_rows(&mut change, insert, &rows, 3, |to, it| {
             to.bind(it.number).bind(it.wallet.to_string()).bind(it.since.0.cast_signed())
         });
-        let mut earliest = position;
-        for row in changed.await? {
-            earliest = earliest.min(sqlx::Row::try_get(&row, 0)?);
-        }
-        if earliest < position {
+        inserted.await?;
+        if let Some(earliest) =
+            rows.iter().map(|it| it.since.0.cast_signed()).min().filter(|&it| it < position)
+        {
             go_back(&mut change, earliest).await?;
         }
         change.commit().in_time().await.map(|()| reached)

@@ -199,10 +199,12 @@ impl Header {
                 && !moved(reference).is_empty()
                 && currency.is_none_or(|it| moved(it).to_uppercase().parse::<Currency>().is_ok())
         };
-        // As in `1,250.00 EUR`, `12,50 zł` and `1,250.-`. But `100,2 shirts` has a memo.
-        let is_counted = next.chars().filter(char::is_ascii_digit).count() == 1;
+        // As in `1,250.00 EUR for Q1`, `12,5 zł` and `1,250.-`.
         let rest = next
-            .trim_end_matches(|it: char| !(it.is_ascii_digit() || is_counted && it.is_lowercase()));
+            .split(' ')
+            .next()
+            .unwrap_or(next)
+            .trim_end_matches(|it: char| !it.is_ascii_digit());
         let joined = format!("{amount},{rest}");
         let is_number = Mark::Point.read(&joined).is_some()
             || (rest.len() <= 3 && Mark::Comma.read(&joined).is_some());

@@ -344,6 +344,8 @@ fn a_backup_from_before_the_upgrade_is_migrated_under_a_running_connector() {
     postgres.ask(&format!("; {tables} INSERT INTO feed VALUES (1, '{network}', 1)"));
     let restore = postgres.back_up();
     let connector = Connector::start(&folder, &format!("--database {}", postgres.url));
+    restore("--exit-on-error");
+    eventually("it is migrated again", || !postgres.ask("SELECT steps FROM feed").is_empty());
     watch(&folder, &connector, BOB);
     pay(&folder, BOB, "1");
     wait_for(&connector, &["1.00"]);
@@ -433,4 +435,48 @@ fn a_database_of_b1e7e849_carries_on() {
     receiver.wait_for(&["2.00", "3.00"]);
     connector.call("watched", Some(json!({ "wallets": [folder.wallet(BOB).id()], "from": 0 })));
     wait_for(&connector, &["25.00", "1.00", "2.00", "3.00"]);
+}
+
+#[test]
+fn a_migrated_database_that_is_lost_gets_its_earlier_credits_back() {
+    let (_turn, folder) = (take_turn(6700), unpack("b1e7e849-connector"));
+    let (_localnet, connector) = (folder.localnet(4), Connector::start(&folder, ""));
+    pay(&folder, BOB, "3");
+    wait_for(&connector, &["1.00", "2.00", "3.00"]);
+    drop(connector);
+    shell(&folder, "rm connector.db*");
+    wait_for(&Connector::start(&folder, "--from 1"), &["1.00", "2.00", "3.00"]);
+}
+
+/// That of a credit of 9.00 USD, whose wallet pays these amounts on.
+fn customer_beside(onward: &[&str]) -> Value {
+    let (folder, wallet) = (Folder::new(), "localnet/wallets/provider.key");
+    let (_localnet, connector) = (folder.localnet(1), Connector::start(&folder, "--from 1"));
+    watch(&folder, &connector, wallet);
+    let legs = String::from_iter(onward.iter().map(|it| format!(" --leg {wallet} {CAROL} {it}")));
+    for step in [
+        format!(
+            "payment draft --leg {ALICE} {wallet} 9 USD {legs} --memo customer:007-84 --out order"
+        ),
+        format!("payment sign order --key {ALICE} --yes"),
+        format!("payment sign order --key {wallet} --yes"),
+        "submit order".into(),
+    ] {
+        folder.run(&format!("--json {step}")).json(0);
+    }
+    eventually("it is filed", || !connector.movements("").is_empty());
+    connector.movements("")[0]["customer"].clone()
+}
+
+#[test]
+fn a_provider_that_passes_the_money_on_in_parts_has_no_customer() {
+    assert_eq!(customer_beside(&["3 USD"; 3]), Value::Null);
+}
+
+#[test]
+fn a_payee_that_pays_a_fee_in_another_currency_has_its_customer() {
+    let customer = customer_beside(&["2 MXN"]);
+    tidewater_testkit::expect_failure("twice-2", "taken for a provider", || {
+        assert_eq!(customer, "007", "it is taken for a provider");
+    });
 }

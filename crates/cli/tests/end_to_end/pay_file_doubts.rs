@@ -140,6 +140,8 @@ fn an_amount_that_a_comma_may_have_split_is_refused() {
         "to,reference,amount,memo\n@,INV-5,1,250.00 USD",
         "to,reference,amount,memo\n@,INV-5,1,250.00 usd",
         "to,reference,amount,memo\n@,INV-5,12,50 zł",
+        "to,reference,amount,memo\n@,INV-5,12,5 zł",
+        "to,reference,amount,memo\n@,INV-5,1,250.00 usd for Q1",
         "to,reference,memo,amount,note\n@,INV-6,orders 12,13,100.00",
     ] {
         run(text).assert_fails_with("row 2: the amount could be");

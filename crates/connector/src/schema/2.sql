@@ -4,7 +4,6 @@ ALTER TABLE feed ADD COLUMN steps BIGINT;
 ALTER TABLE feed ADD COLUMN name TEXT;
 -- The first position at which the wallet's movements are filed.
 ALTER TABLE watched ADD COLUMN since BIGINT NOT NULL DEFAULT 0;
-UPDATE watched SET since = (SELECT next_position FROM feed);
 
 -- A row for each URL, under its hash. A new one begins after `feed.last_delivered`.
 CREATE TABLE IF NOT EXISTS webhooks (
