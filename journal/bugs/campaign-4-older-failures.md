@@ -76,4 +76,4 @@ Every promise held in all nine. They are not the campaign's run, whose burst fol
 In seed 44310004, one client polled 19,000 ids after a loop of power cuts. For three minutes 2,300 calls a second timed out, and 70 were answered. No answer was wrong.
 
 We tried no fix. By reading, a starved validator gives reads only their floor, and each call that its client gives up on takes a turn of that floor too. A higher floor would come out of the work that makes receipts.
-No mark covers the look-ups themselves: those of campaign-4 cover the late receipts.
+The look-ups are marked as [known-19](known-19-look-ups-on-starved-cores.md). The marks of campaign-4 cover the late receipts.

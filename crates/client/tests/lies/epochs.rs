@@ -685,3 +685,27 @@ async fn g14_a_new_clients_first_transfer_is_paid_after_the_limit_was_lowered() 
     let ending = client.submit(story.keys.sign(0, &order)).await;
     assert!(matches!(ending, Err(SubmitError::Refused(it)) if it.reason == Reason::DeadlineTooFar));
 }
+
+#[tokio::test]
+async fn a_retired_quorum_does_not_deceive_a_client_that_starts_from_genesis() {
+    let (story, fork) = (Story::new().then(&[4, 5, 6, 7]), Story::new().then(&[0, 1, 2, 9]));
+    let thief = || fork.serving(telling(&fork.record(1, Outcome::Applied)));
+    let outcome = story.outcome(&story.client([(); 4].map(|()| thief())).await).await;
+    tidewater_testkit::expect_failure("known-27", "the forgery is believed", || {
+        assert!(!matches!(outcome, Ok(Outcome::Applied)), "the forgery is believed");
+    });
+}
+
+#[tokio::test]
+async fn one_liar_with_a_retired_quorums_keys_does_not_stop_a_client_that_hears_the_true_chain() {
+    let (story, fork) = (Story::new().then(&[4, 1, 2, 3]), Story::new().then(&[0, 1, 2, 9]));
+    let client =
+        story.client([fork.honest(), story.honest(), story.honest(), story.honest()]).await;
+    let (_, began) = (client.refresh().await, std::time::Instant::now());
+    while client.network().forgery().is_none() && began.elapsed() < Duration::from_secs(30) {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    tidewater_testkit::expect_failure("known-27", "it has stopped", || {
+        assert!(client.network().forgery().is_none(), "it has stopped");
+    });
+}

@@ -5,6 +5,7 @@ mod checkpoints;
 mod governance;
 mod holds;
 mod model;
+mod old_versions;
 mod orders;
 mod policies;
 mod replay;

@@ -354,6 +354,20 @@ mod tests {
         assert_eq!([claims_mib, claims_mib + 2].map(starts), [true, false]);
     }
 
+    #[test]
+    fn the_plan_of_a_validator_that_starts_is_within_its_bound() {
+        let (mut config, configuration) =
+            (NodeConfig::default(), TestNetwork::new(4).genesis.configuration());
+        config.resources.memory_mib = MemoryPlan::least_mib_in(&config, &configuration, 0)
+            - costs::claims_bytes(&configuration, Duration::ZERO) / MIB;
+        let plan = MemoryPlan::fit(&config, &configuration, 0);
+        let starts = plan.check_start(&configuration).is_ok();
+        let over_mib = plan.total_mib().saturating_sub(config.resources.memory_mib);
+        tidewater_testkit::expect_failure("known-36", "MiB over its bound", || {
+            assert!(!starts || over_mib == 0, "it plans {over_mib} MiB over its bound");
+        });
+    }
+
     /// A list of empty blocks takes 2.33 times its bytes.
     #[test]
     fn the_largest_frames_of_liars_are_counted_at_what_they_decode_to() {

@@ -198,3 +198,39 @@ fn w15_the_next_turn_does_not_count_a_copy_that_has_lost_one_old_object() {
     wait_until("the copy counts again", || testnet.ask_for_turn(0).0 == 200);
     wait_until("the object is replaced", || object.exists());
 }
+
+/// A named pipe in place of its oldest chunk stands for an archive that hangs.
+#[test]
+fn a_start_without_checkpoints_asks_its_peers_while_its_archive_hangs() {
+    let mut testnet = Testnet::write_with_small_cuts(4);
+    (testnet.configs[0].archive.segment_kib, testnet.configs[0].archive.local_segments) = (4, 1);
+    testnet.start_the_rest();
+    let config = testnet.configs[0].clone();
+    let newest = files(&config.data, "segment-").pop().unwrap();
+    wait_until("it is archived", || {
+        testnet.pay(3, &testnet.transfer()).is_ok()
+            && !newest.exists()
+            && files(&config.data, "chunk-000000000000").is_empty()
+            && !files(&config.data, "chunk-0").is_empty()
+    });
+    testnet.stop(0);
+    files(&config.data, "checkpoint-").iter().for_each(|it| fs::remove_file(it).unwrap());
+    let chunk = oldest_object(Path::new(&config.archive.location));
+    let kept = testnet.folder.path().join("kept");
+    fs::rename(&chunk, &kept).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&chunk).status().unwrap().success());
+    let is_linked = || testnet.metric(3, "tidewater_peer_up{peer=\"0\"}") == Some(1.0);
+    wait_until("its link is down", || !is_linked());
+
+    let start = std::thread::spawn(move || tidewater_node::Node::start(&config, Hooks::default()));
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    let was_linked = is_linked();
+    let pipe = fs::File::options().read(true).write(true).open(&chunk).unwrap();
+    fs::rename(&kept, &chunk).unwrap();
+    let _node = start.join().unwrap().unwrap();
+    drop(pipe);
+    wait_until("the archive's return ends the wait", is_linked);
+    tidewater_testkit::expect_failure("known-23", "it had no link", || {
+        assert!(was_linked, "it had no link while its archive hung");
+    });
+}

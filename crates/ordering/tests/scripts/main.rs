@@ -16,6 +16,7 @@ mod leaders;
 mod lotteries;
 mod network;
 mod normal;
+mod old_versions;
 mod restarts;
 mod sabotage;
 mod statements;

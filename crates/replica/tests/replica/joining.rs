@@ -174,6 +174,27 @@ fn e14_a_join_ends_although_each_checkpoint_takes_longer_to_fetch_than_to_make()
     assert_eq!(rig.cuts(), peer.cuts());
 }
 
+/// The peer makes three checkpoints in the time of each round of answers.
+#[test]
+fn e14_a_join_ends_although_its_peer_is_three_times_as_fast() {
+    let history = History::new();
+    let joins = |blocks_per_round| {
+        let (mut peer, mut rig) = (Rig::at(&history, 21), Rig::at(&history, 0));
+        (1..BLOCKS / 21).any(|round| {
+            rig.write([Write::Join(Some(checkpoint_of(&peer).1))]);
+            rig.tend();
+            peer.run_to(21 + round * blocks_per_round);
+            peer.keep();
+            rig.supply_parts(&[&peer]);
+            rig.is_restartable
+        })
+    };
+    assert!(joins(0), "so many rounds are enough while the peer stands still");
+    tidewater_testkit::expect_failure("known-25", "the join has not ended", || {
+        assert!(joins(21), "the join has not ended");
+    });
+}
+
 /// The older of two targets is completed, and the newer is named again before the restart.
 #[test]
 fn e14_a_target_that_follows_a_finished_one_is_not_saved_without_its_files() {

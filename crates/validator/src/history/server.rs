@@ -159,4 +159,36 @@ mod tests {
         let mut server = Server::new(&TestNetwork::new(100).committee, Drawn::new());
         assert_eq!(draw(&mut server, 0..2, 0..3_600), 2 * 5);
     }
+
+    /// Its savings last ten minutes. No refill asks for the same 8 MiB for twice as long.
+    #[test]
+    fn c4_one_liar_among_four_soon_draws_little() {
+        let mut server = Server::new(&TestNetwork::new(4).committee, Drawn::new());
+        let (kind, (number, hash)) = (FileKind::Chunk, Default::default());
+        let (liar, file) = (ValidatorIndex(1), FileId { kind, number, hash, size_bytes: 8 << 20 });
+        let (mut mib_by_minute, mut excerpt) = ([0; 20], Some(Excerpt(vec![0; 1 << 20])));
+        for time_ms in (0..20 * 60_000).step_by(60) {
+            let now = Uptime(0) + Duration::from_millis(time_ms);
+            let mut actions = Vec::new();
+            server.tick(now, &mut actions);
+            for mib in 0..8 {
+                server.on_part_wanted(now, liar, Part::of(file, mib << 20, 1 << 20), &mut actions);
+            }
+            while let Some(action) = actions.pop() {
+                if let Action::Read(Read::Part { part, .. }) = action {
+                    server.on_part_loaded(now, liar, (part, excerpt.take()), &mut actions);
+                    mib_by_minute[time_ms as usize / 60_000] += 1;
+                } else if let Action::Send { message: crate::Message::History(sent), .. } = action
+                    && let HistoryMessage::Part(_, Some(sent)) = sent
+                {
+                    // Using it again spares the test 160 GB of writes.
+                    excerpt = Some(sent);
+                }
+            }
+        }
+        let [first, .., last] = mib_by_minute.map(|mib| mib / 60);
+        tidewater_testkit::expect_failure("known-28", "it still draws 133 MiB/s", || {
+            assert!(last < first / 2, "it still draws {last} MiB/s");
+        });
+    }
 }

@@ -1,0 +1,7 @@
+# known-22: a quorum with old disks took up to 64 s to give receipts
+
+**Still open.** No fix was tried. [Runs from outside](../../results/promise-runs.md) found it in protocol version 3: five of seven came back with disks that were 26 s old, and receipts resumed after 64, 23 and 14 s.
+
+**Cause.** Two peers are too few to vouch for a checkpoint, so the five fetched every batch from those peers' buckets. That rule stands.
+
+**No test.** The same fault took 3.7 s at 52f5ae93, and has not been run since. Older disks or slower buckets may well bring the wait back.
