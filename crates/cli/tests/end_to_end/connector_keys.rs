@@ -11,7 +11,7 @@ fn wallets<const COUNT: usize>(folder: &Folder) -> [String; COUNT] {
     let mut names = std::array::from_fn(|it| format!("{it}.key"));
     for name in &names {
         folder.run(&format!("--json wallet new {name}")).json(0);
-        folder.run(&format!("--json send --from {ALICE} --to {name} --amount 100")).json(0);
+        folder.run(&format!("--json send --from {ALICE} --to {name} --amount 200")).json(0);
     }
     names.sort_by_key(|it| folder.wallet(it).id());
     names
