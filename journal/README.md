@@ -75,6 +75,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [A wiped validator never quite stops counting as faulty](wiped-disks.md), revised by the next entry
 - [A signer outside the validator's disk](signer.md)
 - [A review of the signer](review-of-the-signer.md)
+- [Accepting a loss](accepting-a-loss.md)
 - [Who can take part](who-can-take-part.md)
 - [Three clocks: uptime, the date and the ledger's time](three-clocks.md)
 
@@ -168,6 +169,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [The gateway's final answers rest on the ledger, and it looks for twins](gateway-proofs-and-twins.md)
 - [One key among many wallets, and respelled references, without the database](without-the-database.md)
 - [Telling references apart, in place of guessing their spellings](telling-references-apart.md)
+- [The ledger keeps the no](the-ledger-keeps-the-no.md)
 - [The wallets name their group key](naming-the-group-key.md)
 - [A review of group keys, surveys and respellings](review-of-group-keys.md)
 - [The speed of each interface](speed-of-each-interface.md)
@@ -201,3 +203,4 @@ These twelve decisions mattered most. Each is listed again under its subject.
 ## Bugs
 
 [The notes on single bugs](bugs/README.md) say how each showed, its cause, the fix, the test and the cost.
+See also [what the fixes since b1e7e849 cost](cost-of-paying-once.md), and [the open leads](leads.md).

@@ -374,3 +374,186 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [campaign-29: after an outage, the SDK found a lost attempt too late for its deadline](campaign-29-a-loss-found-too-late.md)
 - [campaign-30: after a handover, elections waited out rounds that could not be won](campaign-30-rounds-that-cannot-be-won.md)
 - [campaign-31: forged certificates wait for each new leader](campaign-31-forgeries-await-each-new-leader.md)
+
+## Found at b1e7e849 and since
+
+- [banks-2: slow signers let most rows expire](banks-2-slow-signers.md)
+- [banks-3: the gateway never paid with most keys of a policy, nor to a bank that requires consent](banks-3-the-gateway-never-pays-under-a-policy.md)
+- [banks-4: an exchange named the payee's customer on the provider's credit too](banks-4-the-providers-customer.md)
+- [banks-5: another wallet's payment was called ours](banks-5-another-wallets-payment.md)
+- [banks-6: a key stayed at 503 for good](banks-6-a-key-stays-at-503.md)
+- [banks-7: a memo put a formula into a statement's CSV](banks-7-a-formula-in-a-statement.md)
+- [banks-8: `wallet open` could not be finished after a rejection](banks-8-wallet-open-stays-rejected.md)
+- [banks-9: one liar made Python's statements fail](banks-9-a-height-with-a-point.md)
+- [banks-10: one liar altered a paid transfer's signature](banks-10-a-liar-alters-a-signature.md)
+- [banks-11: a rejected UETR was called applied](banks-11-a-veto-called-applied.md)
+- [banks-12: a paid key got 422 at a copy whose key was replaced](banks-12-a-copy-with-a-replaced-key.md)
+- [banks-13: `pay-file` exited with 1 for a paid file](banks-13-pay-file-exits-with-1-for-a-paid-file.md)
+- [banks-13: with its signer down, the gateway exited with 2](banks-13-the-gateway-exits-with-2-without-its-signer.md)
+- [banks-16: a later debit under a reference hid its payment](banks-16-a-fee-hides-a-payment.md)
+- [campaign-40: in a partition among 100, a client waited over 10 s](campaign-40-a-wait-in-a-partition.md)
+- [campaign-41: under replays among 100, 2.1% of transfers were not acked](campaign-41-replays-among-100.md)
+- [connect-1: a date in another order was paid twice](connect-1-a-date-in-another-order.md)
+- [connect-2: during a restore, webhooks and readers jumped over the backup's movements](connect-2-restore-skips-movements.md)
+- [connect-3: 1.00 was paid for 1,250.00](connect-3-a-split-amount.md)
+- [connect-4: after a crash of PostgreSQL, the feed stood still until somebody paid](connect-4-feed-stays-behind.md)
+- [connect-5: other respellings were paid twice](connect-5-other-respellings.md)
+- [connect-6, banks-14: a file was paid in part](connect-6-reserves-in-the-cover.md)
+- [connect-7: a corrected request got 409](connect-7-a-corrected-request.md)
+- [core-1: a second copy of a validator takes some of its links, and one crash halts the network](core-1-second-copy-splits-the-links.md)
+- [core-3: members without signers declared themselves ready](core-3-ready-without-a-signer.md)
+- [core-4: a validator that restarts while its signer is away serves nobody](core-4-start-without-the-signer-serves-nobody.md)
+- [core-5: behind a firewall, idle lanes died unnoticed](core-5-idle-lanes-die.md)
+- [credits-1: `from` was ignored for wallets that an older build had watched](credits-1-from-is-ignored-for-old-wallets.md)
+- [credits-2: a database that had moved, and was then lost, watched nothing](credits-2-a-moved-database-forgets-its-wallets.md)
+- [credits-3: the gateway paid again what an older one had paid](credits-3-a-repeat-of-an-older-gateways-payment.md)
+- [credits-4: a backup from before the upgrade stopped a running connector](credits-4-an-old-backup-stops-the-feed.md)
+- [credits-5: a return took another day's payment, and then paid twice](credits-5-a-return-comes-before-its-payment.md)
+- [credits-6: a fee's credit got the payee's customer](credits-6-a-fee-takes-the-customer.md)
+- [disks-1: a stop took a record that it could not read for the end of the log](disks-1-a-stop-archives-a-short-ending.md)
+- [disks-2: a bad sector was repaired only if its error was EIO](disks-2-a-bad-sector-is-not-repaired.md)
+- [disks-3 (records-1): a validator without a signer loses its mark by a join](disks-3-a-join-loses-the-mark.md)
+- [disks-4: no review read the file `identity`](disks-4-identity-is-never-checked.md)
+- [field-1: a key got 422, and was then paid](field-1-paid-after-a-422.md)
+- [field-2, readers-7: a page that was too large stopped the webhook for good](field-2-a-large-page-stops-the-webhook.md)
+- [field-3: two webhooks on one database lost credits to each other](field-3-webhooks-share-a-position.md)
+- [field-4: a start during a `VACUUM` stopped every copy's feed](field-4-a-start-during-a-vacuum.md)
+- [history-1: a lost file of the archived checkpoint was never stored again](history-1-archived-state-is-never-mended.md)
+- [history-2: a vote to code history filled the data disk through its reserve](history-2-pieces-fill-the-disk.md)
+- [history-3: an archive that was replaced under a running validator got no handovers](history-3-a-replaced-archive-lacks-handovers.md)
+- [history-4: an audit called a true history false if a handover's file was missing](history-4-a-lost-handover-is-called-forgery.md)
+- [history-5: a short ending hid the complete one](history-5-a-short-ending-hides-the-full-one.md)
+- [history-6: a stop that archived nothing exited with 0](history-6-a-stop-during-a-start.md)
+- [iso-1: a return went to another bank, and its `RtrId` paid again](iso-1-a-return-goes-to-another-bank.md)
+- [iso-2: a paid transaction got `RJCT AM05`](iso-2-a-paid-repeat-is-called-rejected.md)
+- [iso-3: `RJCT AM05`, and then paid](iso-3-am05-without-a-veto.md)
+- [iso-4: a bank that issues its currency made no veto](iso-4-an-issuer-makes-no-veto.md)
+- [iso-5: a fault in the header gave `RJCT`, and the transaction was paid later](iso-5-a-header-rejects-sound-payments.md)
+- [iso-6: an outage rejected a payment in a new currency for good](iso-6-an-outage-rejects-a-new-currency.md)
+- [iso-7: an invalid return did not stop its message](iso-7-an-invalid-return-does-not-stop-its-message.md)
+- [iso-8: a gateway with a slow clock paid after the cut-off](iso-8-a-slow-clock-pays-after-the-cut-off.md)
+- [iso-9: three kinds of transaction stayed `PDNG` on a sound network](iso-9-pending-for-ever.md)
+- [iso-10: two smaller faults of the gateway](iso-10-two-smaller-faults-of-the-gateway.md)
+- [known-1: upgraded validators without signers fork the log](known-1-validators-without-signers-fork-the-log.md)
+- [known-2: after `accept-loss`, the order of starts drops archived payments](known-2-order-of-starts-drops-archived-payments.md)
+- [known-3: coded history is lost with too many archives](known-3-coded-history-needs-twenty-pieces.md)
+- [known-4: a copy that has rotted counts as whole until it is read](known-4-rot-is-unknown-until-it-is-read.md)
+- [known-5: operators who wipe every copy lose the history](known-5-wipes-without-a-turn.md)
+- [known-6: a restored database forgot the wallets that were watched since](known-6-restore-forgets-watched-wallets.md)
+- [known-7: two spellings at once were both paid](known-7-two-spellings-at-once.md)
+- [known-8: a rolling change of keys paid twice](known-8-a-rolling-change-of-keys.md)
+- [known-9: "rejected", and then paid](known-9-rejected-and-then-paid.md)
+- [known-10: a reference was paid again 35 days after its outbox was lost](known-10-paid-again-after-35-days.md)
+- [known-11: a bank that could not veto said `RJCT`, and paid later](known-11-rjct-then-acsc.md)
+- [known-12: a repeat that gained or lost an id was paid again](known-12-a-repeat-with-other-ids-pays-twice.md)
+- [known-13: two desks could both hear that they had settled a hold](known-13-two-desks-one-receipt.md)
+- [known-14: a proven period gains a payment](known-14-a-proven-period-gains-a-payment.md)
+- [known-15: a gateway without `bic` paid for another bank](known-15-a-gateway-pays-for-another-bank.md)
+- [known-16: a resolver chose which invoice looked paid](known-16-a-resolver-chooses-the-invoice.md)
+- [known-17: a restart of two upgraded validators halts the network](known-17-a-restart-without-signers-halts.md)
+- [known-18: a refusal that waited for its poll took everybody's room](known-18-a-waiting-refusal-took-the-room.md)
+- [known-19: one client's look-ups collapse on starved cores](known-19-look-ups-on-starved-cores.md)
+- [known-20: the simulator took a slow reading for a stuck one](known-20-slow-readings-passed-for-stuck.md)
+- [known-21: leaders that hurry one voter stop receipts for up to 17.6 s (open)](known-21-hurried-voters-are-ordering-6.md)
+- [known-22: a quorum with old disks took up to 64 s to give receipts](known-22-a-quorum-with-old-disks.md)
+- [known-23: a start that must replay waits for its archive](known-23-a-start-waits-for-its-archive.md)
+- [known-24: archives that ended between a handover and its seal could not rebuild](known-24-archives-end-before-the-seal.md)
+- [known-25: a join or an upgrade that is slower than the network does not end](known-25-a-join-that-is-too-slow.md)
+- [known-26, in part: a look-up in the console silenced `/ready`](known-26-a-look-up-silences-ready.md)
+- [known-26: four gaps in receipts that nobody has traced](known-26-untraced-gaps.md)
+- [known-27: retired keys deceive a client, or stop it](known-27-retired-keys.md)
+- [known-28: among four, one liar draws history at full rate without end](known-28-one-liar-draws-history.md)
+- [known-29: a full room blocked a first change of key, and a first freeze](known-29-a-full-room-blocks-the-defences.md)
+- [known-30: a liar holds up a failing read, and three costs that nobody pays](known-30-a-liar-holds-up-a-failing-read.md)
+- [known-31: a former member replays passes, and the admin port has no login](known-31-passes-and-the-admin-port.md)
+- [known-32: among many heavy clients, light ones get no favour (open)](known-32-light-clients-in-a-crowd.md)
+- [known-33: overload among 16 can halve the goodput](known-33-overload-among-16.md)
+- [known-34: nobody got whole after all had lost one file of state](known-34-state-that-every-member-lost.md)
+- [known-35: a stranger's statement of coded history is slow](known-35-a-strangers-slow-statement.md)
+- [known-36: memory that the bound leaves out](known-36-memory-beyond-the-bound.md)
+- [known-37: networks before protocol version 5 keep two mended bugs](known-37-before-version-5.md)
+- [known-51: the gateway's tests failed if a stall outlasted an order](known-51-a-stall-outlasts-the-gateways-order.md)
+- [known-101: after `accept-loss`, one late member stops the running quorum](known-101-late-member-stops-the-quorum.md)
+- [known-103: the connector and `pay-file` called an undone payment applied](known-103-the-connector-calls-an-undone-payment-applied.md)
+- [load-1: uploads that were cut off counted as open calls for ever](load-1-cut-uploads-stay-open.md)
+- [load-2: a sheet of the table that every member had lost was not taken from the archive](load-2-a-lost-sheet-is-never-mended.md)
+- [load-3: a validator that could not write its votes said `ready`](load-3-votes-that-cannot-be-written.md)
+- [load-4: after 25 s of lost large packets, a validator's batch lanes stayed dead](load-4-lanes-stay-dead-after-packet-loss.md)
+- [load-5: a large submission's refusal was lost in a reset](load-5-refusal-lost-in-a-reset.md)
+- [loss-1: the awaited member answers without its archive, so archived payments are undone](loss-1-a-member-answers-without-its-archive.md)
+- [loss-2: the furthest member dies during the roll call, and `--without` does not help (open)](loss-2-the-furthest-member-dies.md)
+- [loss-3: a wipe forgets who is left out](loss-3-a-wipe-forgets-who-is-left-out.md)
+- [loss-4: a member that is left out hands its lost handover to clients](loss-4-a-lost-handover-stops-clients.md)
+- [losses-1: a member that was left out, and reaches nobody, gives void receipts (open)](losses-1-a-lone-member-gives-void-receipts.md)
+- [members-1: after `accept-loss`, an outbox paid nothing new, and later paid twice](members-1-outboxes-after-a-loss.md)
+- [members-2, known-102: after `accept-loss`, the feed skipped new credits](members-2-feed-skips-credits-after-a-loss.md)
+- [members-3: a member that returns after `accept-loss` halts the recovered network](members-3-returning-member-halts-the-network.md)
+- [members-4: after a move on an early network, its history is called false](members-4-early-move-called-false.md)
+- [members-5: on an early network, a member with a gap cannot declare itself ready](members-5-early-gap-cannot-declare.md)
+- [members-6: `governance wait` called an unsigned withdrawal "in force"](members-6-wait-and-a-withdrawal.md)
+- [members-7: `draft` and `show` pass an amendment that the validators cannot read](members-7-parameter-too-new.md)
+- [money-1: `verify --received DAY` accepted a balance that retired keys had forged](money-1-retired-keys-and-the-day-of-receipt.md)
+- [money-2: a replaced key read later payments](money-2-a-replaced-key-reads-on.md)
+- [money-3: an issuer read any wallet's settings](money-3-an-issuer-reads-any-wallets-settings.md)
+- [money-4: a resolver without an account was not told that its hold had ended](money-4-a-resolver-without-an-account.md)
+- [money-5: a stranger put a credit under his own reference on a statement](money-5-a-stranger-writes-on-a-statement.md)
+- [money-6: a hold with another `--expires-in` was called applied](money-6-another-expiry-is-no-error.md)
+- [money-7: an earlier hold paid a wallet that demands consent](money-7-a-hold-pays-without-consent.md)
+- [once-1, once-3: a horizon hid more than old references](once-1-a-horizon-hides-too-much.md)
+- [once-2: copies with one wallet and with two paid a key twice](once-2-one-wallet-and-two.md)
+- [once-4: a time stamp with a fraction was paid again after a spreadsheet had saved it](once-4-a-fraction-of-a-second.md)
+- [once-5: `1,250.00 usd` paid 1.00](once-5-an-amount-with-a-word.md)
+- [once-6: one command paid what the other had called rejected](once-6-two-stores-in-one-folder.md)
+- [once-7: an outbox paid after the deadline that its caller chose](once-7-a-wait-moves-a-cut-off.md)
+- [operator-1, core-2: a turn counted a member whose signer was away](operator-1-turn-counts-a-member-without-a-signer.md)
+- [operator-2: the audit calls a destroyed history sound, after a missed handover](operator-2-audit-reads-stale-files.md)
+- [operator-3: `governance status` withholds the hash that `accept-loss` needs](operator-3-status-withholds-the-hash.md)
+- [operator-4: a first conversion that is cut short blocks every later one](operator-4-half-made-index.md)
+- [operator-5: a handover to a smaller committee ignored turns](operator-5-a-handover-ignores-turns.md)
+- [operator-6: when only `signer.key` is lost, no new keys open the member's data folder](operator-6-a-lost-signer-locks-the-data.md)
+- [outside-1: one memo stopped the feed of a database that is not in UTF-8](outside-1-memo-stops-the-feed.md)
+- [outside-2: one hung call of an outside signer stopped its wallet](outside-2-a-hung-signer.md)
+- [outside-3: the connector ignored demands for TLS, and logged a passphrase](outside-3-tls-settings-ignored.md)
+- [readers-1: a paid transfer was "not in the log"](readers-1-not-in-the-log.md)
+- [readers-2: `--json follow` missed credits after an early restart](readers-2-json-follower-misses-credits.md)
+- [readers-3: on a full disk, a paid reference was an error](readers-3-a-full-disk-hides-a-payment.md)
+- [readers-4: an added currency was denied in an outage](readers-4-a-new-currency-denied.md)
+- [readers-5: a follower that was stuck looked like a quiet wallet](readers-5-followers-stop-without-a-word.md)
+- [readers-6: a validator that had missed a handover called a valid pass false](readers-6-a-lagging-validator-denies-a-pass.md)
+- [readers-8: in an outage, a new feed could begin beyond the log's end](readers-8-feed-starts-beyond-the-log.md)
+- [rebuild-1: an archive without its newest seal passed the audit, and did not rebuild](rebuild-1-a-lost-seal-cuts-the-ending-off.md)
+- [rebuild-2: a validator that was started with an empty archive said `whole` at once](rebuild-2-whole-with-an-empty-archive.md)
+- [rebuild-3: one unreadable list of a checkpoint counted as an outage](rebuild-3-one-list-passes-for-an-outage.md)
+- [rebuild-4: an audit passed a coded archive whose base was spoiled](rebuild-4-an-audit-passes-a-spoiled-base.md)
+- [rebuild-5: an ending of an undone epoch counted again after the next handover](rebuild-5-an-undone-ending-counts-again.md)
+- [rebuild-6: a clean stop allowed the wipe of an old chunk's only sound copy](rebuild-6-a-wipe-takes-the-only-sound-copy.md)
+- [records-2: a validator with a slow clock served expired passes](records-2-a-slow-clock-takes-expired-passes.md)
+- [records-3: a handover that every data folder had lost was not taken from the archive](records-3-a-lost-handover-is-not-taken-from-the-archive.md)
+- [restore-1: `accept-loss` took an archive that was not mounted for an empty one](restore-1-a-bare-mount-point-passes-for-an-archive.md)
+- [restore-2: a start set the archiver's nine minutes back](restore-2-a-start-resets-the-ten-minutes.md)
+- [restore-3: one passing read error made `accept-loss` drop archived payments](restore-3-accept-loss-passes-over-an-ending.md)
+- [restore-4: a repeat of `accept-loss` on a restored folder skipped the ending's batches](restore-4-a-repeated-accept-loss-skips-the-ending.md)
+- [restore-5: an ending of a lost epoch hid every later one](restore-5-an-ending-of-a-lost-epoch.md)
+- [restore-6: after `accept-loss`, followers stalled or skipped credits](restore-6-followers-after-a-loss.md)
+- [restore-7: a connector that outlived a lost handover stalled without a word](restore-7-a-connector-outlives-a-lost-handover.md)
+- [restore-8: `audit --handovers` checked nothing if the file was absent](restore-8-an-audit-trusts-an-absent-file.md)
+- [restore-9: the guide destroyed the old link key before the handover was archived](restore-9-the-old-key-goes-too-soon.md)
+- [restore-10 and known-38: a renewed receipt fails again](restore-10-renewal-does-not-last.md)
+- [restore-11: `audit --archive` calls a destroyed archive of version 1 sound](restore-11-empty-archive-called-sound.md)
+- [restore-12: a network of version 2 with a long history cannot be upgraded](restore-12-version-2-disk-full.md)
+- [sdks-1: a paid reference was called "expired"](sdks-1-expired-although-paid.md)
+- [sdks-2: a settlement paid a reference again after its outbox was lost](sdks-2-a-settlement-pays-again.md)
+- [sdks-3: a draft left out its payer, who later paid twice](sdks-3-a-draft-for-another-payer.md)
+- [sdks-4: a clock that was ahead blocked a reference for as long](sdks-4-a-wrong-clock-blocks-a-reference.md)
+- [sdks-5: two customers of one provider could not share a reference](sdks-5-customers-of-one-provider.md)
+- [sdks-6: the repeat of one order never paid](sdks-6-a-repeat-never-pays.md)
+- [Eight other networks crowd out a signer's mark](signer-networks-crowd-out-a-mark.md)
+- [steps-1: a move takes effect on an old declaration](steps-1-a-move-on-an-old-declaration.md)
+- [turns-1: before version 6, an amendment can count on a member that has failed (open)](turns-1-old-declarations-before-version-6.md)
+- [twice-1: a migrated database that was lost skipped the credits from before the upgrade](twice-1-a-lost-database-skips-old-credits.md)
+- [twice-2: a provider that paid on in parts got the customer](twice-2-whose-customer.md)
+- [twice-3: `12,5 zł` and `1,250.00 usd for Q1` still paid 12.00 and 1.00](twice-3-an-amount-before-more-words.md)
+- [twice-4: after an old backup, a running connector paid nothing](twice-4-an-old-backup-stops-payments.md)
+- [upgrade-21: `localnet` stumbles over a recent amendment](upgrade-21-localnet-after-an-amendment.md)
+- [waits-1: SIGTERM did not end a validator whose syncs hung](waits-1-sigterm-while-syncs-hang.md)
+- [waits-2: the signer's first address hid the others](waits-2-one-timeout-for-the-signers-addresses.md)

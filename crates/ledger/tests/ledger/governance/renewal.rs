@@ -37,6 +37,20 @@ fn g16_does_not_hold_on_version_5() {
 }
 
 #[test]
+fn a_move_that_has_waited_for_its_turn_needs_a_new_declaration() {
+    let mut it = Council::of(4);
+    it.change_keys(0, 1).unwrap();
+    it.ready_with_new_keys(0, 1);
+    it.change_keys(1, 1).unwrap();
+    it.ready_on_own_machine(1, 1, true);
+    assert_eq!(it.epoch(), 1);
+    it.wait(3_600_000);
+    tidewater_testkit::expect_failure("steps-1", "counted on an old declaration", || {
+        assert_eq!(it.epoch(), 1, "it has counted on an old declaration");
+    });
+}
+
+#[test]
 fn c10_the_next_quorum_counts_neither_leavers_nor_those_that_it_goes_without() {
     let mut it = Council::of(7);
     let is_met_by = |it: &Council, members: &[u16]| {
