@@ -33,6 +33,8 @@ Tests from outside, and the authors of the fixes, left these. Each was seen once
 - Version 6 raises the memory bound. A member that the others went without may not start again until its setting is raised. Without a stated `max_settings`, the bound leaves out policies.
 - If b1e7e849 has upgraded an early network on which a member moved during an amendment that then lapsed, a replay gives other checkpoints.
 - With all archives unmounted at step 4 of the upgrade from version 1, validators stayed in `starting` until they were restarted.
+- A conversion that was killed in its first moments made `audit --config` fail for sound old files.
+- b1e7e849's `governance status` cannot read a pending amendment of version 6, and blames the validators.
 - A refilled member of version 1 converts to very long lists of checkpoints.
 
 ## Not tried since the fixes

@@ -549,6 +549,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [sdks-6: the repeat of one order never paid](sdks-6-a-repeat-never-pays.md)
 - [Eight other networks crowd out a signer's mark](signer-networks-crowd-out-a-mark.md)
 - [steps-1: a move takes effect on an old declaration](steps-1-a-move-on-an-old-declaration.md)
+- [steps-2: a validator whose disk had long been full got no turn](steps-2-a-full-disk-gets-no-turn.md)
 - [turns-1: before version 6, an amendment can count on a member that has failed (open)](turns-1-old-declarations-before-version-6.md)
 - [twice-1: a migrated database that was lost skipped the credits from before the upgrade](twice-1-a-lost-database-skips-old-credits.md)
 - [twice-2: a provider that paid on in parts got the customer](twice-2-whose-customer.md)

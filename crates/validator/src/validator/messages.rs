@@ -105,6 +105,9 @@ impl Validator {
     ) {
         use dissemination::Message::Served;
         use tidewater_ordering::Message::{CommitVote, Vote};
+        if matches!(message, Message::Ordering(Vote(_) | CommitVote(_))) {
+            self.votes.on_vote(now, peer);
+        }
         match message {
             Message::Dissemination(it)
                 if self.ordering.is_some() || matches!(it, Served { .. }) =>
@@ -114,9 +117,6 @@ impl Validator {
             // With no room for more commits we act as if cut off, and catch up later.
             Message::Ordering(message) if self.has_room() => {
                 self.dissemination.on_heard(now, peer);
-                if matches!(message, Vote(_) | CommitVote(_)) {
-                    self.votes.on_vote(now, peer);
-                }
                 self.order(|ordering, now, out| ordering.on_message(now, peer, message, out));
             }
             Message::CatchUp(CatchUpMessage::Reply(commits)) => {

@@ -177,3 +177,17 @@ fn s9_a_guest_without_a_mark_declares_nothing_until_a_quorum_has_answered_it() {
     handle(&mut guest, Input::Signer(Contact::Present(mark).into()));
     assert!(declares(&mut guest));
 }
+
+#[test]
+fn c11_without_room_for_commits_it_still_sees_who_votes() {
+    let (network, mut validator) = (TestNetwork::new(4), start(0, running(Mark::default())));
+    let block = network.block(network.committee.root(), START, &[]);
+    let commit = network.commit(&vec![block; 10_000]);
+    while validator.has_room() {
+        validator.early_commits.push(commit.clone());
+    }
+    let mut samples = include_str!("../../../../samples/0.1/messages.txt").lines();
+    let vote = hex::decode(samples.find_map(|it| it.strip_prefix("vote ")).unwrap()).unwrap();
+    hear(&mut validator, 1, tidewater_protocol::codec::decode(&vote).unwrap());
+    assert!(validator.votes.voters(validator.now.uptime).contains(ValidatorIndex(1)));
+}
