@@ -30,7 +30,6 @@ Tests from outside, and the authors of the fixes, left these. Each was seen once
 - A member that is left out of a recovery of under 5 s says `behind`, and goes on calling undone payments applied.
 - A stop may archive onto a bare mount point that has the validator's folder from a first start. A member in `forgot` after a failed rebuild stops with 0.
 - A member that has yet to learn of its change of keys may answer `/whole` after `governance wait`.
-- Version 6 raises the memory bound. A member that the others went without may not start again until its setting is raised. Without a stated `max_settings`, the bound leaves out policies.
 - If b1e7e849 has upgraded an early network on which a member moved during an amendment that then lapsed, a replay gives other checkpoints.
 - With all archives unmounted at step 4 of the upgrade from version 1, validators stayed in `starting` until they were restarted.
 - A conversion that was killed in its first moments made `audit --config` fail for sound old files.

@@ -22,7 +22,7 @@ impl Ledger {
     pub fn rooms(&self) -> Vec<Room> {
         let configuration = self.governance.configuration();
         let max_accounts = configuration.parameters.account_limit().into();
-        let max_settings = configuration.parameters.get(AddedParameter::MaxSettings);
+        let max_settings = configuration.most_settings();
         let max_holds = configuration.parameters.get(AddedParameter::MaxHolds);
         let rooms = |&CurrencyRules { currency, .. }| {
             let counts = self.controls.counts(currency);

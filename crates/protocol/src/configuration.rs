@@ -5,7 +5,10 @@ use std::collections::BTreeSet;
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 
-use crate::{Committee, CurrencyRules, GenesisError, Member, Parameters, PublicKey, WalletId};
+use crate::parameters::USUAL_MAX_SETTINGS;
+use crate::{
+    AddedParameter, Committee, CurrencyRules, GenesisError, Member, Parameters, PublicKey, WalletId,
+};
 
 /// The oldest protocol version. This build verifies its proofs and replays its history.
 pub const FIRST_VERSION: u32 = 1;
@@ -73,6 +76,18 @@ impl Configuration {
     /// Whether only a policy needs room, so that a full one keeps nobody from stopping a thief (E20).
     pub fn gives_accounts_own_places(&self) -> bool {
         self.version >= OWN_PLACES_VERSION
+    }
+
+    /// Each currency's room for settings (E20), if it has a limit. Without one, no bound on memory
+    /// can count policies.
+    pub fn settings_limit(&self) -> Option<u64> {
+        let stated = self.parameters.added.get(&AddedParameter::MaxSettings).copied();
+        stated.or(self.gives_accounts_own_places().then_some(USUAL_MAX_SETTINGS))
+    }
+
+    /// How many places for settings each currency has (E20).
+    pub fn most_settings(&self) -> u64 {
+        self.settings_limit().unwrap_or(AddedParameter::MaxSettings.default_value())
     }
 
     /// Checks that a network could run with it, and could amend it again (G5). The ceremony and

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{AddedParameter, GenesisError, Lane, Transfer, added_parameters, codec, early};
 
 /// A quarter of the usual room for accounts. Settings take four times as much memory as an account.
-const USUAL_MAX_SETTINGS: u64 = 1_000_000;
+pub(crate) const USUAL_MAX_SETTINGS: u64 = 1_000_000;
 
 /// An author's rate cap also allows only one unit of [weight](Transfer::weight) for each so many
 /// bytes of it.

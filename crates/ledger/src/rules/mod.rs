@@ -9,8 +9,8 @@ mod spending;
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Action, AddedParameter, Currency, Digest, Governance, GovernanceEntry, GovernanceError, Leg,
-    Outcome, PublicKey, Reference, Rejection, Setting, Signatory, Timestamp, TransferId, WalletId,
+    Action, Currency, Digest, Governance, GovernanceEntry, GovernanceError, Leg, Outcome,
+    PublicKey, Reference, Rejection, Setting, Signatory, Timestamp, TransferId, WalletId,
 };
 
 use crate::accounts::{AccountNumber, Accounts, Guess};
@@ -269,7 +269,7 @@ impl Entry<'_> {
 
     /// Whether a currency has so many places for settings, or for freezes (E20).
     fn check_room(&self, count: u64) -> Result<(), Rejection> {
-        let limit = self.governance.configuration().parameters.get(AddedParameter::MaxSettings);
+        let limit = self.governance.configuration().most_settings();
         if count <= limit { Ok(()) } else { Err(Rejection::TooManyAccounts) }
     }
 

@@ -87,8 +87,7 @@ pub(super) fn by_part(sizes: &Sizes, needs: &Needs, guests: u64) -> [(&'static s
 fn accounts_bytes(configuration: &Configuration, opening_accounts: u64) -> u64 {
     let currencies = configuration.currencies.len() as u64;
     let accounts = opening_accounts + currencies + configuration.most_new_accounts();
-    let stated = configuration.parameters.added.get(&AddedParameter::MaxSettings);
-    let settings = match stated.map(|it| currencies * it) {
+    let settings = match configuration.settings_limit().map(|it| currencies * it) {
         // Three of a policy's four places are beyond its account's own.
         Some(room) if configuration.gives_accounts_own_places() => {
             accounts + 3 * accounts.min(room / 4)

@@ -442,6 +442,14 @@ mod tests {
     }
 
     #[test]
+    fn e20_the_bound_counts_policies_although_their_room_is_not_stated() {
+        let mut genesis = TestNetwork::new(4).genesis;
+        let stated = fit(0, &genesis).unwrap().bound_bytes;
+        genesis.parameters.added.remove(&AddedParameter::MaxSettings).unwrap();
+        assert_eq!(fit(0, &genesis).unwrap().bound_bytes, stated);
+    }
+
+    #[test]
     fn everything_at_its_fullest_fits_the_setting_and_shrinks_with_it() {
         for validators in [1, 4, 16, 100] {
             let genesis = TestNetwork::new(validators).genesis;

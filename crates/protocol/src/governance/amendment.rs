@@ -204,7 +204,7 @@ impl Change {
                 {
                     return Err(unworkable("code_after_ms is missing: coded history stays coded"));
                 }
-                check_rooms(parameters, &next.parameters)?;
+                check_rooms(parameters, next)?;
                 next.parameters = parameters.clone();
             }
             Self::RaiseVersion(version) => {
@@ -219,15 +219,16 @@ impl Change {
 }
 
 /// No room may shrink (E20).
-fn check_rooms(parameters: &Parameters, former: &Parameters) -> Result<(), GovernanceError> {
+fn check_rooms(parameters: &Parameters, before: &Configuration) -> Result<(), GovernanceError> {
+    let former = &before.parameters;
     if parameters.account_limit() < former.account_limit() {
         return Err(unworkable(
             "max_new_accounts cannot be lowered: accounts are never closed, so \
                          validators must keep the memory for them",
         ));
     }
-    let stated = former.added.get(&AddedParameter::MaxSettings);
-    if stated.is_some_and(|&it| parameters.get(AddedParameter::MaxSettings) < it) {
+    let after = Configuration { parameters: parameters.clone(), ..before.clone() };
+    if before.settings_limit().is_some_and(|it| after.most_settings() < it) {
         return Err(unworkable("max_settings cannot be lowered: none is ever forgotten"));
     }
     let max_holds = |it: &Parameters| it.get(AddedParameter::MaxHolds);

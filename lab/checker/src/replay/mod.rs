@@ -8,9 +8,9 @@ use std::time::Duration;
 use hashbrown::HashMap;
 use tidewater_protocol::Rejection::*;
 use tidewater_protocol::{
-    Action, AddedParameter, Balance, Change, Committee, Currency, CurrencyRules, Governance,
-    GovernanceEntry, Handover, Leg, OpeningBalances, Outcome, PublicKey, Reference, Rejection,
-    Setting, Settings, Signatory, Timestamp, Transfer, TransferId, WalletId,
+    Action, Balance, Change, Committee, Currency, CurrencyRules, Governance, GovernanceEntry,
+    Handover, Leg, OpeningBalances, Outcome, PublicKey, Reference, Rejection, Setting, Settings,
+    Signatory, Timestamp, Transfer, TransferId, WalletId,
 };
 
 use self::holds::OpenHold;
@@ -588,7 +588,7 @@ impl Replay {
     }
 
     fn is_full(&self, counts: &HashMap<Currency, u64>, currency: Currency) -> bool {
-        let limit = self.governance.configuration().parameters.get(AddedParameter::MaxSettings);
+        let limit = self.governance.configuration().most_settings();
         counts.get(&currency).copied().unwrap_or(0) >= limit
     }
 

@@ -174,6 +174,24 @@ fn e20_a_full_room_keeps_nobody_from_stopping_a_thief() {
     }
 }
 
+#[test]
+fn e20_a_network_that_never_stated_its_room_for_settings_has_the_usual_one_from_version_6() {
+    let mut unstated = Parameters::for_committee_of(4);
+    unstated.added.remove(&tidewater_protocol::AddedParameter::MaxSettings);
+    let network = TestNetwork::with(4, 16, unstated.clone()).founded_with_version(5);
+    let mut it = Council { books: Books::on(network.clone()), network, now_ms: 0 };
+    let limit = |it: &Council| it.books.ledger.rooms()[1].limit;
+    assert_eq!(limit(&it), 1 << 32);
+    it.amend(&[Change::RaiseVersion(6)]).unwrap();
+    it.all_ready();
+    assert_eq!(limit(&it), 1_000_000);
+
+    assert_eq!(it.amend(&[Change::SetParameters(settings_for(999_999))]), Err(Unworkable));
+    it.amend(&[Change::SetParameters(settings_for(2_000_000))]).unwrap();
+    it.all_ready();
+    assert_eq!(it.amend(&[Change::SetParameters(unstated)]), Err(Unworkable));
+}
+
 /// Only amendments are held to 256.
 #[test]
 fn e8_a_genesis_with_more_currencies_than_a_byte_can_number_keeps_them_apart() {
