@@ -1,6 +1,20 @@
 # batches-4: slow checkers were taken for dead ones
 
-**Mended.** Its last case was [a storm of refusals](../goodput.md), which the SDK caused. The rest of this note is older.
+**Open.** One case, [a storm of refusals](../goodput.md), is mended. The marks of the others came off when the check began to count a wait in the SDK as "busy" (known-43), although those transfers wait as long as before.
+
+**Wide seed 22001171,** among seven, fails even that check. Every transfer names validator 0, and liars win elections after each of three handovers, so a backlog stays. Credit holds the transfers back, so nobody refuses them:
+in the last 35 s the trace of ten validators has one "busy". The transfer that waited 29 s is in none of their traces.
+
+| change | courses that fail |
+|---|--:|
+| none | 6 of 6 |
+| a quota of 16, 32 or 128 batches | 5 of 6 each |
+| 128, and twenty times the rate cap | 2 of 3 |
+| 128, and the load spread over all validators | 0 of 3 |
+| 128, and 30 transfers a second in place of 100 | 0 of 3 |
+| 128, and clients without the SDK | 0 of 3 |
+
+Our first guess, the small quota, was wrong. `p6_nor_behind_a_backlog_at_the_one_validator_that_all_transfers_name` is marked. The rest of this note is older.
 
 **How it showed.** With 16 validators on one core each, under a burst of six times their load, authors sent batches again whose checkers were alive. One transfer waited 25.3 s.
 
