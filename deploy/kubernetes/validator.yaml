@@ -134,7 +134,7 @@ spec:
     matchLabels: { app: validator }
   ingress:
     - ports: [{ port: 7400 }, { port: 7401 }]
-    # The admin port has no login, and shows every wallet.
+    # Without the login, the admin port shows metrics, but no wallet, and gives no turn.
     - ports: [{ port: 7402 }]
       from:
         - namespaceSelector:

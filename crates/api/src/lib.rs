@@ -27,6 +27,7 @@ pub use async_trait::async_trait;
 pub use backend::{Backend, ClientId, Unavailable};
 pub use config::{ApiConfig, Credential, Limits, TlsFiles};
 pub use http::json;
+pub use permission::is_on_loopback;
 pub use server::{BindError, Server};
 pub use session::Answers;
 pub use tidewater_rpc::{

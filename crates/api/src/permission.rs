@@ -67,7 +67,8 @@ impl Openness {
     }
 }
 
-fn is_on_loopback(url: &str) -> bool {
+/// Whether a URL, or a host with its port, names this machine's loopback.
+pub fn is_on_loopback(url: &str) -> bool {
     let url = url.parse::<Uri>().unwrap_or_default();
     let host = url.host().unwrap_or_default().trim_matches(['[', ']']);
     host == "localhost" || host.parse().is_ok_and(|address: IpAddr| address.is_loopback())

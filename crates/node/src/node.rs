@@ -125,7 +125,7 @@ impl Node {
 
         let backend = (hooks.backend)(Arc::new(NodeBackend(parts.clone())), &committee, me);
         runtime.spawn(ports.api.serve(backend, std::future::pending()));
-        let admin_runtime = admin::start(ports.admin, parts.clone()).map_err(NodeError::System)?;
+        let admin_runtime = admin::start(ports.admin, config, &parts).map_err(NodeError::System)?;
         log_start(config, &parts);
         Ok((Self { group, runtime, admin_runtime, parts }, made))
     }

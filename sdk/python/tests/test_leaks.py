@@ -35,5 +35,4 @@ def test_the_admin_port_shows_no_wallet_without_a_credential(localnet):
     assert urllib3.request("GET", api, retries=patience, timeout=60).status == 403
     console = f"http://{admin}/console/look-up?text={wallet}"
     answer = urllib3.request("GET", console, retries=patience, timeout=60)
-    with expect_failure("known-31", "the balance is shown"):
-        assert b'"balance"' not in answer.data, "the balance is shown"
+    assert b'"balance"' not in answer.data, "the balance is shown"

@@ -1,6 +1,7 @@
 //! The operator's endpoints, on a port of their own. All only read, except that one can take a
-//! turn at maintenance.
+//! turn at maintenance. That, and whatever shows a wallet or a transfer, takes a [login].
 
+pub(crate) mod login;
 mod server;
 mod turns;
 
@@ -8,14 +9,16 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::http::{StatusCode, header};
+use axum::middleware::from_fn_with_state;
 use axum::response::IntoResponse;
-use axum::routing::get;
+use axum::routing::{get, post};
 use axum::{Json, Router};
 use prometheus_client::registry::Registry;
 use tidewater_api::{Backend, NodeStatus};
 use tidewater_validator::Evidence;
 use tokio::sync::Mutex;
 
+use self::login::Login;
 pub(crate) use self::server::start;
 use crate::backend::NodeBackend;
 use crate::metrics::Readings;
@@ -31,14 +34,16 @@ struct Admin {
     turn_to_wait: Arc<Mutex<()>>,
 }
 
-fn routes(parts: Arc<Parts>) -> Router {
+fn routes(parts: Arc<Parts>, login: Arc<Login>) -> Router {
+    let take_turn =
+        post(turns::safe_to_stop).route_layer(from_fn_with_state(login.clone(), login::demand));
     let registry = parts.metrics.registry(Readings(parts.clone()));
     Router::new()
         .route("/metrics", get(metrics))
         .route("/health", get(health))
         .route("/ready", get(ready))
         .route("/whole", get(whole))
-        .route("/safe-to-stop", get(turns::point_to_post).post(turns::safe_to_stop))
+        .route("/safe-to-stop", take_turn.get(turns::point_to_post))
         .route("/status", get(status))
         .route("/evidence", get(evidence))
         .with_state(Arc::new(Admin {
@@ -46,7 +51,7 @@ fn routes(parts: Arc<Parts>) -> Router {
             registry,
             turn_to_wait: Arc::default(),
         }))
-        .merge(console::routes(parts))
+        .merge(console::routes(parts, login))
 }
 
 impl Admin {

@@ -14,6 +14,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::AbortHandle;
 
+use super::Login;
+use crate::NodeConfig;
 use crate::parts::Parts;
 
 /// Beyond this many connections, the oldest is closed. Refusing the newest would let idle ones lock
@@ -25,11 +27,16 @@ const MAX_REQUEST_BYTES: usize = 16 << 10;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// Serves the admin port until the returned runtime is dropped.
-pub(crate) fn start(port: std::net::TcpListener, parts: Arc<Parts>) -> io::Result<Runtime> {
+pub(crate) fn start(
+    port: std::net::TcpListener,
+    config: &NodeConfig,
+    parts: &Arc<Parts>,
+) -> io::Result<Runtime> {
     let mut builder = Builder::new_multi_thread();
     let runtime = builder.worker_threads(1).thread_name("admin").enable_all().build()?;
     let port = runtime.block_on(async { TcpListener::from_std(port) })?;
-    runtime.spawn(accept_forever(port, super::routes(parts)));
+    let login = Arc::new(Login::issue(config, parts.clone()));
+    runtime.spawn(accept_forever(port, super::routes(parts.clone(), login)));
     Ok(runtime)
 }
 

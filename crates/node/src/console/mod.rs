@@ -3,6 +3,7 @@
 //! What it guarantees:
 //!
 //! - It reads only what the validator has published, and never asks the core for anything.
+//! - Only the operator may look anything up. The overview names no wallet and no transfer.
 //! - However many people watch, the overview is worked out at most twice a second, and one look-up
 //!   runs at a time.
 //! - Names and memos are other people's text. The page only ever sets them as text, and its policy
@@ -29,6 +30,7 @@ use tokio::sync::{Mutex, Semaphore};
 
 use self::look_up::{Finder, Finding, Search};
 use self::overview::Overview;
+use crate::admin::login::{self, Login};
 use crate::admin::run_blocking;
 use crate::backend::NodeBackend;
 use crate::parts::Parts;
@@ -59,12 +61,13 @@ struct Console {
     look_up_turn: Semaphore,
 }
 
-pub(crate) fn routes(parts: Arc<Parts>) -> Router {
+pub(crate) fn routes(parts: Arc<Parts>, login: Arc<Login>) -> Router {
     let console = Console { parts, overview: Arc::default(), look_up_turn: Semaphore::new(1) };
     let calls = Router::new()
-        .route("/console/overview", get(overview))
         .route("/console/look-up", get(search))
-        .route("/console/receipt/{id}", get(receipt));
+        .route("/console/receipt/{id}", get(receipt))
+        .route_layer(axum::middleware::from_fn_with_state(login, login::demand))
+        .route("/console/overview", get(overview));
     let all = FILES.into_iter().fold(calls, |router, (path, kind, content)| {
         router.route(path, get(([(header::CONTENT_TYPE, kind)], content)))
     });

@@ -84,6 +84,9 @@ pub struct PeersConfig {
 pub struct AdminConfig {
     /// Where the operator's endpoints listen.
     pub listen: SocketAddr,
+    /// Whether look-ups and turns take a login. Left out, they do, unless this port, the API and
+    /// every member are on loopback, and `api.open_reads` is left out too.
+    pub login: Option<bool>,
 }
 
 /// The `[scrub]` table.
@@ -175,7 +178,7 @@ impl Default for PeersConfig {
 
 impl Default for AdminConfig {
     fn default() -> Self {
-        Self { listen: (Ipv4Addr::LOCALHOST, 7402).into() }
+        Self { listen: (Ipv4Addr::LOCALHOST, 7402).into(), login: None }
     }
 }
 

@@ -175,6 +175,7 @@ impl Site {
         config.peers.listen = self.listen(self.peer_port);
         config.api = ApiConfig::trusting(self.listen(self.api_port));
         config.admin.listen = self.listen(self.admin_port);
+        config.admin.login = (!config.admin.listen.ip().is_loopback()).then_some(false);
         config.archive.needs_marker = false;
         let same_host = |other: &&Self| other.host == self.host;
         config.resources.validators_on_machine = all.iter().filter(same_host).count();

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use tempfile::TempDir;
 use tidewater_client::{Answer, Client, ClientConfig, Reason, Validator};
 use tidewater_node::{
@@ -157,6 +158,13 @@ impl Testnet {
     /// The status code and body of a page on a node's admin port.
     pub fn admin(&self, index: usize, path: &str) -> (u16, String) {
         get(self.configs[index].admin.listen, path)
+    }
+
+    /// The header with which a node's operator logs in.
+    pub fn login(&self, index: usize) -> String {
+        let netrc = std::fs::read_to_string(self.configs[index].data.join("admin.netrc")).unwrap();
+        let secret = format!("admin:{}", netrc.split_whitespace().last().unwrap());
+        format!("Authorization: Basic {}\r\n", BASE64_STANDARD.encode(secret))
     }
 
     pub fn ask_for_turn(&self, index: usize) -> (u16, String) {
