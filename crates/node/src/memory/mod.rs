@@ -444,6 +444,7 @@ mod tests {
     #[test]
     fn e20_the_bound_counts_policies_although_their_room_is_not_stated() {
         let mut genesis = TestNetwork::new(4).genesis;
+        genesis.parameters = genesis.parameters.with(AddedParameter::MaxSettings, 1_000_000);
         let stated = fit(0, &genesis).unwrap().bound_bytes;
         genesis.parameters.added.remove(&AddedParameter::MaxSettings).unwrap();
         assert_eq!(fit(0, &genesis).unwrap().bound_bytes, stated);
