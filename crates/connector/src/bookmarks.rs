@@ -3,15 +3,16 @@
 //! A block's digest covers the whole log before it. The database keeps up to 64 bookmarks, ever further
 //! apart, so the newest that still holds lies only a few times as far back as the loss reaches.
 
-use sqlx::any::AnyRow;
-use sqlx::{AnyConnection, Row, query};
-use tidewater_client::{Bookmark, Client, ReadError};
-use tidewater_protocol::{BlockDigest, Position};
+use std::time::SystemTime;
 
-use crate::Store;
-use crate::database::{InTime, bytes_in};
+use sqlx::{AnyConnection, query, query_as};
+use tidewater_client::{Bookmark, Client, ReadError};
+use tidewater_protocol::{BlockDigest, Position, Timestamp};
+
+use crate::database::InTime;
 use crate::movement::NUMBERS_PER_POSITION;
 use crate::watched::{go_back, take_numbers};
+use crate::{Store, Watchlist};
 
 /// Why the feed stands still.
 #[derive(Debug, thiserror::Error)]
@@ -32,55 +33,88 @@ pub enum FeedError {
     Undone(Position),
 }
 
-pub(crate) fn read(row: &AnyRow) -> sqlx::Result<Bookmark> {
-    let position = Position(row.try_get::<i64, _>(0)?.cast_unsigned());
-    Ok(Bookmark { position, block: Some(BlockDigest(bytes_in(row, 1)?)) })
+pub(crate) fn decode(position: i64, block: &[u8]) -> sqlx::Result<Bookmark> {
+    let block = BlockDigest(block.try_into().map_err(sqlx::Error::decode)?);
+    Ok(Bookmark { position: Position(position.cast_unsigned()), block: Some(block) })
 }
 
-/// Keeps `new` if it is beyond `newest`, in the slot of the highest bit in which they differ.
+/// The slot, position and block of `new`, if it is beyond `newest`. Its slot is the highest bit in which they differ.
+pub(crate) fn row(newest: Option<Bookmark>, new: Bookmark) -> Option<(i64, i64, Vec<u8>)> {
+    let reached = newest.map_or(0, |it| it.position.0);
+    let block = new.block.filter(|_| new.position.0 > reached)?;
+    // The first has a slot of its own, so that the feed never goes back beyond its beginning for want of it.
+    let slot = newest.map_or(-1, |_| i64::from((reached ^ new.position.0).ilog2()));
+    Some((slot, new.position.0.cast_signed(), block.0.to_vec()))
+}
+
+/// Keeps `new` if it is beyond `newest`.
 pub(crate) async fn note(
     change: &mut AnyConnection,
     newest: Option<Bookmark>,
     new: Bookmark,
 ) -> sqlx::Result<()> {
-    let reached = newest.map_or(0, |it| it.position.0);
-    let Some(block) = new.block.filter(|_| new.position.0 > reached) else { return Ok(()) };
-    // The first has a slot of its own, so that the feed never goes back beyond its beginning for want of it.
-    let slot = newest.map_or(-1, |_| i64::from((reached ^ new.position.0).ilog2()));
+    let Some((slot, position, block)) = row(newest, new) else { return Ok(()) };
     let insert = query(
         "INSERT INTO bookmarks VALUES ($1, $2, $3) \
         ON CONFLICT (slot) DO UPDATE SET position = excluded.position, block = excluded.block",
     );
-    let insert = insert.bind(slot).bind(new.position.0.cast_signed()).bind(block.0.to_vec());
-    insert.execute(change).in_time().await.map(drop)
+    insert.bind(slot).bind(position).bind(block).execute(change).in_time().await.map(drop)
 }
 
-async fn holds(client: &Client, bookmark: Bookmark) -> Result<bool, ReadError> {
+pub(crate) async fn holds(client: &Client, bookmark: Bookmark) -> Result<bool, ReadError> {
     let page = client.log(Position(bookmark.position.0.saturating_sub(1)), 1).await?;
     let is_it = |record| bookmark.block.is_none() || Bookmark::after(record) == bookmark;
     Ok(bookmark.position.0 == 0 || page.first().is_some_and(is_it))
 }
 
-impl Store {
-    /// If the log does not lead to where the feed stands: up to which position it surely agrees.
+/// If the log does not lead to the newest of them: up to which position it surely agrees.
+async fn undone_among(
+    client: &Client,
+    newest_first: &[Bookmark],
+) -> Result<Option<Position>, ReadError> {
+    for (age, &bookmark) in newest_first.iter().enumerate() {
+        if holds(client, bookmark).await? {
+            return Ok((age > 0).then_some(bookmark.position));
+        }
+    }
+    Ok(newest_first.first().map(|_| Position(0)))
+}
+
+impl Watchlist {
+    /// If the log does not lead to where the feed has been: up to which position it surely agrees.
     pub async fn undone_from(&self, client: &Client) -> Result<Option<Position>, FeedError> {
-        let select =
-            query("SELECT position, block FROM bookmarks GROUP BY slot ORDER BY position DESC");
-        let rows = select.fetch_all(&self.readers).in_time().await?;
-        let mut bookmarks = rows.iter().map(read).collect::<Result<Vec<_>, _>>()?;
-        if bookmarks.is_empty() {
-            bookmarks.push(self.cursor().await?.next_position.into());
+        let trail = self.sidecar.trail(self.store.cursor().await?.rewound).await?.newest_first;
+        let filed = self.store.bookmarks().await?;
+        let undone = match filed.is_empty() {
+            true => self.store.undone_among_movements(client).await?,
+            false => undone_among(client, &filed).await?,
+        };
+        if undone.is_some() || trail.first() == filed.first() {
+            return Ok(undone);
         }
-        for (age, bookmark) in bookmarks.into_iter().enumerate() {
-            if holds(client, bookmark).await? {
-                return Ok((age > 0).then_some(bookmark.position));
-            }
-        }
-        Ok(Some(Position(0)))
+        Ok(undone_among(client, &trail).await?)
     }
 
     /// Drops all movements from `position` on. The feed then files that part of the log anew.
     pub async fn rewind(&self, position: Position) -> sqlx::Result<()> {
+        // This puts back the wallets that the database lacks, so that they go back too.
+        let last = self.cursor().await?.0.rewound;
+        let last = self.sidecar.trail(last).await?.rewound;
+        let now = Timestamp::from(SystemTime::now()).0.cast_signed();
+        self.store.rewind(position, now.max(last + 1)).await?;
+        self.cursor().await.map(drop)
+    }
+}
+
+impl Store {
+    async fn bookmarks(&self) -> sqlx::Result<Vec<Bookmark>> {
+        let select =
+            query_as("SELECT position, block FROM bookmarks GROUP BY slot ORDER BY position DESC");
+        let rows: Vec<(i64, Vec<u8>)> = select.fetch_all(&self.readers).in_time().await?;
+        rows.iter().map(|it| decode(it.0, &it.1)).collect()
+    }
+
+    async fn rewind(&self, position: Position, rewound: i64) -> sqlx::Result<()> {
         let (mut change, position) = (self.begin().await?, position.0.cast_signed());
         if !self.is_sqlite {
             query("SET LOCAL statement_timeout = 0").execute(&mut *change).await?;
@@ -95,6 +129,7 @@ impl Store {
         );
         for statement in [
             renumber.bind(position).bind(last),
+            query("UPDATE feed SET rewound = $1").bind(rewound),
             query("DELETE FROM bookmarks WHERE position > $1").bind(position),
             query("DELETE FROM movements WHERE number > $1").bind(position * NUMBERS_PER_POSITION),
         ] {

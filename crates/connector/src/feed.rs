@@ -48,8 +48,8 @@ impl Feed<'_> {
     }
 
     async fn follow_from_the_cursor(&self) -> Result<Infallible, FeedError> {
-        self.compare_with_the_log().await?;
         let mut end = self.watchlist.cursor().await?.0.next_position;
+        self.compare_with_the_log().await?;
         let mut pages = self.pages_from(end);
         loop {
             let mut ready = Vec::new();
@@ -70,7 +70,7 @@ impl Feed<'_> {
 
     /// Says whether the validators have answered. Only the follower judges that they forbid it.
     async fn compare_with_the_log(&self) -> Result<bool, FeedError> {
-        match self.store.undone_from(&self.payer.client).await {
+        match self.watchlist.undone_from(&self.payer.client).await {
             Ok(None) => self.condition.note_agreement(),
             Ok(Some(position)) => return Err(FeedError::Undone(position)),
             Err(error @ FeedError::Log(_)) => {
@@ -90,18 +90,32 @@ impl Feed<'_> {
     /// Gives the database's next position. Another copy may have filed some of the records.
     async fn file(&self, records: &mut [LogRecord]) -> Result<Position, FeedError> {
         let committee = self.payer.client.network().committee();
+        let mut tied_at = None;
         loop {
             let (cursor, watched) = self.watchlist.cursor().await?;
             let (Some(first), Some(last)) = (records.first(), records.last()) else {
                 return Ok(cursor.next_position);
             };
             let end = Bookmark::after(last);
+            let trail = self.watchlist.sidecar.trail(cursor.rewound).await?;
             let contradicts = |it: Bookmark| {
-                cursor.bookmark.is_some_and(|ours| it.position == ours.position && it != ours)
+                let mut ours = cursor.bookmark.iter().chain(trail.newest_first.first());
+                ours.any(|&ours| it.position == ours.position && it != ours)
             };
             if records.iter().map(Bookmark::after).any(contradicts) {
                 return Err(ReadError::Undone.into());
             }
+            if cursor.bookmark.is_none() && tied_at != Some(cursor.next_position) {
+                drop(watched);
+                if !self.compare_with_the_log().await? {
+                    return Err(ReadError::Unconfirmed.into());
+                }
+                if !self.store.reread_the_unproven(self.watchlist.first).await? {
+                    tied_at = Some(cursor.next_position);
+                }
+                continue;
+            }
+            self.watchlist.sidecar.extend(&trail, end).await?;
             let has_news = cursor.next_position < end.position || cursor.bookmark.is_none();
             if !has_news || !(first.position..=end.position).contains(&cursor.next_position) {
                 return Ok(cursor.next_position);

@@ -3,11 +3,11 @@
 use serde::{Deserialize, Serialize};
 use tidewater_client::LogRecord;
 use tidewater_protocol::{
-    Action, Committee, Currency, Leg, Outcome, Reference, Transfer, TransferId, WalletId,
+    Action, Committee, Currency, Leg, Outcome, Reference, TransferId, WalletId,
 };
 use utoipa::ToSchema;
 
-use crate::payee::customer_in;
+use crate::payee::{customer_in, payee_of};
 use crate::payment::rfc_3339;
 
 /// One for each side of each leg.
@@ -132,7 +132,7 @@ impl Entry {
                 resolver_reference: record.resolver_reference().map(|it| it.to_text()),
                 // What comes back to the payer is for none of its own customers.
                 customer: customer_in(&memo)
-                    .filter(|_| from != WalletId::HELD && payee_of(transfer) == Some(to)),
+                    .filter(|_| from != WalletId::HELD && payee_of(transfer, &memo) == Some(to)),
                 memo,
                 id,
                 time: rfc_3339(record.date()),
@@ -146,19 +146,4 @@ impl Entry {
         }
         entries
     }
-}
-
-/// The one wallet that keeps most of what it is paid, apart from those to which it pays fees. Among
-/// several, nobody can tell whose customer the memo names.
-fn payee_of(transfer: &Transfer) -> Option<WalletId> {
-    let legs = || transfer.legs().filter(|it| it.from != WalletId::HELD);
-    let follows = |it: &Leg, paid: &Leg| it.from == paid.to && it.to != paid.to;
-    let is_kept = |paid: &Leg| {
-        let onward = || legs().filter(|it| follows(it, paid));
-        let sum = onward().fold(0, |sum, it| it.amount.saturating_add(sum));
-        onward().all(|it| it.currency == paid.currency) && sum < paid.amount.div_ceil(2)
-    };
-    let kept = || legs().filter(is_kept);
-    let mut payees = kept().filter(|it| !kept().any(|paid| follows(it, &paid))).map(|it| it.to);
-    payees.next().filter(|&first| payees.all(|it| it == first))
 }

@@ -5,7 +5,7 @@
 use std::str::FromStr;
 
 use serde::Deserialize;
-use tidewater_protocol::WalletId;
+use tidewater_protocol::{Transfer, WalletId};
 
 const MEMO_PREFIX: &str = "customer:";
 
@@ -37,6 +37,14 @@ impl Payee {
 /// A mistyped number names nobody, and not another customer.
 pub(crate) fn customer_in(memo: &str) -> Option<String> {
     checked_number(memo.strip_prefix(MEMO_PREFIX)?.split(' ').next()?).map(Into::into)
+}
+
+/// The wallet whose customer the memo names: the only one that is paid, or else the one that follows the
+/// number as `at:ADDRESS`. The legs cannot tell a provider from a payee that pays a fee.
+pub(crate) fn payee_of(transfer: &Transfer, memo: &str) -> Option<WalletId> {
+    let mut paid = transfer.legs().filter(|it| it.from != WalletId::HELD).map(|it| it.to);
+    let only = paid.next().filter(|&first| paid.all(|it| it == first));
+    only.or_else(|| memo.split(' ').nth(1)?.strip_prefix("at:")?.parse().ok())
 }
 
 /// The check digits are ISO 7064's MOD 97-10, as in an IBAN. A 1 goes in front, so that leading zeros count.

@@ -3,7 +3,7 @@
 //! Movements and the position up to which they were filed change in one transaction. That begins
 //! with a compare-and-set, so of two copies that have read the same records only one files them.
 
-use sqlx::{AssertSqlSafe, Row, query, query_as};
+use sqlx::{AssertSqlSafe, query, query_as};
 use tidewater_client::Bookmark;
 use tidewater_protocol::{Position, Reference, WalletId};
 
@@ -18,6 +18,8 @@ pub(crate) struct Cursor {
     pub last_watched: i64,
     /// The furthest that it has ever come.
     pub bookmark: Option<Bookmark>,
+    /// When it was last rewound.
+    pub rewound: i64,
 }
 
 /// Which movements to read.
@@ -31,17 +33,24 @@ pub(crate) struct Filter {
 impl Store {
     /// It fails on the tables of an older release.
     pub(crate) async fn cursor(&self) -> sqlx::Result<Cursor> {
-        let select = query(
-            "SELECT position, block, next_position, last_watched FROM feed LEFT JOIN bookmarks ON true \
-            WHERE steps > 0 GROUP BY only_row, slot ORDER BY position DESC LIMIT 1",
+        let select = query_as(
+            "SELECT position, block, next_position, last_watched, rewound FROM feed \
+            LEFT JOIN bookmarks ON true GROUP BY only_row, slot ORDER BY position DESC LIMIT 1",
         );
-        let row = select.fetch_one(&self.readers).in_time().await?;
-        let has_bookmark = row.try_get::<Option<i64>, _>(0)?.is_some();
-        Ok(Cursor {
-            next_position: Position(row.try_get::<i64, _>(2)?.cast_unsigned()),
-            last_watched: row.try_get(3)?,
-            bookmark: has_bookmark.then(|| bookmarks::read(&row)).transpose()?,
-        })
+        let (position, block, next, last_watched, rewound): (Option<_>, Option<Vec<u8>>, i64, _, _) =
+            select.fetch_one(&self.readers).in_time().await?;
+        let bookmark = position.zip(block).map(|it| bookmarks::decode(it.0, &it.1)).transpose()?;
+        Ok(Cursor { next_position: Position(next.cast_unsigned()), last_watched, bookmark, rewound })
+    }
+
+    /// Whether the feed has passed this entry's number, and has not filed it.
+    pub(crate) async fn has_missed(&self, number: i64) -> sqlx::Result<bool> {
+        let select = query(
+            "SELECT only_row FROM feed WHERE next_position > $1 \
+            AND NOT EXISTS (SELECT json FROM movements WHERE number = $2 GROUP BY number)",
+        );
+        let select = select.bind((number - 1) / NUMBERS_PER_POSITION).bind(number);
+        Ok(select.fetch_optional(&self.readers).in_time().await?.is_some())
     }
 
     /// Files all movements from `cursor` up to `end`, unless `cursor` is out of date. Says whether it did.

@@ -1,17 +1,15 @@
 //! Which wallets are watched. A database that was restored cannot know what it has lost, so each copy
-//! also keeps them in a file of its own, and puts back those that are missing before it files anything.
+//! also keeps them in its sidecar, and puts back those that are missing before it files anything.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
 
-use sqlx::sqlite::{SqliteConnectOptions, SqlitePoolOptions};
-use sqlx::{SqlitePool, query, query_as, query_scalar};
 use tidewater_protocol::{Position, WalletId};
 use tokio::sync::{Mutex, MutexGuard};
 
 use crate::Store;
-use crate::database::InTime;
+use crate::sidecar::Sidecar;
 use crate::store::Cursor;
 use crate::watched::Watch;
 
@@ -20,9 +18,10 @@ type Watches = HashMap<WalletId, Position>;
 
 /// The watched wallets of one database.
 pub struct Watchlist {
-    store: Store,
-    /// One under the database's name, and one under its place if it has moved.
-    files: Vec<SqlitePool>,
+    pub(crate) store: Store,
+    pub(crate) sidecar: Sidecar,
+    /// Where the operator has the feed begin.
+    pub(crate) first: Position,
     known: Mutex<Known>,
 }
 
@@ -47,27 +46,12 @@ impl Known {
 impl Watchlist {
     /// Its files lie beside `neighbour`. No wallet is put back from before `first`.
     pub async fn open(store: Store, neighbour: &Path, first: Position) -> sqlx::Result<Arc<Self>> {
-        let name: String =
-            query_scalar("SELECT name FROM feed").fetch_one(&store.readers).in_time().await?;
-        let (mut files, mut watches) = (Vec::new(), Vec::new());
-        for name in BTreeSet::from([name, store.place.to_string()]) {
-            let path = neighbour.with_file_name(format!("watched-{name:.16}.db"));
-            let options = SqliteConnectOptions::new().filename(path).create_if_missing(true);
-            let file = SqlitePoolOptions::new().max_connections(1).connect_with(options).await?;
-            query("CREATE TABLE IF NOT EXISTS watched (wallet TEXT PRIMARY KEY, since BIGINT NOT NULL) WITHOUT ROWID")
-                .execute(&file)
-                .await?;
-            let rows: Vec<(String, i64)> =
-                query_as("SELECT wallet, since FROM watched").fetch_all(&file).await?;
-            for (wallet, since) in rows {
-                let wallet = wallet.parse().map_err(sqlx::Error::decode)?;
-                watches.push((wallet, first.max(Position(since.cast_unsigned()))));
-            }
-            files.push(file);
-        }
+        let sidecar = Sidecar::open(&store, neighbour).await?;
+        let mut watches = sidecar.watches().await?;
+        watches.iter_mut().for_each(|it| it.1 = it.1.max(first));
         // Of a wallet's positions, the last counts.
         watches.sort_unstable_by_key(|it| std::cmp::Reverse(it.1));
-        let list = Self { store, files, known: Mutex::default() };
+        let list = Self { store, sidecar, first, known: Mutex::default() };
         list.remember(&mut *list.known.lock().await, watches.into_iter()).await?;
         Ok(Arc::new(list))
     }
@@ -125,15 +109,7 @@ impl Watchlist {
     ) -> sqlx::Result<()> {
         let new: Watches =
             watches.filter(|(wallet, since)| !known.includes(wallet, *since)).collect();
-        for file in self.files.iter().filter(|_| !new.is_empty()) {
-            let object =
-                serde_json::Value::from_iter(new.iter().map(|it| (it.0.to_string(), it.1.0)));
-            let insert = query(
-                "INSERT INTO watched SELECT key, value FROM json_each($1) WHERE true \
-                ON CONFLICT DO UPDATE SET since = excluded.since WHERE excluded.since < since",
-            );
-            insert.bind(object.to_string()).execute(file).await?;
-        }
+        self.sidecar.add_watches(&new).await?;
         known.unseen.extend(&new);
         known.wanted.extend(new);
         Ok(())

@@ -99,14 +99,14 @@ impl Connect {
             Err(StoreError::NoBeginning) => return first.map(|_| Ending::Error),
             store => store?,
         };
-        if let Some(position) = self.rewind_to {
-            return rewind(&store, &client, Position(position), output).await;
-        }
         let handovers = client.network().handovers_file().expect("the command keeps them");
         let watchlist = Watchlist::open(store.clone(), handovers, Position(self.from)).await;
         let watchlist = watchlist.with_context(|| {
             format!("cannot keep the watched wallets beside {}", handovers.display())
         })?;
+        if let Some(position) = self.rewind_to {
+            return rewind(&watchlist, &client, Position(position), output).await;
+        }
         let keys =
             self.key.iter().map(|path| wallet_file::read(path).map(|it| (it.wallet, it.key)));
         let group_key = self.group_key.as_deref().map(wallet_file::read).transpose()?;
@@ -142,15 +142,15 @@ async fn check_first(client: &Client, from: u64) -> anyhow::Result<Position> {
 }
 
 async fn rewind(
-    store: &Store,
+    watchlist: &Watchlist,
     client: &Client,
     position: Position,
     output: Output,
 ) -> anyhow::Result<Ending> {
     let sound =
-        store.undone_from(client).await?.context("the log has all that the feed has filed")?;
+        watchlist.undone_from(client).await?.context("the log has all that the feed has filed")?;
     ensure!(position == sound, "the feed must go back to position {sound}, and not to {position}");
-    store.rewind(position).await?;
+    watchlist.rewind(position).await?;
     let text = format!("The feed goes on from position {position}.");
     output.show(&json!({ "next_position": position.0 }), text)?;
     Ok(Ending::Success)

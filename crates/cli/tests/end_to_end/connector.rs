@@ -513,7 +513,13 @@ fn a_database_of_48063309_carries_on() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
     let bob = folder.wallet(BOB).id();
+    // The old build has filed position 1. It gets the id and the time that it has in this log.
+    let payment = |amount| json!({ "to": bob, "amount": amount, "currency": "USD" });
+    let other = Connector::start(&folder, &format!("--key {ALICE} --database sqlite:other?mode=rwc"));
+    let old = other.order("payments", "OLD", payment("2")).1;
     let dump = include_str!("../../../../samples/old/48063309-connector.sql")
+        .replace("00066492bb430b70c58ecc8f1fb75143bc07e2173a5e0d696df05214af3628ae", old["id"].as_str().unwrap())
+        .replace("2027-01-08T18:00:00.413226Z", old["time"].as_str().unwrap())
         .replace("NETWORK", &folder.genesis().network().to_string())
         .replace("BOB", &bob.to_string());
     let load = "import sqlite3, sys; sqlite3.connect('connector.db').executescript(sys.argv[1])";
@@ -523,14 +529,7 @@ fn a_database_of_48063309_carries_on() {
     );
 
     let connector = Connector::start(&folder, &format!("--key {ALICE}"));
-    for amount in ["2", "3"] {
-        connector.order(
-            "payments",
-            amount,
-            json!({ "to": bob, "amount": amount, "currency": "USD" }),
-        );
-    }
-    // The old build has filed position 1, which was another payment there.
+    connector.order("payments", "3", payment("3"));
     eventually("the log has come that far", || connector.call("status", None).0 == 200);
     eventually("it is filed", || connector.movements("").len() > 1);
     assert_eq!(amounts_of(&connector.movements("")), ["1.50", "3.00"]);

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
 use crate::connector::{Connector, TOKEN, amounts_of};
-use crate::harness::{ALICE, BOB, Folder, Localnet, Process, eventually};
+use crate::harness::{ALICE, BOB, Finished, Folder, Localnet, Process, eventually};
 use crate::postgres::Postgres;
 use crate::upgrade::{take_turn, unpack};
 
@@ -108,6 +108,20 @@ fn refusal(folder: &Folder, options: &str, variables: &[(&str, &str)]) -> String
     std::io::read_to_string(process.0.stderr.take().unwrap()).unwrap()
 }
 
+/// The option that a feed which stands still asks for.
+fn advice(connector: &Connector) -> Option<String> {
+    let message = connector.call("status", None).1["message"].take();
+    Some(message.as_str()?.split('`').nth(1)?.to_owned())
+}
+
+/// Follows that advice, and gives the position.
+fn rewind(folder: &Folder, connector: &Connector) -> usize {
+    eventually("it sees that the log is another", || advice(connector).is_some());
+    assert_eq!(connector.call("movements", None).0, 503);
+    let command = format!("--json connect --api-token {TOKEN} {}", advice(connector).unwrap());
+    folder.run(&command).json(0)["next_position"].as_u64().unwrap() as usize
+}
+
 #[test]
 fn a_feed_stops_where_the_log_has_gone_back_and_then_files_every_new_credit() {
     let (folder, postgres) = (Folder::new(), Postgres::start());
@@ -123,10 +137,6 @@ fn a_feed_stops_where_the_log_has_gone_back_and_then_files_every_new_credit() {
     [&running, &stopped].into_iter().for_each(|it| watch(&folder, it, CAROL));
     drop(stopped);
     let _localnet = go_back(localnet);
-    let advice = |connector: &Connector| {
-        let message = connector.call("status", None).1["message"].take();
-        Some(message.as_str()?.split('`').nth(1)?.to_owned())
-    };
     eventually("it sees that the log is shorter", || advice(&running).is_some());
     for (to, amount) in [(CAROL, "3"), (BOB, "4"), (BOB, "5")] {
         pay(&folder, to, amount);
@@ -167,6 +177,58 @@ fn so_does_one_whose_handover_was_lost() {
     let _localnet = go_back(localnet);
     hand_over("again");
     eventually("it serves no movement", || connector.call("movements", None).0 == 503);
+}
+
+#[test]
+fn so_does_one_whose_database_was_lost_too() {
+    let folder = Folder::new();
+    let (localnet, go_back) = network_that_can_go_back(&folder);
+    let connector = Connector::start(&folder, "");
+    pay(&folder, BOB, "1");
+    eventually("it has caught up", || connector.call("status", None).1["next_position"] == 2);
+    watch(&folder, &connector, CAROL);
+    drop(connector);
+    shell(&folder, "rm connector.db*");
+    let _localnet = go_back(localnet);
+    pay(&folder, CAROL, "2");
+    pay(&folder, CAROL, "3");
+    let connector = Connector::start(&folder, "");
+    assert!(rewind(&folder, &connector) <= 1);
+    wait_for(&connector, &["2.00", "3.00"]);
+    drop(connector);
+    shell(&folder, "rm connector.db*");
+    wait_for(&Connector::start(&folder, ""), &["2.00", "3.00"]);
+}
+
+/// A feed of Carol's has read 1.00 for this wallet, and has no bookmark. That is undone, and she gets 2.00 and 3.00.
+fn after_a_loss_without_bookmarks(folder: &Folder, undone_payee: &str) -> (Localnet, Connector) {
+    let (localnet, go_back) = network_that_can_go_back(folder);
+    let connector = Connector::start(folder, "");
+    watch(folder, &connector, CAROL);
+    pay(folder, undone_payee, "1");
+    eventually("it has caught up", || connector.call("status", None).1["next_position"] == 2);
+    drop(connector);
+    let script = "sqlite3.connect('connector.db').executescript('DELETE FROM bookmarks')";
+    shell(folder, &format!("rm localnet/watched-*; python3 -c \"import sqlite3; {script}\""));
+    let localnet = go_back(localnet);
+    pay(folder, CAROL, "2");
+    pay(folder, CAROL, "3");
+    (localnet, Connector::start(folder, ""))
+}
+
+#[test]
+fn a_database_without_bookmarks_stops_at_a_movement_that_was_undone() {
+    let folder = Folder::new();
+    let (_localnet, connector) = after_a_loss_without_bookmarks(&folder, CAROL);
+    assert_eq!(rewind(&folder, &connector), 0);
+    wait_for(&connector, &["2.00", "3.00"]);
+}
+
+#[test]
+fn a_database_without_bookmarks_reads_again_what_it_cannot_vouch_for() {
+    let folder = Folder::new();
+    let (_localnet, connector) = after_a_loss_without_bookmarks(&folder, BOB);
+    wait_for(&connector, &["2.00", "3.00"]);
 }
 
 /// Carol is watched after the backup, and is paid 1.00 before the restore and 2.00 after it.
@@ -221,6 +283,9 @@ fn a_wallet_that_is_watched_from_an_earlier_position_gets_what_it_has_missed() {
     let (folder, receiver) = (Folder::new(), Receiver::taking(usize::MAX));
     let _localnet = folder.localnet(1);
     let connector = restored(&folder, WHOLE_MACHINE, &receiver.options);
+    // That was the `next` after Carol's first credit.
+    let (status, refusal) = connector.call("movements?after=18", None);
+    assert!(status == 409 && refusal.to_string().contains("watch all your wallets"), "{refusal}");
     let body =
         json!({ "wallets": [folder.wallet(BOB).id(), folder.wallet(CAROL).id()], "from": 1 });
     assert_eq!(
@@ -229,6 +294,7 @@ fn a_wallet_that_is_watched_from_an_earlier_position_gets_what_it_has_missed() {
     );
     wait_for(&connector, &["1.00", "2.00", "3.00"]);
     receiver.wait_for(&["1.00", "2.00", "3.00"]);
+    assert_eq!(amounts_of(&connector.movements("after=18")), ["2.00", "3.00"]);
 }
 
 #[test]
@@ -310,29 +376,38 @@ fn a_page_shrinks_until_the_receiver_takes_it() {
 }
 
 #[test]
-fn a_customer_is_only_that_of_a_payments_one_payee() {
+fn among_several_payees_only_the_one_that_the_memo_names_has_the_customer() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
     let connector = Connector::start(&folder, "--from 1");
-    let provider = "localnet/wallets/provider.key";
-    [provider, CAROL].into_iter().for_each(|it| watch(&folder, &connector, it));
-    for (payer, currency) in [(provider, "MXN"), (ALICE, "USD"), (provider, "USD")] {
-        let legs = format!("--leg {ALICE} {provider} 9 USD --leg {payer} {CAROL} 2 {currency}");
-        folder
-            .run(&format!("--json payment draft {legs} --memo customer:007-84 --out order"))
-            .json(0);
-        for key in BTreeSet::from([ALICE, payer]) {
-            folder.run(&format!("--json payment sign order --key {key} --yes")).json(0);
+    let middle = "localnet/wallets/provider.key";
+    [middle, CAROL].into_iter().for_each(|it| watch(&folder, &connector, it));
+    // Alice pays 9 USD to the wallet in the middle. Then: who pays Carol what, and who the payee is.
+    for (payer, amounts, payee) in [
+        (middle, &["2 MXN"][..], CAROL),
+        (middle, &["2 MXN"], middle),
+        (middle, &["2 USD"], middle),
+        (middle, &["3 USD"; 3], CAROL),
+        (ALICE, &["2 USD"], middle),
+    ] {
+        let payee = folder.wallet(payee).id().to_string();
+        let legs = String::from_iter(amounts.iter().map(|it| format!(" --leg {payer} {CAROL} {it}")));
+        for (words, named) in [(format!("at:{payee} rent"), Some(payee)), ("rent".into(), None)] {
+            let draft = format!("payment draft --leg {ALICE} {middle} 9 USD {legs} --out order --memo");
+            Finished::of(folder.command(&format!("--json {draft}")).arg(format!("customer:007-84 {words}"))).json(0);
+            for key in BTreeSet::from([ALICE, payer]) {
+                folder.run(&format!("--json payment sign order --key {key} --yes")).json(0);
+            }
+            let after = format!("after={}", connector.call("status", None).1["after"]);
+            folder.run("--json submit order").json(0);
+            shell(&folder, "rm order");
+            eventually("it is filed", || !connector.movements(&after).is_empty());
+            let theirs = connector.movements(&after).into_iter();
+            let theirs = theirs.filter(|it| it["side"] == "credit" && it["customer"] == "007");
+            let wallets = theirs.map(|it| it["wallet"].as_str().unwrap().to_owned());
+            assert_eq!(BTreeSet::from_iter(wallets), BTreeSet::from_iter(named), "{legs}");
         }
-        folder.run("--json submit order").json(0);
-        shell(&folder, "rm order");
     }
-    wait_for(&connector, &["9.00", "2.00", "2.00", "9.00", "2.00", "9.00", "2.00", "2.00"]);
-    let customers = connector.movements("").into_iter().map(|it| it["customer"].clone());
-    assert_eq!(
-        Value::from_iter(customers),
-        json!([null, "007", "007", null, null, "007", null, null])
-    );
 }
 
 #[test]
@@ -446,37 +521,4 @@ fn a_migrated_database_that_is_lost_gets_its_earlier_credits_back() {
     drop(connector);
     shell(&folder, "rm connector.db*");
     wait_for(&Connector::start(&folder, "--from 1"), &["1.00", "2.00", "3.00"]);
-}
-
-/// That of a credit of 9.00 USD, whose wallet pays these amounts on.
-fn customer_beside(onward: &[&str]) -> Value {
-    let (folder, wallet) = (Folder::new(), "localnet/wallets/provider.key");
-    let (_localnet, connector) = (folder.localnet(1), Connector::start(&folder, "--from 1"));
-    watch(&folder, &connector, wallet);
-    let legs = String::from_iter(onward.iter().map(|it| format!(" --leg {wallet} {CAROL} {it}")));
-    for step in [
-        format!(
-            "payment draft --leg {ALICE} {wallet} 9 USD {legs} --memo customer:007-84 --out order"
-        ),
-        format!("payment sign order --key {ALICE} --yes"),
-        format!("payment sign order --key {wallet} --yes"),
-        "submit order".into(),
-    ] {
-        folder.run(&format!("--json {step}")).json(0);
-    }
-    eventually("it is filed", || !connector.movements("").is_empty());
-    connector.movements("")[0]["customer"].clone()
-}
-
-#[test]
-fn a_provider_that_passes_the_money_on_in_parts_has_no_customer() {
-    assert_eq!(customer_beside(&["3 USD"; 3]), Value::Null);
-}
-
-#[test]
-fn a_payee_that_pays_a_fee_in_another_currency_has_its_customer() {
-    let customer = customer_beside(&["2 MXN"]);
-    tidewater_testkit::expect_failure("twice-2", "taken for a provider", || {
-        assert_eq!(customer, "007", "it is taken for a provider");
-    });
 }

@@ -128,8 +128,21 @@ async fn movements(
     };
     feed.condition.check_movements().await.map_err(unavailable)?;
     let entries = feed.store.entries(filter, MAX_PAGE_MOVEMENTS).await?;
+    check_after(&feed, after.unwrap_or(0)).await?;
     let next = entries.last().map_or(after.unwrap_or(0), |it| it.0);
     Ok(Json(Page { movements: entries.into_iter().flat_map(|it| it.1).collect(), next }))
+}
+
+/// A reader that has seen a movement which the feed now lacks is the only witness of a forgotten wallet.
+async fn check_after(feed: &FeedState, after: i64) -> Result<(), Problem> {
+    let names_a_movement =
+        after % NUMBERS_PER_POSITION != 0 && after > Progress::from(feed.watchlist.first).after;
+    if names_a_movement && feed.store.has_missed(after).await? {
+        let advice = "the feed lacks the movement that `after` names, as when its machine has been \
+            restored; watch all your wallets again, with a `from` that is no later than the backup";
+        return Err(Problem::new(StatusCode::CONFLICT, advice));
+    }
+    Ok(())
 }
 
 /// Read how far the feed has come.

@@ -13,6 +13,7 @@ const STEPS: &[&str] = &[
     include_str!("misfiled.sql"),
     include_str!("3.sql"),
     include_str!("4.sql"),
+    include_str!("5.sql"),
 ];
 
 impl Store {

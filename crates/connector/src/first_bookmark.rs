@@ -1,0 +1,60 @@
+//! Ties a database that has no bookmark yet to the log. Only its movements show which log it has read.
+
+use sqlx::{query_as, query_scalar};
+use tidewater_client::{Client, LogRecord};
+use tidewater_protocol::Position;
+
+use crate::bookmarks::holds;
+use crate::database::InTime;
+use crate::movement::NUMBERS_PER_POSITION;
+use crate::payment::rfc_3339;
+use crate::store::movements_in;
+use crate::watched::go_back;
+use crate::{FeedError, Store};
+
+impl Store {
+    /// If the log is shorter than the feed, or lacks its last movement: the position after one that it has.
+    pub(crate) async fn undone_among_movements(
+        &self,
+        client: &Client,
+    ) -> Result<Option<Position>, FeedError> {
+        let is_long_enough = holds(client, self.cursor().await?.next_position.into()).await?;
+        let mut age = 0_i64;
+        let sound = loop {
+            let select = query_scalar::<_, String>(
+                "SELECT json FROM movements GROUP BY number ORDER BY number DESC LIMIT 1 OFFSET $1",
+            );
+            let Some(json) = select.bind(age).fetch_optional(&self.readers).in_time().await? else {
+                break Position(0);
+            };
+            let filed = movements_in(&json)?.remove(0);
+            // A transfer that was sent again may have its old position, but not its old time.
+            let is_it =
+                |it: &LogRecord| it.transfer.id() == filed.id && rfc_3339(it.date()) == filed.time;
+            if client.log(Position(filed.position), 1).await?.first().is_some_and(is_it) {
+                break Position(filed.position + 1);
+            }
+            age = 2 * age + 1;
+        };
+        Ok((age > 0 || !is_long_enough).then_some(sound))
+    }
+
+    /// Takes the feed back to its last movement, or else to `first`. Nothing shows that the stretch since
+    /// then was of this log. Says whether there was such a stretch.
+    pub(crate) async fn reread_the_unproven(&self, first: Position) -> sqlx::Result<bool> {
+        let select = query_as(
+            "SELECT next_position, (SELECT max(number) FROM movements), (SELECT min(since) FROM watched) \
+            FROM feed GROUP BY only_row",
+        );
+        let (reached, last, since): (i64, Option<i64>, Option<i64>) =
+            select.fetch_one(&self.readers).in_time().await?;
+        let proven = last.map_or(first.0.cast_signed(), |it| (it - 1) / NUMBERS_PER_POSITION + 1);
+        let start = proven.max(since.unwrap_or(reached));
+        if start < reached {
+            let mut change = self.begin().await?;
+            go_back(&mut change, start).await?;
+            change.commit().in_time().await?;
+        }
+        Ok(start < reached)
+    }
+}

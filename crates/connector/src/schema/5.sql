@@ -1,0 +1,2 @@
+-- When the feed was last rewound. The copies' own bookmarks from before that count no more.
+ALTER TABLE feed ADD COLUMN rewound BIGINT NOT NULL DEFAULT 0;

@@ -1,0 +1,95 @@
+//! What a copy keeps outside its database, which cannot know what a restore has taken from it: the
+//! watched wallets, and bookmarks of the log that readers have been told of.
+
+use std::collections::{BTreeSet, HashMap};
+use std::path::Path;
+
+use sqlx::sqlite::{SqliteConnectOptions, SqlitePoolOptions};
+use sqlx::{SqlitePool, query, query_as, raw_sql};
+use tidewater_client::Bookmark;
+use tidewater_protocol::{Position, WalletId};
+
+use crate::database::InTime;
+use crate::{Store, bookmarks};
+
+pub(crate) struct Sidecar {
+    /// One under the database's name, and one under its place if it has moved.
+    files: Vec<SqlitePool>,
+    /// Another network's database may have been in the same place.
+    network: String,
+}
+
+/// The bookmarks since a rewind.
+pub(crate) struct Trail {
+    pub rewound: i64,
+    pub newest_first: Vec<Bookmark>,
+}
+
+impl Sidecar {
+    /// Its files lie beside `neighbour`.
+    pub async fn open(store: &Store, neighbour: &Path) -> sqlx::Result<Self> {
+        let (name, network) =
+            query_as("SELECT name, network FROM feed").fetch_one(&store.readers).in_time().await?;
+        let mut files = Vec::new();
+        for name in BTreeSet::from([name, store.place.to_string()]) {
+            let path = neighbour.with_file_name(format!("watched-{name:.16}.db"));
+            let options = SqliteConnectOptions::new().filename(path).create_if_missing(true);
+            let file = SqlitePoolOptions::new().max_connections(1).connect_with(options).await?;
+            raw_sql(include_str!("sidecar.sql")).execute(&file).await?;
+            files.push(file);
+        }
+        Ok(Self { files, network })
+    }
+
+    pub async fn watches(&self) -> sqlx::Result<Vec<(WalletId, Position)>> {
+        let mut watches = Vec::new();
+        for file in &self.files {
+            let rows: Vec<(String, i64)> =
+                query_as("SELECT wallet, since FROM watched").fetch_all(file).await?;
+            for (wallet, since) in rows {
+                let wallet = wallet.parse().map_err(sqlx::Error::decode)?;
+                watches.push((wallet, Position(since.cast_unsigned())));
+            }
+        }
+        Ok(watches)
+    }
+
+    pub async fn add_watches(&self, new: &HashMap<WalletId, Position>) -> sqlx::Result<()> {
+        for file in self.files.iter().filter(|_| !new.is_empty()) {
+            let object =
+                serde_json::Value::from_iter(new.iter().map(|it| (it.0.to_string(), it.1.0)));
+            let insert = query(
+                "INSERT INTO watched SELECT key, value FROM json_each($1) WHERE true \
+                ON CONFLICT DO UPDATE SET since = excluded.since WHERE excluded.since < since",
+            );
+            insert.bind(object.to_string()).execute(file).await?;
+        }
+        Ok(())
+    }
+
+    /// Since the database's last rewind, or a later one that it has lost.
+    pub async fn trail(&self, rewound: i64) -> sqlx::Result<Trail> {
+        let mut rows = BTreeSet::<(i64, i64, Vec<u8>)>::new();
+        for file in &self.files {
+            let select =
+                query_as("SELECT rewound, position, block FROM bookmarks WHERE network = $1");
+            rows.extend(select.bind(&self.network).fetch_all(file).await?);
+        }
+        let rewound = rows.last().map_or(rewound, |it| it.0.max(rewound));
+        let newest_first = rows.iter().rev().filter(|it| it.0 == rewound);
+        let newest_first = newest_first.map(|it| bookmarks::decode(it.1, &it.2));
+        Ok(Trail { rewound, newest_first: newest_first.collect::<Result<_, _>>()? })
+    }
+
+    /// Keeps `new` if it is beyond the trail's end.
+    pub async fn extend(&self, trail: &Trail, new: Bookmark) -> sqlx::Result<()> {
+        let newest = trail.newest_first.first().copied();
+        let Some((slot, position, block)) = bookmarks::row(newest, new) else { return Ok(()) };
+        for file in &self.files {
+            let insert = query("REPLACE INTO bookmarks VALUES ($1, $2, $3, $4, $5)");
+            let insert = insert.bind(&self.network).bind(slot).bind(position).bind(&block);
+            insert.bind(trail.rewound).execute(file).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,11 @@
+CREATE TABLE IF NOT EXISTS watched (wallet TEXT PRIMARY KEY, since BIGINT NOT NULL) WITHOUT ROWID;
+
+CREATE TABLE IF NOT EXISTS bookmarks (
+    network TEXT NOT NULL,
+    slot BIGINT NOT NULL,
+    position BIGINT NOT NULL,
+    block BLOB NOT NULL,
+    -- The greatest `feed.rewound` that was known when it was made.
+    rewound BIGINT NOT NULL,
+    PRIMARY KEY (network, slot)
+) WITHOUT ROWID;
