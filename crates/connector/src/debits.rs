@@ -1,6 +1,6 @@
 //! What the wallets' statements say has been paid. It stays in the database, however much it is.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
@@ -30,6 +30,14 @@ pub(crate) async fn cursors(reader: &mut AnyConnection, wallet: WalletId) -> sql
         ))
     };
     rows.into_iter().map(cursor).collect()
+}
+
+/// How many debits these wallets have in all.
+pub(crate) async fn count(store: &Store, wallets: &BTreeSet<WalletId>) -> sqlx::Result<u64> {
+    let select = query_as("SELECT wallet, debit_count FROM cursors WHERE debit_count > 0");
+    let rows: Vec<(String, i64)> = select.fetch_all(&store.readers).in_time().await?;
+    let theirs = rows.iter().filter(|it| it.0.parse().is_ok_and(|it| wallets.contains(&it)));
+    Ok(theirs.map(|it| it.1.cast_unsigned()).sum())
 }
 
 /// The cursors are read first, so they promise no more than the rest holds. The transaction keeps a

@@ -11,11 +11,13 @@ use std::time::Instant;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use tidewater_client::{Need, OutboxError, SignError, Signer};
 use tidewater_protocol::{
-    Currency, Digest, NetworkId, PublicKey, Reference, Transfer, WalletId, WalletKey,
+    Currency, Digest, NetworkId, PublicKey, Reference, Timestamp, Transfer, TransferId, WalletId, WalletKey,
 };
 use tokio::sync::Mutex;
 
-use crate::Payer;
+use crate::{Payer, debits};
+use crate::alone::notice;
+use crate::orders::failure;
 use crate::payer::Failure;
 
 /// The most wallets whose markers are read or made at once.
@@ -34,11 +36,22 @@ struct Agreed {
     key: Signer,
     /// The wallets that could make no marker, such as those without an account.
     unmarked: BTreeSet<WalletId>,
+    /// How many debits they had in all. A further one may be another copy's marker, or show that they can make one.
+    unmarked_debits: u64,
+    /// The time of the survey that counted those.
+    counted: Timestamp,
+}
+
+impl Agreed {
+    fn new(secret: Secret, unmarked: BTreeSet<WalletId>) -> Self {
+        Self { secret, key: key_of(secret), unmarked, unmarked_debits: 0, counted: Timestamp(0) }
+    }
 }
 
 /// What a wallet's marker says.
 struct Naming {
     wallet: WalletId,
+    marker: TransferId,
     key: PublicKey,
     secrets: Vec<Digest>,
 }
@@ -48,7 +61,7 @@ impl Naming {
         let memo = String::from_utf8_lossy(marker.memo());
         let mut words = memo.split(' ');
         let key = words.next()?.parse().ok()?;
-        Some(Self { wallet, key, secrets: words.filter_map(|it| it.parse().ok()).collect() })
+        Some(Self { wallet, marker: marker.id(), key, secrets: words.filter_map(|it| it.parse().ok()).collect() })
     }
 
     /// It is `None` if this copy has none of the keys that made the marker.
@@ -63,9 +76,10 @@ impl Naming {
 pub(crate) async fn inherited_key(
     payer: &Payer,
     wallet: WalletId,
+    now: Instant,
 ) -> Result<Option<Signer>, Failure> {
     let reference = reference_of(wallet);
-    let Some(id) = payer.outbox.paid(wallet, reference, Instant::now()).await? else {
+    let Some(id) = payer.outbox.paid(wallet, reference, now).await? else {
         return Ok(None);
     };
     match Naming::in_marker(wallet, &payer.debit(reference, id).await?.transfer) {
@@ -83,7 +97,7 @@ impl Group {
     /// The operator has given this key to every copy, so no marker counts.
     pub fn given(key: &Signer, network: NetworkId) -> Result<Self, SignError> {
         let secret = secret_of(key, network)?;
-        let agreed = Agreed { secret, key: key_of(secret), unmarked: BTreeSet::new() };
+        let agreed = Agreed::new(secret, BTreeSet::new());
         Ok(Self { proposal: secret, agreed: Some(agreed).into() })
     }
 
@@ -92,17 +106,24 @@ impl Group {
         &self,
         payer: &Arc<Payer>,
         wallet: WalletId,
+        surveyed: Timestamp,
     ) -> Result<Option<Signer>, Failure> {
         let mut agreed = self.agreed.lock().await;
-        let is_due = match &*agreed {
-            Some(it) => {
-                it.unmarked.contains(&wallet)
-                    && payer.marker(wallet, &currencies(payer)).await?.is_some()
-            }
-            None => true,
-        };
+        let (mut unmarked_debits, mut is_due) = (0, agreed.is_none());
+        if let Some(it) = agreed.as_ref().filter(|it| !it.unmarked.is_empty()) {
+            unmarked_debits = match it.counted < surveyed {
+                true => debits::count(&payer.orders.store, &it.unmarked).await.map_err(failure)?,
+                false => it.unmarked_debits,
+            };
+            is_due = unmarked_debits != it.unmarked_debits
+                || (it.unmarked.contains(&wallet)
+                    && payer.marker(wallet, &currencies(payer)).await?.is_some());
+        }
         if is_due {
             *agreed = Box::pin(self.agree(payer, agreed.as_ref().map(|it| it.secret))).await?;
+        }
+        if let Some(it) = &mut *agreed {
+            (it.unmarked_debits, it.counted) = (unmarked_debits, surveyed.max(it.counted));
         }
         Ok(agreed.as_ref().map(|it| it.key.clone()))
     }
@@ -134,7 +155,11 @@ impl Group {
             }
             let due = Vec::from_iter(unmarked.difference(&tried).copied());
             if due.is_empty() {
-                return Ok(Some(Agreed { secret, key, unmarked }));
+                // A wallet that gets its account later must not hold up all the others.
+                if known.is_none() {
+                    outlast_lone_copies(payer, &namings).await?;
+                }
+                return Ok(Some(Agreed::new(secret, unmarked)));
             }
             // The first marker is made alone, so that of two copies that start together one follows the other.
             let at_once = if namings.is_empty() { 1 } else { MAX_AT_ONCE };
@@ -149,6 +174,18 @@ impl Group {
             }
         }
     }
+}
+
+/// Waits until a survey has every payment that a copy [with one wallet](crate::alone) made without the key.
+async fn outlast_lone_copies(payer: &Payer, namings: &[Naming]) -> Result<(), OutboxError> {
+    let (notice, now, mut marked) = (notice(&payer.client), payer.client.now().await, Timestamp(0));
+    for &Naming { marker, .. } in namings {
+        marked = marked.max(match marker.deadline() + notice < now {
+            true => marker.deadline(),
+            false => payer.client.logged(marker).await?.timestamp,
+        });
+    }
+    payer.surveyor.reach(marked + notice).await
 }
 
 /// The reference of a wallet's marker. Wallets may share a database, and so their references.

@@ -4,6 +4,7 @@
 //! movement of a watched wallet exactly once. Its state is in one database, so it may be killed
 //! at any moment, and several copies may share a PostgreSQL database.
 
+mod alone;
 mod api;
 mod bookmarks;
 mod condition;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use tidewater_client::OutboxError;
 use tidewater_protocol::{Action, Currency, Leg, Reference, Timestamp, WalletId};
 
+use crate::payer::Claim;
 use crate::{Instruction, Payer, Payment};
 
 /// How a wallet can make markers. If it can, it asks for more than any balance: the ledger keeps that
@@ -61,7 +62,7 @@ impl Payer {
         let order = self
             .order(&Instruction { wallet: leg.from, reference, action, memo: memo.into() })
             .await;
-        let submitted = self.submit(leg.from, &order, None, Timestamp::NEVER, None).await;
+        let submitted = self.submit(leg.from, &order, Claim::None, Timestamp::NEVER, None).await;
         submitted.unwrap_or_else(Payment::from)
     }
 }

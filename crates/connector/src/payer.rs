@@ -13,7 +13,8 @@ use tidewater_protocol::{
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::group::{Group, inherited_key};
+use crate::alone::Alone;
+use crate::group::Group;
 use crate::keys::Keys;
 use crate::orders::{Applied, Orders};
 use crate::payment::Denial;
@@ -56,6 +57,23 @@ pub struct Instruction {
     pub memo: Vec<u8>,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) struct Times {
+    /// The latest deadline that the order may have.
+    pub until: Timestamp,
+    /// A hold's life. It counts from when the order is dated, so no wait shortens it.
+    pub hold_life: Option<Duration>,
+}
+
+/// Whether a group key claims an order's reference (E32).
+#[derive(Clone)]
+pub(crate) enum Claim {
+    None,
+    Group(Signer),
+    /// None does, for as long as the wallet names none.
+    Alone,
+}
+
 /// An outbox in a database, with the keys of some wallets.
 pub struct Payer {
     pub(crate) client: Client,
@@ -65,8 +83,7 @@ pub struct Payer {
     pub(crate) surveyor: Arc<Surveyor>,
     /// If there are several wallets, its key too signs each order that debits one (E32).
     group: Option<Group>,
-    /// Takes the place of that key if the only wallet has been one of several.
-    inherited: OnceLock<Option<Signer>>,
+    alone: Alone,
     open: Arc<Semaphore>,
 }
 
@@ -77,6 +94,8 @@ pub(crate) enum Failure {
     Outbox(#[from] OutboxError),
     #[error("{0}")]
     Signer(String),
+    #[error("{0}")]
+    Shared(String),
     #[error("transfer {0} has paid this reference")]
     Paid(TransferId),
     #[error("it has not been sent yet")]
@@ -120,7 +139,7 @@ impl Payer {
             orders,
             wallets,
             group,
-            inherited: OnceLock::new(),
+            alone: Alone::default(),
             surveyor,
             open,
         });
@@ -154,13 +173,21 @@ impl Payer {
         instruction: Instruction,
         until: Timestamp,
     ) -> impl Future<Output = Payment> + use<> {
+        self.start_with(instruction, Times { until, hold_life: None }).await
+    }
+
+    pub(crate) async fn start_with(
+        self: &Arc<Self>,
+        instruction: Instruction,
+        times: Times,
+    ) -> impl Future<Output = Payment> + use<> {
         let unsigned =
             self.wallets[&instruction.wallet].unsigned.clone().acquire_owned().await.ok();
         let (payer, open) = (self.clone(), self.open.clone().acquire_owned().await);
         self.client.await_room().await;
         let task = tokio::spawn(async move {
             let _open = open;
-            payer.carry_out(instruction, until, unsigned).await.unwrap_or_else(Payment::from)
+            payer.carry_out(instruction, times, unsigned).await.unwrap_or_else(Payment::from)
         });
         async { task.await.expect("it is never cancelled") }
     }
@@ -168,10 +195,11 @@ impl Payer {
     async fn carry_out(
         self: &Arc<Self>,
         instruction @ Instruction { wallet, reference, .. }: Instruction,
-        until: Timestamp,
+        Times { until, hold_life }: Times,
         unsigned: Option<OwnedSemaphorePermit>,
     ) -> Result<Payment, Failure> {
-        let (paid, order) = (self.recall(reference).await?, self.order(&instruction).await);
+        let dated = || self.order_with(&instruction, hold_life);
+        let (paid, order) = (self.recall(reference).await?, dated().await);
         if let Some(paid) = paid {
             return Ok(paid.answer(&order));
         }
@@ -189,29 +217,28 @@ impl Payer {
             && order.action.legs().iter().any(|leg| self.wallets.contains_key(&leg.from));
         let group_key = match &self.group {
             _ if !is_claimed => None,
-            None => match self.inherited.get() {
-                Some(key) => key.clone(),
-                None => {
-                    let key = inherited_key(self, wallet).boxed().await?;
-                    self.inherited.get_or_init(|| key).clone()
-                }
-            },
-            Some(group) => match Box::pin(group.key(self, wallet)).await? {
-                None => {
-                    return self
-                        .deny(&order, Denial::Refused(None, NO_COMMON_GROUP_KEY.into()))
-                        .await;
-                }
-                key => key,
-            },
+            None => self.alone.key(self, wallet, order.deadline).boxed().await?,
+            Some(group) => {
+                let surveyed = self.surveyor.prepare(order.deadline).await?;
+                let Some(key) = Box::pin(group.key(self, wallet, surveyed)).await? else {
+                    let refusal = Denial::Refused(None, NO_COMMON_GROUP_KEY.into());
+                    return self.deny(&order, refusal).await;
+                };
+                Some(key)
+            }
         };
         if self.group.is_some() {
             // A survey must not use up the order's time.
-            self.surveyor.prepare(self.order(&instruction).await.deadline).await?;
+            self.surveyor.prepare(dated().await.deadline).await?;
         }
-        let mut order = self.order(&instruction).await;
+        let mut order = dated().await;
         order.signers.extend(group_key.iter().map(|it| Signatory::first_key_of(it.id())));
-        self.submit(wallet, &order, group_key, until, unsigned).await
+        let claim = match group_key {
+            Some(key) => Claim::Group(key),
+            None if is_claimed => Claim::Alone,
+            None => Claim::None,
+        };
+        self.submit(wallet, &order, claim, until, unsigned).await
     }
 
     /// Why the newest known epoch cannot take the order.
@@ -225,15 +252,15 @@ impl Payer {
     }
 
     pub(crate) async fn submit(
-        &self,
+        self: &Arc<Self>,
         wallet: WalletId,
         order: &Order,
-        group_key: Option<Signer>,
+        claim: Claim,
         until: Timestamp,
         unsigned: Option<OwnedSemaphorePermit>,
     ) -> Result<Payment, Failure> {
         let (keys, unsigned) = (self.wallets[&wallet].clone(), Mutex::new(unsigned));
-        let others = self.group.as_ref().map(|_| self.surveyor.clone());
+        let payer = self.clone();
         let signed = Arc::new(OnceLock::new());
         let (signing, wanted) = (signed.clone(), order.clone());
         let sign = move |transfer: &Transfer| {
@@ -241,7 +268,7 @@ impl Payer {
             let place = unsigned.lock().expect("nothing panics with it").take();
             let is_wanted = hold_life::is_repeat(&wanted, transfer);
             let (keys, transfer) = (keys.clone(), transfer.clone());
-            let (others, group_key) = (others.clone(), group_key.clone());
+            let (payer, claim) = (payer.clone(), claim.clone());
             let signing = async move {
                 if !is_wanted {
                     return Err(OutboxError::Contested(transfer.id()).into());
@@ -250,11 +277,20 @@ impl Payer {
                     return Err(Failure::Late);
                 }
                 let need = Need::Until(transfer.deadline());
-                if let Some(others) = others
-                    && let Some(id) = others.paid(transfer.reference(), need).await?
+                if payer.group.is_some()
+                    && let Some(id) = payer.surveyor.paid(transfer.reference(), need).await?
                 {
                     return Err(Failure::Paid(id));
                 }
+                let group_key = match claim {
+                    Claim::Group(key) => Some(key),
+                    Claim::Alone
+                        if payer.alone.key(&payer, wallet, transfer.deadline()).await?.is_some() =>
+                    {
+                        return Err(Failure::Late);
+                    }
+                    Claim::Alone | Claim::None => None,
+                };
                 let signing = keys.with(move |signers| {
                     signers
                         .iter()
@@ -318,6 +354,14 @@ impl Payer {
             .map(|it| Signatory { wallet: *wallet, key: it.id() });
         let order = self.client.order_for(signers.collect(), action.clone()).await;
         Order { reference: *reference, memo: memo.clone(), ..order }
+    }
+
+    async fn order_with(&self, instruction: &Instruction, life: Option<Duration>) -> Order {
+        let mut order = self.order(instruction).await;
+        if let (Action::Hold { terms }, Some(life)) = (&mut order.action, life) {
+            terms.expiry = hold_life::expiry(self.client.now().await, life);
+        }
+        order
     }
 
     /// Stores what spares the next run from asking the validators.

@@ -12,12 +12,14 @@ use tidewater_protocol::{Digest, Reference, Timestamp, TransferId, WalletId, cod
 
 use crate::grouped::Grouped;
 use crate::orders::failure;
-use crate::{Store, debits};
+use crate::{RETRY_DELAY, Store, debits};
 
 /// The most wallets that are read at once.
 const MAX_READINGS: usize = 64;
 /// The next survey begins this long before payments would have to wait for it.
 const HEAD_START: Duration = Duration::from_secs(20);
+/// How often a time is waited for. While the ledger is ahead of the clocks, each wait covers only half (K7).
+const MAX_WAITS: usize = 12;
 
 pub(crate) struct Surveyor {
     outbox: Outbox,
@@ -65,14 +67,27 @@ impl Surveyor {
         }
     }
 
-    /// Makes the survey that an order with this deadline needs.
-    pub async fn prepare(self: &Arc<Self>, deadline: Timestamp) -> Result<(), OutboxError> {
+    /// Makes the survey that an order with this deadline needs. Gives the time up to which that has read.
+    pub async fn prepare(self: &Arc<Self>, deadline: Timestamp) -> Result<Timestamp, OutboxError> {
         let (survey, later) = (self.meet(Need::Until(deadline)).await?, deadline + HEAD_START);
         if survey.serves_until < later && self.last_failure.try_lock().is_ok() {
             let surveyor = self.clone();
             tokio::spawn(async move { surveyor.meet(Need::Until(later)).await });
         }
-        Ok(())
+        Ok(survey.through)
+    }
+
+    /// Waits for a survey that has every debit up to this time of the ledger's.
+    pub async fn reach(&self, time: Timestamp) -> Result<(), OutboxError> {
+        let mut through = self.meet(Need::Until(Timestamp(0))).await?.through;
+        for _ in 0..MAX_WAITS {
+            if through >= time {
+                return Ok(());
+            }
+            tokio::time::sleep(time.since(through).max(RETRY_DELAY)).await;
+            through = self.meet(Need::After(Instant::now())).await?.through;
+        }
+        Err(ReadError::Unconfirmed.into())
     }
 
     async fn meet(&self, need: Need) -> Result<Survey, OutboxError> {

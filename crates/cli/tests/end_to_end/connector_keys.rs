@@ -1,9 +1,12 @@
 //! Connectors whose key files differ.
 
+use std::time::{Duration, SystemTime};
+
 use serde_json::{Value, json};
+use tidewater_protocol::TransferId;
 
 use crate::connector::Connector;
-use crate::harness::{ALICE, BOB, Folder};
+use crate::harness::{ALICE, BOB, Folder, eventually, signal};
 use crate::pay_file::balance;
 
 /// Key files of funded wallets, in the order of their ids.
@@ -75,8 +78,79 @@ fn a_key_is_paid_once_while_two_wallets_become_one() {
 
 #[test]
 fn a_key_is_paid_once_while_one_wallet_becomes_two() {
-    let paid = paid_by_one_wallet_and_by_two(true);
+    assert_eq!(paid_by_one_wallet_and_by_two(true), 100);
+}
+
+#[test]
+fn also_if_the_copy_with_one_wallet_has_yet_to_see_the_marker() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let [common, other] = &wallets(&folder);
+    let (alone, both) = (start(&folder, &[common], ""), start(&folder, &[common, other], ""));
+    let first = alone.order("payments", "FIRST", payment(&folder, common)).1["position"].as_u64();
+    let before = balance(&folder);
+    std::thread::scope(|scope| {
+        scope.spawn(|| both.order("payments", "WARM", payment(&folder, other)));
+        eventually("both wallets have a marker", || {
+            both.call("status", None).1["next_position"].as_u64() > first.map(|it| it + 2)
+        });
+        alone.order("payments", "INV-42", payment(&folder, common));
+    });
+    both.order("payments", "INV-42", payment(&folder, other));
+    assert_eq!(balance(&folder) - before, 200);
+}
+
+#[test]
+fn a_key_is_paid_once_by_a_copy_that_lacks_the_wallet_that_has_paid_it() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let [common, other] = &wallets(&folder);
+    // With a given key there is no marker, so no claim is met. That spares the wait for its end.
+    let both = start(&folder, &[common, other], "--group-key 0.key");
+    let before = balance(&folder);
+    assert_eq!(both.order("payments", "INV-42", payment(&folder, other)).0, 200);
+    start(&folder, &[common], "").order("payments", "INV-42", payment(&folder, common));
+    let paid = balance(&folder) - before;
     tidewater_testkit::expect_failure("once-2", "left: 200", || assert_eq!(paid, 100));
+}
+
+#[test]
+fn a_connector_notices_that_its_wallet_has_since_named_another_group_key() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let own: [_; 2] = wallets(&folder);
+    folder.run("--json wallet new late.key").json(0);
+    let copies = own.each_ref().map(|it| start(&folder, &[it, "late.key"], ""));
+    std::thread::scope(|scope| {
+        for (copy, from) in copies.iter().zip(&own) {
+            scope.spawn(|| assert_eq!(copy.order("payments", "WARM", payment(&folder, from)).0, 200));
+        }
+    });
+    crate::feed::pay(&folder, "late.key", "5");
+    assert_eq!(copies[0].order("payments", "LATE", payment(&folder, "late.key")).0, 200);
+    // This makes it read its wallets, as it would within a minute.
+    assert_eq!(copies[1].call("payments?reference=NONE", None).0, 404);
+    assert_eq!(copies[1].order("payments", "NEW", payment(&folder, &own[1])).0, 422);
+}
+
+#[test]
+fn a_wait_does_not_shorten_a_hold() {
+    let folder = Folder::new();
+    let validator = folder.localnet(1);
+    let (connector, process) = (start(&folder, &[ALICE], ""), validator.validator_processes()[0]);
+    let hold = json!({ "payment": payment(&folder, ALICE), "expires_in": "1h" });
+    signal("STOP", process);
+    let (resumed, placed) = std::thread::scope(|scope| {
+        let placing = scope.spawn(|| connector.order("holds", "HOLD", hold).1);
+        std::thread::sleep(Duration::from_secs(5));
+        let resumed = SystemTime::now();
+        signal("CONT", process);
+        (resumed, placing.join().unwrap())
+    });
+    let id: TransferId = placed["id"].as_str().unwrap().parse().unwrap();
+    let finding = async { folder.client().find_hold(id).await.unwrap().terms.expiry };
+    let expiry = tokio::runtime::Runtime::new().unwrap().block_on(finding);
+    assert!(expiry >= (resumed + Duration::from_hours(1)).into());
 }
 
 #[test]

@@ -8,13 +8,14 @@ use axum::extract::{Path, State};
 use axum::http::HeaderMap;
 use serde::Deserialize;
 use tidewater_client::{Hold, hold_life};
-use tidewater_protocol::{Action, Digest, HoldTerms, Secret, TransferId, WalletId};
+use tidewater_protocol::{Action, Digest, HoldTerms, Secret, Timestamp, TransferId, WalletId};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::Problem;
 use super::payments::{Key, NewPayment, answer, parse_amount};
+use crate::payer::Times;
 use crate::{Instruction, Payer, Payment};
 
 pub(super) fn routes() -> OpenApiRouter<Arc<Payer>> {
@@ -65,7 +66,8 @@ async fn place_hold(
             Action::Hold { terms: HoldTerms { legs, resolver, expiry, lock }.into() }
         })
         .await?;
-    answer(payer.start(instruction).await.await)
+    let times = Times { until: Timestamp::NEVER, hold_life: Some(life) };
+    answer(payer.start_with(instruction, times).await.await)
 }
 
 #[derive(Deserialize, ToSchema)]

@@ -36,16 +36,16 @@ pub(crate) fn routes(feed: FeedState, payer: Arc<Payer>, token: &str) -> Router 
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", bearer);
     let guard =
-        from_fn_with_state(Digest::sha256(format!("Bearer {token}").as_bytes()), authenticate);
+        from_fn_with_state(Digest::sha256(token.as_bytes()), authenticate);
     calls.layer(guard).route("/v1/openapi.json", routing::get(Json(document)))
 }
 
 /// Tokens are compared by their hashes, so timing tells nothing about them.
 async fn authenticate(State(wanted): State<Digest>, request: Request, next: Next) -> Response {
-    if request
-        .headers()
-        .get(AUTHORIZATION)
-        .is_some_and(|it| Digest::sha256(it.as_bytes()) == wanted)
+    let header = request.headers().get(AUTHORIZATION).map(|it| it.as_bytes()).unwrap_or_default();
+    if let Some((scheme, token)) = header.split_at_checked("bearer ".len())
+        && scheme.eq_ignore_ascii_case(b"bearer ")
+        && Digest::sha256(token) == wanted
     {
         return next.run(request).await;
     }
