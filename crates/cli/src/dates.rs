@@ -9,6 +9,13 @@ const ADVICE: &str = "write it as 2027-01-31, 2027-01-31T09:30:00Z or 2027-01-31
 /// A day or a moment, in UTC unless it ends in an offset such as `-06:00`.
 pub fn parse(text: &str) -> Result<Timestamp, &'static str> {
     let moment = |text: &str| {
+        // The library ignores some of what may follow the seconds.
+        let rest = text.get("2027-01-31T09:30:00".len()..).unwrap_or_default();
+        let fraction = rest.strip_suffix('Z').unwrap_or(rest);
+        let is_digits = |it: &str| it.bytes().all(|it| it.is_ascii_digit());
+        if !fraction.is_empty() && !fraction.strip_prefix('.').is_some_and(is_digits) {
+            return Err(ADVICE);
+        }
         let midnight = |_| humantime::parse_rfc3339(&format!("{text}T00:00:00Z"));
         humantime::parse_rfc3339_weak(text).or_else(midnight).map(Timestamp::from).or(Err(ADVICE))
     };
@@ -51,5 +58,12 @@ mod tests {
         let ends =
             ["T00:00:00-25:00", "T00:00:00Z-06:00", "T00:00:00-0600", "T00:00:00.5-06", "é:00:0"];
         assert_eq!(ends.map(|end| parse(&format!("2027-01-31{end}"))), [Err(ADVICE); 5]);
+    }
+
+    #[test]
+    fn nothing_after_the_seconds_is_ignored() {
+        for end in ["Z+02", "Z+0200", ".5Z+02", "Z pm", "ZZ", ".5+02", "+02", " +02:00x"] {
+            assert_eq!(parse(&format!("2027-01-08T09:30:00{end}")), Err(ADVICE), "{end}");
+        }
     }
 }

@@ -103,17 +103,24 @@ impl Signposts {
         Ok(false)
     }
 
-    /// Whether it is known that, in the first `count` cuts, no block from `time` on is dated before it.
-    pub fn dates_keep_to(&self, time: Timestamp, count: u64) -> bool {
+    /// Whether, in the first `count` cuts, no block from `time` on is dated before it, if that is known.
+    pub fn dates_keep_to(&self, time: Timestamp, count: u64) -> Option<bool> {
         let keeps = |(date, timestamp): Setback| time <= date || timestamp < time;
         let mut end = 0;
         for (span, summary) in self.made.lock().iter() {
-            if std::mem::replace(&mut end, span.end()) != span.first || !keeps(summary.setback) {
-                return false;
+            if std::mem::replace(&mut end, span.end()) != span.first {
+                return None;
+            }
+            if !keeps(summary.setback) {
+                return Some(false);
             }
         }
-        // The list of the newest cut may be on its way.
-        count <= end || (count == end + 1 && self.local_setback(end).is_ok_and(keeps))
+        match count.saturating_sub(end) {
+            0 => Some(true),
+            // The list of the newest cut may be on its way.
+            1 => self.local_setback(end).ok().map(keeps),
+            _ => None,
+        }
     }
 
     /// Searches ever later history for a movement of the account, from `start` on. Each item takes

@@ -10,7 +10,8 @@ const PROBES: u64 = 16;
 
 impl Reader {
     /// The first block at `until` or later, if neither it nor any after it is dated before `until`.
-    /// Where clocks were set back across that time, or may have been, it is [`ReadError::TooOld`].
+    /// Where clocks were set back across that time, it is [`ReadError::TooOld`]. Until the signposts
+    /// show whether they were, it is [`ReadError::Behind`].
     pub fn closing_height(
         &self,
         signposts: &Signposts,
@@ -22,7 +23,9 @@ impl Reader {
         let (is_set_back, is_uncut) =
             (later.any(|it| it.date() < until), uncut.before.timestamp < until || cut_count == 0);
         drop(uncut);
-        if is_set_back || !(is_uncut || signposts.dates_keep_to(until, cut_count)) {
+        if is_set_back
+            || !(is_uncut || signposts.dates_keep_to(until, cut_count).ok_or(ReadError::Behind)?)
+        {
             return Err(ReadError::TooOld);
         }
         if is_uncut {

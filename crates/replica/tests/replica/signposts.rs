@@ -71,7 +71,7 @@ fn a4_a_period_closes_only_where_no_later_block_can_be_dated_in_it() {
     history.set_date_back(Height(60), at(20_000));
     let rig = Rig::aged(&history);
     let (signposts, reader) = (signposts_of(&rig), rig.reader());
-    assert_eq!(reader.closing_height(&signposts, at(5_000)), Err(ReadError::TooOld));
+    assert_eq!(reader.closing_height(&signposts, at(5_000)), Err(ReadError::Behind));
     while signposts.step().unwrap() {}
     for ms in (250..60_000).step_by(250) {
         let expected = match ms {
@@ -96,7 +96,7 @@ fn a4_lists_that_were_written_without_the_storage_secret_are_not_believed() {
     let signposts = signposts_of(&rig);
     while signposts.step().unwrap_or(false) {}
     let until = START + Duration::from_secs(5);
-    assert_eq!(rig.reader().closing_height(&signposts, until), Err(ReadError::TooOld));
+    assert_eq!(rig.reader().closing_height(&signposts, until), Err(ReadError::Behind));
 }
 
 /// A read past the cache is background work, which waits 30 s for a store that hangs.
