@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use tidewater_client::{Client, ClientConfig, Endpoint, Network, Trust};
+use tidewater_client::{Client, ClientConfig, Endpoint, Network, SavedHandovers, Trust};
 use tidewater_protocol::{Digest, Genesis, Pass, PublicKey, ValidatorIndex};
 use tidewater_upgrade::format_2;
 
@@ -90,6 +90,14 @@ impl Chain {
         Ok(saved.into_iter().chain(self.trust_handover).collect())
     }
 
+    /// As [`Self::open`], for a verdict. A mistyped name must not let retired keys count again.
+    pub fn open_existing(&self) -> anyhow::Result<(Genesis, Arc<Network>)> {
+        if let Some(path) = &self.handovers {
+            files::read(path).context("--handovers names no file; `tidewater status` makes one")?;
+        }
+        self.open()
+    }
+
     /// Genesis and the saved handovers. This asks no validator.
     pub fn open(&self) -> anyhow::Result<(Genesis, Arc<Network>)> {
         let genesis = self.genesis.read()?;
@@ -172,6 +180,10 @@ impl Connection {
         };
         let client = Client::new(network.clone(), config.clone())?;
         client.refresh().await?;
+        if let Some(path) = &self.chain.handovers {
+            SavedHandovers::begin(path)
+                .with_context(|| format!("cannot create {}", path.display()))?;
+        }
         let epoch = network.committee().epoch();
         let member = match self.validator {
             None => return Ok((genesis, client)),

@@ -87,6 +87,18 @@ impl SavedHandovers {
         }
     }
 
+    /// Makes a file that holds none, unless there is one.
+    pub fn begin(path: &Path) -> io::Result<()> {
+        if !path.exists() {
+            let scratch = scratch_beside(path, &serde_json::json!({ "handovers": [] }))?;
+            match scratch.persist_noclobber(path) {
+                Err(it) if it.error.kind() != io::ErrorKind::AlreadyExists => return Err(it.error),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
     /// Replaces the file at once.
     pub(crate) fn write(&self, path: &Path) -> io::Result<()> {
         scratch_beside(path, self)?.persist(path)?;

@@ -96,7 +96,7 @@ fn verify(
     options: &Chain,
     output: Output,
 ) -> anyhow::Result<Ending> {
-    let (genesis, network) = match options.open() {
+    let (genesis, network) = match options.open_existing() {
         Err(_) if let Some(genesis) = options.genesis.read_format_2() => {
             return super::upgrade::verify_format_2(&genesis, file, id.map(|it| it.id), output);
         }

@@ -153,6 +153,7 @@ fn every_procedure_in_the_guide_works() {
     assert_eq!(operator.state()["amendment"], Value::Null);
     operator.assert_pays_in_epoch(10);
 
+    folder.write("none.json", r#"{"handovers": []}"#);
     folder.run("--json receipt verify first.json --handovers none.json").json(0);
     folder.run("receipt verify first.json").assert_fails_with("receipt renew");
     folder.run("--json receipt renew first.json").json(0);

@@ -174,6 +174,7 @@ fn a_receipt_is_renewed_only_if_it_is_true(folder: &Folder) {
 }
 
 fn saved_receipts_verify_offline(folder: &Folder) {
+    folder.write("none.json", r#"{"handovers": []}"#);
     let alone = |file: &str| folder.run(&format!("receipt verify {file} --handovers none.json"));
     for file in ["oldest.json", "epoch-1.json", "epoch-4.json"] {
         assert_eq!(alone(file).code, 0, "{file}");
@@ -291,6 +292,7 @@ fn a_retired_key_and_one_liar_cannot_forge_a_receipt() {
     let full_id = format!("{id}@{}", later.network);
     let saved = json!({ "id": id, "full_id": full_id, "status": "expired", "expired": proof });
     folder.write("expired.json", saved.to_string());
+    folder.write("none.json", r#"{"handovers": []}"#);
     let verify = |known| folder.run(&format!("receipt verify expired.json --handovers {known}"));
     assert_eq!((verify("none.json").code, verify("after.json").code), (4, 7));
 }

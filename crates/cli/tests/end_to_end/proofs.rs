@@ -141,6 +141,7 @@ fn a_proof_outlasts_its_signers_only_if_it_was_received_before_they_retired() {
     folder.run("verify old --received 2999-01-01").assert_fails_with("ask for a new proof");
     run(&format!("statement {BOB} --until {} --proof new", old["until"].as_str().unwrap()));
     for name in ["old", "new"] {
+        folder.write("none.json", r#"{"handovers": []}"#);
         assert_same_at_a_later_block(run(&format!("verify {name} --handovers none.json")), &old);
     }
     folder.write("forged", folder.read("new").replace(":50000", ":50001"));
@@ -156,4 +157,17 @@ fn retired_keys_prove_nothing_of_the_time_after_their_epoch() {
     let _retired = go_back(network);
     folder.run(&format!("--json balance {BOB} --proof forged --handovers none.json")).json(0);
     assert_eq!(folder.run("verify forged --received 2020-01-01 --handovers known.json").code, 7);
+}
+
+#[test]
+fn nothing_is_verified_against_a_file_of_handovers_that_is_absent() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let send = format!("--json send --from {ALICE} --to {BOB} --amount 1 --handovers known");
+    folder.write("receipt", folder.run(&send).json(0).to_string());
+    folder.run(&format!("--json balance {BOB} --proof proof")).json(0);
+    for command in ["verify proof", "receipt verify receipt"] {
+        folder.run(&format!("--json {command} --handovers known")).json(0);
+        folder.run(&format!("{command} --handovers mistyped")).assert_fails_with("names no file");
+    }
 }
