@@ -1,9 +1,25 @@
-# known-31: a former member replays passes, and the admin port has no login
+# known-31: a former member replayed the passes that it saw
 
-**Still open.** No fix was tried. Found by reading [the design](../passes.md), and shown on a private local network.
+**Found by** reading [the design](../passes.md), and shown on a private local network. The admin port's half has a note of its own.
 
-**How it shows.** A member is removed, and its own pass is refused. A wallet's pass that it was shown still reads that wallet, for 30 days by default. And the console shows any wallet to whoever reaches the admin port.
+**How it showed.** A member was removed, and its own pass was refused. A wallet's pass that it had been shown still read that wallet, for 30 days by default.
 
-**Cause.** A pass is a bearer credential that every validator accepts. The admin port trusts its network.
+**Cause.** A pass was shown as it is, and every validator accepts it.
 
-**Tests,** expected to fail: `test_a_member_that_has_left_cannot_use_a_pass_that_it_was_shown` and `test_the_admin_port_shows_no_wallet_without_a_credential`. That anyone at that port can take a turn at maintenance has no mark of its own.
+**Fix.** From protocol version 6, all three SDKs keep back the second half of the pass's signature, and use it as a Schnorr key to sign the validator's voting key ([the bytes](../../docs/formats.md#passes)). No other validator takes that, and it ends when the member changes its keys or leaves.
+
+| also weighed | why not |
+|---|---|
+| Sign a pass for each validator | An HSM would sign 100 times, and `TIDEWATER_PASS` would hold 100 passes. |
+| A pass that certifies a key of its own | Stored passes would stay as they were, and older SDKs could not read new ones. |
+| End all passes when a member leaves | Every connector would exit then. |
+
+A pass that is bound to no member's key gets `behind`, and not 403. Otherwise a client that had yet to hear of a change of keys would call its pass forbidden.
+The nonce is a clamped Ed25519 scalar, since Python's and Java's libraries multiply by nothing else. It is derived from the pass and the audience, so no nonce meets two challenges. Their arithmetic on it is not in constant time. No cryptographer has reviewed this.
+
+**Tests.** `a_validator_can_use_what_the_command_shows_it_nowhere_else`, its like in `test_passes.py` and `PassesTest`, and `a_bound_pass_is_no_pass_and_no_byte_of_it_can_change`.
+
+**Cost.** 256 more digits and one multiplication for each read, and three for the validator in place of a signature check.
+
+**What is still open.** A validator can reuse a pass that it gets whole: from `curl`, from an older SDK, or before version 6. Refusing those would break the documented `curl` call, and would not help, since whoever has the pass can bind it. `pass --only-at` prints a bound one for such clients.
+`test_a_member_that_has_left_cannot_use_a_pass_that_it_was_shown` is marked.

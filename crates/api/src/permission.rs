@@ -8,10 +8,13 @@ use std::sync::OnceLock;
 use std::time::SystemTime;
 
 use axum::http::{HeaderMap, Uri};
-use tidewater_protocol::{Configuration, Currency, Pass, PublicKey, Scope, Signatory, WalletId};
+use tidewater_protocol::{
+    BoundPass, Configuration, Currency, Pass, PublicKey, Scope, Signatory, ValidatorPublicKey,
+    WalletId,
+};
 
 use crate::error::CallError;
-use crate::{ApiConfig, Backend, Caller};
+use crate::{ApiConfig, Backend, Caller, Unavailable};
 
 /// What a call would reveal.
 #[derive(Clone, Copy)]
@@ -39,6 +42,8 @@ pub(crate) enum Denial {
     TooNarrow,
     #[error("the key that signed the pass is not a present key of that wallet or of a member")]
     WrongKey,
+    #[error("the pass is bound to another validator")]
+    OtherValidator,
 }
 
 /// Whether a validator shows everything to everybody.
@@ -78,16 +83,21 @@ pub fn is_on_loopback(url: &str) -> bool {
 pub(crate) struct Permission {
     openness: Openness,
     pass: Result<Pass, Denial>,
+    /// What was shown, if the pass came in this form.
+    bound: Option<Box<BoundPass>>,
     /// Checked once, when it is first needed.
     signer: OnceLock<Option<PublicKey>>,
 }
 
 impl Permission {
     pub fn shown_in(headers: &HeaderMap, openness: Openness) -> Self {
-        let pass = headers.get(Pass::HEADER).ok_or(Denial::NoPass).and_then(|header| {
-            header.to_str().ok().and_then(|text| text.parse().ok()).ok_or(Denial::Invalid)
-        });
-        Self { openness, pass, signer: OnceLock::new() }
+        let text = headers.get(Pass::HEADER).map(|it| it.to_str().unwrap_or_default());
+        let bound = text.and_then(|it| it.parse::<BoundPass>().ok()).map(Box::new);
+        let pass = match &bound {
+            Some(bound) => Ok(bound.pass),
+            None => text.ok_or(Denial::NoPass).and_then(|it| it.parse().or(Err(Denial::Invalid))),
+        };
+        Self { openness, pass, bound, signer: OnceLock::new() }
     }
 
     pub async fn check(
@@ -106,7 +116,13 @@ impl Permission {
         if pass.expiry() < backend.date().max(SystemTime::now().into()) {
             return Err(Denial::Expired.into());
         }
-        let key = self.signer.get_or_init(|| pass.signer(committee.network()));
+        if let Some(bound) = self.bound.as_ref().filter(|_| self.signer.get().is_none()) {
+            check_audience(bound.audience, backend)?;
+        }
+        let key = self.signer.get_or_init(|| match &self.bound {
+            Some(bound) => bound.signer(committee.network()),
+            None => pass.signer(committee.network()),
+        });
         let key = key.ok_or(Denial::Invalid)?;
         let is_right_key = match pass.scope() {
             Scope::Ledger => {
@@ -128,6 +144,20 @@ impl Permission {
             }
         };
         if is_right_key { Ok(()) } else { Err(Denial::WrongKey.into()) }
+    }
+}
+
+/// A key that no member has may be this one's last or next, so that is no denial.
+fn check_audience(audience: ValidatorPublicKey, backend: &dyn Backend) -> Result<(), CallError> {
+    let (committee, status) = (backend.committee(), backend.status());
+    let index =
+        committee.configuration().validators.iter().position(|it| it.public_key == audience);
+    match index.filter(|_| status.epoch == committee.epoch()) {
+        Some(index) if index == status.validator.as_usize() => Ok(()),
+        Some(_) if status.validator.as_usize() < committee.size() => {
+            Err(Denial::OtherValidator.into())
+        }
+        _ => Err(Unavailable::Behind.into()),
     }
 }
 

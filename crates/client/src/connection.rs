@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures_util::{Stream, TryFutureExt};
-use tidewater_protocol::{CertifiedHandover, Epoch, Epochs, Pass, WalletId};
+use tidewater_protocol::{CertifiedHandover, Epoch, Epochs};
 use tidewater_rpc::proto::tidewater_client::TidewaterClient;
 use tidewater_rpc::{NodeStatus, proto};
 use tonic::metadata::AsciiMetadataValue;
@@ -12,6 +12,7 @@ use tonic::transport::{self, Certificate, ClientTlsConfig};
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::detour::Way;
+use crate::dissent::Witness;
 use crate::error::{bad, expect};
 use crate::passes::Passes;
 use crate::waits::{HEDGE_DELAY, LATEST_ANSWER, RETRY_DELAY};
@@ -40,7 +41,7 @@ pub(crate) struct Address {
 pub(crate) struct Connection {
     pub address: Address,
     pub network: Arc<Network>,
-    passes: Arc<Passes>,
+    pub passes: Arc<Passes>,
     /// A member may publish an address that cannot be used. It then counts as down.
     target: Result<Target, String>,
     timeout: Duration,
@@ -85,11 +86,11 @@ impl Connection {
     }
 
     /// Learns this validator's epoch, and whether its chain is a rival of another's (K6).
-    pub async fn refresh(&self) -> Result<(), ReadError> {
+    pub async fn refresh(&self, witness: Witness) -> Result<(), ReadError> {
         let status = with_retries(|| self.ask_status()).await?;
         let accepted = self.accept(&status).await;
         // Also if its handovers do not follow ours, since ours may be the forged ones.
-        let _ = tokio::time::timeout(LATEST_ANSWER, self.compare(&status)).await;
+        let _ = tokio::time::timeout(LATEST_ANSWER, self.compare(&status, witness)).await;
         accepted
     }
 
@@ -129,13 +130,17 @@ impl Connection {
 
     /// Finds out whether this validator's chain is a rival of ours, however long we have had ours
     /// (K6). If the last handover has the same hash, all are the same.
-    async fn compare(&self, status: &NodeStatus) -> Result<(), ReadError> {
+    async fn compare(&self, status: &NodeStatus, witness: Witness) -> Result<(), ReadError> {
         let ours = self.network.epochs();
-        let (mut after, epoch) = (ours.first().epoch(), status.epoch.min(ours.newest().epoch()));
-        while status.handover != ours.hash_of(epoch) && after < epoch {
-            let page = with_retries(|| self.handovers(after)).await?;
+        let epoch = status.epoch.min(ours.newest().epoch());
+        let agrees = status.handover == ours.hash_of(epoch);
+        let settled = witness.testify(agrees).max(ours.first().epoch());
+        let mut after = settled;
+        while !agrees && after < epoch {
+            let mut page = with_retries(|| self.handovers(after)).await?;
             expect(!page.is_empty(), "it names an epoch to which no handover leads")?;
             after = after + page.len() as u32;
+            page.retain(|it| it.statement.epoch > settled);
             self.network.extend(page).map_err(|error| bad(&error.to_string()))?;
         }
         Ok(())
@@ -190,16 +195,6 @@ impl Connection {
         let mut request = Request::new(message);
         if let Ok(Target { authorization: Some(authorization), .. }) = &self.target {
             request.metadata_mut().insert("authorization", authorization.clone());
-        }
-        request
-    }
-
-    /// A request with a member's pass, or else with that of the first of `wallets` that has one.
-    pub fn request_as<T>(&self, wallets: &[WalletId], message: T) -> Request<T> {
-        let mut request = self.request(message);
-        if let Some(pass) = self.passes.covering(wallets, self.network.committee().network()) {
-            let digits = pass.to_string().parse().expect("they are hexadecimal");
-            request.metadata_mut().insert(Pass::HEADER, digits);
         }
         request
     }

@@ -31,6 +31,7 @@ mod connection;
 mod debits;
 mod detour;
 pub mod dispatch;
+mod dissent;
 mod driver;
 mod durable;
 mod error;

@@ -6,8 +6,9 @@ use std::time::{Duration, SystemTime};
 
 use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::{NetworkId, Pass, Scope, Timestamp, WalletId, WalletKey};
+use tonic::Request;
 
-use crate::{Client, SignError, Signer};
+use crate::{Client, SignError, Signer, Validator};
 
 /// The life of a pass that the client signs. It need only outlast a clock's error.
 const LIFETIME: Duration = Duration::from_hours(48);
@@ -51,6 +52,24 @@ impl Client {
 
     pub(crate) fn has_pass_for(&self, wallet: WalletId) -> bool {
         self.directory().passes.covering(&[wallet], self.network().committee().network()).is_some()
+    }
+}
+
+impl Validator {
+    /// A request with a member's pass, or else with that of the first of `wallets` that has one.
+    pub(crate) fn request_as<T>(&self, wallets: &[WalletId], message: T) -> Request<T> {
+        let (mut request, committee) =
+            (self.connection.request(message), self.connection.network.committee());
+        if let Some(pass) = self.connection.passes.covering(wallets, committee.network()) {
+            let digits = match committee.configuration().has_bound_passes() {
+                true => pass.bound_to(committee.network(), self.voting_key).to_string(),
+                false => pass.to_string(),
+            };
+            request
+                .metadata_mut()
+                .insert(Pass::HEADER, digits.parse().expect("they are hexadecimal"));
+        }
+        request
     }
 }
 

@@ -11,6 +11,7 @@ use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
 use crate::connection::{CONNECT_TIMEOUT, Connection};
+use crate::dissent::Witness;
 use crate::roster::{Directory, Roster};
 use crate::waits::{LEAST_GAP, REFRESH_INTERVAL};
 
@@ -91,14 +92,21 @@ impl Directory {
     /// answered. The other calls go on in the background, and may still bring news. It waits even
     /// when one has shown a later epoch, since another may show a rival of it.
     async fn ask(&self, roster: &Roster) -> bool {
-        let call = |connection: &Arc<Connection>, is_seed: bool| {
+        let call = |connection: &Arc<Connection>, witness, is_seed: bool| {
             let connection = connection.clone();
-            let task = tokio::spawn(async move { connection.refresh().await.is_ok() });
+            let task = tokio::spawn(async move { connection.refresh(witness).await.is_ok() });
             async move { (is_seed, task.await.unwrap_or(false)) }
         };
-        let members = roster.validators.iter().map(|it| call(&it.connection, false));
-        let mut calls: FuturesUnordered<_> =
-            self.seeds.iter().map(|seed| call(&seed.another(), true)).chain(members).collect();
+        let members = roster
+            .validators
+            .iter()
+            .map(|it| call(&it.connection, self.witness(roster, it), false));
+        let mut calls: FuturesUnordered<_> = self
+            .seeds
+            .iter()
+            .map(|seed| call(&seed.another(), Witness::Chosen, true))
+            .chain(members)
+            .collect();
         let mut members_wanted = roster.committee.quorum().min(roster.validators.len());
         let mut seeds_wanted = self.seeds.len();
         while members_wanted + seeds_wanted > 0 {

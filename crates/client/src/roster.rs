@@ -12,6 +12,7 @@ use tokio::time::timeout;
 
 use crate::connection::{Address, Connection};
 use crate::dispatch::Slot;
+use crate::dissent::{Dissent, Witness};
 use crate::passes::Passes;
 use crate::waits::TURN;
 use crate::{ClientConfig, ConfigError, Endpoint, Network, Validator};
@@ -29,6 +30,7 @@ pub(crate) struct Roster {
     pub validators: Vec<Arc<Validator>>,
     /// By validator index.
     slots: Vec<Option<Slot>>,
+    dissent: Arc<Dissent>,
 }
 
 impl Roster {
@@ -110,14 +112,26 @@ impl Directory {
     /// One liar's answer may have ended the outgoing epoch, and a forged committee would hide the
     /// true one for good. So its members and the seeds are asked once more, in the background (K6).
     fn compare_with(&self, outgoing: &Epochs, former: &[Arc<Validator>]) {
-        let ask = |connection: Arc<Connection>| async move { drop(connection.refresh().await) };
-        for member in self.make_roster(outgoing, former).validators {
-            self.runtime.spawn(ask(member.connection.clone()));
+        let ask = |connection: Arc<Connection>, witness| async move {
+            drop(connection.refresh(witness).await);
+        };
+        let roster = self.make_roster(outgoing, former);
+        for member in &roster.validators {
+            self.runtime.spawn(ask(member.connection.clone(), self.witness(&roster, member)));
         }
-        let calls: Vec<_> = self.seeds.iter().map(|seed| ask(seed.another())).collect();
+        let calls: Vec<_> =
+            self.seeds.iter().map(|seed| ask(seed.another(), Witness::Chosen)).collect();
         // A call goes on after its turn.
         let turn = |call| async { drop(timeout(TURN, tokio::spawn(call)).await) };
         self.runtime.spawn(stream::iter(calls).for_each_concurrent(SEEDS_AT_ONCE, turn));
+    }
+
+    pub fn witness(&self, roster: &Roster, validator: &Validator) -> Witness {
+        let is_chosen = |it: &Endpoint| it.member == validator.member && it.url.is_some();
+        match self.config.endpoints.iter().any(is_chosen) {
+            true => Witness::Chosen,
+            false => Witness::Published(validator.member, roster.dissent.clone()),
+        }
     }
 
     fn make_roster(&self, epochs: &Epochs, former: &[Arc<Validator>]) -> Roster {
@@ -142,7 +156,7 @@ impl Directory {
                     ..address(&self.config, endpoint, &member.client_url)
                 },
             };
-            let member = member.governance_key;
+            let (member, voting_key) = (member.governance_key, member.public_key);
             let kept = former.iter().find(|it| it.member == member);
             let connection = match kept.filter(|it| it.connection.address == address) {
                 Some(validator) => validator.connection.clone(),
@@ -154,9 +168,10 @@ impl Directory {
                 ),
             };
             slots[index.as_usize()] = Some(validators.len());
-            validators.push(Arc::new(Validator { index, member, connection }));
+            validators.push(Arc::new(Validator { index, member, voting_key, connection }));
         }
-        Roster { committee, validators, slots }
+        let dissent = Dissent::new(committee.epoch(), committee.one_honest().min(validators.len()));
+        Roster { committee, validators, slots, dissent }
     }
 }
 

@@ -12,7 +12,7 @@ use tidewater_protocol::{
     Batch, BatchDigest, CertifiedHandover, DebitCount, Digest, Epoch, EpochShare, Expired,
     FreezeStatus, Governance, Height, LatestGovernance, LatestHeight, Outcome, Position,
     ProvenResults, PublicKey, Receipt, Signed, Statement, Supply, Transfer, TransferId,
-    ValidatorIndex, check_inclusions,
+    ValidatorIndex, ValidatorPublicKey, check_inclusions,
 };
 use tidewater_rpc::{
     Answer, BalanceAnswer, BalanceQuery, BlockPage, HoldAnswer, HoldQuery, LogQuery, LogRecord,
@@ -36,6 +36,7 @@ pub(crate) type Pages = Streaming<proto::LogPage>;
 pub struct Validator {
     pub(crate) index: ValidatorIndex,
     pub(crate) member: PublicKey,
+    pub(crate) voting_key: ValidatorPublicKey,
     pub(crate) connection: Arc<Connection>,
 }
 
@@ -125,7 +126,7 @@ impl Validator {
         let issuer = connection.network.committee().currency(query.currency).map(|it| it.issuer);
         let readers = [query.wallet, issuer.filter(|_| query.freeze).unwrap_or(query.wallet)];
         let message = connection
-            .call(connection.stub()?.get_balance(connection.request_as(&readers, query.into())))
+            .call(connection.stub()?.get_balance(self.request_as(&readers, query.into())))
             .await?;
         let answer = BalanceAnswer::decode(&query, message)?;
         let height = answer.balance.height;
@@ -151,11 +152,7 @@ impl Validator {
     pub async fn settings(&self, query: SettingsQuery) -> Result<SettingsAnswer, ReadError> {
         let connection = &self.connection;
         let message = connection
-            .call(
-                connection
-                    .stub()?
-                    .get_settings(connection.request_as(&[query.wallet], query.into())),
-            )
+            .call(connection.stub()?.get_settings(self.request_as(&[query.wallet], query.into())))
             .await?;
         let answer = SettingsAnswer::decode(&query, message)?;
         let height = answer.settings.height;
@@ -181,9 +178,8 @@ impl Validator {
     /// A page of its log.
     pub async fn log(&self, query: LogQuery) -> Result<Vec<LogRecord>, ReadError> {
         let connection = &self.connection;
-        let page = connection
-            .call(connection.stub()?.get_log(connection.request_as(&[], query.into())))
-            .await?;
+        let page =
+            connection.call(connection.stub()?.get_log(self.request_as(&[], query.into()))).await?;
         check_length(page.records.len(), query.limit)?;
         self.check_log(page.try_into()?, query.from, query.proofs).await
     }
@@ -211,11 +207,7 @@ impl Validator {
     pub async fn statement(&self, query: StatementQuery) -> Result<StatementPage, ReadError> {
         let connection = &self.connection;
         let message = connection
-            .call(
-                connection
-                    .stub()?
-                    .get_statement(connection.request_as(&[query.wallet], query.into())),
-            )
+            .call(connection.stub()?.get_statement(self.request_as(&[query.wallet], query.into())))
             .await?;
         let mut page = StatementPage::try_from(message)?;
         check_length(page.records.len(), query.limit)?;
@@ -251,7 +243,7 @@ impl Validator {
     /// Committed blocks from `from` on, for an auditor. Nothing in them is verified here.
     pub async fn blocks(&self, from: Height) -> Result<BlockPage, ReadError> {
         let connection = &self.connection;
-        let request = connection.request_as(&[], proto::GetBlocksRequest { from_height: from.0 });
+        let request = self.request_as(&[], proto::GetBlocksRequest { from_height: from.0 });
         let mut stub = connection.stub()?.max_decoding_message_size(MAX_BLOCK_PAGE_BYTES);
         Ok(connection.call(stub.get_blocks(request)).await?.try_into()?)
     }
@@ -260,7 +252,7 @@ impl Validator {
     pub async fn batches(&self, digests: &[BatchDigest]) -> Result<Vec<Batch>, ReadError> {
         let connection = &self.connection;
         Ok(connection
-            .call(connection.stub()?.get_batches(connection.request_as(&[], digests.into())))
+            .call(connection.stub()?.get_batches(self.request_as(&[], digests.into())))
             .await?
             .try_into()?)
     }
@@ -269,7 +261,7 @@ impl Validator {
     pub(crate) async fn open_log(&self, from: Position, proofs: bool) -> Result<Pages, ReadError> {
         let connection = &self.connection;
         let request =
-            connection.request_as(&[], proto::FollowLogRequest { from_position: from.0, proofs });
+            self.request_as(&[], proto::FollowLogRequest { from_position: from.0, proofs });
         connection.call(connection.stub()?.follow_log(request)).await
     }
 

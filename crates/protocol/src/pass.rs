@@ -36,7 +36,7 @@ impl Document for Terms {
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Pass {
     terms: Terms,
-    approval: Approval,
+    pub(crate) approval: Approval,
 }
 
 /// Text that is not a pass.
@@ -75,6 +75,10 @@ impl Pass {
     /// The last moment at which it is valid, by the validator's system clock.
     pub fn expiry(&self) -> Timestamp {
         self.terms.expiry
+    }
+
+    pub(crate) fn message(&self, network: NetworkId) -> Vec<u8> {
+        self.terms.message(network)
     }
 
     /// The key that signed it for this network, unless the signature is bad.

@@ -175,6 +175,30 @@ def test_a_client_that_took_a_forged_chain_stops_when_it_hears_the_true_one_late
             client.lookup(ID)
 
 
+def test_it_takes_more_than_f_members_to_dispute_the_handover_that_names_them() -> None:
+    epochs = Epochs(GENESIS)
+    epochs.adopt(epochs.chain.extended(HANDOVERS[:1]))
+    said = {"epoch": 1, "handover": epochs.chain.hashes[0].hex()}
+    forged = {"epoch": 1, "handovers": CHAIN["rival_handovers"]}
+    with (
+        liar(lambda _: said) as (honest, _),
+        liar(lambda _: forged) as (thief, _),
+        liar(lambda _: {}) as (broken, _),
+    ):
+
+        def refresh(*urls: str) -> None:
+            # One fails, so a refresh waits for each of the others.
+            epochs.newest.urls.update(zip(epochs.newest.urls, [broken, *urls], strict=True))
+            roster = Roster(epochs, [], False, [], None)
+            for _ in range(10):
+                roster.refresh()
+            epochs.check_no_forgery()
+
+        refresh(thief, honest, honest)
+        with pytest.raises(Forgery):
+            refresh(thief, thief, honest)
+
+
 def test_the_comparison_does_not_wait_for_the_clients_next_call() -> None:
     forged = {"handovers": CHAIN["rival_handovers"]}
     said = {"epoch": 1, "handovers": HANDOVERS[:1]}

@@ -2,9 +2,10 @@
 
 import threading
 import time
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import pytest
+import urllib3
 from conftest import signed
 
 from tidewater import CommandSigner, Consent, Forbidden, Outbox, Wallet, _passes
@@ -96,3 +97,25 @@ def test_a_pass_is_renewed_twice_a_day_and_sooner_once_it_has_expired(localnet, 
     is_back.set()
     passes._renewals[signer.key].join()
     assert passes._newest(signer.key)[0] > expiry_s and signer.sign.call_count == 5
+
+
+def test_a_validator_can_use_what_it_is_shown_nowhere_else(localnet):
+    client, path = localnet.client(), f"/v1/wallets/{localnet.alice.address}/USD/balance"
+    client.show_pass(whole := localnet.run("pass", "--wallet", "localnet/wallets/alice.key"))
+    send = urllib3.PoolManager.request
+    with patch("urllib3.PoolManager.request", autospec=True, side_effect=send) as sent:
+        client.balance(localnet.alice.address, "USD")
+    own, other = (it + path for it in localnet.genesis.urls[:2])
+    calls = (it for it in sent.call_args_list if it.args[2].startswith(own))
+    shown = next(calls).kwargs["headers"]["tidewater-pass"]
+    patience = urllib3.Retry(10, status_forcelist=[429, 503], backoff_factor=0.1)
+    for url, text, status in [
+        (own, shown, 200),
+        (other, shown, 403),
+        (other, shown[: len(whole.strip())], 403),
+    ]:
+        headers = {"tidewater-pass": text}
+        assert (
+            urllib3.request("GET", url, headers=headers, retries=patience, timeout=60).status
+            == status
+        )

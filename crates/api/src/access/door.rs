@@ -63,8 +63,9 @@ impl Door {
             }
             return connection.begin_strangers_call();
         };
-        let token = header.as_bytes().strip_prefix(b"Bearer ");
-        let account = token.and_then(|token| self.gate.credential(token));
+        let token = header.as_bytes().split_at_checked("bearer ".len());
+        let token = token.filter(|(scheme, _)| scheme.eq_ignore_ascii_case(b"bearer "));
+        let account = token.and_then(|(_, token)| self.gate.credential(token));
         let account = account.ok_or(CallError::UnknownCredential)?;
         connection.note_credential(&account);
         if is_submission(head) {

@@ -3,12 +3,12 @@
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use clap::Args;
 use serde_json::json;
-use tidewater_protocol::{Scope, Timestamp};
+use tidewater_protocol::{PublicKey, Scope, Timestamp};
 
-use crate::connection::GenesisFile;
+use crate::connection::Chain;
 use crate::output::{self, Ending, Output};
 use crate::wallet_file;
 
@@ -22,8 +22,12 @@ pub struct Pass {
     /// How long it is valid, such as 12h or 90d. The most is a year.
     #[arg(long, default_value = "30d", value_name = "TIME", value_parser = humantime::parse_duration)]
     valid_for: Duration,
+    /// Bind it to the validator of the member with this governance key, which can then use it nowhere
+    /// else. That is for clients such as curl: the SDKs and the command bind passes themselves.
+    #[arg(long, value_name = "KEY")]
+    only_at: Option<PublicKey>,
     #[command(flatten)]
-    genesis: GenesisFile,
+    chain: Chain,
 }
 
 #[derive(Args)]
@@ -52,11 +56,20 @@ impl Signer {
 impl Pass {
     pub fn run(self, output: Output) -> anyhow::Result<Ending> {
         ensure!(self.valid_for <= LONGEST_LIFETIME, "a pass can be valid for a year at most");
-        let (network, (scope, key)) = (self.genesis.read()?.network(), self.signer.read()?);
+        let (network, (scope, key)) = (self.chain.genesis.read()?.network(), self.signer.read()?);
         let expiry = Timestamp::from(SystemTime::now() + self.valid_for);
         let sign = |message: &_| key.signature(message);
-        let pass = tidewater_protocol::Pass::sign_with(network, scope, expiry, key.id(), sign)?
-            .to_string();
+        let pass = tidewater_protocol::Pass::sign_with(network, scope, expiry, key.id(), sign)?;
+        let pass = match self.only_at {
+            None => pass.to_string(),
+            Some(key) => {
+                let committee = self.chain.open()?.1.committee();
+                let member =
+                    committee.configuration().validators.iter().find(|it| it.governance_key == key);
+                let member = member.context("no known member has that governance key; `tidewater status` fetches the newest")?;
+                pass.bound_to(network, member.public_key).to_string()
+            }
+        };
         output.show(&json!({ "pass": pass, "expiry": output::date(expiry).to_string() }), &pass)?;
         Ok(Ending::Success)
     }

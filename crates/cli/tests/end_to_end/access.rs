@@ -159,3 +159,10 @@ async fn garbage_idle_connections_and_unread_streams_do_not_keep_a_member_out() 
     drop(held);
     eventually("strangers have their share back", || curl(&status, &[], None).0 == 200);
 }
+
+#[test]
+fn the_scheme_of_a_credential_may_be_in_any_case() {
+    let guarded = Guarded::start(false);
+    let header = format!("authorization: bearer {}", guarded.token);
+    assert_eq!(curl(&format!("{}/v1/status", guarded.url), &["-H", &header], None).0, 200);
+}

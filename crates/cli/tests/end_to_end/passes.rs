@@ -124,3 +124,26 @@ async fn blocks_and_batches_take_a_members_pass_and_a_stream_ends_with_its_pass(
         "{ending:?}"
     );
 }
+
+#[test]
+fn a_validator_can_use_what_the_command_shows_it_nowhere_else() {
+    let ((localnet, folder), runtime) =
+        (private_network(), tokio::runtime::Runtime::new().unwrap());
+    let (sender, shown) = std::sync::mpsc::channel();
+    let note = async move |head: axum::http::HeaderMap| {
+        head.get(Pass::HEADER).map(|it| sender.send(it.to_str().unwrap().to_owned()));
+    };
+    let port = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let url = format!("http://{}", port.local_addr().unwrap());
+    runtime.spawn(axum::serve(port, axum::Router::new().fallback(note)).into_future());
+    let pass = folder.run(&format!("pass --member {MEMBER}")).output;
+    for (index, status) in [(0, 200), (3, 403)] {
+        let member = folder.genesis().validators[index].governance_key;
+        let log = folder.run(&format!("log --validator {member} --url {url} --pass {pass}"));
+        let by_hand = folder.run(&format!("pass --member {MEMBER} --only-at {member}")).output;
+        for it in [shown.try_iter().last().expect(&log.errors), by_hand] {
+            assert_eq!(status_of(&localnet, "log", Some(&it)), status);
+            assert_eq!(status_of(&localnet, "log", Some(&it[..pass.trim().len()])), 403);
+        }
+    }
+}

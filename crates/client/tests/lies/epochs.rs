@@ -709,3 +709,32 @@ async fn one_liar_with_a_retired_quorums_keys_does_not_stop_a_client_that_hears_
         assert!(client.network().forgery().is_none(), "it has stopped");
     });
 }
+
+#[tokio::test]
+async fn k6_it_takes_more_than_f_members_to_dispute_the_handover_that_names_them() {
+    for liars in [1, 3] {
+        let mut ports = Vec::new();
+        for _ in 0..4 {
+            ports.push(tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
+        }
+        let (mut story, fork) = (Story::new(), Story::new().then(&[0, 1, 2, 9]));
+        let handover = story.keys.hand_over(story.epochs.newest(), 10, &[4, 1, 2, 3], |it| {
+            for (member, port) in it.configuration.validators.iter_mut().zip(&ports) {
+                member.client_url = format!("http://{}", port.local_addr().unwrap());
+            }
+        });
+        story.epochs.extend(handover.clone()).unwrap();
+        // Without this one, a refresh waits for each of the others.
+        Script::default().serve_on(ports.pop().unwrap());
+        for (index, port) in ports.into_iter().enumerate() {
+            if index < liars { &fork } else { &story }.honest().serve_on(port);
+        }
+        let network = story.network(Trust::default());
+        network.extend(vec![handover]).unwrap();
+        let client = Client::new(network.clone(), ClientConfig::default()).unwrap();
+        for _ in 0..10 {
+            _ = client.refresh().await;
+        }
+        assert_eq!(network.forgery().is_some(), liars > 1);
+    }
+}

@@ -74,8 +74,12 @@ impl Script {
     pub async fn serve(self) -> String {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
-        tokio::spawn(axum::serve(listener, self.0).into_future());
+        self.serve_on(listener);
         url
+    }
+
+    pub fn serve_on(self, listener: tokio::net::TcpListener) {
+        tokio::spawn(axum::serve(listener, self.0).into_future());
     }
 
     /// Says that it has executed the block at `height`.

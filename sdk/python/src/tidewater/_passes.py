@@ -4,6 +4,9 @@ import re
 import threading
 import time
 from contextlib import suppress
+from hashlib import sha256, sha512
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from ._address import address, address_bytes
 from ._codec import uint
@@ -23,6 +26,22 @@ _LATE_RENEWAL_S = 60
 _RENEWAL_WAIT_S = 5
 _PASS = re.compile("(?:00|01(?P<wallet>[0-9a-f]{64}))(?P<expiry>[0-9a-f]{16})[0-9a-f]{192}")
 _LEDGER = "ledger"
+_BINDING_TAG = b"tidewater bound pass"
+_GROUP_ORDER = 2**252 + 27742317777372353535851937790883648493
+
+
+def bind(whole: bytes, network: bytes, audience: bytes) -> bytes:
+    """A pass in the form that only the validator with this voting key takes (docs/formats.md)."""
+
+    def number(digits: bytes) -> int:
+        return int.from_bytes(digits, "little")
+
+    public, secret = whole[:-32], number(whole[-32:])
+    seed = sha256(_BINDING_TAG + network + whole + audience).digest()
+    commitment = Ed25519PrivateKey.from_private_bytes(seed).public_key().public_bytes_raw()
+    nonce = number(sha512(seed).digest()[:32]) & (2**254 - 8) | 2**254
+    challenge = number(sha512(_BINDING_TAG + network + public + commitment + audience).digest())
+    return public + uint((nonce + challenge * secret) % _GROUP_ORDER, 32) + commitment + audience
 
 
 class Passes:
@@ -53,6 +72,15 @@ class Passes:
 
     def has_one_for(self, wallet: str) -> bool:
         return any(map(self._newest, (_LEDGER, wallet)))
+
+    def shown_to(self, member: str, path: str) -> str | None:
+        """What this member gets with this call. One that has left gets nothing."""
+        text, committee = self.covering(path), self._epochs.newest
+        if not text or member not in committee.urls:
+            return None
+        if not committee.has_bound_passes:
+            return text
+        return bind(bytes.fromhex(text), committee.network, committee.voting_key(member)).hex()
 
     def covering(self, path: str) -> str | None:
         """The pass for this call. An expired one comes last, so that a refusal names the cause."""

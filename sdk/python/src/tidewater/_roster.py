@@ -13,6 +13,7 @@ from typing import TypeVar
 from ._address import canonical
 from ._clock import LedgerClock
 from ._codec import Json, uint, untrusted
+from ._dissent import Dissent
 from ._passes import Passes
 from ._pressure import Pressure
 from .committee import Committee
@@ -35,6 +36,10 @@ _REFRESH_TIMEOUT_S = 3
 _FETCH_TIMEOUT_S = 60
 
 
+def _no_dissent(chain: Chain, line: list[Connection]) -> Dissent:
+    return Dissent(chain.newest.epoch, min(chain.newest.one_honest, len(line)))
+
+
 class Roster:
     def __init__(
         self,
@@ -49,11 +54,12 @@ class Roster:
         if len(self._listed) < len(endpoints):
             raise ValueError("list no member twice")
         self._seeds = [Connection(Endpoint("", url, authority=authority)) for url in seeds]
-        self._lock, self._refreshing = threading.Lock(), threading.Lock()
+        self._lock, self._refreshing = threading.RLock(), threading.Lock()
         self.passes = Passes(epochs)
         self.pressure = Pressure()
         self.clock = LedgerClock()
         self._line: list[Connection] = []
+        self._dissent = Dissent(0, 0)
         self._seated: Chain | None = None
         self._refreshed_at, self._refresh_after_s = 0.0, 0
 
@@ -65,8 +71,10 @@ class Roster:
                 if outgoing:
                     # One liar's answer may have ended the epoch, and a forged committee would hide
                     # the true one for good. So the outgoing one is asked once more (K6).
-                    self._start_comparing(self._seat(outgoing.newest) + self._seeds)
+                    members = self._seat(outgoing.newest)
+                    self._start_comparing(members + self._seeds, _no_dissent(outgoing, members))
                 self._line, self._seated = self._seat(chain.newest), chain
+                self._dissent = _no_dissent(chain, self._line)
             return list(self._line)
 
     def demote(self, connection: Connection) -> None:
@@ -191,8 +199,9 @@ class Roster:
 
     def _ask_everybody(self, committee: Committee) -> bool:
         """Waits for every seed and a quorum of the members, and says if that quorum answered."""
-        line, due = self.line(), time.monotonic() + _REFRESH_TIMEOUT_S
-        calls = self._start_comparing(self._seeds + line)
+        with self._lock:
+            line, due = self.line(), time.monotonic() + _REFRESH_TIMEOUT_S
+            calls = self._start_comparing(self._seeds + line, self._dissent)
         seeds, asking = set(calls[: len(self._seeds)]), set(calls)
         wanted = min(committee.quorum, len(line))
         # Even when one has shown a later epoch, since another may show a rival of it.
@@ -203,13 +212,15 @@ class Roster:
             wanted -= sum(not it.exception() for it in done - seeds)
         return wanted <= 0
 
-    def _start_comparing(self, connections: list[Connection]) -> list[Future[None]]:
+    def _start_comparing(
+        self, connections: list[Connection], dissent: Dissent
+    ) -> list[Future[None]]:
         threads = ThreadPoolExecutor(len(connections))
-        calls = [threads.submit(self._compare, it) for it in connections]
+        calls = [threads.submit(self._compare, it, dissent) for it in connections]
         threads.shutdown(wait=False)
         return calls
 
-    def _compare(self, connection: Connection) -> None:
+    def _compare(self, connection: Connection, dissent: Dissent) -> None:
         """Learns this validator's epoch, and whether its chain is a rival of another's (K6)."""
         status = connection.call("status")
         try:
@@ -217,15 +228,19 @@ class Roster:
         finally:
             # Also if its handovers do not follow ours, since ours may be the forged ones.
             with suppress(TidewaterError), untrusted("handover"):
-                self._seek_rival(connection, status)
+                self._seek_rival(connection, status, dissent)
 
-    def _seek_rival(self, connection: Connection, status: Json) -> None:
-        ours, after, due = self.epochs.chain, 0, time.monotonic() + _FETCH_TIMEOUT_S
+    def _seek_rival(self, connection: Connection, status: Json, dissent: Dissent) -> None:
+        ours, due = self.epochs.chain, time.monotonic() + _FETCH_TIMEOUT_S
         epoch = min(status["epoch"], len(ours.hashes))
         # If the last has the same hash, all are the same.
-        while after < epoch and status.get("handover") != ours.hashes[epoch - 1].hex():
+        agrees = epoch == 0 or status.get("handover") == ours.hashes[epoch - 1].hex()
+        listed = self._listed.get(connection.member)
+        is_chosen = connection in self._seeds or (listed and listed.url)
+        after = settled = 0 if is_chosen else dissent.testify(connection.member, agrees)
+        while after < epoch and not agrees:
             page = connection.call_patiently(f"handovers?after={after}")["handovers"]
-            if rival := ours.rival_in(page):
+            if rival := ours.rival_in(it for it in page if it["statement"]["epoch"] > settled):
                 self.epochs.adopt(rival)
             if rival or not page or time.monotonic() > due:
                 return
@@ -255,7 +270,7 @@ class Roster:
             return (
                 old
                 if old and old.former_urls == former
-                else Connection(endpoint, former, self.passes.covering)
+                else Connection(endpoint, former, partial(self.passes.shown_to, member))
             )
 
         return [connect(member) for member in members]

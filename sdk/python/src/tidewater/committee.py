@@ -27,6 +27,7 @@ class Committee:
         """Whether it signs seals, and a results root in its handover."""
         self.has_named_payers: bool = configuration["version"] > 2
         self.keeps_rejections: bool = configuration["version"] > 5
+        self.has_bound_passes: bool = configuration["version"] > 5
         self.urls = {canonical(it["governance_key"]): str(it["client_url"]) for it in members}
         """Each member's address, by its governance key, in the order of their indices."""
         self._keys = [unhex(member["public_key"], 96) for member in members]
@@ -56,10 +57,13 @@ class Committee:
 
     def former_urls(self, member: str, earlier: Sequence["Committee"]) -> list[str]:
         """Newest first, those that it has published with its present key, and nobody has now."""
-        key, taken = self._keys[self.index_of(member)], set(self.urls.values())
+        key, taken = self.voting_key(member), set(self.urls.values())
         entries = (zip(it._keys, it.urls.values(), strict=True) for it in reversed(earlier))
         urls = (url for each in entries for owner, url in each if owner == key and url not in taken)
         return list(dict.fromkeys(urls))[:_FORMER_URLS]
+
+    def voting_key(self, member: str) -> bytes:
+        return self._keys[self.index_of(member)]
 
     def index_of(self, member: str) -> int:
         """Raises `ValueError` for one who is no member."""

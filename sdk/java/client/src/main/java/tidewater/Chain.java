@@ -38,11 +38,11 @@ record Chain(List<Committee> committees, List<JsonNode> handovers, List<Bytes> h
   }
 
   /** The verified chain up to the first of these that differs from ours for its epoch, or null. */
-  Chain rivalIn(JsonNode page) {
+  Chain rivalIn(JsonNode page, int afterEpoch) {
     for (JsonNode certified : page) {
       JsonNode theirs = certified.path("statement");
       int before = Json.epoch(theirs) - 1;
-      boolean isKnown = 0 <= before && before < handovers.size();
+      boolean isKnown = afterEpoch <= before && before < handovers.size();
       if (isKnown && !encode(theirs).equals(encode(handovers.get(before).get("statement")))) {
         var earlier = committees.subList(0, before + 1);
         var shared = new Chain(earlier, handovers.subList(0, before), hashes.subList(0, before));

@@ -39,6 +39,7 @@ final class Committee {
   private final boolean hasSeals;
   final boolean hasNamedPayers;
   final boolean keepsRejections;
+  final boolean hasBoundPasses;
   private final List<Bytes> keys = new ArrayList<>();
   private final Map<Address, String> urls = new LinkedHashMap<>();
   private final Map<String, Currency> currencies = new LinkedHashMap<>();
@@ -60,6 +61,7 @@ final class Committee {
     hasSeals = Json.number(configuration.path("version")) > 1;
     hasNamedPayers = Json.number(configuration.path("version")) > 2;
     keepsRejections = Json.number(configuration.path("version")) > 5;
+    hasBoundPasses = Json.number(configuration.path("version")) > 5;
     for (JsonNode member : configuration.path("validators")) {
       keys.add(Json.bytes(member.path("public_key"), KEY_SIZE));
       urls.put(Json.address(member.path("governance_key")), Json.text(member.path("client_url")));
@@ -96,7 +98,7 @@ final class Committee {
   /** Null for one who is no member. */
   /** Newest first, those that it has published with its present key, and nobody has now. */
   List<String> formerUrlsOf(Address member, List<Committee> earlier) {
-    Bytes key = keys.get(members().indexOf(member));
+    Bytes key = votingKeyOf(member);
     var former = new ArrayList<String>();
     for (int epoch = earlier.size() - 1; epoch >= 0 && former.size() < FORMER_URLS; epoch--) {
       Committee then = earlier.get(epoch);
@@ -107,6 +109,10 @@ final class Committee {
       }
     }
     return former;
+  }
+
+  Bytes votingKeyOf(Address member) {
+    return keys.get(members().indexOf(member));
   }
 
   String urlOf(Address member) {

@@ -82,6 +82,18 @@ final class Passes {
     return byScope.containsKey(LEDGER) || byScope.containsKey(wallet.toString());
   }
 
+  /** What this member gets with this call, or null. One that has left gets nothing. */
+  String shownTo(Address member, String path) {
+    String text = covering(path);
+    Committee committee = epochs.newest();
+    if (text == null || committee.urlOf(member) == null) {
+      return null;
+    }
+    return committee.hasBoundPasses
+        ? BoundPass.of(Bytes.fromHex(text), committee.network(), committee.votingKeyOf(member)).toString()
+        : text;
+  }
+
   /** The pass for this call, or null. An expired one comes last, so that a refusal names the cause. */
   String covering(String path) {
     String expired = null;

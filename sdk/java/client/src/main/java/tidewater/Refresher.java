@@ -74,11 +74,11 @@ final class Refresher {
    * One liar's answer may have ended an epoch, and a forged committee would hide the true one for
    * good. So the outgoing members and the seeds are asked once more, in the background (K6).
    */
-  void compareWithOutgoing(List<Connection> line) {
+  void compareWithOutgoing(List<Connection> line, Dissent dissent) {
     BlockingQueue<Ending> unread = new LinkedBlockingQueue<>();
     try {
-      seeds.forEach(seed -> ask(seed, unread, Ending.SEED, Ending.SEED));
-      line.forEach(member -> ask(member, unread, Ending.ANSWERED, Ending.FAILED));
+      seeds.forEach(seed -> ask(seed, dissent, unread, Ending.SEED, Ending.SEED));
+      line.forEach(member -> ask(member, dissent, unread, Ending.ANSWERED, Ending.FAILED));
     } catch (RejectedExecutionException closed) {
       // A call was still on its way when the client was closed.
     }
@@ -90,10 +90,12 @@ final class Refresher {
 
   /** Waits for every seed and a quorum of the members, and says whether that quorum answered. */
   private boolean askEverybody(Committee committee) throws InterruptedException {
-    List<Connection> line = roster.line();
+    Roster.Seating seating = roster.seating();
+    List<Connection> line = seating.line();
+    Dissent dissent = seating.dissent();
     BlockingQueue<Ending> endings = new LinkedBlockingQueue<>();
-    seeds.forEach(seed -> ask(seed, endings, Ending.SEED, Ending.SEED));
-    line.forEach(member -> ask(member, endings, Ending.ANSWERED, Ending.FAILED));
+    seeds.forEach(seed -> ask(seed, dissent, endings, Ending.SEED, Ending.SEED));
+    line.forEach(member -> ask(member, dissent, endings, Ending.ANSWERED, Ending.FAILED));
     int membersWanted = Math.min(committee.quorum(), line.size());
     int seedsWanted = seeds.size();
     long due = System.nanoTime() + TIMEOUT.toNanos();
@@ -111,11 +113,11 @@ final class Refresher {
   }
 
   private void ask(
-      Connection connection, BlockingQueue<Ending> endings, Ending good, Ending bad) {
+      Connection connection, Dissent dissent, BlockingQueue<Ending> endings, Ending good, Ending bad) {
     roster.threads.execute(
         () -> {
           try {
-            roster.compare(connection);
+            roster.compare(connection, dissent);
             endings.add(good);
           } catch (TidewaterException | InterruptedException noAnswer) {
             endings.add(bad);

@@ -30,6 +30,9 @@ final class Roster {
   private final Map<Address, Endpoint> listed = new LinkedHashMap<>();
   private List<Connection> line = new ArrayList<>();
   private Committee seated;
+  private Dissent dissent;
+
+  record Seating(List<Connection> line, Dissent dissent) {}
 
   interface Question<T> {
     T ask(Connection connection) throws InterruptedException;
@@ -59,12 +62,18 @@ final class Roster {
       Chain chain = epochs.chain();
       Chain outgoing = epochs.seat(chain, seated, clock.own.instant());
       if (outgoing != null) {
-        refresher.compareWithOutgoing(lineOf(outgoing));
+        List<Connection> members = lineOf(outgoing);
+        refresher.compareWithOutgoing(members, new Dissent(outgoing.newest(), members.size()));
       }
       line = lineOf(chain);
       seated = chain.newest();
+      dissent = new Dissent(seated, line.size());
     }
     return new ArrayList<>(line);
+  }
+
+  synchronized Seating seating() {
+    return new Seating(line(), dissent);
   }
 
   private List<Connection> lineOf(Chain chain) {
@@ -127,30 +136,34 @@ final class Roster {
   }
 
   /** Learns this validator's epoch, and whether its chain is a rival of another's (K6). */
-  void compare(Connection connection) throws InterruptedException {
+  void compare(Connection connection, Dissent dissent) throws InterruptedException {
     JsonNode status = connection.get("status");
     try {
       accept(connection, status);
     } catch (TidewaterException failure) {
       // Its handovers may not follow ours because ours are the forged ones.
-      seekRival(connection, status);
+      seekRival(connection, status, dissent);
       throw failure;
     }
-    seekRival(connection, status);
+    seekRival(connection, status, dissent);
   }
 
-  private void seekRival(Connection connection, JsonNode status) throws InterruptedException {
+  private void seekRival(Connection connection, JsonNode status, Dissent dissent)
+      throws InterruptedException {
     Chain ours = epochs.chain();
     int epoch = Math.min(Json.epoch(status), ours.newest().epoch());
     // If the last has the same hash, all are the same.
     String theirs = status.path("handover").asText();
     boolean agrees = epoch == 0 || ours.hashes().get(epoch - 1).toString().equals(theirs);
     long due = System.nanoTime() + FETCH_TIMEOUT.toNanos();
-    for (int after = 0; !agrees && after < epoch && System.nanoTime() - due < 0; ) {
+    Endpoint given = listed.get(connection.member());
+    boolean isChosen = connection.member() == null || (given != null && given.url() != null);
+    int settled = isChosen ? 0 : dissent.testify(connection.member(), agrees);
+    for (int after = settled; !agrees && after < epoch && System.nanoTime() - due < 0; ) {
       JsonNode answer = connection.getPatiently("handovers?after=" + after);
       JsonNode page = Json.list(answer.path("handovers"));
       InvalidProofException.unless(!page.isEmpty(), "no handover leads to the validator's epoch");
-      Chain rival = ours.rivalIn(page);
+      Chain rival = ours.rivalIn(page, settled);
       if (rival != null) {
         epochs.adopt(rival);
         return;
@@ -207,7 +220,7 @@ final class Roster {
         .orElseGet(
             () -> {
               var connection = new Connection(endpoint, former);
-              connection.passFor = passes::covering;
+              connection.passFor = path -> passes.shownTo(member, path);
               return connection;
             });
   }

@@ -227,6 +227,34 @@ class HandoverVectorsTest {
   }
 
   @Test
+  void itTakesMoreThanFMembersToDisputeTheHandoverThatNamesThem() throws Exception {
+    var server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          ObjectNode said = Json.MAPPER.createObjectNode().put("epoch", 1);
+          said.set("handovers", vectors.get("rival_handovers"));
+          exchange.sendResponseHeaders(200, 0);
+          Json.MAPPER.writeValue(exchange.getResponseBody(), said);
+        });
+    server.start();
+    try {
+      var epochs = new Epochs(genesis);
+      epochs.adopt(epochs.chain().extended(handovers));
+      Roster roster = seated(epochs, new ArrayList<>());
+      Dissent dissent = roster.seating().dissent();
+      URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+      var liars = epochs.newest().members().stream().map(it -> new Connection(new Endpoint(it, url))).toList();
+      roster.compare(liars.get(0), dissent);
+      roster.compare(liars.get(0), dissent);
+      epochs.checkNoForgery();
+      assertThrows(ForgeryException.class, () -> roster.compare(liars.get(1), dissent));
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  @Test
   void theComparisonDoesNotWaitForTheClientsNextCall() throws Exception {
     var server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     server.createContext(

@@ -53,6 +53,23 @@ class PassesTest {
   }
 
   @Test
+  void aValidatorCanUseWhatItIsShownNowhereElse(@TempDir Path folder) throws Exception {
+    try (var localnet = new Localnet(folder, "--private")) {
+      var genesis = new Genesis(Json.MAPPER.readTree(folder.resolve("localnet/genesis.json").toFile()));
+      var clock = new LedgerClock(Instant::now, System::nanoTime);
+      var roster = new Roster(new Epochs(genesis), Options.DEFAULT, Runnable::run, clock);
+      roster.passes.add(localnet.wallet("alice"));
+      String path = "wallets/" + localnet.wallet("alice").address() + "/USD/balance";
+      Connection own = roster.line().get(0);
+      Connection other = roster.line().get(1);
+      own.getPatiently(path);
+      other.passFor = own.passFor;
+      var denial = assertThrows(TidewaterException.class, () -> other.getPatiently(path));
+      assertTrue(denial.getMessage().contains("bound to another validator"), denial.getMessage());
+    }
+  }
+
+  @Test
   void aKeyInAnHsmPaysAndReads(@TempDir Path folder) throws Exception {
     try (var localnet = new Localnet(folder, "--private", "--validators=1")) {
       Client client = localnet.client();
