@@ -5,20 +5,13 @@ Tests from outside, and the authors of the fixes, left these. Each was seen once
 ## Paying
 
 - `send --save` may sign twice in one run, after a stored order has expired.
-- A wallet without a marker may leave two overlapping connectors with different group keys, since each caches its agreement.
 - `pay-file` knows the months of 40 languages. Another language's could pass for a new reference.
 - A file that uses its daily limit to the last unit takes no turn.
-- The connector fixes a hold's expiry before it waits for room.
 - An outside signer is tried again with a stale PIN, which could lock an HSM.
 - In the gateway, two credits from one bank under one reference share the numbers of their returns. An amount of 19 digits makes a camt.053 that the schema refuses.
 
 ## Reading
 
-- After an accepted loss, a connector's new database takes each wallet's first position from `watched-….db`. That may lie beyond the shortened log.
-- A database of b1e7e849 has no bookmark, so a loss from before its migration goes unnoticed once the log has grown past it.
-- Transfers' own signatures are not checked in pages of the log, nor in Python's and Java's statements.
-- `--at 2027-01-08T09:30:00Z+02` is taken for UTC. `authorization: bearer` in lower case gets 401.
-- While all archives are out, `balance?until=` answers 410 for a time that it answered before.
 - Each new connection from loopback counts as the most modest client. Beside such strangers, 17% of a light token's tries were paid.
 
 ## Recovering and upgrading
@@ -26,7 +19,6 @@ Tests from outside, and the authors of the fixes, left these. Each was seen once
 - A second signer that is made from an image from before the upgrade can fork the log. One with neither `genesis.json` nor a mark can be made to erase its key.
 - Before version 6, a member forgets `--without` if it is restored from before the loss. The holder of a lost handover can harm the quorum if it returns before the new epoch.
 - A stop exits with 0 if an old chunk is missing from both the data folder and the archive.
-- `verify` and `receipt verify` accept a `--handovers` file that is absent.
 - A member that is left out of a recovery of under 5 s says `behind`, and goes on calling undone payments applied.
 - A stop may archive onto a bare mount point that has the validator's folder from a first start. A member in `forgot` after a failed rebuild stops with 0.
 - A member that has yet to learn of its change of keys may answer `/whole` after `governance wait`.

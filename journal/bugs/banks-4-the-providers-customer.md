@@ -8,6 +8,6 @@
 
 **Fix.** It goes only on legs to the one wallet that is paid and is no provider (see [credits-6](credits-6-a-fee-takes-the-customer.md)). If there are several such wallets, no movement has a customer, and the memo is still there to read.
 
-**Test.** `a_customer_is_only_that_of_a_payments_one_payee`.
+**Test.** That of [twice-2](twice-2-whose-customer.md), whose fix has replaced this rule.
 
 **Cost.** A payment with a fee for a third wallet must be assigned by its memo.

@@ -8,6 +8,6 @@
 
 **Fix.** A provider pays on in another currency, or at least half of what it gets. Whoever keeps more is the payee, and what it pays on is a fee.
 
-**Test.** `a_customer_is_only_that_of_a_payments_one_payee`.
+**Test.** That of [twice-2](twice-2-whose-customer.md), whose fix has replaced this rule.
 
 **Cost.** None.

@@ -10,4 +10,5 @@
 
 - Memory rose by 9% in the soak, and we have not found what grows. Gets from the archive rose by 22%.
 - [Busy accounts](../compact-rows.md) take 20 to 40 bytes more than the plan counts.
-- The connector never deletes its orders.
+
+**No bug:** the connector never deletes its orders. They take disk and no memory, and no promise bounds its database. It must keep a row for each reference anyhow, to pay that once for ever, and only its orders know the rejections from before version 6.

@@ -12,6 +12,10 @@
 **What is still open.** If the file goes back together with the database, as when a whole machine is restored, the credits are missing until the bank watches its wallets again with `from`. The connector alone cannot mend that. Its state is then byte for byte that of a connector that was never asked, and the ledger knows nothing of the call. Only the caller remembers it.
 Two ways out were considered. A count of calls inside `next` would change the numbers that readers have stored, and a webhook's receiver gives nothing back. Filing every wallet's movements would store the whole ledger at each bank, and still not know which to post.
 
+**A second attempt** asked who else remembers the call. A reader does, if its `after` names a movement of the forgotten wallet. `/v1/movements` now answers 409 to that, with the cure. It stays silent for a reader whose last movement was another wallet's, and for a webhook.
+No rule can close that. A restored image and a machine that was only switched off since the backup have the same files and get the same calls, so what stops the one stops every restart. The files' inode numbers would tell some restores, but no snapshot's, and would stop every move too.
+A note on the ledger for each call would tell, but a feed need have no wallet to sign one with.
+
 **Test.** `a_database_that_is_restored_or_lost_gets_its_watched_wallets_back` and `a_wallet_that_is_watched_from_an_earlier_position_gets_what_it_has_missed`. `so_does_one_whose_whole_machine_is_restored` is marked for the open part.
 
 **Cost.** One more synced write for each call of `/v1/watched`, and a new column with its migration.

@@ -4,12 +4,16 @@
 
 **How it showed.** A copy with wallet A paid a key. A busy copy with A and B then paid it from B.
 
-**Cause.** A copy with one wallet never signed with a group key, so the other's survey was out of date and met no claim.
+**Cause.** The first signed with no group key, so the other's survey was out of date and met no claim. A first fix read A's marker once, before the first payment, and missed one that came later.
 
-**Fix.** Before its first payment, a copy with one wallet reads that wallet's marker, and signs with the group key that it names. So does `pay-file`.
+**Fix.** A copy with one wallet signs without a group key only if a reading from at most 45 s before the order's deadline shows no marker. So all such orders have expired 45 s after the marker, and a group pays only once it has surveyed that far.
+A whole claim's life of 90 s would have needed no more readings, and twice the wait. Waiting only for wallets that have paid before would have missed a copy's very first payment.
 
-**Test.** `connector_keys::a_key_is_paid_once_while_two_wallets_become_one`.
+**Tests.** In `connector_keys`: `a_key_is_paid_once_while_one_wallet_becomes_two`, `also_if_the_copy_with_one_wallet_has_yet_to_see_the_marker` and `a_key_is_paid_once_while_two_wallets_become_one`.
 
-**Cost.** One more reading for each start, and a second signature for a wallet that has been in a group.
+**Cost.** A new group's first payment takes 45 s, and so does that of a copy with a new wallet. A copy with one wallet, and `pay-file`, read its debits every 15 s while they pay, where it was 60 s.
 
-**What is left.** A copy that paid before there was a marker does not learn of it, and `a_key_is_paid_once_while_one_wallet_becomes_two` is expected to fail. The cure is to look for the marker in each reading, and to hold a new group's first payment until older readings and orders have run out. It has not been tried, for lack of time. A copy also never reads the debits of a wallet that it lacks.
+**What is left.** A copy never reads a wallet that it lacks. If B has paid a key, and the caller repeats it with `from` A at a copy that has only A, that pays once the claim has ended.
+A wallet that got its account after the group began has no marker until its first debit has been surveyed, so it is open in the same way for up to a minute.
+Both take a database for each copy, and a repeat with another `from`. Markers could list the group's wallets, for every copy to read with its member's pass. That has not been tried.
+`a_key_is_paid_once_by_a_copy_that_lacks_the_wallet_that_has_paid_it` is marked.

@@ -1,15 +1,13 @@
-# twice-2: a provider that paid on in parts got the customer
+# twice-2: the feed named a customer on the wrong credit
 
 **Found** by a tester who tried to break the later fixes of the feed and of `pay-file`.
 
-**How it showed.** A wallet passed 100 on as 40, 30 and 30, and its own credit named the customer. A payee's fee in another currency takes the customer too.
+**How it showed.** A wallet passed 100 on as 40, 30 and 30, and its own credit named the customer. A payee's fee in another currency took the customer too.
 
-**Cause.** Each leg was compared with half, and not their sum.
+**Cause.** The connector guessed the payee from the legs. A fee in another currency has the same legs as an exchange, so three such rules failed: those of banks-4, of credits-6, and this bug's first.
 
-**Fix.** Their sum is.
+**Fix.** It no longer guesses. If several wallets are credited, the memo names the payee, as `customer:007-84 at:ADDRESS`, or no movement has a customer. Older connectors read the number as before.
 
-**What is still open.** A fee in another currency has the same legs as an exchange, and the connector knows no rates. The memo would have to name its leg.
+**Test.** `feed::among_several_payees_only_the_one_that_the_memo_names_has_the_customer`. It has the cases of the three tests of the deleted rule, each with and without the name.
 
-**Test.** `a_provider_that_passes_the_money_on_in_parts_has_no_customer`. `a_payee_that_pays_a_fee_in_another_currency_has_its_customer` is marked.
-
-**Cost.** None.
+**Cost.** Senders of exchanges must add that word. Until they do, the payee's bank assigns the credit by its memo. The connector and `pay-file` make only payments with one payee.

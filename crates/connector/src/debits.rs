@@ -1,7 +1,7 @@
 //! What the wallets' statements say has been paid. It stays in the database, however much it is.
 
-use std::collections::{BTreeSet, HashMap};
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use sqlx::{AnyConnection, query, query_as, query_scalar};

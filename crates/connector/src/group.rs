@@ -11,14 +11,15 @@ use std::time::Instant;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use tidewater_client::{Need, OutboxError, SignError, Signer};
 use tidewater_protocol::{
-    Currency, Digest, NetworkId, PublicKey, Reference, Timestamp, Transfer, TransferId, WalletId, WalletKey,
+    Currency, Digest, NetworkId, PublicKey, Reference, Timestamp, Transfer, TransferId, WalletId,
+    WalletKey,
 };
 use tokio::sync::Mutex;
 
-use crate::{Payer, debits};
 use crate::alone::notice;
 use crate::orders::failure;
 use crate::payer::Failure;
+use crate::{Payer, debits};
 
 /// The most wallets whose markers are read or made at once.
 const MAX_AT_ONCE: usize = 32;
@@ -61,7 +62,12 @@ impl Naming {
         let memo = String::from_utf8_lossy(marker.memo());
         let mut words = memo.split(' ');
         let key = words.next()?.parse().ok()?;
-        Some(Self { wallet, marker: marker.id(), key, secrets: words.filter_map(|it| it.parse().ok()).collect() })
+        Some(Self {
+            wallet,
+            marker: marker.id(),
+            key,
+            secrets: words.filter_map(|it| it.parse().ok()).collect(),
+        })
     }
 
     /// It is `None` if this copy has none of the keys that made the marker.

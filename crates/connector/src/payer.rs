@@ -285,7 +285,11 @@ impl Payer {
                 let group_key = match claim {
                     Claim::Group(key) => Some(key),
                     Claim::Alone
-                        if payer.alone.key(&payer, wallet, transfer.deadline()).await?.is_some() =>
+                        if payer
+                            .alone
+                            .key(&payer, wallet, transfer.deadline())
+                            .await?
+                            .is_some() =>
                     {
                         return Err(Failure::Late);
                     }

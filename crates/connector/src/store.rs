@@ -3,7 +3,7 @@
 //! Movements and the position up to which they were filed change in one transaction. That begins
 //! with a compare-and-set, so of two copies that have read the same records only one files them.
 
-use sqlx::{AssertSqlSafe, query, query_as};
+use sqlx::{AssertSqlSafe, query, query_as, query_scalar};
 use tidewater_client::Bookmark;
 use tidewater_protocol::{Position, Reference, WalletId};
 
@@ -37,20 +37,32 @@ impl Store {
             "SELECT position, block, next_position, last_watched, rewound FROM feed \
             LEFT JOIN bookmarks ON true GROUP BY only_row, slot ORDER BY position DESC LIMIT 1",
         );
-        let (position, block, next, last_watched, rewound): (Option<_>, Option<Vec<u8>>, i64, _, _) =
-            select.fetch_one(&self.readers).in_time().await?;
+        let (position, block, next, last_watched, rewound): (
+            Option<_>,
+            Option<Vec<u8>>,
+            i64,
+            _,
+            _,
+        ) = select.fetch_one(&self.readers).in_time().await?;
         let bookmark = position.zip(block).map(|it| bookmarks::decode(it.0, &it.1)).transpose()?;
-        Ok(Cursor { next_position: Position(next.cast_unsigned()), last_watched, bookmark, rewound })
+        Ok(Cursor {
+            next_position: Position(next.cast_unsigned()),
+            last_watched,
+            bookmark,
+            rewound,
+        })
     }
 
-    /// Whether the feed has passed this entry's number, and has not filed it.
+    /// Whether the feed has passed this entry's number since it first watched a wallet, and has not filed it.
     pub(crate) async fn has_missed(&self, number: i64) -> sqlx::Result<bool> {
-        let select = query(
-            "SELECT only_row FROM feed WHERE next_position > $1 \
+        let select = query_scalar::<_, i64>(
+            "SELECT COALESCE((SELECT min(since) FROM watched), 0) FROM feed WHERE next_position > $1 \
             AND NOT EXISTS (SELECT json FROM movements WHERE number = $2 GROUP BY number)",
         );
-        let select = select.bind((number - 1) / NUMBERS_PER_POSITION).bind(number);
-        Ok(select.fetch_optional(&self.readers).in_time().await?.is_some())
+        let position = (number - 1) / NUMBERS_PER_POSITION;
+        let since =
+            select.bind(position).bind(number).fetch_optional(&self.readers).in_time().await?;
+        Ok(since.is_some_and(|it| it <= position))
     }
 
     /// Files all movements from `cursor` up to `end`, unless `cursor` is out of date. Says whether it did.

@@ -515,10 +515,14 @@ fn a_database_of_48063309_carries_on() {
     let bob = folder.wallet(BOB).id();
     // The old build has filed position 1. It gets the id and the time that it has in this log.
     let payment = |amount| json!({ "to": bob, "amount": amount, "currency": "USD" });
-    let other = Connector::start(&folder, &format!("--key {ALICE} --database sqlite:other?mode=rwc"));
+    let other =
+        Connector::start(&folder, &format!("--key {ALICE} --database sqlite:other?mode=rwc"));
     let old = other.order("payments", "OLD", payment("2")).1;
     let dump = include_str!("../../../../samples/old/48063309-connector.sql")
-        .replace("00066492bb430b70c58ecc8f1fb75143bc07e2173a5e0d696df05214af3628ae", old["id"].as_str().unwrap())
+        .replace(
+            "00066492bb430b70c58ecc8f1fb75143bc07e2173a5e0d696df05214af3628ae",
+            old["id"].as_str().unwrap(),
+        )
         .replace("2027-01-08T18:00:00.413226Z", old["time"].as_str().unwrap())
         .replace("NETWORK", &folder.genesis().network().to_string())
         .replace("BOB", &bob.to_string());
@@ -535,4 +539,14 @@ fn a_database_of_48063309_carries_on() {
     assert_eq!(amounts_of(&connector.movements("")), ["1.50", "3.00"]);
     assert_eq!(amounts_of(&connector.movements(&format!("reference=OLD&wallet={bob}"))), ["1.50"]);
     assert_eq!(amounts_of(&connector.movements("after=18")), ["3.00"]);
+}
+
+#[test]
+fn the_scheme_of_the_token_may_be_in_any_case() {
+    let folder = Folder::new();
+    let (_localnet, connector) = (folder.localnet(1), Connector::start(&folder, ""));
+    for (token, status) in [(TOKEN.to_owned(), 200), (TOKEN.to_uppercase(), 401)] {
+        let header = format!("authorization: bearer {token}");
+        assert_eq!(curl(&format!("{}/v1/status", connector.url), &["-H", &header], None).0, status);
+    }
 }

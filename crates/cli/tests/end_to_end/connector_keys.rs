@@ -11,10 +11,15 @@ use crate::pay_file::balance;
 
 /// Key files of funded wallets, in the order of their ids.
 fn wallets<const COUNT: usize>(folder: &Folder) -> [String; COUNT] {
+    let names = empty_wallets(folder);
+    names.iter().for_each(|it| drop(crate::feed::pay(folder, it, "200")));
+    names
+}
+
+fn empty_wallets<const COUNT: usize>(folder: &Folder) -> [String; COUNT] {
     let mut names = std::array::from_fn(|it| format!("{it}.key"));
     for name in &names {
         folder.run(&format!("--json wallet new {name}")).json(0);
-        folder.run(&format!("--json send --from {ALICE} --to {name} --amount 200")).json(0);
     }
     names.sort_by_key(|it| folder.wallet(it).id());
     names
@@ -118,12 +123,16 @@ fn a_key_is_paid_once_by_a_copy_that_lacks_the_wallet_that_has_paid_it() {
 fn a_connector_notices_that_its_wallet_has_since_named_another_group_key() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
-    let own: [_; 2] = wallets(&folder);
-    folder.run("--json wallet new late.key").json(0);
+    // The wallet that sorts first proposes the group key.
+    let [own @ .., late] = empty_wallets::<3>(&folder);
+    std::fs::rename(folder.path(late), folder.path("late.key")).unwrap();
+    own.iter().for_each(|it| drop(crate::feed::pay(&folder, it, "200")));
     let copies = own.each_ref().map(|it| start(&folder, &[it, "late.key"], ""));
     std::thread::scope(|scope| {
         for (copy, from) in copies.iter().zip(&own) {
-            scope.spawn(|| assert_eq!(copy.order("payments", "WARM", payment(&folder, from)).0, 200));
+            scope.spawn(|| {
+                assert_eq!(copy.order("payments", "WARM", payment(&folder, from)).0, 200)
+            });
         }
     });
     crate::feed::pay(&folder, "late.key", "5");

@@ -391,10 +391,15 @@ fn among_several_payees_only_the_one_that_the_memo_names_has_the_customer() {
         (ALICE, &["2 USD"], middle),
     ] {
         let payee = folder.wallet(payee).id().to_string();
-        let legs = String::from_iter(amounts.iter().map(|it| format!(" --leg {payer} {CAROL} {it}")));
+        let legs =
+            String::from_iter(amounts.iter().map(|it| format!(" --leg {payer} {CAROL} {it}")));
         for (words, named) in [(format!("at:{payee} rent"), Some(payee)), ("rent".into(), None)] {
-            let draft = format!("payment draft --leg {ALICE} {middle} 9 USD {legs} --out order --memo");
-            Finished::of(folder.command(&format!("--json {draft}")).arg(format!("customer:007-84 {words}"))).json(0);
+            let draft =
+                format!("payment draft --leg {ALICE} {middle} 9 USD {legs} --out order --memo");
+            Finished::of(
+                folder.command(&format!("--json {draft}")).arg(format!("customer:007-84 {words}")),
+            )
+            .json(0);
             for key in BTreeSet::from([ALICE, payer]) {
                 folder.run(&format!("--json payment sign order --key {key} --yes")).json(0);
             }

@@ -35,8 +35,7 @@ pub(crate) fn routes(feed: FeedState, payer: Arc<Payer>, token: &str) -> Router 
         .split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", bearer);
-    let guard =
-        from_fn_with_state(Digest::sha256(token.as_bytes()), authenticate);
+    let guard = from_fn_with_state(Digest::sha256(token.as_bytes()), authenticate);
     calls.layer(guard).route("/v1/openapi.json", routing::get(Json(document)))
 }
 
