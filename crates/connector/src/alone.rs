@@ -5,11 +5,11 @@
 
 use std::time::{Duration, Instant};
 
-use tidewater_client::{Client, OutboxError, ReadError, Signer};
+use tidewater_client::{Client, OutboxError, ReadError};
 use tidewater_protocol::{Timestamp, WalletId};
 use tokio::sync::Mutex;
 
-use crate::group::inherited_key;
+use crate::group::Inherited;
 use crate::payer::Failure;
 use crate::{Payer, RETRY_DELAY};
 
@@ -24,7 +24,7 @@ pub(crate) struct Alone(Mutex<Known>);
 
 #[derive(Default)]
 struct Known {
-    key: Option<Signer>,
+    key: Inherited,
     /// The latest deadline of an order that may lack it.
     serves_until: Timestamp,
     last_failure: Option<(Instant, String)>,
@@ -37,9 +37,9 @@ impl Alone {
         payer: &Payer,
         wallet: WalletId,
         deadline: Timestamp,
-    ) -> Result<Option<Signer>, Failure> {
+    ) -> Result<Inherited, Failure> {
         let (asked, mut known) = (Instant::now(), self.0.lock().await);
-        if known.key.is_none() && known.serves_until < deadline {
+        if known.key.is_nothing() && known.serves_until < deadline {
             // Those who have waited for one reading share its failure too.
             if let Some((_, why)) = known.last_failure.clone().filter(|it| it.0 > asked) {
                 return Err(Failure::Shared(why));
@@ -61,9 +61,9 @@ impl Known {
         let (began, notice) = (Instant::now(), notice(&payer.client));
         loop {
             let (now, reading) = (Instant::now(), payer.outbox.read_debits(wallet).await?);
-            self.key = inherited_key(payer, wallet, now).await?;
+            self.key = Inherited::of(payer, wallet, now).await?;
             self.serves_until = reading.through + notice;
-            if self.key.is_some() || deadline <= self.serves_until {
+            if !self.key.is_nothing() || deadline <= self.serves_until {
                 return Ok(());
             }
             if began.elapsed() > notice / 2 {

@@ -78,19 +78,30 @@ impl Naming {
     }
 }
 
-/// The group key that a copy's only wallet has named. Another copy may still have the other wallets.
-pub(crate) async fn inherited_key(
-    payer: &Payer,
-    wallet: WalletId,
-    now: Instant,
-) -> Result<Option<Signer>, Failure> {
-    let reference = reference_of(wallet);
-    let Some(id) = payer.outbox.paid(wallet, reference, now).await? else {
-        return Ok(None);
-    };
-    match Naming::in_marker(wallet, &payer.debit(reference, id).await?.transfer) {
-        Some(naming) => Ok(naming.secret(payer).await?.map(key_of)),
-        None => Ok(None),
+/// What a copy's only wallet has named. Another copy may still have the other wallets.
+#[derive(Clone, Default)]
+pub(crate) enum Inherited {
+    #[default]
+    Nothing,
+    Key(Signer),
+    /// A key that this copy cannot open.
+    Locked,
+}
+
+impl Inherited {
+    pub async fn of(payer: &Payer, wallet: WalletId, now: Instant) -> Result<Self, Failure> {
+        let reference = reference_of(wallet);
+        if let Some(id) = payer.outbox.paid(wallet, reference, now).await?
+            && let Some(naming) =
+                Naming::in_marker(wallet, &payer.debit(reference, id).await?.transfer)
+        {
+            return Ok(naming.secret(payer).await?.map(key_of).map_or(Self::Locked, Self::Key));
+        }
+        Ok(Self::Nothing)
+    }
+
+    pub fn is_nothing(&self) -> bool {
+        matches!(self, Self::Nothing)
     }
 }
 

@@ -14,7 +14,7 @@ use tidewater_protocol::{
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::alone::Alone;
-use crate::group::Group;
+use crate::group::{Group, Inherited};
 use crate::keys::Keys;
 use crate::orders::{Applied, Orders};
 use crate::payment::Denial;
@@ -42,6 +42,8 @@ pub struct PayerOptions {
     pub group_key: Option<Signer>,
     /// Another outbox [to heed](Outbox::heeding).
     pub heeded: Option<Outbox>,
+    /// Whether copies with other wallets may get the same references. It then pays nothing without their group key.
+    pub has_copies: bool,
 }
 
 /// What a wallet is to do, once.
@@ -84,6 +86,7 @@ pub struct Payer {
     /// If there are several wallets, its key too signs each order that debits one (E32).
     group: Option<Group>,
     alone: Alone,
+    has_copies: bool,
     open: Arc<Semaphore>,
 }
 
@@ -140,6 +143,7 @@ impl Payer {
             wallets,
             group,
             alone: Alone::default(),
+            has_copies: options.has_copies,
             surveyor,
             open,
         });
@@ -213,32 +217,63 @@ impl Payer {
                 return self.deny(&order, Denial::Refused(None, why)).await;
             }
         }
-        let is_claimed = self.client.network().committee().configuration().has_group_keys()
-            && order.action.legs().iter().any(|leg| self.wallets.contains_key(&leg.from));
-        let group_key = match &self.group {
-            _ if !is_claimed => None,
-            None => self.alone.key(self, wallet, order.deadline).boxed().await?,
-            Some(group) => {
-                let surveyed = self.surveyor.prepare(order.deadline).await?;
-                let Some(key) = Box::pin(group.key(self, wallet, surveyed)).await? else {
-                    let refusal = Denial::Refused(None, NO_COMMON_GROUP_KEY.into());
-                    return self.deny(&order, refusal).await;
-                };
-                Some(key)
-            }
+        let Some(claim) = self.claim(wallet, &order).boxed().await? else {
+            return self.deny(&order, Denial::Refused(None, NO_COMMON_GROUP_KEY.into())).await;
         };
         if self.group.is_some() {
             // A survey must not use up the order's time.
             self.surveyor.prepare(dated().await.deadline).await?;
         }
         let mut order = dated().await;
-        order.signers.extend(group_key.iter().map(|it| Signatory::first_key_of(it.id())));
-        let claim = match group_key {
-            Some(key) => Claim::Group(key),
-            None if is_claimed => Claim::Alone,
-            None => Claim::None,
-        };
+        if let Claim::Group(key) = &claim {
+            order.signers.push(Signatory::first_key_of(key.id()));
+        }
         self.submit(wallet, &order, claim, until, unsigned).await
+    }
+
+    /// It is `None` if the order needs a group key that this copy lacks.
+    async fn claim(
+        self: &Arc<Self>,
+        wallet: WalletId,
+        order: &Order,
+    ) -> Result<Option<Claim>, Failure> {
+        let is_claimed = self.client.network().committee().configuration().has_group_keys()
+            && order.action.legs().iter().any(|leg| self.wallets.contains_key(&leg.from));
+        Ok(match &self.group {
+            _ if !is_claimed => Some(Claim::None),
+            Some(group) => {
+                let surveyed = self.surveyor.prepare(order.deadline).await?;
+                group.key(self, wallet, surveyed).await?.map(Claim::Group)
+            }
+            None => match self.alone.key(self, wallet, order.deadline).await? {
+                Inherited::Nothing => Some(Claim::Alone),
+                Inherited::Key(key) => Some(Claim::Group(key)),
+                Inherited::Locked => (!self.has_copies).then_some(Claim::None),
+            },
+        })
+    }
+
+    /// The last look before a transfer is signed. Gives the group key that is to sign it too.
+    async fn confirm(
+        &self,
+        claim: Claim,
+        wallet: WalletId,
+        transfer: &Transfer,
+    ) -> Result<Option<Signer>, Failure> {
+        let deadline = transfer.deadline();
+        if self.group.is_some()
+            && let Some(id) =
+                self.surveyor.paid(transfer.reference(), Need::Until(deadline)).await?
+        {
+            return Err(Failure::Paid(id));
+        }
+        match claim {
+            Claim::Group(key) => Ok(Some(key)),
+            Claim::Alone if !self.alone.key(self, wallet, deadline).await?.is_nothing() => {
+                Err(Failure::Late)
+            }
+            Claim::Alone | Claim::None => Ok(None),
+        }
     }
 
     /// Why the newest known epoch cannot take the order.
@@ -276,25 +311,7 @@ impl Payer {
                 if transfer.deadline() > until {
                     return Err(Failure::Late);
                 }
-                let need = Need::Until(transfer.deadline());
-                if payer.group.is_some()
-                    && let Some(id) = payer.surveyor.paid(transfer.reference(), need).await?
-                {
-                    return Err(Failure::Paid(id));
-                }
-                let group_key = match claim {
-                    Claim::Group(key) => Some(key),
-                    Claim::Alone
-                        if payer
-                            .alone
-                            .key(&payer, wallet, transfer.deadline())
-                            .await?
-                            .is_some() =>
-                    {
-                        return Err(Failure::Late);
-                    }
-                    Claim::Alone | Claim::None => None,
-                };
+                let group_key = payer.confirm(claim, wallet, &transfer).await?;
                 let signing = keys.with(move |signers| {
                     signers
                         .iter()

@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
 
 use sqlx::sqlite::{SqliteConnectOptions, SqlitePoolOptions};
-use sqlx::{SqlitePool, query, query_as, raw_sql};
+use sqlx::{SqlitePool, query, query_as, query_scalar, raw_sql};
 use tidewater_client::Bookmark;
 use tidewater_protocol::{Position, WalletId};
 
@@ -63,6 +63,27 @@ impl Sidecar {
                 ON CONFLICT DO UPDATE SET since = excluded.since WHERE excluded.since < since",
             );
             insert.bind(object.to_string()).execute(file).await?;
+        }
+        Ok(())
+    }
+
+    /// The lowest position at which the feed is known to have stood.
+    pub async fn earliest(&self) -> sqlx::Result<Option<Position>> {
+        let mut all = Vec::<i64>::new();
+        for file in &self.files {
+            all.extend(
+                query_scalar::<_, i64>("SELECT position FROM beginnings").fetch_all(file).await?,
+            );
+        }
+        Ok(all.into_iter().min().map(|it| Position(it.cast_unsigned())))
+    }
+
+    pub async fn add_beginning(&self, position: Position) -> sqlx::Result<()> {
+        for file in &self.files {
+            query("REPLACE INTO beginnings VALUES ($1)")
+                .bind(position.0.cast_signed())
+                .execute(file)
+                .await?;
         }
         Ok(())
     }

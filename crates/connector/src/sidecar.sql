@@ -9,3 +9,6 @@ CREATE TABLE IF NOT EXISTS bookmarks (
     rewound BIGINT NOT NULL,
     PRIMARY KEY (network, slot)
 ) WITHOUT ROWID;
+
+-- The feed has stood at the lowest of these.
+CREATE TABLE IF NOT EXISTS beginnings (position BIGINT PRIMARY KEY) WITHOUT ROWID;

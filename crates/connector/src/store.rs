@@ -20,6 +20,8 @@ pub(crate) struct Cursor {
     pub bookmark: Option<Bookmark>,
     /// When it was last rewound.
     pub rewound: i64,
+    /// The lowest position at which it is known to have stood.
+    pub earliest: Position,
 }
 
 /// Which movements to read.
@@ -33,23 +35,19 @@ pub(crate) struct Filter {
 impl Store {
     /// It fails on the tables of an older release.
     pub(crate) async fn cursor(&self) -> sqlx::Result<Cursor> {
-        let select = query_as(
-            "SELECT position, block, next_position, last_watched, rewound FROM feed \
+        let select = query(
+            "SELECT position, block, next_position, earliest, last_watched, rewound FROM feed \
             LEFT JOIN bookmarks ON true GROUP BY only_row, slot ORDER BY position DESC LIMIT 1",
         );
-        let (position, block, next, last_watched, rewound): (
-            Option<_>,
-            Option<Vec<u8>>,
-            i64,
-            _,
-            _,
-        ) = select.fetch_one(&self.readers).in_time().await?;
-        let bookmark = position.zip(block).map(|it| bookmarks::decode(it.0, &it.1)).transpose()?;
+        let row = select.fetch_one(&self.readers).in_time().await?;
+        let position = |column: usize| row.try_get(column).map(i64::cast_unsigned).map(Position);
+        let bookmark = row.try_get::<Option<i64>, _>(0)?;
         Ok(Cursor {
-            next_position: Position(next.cast_unsigned()),
-            last_watched,
-            bookmark,
-            rewound,
+            bookmark: bookmark.map(|it| bookmarks::decode(it, row.try_get(1)?)).transpose()?,
+            next_position: position(2)?,
+            earliest: position(3)?,
+            last_watched: row.try_get(4)?,
+            rewound: row.try_get(5)?,
         })
     }
 

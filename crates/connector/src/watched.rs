@@ -39,6 +39,7 @@ pub(crate) async fn go_back(change: &mut AnyConnection, position: i64) -> sqlx::
     let number = position * NUMBERS_PER_POSITION;
     for statement in [
         query("UPDATE feed SET next_position = $1 WHERE next_position > $1").bind(position),
+        query("UPDATE feed SET earliest = $1 WHERE earliest > $1").bind(position),
         query("UPDATE feed SET last_delivered = $1 WHERE last_delivered > $1").bind(number),
         query("UPDATE webhooks SET rewinds = rewinds + 1"),
         query("UPDATE webhooks SET last_delivered = $1 WHERE last_delivered > $1").bind(number),

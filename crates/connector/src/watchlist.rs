@@ -20,7 +20,7 @@ type Watches = HashMap<WalletId, Position>;
 pub struct Watchlist {
     pub(crate) store: Store,
     pub(crate) sidecar: Sidecar,
-    /// Where the operator has the feed begin.
+    /// Where the feed begins, or once did.
     pub(crate) first: Position,
     known: Mutex<Known>,
 }
@@ -35,6 +35,8 @@ pub(crate) struct Known {
     last_watched: i64,
     /// The row with the greatest number. A database that has lost it may have been restored.
     newest: Option<Watch>,
+    /// The beginning that was last saved.
+    beginning: Option<Position>,
 }
 
 impl Known {
@@ -44,9 +46,11 @@ impl Known {
 }
 
 impl Watchlist {
-    /// Its files lie beside `neighbour`. No wallet is put back from before `first`.
+    /// Its files lie beside `neighbour`. An older release did not note from where its wallets count, so
+    /// none is put back from before `first`, unless the feed has been there.
     pub async fn open(store: Store, neighbour: &Path, first: Position) -> sqlx::Result<Arc<Self>> {
         let sidecar = Sidecar::open(&store, neighbour).await?;
+        let first = sidecar.earliest().await?.map_or(first, |it| it.min(first));
         let mut watches = sidecar.watches().await?;
         watches.iter_mut().for_each(|it| it.1 = it.1.max(first));
         // Of a wallet's positions, the last counts.
@@ -66,7 +70,9 @@ impl Watchlist {
             (wallets.iter().copied().collect(), |it| from.unwrap_or(it).min(it));
         let since = earlier(self.store.watch(&wallets, |_, reached| earlier(reached)).await?);
         let watches = wallets.into_iter().map(|it| (it, since));
-        self.remember(&mut *self.known.lock().await, watches).await.map(|()| since)
+        let mut known = self.known.lock().await;
+        self.remember_beginning(&mut known, since).await?;
+        self.remember(&mut known, watches).await.map(|()| since)
     }
 
     /// The database's cursor, and the wallets to file from there.
@@ -74,6 +80,7 @@ impl Watchlist {
         let mut known = self.known.lock().await;
         loop {
             let cursor = self.store.cursor().await?;
+            self.remember_beginning(&mut known, cursor.earliest).await?;
             if cursor.last_watched != known.last_watched {
                 self.read_up_to(&mut known, cursor.last_watched).await?;
             }
@@ -99,6 +106,14 @@ impl Watchlist {
             known.unseen.remove(&row.wallet);
         }
         (known.last_watched, known.newest) = (last, rows.pop());
+        Ok(())
+    }
+
+    async fn remember_beginning(&self, known: &mut Known, position: Position) -> sqlx::Result<()> {
+        if known.beginning.is_none_or(|it| position < it) {
+            self.sidecar.add_beginning(position).await?;
+            known.beginning = Some(position);
+        }
         Ok(())
     }
 

@@ -1,6 +1,5 @@
 //! `tidewater connect`.
 
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -34,7 +33,7 @@ pub struct Connect {
     #[arg(long, value_name = "FILE")]
     group_key: Option<PathBuf>,
     /// Read only the wallets' debits of this last stretch of time, such as `35d`. An older key is then
-    /// paid again if the database lacks it [default: all debits].
+    /// paid again if the database lacks it. It needs --group-key [default: all debits].
     #[arg(long, env = "TIDEWATER_HORIZON", value_name = "TIME")]
     #[arg(value_parser = humantime::parse_duration)]
     horizon: Option<Duration>,
@@ -74,13 +73,10 @@ impl Connect {
             listen.ip().is_loopback() || self.allow_plaintext,
             "the API would listen on {listen} without TLS; add --allow-plaintext if a proxy protects it"
         );
-        if self.horizon.is_some() && self.group_key.is_none() {
-            let wallets = self.key.iter().map(|path| wallet_file::read(path).map(|it| it.wallet));
-            ensure!(
-                wallets.collect::<Result<BTreeSet<_>, _>>()?.len() <= 1,
-                "--horizon would hide the markers by which several wallets agree; give every copy the same --group-key"
-            );
-        }
+        ensure!(
+            self.horizon.is_none() || self.key.is_empty() || self.group_key.is_some(),
+            "--horizon would hide the markers by which several wallets agree; give every copy the same --group-key"
+        );
         let webhook = self.webhook.zip(self.webhook_secret);
         let webhook = webhook.map(|(url, secret)| Webhook::new(&url, &secret)).transpose()?;
         crate::output::show_warnings();
@@ -114,6 +110,7 @@ impl Connect {
             horizon: self.horizon,
             group_key: group_key.map(|it| it.key),
             heeded: None,
+            has_copies: true,
         };
         let payer = Payer::new(client, store.clone(), keys.collect::<Result<_, _>>()?, options)?;
         let port = TcpListener::bind(listen)

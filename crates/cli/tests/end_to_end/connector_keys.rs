@@ -250,3 +250,19 @@ fn a_signer_that_has_hung_is_asked_for_the_next_order() {
     let pay = |key| connector.order("payments", key, payment(&folder, ALICE)).0;
     assert_eq!(["HANGS", "NEXT"].map(pay), [503, 200]);
 }
+
+#[test]
+fn a_copy_with_one_wallet_pays_nothing_if_it_cannot_use_its_marker() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let both = start(&folder, &[ALICE, BOB], "");
+    assert_eq!(both.order("payments", "FIRST", payment(&folder, ALICE)).0, 200);
+    folder.run(&format!("--json wallet new new.key --for {}", folder.wallet(ALICE).id())).json(0);
+    folder.run(&format!("--json wallet policy --key {ALICE} --keys new.key --threshold 1")).json(0);
+    let (status, refusal) =
+        start(&folder, &["new.key"], "").order("payments", "NEW", payment(&folder, ALICE));
+    assert!(status == 422 && refusal.to_string().contains("--group-key"), "{refusal}");
+    assert!(
+        crate::feed::refusal(&folder, "--key new.key --horizon 1d", &[]).contains("--group-key")
+    );
+}

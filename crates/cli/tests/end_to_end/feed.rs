@@ -99,7 +99,7 @@ pub fn network_that_can_go_back(folder: &Folder) -> (Localnet, impl Fn(Localnet)
 }
 
 /// What it says as it fails to start. One that starts is ended.
-fn refusal(folder: &Folder, options: &str, variables: &[(&str, &str)]) -> String {
+pub fn refusal(folder: &Folder, options: &str, variables: &[(&str, &str)]) -> String {
     let mut command =
         folder.command(&format!("connect --api-token {TOKEN} --listen 127.0.0.1:0 {options}"));
     let mut process =
@@ -264,6 +264,17 @@ fn a_database_that_is_restored_or_lost_gets_its_watched_wallets_back() {
             &credits,
         );
     }
+}
+
+#[test]
+fn also_one_that_was_watched_from_before_the_feeds_beginning() {
+    let folder = Folder::new();
+    let (_localnet, connector) = (folder.localnet(1), Connector::start(&folder, "--from 1"));
+    let body = json!({ "wallets": [folder.wallet(BOB).id()], "from": 0 });
+    assert_eq!(connector.call("watched", Some(body)).0, 200);
+    drop(connector);
+    shell(&folder, "rm connector.db*");
+    wait_for(&Connector::start(&folder, "--from 1"), &["25.00"]);
 }
 
 const WHOLE_MACHINE: &str = "connector.db* localnet/watched-*";
@@ -432,6 +443,21 @@ fn a_backup_from_before_the_upgrade_is_migrated_under_a_running_connector() {
     restore("--exit-on-error");
     pay(&folder, BOB, "2");
     wait_for(&connector, &["1.00", "2.00"]);
+}
+
+#[test]
+fn so_is_one_that_sqlite_restores() {
+    let folder = Folder::new();
+    let (_localnet, connector) = (folder.localnet(1), Connector::start(&folder, "--from 1"));
+    watch(&folder, &connector, BOB);
+    let (tables, network) =
+        (include_str!("../../../connector/src/schema/1.sql"), folder.genesis().network());
+    folder.write("old.sql", format!("{tables} INSERT INTO feed VALUES (1, '{network}', 1, 0, 0)"));
+    let script = "from sqlite3 import connect; old = connect('old.db'); \
+        old.executescript(open('old.sql').read()); old.backup(connect('connector.db'))";
+    shell(&folder, &format!("python3 -c \"{script}\""));
+    pay(&folder, BOB, "1");
+    wait_for(&connector, &["1.00"]);
 }
 
 #[test]

@@ -56,7 +56,7 @@ impl Store {
                 .await?;
         }
         if done < STEPS.len() {
-            query("UPDATE feed SET steps = $1, name = COALESCE(name, $2)")
+            query("UPDATE feed SET steps = $1, name = COALESCE(name, $2), earliest = COALESCE(earliest, next_position)")
                 .bind(STEPS.len() as i64)
                 .bind(self.place.to_string())
                 .execute(&mut *change)
@@ -71,7 +71,9 @@ impl Store {
         let indexes = raw_sql(
             "SELECT 'movements_by_wallet'::regclass::text, 'movements_by_reference'::regclass::text",
         );
-        indexes.execute(&self.readers).in_time().await?;
+        if !self.is_sqlite {
+            indexes.execute(&self.readers).in_time().await?;
+        }
         self.migrate(network, None).await
     }
 
