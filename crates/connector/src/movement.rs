@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidewater_client::LogRecord;
 use tidewater_protocol::{
-    Action, Committee, Currency, Leg, Outcome, Reference, TransferId, WalletId,
+    Action, Committee, Currency, Leg, Outcome, Reference, Transfer, TransferId, WalletId,
 };
 use utoipa::ToSchema;
 
@@ -131,8 +131,7 @@ impl Entry {
                 reference: reference.to_text(),
                 resolver_reference: record.resolver_reference().map(|it| it.to_text()),
                 // What comes back to the payer is for none of its own customers.
-                customer: customer_in(&memo)
-                    .filter(|_| from != WalletId::HELD && payee_of(transfer, &memo) == Some(to)),
+                customer: customer_of(transfer, leg, to).filter(|_| from != WalletId::HELD),
                 memo,
                 id,
                 time: rfc_3339(record.date()),
@@ -146,4 +145,13 @@ impl Entry {
         }
         entries
     }
+}
+
+/// The customer for whom this leg is meant. All of a hold's legs count, whatever is settled of them.
+fn customer_of(order: &Transfer, leg: u8, to: WalletId) -> Option<String> {
+    let memo = order.memo_text();
+    let (customer, action) = (customer_in(&memo)?, order.action().ok()?);
+    let legs = action.terms().map_or_else(|| order.legs().collect(), |it| it.legs.clone());
+    let to = if to == WalletId::HELD { legs.get(usize::from(leg))?.to } else { to };
+    (payee_of(&legs, &memo)? == to).then_some(customer)
 }

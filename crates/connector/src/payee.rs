@@ -5,7 +5,7 @@
 use std::str::FromStr;
 
 use serde::Deserialize;
-use tidewater_protocol::{Transfer, WalletId};
+use tidewater_protocol::{Leg, WalletId};
 
 const MEMO_PREFIX: &str = "customer:";
 
@@ -41,8 +41,8 @@ pub(crate) fn customer_in(memo: &str) -> Option<String> {
 
 /// The wallet whose customer the memo names: the only one that is paid, or else the one that follows the
 /// number as `at:ADDRESS`. The legs cannot tell a provider from a payee that pays a fee.
-pub(crate) fn payee_of(transfer: &Transfer, memo: &str) -> Option<WalletId> {
-    let mut paid = transfer.legs().filter(|it| it.from != WalletId::HELD).map(|it| it.to);
+pub(crate) fn payee_of(legs: &[Leg], memo: &str) -> Option<WalletId> {
+    let mut paid = legs.iter().map(|it| it.to);
     let only = paid.next().filter(|&first| paid.all(|it| it == first));
     only.or_else(|| memo.split(' ').nth(1)?.strip_prefix("at:")?.parse().ok())
 }

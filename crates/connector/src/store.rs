@@ -3,7 +3,7 @@
 //! Movements and the position up to which they were filed change in one transaction. That begins
 //! with a compare-and-set, so of two copies that have read the same records only one files them.
 
-use sqlx::{AssertSqlSafe, query, query_as, query_scalar};
+use sqlx::{AssertSqlSafe, Row, query, query_as, query_scalar};
 use tidewater_client::Bookmark;
 use tidewater_protocol::{Position, Reference, WalletId};
 

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use axum::http::StatusCode;
 use serde_json::{Value, json};
+use tidewater_protocol::{Action, Currency, HoldTerms, Leg, Order, Signatory};
 use tokio::runtime::Runtime;
 
 use crate::connector::{Connector, TOKEN, amounts_of};
@@ -424,6 +425,36 @@ fn among_several_payees_only_the_one_that_the_memo_names_has_the_customer() {
             assert_eq!(BTreeSet::from_iter(wallets), BTreeSet::from_iter(named), "{legs}");
         }
     }
+}
+
+#[test]
+fn a_holds_own_terms_say_whose_customer_its_settlement_pays() {
+    let folder = Folder::new();
+    let (_localnet, connector) = (folder.localnet(1), Connector::start(&folder, "--from 1"));
+    watch(&folder, &connector, CAROL);
+    let (alice, [bob, carol]) =
+        (folder.wallet(ALICE), [BOB, CAROL].map(|it| folder.wallet(it).id()));
+    Runtime::new().unwrap().block_on(async {
+        let (client, from) = (folder.client(), alice.id());
+        let submit = async |action| {
+            let order = client.order_for(vec![Signatory::first_key_of(from)], action).await;
+            let order = Order { memo: "customer:007-84".into(), ..order }.unsigned().unwrap();
+            client.submit(alice.cosign(&order).unwrap()).await.unwrap().entry().id
+        };
+        for first in [bob, carol] {
+            let legs =
+                [first, carol].map(|to| Leg { from, to, currency: Currency::USD, amount: 200 });
+            let expiry = client.now().await + HoldTerms::MAX_LIFE / 2;
+            let terms = HoldTerms { legs: legs.into(), resolver: from, expiry, lock: None };
+            let hold = submit(Action::Hold { terms: terms.clone().into() }).await;
+            let settle =
+                Action::Settle { terms: terms.into(), hold, amounts: vec![0, 200], secret: None };
+            submit(settle).await;
+        }
+    });
+    wait_for(&connector, &["2.00", "2.00"]);
+    let customers = connector.movements("").into_iter().map(|it| it["customer"].clone());
+    assert_eq!(Value::from_iter(customers), json!([null, "007"]));
 }
 
 #[test]

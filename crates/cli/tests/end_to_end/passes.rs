@@ -129,9 +129,9 @@ async fn blocks_and_batches_take_a_members_pass_and_a_stream_ends_with_its_pass(
 fn a_validator_can_use_what_the_command_shows_it_nowhere_else() {
     let ((localnet, folder), runtime) =
         (private_network(), tokio::runtime::Runtime::new().unwrap());
-    let (sender, shown) = std::sync::mpsc::channel();
+    let (sender, shown) = std::sync::mpsc::sync_channel(100);
     let note = async move |head: axum::http::HeaderMap| {
-        head.get(Pass::HEADER).map(|it| sender.send(it.to_str().unwrap().to_owned()));
+        head.get(Pass::HEADER).map(|it| sender.try_send(it.to_str().unwrap().to_owned()));
     };
     let port = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
     let url = format!("http://{}", port.local_addr().unwrap());
