@@ -224,6 +224,7 @@ impl Entry<'_> {
             control.reserve_currency = Some(currency);
         }
         let numbers = (control.sequence, control.recovery_sequence);
+        let was_guarded = self.is_guarded(&control);
         control.change(role, signers[0].key, setting);
         let own_places = self.governance.configuration().gives_accounts_own_places().into();
         let needs_room = control.places() > places.max(own_places);
@@ -235,6 +236,9 @@ impl Entry<'_> {
         }
         if self.governance.configuration().is_early() {
             control.count_as_early(numbers, Some(role));
+        }
+        if was_guarded {
+            self.stay_guarded(&control);
         }
         self.undo_log.put_control(self.controls, wallet, control);
         Ok(())

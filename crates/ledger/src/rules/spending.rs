@@ -9,6 +9,9 @@ use crate::controls::Control;
 use crate::policy::Approvals;
 use crate::references::{Term, fingerprint};
 
+/// The first protocol version in which E31 outlasts a policy.
+const LASTING_GUARDS_VERSION: u32 = 6;
+
 /// The controls whose daily limits an order uses, as they are to be if it is applied.
 pub(super) type Charges = Vec<(WalletId, Control)>;
 type Claims = SmallVec<[Fingerprint; 2]>;
@@ -33,7 +36,27 @@ impl Request<'_> {
     }
 }
 
+/// The claim that a wallet has lately had a policy. No fingerprint may be claimed twice at once, so
+/// each change of its settings has its own.
+fn former_policy(control: &Control) -> Fingerprint {
+    fingerprint("former policy", &(control.wallet, control.sequence))
+}
+
 impl Entry<'_> {
+    /// Whether a wallet has a policy, or orders that were signed under one may still be live (E31).
+    pub(super) fn is_guarded(&self, control: &Control) -> bool {
+        control.policy.is_some()
+            || self.references.is_claimed(&former_policy(control), self.timestamp)
+    }
+
+    /// Keeps a wallet guarded whose settings have just changed.
+    pub(super) fn stay_guarded(&mut self, changed: &Control) {
+        let is_due = self.governance.configuration().version >= LASTING_GUARDS_VERSION;
+        if is_due && changed.policy.is_none() {
+            self.keep(Claims::from_iter([former_policy(changed)]), Charges::new());
+        }
+    }
+
     /// Pays the legs, or holds them if they are those of some `terms`.
     pub(super) fn spend(
         &mut self,
@@ -50,7 +73,7 @@ impl Entry<'_> {
             .position(|&(leg, payer)| has_signed(leg.from, payer, signers) != Ok(true));
         // Without a wallet's key, nobody may learn what it has paid. One of the legs will fail.
         if unsigned.is_none() {
-            let guarded = debits.iter().position(|it| it.1.is_some_and(|it| it.policy.is_some()));
+            let guarded = debits.iter().position(|it| it.1.is_some_and(|it| self.is_guarded(it)));
             claims = self.check_claims(request, (legs, terms.is_some()), guarded)?;
             for (index, &(leg, control)) in debits.iter().enumerate() {
                 if terms.is_none_or(|terms| terms.resolver != leg.from) {

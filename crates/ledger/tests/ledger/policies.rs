@@ -171,6 +171,40 @@ fn e31_holds_if_only_one_of_the_two_comes_from_an_outbox() {
 }
 
 #[test]
+fn e31_outlasts_the_removal_of_the_policy() {
+    for (version, is_from_outbox, changes) in
+        [(6, false, 0), (6, true, 0), (6, false, 2), (5, false, 0)]
+    {
+        let mut books = Books::on(TestNetwork::new(4).founded_with_version(version));
+        books.guard(ALICE, ALICE, 0).unwrap();
+        let mut order = books.network.draft(&[B, C], books.to_bob(500));
+        let mut twin = books.network.draft(&[A], books.to_bob(500));
+        twin.reference = order.reference;
+        if is_from_outbox {
+            order.deadline = order.deadline.claiming(1);
+        }
+        assert_eq!(books.send_at(1, books.network.cosign(&[B, C], &order)), Ok(()));
+        books.change(&[A, B], 1, Setting::Policy(None)).unwrap();
+        for sequence in 2..2 + changes {
+            books.change(&[A], sequence, Setting::Consent(true)).unwrap();
+        }
+        books.ledger = restore(&books.snapshot(|_| {}));
+        assert_eq!(books.order(&[A], books.to_bob(600)), Ok(()));
+        let verdict = books.send_at(900, books.network.cosign(&[A], &twin));
+        let check = || assert_eq!(verdict, Err((0, DuplicateReference)), "paid twice");
+        match version {
+            6 => check(),
+            _ => tidewater_testkit::expect_failure("ledgerrun-1", "paid twice", check),
+        }
+
+        for at_ms in [1_000_000, 1_000_001] {
+            let plain = books.signed_at(at_ms, 7, &[A], books.to_bob(500));
+            assert_eq!(books.send_at(at_ms, plain), Ok(()), "it is a plain wallet again");
+        }
+    }
+}
+
+#[test]
 fn e28_an_issuers_lone_key_neither_mints_much_nor_freezes() {
     let (mut books, [a, b, _]) = (Books::new(), KEYS.map(|key| (BANK, key)));
     let (supply, mint) = (books.supply(), [(BANK, BOB, USD, 5_000)]);

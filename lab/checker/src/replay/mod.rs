@@ -71,6 +71,8 @@ pub(crate) struct Replay {
     /// The same for the payments of wallets with a policy, and their holds (`true`).
     twins: HashMap<(Reference, Vec<Leg>, bool), Timestamp>,
     policies: HashMap<WalletId, Guarded>,
+    /// Until when E31 still applies to each wallet that has had a policy.
+    guarded_until: HashMap<WalletId, Timestamp>,
     holds: HashMap<TransferId, OpenHold>,
     held_legs: HashMap<Currency, u64>,
     pub ended_holds: u64,
@@ -113,6 +115,7 @@ impl Replay {
             group_claims: HashMap::new(),
             twins: HashMap::new(),
             policies: HashMap::new(),
+            guarded_until: HashMap::new(),
             holds: HashMap::new(),
             held_legs: HashMap::new(),
             ended_holds: 0,
@@ -194,6 +197,7 @@ impl Replay {
                     wallet.recovery_sequence = wallet.sequence;
                     self.wallets.insert(issuer, wallet);
                     self.policies.remove(&issuer);
+                    self.guarded_until.remove(&issuer);
                 }
                 _ => {}
             }
@@ -305,7 +309,13 @@ impl Replay {
             Action::Release { ref terms, hold } => self.resolve(transfer, (hold, terms), None, now),
             Action::Change { wallet, currency, sequence, ref setting } => {
                 let approvers = policies::approvers_of_change(wallet, signers, setting)?;
-                self.change(approvers, &self.rules(currency)?, sequence, setting)
+                let lasts =
+                    self.governance.configuration().version >= 6 && self.is_guarded(wallet, now);
+                let result = self.change(approvers, &self.rules(currency)?, sequence, setting);
+                if lasts && result.is_ok() {
+                    self.guarded_until.insert(wallet, self.claim_end(now));
+                }
+                result
             }
             Action::Freeze { wallet, currency, sequence, frozen } => {
                 let issuer = self.rules(currency)?.issuer;
@@ -331,7 +341,7 @@ impl Replay {
         now: Timestamp,
         effect: impl FnOnce(&mut Self) -> Result<(), Failure>,
     ) -> Result<(), Failure> {
-        let guarded = legs.iter().position(|leg| self.policies.contains_key(&leg.from));
+        let guarded = legs.iter().position(|leg| self.is_guarded(leg.from, now));
         if transfer.bytes()[1] == b'T' && guarded.is_none() {
             return effect(self);
         }
@@ -385,6 +395,11 @@ impl Replay {
         self.claims.extend(payers.into_iter().map(|payer| ((payer, reference), end)));
         self.twins.extend(guarded.map(|_| (twin, end)));
         result
+    }
+
+    fn is_guarded(&self, wallet: WalletId, now: Timestamp) -> bool {
+        self.policies.contains_key(&wallet)
+            || self.guarded_until.get(&wallet).is_some_and(|&end| now <= end)
     }
 
     fn claim_end(&self, now: Timestamp) -> Timestamp {
