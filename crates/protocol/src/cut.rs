@@ -27,16 +27,19 @@ impl CutMeter {
     /// One whose cut ends with the next block.
     pub const FULL: Self = Self { size_bytes: 0, weight: u64::MAX / 2, first_timestamp: None };
 
+    /// What a block adds to the weight of its cut.
+    pub fn weight_of(block: &Block) -> u64 {
+        let batches = block.batches().iter().map(|it| BATCH_WEIGHT + u64::from(it.weight));
+        BLOCK_WEIGHT + batches.sum::<u64>()
+    }
+
     /// Counts the next block, and says whether it is the last of its cut. `parameters` are those of
     /// the block's own epoch.
     #[must_use]
     pub fn add(&mut self, block: &Block, parameters: &Parameters, ends_epoch: bool) -> bool {
         self.size_bytes += codec::encoded_size(block) as u64;
-        self.weight += BLOCK_WEIGHT;
-        for header in block.batches() {
-            self.size_bytes += u64::from(header.size_bytes);
-            self.weight += BATCH_WEIGHT + u64::from(header.weight);
-        }
+        self.size_bytes += block.batches().iter().map(|it| u64::from(it.size_bytes)).sum::<u64>();
+        self.weight += Self::weight_of(block);
         let time = block.timestamp();
         let elapsed = time.since(*self.first_timestamp.get_or_insert(time));
         let is_last = ends_epoch

@@ -130,7 +130,8 @@ impl Executor {
         }
         if self.tentative[0].ends_cut {
             let mut uncut = self.shared.uncut.write();
-            uncut.is_awaited = !uncut.has_room_for_cut();
+            uncut.is_awaited =
+                !uncut.has_room_for_cut(&block, self.shared.store.options().unfinished_weight);
             if uncut.is_awaited {
                 return Ok(Some(Execution::Blocked { height, lost: Vec::new() }));
             }

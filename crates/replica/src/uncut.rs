@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use tidewater_history::{BlockRecord, FileId};
 use tidewater_ledger::{Bucket, Capture, Fingerprint, SealedIds};
-use tidewater_protocol::{BlockResults, CutNumber, Epoch, Height, MerkleTree, Position};
+use tidewater_protocol::{
+    Block, BlockResults, CutMeter, CutNumber, Epoch, Height, MerkleTree, Position,
+};
 
 pub(crate) struct Uncut {
     /// The number of the first cut that is not finished.
@@ -48,9 +50,11 @@ impl Uncut {
     }
 
     /// Whether another cut may come due: a chunk waits for the chunk before it, and checkpoints may be
-    /// one cut behind (E13). That bounds what is held here.
-    pub fn has_room_for_cut(&self) -> bool {
-        self.due.len() < 2 && self.due.iter().all(|cut| cut.last.height <= self.chunked)
+    /// one cut behind, unless all weighs under `unfinished_weight` (E13). That bounds what is held here.
+    pub fn has_room_for_cut(&self, last: &Block, unfinished_weight: u64) -> bool {
+        let blocks = self.blocks.iter().map(|it| &*it.block).chain([last]);
+        (self.due.len() < 2 && self.due.iter().all(|cut| cut.last.height <= self.chunked))
+            || blocks.map(CutMeter::weight_of).sum::<u64>() < unfinished_weight
     }
 
     /// Whether execution waits for the cutter, or will at the next cut.

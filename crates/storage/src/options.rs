@@ -18,6 +18,9 @@ pub struct Options {
     pub kept_segments: usize,
     /// A checkpoint is archived whenever history has grown by this many times its size.
     pub history_per_checkpoint: u64,
+    /// Execution runs ahead of any number of unfinished cuts while their blocks weigh less (E13). The
+    /// default is four of the smallest cuts, and every memory plan has room for five.
+    pub unfinished_weight: u64,
     /// The scrub reads all history at least once in this time (W15).
     pub max_scrub_age: Duration,
     /// How many threads a start reads with. With one, it reads in a fixed order.
@@ -35,6 +38,7 @@ impl Default for Options {
             reserve_bytes: 256 << 20,
             kept_segments: 4,
             history_per_checkpoint: 50,
+            unfinished_weight: 120_000,
             max_scrub_age: Duration::from_secs(30 * 24 * 3_600),
             start_threads: 1,
             secret: [0; 32],
@@ -49,13 +53,14 @@ impl Options {
         pool.expect("a start can make threads").install(work)
     }
 
-    /// Sizes so small that a short test or simulation closes segments and misses the cache.
+    /// Sizes so small that a short test or simulation closes segments, misses the cache and waits for cuts.
     pub fn tiny() -> Self {
         Self {
             segment_bytes: 16 << 10,
             voting_file_bytes: 8 << 10,
             cache_bytes: 16 << 10,
             reserve_bytes: 256 << 10,
+            unfinished_weight: 0,
             ..Self::default()
         }
     }

@@ -111,14 +111,8 @@ fn p6_late_threads_stop_no_receipts_however_often_the_log_is_cut() {
         scenario.with_faults(FaultPlan::default())
     };
     passing(1, |seed| with_cuts_of(30_000, seed));
-    expect_failure("storage-85", "P6 is broken", || {
-        for seed in 0..16 {
-            let found = simulate(&with_cuts_of(1, seed), None).violations;
-            let is_late = |it: &str| it.contains("no new receipt") || it.contains(" waited ");
-            assert!(found.iter().all(|it| is_late(&it.detail)), "{found:?}");
-            assert!(found.is_empty(), "P6 is broken");
-        }
-    });
+    // Each takes a minute. The second fails if execution may be only two cuts ahead.
+    passing(2, |seed| with_cuts_of(1, seed));
 }
 
 /// This liar is muted, so what it takes is never ordered.

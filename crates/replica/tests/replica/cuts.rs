@@ -32,6 +32,21 @@ fn e13_execution_waits_for_a_slow_cutter_which_skips_no_cut() {
 }
 
 #[test]
+fn e13_execution_runs_ahead_of_light_cuts_until_they_weigh_too_much() {
+    let history = History::new();
+    let options = Options { unfinished_weight: 5_000, ..Options::tiny() };
+    let mut rig = Rig::open_with(&history, MemoryDisk::new(0), options);
+    let is_blocked = |&height: &u64| {
+        assert!(rig.store_block(Height(height)));
+        matches!(rig.execute(Height(height)), Some(Execution::Blocked { .. }))
+    };
+    assert_eq!((1..=BLOCKS).find(is_blocked), Some(49), "seven cuts weigh over 5,000");
+    rig.keep();
+    rig.run_to(BLOCKS);
+    rig.assert_has_cuts_of(&Rig::at(&history, BLOCKS));
+}
+
+#[test]
 fn results_have_a_path_to_the_root_of_any_later_cut_even_before_that_is_written() {
     let history = History::new();
     let (peer, mut rig) = (Rig::at(&history, BLOCKS), Rig::at(&history, 0));

@@ -14,6 +14,7 @@ use std::ops::Range;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tidewater_storage::Options;
 
 pub(crate) use self::coded::ArchiveFlaw;
 pub use self::widening::Widening;
@@ -79,6 +80,10 @@ impl Scenario {
         let troubles = [Widening::LateThreads, Widening::SuddenPowerLoss, Widening::FailingReads];
         if troubles.into_iter().any(|it| scenario.has(it)) {
             scenario.last_until(first_s + TROUBLE_S);
+        }
+        // Other seeds with tiny stores try the wait for a cut, which real sizes make rare.
+        if scenario.has(Widening::LateThreads) {
+            scenario.storage.unfinished_weight = Options::default().unfinished_weight;
         }
         if scenario.has(Widening::Tail) {
             scenario.workload.seconds += TAIL_S;
