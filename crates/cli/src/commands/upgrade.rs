@@ -22,6 +22,8 @@ use crate::output::{self, Ending, Output};
 const BAR: &str = "{wide_bar} {msg} {human_pos} of {human_len}, {eta} left";
 /// Between two lines of progress, where no bar can be drawn.
 const LINE_INTERVAL: Duration = Duration::from_secs(10);
+/// After a conversion that has taken less, little has been added to the log.
+const SHORT_ROUND: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 const AFTER_A_GAP: &str = "The old program repairs that from its peers, so let it run until its \
@@ -43,7 +45,12 @@ pub struct Upgrade {
 impl Upgrade {
     pub fn run(mut self, output: Output) -> anyhow::Result<Ending> {
         let config = read_config(&self.config)?;
-        let Some(conversion) = tidewater_upgrade::convert(&config, &mut progress(output))? else {
+        let round = || -> anyhow::Result<_> {
+            let began = Instant::now();
+            Ok((tidewater_upgrade::convert(&config, &mut progress(output))?, began.elapsed()))
+        };
+        let conversion = if self.declare_ready { catch_up(round)? } else { round()?.0 };
+        let Some(conversion) = conversion else {
             let text = format!("{} holds nothing of an earlier format.", config.data.display());
             return output.show(&json!({ "old": false }), text).map(|()| Ending::Success);
         };
@@ -210,5 +217,38 @@ pub fn progress(output: Output) -> impl FnMut(Progress) {
             output::note(format_args!("upgrade: {doing} {done} of {total}\n"));
             noted_at = Instant::now();
         }
+    }
+}
+
+/// Converts until little is left. Payments would wait for the rest, once the old validators have halted.
+fn catch_up<T>(mut round: impl FnMut() -> anyhow::Result<(T, Duration)>) -> anyhow::Result<T> {
+    let mut before = Duration::MAX;
+    loop {
+        let (conversion, took) = round()?;
+        // Rounds of one length show what a round takes with hardly anything new.
+        if took < SHORT_ROUND || took.abs_diff(before) < took / 20 {
+            return Ok(conversion);
+        }
+        ensure!(
+            took < before,
+            "the log grows faster than this machine converts it; declare ready when the load is lower"
+        );
+        before = took;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_member_declares_only_once_its_conversion_has_caught_up() {
+        let last_round = |seconds: &[u64]| {
+            let mut rounds = seconds.iter().map(|&it| (it, Duration::from_secs(it)));
+            catch_up(|| Ok(rounds.next().unwrap())).ok()
+        };
+        assert_eq!(last_round(&[3_600, 400, 45, 5]), Some(45));
+        assert_eq!(last_round(&[3_600, 101, 102, 100]), Some(102));
+        assert_eq!(last_round(&[3_600, 3_900]), None);
     }
 }
