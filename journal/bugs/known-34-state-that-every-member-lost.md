@@ -24,4 +24,4 @@ With four real processes whose state was spoiled in every folder and archive, al
 **Tests.** Those of `lost_state.rs`, of which three failed before. The five seeds hold on b1e7e849 with the fix, and so does storage-82's 20004161.
 
 **Cost.** A member restarts unasked, which pauses payments for some seconds if f others are down. If the first member is down, a lost chunk waits 20 s longer.
-**A replay of more than 32 MB of chunks is still not begun,** so storage-82 stays open. We have not timed such a replay on real machines.
+A replay of more than 32 MB of chunks has [rules of its own](storage-82-a-file-of-state-that-nobody-has.md).

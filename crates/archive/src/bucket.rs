@@ -33,6 +33,7 @@ impl Bucket {
         (name, prefix): (&str, &str),
         endpoint: &str,
         key: Option<(String, String)>,
+        caller: Caller,
     ) -> object_store::Result<Self> {
         // Callers try again by themselves, and are better served by a quick failure.
         let retry = RetryConfig {
@@ -58,7 +59,7 @@ impl Bucket {
                 .with_credentials(Arc::new(StaticCredentialProvider::new(credential)))
                 .with_skip_signature(false);
         }
-        Ok(Self { client: builder.build()?, prefix: prefix.into(), caller: Caller::default() })
+        Ok(Self { client: builder.build()?, prefix: prefix.into(), caller })
     }
 
     fn locate(&self, name: &str) -> (AmazonS3, Path) {
@@ -210,7 +211,8 @@ mod tests {
             .with_secret_access_key("other")
             .with_token("other");
         let key = Some(("tester".into(), "not-a-secret".into()));
-        let bucket = Bucket::new(environment, ("bucket", ""), &url(&ours), key).unwrap();
+        let bucket =
+            Bucket::new(environment, ("bucket", ""), &url(&ours), key, Caller::default()).unwrap();
         let (sender, requests) = std::sync::mpsc::sync_channel(2);
         for (name, server, sender) in [("ours", ours, sender.clone()), ("other", other, sender)] {
             std::thread::spawn(move || {

@@ -1,12 +1,15 @@
 //! Blocking calls, with deadlines, to a store that may hang.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewater_storage::disk::Caching;
 use tokio::runtime::{Builder, Handle, Runtime};
+
+use crate::Patience;
 
 /// After a client's read has failed, the next ones fail at once for this many times as long as it
 /// took. A store that hangs then holds the validator's few reading threads for a fifth of the time.
@@ -29,6 +32,7 @@ pub struct Caller {
     driver: Mutex<Driver>,
     /// Until then, or until any call succeeds, no client's read is tried.
     reads_rest_until: Mutex<Option<Instant>>,
+    patience: Arc<Patience>,
 }
 
 /// What runs the calls. It is started on first use.
@@ -41,6 +45,10 @@ enum Driver {
 }
 
 impl Caller {
+    pub fn new(patience: Arc<Patience>) -> Self {
+        Self { driver: Mutex::default(), reads_rest_until: Mutex::default(), patience }
+    }
+
     pub fn call<T: Send + 'static>(
         &self,
         timeout: Duration,
@@ -49,7 +57,9 @@ impl Caller {
         let (sender, receiver) = mpsc::sync_channel(1);
         let task = self.runtime()?.spawn(async move { sender.send(call.await).is_ok() });
         for _ in 0..timeout.as_millis() / WAIT_STEP.as_millis() {
-            match receiver.recv_timeout(WAIT_STEP) {
+            let wait = || receiver.recv_timeout(WAIT_STEP);
+            let Some(received) = self.patience.spend(WAIT_STEP, wait) else { break };
+            match received {
                 Ok(outcome) => {
                     self.reads_rest_until.lock().take_if(|_| outcome.is_ok());
                     return outcome;

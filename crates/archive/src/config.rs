@@ -10,8 +10,10 @@ use serde::{Deserialize, Serialize};
 use tidewater_storage::Options;
 use tidewater_storage::disk::{Objects, create_folder};
 
+use crate::Patience;
 use crate::bucket::Bucket;
-use crate::folder::{Folder, MARKER};
+use crate::caller::{Caller, LISTING_TIMEOUT};
+use crate::folder::{Folder, MARKER, blocking};
 
 const S3_SCHEME: &str = "s3://";
 
@@ -98,8 +100,14 @@ impl ArchiveConfig {
     /// The object store. It is neither contacted nor changed, so one that is down cannot keep a
     /// validator from starting.
     pub fn objects(&self) -> Result<Arc<dyn Objects>, ConfigError> {
+        self.objects_with(Arc::default())
+    }
+
+    /// The same, with calls that use up this `patience`.
+    pub fn objects_with(&self, patience: Arc<Patience>) -> Result<Arc<dyn Objects>, ConfigError> {
+        let caller = Caller::new(patience);
         if self.is_folder() {
-            return Ok(Arc::new(Folder::new(self.location.clone().into())));
+            return Ok(Arc::new(Folder::new(self.location.clone().into(), caller)));
         }
         let path = self.location.strip_prefix(S3_SCHEME).unwrap_or_default();
         let place = path.split_once('/').unwrap_or((path, ""));
@@ -111,14 +119,19 @@ impl ArchiveConfig {
                 .map_err(|source| ConfigError::File { path: path.clone(), source })
         };
         let key = self.credentials.as_ref().map(read).transpose()?;
-        Ok(Arc::new(Bucket::new(AmazonS3Builder::from_env(), place, &self.endpoint, key)?))
+        Ok(Arc::new(Bucket::new(AmazonS3Builder::from_env(), place, &self.endpoint, key, caller)?))
     }
 
     /// Lets the folder that is there now take copies from the validator with this prefix. This is
     /// only for one that has no history yet. A bucket needs nothing.
-    pub fn begin(&self, prefix: &str) -> Result<(), ConfigError> {
-        self.mark_if_allowed()?;
-        self.in_folder(|path| create_folder(&path.join(prefix)))
+    pub fn begin(&self, prefix: &str) -> io::Result<()> {
+        let (config, prefix) = (self.clone(), prefix.to_owned());
+        let begin = move || {
+            config.mark_if_allowed()?;
+            config.in_folder(|path| create_folder(&path.join(prefix)))
+        };
+        // The mount may hang.
+        Caller::default().call(LISTING_TIMEOUT, blocking(|| begin().map_err(io::Error::other)))
     }
 
     /// Puts the marker in the folder, unless that is left to the operator. Says whether the archive

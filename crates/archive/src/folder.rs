@@ -42,8 +42,8 @@ pub struct Folder {
 }
 
 impl Folder {
-    pub fn new(path: PathBuf) -> Self {
-        Self { path, pinned: None, writer: unique_name(), caller: Arc::default() }
+    pub fn new(path: PathBuf, caller: Caller) -> Self {
+        Self { path, pinned: None, writer: unique_name(), caller: caller.into() }
     }
 
     /// Does `work` in the open folder, if that is a place for `name`.
@@ -232,7 +232,7 @@ fn set_direct(_: &File, _: bool) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }
 
-async fn blocking<T: Send + 'static>(
+pub(crate) async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
     tokio::task::spawn_blocking(work).await?

@@ -9,9 +9,11 @@ mod caller;
 mod config;
 mod folder;
 mod parts;
+mod patience;
 
 pub use config::{ArchiveConfig, ConfigError};
 pub use folder::MARKER;
+pub use patience::Patience;
 
 /// An object is sent in parts of this size, so that a slow link only makes a put slow. S3 allows
 /// 10,000 parts, and none but the last under 5 MiB.

@@ -4,12 +4,13 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::handler::Handler;
 use axum::http::{HeaderMap, header};
 use parking_lot::Mutex;
 use tempfile::TempDir;
-use tidewater_archive::{ArchiveConfig, ConfigError, PART_BYTES};
+use tidewater_archive::{ArchiveConfig, ConfigError, PART_BYTES, Patience};
 use tidewater_storage::disk::Caching::{Allowed, Bypassed};
 use tidewater_storage::disk::{Buffer, Objects};
 use tidewater_testkit::{S3Server, claim_ports};
@@ -184,4 +185,25 @@ fn a_location_of_no_known_kind_is_refused() {
         let config = ArchiveConfig { location: location.into(), ..ArchiveConfig::default() };
         assert!(matches!(config.objects(), Err(ConfigError::Location(_))), "{location}");
     }
+}
+
+#[test]
+fn a_server_that_is_only_slow_uses_up_the_patience_until_that_is_lifted() {
+    let runtime = Runtime::new().unwrap();
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    let slowly = async || tokio::time::sleep(Duration::from_millis(60)).await;
+    runtime.spawn(axum::serve(listener, axum::Router::new().fallback(slowly)).into_future());
+    let (key, patience) = (tempfile::NamedTempFile::new().unwrap(), Arc::<Patience>::default());
+    fs::write(&key, S3Server::CREDENTIALS).unwrap();
+    let (location, credentials) = ("s3://bucket".into(), Some(key.path().into()));
+    let config = ArchiveConfig { location, endpoint, credentials, ..Default::default() };
+    let store = config.objects_with(patience.clone()).unwrap();
+    let is_given_up = || {
+        store.get("own/object", 0..1, Bypassed).is_err_and(|it| it.kind() == ErrorKind::TimedOut)
+    };
+
+    patience.limit(Duration::from_millis(200));
+    assert!((0..100).any(|_| is_given_up()));
+    assert!(patience.lift() && !is_given_up());
 }

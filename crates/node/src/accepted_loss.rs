@@ -6,7 +6,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use tidewater_history::Archive;
 use tidewater_protocol::{Digest, SignerSet};
-use tidewater_storage::disk::{Caching, create_folder};
+use tidewater_storage::disk::{Caching, Objects, create_folder};
 
 use crate::setup::{Identity, InFile, Seat, parse_file, write_file};
 use crate::{FileError, NodeConfig, NodeError};
@@ -57,9 +57,9 @@ impl AcceptedLoss {
     pub(crate) fn take_up(
         config: &NodeConfig,
         identity: &Identity,
+        archive: &dyn Objects,
     ) -> Result<Option<Self>, NodeError> {
-        let read =
-            config.archive.objects()?.get(&object_name(identity), 0..MOST_BYTES, Caching::Bypassed);
+        let read = archive.get(&object_name(identity), 0..MOST_BYTES, Caching::Bypassed);
         let copy = read.ok().and_then(|it| serde_json::from_slice::<(Digest, Self)>(&it).ok());
         let own = copy.filter(|(checksum, loss)| *checksum == loss.checksum(identity));
         Ok(own.map(|(_, loss)| loss.write(&config.data).map(|()| loss)).transpose()?)

@@ -5,26 +5,35 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use tidewater_archive::{ArchiveConfig, PARALLEL_FILES};
-use tidewater_history::{Archive, Archiver, History, Signposts, Work};
+use tidewater_archive::{ArchiveConfig, PARALLEL_FILES, Patience};
+use tidewater_history::{Archive, Archiver, History, Remote, Signposts, Work};
 use tidewater_protocol::Committee;
-use tidewater_replica::{take_up, take_up_all};
+use tidewater_replica::{Replica, take_up, take_up_all};
+use tidewater_storage::disk::Objects;
 use tidewater_storage::{Error, Store};
 
 use crate::NodeError;
-use crate::setup::Identity;
+use crate::setup::{Identity, OpeningFile};
 
 /// A service manager waits 30 s for a stop.
 const STOP_TIMEOUT: Duration = Duration::from_secs(25);
 /// A stop gives up after this many failures, so that an archive that is down delays no restart.
 const MOST_FAILURES: usize = 3;
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// How long a start waits for the archive, in all, before it turns to its peers.
+const START_PATIENCE: Duration = Duration::from_secs(1);
+/// The same for a rebuild, which takes a hundred requests or more.
+const REBUILD_PATIENCE: Duration = Duration::from_secs(10);
+/// About four million transfers. A join from peers is quicker than a longer replay.
+const LONGEST_REPLAY_BYTES: u64 = 2 << 30;
 
 pub(crate) struct Archiving {
     pub history: Arc<History>,
     pub archiver: Archiver,
     pub signposts: Signposts,
+    pub objects: Arc<dyn Objects>,
     archive: Arc<Archive>,
+    patience: Arc<Patience>,
     /// Stopping the threads closes the other, to end their requests.
     for_the_stop: Arc<Archive>,
     store: Store,
@@ -50,6 +59,24 @@ impl Archiving {
         Ok(archiving)
     }
 
+    /// For a validator that is about to run. Until it has [recovered](Self::recover), an archive that
+    /// is slow soon counts as one that is down, if peers may help.
+    pub(crate) fn for_a_start(
+        config: &ArchiveConfig,
+        identity: &Identity,
+        store: &Store,
+    ) -> Result<Arc<Self>, NodeError> {
+        let archiving = Self::open(config, identity, store)?;
+        if Replica::may_turn_to_peers(store, &identity.founders) {
+            archiving.patience.limit(if is_rebuild(store) {
+                REBUILD_PATIENCE
+            } else {
+                START_PATIENCE
+            });
+        }
+        Ok(Arc::new(archiving))
+    }
+
     /// Takes up all that the archive holds, and fails if it may hold more than that.
     pub(crate) fn exhausted(
         config: &ArchiveConfig,
@@ -73,11 +100,12 @@ impl Archiving {
         store: &Store,
     ) -> Result<Self, NodeError> {
         let (founders, identity) = (identity.founders.clone(), identity.of_folder());
-        let connect = || -> Result<_, NodeError> {
-            let archive = Archive::new(config.objects()?, identity, store.options().secret);
-            Ok(Arc::new(archive.beside(store)))
+        let connect = |objects| {
+            Arc::new(Archive::new(objects, identity, store.options().secret).beside(store))
         };
-        let (archive, for_the_stop) = (connect()?, connect()?);
+        let patience = Arc::<Patience>::default();
+        let objects = config.objects_with(patience.clone())?;
+        let (archive, for_the_stop) = (connect(objects.clone()), connect(config.objects()?));
         let history = History::beside(store, Some(archive.clone()));
         let archiver =
             Archiver::new(archive.clone(), history.clone(), store.clone(), config.local_bytes());
@@ -86,22 +114,41 @@ impl Archiving {
             history,
             archiver,
             signposts,
+            objects,
             archive,
+            patience,
             for_the_stop,
             store: store.clone(),
             founders,
         })
     }
 
-    /// An archive that is down must not keep a validator from its peers.
-    pub(crate) fn taken_up(self) -> Result<Arc<Self>, Error> {
-        match take_up(&self.store, self.history.table(), &self.archive, self.founders.clone()) {
+    /// An archive that is down or slow must not keep a validator from its peers.
+    pub(crate) fn recover(
+        &self,
+        identity: &Identity,
+        opening: &OpeningFile,
+    ) -> Result<Replica, Error> {
+        let (store, history, founders) =
+            (self.store.clone(), self.history.clone(), self.founders.clone());
+        let is_taken_up = match take_up(&store, history.table(), &self.archive, founders.clone()) {
             Err(error) if !error.is_fatal() => {
                 tracing::error!(%error, "cannot rebuild from the archive; the next start tries again");
+                false
             }
-            outcome => outcome?,
+            // A bare mount point passes for an empty archive.
+            outcome => outcome.map(|()| !is_rebuild(&store) || self.archive.is_marked())?,
+        };
+        let longest = Some(LONGEST_REPLAY_BYTES);
+        let replica = Replica::open_among_peers(store, history, founders, opening, longest)?;
+        if self.patience.lift() || !is_taken_up {
+            tracing::warn!("the archive is slow or out of reach, so peers are asked first");
+            replica.keeper.on_archive_passed_over();
         }
-        Ok(Arc::new(self))
+        replica
+            .reader
+            .set_link_keys(identity.keyring.scan().iter().map(|it| it.link_key()).collect());
+        Ok(replica)
     }
 
     /// Ends the requests that threads are waiting for.
@@ -146,4 +193,9 @@ impl Archiving {
             _ => Ok(()),
         }
     }
+}
+
+/// A start takes up the archive until the data folder has a vote.
+fn is_rebuild(store: &Store) -> bool {
+    store.votes().is_ok_and(|it| it.is_empty())
 }

@@ -23,7 +23,6 @@ use crate::parts::{Parts, guests_of};
 use crate::ports::Ports;
 use crate::queries::{Progress, Queries};
 use crate::roster::Rosters;
-use crate::setup::OpeningFile;
 use crate::setup::{Custody, Identity, store_trusted_handovers};
 use crate::signer::Signer;
 use crate::threads::{self, Core, Decoder, Machines, ThreadGroup};
@@ -66,10 +65,10 @@ impl Node {
         let ports = runtime.block_on(Ports::bind(config, &memory.sizes, &mailboxes))?;
 
         let store = open_store(disk.clone(), &identity, config, memory.sizes.cache_bytes)?;
-        identity.take_up_loss(config, &store)?;
-        let archiving = Archiving::open(&config.archive, &identity, &store)?.taken_up()?;
+        let archiving = Archiving::for_a_start(&config.archive, &identity, &store)?;
+        identity.take_up_loss(config, &store, &*archiving.objects)?;
         let Replica { mut restored, votes, writer, executor, reader, cutter, keeper } =
-            recover(&store, &archiving, &identity, &opening)?;
+            archiving.recover(&identity, &opening)?;
         let seat = Arc::new(identity.seat_in(reader.epochs()));
         let guests = guests_of(&seat, &reader).len();
         let (committee, me, metrics) = (seat.committee.clone(), seat.me(), Arc::default());
@@ -153,21 +152,6 @@ impl Node {
             _ => archived,
         }
     }
-}
-
-fn recover(
-    store: &Store,
-    archiving: &Archiving,
-    identity: &Identity,
-    opening: &OpeningFile,
-) -> Result<Replica, NodeError> {
-    /// About four million transfers. A join from peers is quicker than a longer replay.
-    const LONGEST_REPLAY_BYTES: u64 = 2 << 30;
-    let (history, founders) = (archiving.history.clone(), identity.founders.clone());
-    let longest = Some(LONGEST_REPLAY_BYTES);
-    let replica = Replica::open_among_peers(store.clone(), history, founders, opening, longest)?;
-    replica.reader.set_link_keys(identity.keyring.scan().iter().map(|it| it.link_key()).collect());
-    Ok(replica)
 }
 
 fn log_start(config: &NodeConfig, parts: &Parts) {

@@ -28,6 +28,9 @@ pub(crate) fn obstacle(parts: &Parts) -> Option<String> {
         _ if reception == Reception::Shunned => {
             "left out: members are connected, but do not speak to it in its epoch"
         }
+        _ if parts.queries.reader.is_join_outpaced() => {
+            "too slow: it fetches state no faster than its peers change it"
+        }
         Some(Hindrance::Recovering) => {
             let members = &seat.committee.configuration().validators;
             let names = awaited.iter().filter_map(|it| Some(&*members.get(it.as_usize())?.name));
@@ -43,6 +46,7 @@ pub(crate) fn obstacle(parts: &Parts) -> Option<String> {
         Some(Hindrance::Behind) => "behind",
         Some(Hindrance::DiskFull) => "disk full",
         Some(Hindrance::VotesUnwritten) => "disk: it cannot write its votes",
+        Some(Hindrance::LogUnwritten) => "disk: it cannot write its log",
         _ if !parts.queries.is_caught_up() => "behind",
         _ if !seat.is_member() => "following",
         Some(Hindrance::SignerAway) => "signer: it has not answered yet",

@@ -1,11 +1,13 @@
 //! Work that nobody waits for: mending and trimming the write log.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tidewater_protocol::Height;
 use tidewater_storage::Error;
 use tidewater_validator::Missing;
 
+use crate::doubts::Doubts;
 use crate::repair::RecentBlocks;
 use crate::shared::{Shared, unless_fatal};
 use crate::trimmer::Trimmer;
@@ -32,6 +34,24 @@ impl Keeper {
         unless_fatal(self.shared.store.maintain())?;
         *self.shared.mended_damage.lock() = mended;
         Ok(unless_fatal(self.trimmer.step(&self.shared))? == Some(true))
+    }
+
+    /// Says that the start has done without something that the archive may hold. If peers do not make
+    /// up for that, the validator starts once more, and then waits for the archive.
+    pub fn on_archive_passed_over(&self) {
+        let is_first_try = !Doubts::must_replay(&self.shared.store);
+        self.shared.has_passed_over_archive.store(is_first_try, Relaxed);
+    }
+
+    /// Says that the validator has caught up, and so needs nothing that its start did without.
+    pub fn on_caught_up(&self) {
+        self.shared.has_passed_over_archive.store(false, Relaxed);
+    }
+
+    /// Says how many other members are connected. No long replay begins unless they are a quorum (W17).
+    pub fn set_connected_members(&self, count: usize) {
+        let quorum = self.shared.epochs.read().newest().quorum();
+        self.shared.is_needed_for_quorum.store(count < quorum, Relaxed);
     }
 
     /// What any worker has found damaged or missing since the last call. The validator must be

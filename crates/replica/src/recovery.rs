@@ -64,6 +64,12 @@ impl Replica {
         Self::recover(store, history, founders, opening, true, longest_replay_bytes)
     }
 
+    /// Whether there are peers, and the last run has not waited for them in vain.
+    pub fn may_turn_to_peers(store: &Store, founders: &Arc<Committee>) -> bool {
+        Epochs::assume(founders.clone(), store.handovers()).newest().size() > 1
+            && !Doubts::must_replay(store)
+    }
+
     fn recover(
         store: Store,
         history: Arc<History>,
@@ -77,8 +83,7 @@ impl Replica {
         let voting_records = take_votes(&mut votes, store.epoch());
         let epochs = Epochs::assume(founders.clone(), store.handovers());
         let known_cuts = history.table().count();
-        let longest = longest_replay_bytes
-            .filter(|_| epochs.newest().size() > 1 && !Doubts::must_replay(&store));
+        let longest = longest_replay_bytes.filter(|_| Self::may_turn_to_peers(&store, &founders));
         let prefers_peers = |from| longest.is_some_and(|it| replay::is_long(&history, from, it));
         let begin = |(checkpoints, state): (_, Option<State>)| -> Result<_, Error> {
             let genesis = || Ok(State::at_genesis(opening.ledger(&founders)?));
@@ -188,6 +193,10 @@ fn share(
         own_past: Default::default(),
         checkpoints,
         left_to_peers: Default::default(),
+        has_passed_over_archive: Default::default(),
+        is_needed_for_quorum: Default::default(),
+        is_join_outpaced: Default::default(),
+        repair_steps: Default::default(),
         restart_below: Default::default(),
         trouble: Default::default(),
     })

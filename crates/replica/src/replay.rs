@@ -4,7 +4,7 @@
 //! could not be given those blocks, because chunks hold no proofs of commit.
 
 use tidewater_history::{Caching, FileId, History, Place};
-use tidewater_protocol::{Commit, Cut, Height};
+use tidewater_protocol::{Commit, Height};
 use tidewater_storage::Error;
 use tidewater_validator::Execution;
 
@@ -23,12 +23,14 @@ pub(crate) fn goal(shared: &Shared) -> Option<(Height, Option<Commit>)> {
 
 /// Whether the chunks after the block at `height` hold more than `most_bytes`.
 pub(crate) fn is_long(history: &History, height: Height, most_bytes: u64) -> bool {
+    let add = |sum: u64, size_bytes| Some(sum + size_bytes).filter(|&it| it <= most_bytes);
+    chunk_sizes_after(history, height).try_fold(0, add).is_none()
+}
+
+pub(crate) fn chunk_sizes_after(history: &History, height: Height) -> impl Iterator<Item = u64> {
     let first = history.table().by_height(height.next()).ok().flatten();
     let cuts = std::iter::successors(first, |cut| history.table().get(cut.number.next()).ok()?);
-    let add = |size_bytes: u64, cut: Cut| {
-        Some(size_bytes + cut.chunk_size_bytes).filter(|&it| it <= most_bytes)
-    };
-    cuts.into_iter().try_fold(0, add).is_none()
+    cuts.map(|cut| cut.chunk_size_bytes)
 }
 
 /// Executes up to `goal`, which ends a cut, and says whether every chunk could be read.

@@ -1,7 +1,7 @@
 //! What the workers share.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -59,6 +59,14 @@ pub(crate) struct Shared {
     pub checkpoints: Checkpoints,
     /// The start has not replayed up to this height, since peers should be quicker.
     pub left_to_peers: Mutex<Height>,
+    /// The start has not waited for the archive, and the validator has not caught up since.
+    pub has_passed_over_archive: AtomicBool,
+    /// The members that are connected make no quorum without this one.
+    pub is_needed_for_quorum: AtomicBool,
+    /// A join has long come no closer to its end.
+    pub is_join_outpaced: AtomicBool,
+    /// How many steps repair has begun.
+    pub repair_steps: AtomicU64,
     /// Another start would get up to this height.
     pub restart_below: Mutex<Height>,
     /// Any worker adds to it.

@@ -4,6 +4,7 @@
 //! meanwhile, and nobody must count on this copy from then on.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewater_history::FileId;
@@ -13,6 +14,9 @@ use tidewater_validator::{Input, Missing};
 use crate::repair::is_overdue;
 use crate::shared::Shared;
 
+/// A step of repair that takes longer waits for something that hangs. The archive's timeouts are far shorter.
+const LONGEST_REPAIR_STEP: Duration = Duration::from_secs(300);
+
 /// Says how much history is lacking, and which parts peers should be asked for.
 pub struct Tally {
     shared: Arc<Shared>,
@@ -21,11 +25,32 @@ pub struct Tally {
     told_turn: u64,
     /// The block up to which the start had to replay chunks, if it could not.
     unreplayed: Option<Height>,
+    /// The step that repair is in, and since when.
+    repair_step: (u64, Duration),
 }
 
 impl Tally {
     pub(crate) fn new(shared: Arc<Shared>, unreplayed: Option<Height>) -> Self {
-        Self { shared, told_blocks: None, told_turn: 0, unreplayed }
+        Self {
+            shared,
+            told_blocks: None,
+            told_turn: 0,
+            unreplayed,
+            repair_step: Default::default(),
+        }
+    }
+
+    /// History is not whole while repair hangs, as on a read that never ends. Call it every few seconds.
+    /// `now` is by any clock that never goes back.
+    pub fn watch_repair(&mut self, now: Duration) {
+        let step = self.shared.repair_steps.load(Relaxed);
+        if step != self.repair_step.0 {
+            self.repair_step = (step, now);
+        } else if self.repair_step.1 + LONGEST_REPAIR_STEP <= now {
+            tracing::error!("the check of history hangs, so it is not whole");
+            self.shared.doubts.on_stuck();
+            self.repair_step.1 = now;
+        }
     }
 
     /// What the validator must be told, in this order. Call it about ten times a second. It waits
@@ -44,6 +69,8 @@ impl Tally {
         }
         let is_freed = |height: &mut Height| {
             blocks == 0 && *height > self.shared.executed_height() && !self.shared.store.is_full()
+            // The next start would be as impatient.
+            && !self.shared.has_passed_over_archive.load(Relaxed)
         };
         let has_fetched = *self.shared.restart_below.lock() > self.shared.executed_height();
         if self.unreplayed.take_if(is_freed).is_some() || has_fetched {

@@ -28,6 +28,8 @@ pub enum Hindrance {
     DiskFull,
     /// Its voting log is full, or hangs.
     VotesUnwritten,
+    /// Its write log hangs.
+    LogUnwritten,
     /// Its signer does not sign.
     SignerAway,
 }

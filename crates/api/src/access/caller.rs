@@ -205,6 +205,21 @@ mod tests {
         );
     }
 
+    /// A page of coded history waits for peers like this.
+    #[tokio::test]
+    async fn a_stranger_owes_no_longer_for_a_read_than_that_has_waited() {
+        let caller = Caller(Account::new(b"stranger", Limits::STRANGER, None, &Readers::new(1.0)));
+        let began = Instant::now();
+        caller.read(|| std::thread::sleep(Duration::from_secs(1))).await.unwrap();
+        let debt = caller.0.own.lock().reads.wait_for(1);
+        tidewater_testkit::expect_failure("known-35", "its next page waits", || {
+            assert!(
+                debt <= began.elapsed().min(Duration::from_secs(3)),
+                "its next page waits for {debt:?}"
+            );
+        });
+    }
+
     #[test]
     fn a_read_that_a_stop_cancels_is_not_blamed_on_the_disk() {
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();

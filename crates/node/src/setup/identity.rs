@@ -8,6 +8,7 @@ use tidewater_protocol::{
 };
 use tidewater_signer::Caller;
 use tidewater_storage::Store;
+use tidewater_storage::disk::Objects;
 
 use super::OpeningFile;
 use super::files::{FileError, InFile, parse_file};
@@ -71,9 +72,10 @@ impl Identity {
         &mut self,
         config: &NodeConfig,
         store: &Store,
+        archive: &dyn Objects,
     ) -> Result<(), NodeError> {
         if self.loss.is_none() && store.votes().is_ok_and(|it| it.is_empty()) {
-            self.loss = AcceptedLoss::take_up(config, self)?;
+            self.loss = AcceptedLoss::take_up(config, self, archive)?;
         }
         Ok(())
     }

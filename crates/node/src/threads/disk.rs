@@ -118,6 +118,13 @@ pub(crate) fn keep(parts: &Parts, mut keeper: Keeper) -> Result<(), Stop> {
     let Parts { mailboxes, metrics, evidence, .. } = parts;
     loop {
         let has_more = keeper.step()?;
+        let (seat, links) = (parts.seat(), parts.links.statistics());
+        let members =
+            links.filter(|(peer, it)| it.is_connected() && seat.committee.contains(*peer));
+        keeper.set_connected_members(members.count());
+        if parts.queries.is_caught_up() {
+            keeper.on_caught_up();
+        }
         for missing in keeper.take_missing() {
             metrics.repairs.inc();
             mailboxes.tell_core(Input::Missing(missing));
@@ -130,7 +137,9 @@ pub(crate) fn keep(parts: &Parts, mut keeper: Keeper) -> Result<(), Stop> {
 /// Tells the core whether history is whole (W15), and what to fetch. Repair's steps can take too long.
 pub(crate) fn tally(parts: &Parts, mut tally: Tally) -> Result<(), Stop> {
     parts.queries.reader.history().peers().set_patience(PATIENCE_WITH_PEERS);
+    let started = Instant::now();
     loop {
+        tally.watch_repair(started.elapsed());
         for news in tally.take_news(UPKEEP_INTERVAL) {
             parts.metrics.repairs.inc_by(matches!(news, Input::Missing(_)).into());
             parts.mailboxes.tell_core(news);

@@ -230,7 +230,5 @@ fn a_start_without_checkpoints_asks_its_peers_while_its_archive_hangs() {
     let _node = start.join().unwrap().unwrap();
     drop(pipe);
     wait_until("the archive's return ends the wait", is_linked);
-    tidewater_testkit::expect_failure("known-23", "it had no link", || {
-        assert!(was_linked, "it had no link while its archive hung");
-    });
+    assert!(was_linked, "it had no link while its archive hung");
 }

@@ -19,6 +19,8 @@ use crate::harness::{Testnet, get, payer, request, response_on, wait_until};
 struct Gate {
     is_closed: AtomicBool,
     waiting: AtomicUsize,
+    /// Whether syncs of the write log wait too.
+    holds_log: bool,
 }
 
 /// Opens the gate when a test ends or fails, so that the node can stop.
@@ -84,7 +86,7 @@ impl Disk for Gated<dyn Disk> {
 
 impl File for Gated<dyn File> {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let Gate { is_closed, waiting } = &*self.1;
+        let Gate { is_closed, waiting, .. } = &*self.1;
         if matches!(std::thread::current().name(), Some("read" | "serve"))
             && is_closed.load(Relaxed)
         {
@@ -111,6 +113,10 @@ impl File for Gated<dyn File> {
         self.0.discard(range)
     }
     fn sync(&self) -> io::Result<()> {
+        let is_held = self.1.holds_log && std::thread::current().name() == Some("log");
+        while is_held && self.1.is_closed.load(Relaxed) {
+            std::thread::sleep(Duration::from_millis(10));
+        }
         self.0.sync()
     }
 }
@@ -227,4 +233,20 @@ fn readiness_is_answered_while_the_metrics_wait_for_the_disk() {
     }
     drop(closed);
     assert_eq!(response_on(metrics).0, 200);
+}
+
+#[test]
+fn c11_a_validator_whose_write_log_hangs_is_neither_ready_nor_whole_nor_counted_on() {
+    let (mut testnet, gate) =
+        (Testnet::write(4), Arc::new(Gate { holds_log: true, ..Gate::default() }));
+    testnet.start(3, gate.hooks());
+    testnet.start_the_rest();
+    wait_until("all are whole", || testnet.ask_for_turn(0).0 == 200);
+    let closed = gate.close();
+    wait_until("it says so", || ["/ready", "/whole"].map(|it| testnet.admin(3, it).0) == [503; 2]);
+    wait_until("nobody counts on it", || testnet.ask_for_turn(0).0 == 503);
+    assert!(testnet.pay(3, &testnet.transfer()).is_err());
+    drop(closed);
+    testnet.wait_for_readiness(3, "ready");
+    wait_until("it counts again", || testnet.ask_for_turn(0).0 == 200);
 }

@@ -127,6 +127,11 @@ impl Reader {
         !self.shared.doubts.is_filled()
     }
 
+    /// Whether it is joining, and state has long come no faster than it changes (E14).
+    pub fn is_join_outpaced(&self) -> bool {
+        self.shared.is_join_outpaced.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     /// Carries out `Event::ReviewWanted`.
     pub fn want_review(&self, ticket: u64) {
         self.shared.doubts.demand_review_for_turn(ticket);

@@ -16,6 +16,7 @@ mod target;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewater_history::{FileId, FileKind, GROUP_CUTS, Part, Peers, Place};
@@ -87,16 +88,19 @@ impl Repairer {
     /// Does one step. Call it about ten times a second, and again at once while it returns `true`.
     /// `now` is by any clock that never goes back.
     pub fn step(&mut self, now: Duration) -> Result<bool, Error> {
+        self.shared.repair_steps.fetch_add(1, Relaxed);
         self.shared.doubts.collect(&self.shared.history);
-        self.target.step(&self.shared, now)?;
+        let shuns_archive = self.target.step(&self.shared, now)?;
         self.forget_needless_state();
-        self.list_used(now);
+        if !shuns_archive {
+            self.list_used(now);
+        }
         if self.delivered.1 + WINDOW_TIME <= now {
             let size_bytes = self.shared.history.peers().take_delivered_bytes();
             self.delivered = ((size_bytes / Part::MAX_BYTES) as usize, now);
         }
-        let is_busy = self.reviewer.step(&self.shared, now)?
-            | self.examine_one(now)
+        let is_busy = (!shuns_archive && self.reviewer.step(&self.shared, now)?)
+            | self.examine_one(now, shuns_archive)
             | self.advance_downloads(now)?;
         unless_fatal(self.shared.doubts.save(&self.shared.store))?;
         self.compare_with_own_past()?;
@@ -148,12 +152,13 @@ impl Repairer {
     }
 
     /// Reads the most urgent file that is in doubt, and begins to fetch it unless it is sound.
-    fn examine_one(&mut self, now: Duration) -> bool {
+    fn examine_one(&mut self, now: Duration, shuns_archive: bool) -> bool {
         let Shared { history, doubts, .. } = &*self.shared;
         self.retry_at.retain(|_, at| now < *at);
         let has_room = [false, true].map(|is_state| self.spare_parts(is_state) > 0);
         let is_due = |id: &FileId| {
             has_room[usize::from(id.kind == FileKind::State)]
+                && !(shuns_archive && id.kind == FileKind::Chunk)
                 && !self.retry_at.contains_key(id)
                 && self.downloads.iter().all(|it| it.file() != *id)
         };

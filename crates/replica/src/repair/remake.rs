@@ -4,10 +4,11 @@
 //! starts again, and executes that cut before it loads its newest checkpoint. If that checkpoint is
 //! what lacks the file, the start falls back on an older one, and the cuts that follow make it again.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tidewater_history::{FileId, FileKind, GROUP_CUTS, History, in_waves};
-use tidewater_protocol::{Cut, Height};
+use tidewater_history::{FileId, FileKind, GROUP_CUTS, History, in_waves, named_checkpoints};
+use tidewater_protocol::{Cut, CutNumber, Height};
 use tidewater_storage::{Error, Store};
 
 use super::check::{Depth, Verdict, check, home_of};
@@ -19,9 +20,10 @@ use crate::shared::{Shared, unless_fatal};
 
 /// A start loads about so much state in a second, with time to spare.
 const STATE_BYTES_PER_S: u64 = 200 << 20;
-/// The most chunks that are executed again for a file of state. A longer replay could outlast its turn,
-/// and the members that follow would then be down together.
-const LONGEST_REPLAY_BYTES: u64 = 32 << 20;
+/// A replay of more chunks could outlast an ordinary turn.
+const SHORT_REPLAY_BYTES: u64 = 32 << 20;
+/// A start replays so much in a second, with time to spare.
+const REPLAY_BYTES_PER_S: u64 = 4 << 20;
 /// How often to find out whether such a replay would work, which reads the whole write log.
 const JUDGING_INTERVAL: Duration = Duration::from_secs(20);
 
@@ -63,7 +65,7 @@ impl Remaker {
                 return Ok(());
             }
             self.judge_replay_at = now + JUDGING_INTERVAL;
-            can_replay_state(shared)
+            can_replay_state(shared, quiet.saturating_sub(patience(shared, id.kind)))
         } else {
             can_remake_chunk(shared, id)
         };
@@ -113,19 +115,43 @@ fn is_in_newest_checkpoint(shared: &Shared, id: FileId) -> bool {
     own.first().is_some_and(|it| it.files().contains(&id))
 }
 
-/// Whether a start would soon get back to the state in memory, from a sound checkpoint or from genesis.
+/// Whether a start would get back to the state in memory, and may begin so long after an ordinary turn.
 /// That state may be the only one, so all that the start needs is read first.
-fn can_replay_state(shared: &Shared) -> bool {
+fn can_replay_state(shared: &Shared, overdue: Duration) -> bool {
     let Shared { store, history, checkpoints, .. } = shared;
-    let start = shared.newest_sound_checkpoint().unwrap_or_default();
-    !replay::is_long(history, start, LONGEST_REPLAY_BYTES)
-        // The log forgets the records that this finds damaged.
-        && store.segments().into_iter().all(|it| store.check_segment(it).is_ok())
-        && has_blocks_after(shared, start)
-        && checkpoints.at(start).is_none_or(|it| {
+    let own = shared.newest_sound_checkpoint().and_then(|height| checkpoints.at(height));
+    // In this order a start tries them: its own, the archive's, and genesis.
+    let archive = shared.archive().filter(|_| own.is_none() && !store.holds_block(Height(1)));
+    let archived = archive.and_then(|archive| {
+        let (table, end) = (history.table(), CutNumber(history.table().count()));
+        Some(named_checkpoints(archive, end, |number| table.get(number)).next()?.ok()?.1.manifest)
+    });
+    let start = own.as_ref().map(|it| it.height()).or(archived.as_ref().map(|it| it.head.height));
+    let has_way_from = |start| {
+        has_turn_to_replay(shared, start, overdue)
+            // The log forgets the records that this finds damaged.
+            && store.segments().into_iter().all(|it| store.check_segment(it).is_ok())
+            && has_blocks_after(shared, start)
+            // Reading takes long, and another member may have gone meanwhile.
+            && has_turn_to_replay(shared, start, overdue)
+    };
+    let is_archived =
+        |&file: &FileId| archive.is_some_and(|it| it.gives_back(file).unwrap_or(false));
+    has_way_from(start.unwrap_or_default())
+        && archived.is_none_or(|it| it.files.iter().all(is_archived) || has_way_from(Height(0)))
+        && own.is_none_or(|it| {
             it.files().iter().all(|&file| reads_back(history, file))
-                && checkpoints.read_back(store, start).unwrap_or(false)
+                && checkpoints.read_back(store, it.height()).unwrap_or(false)
         })
+}
+
+/// A long replay waits until each earlier member has had the time for its own, and never stops payments.
+fn has_turn_to_replay(shared: &Shared, start: Height, overdue: Duration) -> bool {
+    let size_bytes: u64 = replay::chunk_sizes_after(&shared.history, start).sum();
+    let turn = Duration::from_secs(size_bytes / REPLAY_BYTES_PER_S);
+    size_bytes <= SHORT_REPLAY_BYTES
+        || (overdue >= turn * shared.place_in_committee() as u32
+            && !shared.is_needed_for_quorum.load(Relaxed))
 }
 
 /// Whether each later block is in the write log, or in a chunk that can be read without peers.

@@ -4,20 +4,24 @@
 //! are the first to leave, so many of those are never needed. Of the last few checkpoints that the
 //! validator has named, the first to be complete is taken.
 //!
-//! A start may have left a long replay undone, in the hope of such a checkpoint. If none comes, the
-//! validator starts again and replays.
+//! A start may have left a long replay undone, or a slow archive unread, in the hope of such a
+//! checkpoint. If none comes, the validator starts again and does that.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tidewater_history::{Checkpoint, FileId};
+use tidewater_history::{Archive, Checkpoint, FileId, Remote};
 use tidewater_protocol::Height;
 use tidewater_storage::Error;
 
 use super::GIVE_WAY_AFTER;
 use crate::doubts::Cause;
 use crate::shared::{Shared, unless_fatal};
+
+/// A join that has come no closer to its end for this long is reported.
+const LONGEST_SETBACK: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Target {
@@ -26,21 +30,53 @@ pub(super) struct Target {
     raised: BTreeSet<FileId>,
     /// The executed height and the count of lacking files, and since when both have stood still.
     progress: Option<((Height, usize), Duration)>,
+    /// When to see again whether an archive that the start has passed over answers.
+    look_at: Duration,
+    /// The least that this join has lacked of a checkpoint, in bytes, and when.
+    closest: Option<(u64, Duration)>,
 }
 
 impl Target {
-    pub fn step(&mut self, shared: &Shared, now: Duration) -> Result<(), Error> {
+    /// Says whether peers are having their chance. Nothing may wait for the archive meanwhile.
+    pub fn step(&mut self, shared: &Shared, now: Duration) -> Result<bool, Error> {
         let progress = (shared.executed_height(), self.fetch(shared)?);
+        self.watch_pace(shared, now);
         self.progress.take_if(|(before, _)| *before != progress);
         let (_, since) = *self.progress.get_or_insert((progress, now));
-        let awaited = *shared.left_to_peers.lock();
-        if progress.0 < awaited && since + GIVE_WAY_AFTER <= now {
+        let has_passed_over_archive = shared.has_passed_over_archive.load(Relaxed);
+        let awaited = Some(*shared.left_to_peers.lock()).filter(|it| progress.0 < *it);
+        if now < since + GIVE_WAY_AFTER {
+            return Ok(has_passed_over_archive);
+        }
+        let looks = has_passed_over_archive && self.look_at <= now;
+        if looks {
+            self.look_at = now + GIVE_WAY_AFTER / 2;
+        }
+        let answers = looks && shared.archive().is_some_and(is_in_reach);
+        if let Some(awaited) = awaited.or(answers.then_some(Height(u64::MAX))) {
             shared.doubts.give_up_on_peers();
             if unless_fatal(shared.doubts.save(&shared.store))?.is_some() {
                 *shared.restart_below.lock() = awaited;
             }
         }
-        Ok(())
+        Ok(false)
+    }
+
+    /// A join cannot end while state changes faster than it comes. Its operator must hear of that.
+    fn watch_pace(&mut self, shared: &Shared, now: Duration) {
+        self.closest = shared.checkpoints.target().map(|target| {
+            let lacking = shared.doubts.files();
+            let files = target.files().iter().filter(|it| lacking.binary_search(it).is_ok());
+            let present = (files.map(|it| it.size_bytes).sum(), now);
+            self.closest.map_or(present, |closest| closest.min(present))
+        });
+        let is_outpaced = self.closest.is_some_and(|(_, at)| at + LONGEST_SETBACK <= now);
+        if !shared.is_join_outpaced.swap(is_outpaced, Relaxed) && is_outpaced {
+            tracing::error!(
+                "the join has come no closer to its end for {} s; check this validator's links, disk and CPU",
+                LONGEST_SETBACK.as_secs()
+            );
+        }
     }
 
     /// Says how many of the targets' files are lacking.
@@ -83,4 +119,9 @@ impl Target {
         }
         Ok(lacking.len())
     }
+}
+
+/// A bare mount point answers too, but has neither a seal nor the marker.
+fn is_in_reach(archive: &Archive) -> bool {
+    archive.seals().is_ok_and(|mut seals| seals.next().is_some() || archive.is_marked())
 }

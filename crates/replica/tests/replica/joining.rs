@@ -195,6 +195,23 @@ fn e14_a_join_ends_although_its_peer_is_three_times_as_fast() {
     });
 }
 
+#[test]
+fn e14_a_join_that_comes_no_closer_says_so_and_ends_once_its_peer_slows_down() {
+    let history = History::new();
+    let (mut peer, mut rig) = (Rig::at(&history, 21), Rig::at(&history, 0));
+    let said = [42, 63, 84, 105].map(|height| {
+        rig.write([Write::Join(Some(checkpoint_of(&peer).1))]);
+        rig.now += Duration::from_secs(35);
+        rig.tend();
+        peer.run_to(height);
+        rig.supply_parts(&[]);
+        rig.reader().is_join_outpaced()
+    });
+    assert_eq!(said, [false, false, true, true]);
+    rig.fetch(checkpoint_of(&peer).1, &peer);
+    assert!(!rig.reader().is_join_outpaced());
+}
+
 /// The older of two targets is completed, and the newer is named again before the restart.
 #[test]
 fn e14_a_target_that_follows_a_finished_one_is_not_saved_without_its_files() {

@@ -46,9 +46,39 @@ fn w17_a_file_of_state_is_made_again_however_long_the_replay() {
     let history = History::sparse(48);
     let mut rig = Rig::at(&history, 48);
     spoil_all_state(&mut rig);
-    tidewater_testkit::expect_failure("storage-82", "it does not get whole", || {
-        get_whole_alone(rig);
-    });
+    get_whole_alone(rig);
+}
+
+#[test]
+fn w17_a_long_replay_takes_a_longer_turn_and_waits_for_a_quorum_of_the_others() {
+    let history = History::sparse(48);
+    let mut rig = Rig::at(&history, 48);
+    rig.reader().set_link_keys(vec![history.network.genesis.validators[1].link_key]);
+    spoil_all_state(&mut rig);
+    let nobody = Rig::at(&history, 0);
+    assert!((0..30).all(|_| rig.supply(&nobody) && !rig.is_restartable));
+    rig.replica.keeper.set_connected_members(2);
+    assert_eq!(seconds_to_restart(&mut rig), None);
+    rig.replica.keeper.set_connected_members(3);
+    assert!(seconds_to_restart(&mut rig).is_some());
+}
+
+/// As with coded history, no replay could begin at genesis.
+#[test]
+fn w17_a_file_of_state_is_made_again_from_the_archives_checkpoint() {
+    let history = History::heavy();
+    let mut rig = Rig::aged(&history);
+    let (first, head) = (rig.chunk_name(0), rig.reader().head());
+    rig.objects().objects.lock().retain(|name, _| !name.ends_with(&first));
+    spoil_all_state(&mut rig);
+    assert!(seconds_to_restart(&mut rig).is_some());
+    let mut rig = rig.after_power_loss_among_peers();
+    rig.run_to(head.height.0);
+    assert_eq!(rig.reader().head(), head);
+    let newest = rig.store.checkpoints().unwrap().pop().unwrap();
+    for file in checkpoint_at(&rig, newest).manifest.files {
+        rig.reader().history().read_state(file).unwrap();
+    }
 }
 
 #[test]

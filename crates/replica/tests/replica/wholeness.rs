@@ -137,3 +137,20 @@ fn w10_the_scrub_has_the_archived_copy_of_a_local_chunk_replaced_too() {
     (0..3).for_each(|_| rig.tend());
     assert!(*rig.objects().objects.lock() == sound);
 }
+
+#[test]
+fn w15_history_is_not_whole_while_repair_hangs() {
+    let history = History::new();
+    let mut rig = Rig::aged(&history);
+    let mut is_whole_at = |minute: u64, repair_runs: bool| {
+        rig.now = std::time::Duration::from_secs(minute * 60);
+        if repair_runs {
+            rig.tend();
+        }
+        rig.tally.watch_repair(rig.now);
+        rig.is_whole()
+    };
+    assert!((3..20).all(|minute| is_whole_at(minute, true)));
+    assert_eq!((20..60).find(|&minute| !is_whole_at(minute, false)), Some(25));
+    assert!(is_whole_at(26, true));
+}

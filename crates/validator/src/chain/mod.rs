@@ -28,6 +28,9 @@ const MAX_BACKLOG: usize = 250_000;
 /// How long to wait before a failed write or execution is tried again.
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
+/// A write log that has answered for no commit in this time counts as stalled (C11).
+const LONGEST_WRITE: Duration = Duration::from_secs(10);
+
 /// How far the chain has got.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
 pub struct Tip {
@@ -87,6 +90,8 @@ pub(crate) struct Chain {
     synced: Height,
     /// How many at the front of `unwritten` the disk has been given.
     writing: usize,
+    /// When it was given those.
+    writing_since: Uptime,
     /// Whether the last write of a commit failed.
     is_refused: bool,
     /// After a failure, nothing is started until this time.
@@ -113,6 +118,7 @@ impl Chain {
             unwritten: VecDeque::new(),
             synced: executed.height,
             writing: 0,
+            writing_since: Uptime(0),
             is_refused: false,
             paused_until: None,
             backlog: 0,
@@ -156,6 +162,10 @@ impl Chain {
 
     pub fn is_refused(&self) -> bool {
         self.is_refused
+    }
+
+    pub fn is_log_stalled(&self, now: Uptime) -> bool {
+        self.writing > 0 && self.writing_since + LONGEST_WRITE <= now
     }
 
     pub fn unexecuted(&self) -> impl Iterator<Item = &Arc<Block>> {
@@ -234,7 +244,7 @@ impl Chain {
     pub fn write(&mut self, now: Uptime, actions: &mut Vec<Action>) {
         self.paused_until.take_if(|end| *end <= now);
         if self.paused_until.is_none() && self.writing == 0 {
-            self.writing = self.unwritten.len();
+            (self.writing, self.writing_since) = (self.unwritten.len(), now);
             actions.extend(self.unwritten.iter().map(|it| Action::Write(it.write.clone())));
         }
     }

@@ -247,6 +247,7 @@ impl Validator {
             Readiness::DiskFull => Hindrance::DiskFull,
             _ if self.dissemination.is_disk_full() => Hindrance::DiskFull,
             _ if self.votes.is_stalled(self.now.uptime) => Hindrance::VotesUnwritten,
+            _ if self.chain.is_log_stalled(self.now.uptime) => Hindrance::LogUnwritten,
             _ if !self.signer.is_present() => Hindrance::SignerAway,
             _ if !self.signer.has_mark() => Hindrance::MarkLost,
             Readiness::Ready => return None,
@@ -255,7 +256,9 @@ impl Validator {
 
     /// Why no transfer is taken now, if so.
     fn refusal(&self, now: Uptime) -> Option<Refusal> {
-        let is_unfit = self.ordering.is_none() || self.results.race.is_outrun(now);
+        let is_unfit = self.ordering.is_none()
+            || self.results.race.is_outrun(now)
+            || self.chain.is_log_stalled(now);
         (self.vitals.readiness().refusal())
             .or(is_unfit.then_some(Refusal::Behind))
             .or(self.dissemination.is_disk_full().then_some(Refusal::DiskFull))

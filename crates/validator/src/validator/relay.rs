@@ -35,8 +35,9 @@ impl Validator {
         let is_caught_up = self.vitals.readiness().is_caught_up();
         self.joiner.observe(self.chain.executed(), is_caught_up, actions);
         self.wholeness.turn.advance(now, self.committee.quorum(), actions);
-        // Final blocks that the disk has refused are lost with this process, so they are no copy.
-        self.wholeness.review(now, is_caught_up && !self.chain.is_refused(), actions);
+        // Final blocks that the disk has not taken are lost with this process, so they are no copy.
+        let is_stored = !self.chain.is_refused() && !self.chain.is_log_stalled(now);
+        self.wholeness.review(now, is_caught_up && is_stored, actions);
         self.handover.advance(now, self.chain.synced(), actions);
         // Z2: the epoch's last cut is left to the next committee.
         let signable = self.chain.executed().height - u64::from(self.handover.is_epoch_over());

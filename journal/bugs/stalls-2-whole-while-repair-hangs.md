@@ -1,0 +1,13 @@
+# stalls-2: a validator stayed whole while its check of history hung
+
+**Found** by reading, in a search for waits without end.
+
+**Cause.** One thread makes all reviews. A read of the data folder that never ended raised no doubt, and no review followed. `/whole` went on answering 200. Turns were safe, since they wait for a new review.
+
+**Fix.** The thread that reports wholeness watches repair. After five minutes in one step, it logs an error, and history is not whole until another review has ended.
+
+**Test.** `w15_history_is_not_whole_while_repair_hangs`. It calls the new watch, so it could not be run before the fix.
+
+**Cost.** None. A read that hangs only in the scrub still goes unreported until `scrub.max_age_s` has passed.
+
+**Waits that have an end or a report already.** Requests to the archive and to the signer time out. A voting log that hangs is a hindrance. An executor, a cutter or a worker that hangs makes the validator `behind`, and a core `stuck`.
