@@ -1,23 +1,29 @@
 //! `tidewater pkcs11`: an outside signer for a key in an HSM.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
+use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use clap::Args;
 use cryptoki::context::{self, CInitializeArgs, CInitializeFlags};
+use cryptoki::error::{Error, RvError};
 use cryptoki::mechanism::Mechanism;
 use cryptoki::mechanism::eddsa::{EddsaParams, EddsaSignatureScheme};
 use cryptoki::object::{Attribute, AttributeType, KeyType, ObjectClass, ObjectHandle};
 use cryptoki::session::{Session, UserType};
+use cryptoki::slot::TokenInfo;
 use serde_json::json;
-use tidewater_protocol::WalletId;
+use tidewater_protocol::{Digest, WalletId};
 
 use crate::files;
-use crate::output::{Ending, Output};
+use crate::output::{self, Ending, Output};
 
 const PIN_VARIABLE: &str = "TIDEWATER_PKCS11_PIN";
+/// Callers give up after 30 s, and may kill only the shell above this process. It must not keep its turn then.
+const TIMEOUT: Duration = Duration::from_secs(35);
 
 #[derive(Args)]
 pub struct Pkcs11 {
@@ -40,6 +46,11 @@ pub struct Pkcs11 {
 
 impl Pkcs11 {
     pub fn run(self, output: Output) -> anyhow::Result<Ending> {
+        std::thread::spawn(|| {
+            std::thread::sleep(TIMEOUT);
+            output::note("the token does not answer\n");
+            std::process::exit(1);
+        });
         let _turn = self.await_turn();
         let session = self.log_in()?;
         if self.public_key {
@@ -82,8 +93,8 @@ impl Pkcs11 {
             .find(|&slot| library.get_token_info(slot).is_ok_and(|it| it.label() == self.token))
             .with_context(|| format!("there is no token with the label {}", self.token))?;
         let session = library.open_ro_session(slot)?;
-        let pin = pin.trim_end_matches(['\r', '\n']).into();
-        session.login(UserType::User, Some(&pin)).context("cannot log in to the token")?;
+        let (token, pin) = (library.get_token_info(slot)?, pin.trim_end_matches(['\r', '\n']));
+        try_pin(&session, &token, pin).context("cannot log in to the token")?;
         Ok(session)
     }
 
@@ -97,4 +108,31 @@ impl Pkcs11 {
             }
         }
     }
+}
+
+/// A token locks after a few wrong PINs, and callers ask again and again. So each is tried only once.
+fn try_pin(session: &Session, token: &TokenInfo, pin: &str) -> anyhow::Result<()> {
+    let advice = "log in once with the token's own tool";
+    ensure!(!token.user_pin_final_try(), "one more wrong PIN would lock it; {advice}");
+    let path = std::env::home_dir().unwrap_or_default().join(".local/state/tidewater/refused-pins");
+    let mut options = File::options();
+    options.append(true).create(true).mode(files::PRIVATE);
+    let open = || fs::create_dir_all(path.with_file_name("")).and_then(|()| options.open(&path));
+
+    let (name, hash) =
+        (path.display(), Digest::of("pin", &(token.serial_number(), token.label(), pin)));
+    ensure!(
+        !fs::read_to_string(&path).is_ok_and(|it| it.contains(&hash.to_string())),
+        "it has refused this PIN before; if the PIN is right now, delete {name}"
+    );
+    ensure!(
+        !token.user_pin_count_low() || open().and_then(|mut it| writeln!(it)).is_ok(),
+        "it has counted a wrong PIN, and another could not be noted in {name}; {advice}"
+    );
+    let result = session.login(UserType::User, Some(&pin.into()));
+    if let Err(Error::Pkcs11(RvError::PinIncorrect, _)) = result {
+        // If this fails, the token's count stops the next try.
+        _ = open().and_then(|mut it| it.write_all(format!("{hash}\n").as_bytes()));
+    }
+    Ok(result?)
 }

@@ -8,7 +8,7 @@ use crate::connector::Connector;
 use crate::harness::{ALICE, BOB, Finished, Folder};
 
 /// Makes a key in a token of its own, and gives its signer command and its public key.
-fn hsm_key(folder: &Folder, name: &str) -> (String, String) {
+pub fn hsm_key(folder: &Folder, name: &str) -> (String, String) {
     let printed = |command: &mut Command| {
         let ended = command.output().unwrap();
         assert!(ended.status.success(), "{}", String::from_utf8_lossy(&ended.stderr));
@@ -20,7 +20,7 @@ fn hsm_key(folder: &Folder, name: &str) -> (String, String) {
     (line, key)
 }
 
-fn new_file(folder: &Folder, options: &str, line: &str, key: &str) -> Finished {
+pub fn new_file(folder: &Folder, options: &str, line: &str, key: &str) -> Finished {
     let mut command = folder.command(&format!("--json wallet new {options} --public-key {key}"));
     Finished::of(command.args(["--signer", line]))
 }
@@ -72,4 +72,21 @@ fn a_key_in_an_hsm_does_all_that_a_key_in_a_file_does() {
     folder.run("--json wallet show hsm.key").json(0);
     folder.run("--json wallet replace-key --key hsm.recovery --new fresh.key").json(0);
     folder.assert_balance("fresh.key", 4200);
+}
+
+#[test]
+fn a_pin_that_a_token_has_refused_is_not_tried_again() {
+    let folder = Folder::new();
+    let (line, key) = hsm_key(&folder, "hsm");
+    for pin in ["0000", "0001"] {
+        folder.write("hsm/pin", pin);
+        new_file(&folder, "hsm.key", &line, &key).assert_fails_with("PIN is incorrect");
+    }
+    folder.write("hsm/pin", "0000\n");
+    new_file(&folder, "hsm.key", &line, &key).assert_fails_with("has refused this PIN");
+    folder.write("hsm/pin", "1234");
+    let homeless = line.replace("HOME='", "HOME='/dev/null");
+    new_file(&folder, "hsm.key", &homeless, &key).assert_fails_with("has counted a wrong PIN");
+    new_file(&folder, "hsm.key", &line, &key).json(0);
+    new_file(&folder, "again.key", &homeless, &key).json(0);
 }
