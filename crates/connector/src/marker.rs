@@ -1,19 +1,28 @@
 //! A *marker* is a note among a wallet's debits, which every outbox of that wallet finds. It is a payment
-//! from the wallet to itself, with a memo.
+//! or a hold from the wallet to itself, with a memo.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_client::OutboxError;
-use tidewater_protocol::{Action, Currency, Leg, Reference, Timestamp, WalletId};
+use tidewater_protocol::{Action, Currency, HoldTerms, Leg, Reference, Timestamp, WalletId};
 
 use crate::payer::Claim;
 use crate::{Instruction, Payer, Payment};
 
-/// How a wallet can make markers. If it can, it asks for more than any balance: the ledger keeps that
-/// rejection (E33), and no statement shows it. Otherwise it moves one minor unit.
+/// It only has to outlast the marker's order.
+const HOLD_LIFE: Duration = Duration::from_hours(24);
+
+/// How a wallet can make markers.
 #[derive(Clone, Copy)]
-pub struct Marker(Leg);
+pub enum Marker {
+    /// It asks to hold more than any balance. The ledger keeps that rejection (E33), and no statement
+    /// shows it. The wallet would resolve the hold itself, so one key is enough, and no daily limit counts it.
+    Rejected(Leg),
+    /// It moves one minor unit.
+    Paid(Leg),
+}
 
 impl Payer {
     /// The best way in these currencies that leaves room for their amounts in a daily limit, if there is one.
@@ -34,19 +43,22 @@ impl Payer {
                 settings.policy.as_ref().map_or(is_held(settings.signing_key), |it| {
                     it.keys.iter().filter(|&&key| is_held(key)).count() >= it.threshold.into()
                 });
+            let has_key = has_authority
+                || settings.policy.iter().flat_map(|it| &it.keys).any(|&it| is_held(it));
             let has_limit = settings.policy.as_ref().is_some_and(|it| {
                 let limit = it.daily_limits.iter().find(|it| it.currency == currency);
-                it.keys.iter().any(|&key| is_held(key))
+                has_key
                     && limit.is_some_and(|it| it.amount.saturating_sub(due) > settings.spent_today)
             });
             let is_issuer = committee.currency(currency).is_some_and(|it| it.issuer == wallet);
             let has_account = !is_issuer && (balance.count > 0 || balance.amount > 0);
             let has_funds = is_issuer || (balance.amount > settings.locked && !settings.frozen);
-            let marker = |amount| Some(Marker(Leg { from: wallet, to: wallet, currency, amount }));
-            if has_authority && has_account && committee.configuration().keeps_rejections() {
-                return Ok(marker(u64::MAX));
+            let leg = |amount| Leg { from: wallet, to: wallet, currency, amount };
+            if has_key && has_account && committee.configuration().keeps_rejections() {
+                return Ok(Some(Marker::Rejected(leg(u64::MAX))));
             }
-            seen = seen.or(marker(1).filter(|_| has_funds && (has_authority || has_limit)));
+            seen =
+                seen.or((has_funds && (has_authority || has_limit)).then(|| Marker::Paid(leg(1))));
         }
         Ok(seen)
     }
@@ -54,11 +66,22 @@ impl Payer {
     /// Makes a marker. It is among the debits if it is `applied` or `rejected`.
     pub async fn mark(
         self: &Arc<Self>,
-        Marker(leg): Marker,
+        marker: Marker,
         reference: Reference,
         memo: String,
     ) -> Payment {
-        let action = Action::Pay { legs: vec![leg] };
+        let (leg, action) = match marker {
+            Marker::Paid(leg) => (leg, Action::Pay { legs: vec![leg] }),
+            Marker::Rejected(leg) => {
+                let (legs, expiry) = (vec![leg], self.client.now().await + HOLD_LIFE);
+                (
+                    leg,
+                    Action::Hold {
+                        terms: HoldTerms { legs, resolver: leg.from, expiry, lock: None }.into(),
+                    },
+                )
+            }
+        };
         let order = self
             .order(&Instruction { wallet: leg.from, reference, action, memo: memo.into() })
             .await;

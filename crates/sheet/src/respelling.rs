@@ -4,13 +4,15 @@
 //! turns `ЗП-1` into `??-1`. The ways have no end, so they are not listed. Any two references could
 //! be one, unless they are told apart in one of two ways:
 //!
-//! - One is a [label](is_label), such as `INV-7`, and the other has other numbers or letters.
+//! - One is a [label](is_label), such as `INV-7`, and the other has other numbers or letters. That is
+//!   not enough if both have the shape of a date, whose month may be in any language.
 //! - They are two of one *series*, such as `123` and `124`, or `2027-01` and `2027-02`.
 
 use std::collections::{HashMap, HashSet};
 use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 
+use super::months::Dates;
 use super::numbers::{Mark, are_digits};
 
 /// A spreadsheet keeps this many digits of a number.
@@ -39,7 +41,8 @@ pub(crate) fn is_rounded(reference: &str) -> bool {
     })
 }
 
-/// Whether no spreadsheet changes it, or makes it of a value: it is ASCII, with a word that no value has.
+/// Whether it is ASCII, with a word that no value is known to have. A spreadsheet changes it only if
+/// that word is a month.
 pub fn is_label(text: &str) -> bool {
     let is_telling = |word: &str| {
         let small = word.to_ascii_lowercase();
@@ -73,6 +76,7 @@ pub struct References<'a> {
     series: HashMap<Option<String>, &'a str>,
     places: HashMap<Vec<u128>, &'a str>,
     roundings: HashMap<Vec<u128>, &'a str>,
+    dates: Dates<'a>,
 }
 
 impl<'a> References<'a> {
@@ -81,8 +85,9 @@ impl<'a> References<'a> {
         if is_label(text) {
             self.by_parts.insert(parts(text), text);
             self.labels.entry(numbers(text)).or_default().push(text);
-            return;
+            return self.dates.insert_label(text);
         }
+        self.dates.insert_value(text);
         self.others.entry(numbers(text)).or_default().push(text);
         self.series.insert(series(text), text);
         let (place, roundings) = place(text);
@@ -96,7 +101,8 @@ impl<'a> References<'a> {
             all.get(&numbers(text))?.iter().copied().find(|it| fits(it))
         };
         if is_label(text) {
-            let label = self.by_parts.get(&parts(text)).copied();
+            let label =
+                self.by_parts.get(&parts(text)).copied().or_else(|| self.dates.like_label(text));
             return label.or_else(|| among(&self.others, &|it| has_letters_of(text, it)));
         }
         let (own, (place, roundings)) = (series(text), place(text));
@@ -105,6 +111,7 @@ impl<'a> References<'a> {
         let of_another = || self.series.iter().find(|it| own.is_none() || *it.0 != own);
         (in_its_place.or_else(|| Some(of_another()?.1)).copied())
             .or_else(|| among(&self.labels, &|it| has_letters_of(it, text)))
+            .or_else(|| self.dates.like_value(text))
     }
 }
 
@@ -182,7 +189,7 @@ fn has_letters_of(label: &str, other: &str) -> bool {
     letters(other).chars().all(|letter| rest.any(|it| it == letter))
 }
 
-fn words(text: &str) -> impl Iterator<Item = &str> {
+pub(crate) fn words(text: &str) -> impl Iterator<Item = &str> {
     text.split(|it: char| !it.is_ascii_alphabetic()).filter(|it| !it.is_empty())
 }
 
@@ -190,7 +197,7 @@ fn letters(text: &str) -> String {
     String::from_iter(words(text)).to_ascii_lowercase()
 }
 
-fn digit_runs(text: &str) -> impl Iterator<Item = &str> {
+pub(crate) fn digit_runs(text: &str) -> impl Iterator<Item = &str> {
     text.split(|it: char| !it.is_ascii_digit()).filter(|it| !it.is_empty())
 }
 
@@ -242,6 +249,8 @@ mod tests {
             2027-01-15 > 15/1/2570|2027-01-15 > Friday, January 15, 2027|-A > #NAME?|=1+1 > 2|\
             2027-01-15 10:30:15.123456 > 2027/01/15 10:30:15.123|2027-01-15 1:2:3.1234 > 2027-01-15 1:2:3.1230|\
             2027-01-15 1:2:3.9999 > 2027-01-15 1:2:4.0000|\
+            2027-01 > urt-27|1-2 > 2-Urt|urt-2027 > urt-27|urtarrila 2027 > 01-urt-27|urt-27 > 46388|\
+            Jan-27 > urt-27|urt-5 > 05-urt|2027-01-05 10:30 > 5-urt-27 10:30|\
             ١٢٣ > 123|inv-1 > Inv-1|INV-0123 > 123|EUR100 > 100,00 €";
         changes.split('|').for_each(|it| assert_eq!(could_be_one(it), [true; 2], "{it}"));
     }
@@ -249,12 +258,21 @@ mod tests {
     #[test]
     fn the_next_reference_of_a_series_is_not() {
         let changes = "1-1 > 1-27|2027-01 > 2027-02|2027-1 > 2127-1|INV-1 > INV-27|MARIA-1 > MARIO-1|\
-            1-2 > INV-2|2027-01-05 10:30 > 2027-01-05 10:31|123 > 124|999 > 1000|27 > 2027|\
+            1-2 > INV-200|INV-2027-01 > INV-2027-02|PAY-1-2 > PAY-2-1|INV-7 > 8|\
+            2027-01-05 10:30 > 2027-01-05 10:31|123 > 124|999 > 1000|27 > 2027|\
             000123 > 000124|202701150009 > 202701150010|100000 > 100001|1/9/2027 > 1/10/2027|\
             2027-99 > 2027-100|#41 > #42|ЗП-001 > ЗП-002|SAL-JAN-001 > SAL-FEB-001|A > B|X > 7|P-1 > 7|INV-7 > 124|\
             Rent January 2027 > Rent February 2027|Gehalt März 2027 > Gehalt April 2027|\
             2027-01-15 10:30:15.123 > 2027-01-15 10:30:16.456|\
             2027-01-PAYROLL > 2027-BONUS|e50e8400-e29b-41d4-a716-446655440000 > 7";
         changes.split('|').for_each(|it| assert_eq!(could_be_one(it), [false; 2], "{it}"));
+    }
+
+    #[test]
+    fn a_count_passes_through_the_years() {
+        let (paid, mut all) = ((1..2027).map(|it| format!("INV-{it}")), References::default());
+        let paid = Vec::from_iter(paid);
+        paid.iter().for_each(|it| all.insert(it));
+        assert_eq!(all.like("INV-2027"), None);
     }
 }

@@ -183,7 +183,7 @@ impl Header {
         places[..3].iter().all(Option::is_some).then_some(Self { separator, names, places })
     }
 
-    /// A comma in a number, typed without quotes, makes two cells of it. A row may leave out its last
+    /// A comma in a cell, typed without quotes, makes two cells of it. A row may leave out its last
     /// cells, so its length proves nothing. Fails if it also has an amount with two such cells joined.
     fn check_commas(&self, cells: &StringRecord, typed: &str) -> anyhow::Result<()> {
         let [Some(to), Some(place), Some(reference), currency, _] = self.places else {
@@ -191,10 +191,10 @@ impl Header {
         };
         let cell = |place: usize| cells.get(place).unwrap_or_default();
         let (amount, next) = (cell(place), cell(place + 1));
-        let can_join = |first: usize| {
-            let moved = |it: usize| cell(it + usize::from(it > first));
+        // Whether the row is sound if this cell has swallowed so many commas.
+        let can_shift = |first: usize, commas: usize| {
+            let moved = |it: usize| cell(if it > first { it + commas } else { it });
             self.separator == b','
-                && typed.contains(&format!("{},{}", cell(first), cell(first + 1)))
                 && moved(to).parse::<Payee>().is_ok()
                 && !moved(reference).is_empty()
                 && currency.is_none_or(|it| moved(it).to_uppercase().parse::<Currency>().is_ok())
@@ -209,18 +209,28 @@ impl Header {
         let is_number = Mark::Point.read(&joined).is_some()
             || (rest.len() <= 3 && Mark::Comma.read(&joined).is_some());
         ensure!(
-            !(is_number && can_join(place)),
+            !(is_number && typed.contains(&format!("{amount},{next}")) && can_shift(place, 1)),
             "the amount could be {amount} or {joined}; write it with a decimal point and no comma"
         );
-        if let Some(before) = place.checked_sub(1).filter(|&it| it != to)
-            && cell(before).ends_with(|it: char| it.is_ascii_digit())
-        {
+        // A text before the amount may have commas too. What then stands in its place is a whole number, or
+        // is spaced unlike the address, or makes the row too long.
+        let is_spaced = |it: usize| typed.contains(&format!("{}, ", cell(it)));
+        let is_odd = || {
+            are_digits(amount)
+                || (is_spaced(place - 1) && !is_spaced(to))
+                || cells.len() > self.names.len()
+        };
+        let is_text = |&it: &usize| {
+            it != to && Some(it) != currency && !typed.contains(&format!("\"{}\"", cell(it)))
+        };
+        let mut numbers =
+            (place + 1..cells.len()).filter(|&it| Mark::Point.read(cell(it)).is_some());
+        let other =
+            numbers.find(|it| (0..place).filter(is_text).any(|text| can_shift(text, it - place)));
+        if let Some(other) = other.map(cell) {
             ensure!(
-                !(are_digits(amount)
-                    && !are_digits(next)
-                    && Mark::Point.read(next).is_some()
-                    && can_join(before)),
-                "the amount could be {amount} or {next}; write it with a decimal point, and quote a cell that has a comma"
+                !is_odd(),
+                "the amount could be {amount} or {other}; write it with a decimal point, and quote a cell that has a comma"
             );
         }
         Ok(())

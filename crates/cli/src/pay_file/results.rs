@@ -28,7 +28,8 @@ pub fn write(
     let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::from(HEADER));
     for (Row { line, to, reference, leg, .. }, it) in rows.iter().zip(payments) {
         let amount = committee.currency(leg.currency).map(|it| it.format_amount(leg.amount));
-        let outcome = (it.status, &it.reason, it.id, it.position, &it.time);
+        let outcome =
+            (it.status, it.reason.as_deref().map(harmless_cell), it.id, it.position, &it.time);
         writer.serialize((line, harmless_cell(reference), to, amount, leg.currency, outcome))?;
     }
     files::replace(path, &String::from_utf8(writer.into_inner()?)?, is_results)

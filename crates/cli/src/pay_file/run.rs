@@ -3,14 +3,13 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, ensure};
 use futures_util::TryFutureExt;
 use futures_util::future::try_join_all;
 use indicatif::{ProgressBar, ProgressStyle};
 use tidewater_client::{Client, OutboxError};
 use tidewater_connector::{Payer, Payment, Status, Store};
 use tidewater_protocol::{PublicKey, Settings, Timestamp};
-use tidewater_sheet::respelling::is_label;
 use tidewater_sheet::{Row, report};
 
 use super::doubts::{self, Word};
@@ -104,13 +103,10 @@ impl Run<'_> {
         let unpaid = self.unpaid(payments);
         let Some(&&Row { leg, .. }) = unpaid.first() else { return Ok(()) };
         let due = totals(unpaid.iter().copied())?;
-        let marker = match self.payer.marker(leg.from, &due).await? {
-            Some(marker) => marker,
-            None if needs_turn(&unpaid) => {
-                bail!("the keys in --from cannot pay these rows and their turn")
-            }
-            None => return self.send(payments, Timestamp::NEVER).await,
-        };
+        let marker = self.payer.marker(leg.from, &due).await?;
+        let marker = marker.context(
+            "the keys in --from cannot pay these rows and their turn, which takes one minor unit",
+        )?;
         let file = doubts::name_of(self.rows);
         let turns = Turns { payer: &self.payer, file, wallet: leg.from, marker };
         let mut length = TURN_LENGTH + 2 * check_time;
@@ -183,9 +179,4 @@ impl Run<'_> {
     fn unpaid(&self, payments: &[Payment]) -> Vec<&Row> {
         self.rows.iter().zip(payments).filter(|it| it.1.status.is_open()).map(|it| it.0).collect()
     }
-}
-
-/// Labels may use a daily limit to its last unit, since no spreadsheet changes them.
-fn needs_turn(unpaid: &[&Row]) -> bool {
-    !unpaid.iter().all(|it| is_label(&it.reference))
 }

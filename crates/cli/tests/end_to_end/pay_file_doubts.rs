@@ -143,11 +143,22 @@ fn an_amount_that_a_comma_may_have_split_is_refused() {
         "to,reference,amount,memo\n@,INV-5,12,5 zł",
         "to,reference,amount,memo\n@,INV-5,1,250.00 usd for Q1",
         "to,reference,memo,amount,note\n@,INV-6,orders 12,13,100.00",
+        "to,reference,amount,memo\n@,Rent Jan 15, 2027,950.00,",
+        "to,reference,amount,memo\n@,Rent January,2027,950.00",
+        "to,reference,amount,memo\n@,Invoices 104.12, 104.13,80.00",
+        "to,reference,amount,memo\n@,Invoices 104.12,104.13,80.00,",
+        "to,reference,amount,memo\n@,Invoices 20412,20413,1200",
+        "to,reference,amount,memo,note\n@,Flats 1,2,and 3,950.00",
+        "to,memo,reference,amount,note\n@,rent, March,4711,950.00",
     ] {
         run(text).assert_fails_with("row 2: the amount could be");
     }
     for text in [
         "to,amount,reference\n@,100,250",
+        "to,reference,amount,memo\n@,INV-1,100.00,4711",
+        "to,reference,amount,memo\n@, INV-1, 100.00, 4711",
+        "to,reference,amount,memo\n@,\"INV-1\",100,4711",
+        "to,reference,amount,memo\n@,INV-1,100,rent",
         "to,amount,reference,memo\n@,100,250,",
         "to,amount,reference,memo\n@,100,1001,rent",
         "to,amount,reference,memo\n@,100.00,250,rent",
@@ -180,4 +191,14 @@ fn a_full_disk_leaves_a_paid_file_not_known() {
     let _localnet = folder.localnet(1);
     pay(&folder, &file("1,INV-1"), "").json(0);
     assert_eq!(folder.run(&format!("pay-file pay.csv --from {ALICE} --results /dev/full")).code, 6);
+}
+
+#[test]
+fn a_file_that_uses_a_daily_limit_to_its_last_unit_takes_a_turn() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let keys = format!("--keys {ALICE} {BOB} --threshold 2 --daily-limit 10 USD");
+    folder.run(&format!("--json wallet policy --key {ALICE} {keys}")).json(0);
+    pay(&folder, &file("10,INV-1"), "").json(0);
+    assert!(folder.run("--json log").output.contains(&hex::encode("pay-file:")));
 }
