@@ -22,7 +22,7 @@ The one exception is a transaction that its own text makes invalid, which no gat
 | Make the reference from the terms | Statements and returns go by the UETR, and two true payments may have equal terms. |
 | Only a file in the outbox | Lost with the outbox, and unknown to a second gateway. |
 | Use up each further id by a payment to oneself | Two or three transfers for each payment. Older payments have none, and many true payments share an `EndToEndId`. |
-| Announce each message in the ledger, and read the others' announcements before signing | Not built. It would also stop two outboxes that run at once. But every message would wait for a second receipt, and put a payment to itself in the bank's statements and feeds. |
+| Announce each message in the ledger, and read the others' announcements before signing | Left out at first, since every message waits for a second receipt. [Added later](#rivals-and-other-wallets). |
 | Hashes of the ids in the memo, and an index of the proven debits | Chosen. The memo also lets the other bank find a payment by any id. |
 
 A twin gets `PDNG`, and not `ACSC`: one payment without a UETR can be the twin of two with different UETRs, and only one of those is paid.
@@ -39,3 +39,29 @@ Our first version trusted a reading "from the start" even if a line within it wa
 | one more | 1.8, 1.8, 1.7 | 2.9, 2.7, 2.2 |
 
 50,000 took 25 s with `-Xmx1g`, and the next run 12.5 s, once each.
+
+## Rivals and other wallets
+
+**Problem.** The index shows what has been paid, and not what another outbox is about to sign. Two gateways that started together, with 200 transactions in one form each, paid 400.
+
+We compared the options by reading, and built the last.
+
+| option | verdict |
+|---|---|
+| A claim in the ledger for each id | Needs a new rule, and true payments that share an `EndToEndId` would reject each other. |
+| Only messages without UETRs announce, and then wait out every other run's orders | Free for most, but each such message waits a minute or more, and misses its cut-off. |
+| Whole runs take turns, as `pay-file`'s do | A killed run would hold up every message, and each needs a second marker. |
+| Each run announces a hash for each transaction, and only a twin yields | Chosen. The log orders the markers, and the ledger's time ends them. |
+
+The hash covers the salt, the terms and an id, so it links only twins. Under another salt nothing can be compared, and all that could be a twin yields.
+A run does not announce what it already knows that it must yield. Otherwise two runs that are both repeated every minute could hold each other back for ever.
+Our first version did not recognize its own markers, since a hold's leg leads to no wallet. The tests of rivals showed that.
+
+**A new wallet.** The gateway reads the debits of all the bank's wallets into the same index. The hard part is to know them.
+
+| option | verdict |
+|---|---|
+| An account whose key comes from the salt, as a register | Locks a reserve of the bank's money unasked, and a new salt hides it. |
+| Refuse a message that is older than the wallet | A new wallet is funded before it is used, and a repeat often has a new `CreDtTm`. |
+| Pay nothing until a setting lists the bank's wallets | Stops every first message of every bank. An operator who forgets the old wallet would list only the new one. |
+| A file beside the handovers that lists each bank's wallets, and a setting for other machines | Chosen. A changed `key` and `outbox` is safe with no further step. |

@@ -6,10 +6,10 @@
 
 **Cause.** An older memo has no ids, only one hash of the `EndToEndId` and the date. Another date read as another payment, and a repeat with a new id was not compared with such memos at all.
 
-**Fix.** Such a payment is a twin if its other terms agree, and either its reference stands for one of the repeat's ids, or that hash fits the `EndToEndId` with the repeat's date, none, or any of the 35 days before it was paid.
+**Fix.** Such a payment is a twin if its other terms agree, and its reference stands for one of the repeat's ids, or that hash fits. If it had no UETR, a hash that does not fit proves nothing, since its date is not known. The answer is then `PDNG` too.
 
-**Test.** `RepeatsTest.norIfTheFirstHasAMemoWithoutIds`.
+**What failed.** We first tried the 35 dates before it was paid, which missed a payment that was later still. To try every date takes 740,000 hashes for each pair with equal terms.
 
-**Cost.** A new payment with the terms and `EndToEndId` of an older one, and no later date, is `PDNG` even with its own `TxId`. Each transaction without a later date is compared with all older memos of its amount; that was not timed.
+**Test.** `RepeatsTest.norIfTheFirstHasAMemoWithoutIds` and `norIfThatWasPaidLongAfterItsDate`.
 
-**What is left.** An older payment that was paid over 35 days after its date is missed if the repeat has changed the date and also lost the `TxId`. Each further day costs a hash for each pair with equal terms. `RepeatsTest.norIfThatWasPaidLongAfterItsDate` is expected to fail.
+**Cost.** A new payment with all the details of such an older one needs a later date, or another `RmtInf`. The answer says so.

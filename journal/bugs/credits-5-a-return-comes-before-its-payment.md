@@ -6,10 +6,11 @@
 
 **Cause.** The fix of [iso-1](iso-1-a-return-goes-to-another-bank.md) finds a payment by any id, and took the only match so far for the one that was meant. An `RtrId` was looked for only among that payment's returns.
 
-**Fix.** Such a return's memo hashes the `RtrId` with the id that found the payment. A return stays `PDNG` if one to the same bank has that hash for any id of its payment. Nor is a payment taken by a further id if it is older than the date that the return gives.
+**Fix.** A return is paid or rejected only if it names the payment's reference, which a bank pays once. One that has found a payment by a further id is `PDNG`, and the answer gives the `OrgnlClrSysRef` that confirms it.
+That field is in every version of pacs.004, so unlike in [iso-9](iso-9-pending-for-ever.md), each sender has a way out. A return also stays `PDNG` if its `RtrId` has returned another payment with the same ids.
 
-**Test.** `OriginalsTest.aReturnThatComesBeforeItsPaymentPaysOnceAndTakesNoOlderOne`.
+**What failed.** We first took the only match unless it was older than the return's date. But nothing tells "the only payment with this id" from "the only one so far", and banks use a `TxId` again too.
 
-**Cost.** An `RtrId` that is used again for a payment with the same id may need to be changed. A run keeps one hash for each return on the statement that it reads.
+**Test.** `OriginalsTest.aReturnThatComesBeforeItsPaymentPaysOnceAndTakesNoOlderOne`. `anIdThatTwoBanksHaveUsedIsReturnedToTheOneThatIsNamed` expected the guess, and now confirms it first.
 
-**What is left.** If the return gives no date, or the other payment was made on or after that date, it is still booked against the other one: once, and to the right bank. The same test marks that as expected to fail. To refuse every such return would bring back [iso-9](iso-9-pending-for-ever.md).
+**Cost.** A return without the payment's first id needs a second try. A run keeps one hash for each return on the statement that it reads.

@@ -6,7 +6,7 @@
 
 **Cause.** The expiry was not caught. The payment was known only by its UETR. Every payment from the bank's own wallet was taken for a return.
 
-**Fix.** The expired order is vetoed, so that both copies end as rejected. The memo has the ids ([iso-1](iso-1-a-return-goes-to-another-bank.md)), and for an older memo the answer asks for `OrgnlUETR`. Returns and vetoes are told by their memos.
+**Fix.** The expired order is vetoed, so that both copies end as rejected. The memo has the ids ([iso-1](iso-1-a-return-goes-to-another-bank.md)), and the answer says [which id to add](credits-5-a-return-comes-before-its-payment.md). Returns and vetoes are told by their memos.
 
 **Test.** `FinalityTest.anInvalidCopyOfAnUnsentOrderEndsAndSoDoesTheSoundOne`, `OriginalsTest.aPaymentWithinOneWalletIsReturnedAndAVetoIsNot`, and those of iso-1.
 

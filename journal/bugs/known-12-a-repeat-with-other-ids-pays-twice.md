@@ -8,9 +8,10 @@
 
 **Fix.** The gateway keeps an index of the wallet's payments by all their ids, from its own orders and the proven debits. A transaction with the terms and an id of one that is or may be paid stays `PDNG`: see [the design](../gateway-proofs-and-twins.md).
 
-**Still open.** A new wallet with a new outbox cannot be told from a new bank: nothing names the old wallet, and its debits are private. So no fix exists in the gateway.
-Two gateways with separate outboxes also both pay if each gets one of the two forms while the other runs. The design names a fix for that, which has not been tried.
+That left two ways, which [the design](../gateway-proofs-and-twins.md#rivals-and-other-wallets) closes: two outboxes that each get one form at the same moment, and a new wallet with a new outbox.
 
-**Test.** `RepeatsTest`. Its last two tests are expected to fail. `MessagesTest` paid one transaction three times, with a UETR, a `TxId` and neither. Those have their own `EndToEndId`s.
+**Still open.** A new wallet, with a new outbox, on a machine that has never seen the old wallet, and with settings that do not name it. All that such a gateway can read is what a new bank's would read, since the old wallet's debits are private. So it must treat both alike.
 
-**Cost.** Each run reads the debits since the last one, and the whole index, which takes about 0.6 kB for each payment.
+**Test.** `RepeatsTest`. The end of `norOnANewMachine` is expected to fail. `MessagesTest` paid one transaction three times, with a UETR, a `TxId` and neither. Those have their own `EndToEndId`s.
+
+**Cost.** Each run reads the debits since the last one, and the whole index, which takes about 0.7 kB for each payment. A run that signs also waits for its announcement and a second reading.

@@ -441,6 +441,11 @@ public final class Client implements AutoCloseable {
     return roster.passes.own.contains(wallet);
   }
 
+  /** Whether the newest epoch's ledger keeps rejections among a wallet's debits (E33). */
+  public boolean keepsRejections() {
+    return epochs.newest().keepsRejections;
+  }
+
   boolean hasNamedPayers() {
     return epochs.newest().hasNamedPayers;
   }

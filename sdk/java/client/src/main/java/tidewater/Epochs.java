@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 
@@ -105,6 +106,11 @@ public final class Epochs {
     } catch (IOException error) {
       throw new HandoversNotSavedException(file, error);
     }
+  }
+
+  /** Where it keeps new handovers. */
+  public Optional<Path> file() {
+    return Optional.ofNullable(file);
   }
 
   public Genesis genesis() {

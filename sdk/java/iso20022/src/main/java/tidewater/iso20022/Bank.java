@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import tidewater.Address;
 import tidewater.Client;
 import tidewater.Outbox;
@@ -23,18 +24,21 @@ record Bank(
     Payer payer,
     Optional<String> bic,
     Map<String, Address> banks,
-    Memo memos) {
+    Memo memos,
+    Wallets wallets) {
   /** Pays the transactions of a pacs.008. */
   List<Status> settle(Batch batch, List<Part> transactions) throws InterruptedException {
     try {
       pairing().check();
-      try (var index = new PaymentIndex(client, rejections.folder(), payer.address())) {
+      try (var index = new PaymentIndex(client, rejections.folder(), wallets)) {
         return new Payments(this, new Twins(this, index, transactions)).settle(batch, transactions);
       }
     } catch (IOException error) {
       return Collections.nCopies(transactions.size(), Status.of(error));
     } catch (TidewaterException error) {
       return Collections.nCopies(transactions.size(), Status.of(error));
+    } catch (CancellationException doubt) {
+      return Collections.nCopies(transactions.size(), Status.pending(doubt.getMessage()));
     }
   }
 

@@ -66,6 +66,20 @@ final class Credits {
     }
   }
 
+  /** The same return, by the reference that its OrgnlClrSysRef gives, if a payment with its ids has that. */
+  Return confirmed(Return it) {
+    var references = byKey.getOrDefault(it.idKey(), List.of()).stream().map(credit -> credit.transfer().order().reference());
+    boolean isOpen = !it.isExact() && it.transaction().has("OrgnlClrSysRef");
+    return isOpen ? references.filter(one -> Return.hasClrSysRef(it.transaction(), one)).findFirst().map(it::exactly).orElse(it) : it;
+  }
+
+  /** Whether its payer has made another under the same reference, in the same currency. */
+  boolean sharesItsReference(Order payment) {
+    var all = byKey.get(payment.reference().toString()).stream().map(credit -> credit.transfer().order());
+    return all.filter(it -> !it.equals(payment) && first(it).from().equals(first(payment).from()))
+        .anyMatch(it -> last(it).amount().currency().equals(last(payment).amount().currency()));
+  }
+
   /** Throws IllegalArgumentException unless exactly one payment is known to match. */
   Proof originalOf(Return it) throws InterruptedException {
     boolean hasOneChoice = it.addressees().isEmpty() && listed.stream().filter(this::isAnothers).count() <= 1;

@@ -10,6 +10,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Optional;
+import java.util.stream.Stream;
 import tidewater.Address;
 import tidewater.Client;
 import tidewater.Currency;
@@ -30,7 +31,10 @@ record DayStatement(Statement statement, OffsetDateTime start, Instant end) {
     Currency rules = client.currency(currency);
     Part.check(rules.exponent() <= Money.FRACTION_DIGITS, currency + " has too many digits for ISO 20022");
     Part.check(!rules.issuer().equals(wallet), "an issuer has no balance in its own currency");
-    return new DayStatement(client.statement(wallet, currency, start.toInstant(), end), start, end);
+    Statement statement = client.statement(wallet, currency, start.toInstant(), end);
+    var amounts = Stream.concat(Stream.of(statement.opening(), statement.closing()), statement.lines().stream().map(Statement.Line::amount));
+    Part.check(amounts.allMatch(Part::fits), "an amount has too many digits for ISO 20022; use `tidewater statement`");
+    return new DayStatement(statement, start, end);
   }
 
   /** Gives false if it could not be written. */
@@ -50,8 +54,9 @@ record DayStatement(Statement statement, OffsetDateTime start, Instant end) {
     balance(out, statement.until().equals(end) ? "CLBD" : "ITBD", statement.closing());
     var counts = new HashMap<Long, Integer>();
     for (Statement.Line line : statement.lines()) {
-      // It would look like a payment under the UETR that it rejects.
-      if (Veto.of(line.record().transfer().order()).isEmpty()) {
+      // A veto would look like a payment under the UETR that it rejects.
+      Order order = line.record().transfer().order();
+      if (Veto.of(order).isEmpty() && Announcement.of(order).isEmpty()) {
         // An importer drops an entry whose reference it has seen, and one transfer can make several.
         long position = line.record().receipt().position();
         int count = counts.merge(position, 1, Integer::sum);

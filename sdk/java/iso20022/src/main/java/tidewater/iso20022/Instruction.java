@@ -35,6 +35,7 @@ record Instruction(
   private static final Pattern ANY_UUID = Pattern.compile("(\\p{XDigit}-?){31}\\p{XDigit}");
   private static final Pattern GROUPS = Pattern.compile("(.{8})(.{4})(.{4})(.{4})");
   private static final Pattern HASH_GROUPS = Pattern.compile("(.{8})(.{4}).(.{3}).(.{3})(.{12}).*");
+  private static final String STAND_IN = "$1-$2-8$3-8$4-$5";
   private static final String NAME = "(?s).{1,140}";
   private static final String IBAN = "[A-Z]{2}[0-9]{2}[a-zA-Z0-9]{1,30}";
 
@@ -76,7 +77,14 @@ record Instruction(
     return ids.map(Instruction::composed)
         .filter(Instruction::isProvided)
         .map(id -> Bytes.fromText("pacs.008 " + id).sha256().toString())
-        .map(hash -> HASH_GROUPS.matcher(hash).replaceFirst("$1-$2-8$3-8$4-$5"));
+        .map(hash -> HASH_GROUPS.matcher(hash).replaceFirst(STAND_IN));
+  }
+
+  /** The same under a reference of the same kind, which is made from this hash. */
+  Instruction under(Bytes hash) {
+    String form = Part.matches(uetr, UETR) ? "$1-$2-4$3-8$4-$5" : STAND_IN;
+    String reference = HASH_GROUPS.matcher(hash.toString()).replaceFirst(form);
+    return new Instruction(reference, amount, currency, creditorBic, creditorCurrency, people, purpose);
   }
 
   static boolean isProvided(String id) {

@@ -4,9 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,7 +29,6 @@ final class Memo {
   private static final int HASH_BYTES = 32;
   private static final int TAG_BYTES = 4;
   private static final int MOST_TAGS = 13;
-  private static final int MOST_DAYS_LATE = 35;
   static final int FULL_BYTES = HASH_BYTES + MOST_TAGS * TAG_BYTES + Ids.BYTES;
   /** The sizes of memos with 0, 8, 10 and 13 short hashes, and of one that ends with its {@link Ids}. */
   private static final List<Integer> SIZES = List.of(32, 64, 72, 84, FULL_BYTES);
@@ -99,6 +95,14 @@ final class Memo {
     };
   }
 
+  /** Only a transaction with the same terms has one of these too. They cover no term that has several spellings. */
+  Ids withTerms(Ids ids, Instruction it) {
+    List<String> terms = it.termsAndPurpose();
+    var places = IntStream.range(0, terms.size()).filter(at -> at != BIC_PLACE && at != ID_PLACE && at != INSTRUCTED_PLACE);
+    List<String> folded = places.mapToObj(at -> folded(at, terms.get(at))).toList();
+    return ids.map(id -> Bytes.of(hash(id, folded)));
+  }
+
   /** Differs for another salt, and does not show the salt. */
   Bytes fingerprint() {
     return Bytes.of(hash("salt", List.of()));
@@ -115,8 +119,11 @@ final class Memo {
 
   /** For an order that {@link #showsASalt}: whether it is this one. The currency is term 1. */
   boolean hasMade(Order order) {
-    String currency = order.action().legs().get(0).amount().currency();
-    return holds(order.memo(), HASH_BYTES + TAG_BYTES, tag(order.reference().toString(), 1, currency));
+    return hasMade(order.reference().toString(), order.action().legs().get(0).amount().currency(), order.memo());
+  }
+
+  boolean hasMade(String reference, String currency, Bytes memo) {
+    return holds(memo, HASH_BYTES + TAG_BYTES, tag(reference, 1, currency));
   }
 
   /** An outbox may hold one with fewer short hashes, or one made from a UETR in capitals. */
@@ -138,22 +145,6 @@ final class Memo {
 
   boolean agreesButForBankAndId(Copy copy, String reference, Bytes memo) {
     return agreesButFor(Set.of(BIC_PLACE, ID_PLACE), copy, reference, memo);
-  }
-
-  /** A memo without ids may have hashed it with a date: the transaction's, or one near the time it was paid. */
-  boolean mayHaveEndToEndId(Copy copy, String reference, Bytes memo, Instant paid) {
-    LocalDate day = LocalDate.ofInstant(paid, ZoneOffset.UTC);
-    var redated =
-        Instruction.texts(copy.transaction(), "PmtId/EndToEndId")
-            .flatMap(id -> day.minusDays(MOST_DAYS_LATE).datesUntil(day.plusDays(2)).map(it -> id + "\n" + it));
-    List<String> given = copy.terms().get(ID_PLACE);
-    var forms =
-        Stream.concat(
-            given.stream().flatMap(it -> spellings(copy, ID_PLACE, it, false)),
-            redated.flatMap(it -> spellings(copy, ID_PLACE, it, true)));
-    return given.isEmpty()
-        || memo.size() <= HASH_BYTES + TAG_BYTES * ID_PLACE
-        || hasTag(memo, reference, ID_PLACE, forms);
   }
 
   /** A memo without ids has hashed names and free text in a spelling that cannot be worked out. */

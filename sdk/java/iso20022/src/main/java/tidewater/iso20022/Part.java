@@ -115,11 +115,14 @@ final class Part {
 
   BigDecimal decimal(String path, int fractionDigits) {
     BigDecimal value = valueOf(text(path, DECIMAL));
-    int wholeDigits = value.precision() - value.scale();
-    check(
-        value.scale() <= fractionDigits && Math.max(wholeDigits, value.precision()) <= MAX_DIGITS,
-        path + " has too many digits");
+    check(value.scale() <= fractionDigits && fits(value), path + " has too many digits");
     return value;
+  }
+
+  /** Whether the schemas allow a number with so many digits. */
+  static boolean fits(BigDecimal number) {
+    BigDecimal value = number.stripTrailingZeros();
+    return value.precision() - Math.min(value.scale(), 0) <= MAX_DIGITS;
   }
 
   /** Its children must have these names, and stand in this order. */

@@ -89,7 +89,7 @@ final class Payer {
     if (unsigned.order().deadline().isAfter(latest)) {
       throw new CancellationException("its time is running out");
     }
-    Transfer ours = unsigned.signedBy(wallet.signer());
+    Transfer ours = signAlone(unsigned);
     log.println(unsigned.order().reference() + " signed by the bank");
     if (unsigned.order().action().legs().size() == 1) {
       return ours;
@@ -97,6 +97,10 @@ final class Payer {
     Transfer complete = Transfer.parse(provider.orElseThrow().cosign(ours.toString()));
     log.println(unsigned.order().reference() + " signed by the provider");
     return complete;
+  }
+
+  Transfer signAlone(Transfer unsigned) {
+    return unsigned.signedBy(wallet.signer());
   }
 
   /** Those that it could spend when first asked, the largest sum first. There is at least one. */

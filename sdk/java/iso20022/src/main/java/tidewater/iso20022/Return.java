@@ -11,7 +11,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tidewater.Bytes;
 import tidewater.Order;
-import tidewater.Order;
 import tidewater.Reference;
 
 /**
@@ -52,7 +51,6 @@ record Return(
     boolean hasId = uetr.isPresent() || ids.hasTransaction() || ids.hasEndToEnd();
     check(original.isPresent() && hasId, "a return needs OrgnlUETR, OrgnlTxId or OrgnlEndToEndId");
     Reference reference = Reference.of(original.get());
-    var systems = Instruction.texts(it, "OrgnlClrSysRef").map(String::strip);
     Money amount = Money.of(it, "RtrdIntrBkSttlmAmt");
     check(amount.value().signum() > 0, "RtrdIntrBkSttlmAmt is zero");
     // The payer's currency is not known yet, so this takes the one with which most is allowed.
@@ -68,7 +66,7 @@ record Return(
         it,
         it.optional("RtrId", Instruction.ID).orElse("").strip(),
         reference,
-        uetr.isPresent() || systems.anyMatch(reference.bytes().toString()::equalsIgnoreCase),
+        uetr.isPresent() || hasClrSysRef(it, reference),
         ids,
         amount,
         reasons.filter(code -> code.matches("[A-Z0-9]{4}")).findFirst().orElse(Status.NARRATIVE),
@@ -88,9 +86,19 @@ record Return(
     return Conditions.of(transaction, INSTRUCTED, amount, wanted);
   }
 
-  /** Its id is hashed with the key that has found the payment, which a later payment may have too. */
-  Note note(Reference payment) {
-    return new Note(payment, reason, hash(payment.equals(original) ? payment.toString() : idKey(), Spelling.plain(id)));
+  /** Whether it gives this reference as its OrgnlClrSysRef. */
+  static boolean hasClrSysRef(Part transaction, Reference payment) {
+    var given = Instruction.texts(transaction, "OrgnlClrSysRef").map(String::strip);
+    return given.anyMatch(payment.bytes().toString()::equalsIgnoreCase);
+  }
+
+  Return exactly(Reference payment) {
+    return new Return(transaction, id, payment, true, ids, amount, reason, since, originalAmounts, payers, addressees, payees);
+  }
+
+  /** Its id is hashed with a {@code key} of the payment. */
+  Note note(String key) {
+    return new Note(original, reason, hash(key, Spelling.plain(id)));
   }
 
   /** Finds a payment that has a further id. */
@@ -99,16 +107,12 @@ record Return(
   }
 
   /** Those that its note has, by whichever id it has named this payment before. */
-  List<Bytes> idHashes(Order payment) {
+  List<Bytes> idHashes(Proof payment) {
     var standIns = Instruction.standIns(transaction, "OrgnlTxId", "OrgnlEndToEndId");
-    return Stream.concat(Credits.keysOf(payment), standIns.stream())
+    return Stream.of(Credits.keysOf(payment.order()), standIns.stream(), Stream.of(payment.receipt().id().toString()))
+        .flatMap(keys -> keys)
         .flatMap(key -> Stream.of(Spelling.plain(id), id).distinct().map(it -> hash(key, it)))
         .toList();
-  }
-
-  /** No payment is made before its date, so one that is older than the date given only shares an id. */
-  boolean mayMean(Reference payment, Instant paid) {
-    return payment.equals(original) || !paid.isBefore(since.plus(ANY_ZONE));
   }
 
   private static Bytes hash(String key, String id) {

@@ -77,7 +77,7 @@ final class Returns {
       }
       for (Return it : all) {
         try {
-          tasks.add(returns.prepare(it));
+          tasks.add(returns.prepare(returns.credits.confirmed(it)));
         } catch (IllegalArgumentException error) {
           throw Message.faultOfReturn(tasks.size(), error);
         }
@@ -141,33 +141,35 @@ final class Returns {
     Order original = credit.order();
     BigInteger left = last(original).amount().minorUnits();
     String name = name(first(original).from(), original.reference(), amount.currency());
-    List<Bytes> idHashes = it.idHashes(original);
+    List<Bytes> idHashes = it.idHashes(credit);
     for (Proof earlier : returned.getOrDefault(name, List.of())) {
       Amount paid = first(earlier.order()).amount();
-      if (Return.Note.of(earlier.order()).map(Return.Note::idHash).filter(idHashes::contains).isEmpty()) {
+      if (earlier.receipt().position() < credit.receipt().position()) {
+        continue;
+      } else if (Return.Note.of(earlier.order()).map(Return.Note::idHash).filter(idHashes::contains).isEmpty()) {
         left = left.subtract(paid.minorUnits());
       } else if (paid.equals(amount)) {
         return Settlement.ended(Status.settled(earlier));
       } else {
-        credits.checkNoOther(it, original);
+        checkIsMeant(it, original);
         var refusal = new Refusal("AM05", "this RtrId has returned another amount of the payment");
         return Settlement.ended(Status.rejected(earlier, refusal));
       }
     }
-    credits.checkNoOther(it, original);
+    checkIsMeant(it, original);
     check(
         idHashes.stream().noneMatch(hash -> usedIds.contains(new UsedId(first(original).from(), hash))),
         "this RtrId has returned another payment with these ids; if this is a new return, give it a new RtrId");
-    check(
-        it.mayMean(original.reference(), original.deadline()),
-        "the only payment with this id is older than its date; give OrgnlUETR");
     if (amount.minorUnits().compareTo(left) > 0) {
+      check(
+          !credits.sharesItsReference(original) || amount.minorUnits().compareTo(last(original).amount().minorUnits()) > 0,
+          "several payments have this id, and their returns cannot be told apart; make this one by hand");
       String rest = client.currency(amount.currency()).decimal(left).toPlainString() + " " + amount.currency();
       return Settlement.ended(Status.rejected(credit, new Refusal("AM09", "only " + rest + " is left to return")));
     }
     var numbers = IntStream.iterate(0, number -> number + 1).mapToObj(number -> "return " + number + " of " + name);
     Reference next = numbers.map(Reference::of).filter(Predicate.not(usedUp::contains)).findFirst().orElseThrow();
-    Settlement payment = pay(it, original, next, conditions);
+    Settlement payment = pay(it, credit, next, conditions);
     return () -> {
       try {
         return payment.await();
@@ -180,15 +182,25 @@ final class Returns {
     };
   }
 
-  private Settlement pay(Return it, Order original, Reference reference, Conditions conditions)
+  /** A bank pays each first id once. It may use any other again, for a payment that is still on its way. */
+  private void checkIsMeant(Return it, Order original) throws InterruptedException {
+    credits.checkNoOther(it, original);
+    Reference found = original.reference();
+    String first = Part.matches(found.toString(), Instruction.UETR) ? "OrgnlUETR" : "OrgnlTxId";
+    check(found.equals(it.original()), "others may have this id; give " + first + ", or OrgnlClrSysRef " + found.bytes());
+  }
+
+  private Settlement pay(Return it, Proof credit, Reference reference, Conditions conditions)
       throws InterruptedException {
+    Order original = credit.order();
+    Object key = credits.sharesItsReference(original) ? credit.receipt().id() : original.reference();
     check(!clocks.havePassed(conditions.latest()), "its time to settle has passed; give it a later one");
     Optional<String> untimely = clocks.objectionTo(conditions);
     check(untimely.isEmpty(), untimely.orElse(""));
     check(it.payees().stream().allMatch(bank::mayBe), "it is another bank's return");
     String wanted = first(original).amount().currency();
     List<Leg> legs = bank.payer().legs(first(original).from(), it.amount(), wanted, conditions);
-    Order order = bank.payer().order(legs, reference, it.note(original.reference()).memo(), conditions.latest());
+    Order order = bank.payer().order(legs, reference, it.note(key.toString()).memo(), conditions.latest());
     UnaryOperator<Transfer> sign = unsigned -> bank.payer().sign(unsigned, conditions.latest());
     return Settlement.of(
         () -> {

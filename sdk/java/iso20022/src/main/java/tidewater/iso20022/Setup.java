@@ -12,11 +12,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tidewater.Address;
 import tidewater.Bytes;
 import tidewater.Client;
@@ -45,25 +49,49 @@ record Setup(Properties settings, Path base) {
     var genesis = Genesis.load(base.resolve(get("genesis")));
     var client = new Client(new Epochs(genesis), Options.DEFAULT.withEndpoints(ownValidator(genesis)));
     var wallet = Wallet.load(base.resolve(get("key")));
-    try {
-      client.readAs(wallet);
-    } catch (UncheckedIOException signerIsDown) {
-      throw new CancellationException("the signer does not sign: " + signerIsDown.getMessage());
-    }
+    readAs(client, wallet);
     if (settings.containsKey("pass")) {
       client.showPass(get("pass"));
     }
     Path folder = base.resolve(get("outbox"));
     Bytes network = client.genesis().network();
-    var bic = Optional.of("bic").filter(settings::containsKey);
+    var bic = Optional.of("bic").filter(settings::containsKey).map(it -> Bic.of(get(it, Agent.NAME, "BANKUS33XXX")));
+    Map<String, Address> banks = banks();
+    var names = Stream.concat(bic.stream(), banks.keySet().stream().filter(it -> banks.get(it).equals(wallet.address())));
+    Path wallets = client.epochs().file().orElseThrow().resolveSibling("gateway-wallets-" + network + ".txt");
     return new Bank(
         client,
         new Outbox(client, folder),
         new Rejections(folder, network),
         new Payer(client, wallet, provider(client), log),
-        bic.map(name -> Bic.of(get(name, Agent.NAME, "BANKUS33XXX"))),
-        banks(),
-        new Memo(get("salt")));
+        bic,
+        banks,
+        new Memo(get("salt")),
+        new Wallets(wallets, wallet.address(), names.collect(Collectors.toSet()), otherWallets(client)));
+  }
+
+  private static void readAs(Client client, Wallet wallet) {
+    try {
+      client.readAs(wallet);
+    } catch (UncheckedIOException signerIsDown) {
+      throw new CancellationException("the signer does not sign: " + signerIsDown.getMessage());
+    }
+  }
+
+  /** Where reads are private, each needs its key file or a pass. */
+  private Set<Address> otherWallets(Client client) throws IOException {
+    var others = new HashSet<Address>();
+    for (String each : settings.getProperty("other_wallets", "").split(",")) {
+      Path file = base.resolve(each.strip());
+      if (Files.isRegularFile(file)) {
+        Wallet other = Wallet.load(file);
+        readAs(client, other);
+        others.add(other.address());
+      } else if (!each.isBlank()) {
+        others.add(Address.parse(each.strip()));
+      }
+    }
+    return others;
   }
 
   Batch batch() {

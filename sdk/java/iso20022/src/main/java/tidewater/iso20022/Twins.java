@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.stream.Stream;
@@ -21,7 +22,8 @@ import tidewater.TransferId;
 import tidewater.iso20022.PaymentIndex.Entry;
 
 /**
- * Holds back a repeat that has gained or lost an id, and so has another reference than it had.
+ * Holds back a repeat that has gained or lost an id, and so has another reference than it had, or that
+ * another of the bank's wallets has had.
  *
  * <p>Two transactions are <em>twins</em> if they have the same terms and share an id, unless each has a
  * UETR of its own, or each a TxId. Nobody here can tell whether those are one debt or two. So the
@@ -35,6 +37,7 @@ final class Twins {
 
   private final Bank bank;
   private final PaymentIndex index;
+  private final Rivals rivals;
   private final BitSet wanted = new BitSet(FILTER_BITS);
   private final Map<String, Set<Entry>> entries = new HashMap<>();
 
@@ -42,8 +45,8 @@ final class Twins {
     this.bank = bank;
     this.index = index;
     transactions.stream().flatMap(Twins::keysOfTwins).forEach(key -> wanted.set(bitOf(key)));
-    index.readOn(this::keep);
-    index.catchUp();
+    this.rivals = new Rivals(bank, index, transactions);
+    index.open(this::keep);
   }
 
   /** Why the transaction must wait, if it has a twin. */
@@ -54,14 +57,21 @@ final class Twins {
   /**
    * Gives the order back if it may be signed, and throws CancellationException otherwise. It notes the
    * order before it looks for a twin, so of two that share an outbox, at least one sees the other.
+   * Those that share none are {@link Rivals}.
    */
   Transfer admit(Copy copy, Transfer unsigned) {
     try {
       Currency currency = bank.client().currency(unsigned.order().action().legs().get(0).amount().currency());
-      Optional<String> objection = objectionTo(copy, candidates(copy, Entry.of(unsigned, currency)));
-      if (objection.isPresent()) {
-        throw new CancellationException(objection.get());
+      if (copy.instruction().isPresent()) {
+        rivals.objectionTo(copy, unsigned.order().deadline()).ifPresent(Twins::cancel);
       }
+      var candidates = new ArrayList<>(candidates(copy, Entry.of(unsigned, currency, true)));
+      String reference = unsigned.order().reference().toString();
+      if (!reference.equals(copy.reference())) {
+        // It is the veto of a transaction whose reference another has taken.
+        candidates.removeIf(it -> List.of(reference, copy.reference()).contains(it.reference()));
+      }
+      objectionTo(copy, candidates).ifPresent(Twins::cancel);
       return unsigned;
     } catch (IOException error) {
       throw new UncheckedIOException(error);
@@ -71,13 +81,17 @@ final class Twins {
     }
   }
 
+  private static void cancel(String objection) {
+    throw new CancellationException(objection);
+  }
+
   private List<Entry> candidates(Copy copy, Optional<Entry> own) throws IOException {
     List<String> keys = keysOfTwins(copy.transaction()).toList();
     synchronized (index) {
       if (own.isPresent()) {
         index.add(own.get());
       }
-      index.readOn(this::keep);
+      index.readOn();
       return keys.stream().flatMap(key -> entries.getOrDefault(key, Set.of()).stream()).distinct().toList();
     }
   }
@@ -85,35 +99,45 @@ final class Twins {
   private Optional<String> objectionTo(Copy copy, List<Entry> candidates) throws InterruptedException {
     for (Entry it : candidates) {
       var id = new TransferId(Bytes.fromHex(it.id()), Optional.of(bank.rejections().network()));
-      if (isTwin(copy, it, id) && isInTheWay(copy, it, id)) {
-        String first = hasUetr(it) ? "UETR " + it.reference() : "one without a UETR";
-        return Optional.of("it may repeat " + first + "; give it the ids that it had, or only new ones");
+      Optional<String> doubt = doubt(copy, it, id);
+      if (doubt.isPresent() && isInTheWay(copy, it, id)) {
+        return doubt;
       }
     }
     return Optional.empty();
   }
 
-  private boolean isTwin(Copy copy, Entry it, TransferId id) {
+  /** Why the transaction may be a repeat of this one, and what its sender can do. */
+  private Optional<String> doubt(Copy copy, Entry it, TransferId id) {
+    if (it.reference().equals(copy.reference())) {
+      return Optional.of("another wallet of this bank may pay it; give it again").filter(why -> !it.isOfThisWallet());
+    }
+    String first = hasUetr(it) ? "UETR " + it.reference() : "one without a UETR";
+    var twin = Optional.of("it may repeat " + first + "; give it the ids that it had, or only new ones");
     // An EndToEndId may come again with next month's rent.
     boolean mayRepeat = bothHaveTxIds(copy, it) || !Conditions.isDatedAfter(copy.transaction(), id.deadline());
     var likeness = new Likeness(bank);
-    if (it.reference().equals(copy.reference())) {
-      return false;
-    } else if (Ids.in(it.memo()).isPresent()) {
-      return mayRepeat && likeness.isOf(copy, it.reference(), it.memo());
+    boolean hidesTerms = !it.sum().equals(Entry.VETO) && !bank.memos().hasMade(it.reference(), it.currency(), it.memo());
+    if (Ids.in(it.memo()).isPresent()) {
+      return twin.filter(why -> mayRepeat && (hidesTerms || likeness.isOf(copy, it.reference(), it.memo())));
     }
-    // Its ids show only in its reference, and in a hash of its EndToEndId and date.
-    return (mayRepeat || Instruction.standIns(copy.transaction(), "PmtId/TxId").contains(it.reference()))
-        && likeness.hasTermsOf(copy, it.reference(), it.memo())
-        && (Instruction.standIns(copy.transaction(), ID_PATHS).contains(it.reference())
-            || bank.memos().mayHaveEndToEndId(copy, it.reference(), it.memo(), id.deadline()));
+    // Its ids show only in its reference, and in one hash of its EndToEndId and, without a UETR, its date.
+    if (!(mayRepeat || Instruction.standIns(copy.transaction(), "PmtId/TxId").contains(it.reference()))
+        || !(hidesTerms || likeness.hasTermsOf(copy, it.reference(), it.memo()))) {
+      return Optional.empty();
+    } else if (Instruction.standIns(copy.transaction(), ID_PATHS).contains(it.reference())
+        || likeness.isOf(copy, it.reference(), it.memo())) {
+      return twin;
+    }
+    return Optional.of("an older gateway had these details; give it its old ids or, if it is new, a later date or other RmtInf")
+        .filter(why -> !hasUetr(it) && !hidesTerms);
   }
 
   /** A rejected twin holds back only a sound transaction without a new id, which is the way to pay it after all. */
   private boolean isInTheWay(Copy copy, Entry twin, TransferId id) throws InterruptedException {
     boolean hasNewId =
         copy.transaction().has("PmtId/UETR") || (copy.ids().hasTransaction() && !bothHaveTxIds(copy, twin));
-    boolean heedsRejections = !hasNewId && copy.instruction().isPresent();
+    boolean heedsRejections = (!hasNewId || twin.reference().equals(copy.reference())) && copy.instruction().isPresent();
     try {
       Optional<LogRecord> ended = bank.client().lookup(id);
       boolean mayBePaid = !twin.sum().equals(Entry.VETO) && ended.stream().allMatch(it -> it.receipt().isApplied());
@@ -127,53 +151,32 @@ final class Twins {
     return copy.ids().hasTransaction() && Ids.in(twin.memo()).filter(Ids::hasTransaction).isPresent();
   }
 
-  private void keep(Entry entry) {
-    keysOf(entry)
-        .map(key -> entry.sum() + " " + key)
-        .filter(key -> wanted.get(bitOf(key)))
+  private void keep(Entry entry, OptionalLong position) {
+    position.ifPresent(it -> rivals.note(entry, it));
+    var keys = keysOf(entry).map(key -> entry.sum() + " " + key);
+    // The outbox looks for the reference only among its own wallet's debits.
+    Stream.concat(keys, Stream.of(entry.reference()).filter(it -> !entry.isOfThisWallet()))
+        .filter(key -> !entry.sum().equals(Entry.ANNOUNCEMENT) && wanted.get(bitOf(key)))
         .forEach(key -> entries.computeIfAbsent(key, it -> new LinkedHashSet<>()).add(entry));
   }
 
-  /** A key says which ids an entry has, so that thousands with one EndToEndId need not meet each other. */
   private static Stream<String> keysOf(Entry it) {
-    boolean hasUetr = hasUetr(it);
     return Ids.in(it.memo())
-        .map(ids -> Stream.of(byTxId(ids, hasUetr), byEndToEndId(ids, hasUetr, ids.hasTransaction())))
-        .orElseGet(() -> Stream.of(it.reference(), withUnknownIds(hasUetr)));
+        .map(ids -> ids.keys(hasUetr(it)))
+        .orElseGet(() -> Stream.of(it.reference(), Ids.unknown(hasUetr(it))));
   }
 
   private static Stream<String> keysOfTwins(Part transaction) {
     Ids ids = Copy.idsOf(transaction);
-    boolean hasUetr = transaction.has("PmtId/UETR");
+    List<String> references = Instruction.uetrsOf(transaction);
+    boolean hasUetr = references.stream().anyMatch(it -> Part.matches(it, Instruction.UETR));
     var keys = new ArrayList<>(Instruction.standIns(transaction, ID_PATHS));
-    for (boolean twinHasUetr : hasUetr ? List.of(false) : List.of(false, true)) {
-      if (ids.hasTransaction()) {
-        keys.add(byTxId(ids, twinHasUetr));
-      }
-      if (ids.hasEndToEnd()) {
-        keys.add(byEndToEndId(ids, twinHasUetr, false));
-      }
-      if (ids.hasEndToEnd() && !ids.hasTransaction()) {
-        keys.add(byEndToEndId(ids, twinHasUetr, true));
-      }
-      if (twinHasUetr || ids.hasEndToEnd() || !(hasUetr || ids.hasTransaction())) {
-        keys.add(withUnknownIds(twinHasUetr));
-      }
-    }
-    return Stream.of(Instruction.sumOf(transaction), Entry.VETO)
-        .flatMap(sum -> keys.stream().map(key -> sum + " " + key));
-  }
-
-  private static String byTxId(Ids ids, boolean hasUetr) {
-    return "TxId " + ids.transaction() + hasUetr;
-  }
-
-  private static String byEndToEndId(Ids ids, boolean hasUetr, boolean hasTxId) {
-    return "EndToEndId " + ids.endToEnd() + hasUetr + hasTxId;
-  }
-
-  private static String withUnknownIds(boolean hasUetr) {
-    return "unknown " + hasUetr;
+    ids.keysOfTwins(hasUetr).forEach(keys::add);
+    Ids.kindsOfTwins(hasUetr)
+        .filter(twinHasUetr -> twinHasUetr || ids.hasEndToEnd() || !(hasUetr || ids.hasTransaction()))
+        .forEach(twinHasUetr -> keys.add(Ids.unknown(twinHasUetr)));
+    var bySum = Stream.of(Instruction.sumOf(transaction), Entry.VETO).flatMap(sum -> keys.stream().map(key -> sum + " " + key));
+    return Stream.concat(bySum, references.stream());
   }
 
   private static boolean hasUetr(Entry entry) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import tidewater.Address;
 import tidewater.Bytes;
 import tidewater.Client;
 import tidewater.LogRecord;
@@ -112,11 +113,34 @@ final class Verdicts {
   /** The ledger decides between the veto and any payment of another gateway. */
   private Status veto(Copy copy, Bytes terms, Refusal refusal)
       throws NoReceiptException, IOException, InterruptedException {
+    try {
+      return veto(copy, copy.reference(), terms, refusal);
+    } catch (NoReceiptException.ReferenceInUse lostTheRace) {
+      return judge(copy, proofBy(lostTheRace.id()).orElseThrow(() -> lostTheRace));
+    }
+  }
+
+  /** A repeat that has lost the taken id must find the rejection too, so that gets a reference of its own. */
+  private Status ofTaken(Copy copy, Proof holder) throws NoReceiptException, IOException, InterruptedException {
+    if (copy.instruction().isEmpty()) {
+      return Status.rejected(holder, Refusal.UETR_IN_USE);
+    }
+    Instruction moved = copy.instruction().get().under(bank.memos().of(copy).sha256());
+    Bytes terms = bank.memos().of(new Copy(copy.transaction(), moved.uetr(), Optional.of(moved)));
+    try {
+      return veto(copy, moved.uetr(), terms, Refusal.UETR_IN_USE);
+    } catch (NoReceiptException.ReferenceInUse inAnotherCurrency) {
+      return rejected(copy, holder, Refusal.UETR_IN_USE);
+    }
+  }
+
+  private Status veto(Copy copy, String reference, Bytes terms, Refusal refusal)
+      throws NoReceiptException, IOException, InterruptedException {
     Bytes memo = new Veto(refusal.reason(), terms).memo();
     String obstacle = "";
     // Before protocol version 6 it must be applied, and this message may have spent all of the first currency.
     for (String currency : bank.payer().spendableCurrencies()) {
-      Order veto = bank.payer().toItself(currency, Reference.of(copy.reference()), memo);
+      Order veto = bank.payer().toItself(currency, Reference.of(reference), memo);
       try {
         Receipt receipt =
             bank.outbox().startUnfiled(veto, it -> bank.payer().sign(twins.admit(copy, it), Instant.MAX)).await();
@@ -127,25 +151,23 @@ final class Verdicts {
         obstacle = receipt.outcome().toString();
       } catch (NoReceiptException.Refused refused) {
         obstacle = refused.reason();
-      } catch (NoReceiptException.ReferenceInUse lostTheRace) {
-        return judge(copy, proofBy(lostTheRace.id()).orElseThrow(() -> lostTheRace));
       }
     }
     return Status.pending("it is to be rejected (" + refusal.reason() + ") once a veto can be made: " + obstacle);
   }
 
   /** The status of a transaction whose UETR this transfer has used up. */
-  private Status judge(Copy copy, Proof holder) throws IOException, InterruptedException {
+  private Status judge(Copy copy, Proof holder) throws NoReceiptException, IOException, InterruptedException {
     Optional<Veto> veto = Veto.of(holder.order());
     boolean isPaid = holder.receipt().isApplied();
     if (veto.isPresent()) {
       boolean isOwn = likeness.isOf(copy, copy.reference(), veto.get().terms());
-      return rejected(copy, holder, isOwn ? new Refusal(veto.get().reason(), Refusal.WAS_REJECTED) : Refusal.UETR_IN_USE);
+      return isOwn ? rejected(copy, holder, new Refusal(veto.get().reason(), Refusal.WAS_REJECTED)) : ofTaken(copy, holder);
     } else if (likeness.isOf(copy, holder.order())) {
       return isPaid ? Status.settled(holder) : rejected(copy, holder, Refusal.of(holder.receipt()));
     }
     Optional<String> doubt = isPaid ? likeness.doubt(copy, holder.order()) : Optional.empty();
-    return doubt.isPresent() ? Status.pending(doubt.get()) : rejected(copy, holder, Refusal.UETR_IN_USE);
+    return doubt.isPresent() ? Status.pending(doubt.get()) : ofTaken(copy, holder);
   }
 
   private Status rejected(Copy copy, Proof proof, Refusal refusal) throws IOException {
@@ -159,9 +181,22 @@ final class Verdicts {
     return client.lookup(id).flatMap(it -> Proof.of(client, it));
   }
 
-  /** Waits until it has ended. */
+  /** Waits until it has ended. A payment from any of the bank's wallets counts before a rejection. */
   private Optional<Holder> holderOf(Copy copy) throws NoReceiptException, IOException, InterruptedException {
-    Optional<Transfer> found = bank.outbox().find(bank.payer().address(), Reference.of(copy.reference()));
+    Optional<Holder> holder = holderOf(copy, bank.payer().address());
+    for (Address wallet : bank.wallets().others()) {
+      Optional<Proof> proof = holder.flatMap(Holder::proof);
+      if (proof.filter(it -> it.receipt().isApplied() && Veto.of(it.order()).isEmpty()).isEmpty()) {
+        Optional<Holder> other = holderOf(copy, wallet).filter(it -> it.proof().isPresent());
+        holder = other.isPresent() ? other : holder;
+      }
+    }
+    return holder;
+  }
+
+  private Optional<Holder> holderOf(Copy copy, Address wallet)
+      throws NoReceiptException, IOException, InterruptedException {
+    Optional<Transfer> found = bank.outbox().find(wallet, Reference.of(copy.reference()));
     if (found.isEmpty()) {
       return Optional.empty();
     }

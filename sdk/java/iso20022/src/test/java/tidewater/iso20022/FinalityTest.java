@@ -90,12 +90,32 @@ class FinalityTest extends GatewayFixture {
   }
 
   @Test
+  void theAnnouncementOfAKilledRunDoesNotHoldUpItsOwnTransaction() throws Exception {
+    String transaction = withIds("INV-1", "");
+    leaveUnsent(transaction);
+    assertEquals(List.of("ACSC NARR"), run("17.05", List.of(transaction)));
+  }
+
+  @Test
   void anInvalidCopyOfAnUnsentOrderEndsAndSoDoesTheSoundOne() throws Exception {
     String sound = inDollars();
     leaveUnsent(sound);
     assertEquals(List.of("RJCT NARR"), run("17.05", List.of(sound.replace("SLEV", ""))));
     assertEquals(List.of("RJCT NARR"), run("17.05\noutbox = new", List.of(sound)));
     assertEquals(0, dollars());
+  }
+
+  @Test
+  void whatCameWithAnothersIdIsNotPaidWhenItLosesThat() throws Exception {
+    List<String> ids = List.of("<UETR>" + UETR + "</UETR>", "<TxId>1</TxId>");
+    run("17.05", List.of(withIds("A", ids.get(0)), withIds("B", ids.get(1))));
+    for (String settings : List.of("17.05", "17.05\noutbox = new")) {
+      var mistaken = List.of(withIds("C", ids.get(0)), withIds("D", ids.get(1)));
+      assertEquals(List.of("RJCT AM05", "RJCT AM05"), run("17.05", mistaken));
+      assertEquals(List.of("PDNG NARR", "PDNG NARR"), run(settings, List.of(withIds("C", ""), withIds("D", ""))));
+    }
+    assertEquals(List.of("ACSC NARR"), run("17.05", List.of(inDollars().replace("INV-42", "C"))));
+    assertEquals(3 * 25_00, dollars());
   }
 
   /** As after an accepted loss. */

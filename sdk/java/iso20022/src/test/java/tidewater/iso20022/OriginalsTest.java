@@ -2,7 +2,6 @@ package tidewater.iso20022;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static tidewater.ExpectedFailure.expectFailure;
 
 import java.nio.file.Files;
 import java.time.LocalDate;
@@ -10,6 +9,7 @@ import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import tidewater.Bytes;
@@ -57,7 +57,12 @@ class OriginalsTest extends GatewayFixture {
     assertEquals(PENDING, giveBack(BY_INVOICE, ""));
     assertEquals(PAID, run("17.05", List.of(withIds("INV-1", "<TxId>7</TxId>" + OWN_UETR))));
     long before = balance(alice, "USD");
-    for (String ids : List.of(BY_INVOICE, BY_INVOICE + BY_UETR, "<OrgnlTxId>7</OrgnlTxId>")) {
+    String byTxId = "<OrgnlTxId>7</OrgnlTxId>";
+    assertEquals(PENDING, giveBack(byTxId, TO_ALICE));
+    String named = UETR.replace("-", "");
+    assertTrue(Files.readString(folder.resolve("out.xml")).contains("OrgnlClrSysRef " + named));
+    String confirmed = byTxId + "<OrgnlClrSysRef>" + named + "</OrgnlClrSysRef>";
+    for (String ids : List.of(confirmed, BY_INVOICE, BY_INVOICE + BY_UETR, byTxId)) {
       assertEquals(PAID, giveBack(ids, TO_ALICE));
     }
     assertEquals(before + 10_00, balance(alice, "USD"));
@@ -82,13 +87,40 @@ class OriginalsTest extends GatewayFixture {
     assertEquals(PAID, run("17.05", List.of(inDollars().replace("INV-42", "INV-1"))));
     String later = "<OrgnlIntrBkSttlmDt>" + tomorrowAtNoon() + "</OrgnlIntrBkSttlmDt>";
     assertEquals(PENDING, giveBack(BY_INVOICE + later, TO_ALICE));
-    List<String> undated = giveBack(BY_INVOICE, TO_ALICE);
+    assertEquals(PENDING, giveBack(BY_INVOICE, TO_ALICE));
     assertEquals(PAID, run("17.05", List.of(withIds("INV-1", OWN_UETR))));
     giveBack(BY_INVOICE + BY_UETR, TO_ALICE);
     giveBack(BY_UETR, "");
     assertEquals(40_00, dollars());
     assertEquals(PAID, run(MARIAS, returns(refund(BY_UETR, "").replace("R-1", "R-2"))));
-    expectFailure("credits-5", "ACSC", () -> assertEquals(PENDING, undated));
+  }
+
+  @Test
+  void theReturnsOfOnePaymentRejectNoneOfAnotherWithItsUetr() throws Exception {
+    BinaryOperator<String> whole =
+        (id, sum) ->
+            refund(BY_UETR + "<OrgnlIntrBkSttlmAmt Ccy='USD'>10.00</OrgnlIntrBkSttlmAmt>", "")
+                .replace("10.00", sum)
+                .replace("R-1", id);
+    pay(alice, network.wallet("maria"), cents(100_00));
+    pay(bob, network.wallet("maria"), cents(5_00));
+    assertEquals(PAID, run(MARIAS, returns(whole.apply("A", "100"))));
+    pay(alice, network.wallet("maria"), cents(20_00));
+    pay(alice, network.wallet("maria"), cents(30_00));
+    String all = returns(whole.apply("A", "100"), whole.apply("B", "20"), whole.apply("C", "30"));
+    for (String outbox : List.of("marias", "new")) {
+      assertEquals(List.of("ACSC NARR", "ACSC NARR", "PDNG NARR"), run(MARIAS + "\noutbox = " + outbox, all));
+    }
+    assertEquals(35_00, dollars());
+  }
+
+  @Test
+  void aStatementWithAnAmountThatItsSchemaCannotHoldIsRefused() throws Exception {
+    pay(network.wallet("issuer"), network.wallet("maria"), cents(1_000_000_000_000_000_001L));
+    client.submit(aliceToBob(1));
+    var noon = ZoneOffset.ofHours(12 - OffsetDateTime.now(ZoneOffset.UTC).getHour());
+    String day = LocalDate.now(noon).toString();
+    assertEquals(Gateway.EXIT_USAGE, launch(MARIAS, "day.xml", "--statement", "USD", day, noon.toString()).waitFor());
   }
 
   /** The next day, in the zone where it is noon. */

@@ -14,6 +14,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidewater.Bytes;
 import tidewater.Order;
 import tidewater.Reference;
@@ -29,6 +31,7 @@ class RepeatsTest extends GatewayFixture {
       bank.USABA.222 = localnet/wallets/maria.key
       bank.name.Uno = localnet/wallets/maria.key
       bank.name.Uno\\ SA = localnet/wallets/maria.key""";
+  private static final String CAROLS = "\nkey = localnet/wallets/carol.key";
 
   private final List<String> firsts = new ArrayList<>();
   private final List<String> repeats = new ArrayList<>();
@@ -120,6 +123,15 @@ class RepeatsTest extends GatewayFixture {
   }
 
   @Test
+  void norIsItRejectedIfOnlyTheElementOfItsUetrIsLeft() throws Exception {
+    assertAll("ACSC NARR", "17.05", List.of(transaction(UETR)));
+    for (String rest : List.of("", "NOTPROVIDED", UETR.substring(0, 35), UETR.replaceAll("[^-]", "0"))) {
+      repeats.add(transaction(rest));
+    }
+    assertAll("PDNG NARR", "17.05", repeats);
+  }
+
+  @Test
   void norIfBothAreInOneMessage() throws Exception {
     gainAndLoseEachId();
     firsts.addAll(repeats);
@@ -153,8 +165,11 @@ class RepeatsTest extends GatewayFixture {
   void norIfThatWasPaidLongAfterItsDate() throws Exception {
     firsts.add(withIds("INV-1", "<TxId>1</TxId>").replace("<ChrgBr>", dated("2020-01-02")));
     payWithoutIds();
-    run("17.05\nsalt = s", List.of(withIds("INV-1", uetr())));
-    expectFailure("credits-3", "<5000>", () -> assertEquals(25_00, dollars()));
+    String repeat = withIds("INV-1", uetr());
+    assertAll("PDNG NARR", "17.05\nsalt = s", List.of(repeat));
+    assertEquals(25_00, dollars());
+    String remittance = "<RmtInf><Ustrd>March</Ustrd></RmtInf></CdtTrfTxInf>";
+    assertAll("ACSC NARR", "17.05\nsalt = s", List.of(repeat.replace("</CdtTrfTxInf>", remittance)));
   }
 
   private void payWithoutIds() throws Exception {
@@ -199,15 +214,60 @@ class RepeatsTest extends GatewayFixture {
   void rivalOutboxesThatGetOtherIdsAtTheSameMomentPayOnce() throws Exception {
     changeIds(uetr(), "");
     Runnable rival = () -> assertDoesNotThrow(() -> run("17.05\noutbox = rival", repeats));
+    assertEquals(List.of("ACSC"), settleAfter(rival, "17.05\nprovider.quote_seconds = 55", firsts));
+    assertEquals(25_00, dollars());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\nsalt = another", CAROLS})
+  void norDoesARivalPayOrRejectAnyOtherFormOfWhatIsAnnounced(String settings) throws Exception {
+    gainAndLoseEachId();
+    String late = "<AddtlDtTm><XpryDtTm>2020-01-01T00:00:00Z</XpryDtTm></AddtlDtTm><ChrgBr>";
+    repeats.set(1, repeats.get(1).replace("<ChrgBr>", late));
+    Runnable rival = () -> assertDoesNotThrow(() -> assertAll("PDNG NARR", "17.05\noutbox = rival" + settings, repeats));
     settleAfter(rival, "17.05\nprovider.quote_seconds = 55", firsts);
-    expectFailure("known-12", "<5000>", () -> assertEquals(25_00, dollars()));
+    rival.run();
+    assertEquals(25_00L * firsts.size(), dollars());
+  }
+
+  @Test
+  void ofRivalsThatStartTogetherOnePays() throws Exception {
+    for (int count = 0; count < 200; count++) {
+      changeIds(uetr(), "");
+    }
+    Files.writeString(folder.resolve("a"), message(firsts));
+    Collections.reverse(repeats);
+    Files.writeString(folder.resolve("b"), message(repeats));
+    together(List.of(() -> run("17.05\noutbox = of-a", "a.xml", "a"), () -> run("17.05\noutbox = of-b", "b.xml", "b")));
+    assertEquals(25_00L * firsts.size(), dollars());
+  }
+
+  @Test
+  void anAnnouncementDoesNotHoldUpTheNewUetrOfWhatWasRejected() throws Exception {
+    changeIds("", uetr());
+    assertAll("RJCT NARR", "17.05", List.of(firsts.get(0).replace("BANKMXMM", "NOBANKXX")));
+    assertAll("ACSC NARR", "17.05", repeats);
   }
 
   @Test
   void aNewWalletWithANewOutboxDoesNotPayWhatTheOldOneHas() throws Exception {
+    changeIds(uetr(), "");
+    firsts.add(inDollars().replace("BANKMXMM", "NEWBMXMM"));
+    assertEquals(List.of("ACSC NARR", "RJCT NARR"), run("17.05", firsts));
+    firsts.addAll(List.of(repeats.get(0), inDollars()));
+    String settings = "17.05\noutbox = new\nbank.NEWBMXMM = localnet/wallets/maria.key" + CAROLS;
+    assertEquals(List.of("ACSC NARR", "RJCT NARR", "PDNG NARR", "ACSC NARR"), run(settings, firsts));
+    assertEquals(50_00, dollars());
+  }
+
+  @Test
+  void norOnANewMachine() throws Exception {
     var paid = List.of(inDollars());
     assertAll("ACSC NARR", "17.05", paid);
-    run("17.05\nkey = localnet/wallets/carol.key\noutbox = new", paid);
+    Path genesis = Files.createDirectory(folder.resolve("machine")).resolve("genesis.json");
+    String settings = "17.05\ngenesis = " + Files.copy(folder.resolve("localnet/genesis.json"), genesis) + CAROLS;
+    assertAll("ACSC NARR", settings + "\noutbox = told\nother_wallets = localnet/wallets/alice.key", paid);
+    run(settings + "\noutbox = untold", paid);
     expectFailure("known-12", "<5000>", () -> assertEquals(25_00, dollars()));
   }
 }
