@@ -4,11 +4,6 @@ Tests from outside, and the authors of the fixes, left these. Each was seen once
 
 ## Paying
 
-- `send --save` may sign twice in one run, after a stored order has expired.
-- `pay-file` knows the months of 40 languages. Another language's could pass for a new reference.
-- A file that uses its daily limit to the last unit takes no turn.
-- An outside signer is tried again with a stale PIN, which could lock an HSM.
-- In the gateway, two credits from one bank under one reference share the numbers of their returns. An amount of 19 digits makes a camt.053 that the schema refuses.
 
 ## Reading
 

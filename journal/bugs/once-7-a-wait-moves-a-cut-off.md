@@ -12,5 +12,7 @@
 
 **Cost.** An order with a chosen deadline can expire during a long first reading, and must then be repeated.
 
-**What is left.** The command still counts `--valid-for` from the end of a wait, and `nor_does_a_wait_for_an_earlier_order_move_the_end_of_valid_for` is expected to fail. To drop `without_cut_offs` there mends it. But the independent check must pay with `--valid-for 1s` past liars, and there was no time to learn whether a reading is then quick enough.
-The deadline of an order that lives under 4 s may still be rounded up by less than a second, by rule 4 of the outbox.
+**The command** went on counting `--valid-for` from the end of any wait, and all outboxes rounded a life of under 4 s up to the next deadline that claims. It counts from the command's start, and no cut-off is rounded up.
+The tests are `renewals::nor_does_a_wait_…`, `a_cut_off_in_one_second_is_not_rounded_up`, `test_a_near_cut_off_is_not_rounded_up` and `OutboxTest.butACutOffIsNotRoundedUp`. See also [tellers-6](tellers-6-a-stored-order-outlives-a-cut-off.md).
+
+So `--valid-for 1s` leaves an order between 0 and 1 s. The independent check pays with that during faults, and in our run one of its 165 references expired nine times in a row, with a true answer each time.

@@ -98,6 +98,7 @@ impl Output {
         match error.downcast_ref() {
             Some(OutboxError::Unchecked(_) | OutboxError::Forbidden(_)) => Ending::Unknown,
             Some(OutboxError::Disk(..) | OutboxError::Database(_)) => Ending::Unknown,
+            Some(OutboxError::Contested(_)) => Ending::Unknown,
             _ if error.is::<MayBePaid>() => Ending::Unknown,
             _ if matches!(error.downcast_ref(), Some(ReadError::NotKnown(..))) => Ending::Unknown,
             _ => Ending::Error,

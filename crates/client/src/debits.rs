@@ -98,6 +98,10 @@ impl Debits {
             .then(|| (transfer.reference(), transfer.id()))
     }
 
+    fn horizon_of(&self, wallet: WalletId) -> Option<Duration> {
+        self.horizon.filter(|_| !self.storage.hides_orders(wallet))
+    }
+
     fn payer(&self, wallet: WalletId) -> Arc<Payer> {
         let payer = self.wallets.read().get(&wallet).cloned();
         payer.unwrap_or_else(|| self.wallets.write().entry(wallet).or_default().clone())
@@ -173,8 +177,10 @@ impl Debits {
                 Ok(reading) => match self.storage.debit(wallet, reference).await? {
                     // A database can be restored, or lose its last writes, while we run.
                     (None, stored)
-                        if !reading
-                            .is_within(&stored, oldest_needed(self.horizon, Timestamp::NEVER)) =>
+                        if !reading.is_within(
+                            &stored,
+                            oldest_needed(self.horizon_of(wallet), Timestamp::NEVER),
+                        ) =>
                     {
                         payer.last_reading.lock().take_if(|it| Arc::ptr_eq(it, &reading));
                         too_early()
@@ -220,7 +226,7 @@ impl Debits {
             for stretch in stretches.into_iter().flatten() {
                 cursors.insert(stretch.currency, stretch.end);
                 self.storage
-                    .add_debits(wallet, stretch, oldest_needed(self.horizon, through))
+                    .add_debits(wallet, stretch, oldest_needed(self.horizon_of(wallet), through))
                     .await?;
             }
             for DebitCount(it) in &counts {
@@ -248,7 +254,7 @@ impl Debits {
         let present @ DebitCount(closing) =
             self.client.confirmed_debit_count(wallet, currency).await?;
         let Balance { height, timestamp, count, .. } = closing;
-        let since = oldest_needed(self.horizon, timestamp);
+        let since = oldest_needed(self.horizon_of(wallet), timestamp);
         if let Some(cursor) = cursor
             && (cursor.since > since
                 || !self.client.leads_to(payer.voucher(currency, cursor), closing).await?)

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant, SystemTime};
 use parking_lot::Mutex;
 use tidewater_protocol::Timestamp;
 
-use crate::Client;
 use crate::waits::{LEAST_GAP, REFRESH_INTERVAL};
+use crate::{Client, ReadError};
 
 /// The ledger may be this far ahead when every clock is as good as it needs to be.
 const HARMLESS_LEAD: Duration = Duration::from_secs(1);
@@ -76,6 +76,22 @@ impl Client {
             *read_at = Some(Instant::now());
         }
         clock.for_a_deadline()
+    }
+
+    /// As [`Self::now`], for a hold's expiry, which no outbox corrects. It fails unless f+1 validators have
+    /// signed a time for this client, since this machine's clock may be slow.
+    pub async fn confirmed_now(&self) -> Result<Timestamp, ReadError> {
+        let (signed, began) = (&self.network().clock.signed, Instant::now());
+        while signed.lock().is_none() {
+            match Box::pin(self.block_time()).await {
+                Some(time) => *signed.lock() = Some((time, Instant::now())),
+                None if began.elapsed() >= self.directory().config.resolve_timeout => {
+                    return Err(ReadError::Unconfirmed);
+                }
+                None => tokio::time::sleep(LEAST_GAP / 4).await,
+            }
+        }
+        Ok(self.now().await)
     }
 
     /// Any balance shows the time of its block.

@@ -30,6 +30,11 @@ impl DefaultDeadlines {
 }
 
 impl Client {
+    /// A deadline that is no cut-off. Like the default, an outbox moves it by the time that it has to wait.
+    pub async fn deadline_in(&self, life: Duration) -> Timestamp {
+        self.network().default_deadlines.note((self.now().await + life).not_claiming())
+    }
+
     /// The order's deadline, if its caller has chosen that.
     pub(crate) fn cut_off_of(&self, order: &Order) -> Option<Timestamp> {
         Some(order.deadline).filter(|it| !self.network().default_deadlines.0.lock().contains(it))

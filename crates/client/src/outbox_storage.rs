@@ -91,6 +91,11 @@ pub trait OutboxStorage: Send + Sync {
         one == other
     }
 
+    /// Whether it holds orders of this wallet that only the debits show. No horizon applies then.
+    fn hides_orders(&self, _wallet: WalletId) -> bool {
+        false
+    }
+
     /// How far the wallet's debits are stored.
     async fn cursors(&self, wallet: WalletId) -> Result<Cursors, OutboxError>;
 
@@ -153,6 +158,11 @@ impl OutboxStorage for Folder {
             path.try_exists()?.then(|| read_order(&path, attempt, reference)).transpose()
         };
         self.on_disk(wallet, &reference.to_string(), work).await
+    }
+
+    /// Those in the database of `pay-file`.
+    fn hides_orders(&self, wallet: WalletId) -> bool {
+        self.path.join(format!("{}-{wallet}.db", self.network)).try_exists().unwrap_or(true)
     }
 
     async fn cursors(&self, wallet: WalletId) -> Result<Cursors, OutboxError> {

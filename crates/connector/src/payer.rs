@@ -202,6 +202,9 @@ impl Payer {
         Times { until, hold_life }: Times,
         unsigned: Option<OwnedSemaphorePermit>,
     ) -> Result<Payment, Failure> {
+        if hold_life.is_some() {
+            self.client.confirmed_now().await.map_err(OutboxError::from)?;
+        }
         let dated = || self.order_with(&instruction, hold_life);
         let (paid, order) = (self.recall(reference).await?, dated().await);
         if let Some(paid) = paid {

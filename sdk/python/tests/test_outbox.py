@@ -239,6 +239,15 @@ def test_a_slow_reading_moves_a_default_deadline_and_no_chosen_one(localnet: Loc
     assert not is_moved(invoice(localnet, "R", 1))
 
 
+def test_a_near_cut_off_is_not_rounded_up(localnet: Localnet) -> None:
+    client, stop = localnet.client(), mock.Mock(side_effect=InterruptedError)
+    cut_off_us = client.now_us() // 10**6 * 10**6 + 1_900_000
+    order = replace(invoice(localnet, "R", 1), deadline_us=cut_off_us)
+    with pytest.raises(InterruptedError):
+        Outbox(client, localnet.folder / "outbox").submit(order, stop)
+    assert stop.call_args.args[0].order.deadline_us <= cut_off_us
+
+
 def test_a_long_file_of_debits_is_cut_back_to_the_horizon(localnet: Localnet) -> None:
     def pay(name: str, horizon: timedelta | None = None) -> Receipt:
         outbox = Outbox(localnet.client(), localnet.folder / "outbox", horizon)

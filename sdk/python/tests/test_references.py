@@ -332,6 +332,38 @@ def test_only_a_caller_that_chooses_a_horizon_has_one(localnet):
     for_each_sdk(localnet, case)
 
 
+def test_a_horizon_hides_nothing_in_a_folder_that_pay_file_uses(localnet):
+    def case(payer):
+        name = f"{payer.sdk}.csv"
+        (localnet.folder / name).write_text(f"to,amount,reference\n{payer.to},5.00,OLD\n")
+        words = f"pay-file {name} --from {payer.key} --outbox {payer.sdk} --results out-{name}"
+        localnet.run(*words.split())
+        paid_us = localnet.client().now_us()
+        while localnet.client().balance(payer.to, "USD").timestamp_us < paid_us + 2 * 10**6:
+            time.sleep(0.5)
+        # An outbox that missed the debit would meet its claim, and say "rejected".
+        assert (payer.pay("OLD", horizon_s=0), payer.paid("OLD")) == ("applied", 1)
+
+    for_each_sdk(localnet, case)
+
+
+def test_a_stored_order_that_outlives_a_cut_off_is_not_signed(localnet):
+    def case(payer):
+        file_early(payer, "R", 500, 40)
+        assert (payer.pay("R", life_s=2), payer.paid("R")) == ("expired", 0)
+
+    for_each_sdk(localnet, case)
+
+
+def test_pay_file_does_not_take_an_early_order_without_an_outcome_for_none(localnet):
+    payer = Payer(localnet, "command", "alice")
+    file_early(payer, "R", 500, 600)
+    (localnet.folder / "pay.csv").write_text(f"to,amount,reference\n{payer.to},5.00,R\n")
+    words = f"pay-file pay.csv --from {payer.key} --outbox command --results out.csv"
+    assert subprocess.run([BINARY, *words.split()], cwd=localnet.folder).returncode == 6
+    assert payer.paid("R") == 0
+
+
 def test_outboxes_are_right_after_a_loss_has_undone_their_payments(start, tmp_path):
     def before(payer):
         assert [payer.pay(it) for it in "ABC"] == ["applied"] * 3

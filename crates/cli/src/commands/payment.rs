@@ -130,7 +130,7 @@ impl Draft {
 
 pub async fn deadline_for_people(client: &Client) -> Timestamp {
     let longest = client.network().committee().parameters().max_deadline_ahead();
-    (client.now().await + longest.mul_f64(SHARE_OF_LONGEST_LIFETIME)).not_claiming()
+    client.deadline_in(longest.mul_f64(SHARE_OF_LONGEST_LIFETIME)).await
 }
 
 /// Signs what [`terms::prepare`] gave and passes it on, or tells the outcome that it has already.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
 use clap::Args;
@@ -84,9 +84,12 @@ pub struct Terms {
     /// Free text, of up to 4,096 bytes. Every member can read it, and it is kept for ever.
     #[arg(long)]
     pub memo: Option<String>,
-    /// How long it can take effect, such as `20s`. Genesis sets the limit, usually a minute.
+    /// How long from the start of this command it can take effect, such as `20s`.
+    /// Genesis sets the limit, usually a minute.
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     valid_for: Option<Duration>,
+    #[arg(skip = Some(Instant::now()))]
+    began: Option<Instant>,
 }
 
 impl Terms {
@@ -95,7 +98,8 @@ impl Terms {
         if let Some(lifetime) = self.valid_for {
             let most = humantime::format_duration(limit);
             ensure!(lifetime <= limit, "--valid-for can be at most {most} on this network");
-            order.deadline = client.now().await + lifetime;
+            order.deadline = client.now().await + lifetime
+                - self.began.map_or(Duration::ZERO, |it| it.elapsed());
         }
         order.reference = self.reference.unwrap_or(order.reference);
         order.memo = self.memo.clone().map_or(order.memo, String::into_bytes);
@@ -118,7 +122,7 @@ impl Terms {
         if self.reference.is_none() {
             return Ok(None);
         }
-        let mut outbox = self.folder.open(client, connection).without_cut_offs();
+        let mut outbox = self.folder.open(client, connection);
         for wallet in BTreeSet::from_iter(order.signers.iter().map(|it| it.wallet)) {
             if self.folder.database(client, connection, wallet).exists() {
                 let store =

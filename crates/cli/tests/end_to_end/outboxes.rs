@@ -186,7 +186,7 @@ fn a_providers_pass_does_not_make_the_reference_the_providers() {
 }
 
 #[tokio::test]
-async fn an_order_of_one_second_keeps_most_of_its_life() {
+async fn a_cut_off_in_one_second_is_not_rounded_up() {
     let folder = Folder::new();
     let _network = folder.localnet(1);
     let client = folder.client();
@@ -195,7 +195,7 @@ async fn an_order_of_one_second_keeps_most_of_its_life() {
         let (mut order, now) = (order(&folder, &client, name, 1).await, client.now().await);
         order.deadline = now + Duration::from_secs(1);
         let stored = outbox.store(&order).await.unwrap().into_transfer();
-        assert!(stored.deadline() >= now + Duration::from_millis(750));
+        assert!((now..=order.deadline).contains(&stored.deadline()));
         tokio::time::sleep(Duration::from_millis(300)).await;
     }
 }

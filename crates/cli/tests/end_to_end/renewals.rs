@@ -1,11 +1,12 @@
 //! An order that is given to an outbox after its deadline.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use tidewater_client::{Outbox, OutboxError, SubmitError};
-use tidewater_protocol::{Currency, Leg, Outcome, Transfer};
+use tidewater_protocol::{Currency, Leg, Outcome, Timestamp, Transfer};
 
 use crate::harness::{ALICE, BOB, Folder, signal};
+use crate::outside_signers::{hsm_key, new_file};
 
 #[tokio::test]
 async fn a_default_deadline_that_has_passed_is_renewed_and_a_chosen_one_is_not() {
@@ -56,6 +57,48 @@ fn nor_does_a_wait_for_an_earlier_order_move_the_end_of_valid_for() {
     folder.run(&format!("--json wallet new other.key --for {alice}")).json(0);
     let send = format!("--json send --to {BOB} --amount 1 --reference R --from");
     folder.run(&format!("{send} other.key --sign-only --valid-for 25s")).json(0);
-    let code = folder.run(&format!("{send} {ALICE} --valid-for 15s")).code;
-    tidewater_testkit::expect_failure("once-7", "left: 0", || assert_eq!(code, 4));
+    folder.run(&format!("{send} {ALICE} --valid-for 15s")).json(4);
+}
+
+/// The command signs a pass before it makes its order.
+#[test]
+fn nor_does_a_wait_before_the_order_is_made() {
+    let folder = Folder::new();
+    let _network = folder.localnet(1);
+    let (line, key) = hsm_key(&folder, "hsm");
+    let slow = format!("if rm slow 2>/dev/null; then sleep 9; fi; {line}");
+    new_file(&folder, "hsm.key", &slow, &key).json(0);
+    folder.run(&format!("--json send --from {ALICE} --to {key} --amount 9")).json(0);
+    folder.write("slow", "");
+    let send = format!("--json send --from hsm.key --to {BOB} --amount 1 --reference R");
+    folder.run(&format!("{send} --valid-for 8s")).json(4);
+    folder.run(&send).json(0);
+}
+
+/// Until then it has only its own clock, which may be slow.
+#[test]
+fn a_holds_life_counts_from_when_the_validators_have_shown_the_time() {
+    let folder = Folder::new();
+    let network = folder.localnet(1);
+    let validator = network.validator_processes()[0];
+    signal("STOP", validator);
+    let resuming = std::thread::spawn(move || {
+        std::thread::sleep(Duration::from_secs(14));
+        let resumed = Timestamp::from(SystemTime::now());
+        signal("CONT", validator);
+        resumed
+    });
+    let hold = format!("--json hold --from {ALICE} --to {BOB} --amount 5 --resolver {BOB}");
+    let held = folder.run(&format!("{hold} --expires-in 1h --reference H")).json(0);
+    let expiry = Timestamp(held["transfer"]["action"]["terms"]["expiry"].as_u64().unwrap());
+    assert!(expiry >= resuming.join().unwrap() + Duration::from_hours(1));
+}
+
+#[test]
+fn other_contents_without_an_outcome_leave_a_payment_not_known() {
+    let folder = Folder::new();
+    let _network = folder.localnet(1);
+    let send = format!("--json send --from {ALICE} --to {BOB} --reference R --amount");
+    folder.run(&format!("{send} 1 --sign-only --valid-for 1m")).json(0);
+    assert_eq!(folder.run(&format!("{send} 2")).code, 6);
 }

@@ -40,7 +40,6 @@ pub struct Outbox {
     /// Whether its transfers are noted in [`crate::sent_ids`].
     notes_ids: bool,
     debits: Arc<Debits>,
-    has_cut_offs: bool,
     /// Other stores, whose [early](crate::Filed::is_early) rejections stand here too.
     heeded: Vec<Arc<dyn OutboxStorage>>,
 }
@@ -87,7 +86,7 @@ impl Outbox {
     /// An outbox in a database. Like a pipeline, it notes nothing in [`crate::sent_ids`].
     pub fn with_storage(client: Client, storage: Arc<dyn OutboxStorage>) -> Self {
         let debits = Debits::new(client.clone(), storage.clone(), None).into();
-        Self { client, storage, notes_ids: false, debits, has_cut_offs: true, heeded: Vec::new() }
+        Self { client, storage, notes_ids: false, debits, heeded: Vec::new() }
     }
 
     /// Reads and remembers only the debits of this last stretch of time, which bounds its memory.
@@ -95,11 +94,6 @@ impl Outbox {
     pub fn with_horizon(self, horizon: Duration) -> Self {
         let debits = Debits::new(self.client.clone(), self.storage.clone(), Some(horizon)).into();
         Self { debits, ..self }
-    }
-
-    /// Takes a deadline that its caller has chosen for a length of time, which begins after any wait.
-    pub fn without_cut_offs(self) -> Self {
-        Self { has_cut_offs: false, ..self }
     }
 
     /// Lets the other's [early](crate::Filed::is_early) rejections stand, which the ledger has not kept.

@@ -41,7 +41,7 @@ impl<'a> Request<'a> {
         }
         let (owners, lifetime) =
             (owners_of(&wanted, |it| client.acts_for(it)), client.lifetime_of(order).await);
-        let cut_off = client.cut_off_of(order).filter(|_| outbox.has_cut_offs);
+        let cut_off = client.cut_off_of(order);
         Ok(Self {
             outbox,
             client,
@@ -149,9 +149,10 @@ impl<'a> Request<'a> {
         }
     }
 
-    /// A stored order that has a replaced key, or leaves out a payer, is not signed and must run out.
+    /// A stored order that has a replaced key, leaves out a payer or outlives the cut-off must run out unsigned.
     fn can_sign(&self, stored: &Transfer) -> bool {
-        stored.signers().count() == self.order.signers.len()
+        self.cut_off.is_none_or(|it| stored.deadline() <= it)
+            && stored.signers().count() == self.order.signers.len()
             && stored.signers().all(|signer| self.order.signers.contains(&signer))
             && self.owners.iter().all(|&wallet| is_owner(wallet, stored))
     }
@@ -216,7 +217,7 @@ impl<'a> Request<'a> {
     }
 
     /// In the layout and with the deadline by which a payment claims its reference for its payers.
-    /// There is one such deadline in each second, so a short-lived order may have to wait for the next.
+    /// There is one such deadline in each second, so a short default life may have to wait for the next.
     async fn date(&self) -> Result<Transfer, TransferError> {
         let latest = self.client.now().await + self.lifetime;
         let latest = self.cut_off.map_or(latest, |it| it.min(latest));
@@ -228,7 +229,7 @@ impl<'a> Request<'a> {
         let first_of = |&payer: &WalletId| order.signers.iter().find(|it| it.wallet == payer);
         let firsts = Vec::from_iter(payers.filter_map(first_of).copied());
         order.signers.sort_by_key(|signer| !firsts.contains(signer));
-        if latest.since(order.deadline) > self.lifetime / 4 {
+        if self.cut_off.is_none() && latest.since(order.deadline) > self.lifetime / 4 {
             order.deadline = order.deadline + SECOND;
             tokio::time::sleep(order.deadline.since(latest)).await;
         }
@@ -240,8 +241,8 @@ impl<'a> Request<'a> {
     ///
     /// It gives `None` if the order of this second has been made before, and rejected.
     async fn file(&self) -> Result<Option<Stored>, OutboxError> {
-        if let Some(rejected) = Box::pin(self.rejected_elsewhere()).await? {
-            return Ok(Some(rejected));
+        if let Some(settled) = Box::pin(self.settled_elsewhere()).await? {
+            return Ok(Some(settled));
         }
         let mut chosen = Stored::New(self.date().await?);
         for wallet in filing_wallets(&self.wanted) {
@@ -270,17 +271,23 @@ impl<'a> Request<'a> {
         Ok(Some(chosen))
     }
 
-    async fn rejected_elsewhere(&self) -> Result<Option<Stored>, OutboxError> {
+    /// The outcome of an early order in another store. Only its expiry leaves the reference free.
+    async fn settled_elsewhere(&self) -> Result<Option<Stored>, OutboxError> {
         for storage in &self.outbox.heeded {
             for &wallet in &self.owners {
                 if let Some(filed) = storage.latest(wallet, self.order.reference).await?
                     && filed.is_early
                     && is_owner(wallet, &filed.order)
-                    && let Resolution::Settled(sent, receipt) =
-                        self.client.lookup(&filed.order).await?
-                    && receipt.entry().outcome != Outcome::Applied
                 {
-                    return Ok(Some(Stored::Settled(sent, receipt)));
+                    match self.client.lookup(&filed.order).await? {
+                        Resolution::Settled(sent, receipt) => {
+                            return Ok(Some(Stored::Settled(sent, receipt)));
+                        }
+                        Resolution::Expired(_) => {}
+                        Resolution::Pending | Resolution::Absent => {
+                            return Err(ReadError::Unconfirmed.into());
+                        }
+                    }
                 }
             }
         }

@@ -101,6 +101,8 @@ class Debits:
     ) -> None:
         self._client, self._wallet, self._horizon = client, wallet, horizon
         self._path = folder / f"{client.genesis.network.hex()}-{wallet}-paid"
+        # `pay-file` keeps its orders there, so only the debits show them, however old.
+        self._database = folder / f"{client.genesis.network.hex()}-{wallet}.db"
         self._lock = threading.Lock()
         self._paid: dict[str, dict[bytes, bytes]] = {}
         self._line_count = 0
@@ -198,7 +200,7 @@ class Debits:
 
     def _oldest_needed_us(self, ledger_time_us: int) -> int:
         """Wrong clocks can leave the ledger's time far ahead, and no payment must age by that."""
-        if self._horizon is None:
+        if self._horizon is None or self._database.exists():
             return 0
         horizon_us = self._horizon // timedelta(microseconds=1)
         return max(min(ledger_time_us, time.time_ns() // 1000) - horizon_us, 0)

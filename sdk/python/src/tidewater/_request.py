@@ -149,14 +149,15 @@ class Request:
         return None
 
     def date(self) -> Transfer:
-        """One deadline in each second claims. A short-lived order may have to wait for the next."""
+        """One deadline in each second claims. A short default life may wait for the next."""
         latest_us = self._client.now_us() + self._lifetime_us
         if self._cut_off_us is not None:
             latest_us = min(latest_us, self._cut_off_us)
         is_named = self._client.epochs.newest.has_named_payers and debited_by(self._order)
         named = self._owners if is_named else set()
         fresh = claiming(replace(self._order, deadline_us=latest_us), named)
-        if (lost_us := latest_us - fresh.order.deadline_us) <= self._lifetime_us / 4:
+        lost_us = latest_us - fresh.order.deadline_us
+        if self._cut_off_us is not None or lost_us <= self._lifetime_us / 4:
             return fresh
         time.sleep(1 - lost_us / 1e6)
         return claiming(replace(self._order, deadline_us=latest_us + 10**6), named)
@@ -185,7 +186,9 @@ class Request:
         raise (ReferenceInUse if held.receipt else Contested)(held.transfer.id)
 
     def _can_sign(self, stored: Transfer) -> bool:
-        """A stored order that has a replaced key, or leaves out a payer, must run out unsigned."""
+        """One with a replaced key, too few payers or too late a deadline must run out unsigned."""
+        if self._cut_off_us is not None and stored.order.deadline_us > self._cut_off_us:
+            return False
         has_our_keys = set(stored.order.signers) == set(self._order.signers)
         return has_our_keys and all(is_owner(wallet, stored) for wallet in self._owners)
 

@@ -50,6 +50,8 @@ final class Debits {
   private final Client client;
   private final Address wallet;
   private final Path path;
+  /** {@code pay-file} keeps its orders there, so only the debits show them, however old. */
+  private final Path database;
   private final Optional<Duration> horizon;
   private final ReentrantLock lock = new ReentrantLock();
   private final Map<String, Map<Reference, Debit>> paid = new HashMap<>();
@@ -137,6 +139,7 @@ final class Debits {
     this.wallet = wallet;
     this.horizon = horizon;
     this.path = folder.resolve(client.genesis().network() + "-" + wallet + "-paid");
+    this.database = folder.resolve(client.genesis().network() + "-" + wallet + ".db");
   }
 
   /** Wrong clocks can leave the ledger's time far ahead, and no payment must age by that. */
@@ -144,7 +147,7 @@ final class Debits {
     Instant own = Micros.instant(Micros.of(Instant.now()));
     Instant now = own.isBefore(ledgerTime) ? own : ledgerTime;
     Duration all = Duration.between(Instant.EPOCH, now);
-    return now.minus(horizon.filter(it -> it.compareTo(all) < 0).orElse(all));
+    return now.minus(horizon.filter(it -> it.compareTo(all) < 0 && Files.notExists(database)).orElse(all));
   }
 
   boolean hasRead(Need need) {

@@ -209,9 +209,10 @@ final class OutboxRequest {
         : new NoReceiptException.Contested(held.transfer.id());
   }
 
-  /** A stored order that has a replaced key, or leaves out a payer, must run out unsigned. */
+  /** A stored order that has a replaced key, leaves out a payer or outlives the cut-off must run out unsigned. */
   private boolean canSign(Transfer stored) {
     return Set.copyOf(stored.order().signers()).equals(Set.copyOf(order.signers()))
+        && cutOff.filter(stored.order().deadline()::isAfter).isEmpty()
         && owners.stream().allMatch(wallet -> Owners.include(wallet, stored));
   }
 
@@ -281,7 +282,7 @@ final class OutboxRequest {
     return new NoReceiptException.Unknown(named.id(), why);
   }
 
-  /** One deadline in each second claims. A short-lived order may have to wait for the next. */
+  /** One deadline in each second claims. A short default life may have to wait for the next. */
   private Transfer date() throws InterruptedException {
     Instant renewed = client.now().plus(lifetime);
     Instant latest = cutOff.filter(renewed::isAfter).orElse(renewed);
@@ -289,7 +290,7 @@ final class OutboxRequest {
     List<Address> named = isNamed ? owners : List.of();
     Transfer fresh = Layout.claiming(order.withDeadline(latest), named);
     Duration lost = Duration.between(fresh.order().deadline(), latest);
-    if (lost.compareTo(lifetime.dividedBy(4)) <= 0) {
+    if (cutOff.isPresent() || lost.compareTo(lifetime.dividedBy(4)) <= 0) {
       return fresh;
     }
     Thread.sleep(1000 - lost.toMillis());

@@ -105,7 +105,7 @@ class OutboxTest extends NetworkTest {
   @Test
   void anOrderOfOneSecondKeepsMostOfItsLife() throws Exception {
     for (int count = 0; count < 3; count++, Thread.sleep(300)) {
-      Order order = client.order(alice, bob.address(), cents(1)).withDeadline(client.now().plusSeconds(1));
+      Order order = client.order(alice, bob.address(), cents(1)).withDeadline(client.deadlineIn(Duration.ofSeconds(1)));
       UnaryOperator<Transfer> stop =
           it -> {
             assertTrue(it.order().deadline().isAfter(order.deadline().minusMillis(251)));
@@ -113,6 +113,18 @@ class OutboxTest extends NetworkTest {
           };
       assertThrows(CancellationException.class, () -> new Outbox(client, folder).submit(order, stop));
     }
+  }
+
+  @Test
+  void butACutOffIsNotRoundedUp() {
+    Instant cutOff = Instant.ofEpochSecond(client.now().getEpochSecond()).plusMillis(1900);
+    UnaryOperator<Transfer> stop =
+        it -> {
+          assertTrue(it.order().deadline().isBefore(cutOff));
+          throw new CancellationException();
+        };
+    Order order = aliceToBob(1).order().withDeadline(cutOff);
+    assertThrows(CancellationException.class, () -> new Outbox(client, folder).submit(order, stop));
   }
 
   /** Otherwise each run of a large batch would only leave another expired order behind. */
