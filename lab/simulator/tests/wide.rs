@@ -111,8 +111,7 @@ fn p6_late_threads_stop_no_receipts_however_often_the_log_is_cut() {
         scenario.with_faults(FaultPlan::default())
     };
     passing(1, |seed| with_cuts_of(30_000, seed));
-    // Each takes a minute. The second fails if execution may be only two cuts ahead.
-    passing(2, |seed| with_cuts_of(1, seed));
+    passing(16, |seed| with_cuts_of(1, seed));
 }
 
 /// This liar is muted, so what it takes is never ordered.
