@@ -221,19 +221,24 @@ class Clients:
             while self.is_resting:
                 await asyncio.sleep(0.1)
             reference, code = f"PAY-{payer}-{number}", None
-            valid_for = self.random.choice(["1s", "3s"])
-            for patience_s in [
-                self.random.uniform(0.01, 0.3),
-                self.random.uniform(0.1, 1),
-                *[30] * 9,
+            short_s = self.random.choice([1, 3])
+            # No promise says that such a cut-off is met in a fault, so the last tries have none.
+            for patience_s, life_s in [
+                (self.random.uniform(0.01, 0.3), short_s),
+                (self.random.uniform(0.1, 1), short_s),
+                *[(30, short_s)] * 9,
+                *[(30, None)] * 2,
             ]:
                 first, sent = f"--validator {self.liars[0]}" if self.liars else "", now()
+                cut_off = f"--valid-for {life_s}s" if life_s else ""
                 code, _, errors = await self.network.command(
                     f"send --from treasury.key --to {payee} --amount 1.00 "
-                    f"--reference {reference} --valid-for {valid_for} {first}",
+                    f"--reference {reference} {cut_off} {first}",
                     kill_after_s=patience_s,
                 )
-                self.record("paid", reference=reference, code=code, sent=sent, errors=errors)
+                self.record(
+                    "paid", reference=reference, code=code, sent=sent, life_s=life_s, errors=errors
+                )
                 if code == 0 and patience_s == 30:
                     break
             if not self.is_running:

@@ -202,11 +202,18 @@ class Judge:
         """P3: no id twice or after its deadline, and no reference twice through one outbox."""
         if len(self.positions) != len(self.log):
             yield f"{len(self.log) - len(self.positions)} ids are in the log again"
-        paid = Counter()
+        paid, tries = Counter(), defaultdict(list)
+        for it in self.events["paid"]:
+            end = it["sent"] + (it["life_s"] or float("inf")) * 10**6
+            tries[it["reference"].encode().ljust(16, b"\0")].append((it["sent"], end))
         for (position, _, time, code, _), transfer in zip(self.log, self.transfers, strict=True):
             paid[transfer.reference] += code == 0
             if time > transfer.deadline:
                 yield f"position {position} took effect after its deadline"
+            # The second is for the start of a process, and for the ledger's clock.
+            ends = [end for sent, end in tries.get(transfer.reference, []) if sent <= time + 10**6]
+            if ends and transfer.deadline > max(ends) + 10**6:
+                yield f"position {position} could take effect after the end of --valid-for"
         told = defaultdict(list)
         for event in self.events["paid"]:
             told[event["reference"]].append(event["code"])
