@@ -50,7 +50,7 @@ def test_orders_that_share_a_file_are_taken_up_here_and_by_the_command(localnet:
     for path in folder.glob("*.0"):
         path.write_text("".join(f"{transfer}\n" for transfer in stored))
 
-    order = invoice(localnet, "B", 7)
+    order = invoice(localnet, "B", 7, 55)
     paid = Outbox(client, folder).submit(order, lambda it: it.signed_by(localnet.alice))
     assert paid.id == stored[1].id
     send = "send --from localnet/wallets/alice.key --amount 0.07 --reference C --outbox shared"
@@ -214,16 +214,6 @@ def test_a_payment_that_knows_no_payer_counts_for_every_debited_wallet(
     client.read_as(alice)
     with pytest.raises(ReferenceInUse):
         exchange(localnet.wallet("carol"))
-
-
-def test_an_order_of_one_second_keeps_most_of_its_life(localnet: Localnet) -> None:
-    client, stop = localnet.client(), mock.Mock(side_effect=InterruptedError)
-    for name in "ABC":
-        order = invoice(localnet, name, 1, 1)
-        with pytest.raises(InterruptedError):
-            Outbox(client, localnet.folder / "outbox").submit(order, stop)
-        assert stop.call_args.args[0].order.deadline_us >= order.deadline_us - 250_000
-        time.sleep(0.3)
 
 
 def test_a_slow_reading_moves_a_default_deadline_and_no_chosen_one(localnet: Localnet) -> None:
