@@ -51,9 +51,11 @@ fn declare(parts: &Parts, governance: &Governance) -> bool {
     let link_keys: Vec<_> = keyring.iter().map(ValidatorKeys::link_key).collect();
     // This goes first, or the change might be taken for a move.
     let mut due = Vec::from_iter(governance.in_place_declaration_due(&link_keys));
+    let executed_at = parts.queries.reader.head().timestamp;
     for &link_key in &link_keys {
         let own = governance.declarations_due(link_key, is_whole, parts.newest_version);
-        due.extend(own.into_iter().map(|ready| (link_key, ready)));
+        let renewal = governance.renewal_due(link_key, is_whole, executed_at);
+        due.extend(own.into_iter().chain(renewal).map(|ready| (link_key, ready)));
     }
     // A seat is of no use without its voting key.
     let voters = parts.signer.standing().voters;

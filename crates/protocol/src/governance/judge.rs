@@ -56,7 +56,7 @@ impl Governance {
                 }
                 self.check_key_change(document)
             }
-            GovernanceEntry::Ready(ready) => self.declaration(submitter, ready).map(drop),
+            GovernanceEntry::Ready(ready) => self.declaration(submitter, ready, now).map(drop),
             GovernanceEntry::Keeps(kept) => self.check_kept(submitter.into(), *kept).map(drop),
         }
     }
@@ -190,6 +190,7 @@ impl Governance {
         &self,
         link_key: PublicKey,
         ready: &Ready,
+        now: Timestamp,
     ) -> Result<Declaration, GovernanceError> {
         if let Some(member) = self.declarer_of_loss(link_key.into(), ready) {
             return Ok(Declaration::Loss(member.governance_key));
@@ -210,7 +211,7 @@ impl Governance {
         } else if let Some(change) = self.key_changes.values().find(|it| it.hash == ready.subject) {
             let owner = change.member.governance_key;
             if has_key(&&change.member) {
-                (Declaration::WithNewKeys(owner), !change.is_ready())
+                (Declaration::WithNewKeys(owner), !change.is_ready() || self.may_renew(change, now))
             } else {
                 self.configuration.member(owner).filter(has_key).ok_or(stranger)?;
                 (Declaration::InPlace(owner), !change.is_in_place)

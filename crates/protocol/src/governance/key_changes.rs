@@ -63,7 +63,11 @@ impl Governance {
 
     /// Whether a change that is ready must wait until more members have the whole history (G13).
     pub fn is_held_back(&self, change: &PendingKeyChange) -> bool {
-        change.is_ready() && self.possible_key_changes().iter().all(|it| it.hash != change.hash)
+        change.is_ready()
+            && self
+                .possible_key_changes(PendingKeyChange::is_ready)
+                .iter()
+                .all(|it| it.hash != change.hash)
     }
 
     /// Whether key changes alone end the epoch, with a block dated `now` (G11).
@@ -71,20 +75,26 @@ impl Governance {
         if self.key_changes.is_empty() || now < self.key_changes_due_at() {
             return false;
         }
-        let oldest = self.possible_key_changes().first().and_then(|it| it.ready_since);
-        let are_all_ready = self.key_changes.values().all(PendingKeyChange::is_ready);
-        let wait =
-            GATHERING_TIME + GATHERING_INTERVALS * self.configuration.parameters.batch_interval();
+        let is_ready = |change: &PendingKeyChange| self.is_ready_at(change, now);
+        let oldest = self.possible_key_changes(is_ready).first().and_then(|it| it.ready_since);
+        let are_all_ready = self.key_changes.values().all(is_ready);
         oldest.is_some_and(|since| {
-            are_all_ready || self.configuration.is_early() || since + wait <= now
+            are_all_ready || self.configuration.is_early() || since + self.gathering_time() <= now
         })
+    }
+
+    pub(super) fn gathering_time(&self) -> Duration {
+        GATHERING_TIME + GATHERING_INTERVALS * self.configuration.parameters.batch_interval()
     }
 
     /// The changes that are ready, oldest first, without the moves that would leave less than a
     /// quorum that stays with the whole history, or less than a quorum with its pieces, other
     /// than those of f faulty members (G13, X5).
-    pub(super) fn possible_key_changes(&self) -> Vec<&PendingKeyChange> {
-        let mut ready: Vec<_> = self.key_changes.values().filter(|it| it.is_ready()).collect();
+    pub(super) fn possible_key_changes(
+        &self,
+        is_ready: impl Fn(&PendingKeyChange) -> bool,
+    ) -> Vec<&PendingKeyChange> {
+        let mut ready: Vec<_> = self.key_changes.values().filter(|it| is_ready(it)).collect();
         ready.sort_by_key(|it| it.ready_since);
         let size = self.configuration.validators.len();
         // Of two members, both sign every handover, so either has the last blocks.

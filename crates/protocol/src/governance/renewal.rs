@@ -1,12 +1,15 @@
-//! An amendment takes effect only on fresh declarations (G16).
+//! An amendment or a move takes effect only on fresh declarations (G16, G17).
 //!
 //! It may wait for days, and a member that has declared may fail or be stopped meanwhile. So when
 //! nothing else stands in its way, old declarations lapse, and every validator declares once more.
+//! A move's declaration lapses by its age alone, so a block without entries changes no state for it.
 
 use std::time::Duration;
 
+use super::entry::Ready;
+use super::key_changes::PendingKeyChange;
 use super::state::Governance;
-use crate::{Configuration, Timestamp};
+use crate::{Configuration, LinkKey, Timestamp};
 
 /// For how long declarations are fresh after they were called for: time to order one several times.
 const FRESH_TIME: Duration = Duration::from_secs(10);
@@ -14,7 +17,7 @@ const FRESH_TIME: Duration = Duration::from_secs(10);
 const FRESH_INTERVALS: u32 = 8;
 
 impl Configuration {
-    /// Whether declarations for an amendment can lapse.
+    /// Whether declarations for an amendment or a move can lapse.
     pub fn renews_declarations(&self) -> bool {
         self.version >= 6
     }
@@ -34,9 +37,47 @@ impl Governance {
 
     /// It follows every change of the state that could complete an amendment.
     pub(super) fn renew_old_declarations(&mut self, now: Timestamp) {
-        let fresh = FRESH_TIME + FRESH_INTERVALS * self.configuration.parameters.batch_interval();
-        if self.called_at.is_some_and(|it| it + fresh < now) && self.is_amendment_ready() {
+        if self.called_at.is_some_and(|it| self.is_old(it, now)) && self.is_amendment_ready() {
             self.call_for_declarations(now);
         }
+    }
+
+    fn is_old(&self, time: Timestamp, now: Timestamp) -> bool {
+        time + FRESH_TIME + FRESH_INTERVALS * self.configuration.parameters.batch_interval() < now
+    }
+
+    /// When a change was declared, if that can lapse. A validator that is stolen or lost is better
+    /// replaced by one that has failed.
+    fn lapsing_since(&self, change: &PendingKeyChange) -> Option<Timestamp> {
+        let is_plain_move = !change.is_in_place && !change.is_stolen_or_lost;
+        change.ready_since.filter(|_| is_plain_move && self.configuration.renews_declarations())
+    }
+
+    /// Whether a change is ready in a block dated `now`.
+    pub(super) fn is_ready_at(&self, change: &PendingKeyChange, now: Timestamp) -> bool {
+        change.is_ready() && !self.lapsing_since(change).is_some_and(|it| self.is_old(it, now))
+    }
+
+    /// Whether a move may be declared anew. That begins just before the interval of G11 ends, or a
+    /// liar's change could take every handover first.
+    pub(super) fn may_renew(&self, change: &PendingKeyChange, now: Timestamp) -> bool {
+        let opens_at = self.key_changes_due_at() - self.gathering_time();
+        let is_stale = |since| since < opens_at || self.is_old(since, now);
+        opens_at <= now && self.lapsing_since(change).is_some_and(is_stale)
+    }
+
+    /// What the new machine of a move has to declare once more, after a block dated `now`.
+    pub fn renewal_due(
+        &self,
+        link_key: LinkKey,
+        is_history_whole: bool,
+        now: Timestamp,
+    ) -> Option<Ready> {
+        let own = self.key_changes.values().find(|it| it.member.link_key == link_key)?;
+        let is_possible = || {
+            self.possible_key_changes(|it| it == own || self.is_ready_at(it, now)).contains(&own)
+        };
+        (self.may_renew(own, now) && is_possible())
+            .then_some(Ready { subject: own.hash, is_history_whole })
     }
 }

@@ -220,7 +220,10 @@ impl Governance {
         let refill = self.root.iter().map(|last| last.block.0).map(Digest);
         let subjects = own.map(|it| it.hash).chain(supported.map(|it| it.hash)).chain(refill);
         let declarations = subjects.map(|subject| Ready { subject, is_history_whole });
-        declarations.filter(|it| self.declaration(link_key.into(), it).is_ok()).collect()
+        // At that time nothing has lapsed. The rest is left to `renewal_due`.
+        declarations
+            .filter(|it| self.declaration(link_key.into(), it, Timestamp(0)).is_ok())
+            .collect()
     }
 
     /// The next committee's members that the pending amendment is waiting for (G10).
@@ -314,7 +317,7 @@ impl Governance {
                 self.key_changes.insert(key, change);
             }
             GovernanceEntry::Ready(ready) => {
-                self.record(self.declaration(submitter, ready)?, ready.is_history_whole, now);
+                self.record(self.declaration(submitter, ready, now)?, ready.is_history_whole, now);
             }
             &GovernanceEntry::Keeps(kept) => {
                 self.record_kept(submitter.into(), self.check_kept(submitter.into(), kept)?, now);
@@ -364,7 +367,8 @@ impl Governance {
         self.forget_certain_loss();
         let (is_amended, mut changes) = (self.is_amendment_ready(), Vec::new());
         // G10 has counted on the machines that declared themselves ready, so none of them may move.
-        let possible = self.possible_key_changes().into_iter();
+        let possible =
+            self.possible_key_changes(|it| self.is_ready_at(it, last.timestamp)).into_iter();
         let taken = possible.filter(|it| it.is_in_place || !is_amended);
         let owners: Vec<_> = taken.map(|it| it.member.governance_key).collect();
         if is_amended {

@@ -143,7 +143,12 @@ impl Seat {
                 .and_then(|_| feign_pieces(governance.duty(&link_keys, now.ledger), world))
         };
         let deadline = now.ledger + DECLARATION_LIFETIME;
-        let due = world.keys.declarations_of(&own, &governance, is_history_whole(), deadline);
+        let (is_whole, executed_at) = (is_history_whole(), reader.head().timestamp);
+        let mut due = world.keys.declarations_of(&own, &governance, is_whole, deadline);
+        due.extend(own.iter().filter_map(|member| {
+            let ready = governance.renewal_due(member.link_key, is_whole, executed_at)?;
+            Some(world.keys.declaration(member, ready, deadline))
+        }));
         let pieces = own.iter().filter_map(|member| {
             let kept = kept.filter(|&it| governance.is_news(member.link_key, it))?;
             Some(world.keys.keeps(member, kept, deadline))

@@ -56,7 +56,7 @@ impl Mix {
             }
             2..5 => self.change_keys(member),
             5..8 => _ = self.whole.insert(self.machine(member)),
-            8..12 => self.council.wait(KEY_CHANGE_INTERVAL_MS),
+            8..12 => self.council.wait_for_moves(),
             _ => self.declare(&members),
         }
     }

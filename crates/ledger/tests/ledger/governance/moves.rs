@@ -18,7 +18,7 @@ impl Council {
 
     /// Which keys each member has, once the interval has passed.
     fn generations_later(&mut self) -> Vec<u16> {
-        self.wait(KEY_CHANGE_INTERVAL_MS);
+        self.wait_for_moves();
         let members = self.state().configuration().validators.iter();
         members.map(|member| self.network.identify(member).1).collect()
     }
@@ -165,6 +165,7 @@ fn g13_a_stolen_key_can_be_replaced_while_newcomers_refill() {
 fn g13_and_while_others_refill_after_their_moves_whatever_liars_call_stolen() {
     let mut it = Council::of(10);
     (3..6).for_each(|member| it.start_move(member, 1, false));
+    it.wait_for_moves();
     for generation in 1..=3 {
         (0..2).for_each(|liar| it.start_rescue(liar, generation));
         it.wait(KEY_CHANGE_INTERVAL_MS);

@@ -45,11 +45,39 @@ fn a_move_that_has_waited_for_its_turn_needs_a_new_declaration() {
     it.ready_on_own_machine(1, 1, true);
     assert_eq!(it.epoch(), 1);
     it.wait(3_600_000);
-    tidewater_testkit::expect_failure("steps-1", "counted on an old declaration", || {
-        assert_eq!(it.epoch(), 1, "it has counted on an old declaration");
-    });
+    assert_eq!(it.epoch(), 1, "it has counted on an old declaration");
+    assert!(renew(&mut it, 1));
+    assert_eq!(it.epoch(), 2);
 }
 
+/// Has a member's new machine declare once more, and says whether that was due.
+fn renew(it: &mut Council, number: u16) -> bool {
+    let (member, now) = (it.member(number, 1), it.books.ledger.head().timestamp);
+    let due = it.state().renewal_due(member.link_key, true, now);
+    due.map(|ready| it.declare(&member, ready).unwrap()).is_some()
+}
+
+/// Member 1's new machine has failed, and member 0 has another change ready for every handover.
+#[test]
+fn g17_neither_a_liar_nor_a_move_that_has_lapsed_keeps_another_move_out() {
+    let mut it = Council::of(4);
+    for generation in [1, 2] {
+        it.change_keys(0, generation).unwrap();
+        it.ready_with_new_keys(0, generation);
+    }
+    for mover in [1, 2] {
+        it.change_keys(mover, 1).unwrap();
+        it.ready_on_own_machine(mover, 1, true);
+    }
+    let interval_ms = u64::from(it.state().configuration().parameters.key_change_interval_ms);
+    it.wait(interval_ms - 20_000);
+    assert!(!renew(&mut it, 2), "it fills the log while it waits");
+    it.wait(16_000);
+    assert!(renew(&mut it, 2) && !renew(&mut it, 2));
+    it.wait(6_000);
+    let has_moved = |number| it.state().configuration().validators.contains(&it.member(number, 1));
+    assert_eq!((it.epoch(), has_moved(1), has_moved(2)), (2, false, true));
+}
 #[test]
 fn c10_the_next_quorum_counts_neither_leavers_nor_those_that_it_goes_without() {
     let mut it = Council::of(7);
