@@ -19,6 +19,7 @@ mod member;
 mod network;
 mod old;
 mod replay;
+mod restarts;
 #[cfg(test)]
 mod tests;
 

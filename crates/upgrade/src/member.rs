@@ -3,15 +3,15 @@
 use std::sync::Arc;
 
 use tidewater_node::{Hooks, NodeConfig, NodeError, Stopped};
-use tidewater_protocol::{Epochs, Governance, Height, Now, Uptime};
+use tidewater_protocol::{Epochs, Governance, Height};
 use tidewater_storage::disk::Objects;
 use tidewater_storage::{self as storage, Folder};
-use tidewater_validator::{Action, Input, Machine, Status};
 
 use crate::error::In;
 use crate::layout::Layout;
 use crate::old::OldMark;
 use crate::replay::{Gap, Replay};
+use crate::restarts::{self, AwaitingArchive, Restarting};
 use crate::{Error, OldFolder, OldLog, Progress};
 
 /// What a new folder holds.
@@ -126,6 +126,8 @@ pub fn may_need_old_program(config: &NodeConfig) -> Result<bool, Error> {
 pub struct Unfinished {
     /// How far it had come at the start.
     pub conversion: Conversion,
+    /// The archive, if it was away and the conversion has a gap.
+    awaited: Option<Arc<dyn Objects>>,
     /// Keeps the old program off the old files.
     _lock: Folder,
 }
@@ -135,7 +137,13 @@ impl Unfinished {
     /// because only a start carries the old mark over, and nothing may be signed before.
     pub fn hooks(&self) -> Hooks {
         if self.conversion.has_handover() {
-            return Hooks::default();
+            let Some(is_back) = self.awaited.clone().map(restarts::watch) else {
+                return Hooks::default();
+            };
+            let machine = Box::new(move |validator, _: &_, _| {
+                Box::new(AwaitingArchive { validator, is_back: is_back.clone() }) as _
+            });
+            return Hooks { machine, ..Hooks::default() };
         }
         // The node wraps no machine of the old protocol.
         Hooks {
@@ -143,22 +151,6 @@ impl Unfinished {
             may_lack_signer: true,
             ..Hooks::default()
         }
-    }
-}
-
-struct Restarting;
-
-impl Machine for Restarting {
-    fn handle(&mut self, _: Now, _: Input, actions: &mut Vec<Action>) {
-        actions.push(Action::Restart);
-    }
-
-    fn next_wake(&self) -> Uptime {
-        Uptime::NEVER
-    }
-
-    fn status(&self) -> Status {
-        Status::default()
     }
 }
 
@@ -191,7 +183,9 @@ fn finish(
     let Some(member) = Member::open(&given)? else { return Ok(None) };
     let (lock, layout) = (Folder::open(&given.data)?, Layout::of(&member.folder)?);
     if !layout.is_switching() {
-        let conversion = match member.convert(&layout, Some(member.node.objects()?), progress) {
+        let archive = member.node.objects()?;
+        let was_away = !restarts::is_there(&archive);
+        let conversion = match member.convert(&layout, Some(archive.clone()), progress) {
             // An archive that is down must not keep a validator from its peers.
             Err(Error::Archive { .. }) => member.convert(&layout, None, progress),
             converted => converted,
@@ -204,7 +198,8 @@ fn finish(
         }
         if !conversion.is_finished() {
             *config = beside;
-            return Ok(Some(Unfinished { conversion, _lock: lock }));
+            let awaited = (was_away && conversion.gap.is_some()).then_some(archive);
+            return Ok(Some(Unfinished { conversion, awaited, _lock: lock }));
         }
     }
     layout.switch().map(|()| None)

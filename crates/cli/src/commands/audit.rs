@@ -16,7 +16,7 @@ use tidewater_audit::{
     Stretch, Summary,
 };
 use tidewater_client::{BlockPage, ReadError, Validator};
-use tidewater_history::Archive;
+use tidewater_history::{Archive, Shelf, Table};
 use tidewater_node::NodeConfig;
 use tidewater_protocol::{
     Batch, BatchDigest, CertifiedHandover, Epoch, Genesis, Height, NetworkId, OpeningBalances,
@@ -223,13 +223,19 @@ fn open_folder(
     ensure!(path.is_dir(), "there is no folder {}", path.display());
     let folder = Folder::open_to_read(path)?;
     let Some(old) = OldFolder::open(path)? else {
-        let current = open_current(folder, genesis, archive)?;
+        let current = open_current(Arc::new(folder), genesis, archive)?;
         return Ok(Box::new(
             current.with_context(|| format!("{} is not a data folder", path.display()))?,
         ));
     };
     let inner = Some(old.converted()).filter(|it| it.is_dir()).map(Folder::open_to_read);
-    let converted = inner.transpose()?.map(|it| open_current(it, genesis, archive)).transpose();
+    let open_converted = |folder| {
+        // Before its first cut, a conversion may not even have begun its part of the archive.
+        let disk: Arc<dyn Disk> = Arc::new(folder);
+        let has_cuts = Table::open(Shelf::new(disk.clone(), 0)).count() > 0;
+        open_current(disk, genesis, archive.filter(|_| has_cuts))
+    };
+    let converted = inner.transpose()?.map(open_converted).transpose();
     let converted = converted.with_context(|| format!("cannot use {}", old.converted().display()));
 
     // The index stays open after its name is gone.
@@ -244,14 +250,13 @@ fn open_folder(
 
 /// A data folder of this build's format, unless it has never been used.
 fn open_current(
-    folder: impl Disk + 'static,
+    folder: Arc<dyn Disk>,
     genesis: &Genesis,
     archive: Option<(&ArchiveConfig, &[String])>,
 ) -> anyhow::Result<Option<DataFolder>> {
-    let Some(owner) = Identity::of(&folder)? else { return Ok(None) };
+    let Some(owner) = Identity::of(&*folder)? else { return Ok(None) };
     let identity = Identity { network: genesis.network(), ..owner };
-    let store =
-        Store::open(Arc::new(folder), identity, Options { cache_bytes: 0, ..Options::default() })?;
+    let store = Store::open(folder, identity, Options { cache_bytes: 0, ..Options::default() })?;
     let archive = archive.map(|(config, pieces)| {
         let own = Archive::new(config.objects()?, identity, Default::default());
         with_pieces(own, pieces, genesis.network())

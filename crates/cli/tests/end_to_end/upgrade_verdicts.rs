@@ -214,3 +214,43 @@ fn the_first_renewal_after_the_upgrade_from_version_1_outlasts_the_next_handover
         assert_eq!(folder.run("receipt verify first.json").code, 0, "it needs a second renewal");
     });
 }
+
+/// It was killed when it had labelled its folder, and had not begun its part of the archive.
+#[test]
+fn a_conversion_that_was_killed_at_once_does_not_fail_the_audit_of_the_old_files() {
+    let [finished, folder] = [HALTED; 2].map(unpack);
+    upgrade(&finished, 1, 0);
+    fs::create_dir(home(&folder, 1, "data/upgrade")).unwrap();
+    let [from, to] = [&finished, &folder].map(|it| home(it, 1, "data/upgrade/identity"));
+    fs::copy(from, to).unwrap();
+    assert!(
+        folder.run(&format!("--json audit {}", config(1))).json(0)["applied"].as_u64() > Some(0)
+    );
+}
+
+#[test]
+fn members_that_start_without_their_archives_finish_the_upgrade_once_those_are_mounted() {
+    let (_turn, folder) = (take_turn(6880), unpack(WITH_CHUNKS));
+    let rename = |member, from, to| {
+        fs::rename(home(&folder, member, from), home(&folder, member, to)).unwrap()
+    };
+    for member in 0..4 {
+        let settings = format!("localnet/validator-{member}/node.toml");
+        folder.write(&settings, folder.read(&settings).replace("needs_marker = false", ""));
+        rename(member, "archive", "disk");
+        fs::create_dir(home(&folder, member, "archive")).unwrap();
+    }
+    let _nodes = [0, 1, 2].map(|member| start(&folder, member));
+    (0..3).for_each(|member| wait_for_at(6880, "health", member));
+    for member in 0..4 {
+        rename(member, "archive", "mount-point");
+        rename(member, "disk", "archive");
+    }
+    (0..3).for_each(|member| wait_for_at(6880, "ready", member));
+    let _late = start(&folder, 3);
+    for page in ["ready", "whole"] {
+        (0..4).for_each(|member| wait_for_at(6880, page, member));
+    }
+    renew_receipts(&folder);
+    assert_carries_on(&folder);
+}
